@@ -28,6 +28,9 @@ Following up each new *pair* of names took half a million probes for one type, a
 whose ledger was still that of 0.1.0. Wire version 5 has no line, since its code is gone. The review also found that `rebuild --receipt` called a later format's receipt no receipt,
 and that an export of balances alone named no format.
 
+It then changed the product on purpose. The test noticed a changed rule for pledges, and two swapped fields in a nested variant of a message. It missed two swapped fields in the backup's head,
+which now has a digest too. A gateway's files and a payroll's record have none: only the old network holds those to their format.
+
 The digests cannot show that old data opens. For that there is a [network that 0.1.0 made](../crates/cli/tests/format-1/make.py), killed with transfers in flight.
 It was made with its clocks seven years back and a retention of a hundred, so the test is years late from its first day. It was 1.4 MB at first, nearly all certificates. With fewer blocks it is 484 KB.
 

@@ -22,12 +22,23 @@ use tallyport_protocol::{
     wire::{ToClient, ToReplica},
 };
 
-use super::recovery::{Identity, Record, save_snapshot};
+use super::{
+    backup::Head,
+    recovery::{Identity, Record, save_snapshot},
+};
 use crate::host::messages::PeerMessage;
 
-/// For each format: the digests of headers, snapshots, the log's records, and segments.
-const STORED: &[(u32, [&str; 4])] =
-    &[(1, ["9d0bc99bb9396acc", "913992a16badc28b", "6a9cd2b857d82ffb", "06f35ad443073b8d"])];
+/// For each format: the digests of headers, snapshots, the log's records, segments, and the backup's head.
+const STORED: &[(u32, [&str; 5])] = &[(
+    1,
+    [
+        "9d0bc99bb9396acc",
+        "913992a16badc28b",
+        "6a9cd2b857d82ffb",
+        "06f35ad443073b8d",
+        "f53d98a69e397114",
+    ],
+)];
 
 /// For each wire version: those of what replicas must agree on, and of the three kinds of message.
 const SAID: &[(u8, [&str; 4])] =
@@ -40,7 +51,9 @@ fn what_is_stored_changes_only_with_its_format() {
         if let Record::Block(block) = record { format!("{block:?}") } else { String::new() }
     };
     let records = (records, layout(show));
-    let found = [digest(&headers), digest(&snapshots), digest(&records), digest(&segments)];
+    let head = layout(|it: Option<Head>| format!("{it:?}"));
+    let found =
+        [digest(&headers), digest(&snapshots), digest(&records), digest(&segments), digest(&head)];
     assert_eq!(STORED.last(), Some(&(FORMAT, found.each_ref().map(String::as_str))));
 }
 

@@ -159,15 +159,15 @@ struct Shipped {
 }
 
 /// How far a backup reaches. It is written after all that it speaks of.
-#[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
-struct Head {
+#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
+pub(super) struct Head {
     /// The last block. Its certificate keeps a damaged head from stopping the shipments for good.
     latest: Certified,
     base: Base,
 }
 
 /// The latest snapshot, and what has been shipped since.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserializeBounded)]
 struct Base {
     height: u64,
     mark: Mark,
