@@ -190,7 +190,7 @@ measurements or bugs, and decides nothing.
 | [A network is deployed with no trusted dealer of keys](deploying-without-a-dealer.md) | In force |
 | [A shard is spread over regions and sites first, and load comes second (H26, W37)](the-widest-spread.md) | In force |
 | [An output replaces only its own kind, and a run first clears its receipt files (L20, W33)](outputs-and-earlier-files.md) | In force |
-| [`--timeout` bounds the whole command (T29)](one-deadline.md) | In force |
+| [`--timeout` bounds what a stalled network can take (T29)](one-deadline.md) | In force |
 | [Restoring, retiming and choosing a store keep what a party has (L21, L22, H29)](what-a-party-keeps.md) | In force |
 | [A shard is up if three leaders make new final blocks](a-shards-pulse.md) | In force |
 | [The console believes no replica](the-console.md) | In force |

@@ -18,8 +18,7 @@ An abort replaced another transfer's commit. And a run that ended without an out
 | **Go by the contents** | Chosen. Links and spellings do not matter, and nothing is listed. |
 
 Empty files pass, since `mktemp` makes them. So does a file of zeros, which a power cut can leave of a payroll's unsynced copy. The one input of an output's own kind is the manifest
-that a folder runs on, which is refused by its place. Every rename refuses to replace, so two calls with one path lose nothing. An export's tables and `rebuild`'s backups are large and can be made again,
-so they still replace earlier ones. `closing.csv` is kept, since every party to a network that opened from it needs that very file.
+that a folder runs on, which is refused by its place. Every rename refuses to replace, so two calls with one path lose nothing. `closing.csv` is kept, since every party to a network that opened from it needs that very file.
 
 ## When to clear
 
@@ -31,3 +30,13 @@ files back. A script that verifies the file after exit code 2 still finds the ea
 
 Two receipts of one outcome can differ in their signers, so comparing bytes would leave a new `.earlier` after each `lookup`. Comparing requests alone would drop a receipt from another network, or of a block
 that was lost. They count as the same if the request and the headers are.
+
+## An independent review
+
+A language model that had not written the change found two outputs that still lost files. Both had been left out as large and easy to make again, which is not so once a store is pruned or lost.
+
+- `archive rebuild` wrote `SHARD.backup` over anything, a link to a key included. It is now a kind like the others.
+- An export replaced the tables of any other: another period's, cooperative's or network's. Keeping every one would fill the disk of a nightly job. So an earlier export is replaced only
+  if its `export.json` shows that the new one has all of its rows.
+
+`status --proofs` and `rebuild`'s manifest had no tests, and held.

@@ -45,3 +45,11 @@ refusing an old plan with two spellings would keep a running network from ever j
 
 `plan` shared its flags with `dev`, and so its default of 10000.00 for each account. The default is now 0, and the total is always printed. A refusal was the other option, but it would
 also stop whoever only wants to see a placement.
+
+## An independent review
+
+A language model that had not written the change checked `plan`'s claims with a program of its own, which removes every set of up to three machines, sites or regions, and tries every choice of seven machines.
+On 278 random lists, of which 70 allow no placement, and on five lists of 14 machines with 40 shards, every claim was exact, and every shard had the widest spread.
+
+Seven sites of two machines get 20 replicas on each. With sites of 1, 1, 2, 2, 2, 3 and 3 machines, the lone ones get 40, and no plan that survives two sites can give them fewer. In 14 lists one move could
+have relieved the busiest machine without giving up a site, but only by spreading a shard less evenly over regions. So the aims force the uneven load. `plan` did not mention it, and now names the busiest machine.

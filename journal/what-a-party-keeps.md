@@ -32,3 +32,10 @@ the service's user could not read, so it now runs only as their owner.
 
 It cannot reproduce the unit's sandbox. For a folder elsewhere it prints the `ReadWritePaths` line that is needed. A `replica.toml` that already has a URL works as before, since its operator may have given the unit
 the variables, or may mean the machine's role.
+
+## An independent review
+
+A language model that had not written the change restored a folder that 0.1.0 had made, with a gateway's and a console's tokens and a payroll's record. Only the gateway's data and address were left out, and the payroll
+did not pay again. The trial of a store passed and failed as the saved file did, with `AWS_ENDPOINT_URL`, `AWS_DEFAULT_REGION`, and a file that relied on the shell's `AWS_ALLOW_HTTP`.
+
+One gap stays. `join` refuses a new timing that undoes every move, but takes one that was assembled over an out-of-date manifest with some move in it, since a party knows only the plan's digest.

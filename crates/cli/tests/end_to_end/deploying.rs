@@ -66,7 +66,7 @@ fn a_restart_waits_for_a_whole_shard_and_a_replica_that_keeps_failing_is_tried_e
     eventually("the pause has doubled", || deployment.said("127.0.1.2").contains("in 400ms"));
 
     let restart = "tallyport deploy restart --dir $HOST";
-    let refused = deployment.on(FIRST, &format!("{restart} --timeout 9")).exits(1);
+    let refused = deployment.on(FIRST, &format!("{restart} --timeout 1")).exits(1);
     refused.says(&format!("without {failing}"));
     assert_eq!(first.pids(), before);
     deployment.on(FIRST, &format!("{restart} --degraded")).exits(0);

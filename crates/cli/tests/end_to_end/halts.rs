@@ -176,7 +176,7 @@ impl Theatre {
     /// Those of the five judges that take the shard for a sound one.
     fn deceived(&self) -> Vec<&'static str> {
         let ([monitor, gateway, console], scratch) = (&self.addresses, &self.scratch);
-        let restart = "deploy restart --dir tallyport-dev --degraded --timeout 9";
+        let restart = "deploy restart --dir tallyport-dev --degraded --timeout 3";
         let judges: [(_, &(dyn Fn() -> bool + Sync)); 5] = [
             ("status", &|| {
                 let status = scratch.run("status --json");

@@ -160,4 +160,41 @@ fn an_export_replaces_only_an_earlier_export_and_keeps_the_balances_that_may_hav
     scratch.json(export, 0);
     let both = kept(&scratch, "out", "closing.csv");
     assert!(both.len() == 2 && both.is_superset(&first));
+
+    // The second had all the rows of the first. One cooperative's export does not, and nor does a later period's.
+    let mut entries = kept(&scratch, "out", "entries.parquet");
+    assert_eq!(entries.len(), 1);
+    let later = jiff::Timestamp::from_millisecond(days_ago(2) as i64).unwrap();
+    for flags in ["--cooperative 2", &format!("--cooperative 2 --from {later}")] {
+        scratch.run(&format!("{export} {flags}")).exits(0).says("The earlier entries.parquet");
+        let now = kept(&scratch, "out", "entries.parquet");
+        assert!(now.is_superset(&entries), "{flags}");
+        entries = now;
+    }
+}
+
+#[test]
+fn a_rebuild_replaces_only_what_an_earlier_one_wrote_and_keeps_that() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([days_ago(5)]);
+    past.snapshot();
+    let rebuild = "archive rebuild --shard 0 --out out";
+    let names = ["network.toml", "0.backup"];
+    for name in names {
+        scratch.shell(&format!("mkdir out; ln tallyport-dev/auditor.key out/{name}")).exits(0);
+        scratch.run(rebuild).exits(2).says("holds something else");
+        assert_eq!(scratch.shell("ls out; rm -r out").stdout.trim(), name);
+    }
+    scratch.run("archive rebuild --shard 0 --out tallyport-dev").exits(2).says("runs on the one");
+
+    scratch.run(rebuild).exits(0);
+    let firsts = names.map(|name| kept(&scratch, "out", name));
+    past.pay_at([days_ago(4)]);
+    past.snapshot();
+    scratch.run(rebuild).exits(0);
+    for (name, first) in names.into_iter().zip(firsts) {
+        let both = kept(&scratch, "out", name);
+        assert!(both.len() == 2 && both.is_superset(&first), "{name}");
+    }
 }

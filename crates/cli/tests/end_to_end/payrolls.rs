@@ -201,7 +201,7 @@ fn a_line_is_not_called_aborted_without_its_fence() {
     assert_eq!(scratch.json(BY_LINE, 1)["aborted"], 1);
     let _stall = Stall::begin(&scratch);
     let answer = scratch.json(&format!("{BY_LINE} --timeout 15"), 3);
-    assert_ne!(answer["lines"][1]["outcome"], "aborted");
+    assert_eq!(answer["lines"][1]["outcome"], "unknown");
 }
 
 #[test]

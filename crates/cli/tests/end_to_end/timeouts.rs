@@ -1,4 +1,4 @@
-//! `--timeout` bounds the whole of every command that has it.
+//! `--timeout` bounds how long a stalled network keeps a command, and ends no job that gets its answers.
 
 use std::{
     fs, thread,
@@ -54,6 +54,7 @@ fn no_command_outlasts_its_timeout_on_a_stalled_shard() {
     let silent = ["0-1", "0-2", "0-5", "0-6"].map(replica);
     silent.iter().for_each(|&id| replicas.pause(id).unwrap());
     timed("balance 0:1", 3);
+    timed("statement 0", 3);
     assert!(timed("audit", 3)["error"].as_str().unwrap().contains("shard 0"));
     silent.iter().for_each(|&id| replicas.resume(id).unwrap());
 }
@@ -62,6 +63,23 @@ fn no_command_outlasts_its_timeout_on_a_stalled_shard() {
 fn nor_does_one_that_is_stuck_on_a_file() {
     let scratch = Scratch::new();
     scratch.create();
-    let stuck = "mkfifo pay.csv && timeout 60 tallyport transfer --csv pay.csv --timeout 0.1";
+    let stuck = "mkdir hung && mkfifo hung/network.toml && \
+                 timeout 60 tallyport transfer --dir hung --from 0:1=1 --to 1:1=1 --timeout 0.1";
     scratch.shell(stuck).exits(3).says("did not finish").says("do not make a new request");
+}
+
+#[test]
+fn a_job_that_gets_its_answers_outlasts_its_timeout() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
+    let late = "{ sleep 8; echo from,to,amount; echo 0:1,1:1,100; }";
+    scratch.shell(&format!("{late} | tallyport transfer --csv - --name may --timeout 5")).exits(0);
+
+    // An audit waits for 3 s if it asks one of these first, as half of all audits do in one shard or the other.
+    let replicas = scratch.replicas();
+    let silent = ["0-0", "0-3", "1-1", "1-4"].map(replica);
+    silent.iter().for_each(|&id| replicas.pause(id).unwrap());
+    let codes = [(); 4].map(|()| scratch.run("audit --timeout 2.5").code);
+    silent.iter().for_each(|&id| replicas.resume(id).unwrap());
+    assert_eq!(codes, [Some(0); 4]);
 }

@@ -29,14 +29,10 @@ pub async fn run(args: Args) -> Result<Answer> {
         bar.inc(1);
         positions.push(position.clone());
     };
-    let audited = session.deadline.unless_passed(client.audit(note)).await;
+    let audited =
+        session.unless_silent(&client, session.network().shards(), client.audit(note)).await;
     bar.finish_and_clear();
     session.remember(&client);
-    let audited = audited.unwrap_or_else(|| {
-        let mut shards = session.network().shards();
-        let unchecked = shards.find(|&shard| positions.iter().all(|it| it.shard != shard));
-        Err(Error::Unavailable(unchecked.expect("an audit ends with its last shard")))
-    });
     match audited {
         Ok(totals) => balanced(&totals),
         Err(Error::Audit(violation)) => Ok(Answer::new(

@@ -1,4 +1,5 @@
-//! `--timeout`, which bounds a whole command.
+//! `--timeout`, which bounds the whole of a command that asks one thing. A job of any length has no such
+//! deadline, and gives up only when the network has kept it waiting for that long.
 //!
 //! A command that can say how far it has come ends its own waits at the [`Deadline`]. Any other is
 //! [cut short](cut_short) a moment later. One that is stuck in the system, as on a mount that hangs,
@@ -34,6 +35,8 @@ static LAST_WORD: Mutex<()> = Mutex::new(());
 pub struct Deadline(Option<Instant>);
 
 impl Deadline {
+    pub const NONE: Self = Self(None);
+
     /// That of the `--timeout` that was typed.
     pub fn given() -> Self {
         Self(GIVEN.get().map(|&(began, timeout)| began + timeout))
@@ -47,6 +50,11 @@ impl Deadline {
     /// How long there is until then.
     pub fn left(self) -> Option<Duration> {
         self.0.map(|end| end.saturating_duration_since(Instant::now()))
+    }
+
+    /// Half of what is left, or else `timeout`.
+    pub fn patience(self, timeout: Duration) -> Duration {
+        self.left().map_or(timeout, |left| left / 2)
     }
 
     /// Does `work`, unless the deadline comes first.

@@ -120,8 +120,14 @@ fn main() -> ExitCode {
     // A command fails only before it has changed anything. After that it has an answer.
     let matches = innermost(&matches);
     let refuse = |error| Answer::error(Verdict::BadInput, error);
+    let asks_one_thing = match &cli.command {
+        Command::Transfer(args) => !args.is_payroll(),
+        Command::Account(_) | Command::Lookup(_) | Command::Retry(_) => true,
+        Command::Balance(_) | Command::Status(_) => true,
+        _ => false,
+    };
     let answer = || run(cli.command, matches, format).unwrap_or_else(refuse);
-    deadline::watch(matches, format, answer).print(format)
+    if asks_one_thing { deadline::watch(matches, format, answer) } else { answer() }.print(format)
 }
 
 fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer> {

@@ -18,11 +18,12 @@ use tallyport::{
     folder::NetworkFolder,
 };
 use tallyport_protocol::{
-    Absence, Equivocation, EquivocationError, Fork, ForkError, Network, Receipt, ReceiptError,
+    Absence, Digest, Equivocation, EquivocationError, Fork, ForkError, Network, Receipt,
+    ReceiptError, decode,
 };
 use tempfile::{Builder, TempPath};
 
-/// No more of a file is read. Only an export's are larger, and those are told by their start.
+/// No more of a file is read. Only an export's and a backup are larger, and those are told by their start.
 const MAX_BYTES: u64 = 64 << 20;
 
 /// What a file holds.
@@ -34,9 +35,11 @@ pub enum Kind {
     Proof,
     Plan,
     Manifest,
+    /// A rebuilt shard's backup, of which the store may since have lost its part.
+    Backup,
     /// An export's closing balances, from which a network may have opened.
     Balances,
-    /// Any other file of an export. Those are large, and can be made again, so an export only [checks](Self::check) them.
+    /// Any other file of an export. Those are large, so an export keeps only those that it does not make again.
     Export,
 }
 
@@ -47,6 +50,7 @@ impl Kind {
             Self::Proof => "a proof",
             Self::Plan => "a plan",
             Self::Manifest => "a manifest",
+            Self::Backup => "a backup",
             Self::Balances => "closing balances",
             Self::Export => "an export",
         }
@@ -72,6 +76,11 @@ impl Kind {
             },
             Self::Plan => {
                 Some(format!("{:.16}", toml::from_str::<Plan>(text()?).ok()?.digest().to_string()))
+            }
+            Self::Backup => {
+                let (signing_id, backup) = bytes.split_at_checked(size_of::<Digest>())?;
+                let id = decode::<Digest>(signing_id).ok()?.to_string();
+                backup.starts_with(b"tallyport backup ").then(|| format!("{id:.16}"))
             }
             Self::Balances => {
                 bytes.starts_with(b"account,balance,status\n").then(|| "closing".into())

@@ -52,6 +52,12 @@ pub struct TransferArgs {
     ending: ending::Args,
 }
 
+impl TransferArgs {
+    pub fn is_payroll(&self) -> bool {
+        self.payroll.is_some()
+    }
+}
+
 #[derive(clap::Args)]
 pub struct AccountArgs {
     change: Change,
@@ -246,15 +252,16 @@ async fn sign_and_send(
         None => client.sign(action)?,
     };
     let (request, taken_ms) = (&signed.request, unix_ms());
-    let checked = session.check_clock(&client, submitter).await.and_then(|()| {
-        let ahead_ms = request.key.id.time_ms().saturating_sub(unix_ms());
-        ensure!(
-            ahead_ms <= IdempotencyKey::LIFETIME_MS,
-            "this machine's clock is {} s behind the key's time, so this call sent nothing",
-            ahead_ms / 1_000
-        );
-        Ok(())
-    });
+    let checked =
+        Session::check_clock(&client, submitter, session.patience()).await.and_then(|()| {
+            let ahead_ms = request.key.id.time_ms().saturating_sub(unix_ms());
+            ensure!(
+                ahead_ms <= IdempotencyKey::LIFETIME_MS,
+                "this machine's clock is {} s behind the key's time, so this call sent nothing",
+                ahead_ms / 1_000
+            );
+            Ok(())
+        });
     if let Err(refusal) = checked {
         // A key that has been used has its outcome, whatever the clocks say now.
         let found = session.deadline.unless_passed(client.find(request.key));

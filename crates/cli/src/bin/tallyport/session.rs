@@ -7,10 +7,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures::{
+    FutureExt,
+    future::{select_ok, try_join_all},
+};
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{Client, Config, Credentials, Error, Heights, format_mark};
-use tallyport_protocol::{AccountId, CooperativeId, Network};
-use tokio::time::timeout;
+use tallyport_protocol::{AccountId, CooperativeId, Network, ShardId};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     answer::{Answer, Verdict, warn},
@@ -21,6 +25,8 @@ use crate::{
 
 pub const DEFAULT_DIR: &str = "./tallyport-dev";
 
+const ASKING_PAUSE: Duration = Duration::from_millis(100);
+
 #[derive(clap::Args)]
 #[group(id = "session")]
 pub struct Args {
@@ -30,8 +36,8 @@ pub struct Args {
     /// Use this cooperative's key and no other [default: whichever keys in DIR are needed]
     #[arg(long = "as", value_name = "COOP", display_order = 91)]
     only: Option<u32>,
-    /// End the whole command within this time. Without it, a payroll, a statement, an audit or work
-    /// on the archive takes as long as it needs, and the default is for each of its waits
+    /// How long to wait for the network. A payroll, a statement, an audit or work on the archive
+    /// goes on for as long as it gets answers
     #[arg(long, value_name = "SECONDS", default_value = "15", display_order = 92)]
     #[arg(value_parser = parse_timeout)]
     timeout: Duration,
@@ -60,7 +66,32 @@ impl Session {
 
     /// How long to wait for something that the command can go on without, so that the rest has time too.
     pub fn patience(&self) -> Duration {
-        self.deadline.left().map_or(self.timeout, |left| left / 2)
+        self.deadline.patience(self.timeout)
+    }
+
+    /// Does `work`, however long it takes, unless no replica of one of these shards answers within the timeout.
+    pub async fn unless_silent<T>(
+        &self,
+        client: &Client,
+        shards: impl IntoIterator<Item = ShardId>,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let hear = async |shard: ShardId| {
+            // Most work has ended by then, and asks nobody.
+            sleep(self.timeout / 2).await;
+            let asking = async {
+                let ask = |replica| client.status(replica).boxed();
+                while select_ok(shard.replicas().map(ask)).await.is_err() {
+                    sleep(ASKING_PAUSE).await;
+                }
+            };
+            timeout(self.timeout / 2, asking).await.or(Err(Error::Unavailable(shard)))
+        };
+        tokio::select! {
+            biased;
+            done = work => done,
+            Err(silence) = try_join_all(shards.into_iter().map(hear)) => Err(silence),
+        }
     }
 
     pub fn network(&self) -> &Network {
@@ -114,8 +145,12 @@ impl Session {
     }
 
     /// Fails if this machine's clock is wrong, since ids made by it could never run.
-    pub async fn check_clock(&self, client: &Client, cooperative: CooperativeId) -> Result<()> {
-        let checked = timeout(self.patience(), client.check_clock(cooperative)).await;
+    pub async fn check_clock(
+        client: &Client,
+        cooperative: CooperativeId,
+        patience: Duration,
+    ) -> Result<()> {
+        let checked = timeout(patience, client.check_clock(cooperative)).await;
         checked
             .unwrap_or(Ok(()))
             .map_err(|wrong| anyhow!("this machine's {wrong}. This call sent nothing"))

@@ -92,10 +92,13 @@ pub async fn run(Args { whose, after, from, before, limit, session }: Args) -> R
             sleep(PULSE_PAUSE).await;
         }
     };
-    let is_fresh = timeout(session.patience(), pulse).await.is_ok();
-    let read = read(&client, whose.cooperative, selection, limit.get()).await;
-    let Page { entries, next: through, latest, height } = match read {
-        Ok(page) => page,
+    let reading = async {
+        let is_fresh = timeout(session.timeout, pulse).await.is_ok();
+        Ok((is_fresh, read(&client, whose.cooperative, selection, limit.get()).await?))
+    };
+    let read = session.unless_silent(&client, [shard], reading).await;
+    let (is_fresh, Page { entries, next: through, latest, height }) = match read {
+        Ok(read) => read,
         Err(error @ Error::TooOld { resume_after, .. }) => {
             return Ok(Answer::error(Verdict::Negative, error)
                 .field("resume_after", resume_after)

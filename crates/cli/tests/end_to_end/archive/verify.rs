@@ -21,7 +21,7 @@ fn archived(scratch: &Scratch) -> Past {
 fn flaws(scratch: &Scratch, file: &Path, damage: impl FnOnce()) -> Value {
     let sound = fs::read(file);
     damage();
-    let found = scratch.json("archive verify --timeout 20", 1);
+    let found = scratch.json("archive verify --timeout 0.01", 1);
     sound.map_or_else(|_| fs::remove_file(file), |bytes| fs::write(file, bytes)).unwrap();
     assert_eq!(found["whole"], false);
     found["shards"][0]["flaws"].clone()

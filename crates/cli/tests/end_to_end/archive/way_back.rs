@@ -224,7 +224,7 @@ fn a_shard_is_not_rebuilt_while_anything_shows_that_it_went_further() {
     assert_eq!(last_entries(rebuild(all)), 3);
 
     ShardId(1).replicas().take(3).for_each(|id| scratch.replicas().kill(id).unwrap());
-    let silent = scratch.run("archive rebuild --shard 0 --archive sound --out none --timeout 20");
+    let silent = scratch.run("archive rebuild --shard 0 --archive sound --out none --timeout 1");
     silent.exits(3).says("shard 1 makes no blocks");
 }
 

@@ -150,6 +150,10 @@ fn a_gateway_that_was_down_too_brings_the_proof_of_the_fork() {
     eventually("there is an alarm", || figure(&scratch, 0, "forked") == Some(1));
     let log = fs::read_to_string(replicas.folder().log_path(ShardId(0).replica(0))).unwrap();
     assert!(log.contains("the shard has forked"));
+    scratch.shell("mkdir own && echo notes > own/0.fork").exits(0);
+    scratch.run("status --proofs own").says("holds something else");
+    assert_eq!(fs::read_to_string(scratch.path("own/0.fork")).unwrap(), "notes\n");
+    scratch.json("status --proofs proofs", 1);
     let status = scratch.json("status --proofs proofs", 1);
     let verdict = scratch.json("verify proofs/0.fork", 1);
     assert_eq!(verdict["valid"], true);

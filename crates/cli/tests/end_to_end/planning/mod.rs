@@ -38,6 +38,17 @@ fn seven_sites_of_two_machines_survive_any_two_sites() {
 }
 
 #[test]
+fn a_plan_says_when_the_spread_makes_the_load_uneven() {
+    let scratch = Scratch::new();
+    let flags = "--shards 40 --cooperatives 40";
+    let mut sites = Vec::from_iter(SEVEN.iter().flat_map(|site| [site; 2]));
+    assert!(!plan(&scratch, "site", &sites, flags).exits(0).stdout.contains("even load"));
+    sites[1] = &"g";
+    let uneven = plan(&scratch, "site", &sites, flags).exits(0);
+    uneven.says("m0 has 40 replicas where its share by cores is 20");
+}
+
+#[test]
 fn names_that_differ_by_case_or_spaces_are_one_site_or_region() {
     let scratch = Scratch::new();
     for spellings in [

@@ -36,9 +36,6 @@ pub const CSV: &str = "closing.csv";
 
 pub const TABLE: &str = "balances.parquet";
 
-/// All that is written here.
-pub const FILES: [&str; 2] = [TABLE, CSV];
-
 const BALANCES: [(&str, Kind); 10] = [
     ("account", Text),
     ("cooperative", Number),

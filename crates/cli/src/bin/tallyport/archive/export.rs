@@ -8,7 +8,6 @@
 use std::{
     fs,
     future::ready,
-    io::ErrorKind,
     path::{Path, PathBuf},
     pin::pin,
 };
@@ -36,10 +35,20 @@ use super::{
     walk::{self, Pruned},
 };
 use crate::{
-    answer::{Answer, Verdict, keyword},
+    answer::{Answer, Verdict, keyword, note},
     layout::{quoted, table},
     output::{self, Kind},
 };
+
+/// All that an export may write. The extent comes first, so that it never stands beside another export's tables.
+const FILES: [&str; 6] = [
+    extent::FILE,
+    "entries.parquet",
+    "outcomes.parquet",
+    "legs.parquet",
+    closing::TABLE,
+    closing::CSV,
+];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -96,13 +105,7 @@ pub async fn run(args: Args) -> Result<Answer> {
     }
     fs::create_dir_all(&args.out)
         .with_context(|| format!("cannot create {}", args.out.display()))?;
-    for name in ["entries.parquet", "outcomes.parquet", "legs.parquet", extent::FILE]
-        .into_iter()
-        .chain(closing::FILES)
-    {
-        let kind = if name == closing::CSV { Kind::Balances } else { Kind::Export };
-        kind.check(&args.out.join(name))?;
-    }
+    FILES.iter().try_for_each(|&name| kind_of(name).check(&args.out.join(name)))?;
     check_formats(&args.out)?;
     let answer = if args.balances_only {
         balances(&source, &args.out, only).await?
@@ -129,7 +132,7 @@ async fn balances(source: &Source, out: &Path, only: Option<CooperativeId>) -> R
         };
         closing.add(&ledger)?;
     }
-    remove_earlier(out)?;
+    clear(out, true)?;
     let headline = format!("{}  to {}.", keyword(Verdict::Success, "Exported"), out.display());
     let shards = Vec::from_iter(source.archives.iter().map(Archive::shard));
     let answer = Answer::new(Verdict::Success, headline, json!({ "shards": shards }));
@@ -144,6 +147,7 @@ async fn period(source: &Source, args: &Args, only: Option<CooperativeId>) -> Re
         network: network.id(),
         cooperative: only,
         from_ms: args.from.or(earlier.as_ref().map(|it| it.from_ms)).unwrap_or(0),
+        whole_from_ms: 0,
         until_ms: args.until.unwrap_or(u64::MAX),
         open_segments: source.archives.iter().map(|archive| (archive.shard(), 0)).collect(),
     };
@@ -202,7 +206,8 @@ async fn period(source: &Source, args: &Args, only: Option<CooperativeId>) -> Re
         }
     }
     bar.finish_and_clear();
-    remove_earlier(out)?;
+    extent.whole_from_ms = whole_from_ms;
+    clear(out, Extent::read(out).is_ok_and(|there| extent.covers(&there)))?;
     let files = tables.finish()?;
     extent.write(out)?;
 
@@ -241,16 +246,23 @@ fn check_formats(out: &Path) -> Result<()> {
     check().with_context(|| format!("cannot write an export to {}", path.display()))
 }
 
-/// Removes what an earlier export left in the folder and this one may not replace.
-fn remove_earlier(out: &Path) -> Result<()> {
-    let csv = out.join(closing::CSV);
-    if let Ok(earlier) = output::read(&csv) {
-        Kind::Balances.set_aside(&csv, &earlier)?;
-    }
-    for path in closing::FILES.into_iter().chain([extent::FILE]).map(|name| out.join(name)) {
-        match fs::remove_file(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            removed => removed.with_context(|| format!("cannot remove {}", path.display()))?,
+fn kind_of(name: &str) -> Kind {
+    if name == closing::CSV { Kind::Balances } else { Kind::Export }
+}
+
+/// Takes an earlier export out of the way. Unless this one has all of its rows it is kept, since the archive
+/// may have been pruned of them, or be another network's. A network may have opened from its closing balances.
+fn clear(out: &Path, is_covered: bool) -> Result<()> {
+    for name in FILES {
+        let path = out.join(name);
+        let Ok(earlier) = output::read(&path) else { continue };
+        let failure = || format!("cannot clear away {}", path.display());
+        if is_covered && name != closing::CSV {
+            fs::remove_file(&path).with_context(failure)?;
+        } else if let Some(aside) =
+            kind_of(name).set_aside(&path, &earlier).with_context(failure)?
+        {
+            note(format!("The earlier {name} is now {}.", aside.display()));
         }
     }
     Ok(())

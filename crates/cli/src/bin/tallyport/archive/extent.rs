@@ -20,6 +20,9 @@ pub struct Extent {
     pub cooperative: Option<CooperativeId>,
     /// The start of the first export's period.
     pub from_ms: u64,
+    /// From when this export's own tables are whole.
+    #[serde(default)]
+    pub whole_from_ms: u64,
     pub until_ms: u64,
     /// Each shard's first segment that had not ended.
     pub open_segments: BTreeMap<ShardId, u64>,
@@ -54,6 +57,13 @@ impl Extent {
             "--after names an export of other shards or cooperatives: give the same flags"
         );
         Ok(())
+    }
+
+    /// Whether its tables have all that another's have.
+    pub fn covers(&self, earlier: &Self) -> bool {
+        self.check_same(earlier).is_ok()
+            && self.whole_from_ms <= earlier.whole_from_ms
+            && self.reaches(earlier)
     }
 
     /// Whether it reaches as far as another, in time and in every shard.

@@ -29,7 +29,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tallyport::{durable, folder::NetworkFolder};
 use tallyport_archive::{Archive, ArchiveError, StoreFailure};
-use tallyport_client::health::survey_shard;
+use tallyport_client::{PULSE_PATIENCE, health::survey_shard};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{Header, Network, QUORUM, Receipt, Resume, encode, format};
 use tallyport_replica::backup::{Findings, Rebuilt};
@@ -148,7 +148,8 @@ pub async fn run(args: Args) -> Result<Answer> {
                     let aware = health.statuses().filter(|it| it.resumes == ours).count();
                     unaware = unaware.or((aware < QUORUM).then_some((shard, aware)));
                 }
-                running = latest_state(&session, shard).await?;
+                running =
+                    latest_state(&session, shard, session.timeout.max(PULSE_PATIENCE)).await?;
                 running.as_ref()
             }
         };
@@ -271,15 +272,15 @@ fn new_resume(folder: &NetworkFolder, header: &Header, given: &[Voucher]) -> Res
 
 fn publish(folder: &NetworkFolder, lost: &[Lost], args: &Args) -> Result<Answer> {
     let (network, Args { out, confirm, voucher, .. }) = (folder.network(), args);
+    let backup_of = |shard| out.join(format!("{shard}.backup"));
     if out.is_dir() {
         Kind::Manifest.check(&out.join("network.toml"))?;
+        let mut shards = lost.iter().map(|it| it.rebuilt.ledger.header().shard);
+        shards.try_for_each(|shard| Kind::Backup.check(&backup_of(shard)))?;
     }
     let headers = lost.iter().filter(|_| !confirm).map(|it| it.rebuilt.ledger.header());
     let resumes = headers.map(|it| new_resume(folder, it, voucher)).collect::<Result<Vec<_>>>()?;
     durable::create_folder(out).with_context(|| format!("cannot create {}", out.display()))?;
-    let write = |path: &PathBuf, bytes: &[u8]| {
-        durable::replace(path, bytes).with_context(|| format!("cannot write {}", path.display()))
-    };
     let (manifest, is_settled) =
         (out.join("network.toml"), *confirm || lost.len() == network.shards().len());
     let resumed = network.resumed(resumes)?;
@@ -298,9 +299,9 @@ fn publish(folder: &NetworkFolder, lost: &[Lost], args: &Args) -> Result<Answer>
     let (mut answer, mut shards) = (Answer::new(Verdict::Success, headline, json!({})), Vec::new());
     for Lost { rebuilt: Rebuilt { ledger, backup, .. }, missing_segments } in lost {
         let &Header { shard, height, time_ms, .. } = ledger.header();
-        let path = out.join(format!("{shard}.backup"));
+        let path = backup_of(shard);
         if is_settled {
-            write(
+            Kind::Backup.write(
                 &path,
                 &[encode(&resumed.signing_id(shard, u64::MAX)), backup.to_file()].concat(),
             )?;

@@ -9,7 +9,7 @@ use tallyport_archive::{Archive, ArchiveError, Location, MemoryStore, Store, Sto
 use tallyport_ledger::Ledger;
 use tallyport_protocol::ShardId;
 use tallyport_replica::backup::Findings;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     answer::Answer,
@@ -76,7 +76,7 @@ impl Source {
     pub async fn state(&self, archive: &Archive) -> Result<(Option<Ledger>, Findings)> {
         let findings = Findings::of(std::slice::from_ref(archive), &mut rand::rng()).await?;
         let ledger = if self.is_live {
-            latest_state(&self.session, archive.shard()).await?
+            latest_state(&self.session, archive.shard(), self.session.timeout).await?
         } else {
             findings.rebuilt.as_ref().map(|rebuilt| rebuilt.ledger.clone())
         };
@@ -87,7 +87,7 @@ impl Source {
     /// the segments by a moment, so this waits for the last of them.
     pub async fn anchor(&self, archive: &Archive) -> Result<(Option<Ledger>, Findings)> {
         let (ledger, findings) = self.state(archive).await?;
-        let deadline = Instant::now() + self.session.patience();
+        let deadline = Instant::now() + self.session.timeout;
         if let Some(last) =
             ledger.as_ref().and_then(|it| it.catalog().open_segment().checked_sub(1))
         {
@@ -142,14 +142,20 @@ fn named(shards: &[ShardId]) -> String {
     format!("{} {numbers}", if shards.len() == 1 { "shard" } else { "shards" })
 }
 
-/// A shard's state as of a block that it makes after this call, unless it makes none.
-pub async fn latest_state(session: &Session, shard: ShardId) -> Result<Option<Ledger>> {
-    let (client, deadline) = (session.connect_as_auditor()?, Instant::now() + session.patience());
-    while client.pulse(shard).await.is_err() {
-        if Instant::now() >= deadline {
-            return Ok(None);
+/// A shard's state as of a block that it makes after this call, unless it makes none in time.
+pub async fn latest_state(
+    session: &Session,
+    shard: ShardId,
+    patience: Duration,
+) -> Result<Option<Ledger>> {
+    let client = session.connect_as_auditor()?;
+    let pulse = async {
+        while client.pulse(shard).await.is_err() {
+            sleep(POLL).await;
         }
-        sleep(POLL).await;
+    };
+    if timeout(patience, pulse).await.is_err() {
+        return Ok(None);
     }
     Ok(client.state(shard).await.ok())
 }

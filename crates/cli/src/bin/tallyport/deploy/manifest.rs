@@ -1,6 +1,6 @@
 //! `tallyport deploy plan` and `assemble`: the two steps that anyone can do, since they see no secret.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, num::NonZero, path::PathBuf};
 
 use anyhow::Result;
 use clap::ArgMatches;
@@ -92,7 +92,27 @@ pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
     });
     Ok(Answer::new(Verdict::Success, headline, json)
         .paragraph(format!("{money}\n{survival}"))
+        .paragraph(overload(&plan, &list).unwrap_or_default())
         .paragraph(table("lll", &hosts)))
+}
+
+/// Tells of the busiest machine, if it has more than its cores' share of the replicas, rounded up.
+fn overload(plan: &Plan, machines: &[Machine]) -> Option<String> {
+    let mut loads = BTreeMap::<_, u64>::new();
+    plan.replicas.iter().for_each(|seat| *loads.entry(seat.host()).or_default() += 1);
+    let cores = |it: &Machine| u64::from(it.cores.map_or(1, NonZero::get));
+    let all_cores: u64 = machines.iter().map(cores).sum();
+    let shares = machines.iter().filter_map(|it| {
+        let share = (plan.replicas.len() as u64 * cores(it)).div_ceil(all_cores);
+        Some((&it.host, *loads.get(&*it.host)?, share))
+    });
+    let (host, load, share) = shares.max_by(|a, b| (a.1 * b.2).cmp(&(b.1 * a.2)))?;
+    (load > share).then(|| {
+        format!(
+            "The spread comes before an even load, so {host} has {load} replicas where its share \
+             by cores is {share}.\nTo even that out, add machines or cores in its site."
+        )
+    })
 }
 
 /// A row for each machine: its site, its host and its replicas.

@@ -12,15 +12,16 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use serde_json::json;
 use tallyport::{deploy::Supervisor, folder::NetworkFolder, local::LocalNetwork};
 use tallyport_client::{Client, PULSE_PATIENCE};
 use tallyport_protocol::{QUORUM, REPLICAS, ReplicaId};
+use tokio::time::{sleep, timeout_at};
 
 use crate::{
     answer::{Answer, Format, Verdict, keyword},
-    deadline::{Deadline, parse_timeout},
+    deadline::parse_timeout,
     layout::count,
 };
 
@@ -34,8 +35,7 @@ pub struct Args {
     /// Go on even if one other replica of a shard is out, which leaves it none to spare
     #[arg(long)]
     degraded: bool,
-    /// End the whole command within this time. Without it, the default is how long to wait for each
-    /// shard to be whole, and then for its replica to lead a block
+    /// How long to wait for each shard to be whole, and then for its replica to lead a block
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = parse_timeout)]
     timeout: Duration,
 }
@@ -86,15 +86,15 @@ async fn restart(local: &LocalNetwork, me: ReplicaId, args: &Args) -> Result<Dur
 }
 
 /// Waits until `needed` of these replicas have each led a final block within one round of asking, or
-/// else names those that did not in the last round for which there is time.
+/// else names those that did not in the last whole round. The first is always whole.
 async fn until_leading(
     client: &Client,
     replicas: &[ReplicaId],
     needed: usize,
     timeout: Duration,
 ) -> Result<(), String> {
-    let began = Instant::now();
-    loop {
+    let deadline = tokio::time::Instant::now() + timeout;
+    let round = async || {
         let ask = |&id| async move { (id, client.next_block_of(id, PULSE_PATIENCE).await) };
         let (mut answers, mut out) =
             (FuturesUnordered::from_iter(replicas.iter().map(ask)), replicas.to_vec());
@@ -104,9 +104,13 @@ async fn until_leading(
                 return Ok(());
             }
         }
-        if Deadline::given().left().map_or(began.elapsed() >= timeout, |it| it < PULSE_PATIENCE) {
-            return Err(Vec::from_iter(out.iter().map(ReplicaId::to_string)).join(" and "));
-        }
-        tokio::time::sleep(ASKING_PAUSE).await;
+        Err(Vec::from_iter(out.iter().map(ReplicaId::to_string)).join(" and "))
+    };
+    let mut last = round().await;
+    while last.is_err() {
+        let next = sleep(ASKING_PAUSE).then(|()| round());
+        let Ok(next) = timeout_at(deadline, next).await else { break };
+        last = next;
     }
+    last
 }

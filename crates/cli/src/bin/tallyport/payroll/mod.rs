@@ -132,8 +132,9 @@ async fn pay(
 
     let payrolls = session.memory.payrolls()?;
     let since_ms = made_ms.map(|made_ms| made_ms.saturating_sub(KEY_MARGIN_MS));
-    let begun = Payer::begin(&client, plan, &payrolls, since_ms, session.timeout);
-    let Some(begun) = session.deadline.unless_passed(begun).await else {
+    let shards = shards::Remote::new(&client, session.timeout);
+    let begun = Payer::begin(&shards, plan, &payrolls, since_ms, session.timeout);
+    let Some(begun) = shards.unless_stalled(begun).await else {
         let late = anyhow!("the ledger did not show within {:?} what is paid", session.timeout);
         return Err(Stop::Failure(late));
     };
@@ -146,14 +147,15 @@ async fn pay(
         |payer: &Payer<_>| payer.record.payments.iter().any(|it| it.progress.may_have_paid());
     let paid_before = payer.paid();
     if paid_before.contains(&false) {
-        session.check_clock(&client, plan.sheet.lines[0].from.cooperative).await?;
+        let patience = shards.deadline().patience(session.timeout);
+        Session::check_clock(&client, plan.sheet.lines[0].from.cooperative, patience).await?;
         let is_due = made_ms < Some(unix_ms() + KEY_MARGIN_MS / 2);
         is_due.then_some(()).context("by this machine's clock the key's time has yet to come")?;
     }
 
     let style = ProgressStyle::with_template("{bar:28.green} {pos}/{len} transfers")?;
     let bar = ProgressBar::new(plan.transfers.len() as u64).with_style(style);
-    let paying = session.deadline.unless_passed(payer.pay(args.retry_declined, &bar));
+    let paying = shards.unless_stalled(payer.pay(args.retry_declined, &bar));
     let paying = async { paying.await.unwrap_or(Err(Stop::Doubt(Doubt::Timeout))) };
     let paid = Interrupt::catch()?.unless_raised(paying).await;
     bar.finish_and_clear();

@@ -1,6 +1,6 @@
 //! All that a payroll asks of the network and of the clock, so that it can be run against simulated ones.
 
-use std::time::Duration;
+use std::{cell::Cell, future::pending, time::Duration};
 
 use tallyport_client::{
     Client, Error, Page, Patience, Selection, Statement, health::survey_shard, unix_ms,
@@ -9,6 +9,8 @@ use tallyport_protocol::{
     Action, CooperativeId, Network, Receipt, Request, RequestKey, ShardId, SignedRequest, Transfer,
 };
 use tokio::time::sleep;
+
+use crate::deadline::Deadline;
 
 const PAGE_ENTRIES: usize = 16_384;
 
@@ -65,9 +67,43 @@ pub trait Shards {
     async fn settle(&self, signed: &SignedRequest) -> Result<Receipt, Error>;
 }
 
-impl Shards for Client {
+/// The real shards. A run on a stalled one would wait in vain several times over, so it has a deadline
+/// until it first gets anywhere. From then on it takes as long as it needs, and each wait has its own.
+pub struct Remote<'a> {
+    client: &'a Client,
+    deadline: Cell<Deadline>,
+}
+
+impl<'a> Remote<'a> {
+    pub fn new(client: &'a Client, timeout: Duration) -> Self {
+        Self { client, deadline: Cell::new(Deadline::NONE.or_in(timeout)) }
+    }
+
+    pub fn deadline(&self) -> Deadline {
+        self.deadline.get()
+    }
+
+    /// Does `work`, unless the deadline comes first.
+    pub async fn unless_stalled<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let passed = async {
+            self.deadline().unless_passed(pending::<()>()).await;
+            self.deadline().left()
+        };
+        tokio::select! {
+            biased;
+            done = work => Some(done),
+            Some(_) = passed => None,
+        }
+    }
+
+    fn note_progress(&self) {
+        self.deadline.set(Deadline::NONE);
+    }
+}
+
+impl Shards for Remote<'_> {
     fn network(&self) -> &Network {
-        Self::network(self)
+        self.client.network()
     }
 
     fn now_ms(&self) -> u64 {
@@ -79,19 +115,19 @@ impl Shards for Client {
     }
 
     fn sign(&self, request: Request) -> Result<SignedRequest, Error> {
-        self.sign_request(request, &[].into())
+        self.client.sign_request(request, &[].into())
     }
 
     async fn has_pulse(&self, shard: ShardId) -> bool {
-        self.pulse(shard).await.is_ok()
+        self.client.pulse(shard).await.inspect(|_| self.note_progress()).is_ok()
     }
 
     async fn survey(&self, shard: ShardId) {
-        survey_shard(self, shard).await;
+        survey_shard(self.client, shard).await;
     }
 
     async fn latest(&self, cooperative: CooperativeId) -> Result<Statement, Error> {
-        self.statement(cooperative, u64::MAX).await
+        self.client.statement(cooperative, u64::MAX).await
     }
 
     async fn read(
@@ -100,10 +136,11 @@ impl Shards for Client {
         mut selection: Selection,
         mut reader: impl FnMut(&Page) -> bool,
     ) -> Result<(), Error> {
-        let statements = self.statements(cooperative, ())?;
+        let statements = self.client.statements(cooperative, ())?;
         let mut page = statements.page(&selection, PAGE_ENTRIES).await?;
         let latest = page.latest;
         while reader(&page) && page.next < latest {
+            self.note_progress();
             selection.after = page.next;
             page = statements.page(&selection, PAGE_ENTRIES).await?;
         }
@@ -112,7 +149,7 @@ impl Shards for Client {
 
     async fn find(&self, key: RequestKey) -> Result<Option<Receipt>, Error> {
         loop {
-            match Self::find(self, key).await {
+            match self.client.find(key).await {
                 Err(Error::Refused) => sleep(BACK_OFF).await,
                 Err(Error::NeverDecided(_) | Error::Unknown { too_old: true, .. }) => {
                     return Ok(None);
@@ -124,9 +161,9 @@ impl Shards for Client {
 
     async fn settle(&self, signed: &SignedRequest) -> Result<Receipt, Error> {
         loop {
-            match Self::settle(self, signed.clone(), Patience::default()).await {
+            match self.client.settle(signed.clone(), Patience::default()).await {
                 Err(Error::Refused) => sleep(BACK_OFF).await,
-                answer => return answer,
+                answer => return answer.inspect(|_| self.note_progress()),
             }
         }
     }
