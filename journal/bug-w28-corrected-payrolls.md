@@ -23,7 +23,7 @@ A debit does not name its payee.
 
 A file that lacks a paid payment is refused. It may have changed that line's amount, and paying the new line would pay that person twice.
 
-The price: last month's file with one new line, under last month's name, pays only that line. The answer's first line says so, with the date.
+The price: last month's file with one new line, under last month's `--name`, pays only that line. The answer's first line says so, with the date.
 
 ## A corrected copy, or next month's payroll
 
@@ -41,3 +41,23 @@ Both share most lines with the last payroll, and nothing in the files tells them
 Scoping the ids by payer would have changed the ids of payrolls that were begun. Instead a debit of an account that pays nothing in the file is ignored, and a chain steps over
 another employer's commit. If that debit paid the very same line, the file is refused, since only its payer was edited. Two employers who pay line by line under one name still
 take turns by the minute.
+
+## Independent review
+
+A language model that had not written the fix followed each message's advice, and counted the money.
+
+**The advice paid twice.** `july.csv` paid one line and had one declined, and `rest.csv` paid the correction. The whole corrected file was then refused as a copy, with the
+advice to add `--name rest.csv`. That paid the first line again. The corrected `july.csv` would likewise pay the correction again. Now a file that several payrolls have paid is sent to none of them.
+
+**A newcomer left everyone else unpaid.** Next month's `wages.csv` with one more line paid that line, said "3 of 3 lines committed", and exited 0. Release 0.1.0 had refused it.
+
+| Rule for a changed file that has no `--name` | Verdict |
+|---|---|
+| Always ask for the name | The advice after a decline would lead to a refusal. |
+| Ask once 20 days have passed | It misses a weekly payroll. |
+| Compare with this machine's record | It misses another machine. The claim of the minute that last paid has the plan's digest, and takes one lookup. |
+| **Ask, unless it has dropped a line that was declined in the last 20 days** | Left over is next week's file that corrects last week's decline, which is the same bytes as the correction. |
+
+The random tests now add the name when they are told to. Without that, 84 of 1,000 seeds ended with a whole file that was refused after its draft had paid.
+
+Read and left: a file in which the paying account was changed is another employer's, unless a paid line has kept its place.

@@ -33,7 +33,9 @@ fn days_later_and_without_a_record_a_decline_stands_and_a_correction_pays_only_t
 
     let _dev = scratch.dev_with_clock("--no-gateways", "+41d");
     write(&scratch, "pay.csv", "0:1,1:1,100\n0:1,1:99,20\n0:1,1:2,3\n");
-    let corrected = later(pay, "+41d").exits(1).json();
+    // By now it may be next month's file.
+    assert!(later(pay, "+41d").exits(2).stdout.contains("--name pay.csv"));
+    let corrected = later(&format!("{pay} --name pay.csv"), "+41d").exits(1).json();
     assert_eq!([&corrected["paid_before"], &corrected["paid_now"]], [1, 1]);
     assert_eq!(corrected["lines"][1]["id"], first["lines"][2]["id"]);
     later(&format!("{pay} --retry-declined"), "+41d").exits(0);
@@ -63,6 +65,39 @@ fn a_repeat_says_first_that_it_paid_nothing_and_a_corrected_copy_is_refused() {
         scratch.run(&pay("july-2.csv")).exits(2).says(&format!("{payer}-july.csv"));
         assert_eq!(scratch.balance(payer), (OPENING - 120, 0));
     }
+}
+
+#[test]
+fn next_weeks_file_of_the_same_name_does_not_pay_the_newcomer_alone() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let pay = "transfer --csv pay.csv --line-by-line";
+    write(&scratch, "pay.csv", "0:1,1:1,100\n0:1,1:2,20\n");
+    scratch.run(pay).exits(0);
+    write(&scratch, "pay.csv", "0:1,1:3,3\n0:1,1:1,100\n0:1,1:2,20\n");
+    for _ in 0..2 {
+        scratch.run(pay).exits(2).says("--name pay.csv").says("A new --name");
+        lose_records(&scratch);
+    }
+    assert_eq!(scratch.json(&format!("{pay} --name week-2"), 0)["paid_now"], 3);
+    assert_eq!(scratch.balance("0:1"), (OPENING - 243, 0));
+}
+
+#[test]
+fn a_file_that_two_payrolls_have_paid_between_them_is_sent_to_neither() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let pay = |file: &str| scratch.run(&format!("transfer --line-by-line --csv {file}"));
+    write(&scratch, "july.csv", "0:1,1:1,100\n0:1,1:99,20\n");
+    pay("july.csv").exits(1);
+    write(&scratch, "rest.csv", "0:1,1:2,20\n");
+    pay("rest.csv").exits(0);
+    for file in ["final.csv", "july.csv"] {
+        write(&scratch, file, "0:1,1:1,100\n0:1,1:2,20\n");
+        let refused = pay(file).exits(2).says("Take out");
+        assert!(!refused.stderr.contains("add --name"), "{}", refused.stderr);
+    }
+    assert_eq!(scratch.balance("0:1"), (OPENING - 120, 0));
 }
 
 #[test]

@@ -121,6 +121,16 @@ impl Claims {
     }
 }
 
+/// Whether the ledger shows that the name stood for another plan in a minute.
+pub async fn was_anothers<S: Shards>(
+    trail: &Trail<'_, S>,
+    payer: CooperativeId,
+    minute: u64,
+) -> Result<bool, Stop> {
+    let claim = of_name(trail, payer, minute);
+    Ok(trail.shards.find(claim.key).await?.is_some_and(|first| first.request != claim))
+}
+
 /// Uses up a link of a transfer's chain. No other run makes the same, so its receipt shows who was first.
 pub fn fence(place: Place, transfer: &Transfer) -> Request {
     withdrawal(submitter(transfer), place, format!("payroll fence {:x}", rand::random::<u128>()))

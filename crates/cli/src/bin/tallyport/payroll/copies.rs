@@ -16,7 +16,7 @@ use super::{
 };
 
 /// A correction comes within days. Next month's payroll, which has many of the same lines, comes later.
-const LATELY_MS: u64 = 20 * 86_400_000;
+pub const LATELY_MS: u64 = 20 * 86_400_000;
 
 /// Each search may hash every line. After this many for one payroll, it is judged by payer, amount and
 /// reference alone whether the file has all of its debits, and by their own lines whether it has any.
@@ -106,8 +106,8 @@ impl<'a> Copies<'a> {
         other.is_repeated = credits.iter().any(|leg| dues.contains(&(leg.account, leg.amount.0)));
     }
 
-    /// The latest payroll of which the file is a copy, and when that last paid.
-    pub fn original(&self) -> Option<(Name, u64)> {
+    /// Each payroll of which the file is a copy, and when that last paid.
+    pub fn originals(&self) -> Vec<(Name, u64)> {
         let sheet = &self.plan.sheet;
         let is_the_beginning = |(place, debit, sum): &(Place, Entry, u128)| {
             let mut sums = sheet.lines.iter().scan(0, |sum, line| {
@@ -123,6 +123,6 @@ impl<'a> Copies<'a> {
         let originals = self.others.iter().filter(|(_, it)| {
             it.is_repeated || it.is_among_lines || it.only.as_ref().is_some_and(is_the_beginning)
         });
-        originals.map(|(&name, it)| (name, it.paid_ms)).max_by_key(|&(_, paid_ms)| paid_ms)
+        originals.map(|(&name, it)| (name, it.paid_ms)).collect()
     }
 }

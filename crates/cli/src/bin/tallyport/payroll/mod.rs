@@ -7,6 +7,7 @@
 //! on this machine keeps receipts, and spares a finished payroll the search. The ledger has the [declines] too.
 
 mod attempts;
+mod changes;
 mod claims;
 mod copies;
 mod dating;

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     attempts::{Attempt, MINUTE_MS, Place},
+    changes,
     claims::{self, Claims, Step},
     declines::{self, is_passing},
     plan::{Plan, submitter},
@@ -68,6 +69,9 @@ impl<'a, S: Shards> Payer<'a, S> {
             }
             trail.catch_up().await?;
             refuse_copy(&trail)?;
+            if !plan.may_repeat {
+                changes::refuse_unasked(&mut trail).await?;
+            }
         }
         let record = Record::open(payrolls, plan)?;
         // Another machine may since have tried again what this one saw aborted.

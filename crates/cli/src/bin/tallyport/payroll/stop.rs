@@ -7,12 +7,12 @@ use tallyport_protocol::{CooperativeId, RequestId};
 use super::attempts::Name;
 use crate::{
     ending::Doubt,
-    layout::{date, quoted},
+    layout::{count, date, quoted},
 };
 
 /// The only advice that names a way to pay again.
 pub const DUE_AGAIN: &str = "A new --name pays every line, those that were paid before too. It is \
-    only for another occasion, such as next month.";
+    only for another occasion, such as next week or month.";
 
 pub enum Stop {
     Refusal(Refusal),
@@ -34,6 +34,10 @@ pub enum Refusal {
     Edited(RequestId),
     /// Some of its payments have been made under another name, whose text this machine may know.
     Copy { of: Name, paid_ms: u64, text: Option<OsString> },
+    /// Several payrolls have made some of its payments, the last at this time.
+    Shared { paid_ms: u64 },
+    /// It has all the lines that its name has paid, and may be a correction or another occasion's.
+    Changed { name: OsString, paid: usize, paid_ms: u64 },
     /// This machine's records show one of those, or the command cannot act for a payer. The text says which.
     Other(String),
 }
@@ -72,6 +76,21 @@ impl fmt::Display for Refusal {
                     "its --key, or else its --name, which is its file's by default".to_owned(),
                     |name| format!("--name {}", quoted(name.as_ref()))
                 ),
+            ),
+            Self::Shared { paid_ms } => write!(
+                f,
+                "the ledger shows that payments of this file were made by several payrolls, last at \
+                 {}.\nTake out every line that the statements show paid for this occasion, and give \
+                 the rest a new --name.\n{DUE_AGAIN}",
+                date(*paid_ms),
+            ),
+            Self::Changed { name, paid, paid_ms } => write!(
+                f,
+                "the file has changed since a payroll of its name paid {} of it, around {}.\nIf it \
+                 is still that payroll, add --name {}. Then only the other lines are paid.\n{DUE_AGAIN}",
+                count(*paid, "line"),
+                date(*paid_ms),
+                quoted(name.as_ref()),
             ),
             Self::Other(text) => f.write_str(text),
         }

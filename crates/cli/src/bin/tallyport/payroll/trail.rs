@@ -152,10 +152,19 @@ impl<'a, S: Shards> Trail<'a, S> {
 
     /// Refuses payments that have been begun under another name and not under this one, unless they may repeat.
     pub fn refuse_copy(&self) -> Result<(), Stop> {
-        let original = self.may_be_copy().then(|| self.copies.original()).flatten();
-        original.map_or(Ok(()), |(of, paid_ms)| {
-            Err(Stop::Refusal(Refusal::Copy { of, paid_ms, text: None }))
-        })
+        let originals = if self.may_be_copy() { self.copies.originals() } else { Vec::new() };
+        let Some(&(of, paid_ms)) = originals.iter().max_by_key(|it| it.1) else { return Ok(()) };
+        // Under the name of one, the file would pay again what only the others have paid.
+        Err(Stop::Refusal(match originals.len() {
+            1 => Refusal::Copy { of, paid_ms, text: None },
+            _ => Refusal::Shared { paid_ms },
+        }))
+    }
+
+    /// When a payroll of another name, of which the file is a copy, last paid.
+    pub async fn last_paid_by_others(&mut self) -> Result<Option<u64>, Error> {
+        self.compare_payees().await?;
+        Ok(self.copies.originals().into_iter().map(|(_, paid_ms)| paid_ms).max())
     }
 
     fn may_be_copy(&self) -> bool {

@@ -56,6 +56,26 @@ async fn a_file_that_shares_a_line_is_a_copy_for_some_days_and_then_next_months_
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_changed_file_is_a_correction_unasked_only_soon_after_a_decline() {
+    for (days, is_correction) in [(0, true), (19, true), (30, false)] {
+        let (world, same, late) = (World::calm(), wage("2:1", 10), wage("2:2", 20));
+        let first = plan("pay.csv", false, &[same, wage("2:99", 20)], true);
+        let next = |is_named| plan("pay.csv", is_named, &[same, late], true);
+        let office = Office::new(&world);
+        let story = async {
+            assert!(!office.run(&first, 0).await);
+            world.set_clocks(days * DAY_MS);
+            assert_eq!(office.run(&next(false), 1).await, is_correction);
+            assert_eq!(world.credits(late.1).len(), usize::from(is_correction));
+            assert!(office.run(&next(true), 1).await);
+            assert!(office.run(&next(false), 2).await);
+        };
+        world.during(story).await;
+        assert_eq!([same, late].map(|it| world.credits(it.1).len()), [1, 1]);
+    }
+}
+
 /// The values are from a record and an answer of release 0.1.0.
 #[test]
 fn a_payroll_has_the_ids_and_the_plan_that_it_always_had() {

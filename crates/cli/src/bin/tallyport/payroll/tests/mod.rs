@@ -19,6 +19,7 @@ use super::{
     paying::Payer,
     plan::Plan,
     sheet::{Line, Sheet},
+    stop::{Refusal, Stop},
 };
 
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -33,12 +34,19 @@ fn plan(name: &str, is_named: bool, payments: &[Payment], by_line: bool) -> Plan
     Plan::new(name.into(), is_named, sheet, by_line).unwrap()
 }
 
+fn with_its_name(unnamed: &Plan) -> Plan {
+    let lines = Vec::from_iter(unnamed.sheet.lines.iter().map(|it| (it.from, it.to, it.amount)));
+    plan(unnamed.name.to_str().unwrap(), true, &lines, unnamed.transfers.len() > 1)
+}
+
 /// The machines that run payrolls.
 struct Office<'a> {
     world: &'a World,
     folder: TempDir,
     /// What a key would say of the first run.
     since_ms: Option<u64>,
+    /// Whether a run that is told to add its `--name` is made again with that.
+    takes_advice: bool,
     /// Each payee that a run which exited 1 called unpaid, with when that run began.
     declines: RefCell<Vec<(AccountId, Instant)>>,
     /// Each transfer that such a run reported as declined, with its payroll's name.
@@ -53,6 +61,7 @@ impl<'a> Office<'a> {
             world,
             folder,
             since_ms: None,
+            takes_advice: false,
             declines: RefCell::default(),
             standing: RefCell::default(),
         }
@@ -85,9 +94,13 @@ impl<'a> Office<'a> {
         }
         let records = self.folder.path().join(machine.to_string());
         fs::create_dir_all(&records).unwrap();
-        let Ok(mut payer) = Payer::begin(&link, plan, &records, self.since_ms, PATIENCE).await
-        else {
-            return false;
+        let mut payer = match Payer::begin(&link, plan, &records, self.since_ms, PATIENCE).await {
+            Ok(payer) => payer,
+            Err(Stop::Refusal(Refusal::Changed { .. })) if self.takes_advice => {
+                let named = with_its_name(plan);
+                return Box::pin(self.run_with(&named, machine, skew_ms, retry_declined)).await;
+            }
+            Err(_) => return false,
         };
         if payer.pay(retry_declined, &ProgressBar::hidden()).await.is_ok() {
             let aborted = payer.record.payments.iter().filter(|payment| payment.is_aborted());

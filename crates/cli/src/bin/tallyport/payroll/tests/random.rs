@@ -72,7 +72,7 @@ async fn play(seed: u64, draw: fn(&mut ChaCha8Rng) -> Files) -> Result<(), Strin
     let Files { payments, plans, complete } = draw(&mut rng);
     let has_key = plans[0].may_repeat && rng.random();
     let since_ms = has_key.then(|| world.now_ms() - KEY_MARGIN_MS);
-    let office = Office { since_ms, ..Office::new(&world) };
+    let office = Office { since_ms, takes_advice: true, ..Office::new(&world) };
 
     let mut start = Duration::ZERO;
     let runs = Vec::from_iter((0..RUNS).map(|number| {
