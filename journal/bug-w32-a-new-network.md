@@ -3,7 +3,7 @@
 **Finding.** A network that opened with another's closing balances said that an old key "never applied, and never will", and advised a new one. A key under a minute old
 was even paid again. Now its manifest has `opened_ms`, and the client neither sends nor looks up an earlier id. The gateway and the commands inherit that one check.
 
-**Status.** Fixed for keys. A payroll without a key is dated by its file, so an old file that was copied since the opening is still paid.
+**Status.** Fixed for keys. Fixed for payrolls on a network that is made with `--successor`. If the planner leaves that out, an old file that was copied since the opening is still paid.
 
 ## Where the date comes from
 
@@ -14,7 +14,7 @@ was even paid again. Now its manifest has `opened_ms`, and the client neither se
 | A date in every new manifest | A network with generated money has no past. Its first minute would lose the final "no" for nothing. |
 | **A date whenever the balances are imported** | The plan has the digest of the closing balances, so it is made after the earlier network has stopped. |
 
-It is hashed only when present, so no existing id changes. A plan that is dated ahead would keep its network from taking requests, so every party checks it against its own clock.
+It is hashed only into the plan's digest. A plan that is dated ahead would keep its network from taking requests, so every party checks it against its own clock.
 
 A payroll's ids are dated by their minute, up to 65 s before they are made. They get two minutes' grace, or no payroll could be paid in a network's first minute.
 
@@ -26,4 +26,21 @@ A name has no date, and a first network cannot be told from a second.
 |---|---|
 | Demand a key on every such network, or for its first month | Safe, but every real deployment imports its balances, so every first payroll would be refused. |
 | Keep a record beside the file, or in the user's home | It misses another machine, as the file's date does, and is one more thing to lose. |
-| **The time when the file was last written** | It catches the file that is simply run again. It allows 2 s, by which some file systems round that time down. |
+| The time when the file was last written | The first fix. It catches only the file that is simply run again, and refused any older file on a trial network. |
+| Carry the old payrolls' names over | The closing export reads no history. A name does not show a renamed copy, and `wages.csv` would be barred for good. |
+| Refuse for some weeks on a successor | A rerun is promised to be safe however much later it comes. |
+| **A network that is planned as a `--successor` always demands a key** | It rests on no file's time, and a cooperative whose entries were pruned has the same rule. |
+
+A planner can forget the flag, so the plan's answer and the export's both name it. A deployed network without it still refuses a file that is older than its plan,
+which costs a first network little, since its plan is days older than its opening. It allows 2 s, by which some file systems round a time down.
+Without them, a first network refused a payroll that a script had written just before the plan. So this is a last warning, and no promise.
+
+## Independent review
+
+A language model that had not written the fix reviewed it, and made the change above.
+
+The date was first hashed into the network's id, so the Python client of release 0.1.0 refused every such manifest. The plan's digest had it already, and so the id
+needs it no more. That alone would have let a second `deploy join` take a manifest without the date, since only the first compares it with the plan. Now each does.
+A `dev` network has no plan, and whoever can edit its manifest has all of its keys.
+
+The advice to give a refused payroll a new key spoke only of the earlier network. A payroll that this one had paid under a key, and that was run again without it, would have been paid twice.

@@ -20,6 +20,8 @@ pub struct Terms {
     pub(crate) csv: Option<Vec<u8>>,
     /// How many accounts that file lists.
     pub listed: usize,
+    /// Whether that file is known to have another network's closing balances.
+    pub successor: bool,
 }
 
 impl Terms {
@@ -74,6 +76,7 @@ impl Terms {
             rules: Rules::new(shards, members),
             csv: None,
             listed: 0,
+            successor: false,
         })
     }
 }

@@ -23,11 +23,10 @@ impl Genesis {
         let Manifest { version, auditor, opening, rules, cooperatives, replicas, .. } = manifest;
         let keys = Vec::from_iter(replicas.iter().map(|replica| replica.key));
         let genesis = (version, auditor, opening, rules, cooperatives, keys);
-        // The tag of `Some` is not zero, so neither field can pass for the hash's padding.
-        let id = match (manifest.plan, manifest.opened_ms) {
-            (None, None) => GENESIS.hash(&genesis),
-            (plan, None) => GENESIS.hash(&(genesis, plan)),
-            (plan, opened_ms) => GENESIS.hash(&(genesis, plan, opened_ms)),
+        let id = match manifest.plan {
+            None => GENESIS.hash(&genesis),
+            // The tag of `Some` is not zero, so no plan can pass for the hash's padding.
+            plan @ Some(_) => GENESIS.hash(&(genesis, plan)),
         };
         let total = opening.total(cooperatives.len()).ok_or_else(|| {
             ManifestError::Invalid("its opening balances add up to more than 2^53 - 1".to_owned())

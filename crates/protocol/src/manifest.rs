@@ -24,8 +24,12 @@ pub struct Manifest {
     pub plan: Option<Digest>,
     /// When its opening balances were taken over, if they come from earlier books. Those may be
     /// another network's, so this one [knows nothing](crate::Network::predates) of earlier ids.
+    /// It is part of the id only through the `plan`, as is the next field.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub opened_ms: Option<u64>,
+    /// Whether those books are known to be another network's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub successor: bool,
     /// The key that may read every account.
     pub auditor: PublicKey,
     /// The opening balances.
@@ -327,6 +331,7 @@ impl Manifest {
             version: VERSION,
             plan: None,
             opened_ms: None,
+            successor: false,
             auditor: keyring.auditor.public(),
             opening,
             rules,

@@ -77,8 +77,8 @@ impl Network {
     /// the caller to check.
     pub fn followed_by(self: &Arc<Self>, manifest: Manifest) -> Result<Self, ManifestError> {
         let before = self.manifest();
-        if (manifest.plan, manifest.opened_ms, &manifest.opening)
-            != (before.plan, before.opened_ms, &before.opening)
+        if (manifest.plan, manifest.opened_ms, manifest.successor, &manifest.opening)
+            != (before.plan, before.opened_ms, before.successor, &before.opening)
         {
             return Err(ManifestError::Altered);
         }

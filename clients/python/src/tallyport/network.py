@@ -173,9 +173,6 @@ class _Manifest(_Table):
     resumes: list[_Resume] = []
 
     def genesis(self) -> bytes:
-        plan = b"" if self.plan is None else _uint(8, 1) + bytes.fromhex(self.plan)
-        if self.opened_ms is not None:
-            plan = (plan or _uint(8, 0)) + _uint(8, 1) + _uint(64, self.opened_ms)
         return (
             _uint(8, self.version)
             + bytes.fromhex(self.auditor)
@@ -183,7 +180,7 @@ class _Manifest(_Table):
             + self.rules.encode()
             + _list([cooperative.encode() for cooperative in self.cooperatives])
             + _list([bytes.fromhex(replica.key) for replica in self.replicas])
-            + plan
+            + (b"" if self.plan is None else _uint(8, 1) + bytes.fromhex(self.plan))
         )
 
 

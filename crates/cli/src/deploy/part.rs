@@ -133,6 +133,7 @@ pub fn assemble(plan: &Plan, parts: &[impl AsRef<Path>], timing: Timing) -> Resu
         version: plan.version,
         plan: Some(plan.digest()),
         opened_ms: plan.opened_ms,
+        successor: plan.successor,
         auditor: keys[&Holder::Auditor],
         opening: plan.opening.clone(),
         rules: plan.rules.clone(),

@@ -128,8 +128,13 @@ pub fn join(
     );
     let followed = Plan::of(network.manifest());
     let last = read_joined(dir)?;
-    if let Some(joined) = last.as_ref().map(Network::id) {
+    if let Some(last) = &last {
+        let (joined, before) = (last.id(), last.manifest());
         ensure!(joined == network.id(), "{} has joined another network, {joined}", dir.display());
+        ensure!(
+            (followed.opened_ms, followed.successor) == (before.opened_ms, before.successor),
+            "the manifest departs from the plan in `opened_ms` or `successor`"
+        );
     } else {
         ensure!(followed.digest() == part.plan, "the manifest departs from the plan");
     }

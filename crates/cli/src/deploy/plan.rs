@@ -25,6 +25,10 @@ pub struct Plan {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[borsh(skip)]
     pub opened_ms: Option<u64>,
+    /// Whether they are known to be another network's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[borsh(skip)]
+    pub successor: bool,
     /// Each cooperative's shard, in order from 0.
     pub cooperatives: Vec<ShardId>,
     /// The opening balances.
@@ -39,11 +43,11 @@ impl Plan {
     /// Places a network on these machines, or says why that cannot be done.
     pub fn new(terms: Terms, machines: &[Machine], first_port: u16) -> Result<Self> {
         let opened_ms = terms.opened_ms();
-        let Terms { shards, cooperatives, opening, rules, .. } = terms;
+        let Terms { shards, cooperatives, opening, rules, successor, .. } = terms;
         let replicas = placement::place(machines, shards, first_port)?;
         let cooperatives = (0..shards).cycle().take(cooperatives as usize).map(ShardId).collect();
         placement::check(&replicas)?;
-        Ok(Self { version: VERSION, opened_ms, cooperatives, opening, rules, replicas })
+        Ok(Self { version: VERSION, opened_ms, successor, cooperatives, opening, rules, replicas })
     }
 
     /// The plan that a manifest would follow, were it a network's first.
@@ -56,6 +60,7 @@ impl Plan {
         Self {
             version: manifest.version,
             opened_ms: manifest.opened_ms,
+            successor: manifest.successor,
             cooperatives: manifest.cooperatives.iter().map(|entry| entry.shard).collect(),
             opening: manifest.opening.clone(),
             rules: manifest.rules.clone(),
@@ -99,8 +104,10 @@ impl Plan {
 
     /// What parts name it by.
     pub fn digest(&self) -> Digest {
-        self.opened_ms
-            .map_or_else(|| PLAN.hash(self), |opened_ms| PLAN.hash(&(self, Some(opened_ms))))
+        match (self.opened_ms, self.successor) {
+            (None, false) => PLAN.hash(self),
+            past => PLAN.hash(&(self, Some(past))),
+        }
     }
 
     /// How many shards it has.

@@ -25,7 +25,7 @@ impl Genesis {
     /// Makes the keys, and gives the replicas consecutive ports on the loopback.
     pub fn new(terms: Terms, first_port: u16) -> Result<Self> {
         let opened_ms = terms.opened_ms();
-        let Terms { shards, cooperatives, opening, rules, csv, .. } = terms;
+        let Terms { shards, cooperatives, opening, rules, csv, successor, .. } = terms;
         let ports = usize::from(shards) * REPLICAS;
         ensure!(
             first_port > 0 && usize::from(first_port) + ports <= 1 << 16,
@@ -33,7 +33,7 @@ impl Genesis {
         );
         let (manifest, keyring) =
             Manifest::generate(shards, cooperatives, opening, rules, first_port, &mut rand::rng());
-        let network = Network::new(Manifest { opened_ms, ..manifest })
+        let network = Network::new(Manifest { opened_ms, successor, ..manifest })
             .context("there can be no such network")?;
         Ok(Self { network, keyring, csv })
     }

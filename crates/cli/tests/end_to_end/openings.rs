@@ -4,7 +4,7 @@ use std::fs;
 
 use tallyport_client::unix_ms;
 
-use crate::{gateway::caller::Caller, harness::Scratch};
+use crate::{deployment::Deployment, gateway::caller::Caller, harness::Scratch};
 
 #[test]
 fn a_key_from_before_the_opening_is_neither_paid_nor_called_unpaid() {
@@ -32,19 +32,61 @@ fn a_key_from_before_the_opening_is_neither_paid_nor_called_unpaid() {
     caller.pay(&format!("{}/rent", unix_ms()), "1:1", "2:1", 100).is(200);
 }
 
+const FILES: &str = "printf 'account,balance\\n1:1,1000\\n2:1,0\\n' > opening.csv
+    printf 'from,to,amount\\n1:1,2:1,100\\n' > old.csv && touch -d yesterday old.csv";
+
 #[test]
-fn a_payroll_from_before_the_opening_is_not_paid_until_it_has_a_new_key() {
+fn a_successor_pays_a_payroll_only_under_a_key_from_after_its_opening() {
     let scratch = Scratch::new();
-    fs::write(scratch.path("opening.csv"), "account,balance\n1:1,1000\n2:1,0\n").unwrap();
-    fs::write(scratch.path("old.csv"), "from,to,amount\n1:1,2:1,100\n").unwrap();
-    scratch.shell("touch -d yesterday old.csv").exits(0);
-    let old_key = format!("{}/wages", unix_ms() - 1);
-    let _dev = scratch.dev("--shards 1 --opening-csv opening.csv --no-gateways");
-    fs::write(scratch.path("new.csv"), "from,to,amount\n1:1,2:1,20\n").unwrap();
-    for flags in ["old.csv", "old.csv --name june", &format!("new.csv --key {old_key}")] {
-        assert_eq!(scratch.json(&format!("transfer --csv {flags}"), 3)["doubt"], "before_opening");
+    scratch.shell(FILES).exits(0);
+    let old_key = format!("--key {}/wages", unix_ms() - 1);
+    let _dev = scratch.dev("--shards 1 --opening-csv opening.csv --successor --no-gateways");
+    scratch.shell("cp old.csv copy.csv").exits(0);
+    for file in ["old.csv", "copy.csv"] {
+        for flags in ["", "--name june", &old_key] {
+            let answer = scratch.json(&format!("transfer --csv {file} {flags}"), 3);
+            assert_eq!(answer["doubt"], "before_opening");
+        }
     }
-    scratch.json("transfer --csv new.csv", 0);
     scratch.json(&format!("transfer --csv old.csv --key {}/wages", unix_ms()), 0);
-    assert_eq!(scratch.balance("2:1"), (120, 0));
+    assert_eq!(scratch.balance("2:1"), (100, 0));
+}
+
+#[test]
+fn a_trial_with_imported_balances_pays_an_older_file() {
+    let scratch = Scratch::new();
+    scratch.shell(FILES).exits(0);
+    let _dev = scratch.dev("--shards 1 --opening-csv opening.csv --no-gateways");
+    scratch.json("transfer --csv old.csv", 0);
+    assert_eq!(scratch.balance("2:1"), (100, 0));
+    scratch.run("dev --opening-csv opening.csv --successor").exits(2).says("without --successor");
+}
+
+#[test]
+fn no_join_takes_another_opening_and_a_deployed_network_doubts_an_older_file() {
+    for flag in ["", "--successor"] {
+        let deployment = Deployment::before("## 1. Plan");
+        let on = |line: &str| deployment.on("", line);
+        on(FILES).exits(0);
+        let plan = "tallyport deploy plan --machines machines.csv --opening-csv opening.csv";
+        on(&format!("{plan} {flag}")).exits(0).says("successor");
+        on("tallyport deploy keygen --dir own --cooperative 0-2 --auditor").exits(0);
+        for host in &deployment.hosts {
+            deployment.on(host, "tallyport deploy keygen --dir $HOST --host $HOST").exits(0);
+        }
+        on("tallyport deploy assemble --round-trip-ms 20 */part.toml").exits(0);
+        let other_kind = if flag.is_empty() { "1i successor = true" } else { "/^successor/d" };
+        for _first_and_later in 0..2 {
+            for edit in ["/^opened_ms/d", "s/^opened_ms.*/opened_ms = 1/", other_kind] {
+                on(&format!("sed '{edit}' network.toml > edited.toml")).exits(0);
+                on("tallyport deploy join --dir own --network edited.toml")
+                    .exits(2)
+                    .says("departs from the plan");
+            }
+            on("tallyport deploy join --dir own").exits(0);
+        }
+        on("tallyport transfer --dir own --csv old.csv")
+            .exits(3)
+            .says("before this network opened");
+    }
 }

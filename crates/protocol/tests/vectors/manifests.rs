@@ -17,12 +17,6 @@ pub fn all(plain: &Network, odd: &Network, resumed: &Network) -> Vec<Value> {
     let refused = |name, edit: fn(&mut Manifest)| case(name, with_true_id(plain, edit), None);
     let planned = |plan| Network::new(Manifest { plan: Some(plan), ..plain.manifest().clone() });
     let planned = planned(Digest([7; 32])).unwrap();
-    let opened = |network: &Network| {
-        let manifest =
-            Manifest { opened_ms: Some(1_800_000_000_000), ..network.manifest().clone() };
-        Network::new(manifest).unwrap()
-    };
-    let (opened, opened_by_plan) = (opened(plain), opened(&planned));
     let zeros = Digest::ZERO.to_string();
     vec![
         case(PLAIN, plain.to_toml(), Some(plain.id())),
@@ -38,10 +32,11 @@ pub fn all(plain: &Network, odd: &Network, resumed: &Network) -> Vec<Value> {
         case("another plan", planned.to_toml().replace(&"07".repeat(32), &"08".repeat(32)), None),
         case("a plan taken out", planned.to_toml().replace("plan =", "# plan ="), None),
         case("a plan of zeros put in", format!("plan = \"{zeros}\"\n{}", plain.to_toml()), None),
-        case("an opening date", opened.to_toml(), Some(opened.id())),
-        case("an opening date and a plan", opened_by_plan.to_toml(), Some(opened_by_plan.id())),
-        case("another opening date", opened.to_toml().replace("_ms = 18", "_ms = 17"), None),
-        case("an opening date of zero put in", format!("opened_ms = 0\n{}", plain.to_toml()), None),
+        case(
+            "an opening date",
+            format!("opened_ms = 1800000000000\nsuccessor = true\n{}", plain.to_toml()),
+            Some(plain.id()),
+        ),
         case("an altered balance", edited("balance = 900", "balance = 901"), None),
         case("a negative number", edited("balance = 900", "balance = -900"), None),
         case("replicas out of order", edited("\"0-1\"", "\"0-2\""), None),

@@ -156,6 +156,10 @@ fn reopen(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
             "the network in {dir} does not keep its history in {location}: {remedy}"
         );
     }
+    ensure!(
+        !args.network.successor || network.manifest().successor,
+        "the network in {dir} was made without --successor: {remedy}"
+    );
     let opening = &network.genesis().opening;
     if let Some(balances) = args.network.opening.read(Some(opening))? {
         ensure!(

@@ -13,6 +13,9 @@ pub struct NewNetwork {
     pub size: Size,
     #[command(flatten)]
     pub opening: OpeningFile,
+    /// Those balances are another Tallyport network's, so pay no payroll that it may have paid
+    #[arg(long, requires = "opening_csv")]
+    pub successor: bool,
     /// Check the files and flags and say what they come to, but write and start nothing
     #[arg(long)]
     pub dry_run: bool,
@@ -25,10 +28,11 @@ impl NewNetwork {
     /// `matches` are those that these flags were parsed from.
     pub fn terms(&self, matches: &ArgMatches) -> Result<Terms> {
         let cooperatives = is_given(matches, "cooperatives").then_some(self.size.cooperatives);
-        let terms = match self.opening.read(None)? {
+        let mut terms = match self.opening.read(None)? {
             Some(balances) => Terms::import(&balances, self.size.shards, cooperatives)?,
             None => Terms::generate(&self.size)?,
         };
+        terms.successor = self.successor;
         Ok(self.retention_days.into_iter().fold(terms, Terms::with_retention))
     }
 }

@@ -135,7 +135,7 @@ impl Closing {
                 file.as_file().sync_all()?;
                 file.persist(folder.join(CSV))?;
                 format!(
-                    "{CSV} has them for --opening-csv: all of the network's money, with nothing in \
+                    "{CSV} has them for --successor --opening-csv: all of the network's money, with nothing in \
                      flight. Of that, {} is held for undecided transfers. Frozen or closed: {}.",
                     money(totals.held),
                     count(not_open, "account")

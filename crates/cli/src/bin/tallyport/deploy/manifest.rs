@@ -75,7 +75,15 @@ pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
         count(hosts.len(), "machine"),
     );
     let (accounts, advice) = match plan.opening {
-        Opening::Imported { .. } => (listed, " Compare that with your books."),
+        Opening::Imported { .. } if plan.successor => (
+            listed,
+            " Compare that with your books.\nAs a successor, it pays no payroll without a key.",
+        ),
+        Opening::Imported { .. } => (
+            listed,
+            " Compare that with your books.\nIf they are another Tallyport network's, add \
+             --successor, or an old payroll could be paid again.",
+        ),
         Opening::Generated { accounts_per_cooperative, balance } => (
             plan.cooperatives.len() * accounts_per_cooperative as usize,
             if balance == Amount::ZERO {

@@ -1,5 +1,8 @@
 //! When a payroll was drawn up. One from before the network's opening may have been paid on an earlier
-//! network, of which this one knows nothing. Its key says when. Without one, only its file can.
+//! network, of which this one knows nothing. Only its key can show that it is later, so a successor
+//! takes no payroll without one.
+//!
+//! A deployed network may be a successor that was not planned as one. There an old file is a last warning.
 
 use std::{fs, path::Path, time::UNIX_EPOCH};
 
@@ -22,22 +25,26 @@ pub fn saved_ms(file: &Path) -> Option<u64> {
     Some(saved.as_millis() as u64)
 }
 
-/// The answer to a payroll that is not known to be from after the opening. `made_ms` is its key's time.
+/// The answer to a payroll that may be from before the opening. `made_ms` is its key's time.
 pub fn before_opening(network: &Network, made_ms: Option<u64>, file: &Path) -> Option<Answer> {
-    let drawn_up_ms = made_ms.or_else(|| Some(saved_ms(file)? + ROUNDING_MS));
-    let opened_ms = network.manifest().opened_ms.filter(|&it| drawn_up_ms < Some(it))?;
-    let evidence = match (made_ms, drawn_up_ms) {
-        (Some(_), _) => "the payroll's key is",
-        (None, Some(_)) => "the file is",
-        (None, None) => "a payroll from a pipe may be",
+    let manifest = network.manifest();
+    let opened_ms = manifest.opened_ms?;
+    let (is_doubted, evidence) = match made_ms {
+        Some(made_ms) => (made_ms < opened_ms, "the payroll's key is"),
+        None if manifest.successor => (true, "a payroll without a key may be"),
+        None if manifest.plan.is_none() => return None,
+        None => (saved_ms(file).is_none_or(|it| it + ROUNDING_MS < opened_ms), "the file may be"),
     };
     let error = format!(
         "{evidence} from before this network opened, at {}, so nothing was sent. It may have been \
          paid on an earlier network, of which this one knows nothing",
         date(opened_ms)
     );
-    let advice = "Take out every line that an earlier network's statements show paid. Then give the \
-                  rest a new --key, as `tallyport key` prints, and keep that key for every run.";
+    let advice = "If it has been run on this network under a key, give that --key again.\nIf not, take \
+                  out every line that the statements show paid for this occasion, here or on an \
+                  earlier network. Then give the rest a new --key, as `tallyport key` prints, and \
+                  keep that key for every run.";
     let answer = Answer::error(Verdict::Unknown, error).paragraph(advice);
-    Some(answer.field("doubt", "before_opening").field("network_opened_ms", opened_ms))
+    is_doubted
+        .then(|| answer.field("doubt", "before_opening").field("network_opened_ms", opened_ms))
 }
