@@ -61,3 +61,5 @@ advice to add `--name rest.csv`. That paid the first line again. The corrected `
 The random tests now add the name when they are told to. Without that, 84 of 1,000 seeds ended with a whole file that was refused after its draft had paid.
 
 Read and left: a file in which the paying account was changed is another employer's, unless a paid line has kept its place.
+
+What held: the outside check's `payrolls` and `payroll-doubt` (514 runs of 246 versions), and the planted bug `payroll-ignores-ledger`, which its test still catches.

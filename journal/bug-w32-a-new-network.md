@@ -44,3 +44,5 @@ needs it no more. That alone would have let a second `deploy join` take a manife
 A `dev` network has no plan, and whoever can edit its manifest has all of its keys.
 
 The advice to give a refused payroll a new key spoke only of the earlier network. A payroll that this one had paid under a key, and that was run again without it, would have been paid twice.
+
+What held: on a successor, the Python client of release 0.1.0 pays a new key, and calls keys from 30 s and an hour before unknown.
