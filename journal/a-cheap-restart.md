@@ -57,9 +57,29 @@ The figures are ms from its exec, in six restarts each, taken in turn. They are 
 
 What is left is in [SECURITY.md](../SECURITY.md): memory that is put back, and two cases that need a return within 30 s.
 
-**It costs one witness beyond two faults.** A replica that goes on by its marker asks no store, as one that was paused asks none. So when three others come back with old disks, only their own witnesses stop them.
-That showed when 119 of `shard`'s older tests were run once with the marker kept at every kill. One forked, `one_slow_store_among_five_is_enough`, in which the only store that works is that of an intact replica.
-One never ended, since it waits for a restarted replica's questions, and the rest ended as they do without it.
+## The witness that it lost
+
+At first a replica that went on by its marker asked no store and no other shard, as one that was paused asks none. That showed when 119 of `shard`'s older tests were run once with the marker kept at every kill.
+One forked, `one_slow_store_among_five_is_enough`, in which the only store that works is that of an intact replica. One never ended, since it waits for a restarted replica's questions.
+
+That fork took five faults at once: three old disks, and the block's other two signers down. Besides, the last two had to miss the block and be restarted within 30 s without a reboot, and every witness of the three had to be silent.
+`02298fda` stopped there. So an independent review, by a language model, added a rule: **if three peers ask to rejoin before it has signed a final block, it rejoins too.**
+Its engine then hears nothing, gets no answers and gives up on no view, and its marker is void, until the usual wait has ended.
+
+| Option | Verdict |
+|---|---|
+| Look at the store in the background | Too late. The old disks trust their logs after 0.6 s, and a store has 1.5 s. Not built |
+| Wait if any peer asks to rejoin | A liar can always ask, and every restart beside it would be slow again. Not built |
+| Wait if three do | Chosen. An old disk trusts its log only on four peers' word, so in that fork all three have asked this replica. One of three is correct, and if the others lie or wait, the shard is stalled anyway |
+| The same, with the marker left standing | The three vote meanwhile and stop asking, so a second restart would end the wait: `a_restart_does_not_end_that_wait` |
+| Stop the engine, and start it again | A vote that is in its journal and not yet synced would be repeated without a sync. Not built |
+
+**This is still less than `02298fda` had, where a liar is among the three.** Two liars and one old disk, or one and two, need not show three requests. With the other two signers down, that is again five faults at once,
+and the old disks' own witnesses must be silent. The stores of the two that restarted quickly are then not asked. [SECURITY.md](../SECURITY.md#beyond-two-faults) has that row. It was worked out, and has no test.
+
+The review also tried these, and they held. By test: thousands of `Back` and `Rejoin` from two peers do not stop its vote.
+By reading: the answers to `Back` are charged like any other, and have a block at most once a second. It found no harm in a kill between any two steps of a vote,
+a marker's removal that races a start, or notes of views across a slow start and then a quick one.
 
 ## The views' ages
 
@@ -98,6 +118,7 @@ In simulated time, with round trips of 20 ms and two replicas down, the view tha
 
 ## Tests
 
-`shard`'s `markers` start a replica where no peer can help it, so that it votes only by its marker. `streams` has W17's attack with every process restarted, and `end_to_end`'s `markers` the real file. Six planted bugs guard the checks.
+`shard`'s `markers` start a replica where no peer can help it, so that it votes only by its marker. `streams` has W17's attack with every process restarted, and `end_to_end`'s `markers` the real file. Seven planted bugs guard the checks.
 The simulator keeps the marker over everything but a power cut, and its watch allows a vote without a wait only if the disk still has the last vote that left.
 The older tests in `shard` lose the marker at each kill, and so do the blackouts of the lab and of the outside check, so they test the slow path as before.
+`second_thoughts` mixes the two paths, and so does the outside check's `three-old-disks`, whose two intact replicas keep their markers.

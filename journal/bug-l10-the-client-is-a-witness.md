@@ -57,6 +57,14 @@ None of the losers was built.
 
 `after_a_restart_no_balance_is_older_…` puts a whole shard back, and its gateway would now keep that shard from starting. It cuts the header off the gateway's file, which also shows that an old file is read.
 
+## An independent review
+
+A language model that had not written this ran `shown::` with the replicas' markers kept, which changed only the timing, and one fork then went unproved. A block of no later view than the tip's is never a candidate.
+So if the lost branch had taken fewer views, its next block was fetched and dropped for ever. The five did stop, but with no alarm and no proof, and only until a restart.
+A peer's final blocks are now held against the tip as they come: `and_by_a_peers_blocks_though_the_first_is_of_no_later_view_than_the_tip`.
+
+By reading, it found no false fork in true headers of any distance, across a jump to a snapshot or across resumes. A gateway drops a saved header that a resume has voided, since that no longer verifies.
+
 ## What is left
 
 Five replicas sign a block. To undo it, all five must fail at once: at least three with old disks, and the others down. The remaining two must have missed the block.

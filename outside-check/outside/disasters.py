@@ -33,7 +33,7 @@ def three_old_disks(nemesis):
             return
         replicas = chance.sample(replicas, 7)
         behind, old, witnesses = replicas[:2], replicas[2:5], replicas[5:]
-        cluster.kill(*behind, reboot=True)
+        cluster.kill(*behind)
         for replica in old:
             cluster.copy_disk(replica)
         time.sleep(chance.uniform(3, 5))

@@ -3,8 +3,10 @@
 //! A header is compared with the tip, and with the final block of its own height if the log still has
 //! that one. So an older one, which does not [show its conflict](Header::conflicts_with) with the tip, passes.
 
+use std::sync::Arc;
+
 use futures::future::try_join_all;
-use tallyport_protocol::{Certified, Finality, Fork, Header, decode};
+use tallyport_protocol::{Block, Certificate, Certified, Finality, Fork, Header, decode};
 use tallyport_store::Log;
 
 use super::{Chain, Gap, Logged};
@@ -58,9 +60,24 @@ impl Chain {
             ancestors.push(lowest.clone());
         }
         ancestors.reverse();
-        let own = Finality { ancestors: Vec::new(), certified: self.certified()? };
         let certified = Certified { header, certificate: certificate.clone() };
-        Some(Fork([own, Finality { ancestors, certified }]))
+        self.fork_from_tip(Finality { ancestors, certified })
+    }
+
+    /// What would prove a fork, if a peer's final blocks are true and go on from another block than the tip.
+    /// Those need never become candidates, since they can be of earlier views than the tip.
+    pub fn forked_by(&self, blocks: &[(Arc<Block>, Option<Certificate>)]) -> Option<Fork> {
+        let next = blocks.iter().position(|(it, _)| it.header.height == self.tip().height + 1);
+        let blocks = &blocks[next.filter(|&next| blocks[next].0.header.parent != self.tip)?..];
+        let (last, certificate) =
+            (0..).zip(blocks).find_map(|(at, it)| Some((at, it.1.clone()?)))?;
+        let ancestors = blocks[..last].iter().map(|(it, _)| it.header.clone()).collect();
+        let certified = Certified { header: blocks[last].0.header.clone(), certificate };
+        self.fork_from_tip(Finality { ancestors, certified })
+    }
+
+    fn fork_from_tip(&self, rival: Finality) -> Option<Fork> {
+        Some(Fork([Finality { ancestors: Vec::new(), certified: self.certified()? }, rival]))
     }
 
     /// The final blocks from this height on, or none if the log does not reach back so far.

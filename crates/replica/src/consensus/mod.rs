@@ -122,13 +122,21 @@ impl Consensus {
     }
 
     /// Starts the engine above the final tip, with the certificates that peers have sent. Returns
-    /// the future that runs it.
+    /// the future that runs it, unless it runs already and was only held up.
     pub fn start(
         &mut self,
         cx: &mut Context<'_>,
         overheard: impl Iterator<Item = (u8, Vec<u8>)>,
-    ) -> BoxFuture<'static, ()> {
+    ) -> Option<BoxFuture<'static, ()>> {
         cx.storage.marker().begin(cx.chain.tip().view);
+        let running = self.engine.is_none().then(|| self.start_engine(cx));
+        let engine = self.engine.as_mut().expect("it has been started");
+        cx.pacemaker.started(cx.host.clock.elapsed());
+        overheard.for_each(|(peer, bytes)| _ = engine.receive(peer, Channel::Certificates, bytes));
+        running
+    }
+
+    fn start_engine(&mut self, cx: &mut Context<'_>) -> BoxFuture<'static, ()> {
         let setup = engine::Setup {
             network: cx.host.network.clone(),
             me: cx.host.me,
@@ -139,9 +147,7 @@ impl Consensus {
             calls: self.calls.clone(),
             seed: cx.rng.random(),
         };
-        let (mut engine, running) = Engine::start(setup, cx.chain.tip(), cx.chain.certificate());
-        cx.pacemaker.started(cx.host.clock.elapsed());
-        overheard.for_each(|(peer, bytes)| _ = engine.receive(peer, Channel::Certificates, bytes));
+        let (engine, running) = Engine::start(setup, cx.chain.tip(), cx.chain.certificate());
         self.final_view = cx.chain.tip().view;
         (self.engine, self.view) = (Some(engine), self.final_view + 1);
         running.boxed()

@@ -40,14 +40,19 @@ impl Node {
         self.rejoin_if_ready();
         let wakes = [
             // Without answers the engine neither proposes a block nor votes for one.
-            if self.halt.is_on() {
-                None
-            } else {
+            if self.takes_part() {
                 self.with_consensus(|consensus, cx| consensus.answer_engine(cx, &mut missing))
+            } else {
+                None
             },
             self.fetch(missing),
             self.with_consensus(|consensus, cx| consensus.chase_certificates(cx, now)),
-            self.with_consensus(|consensus, cx| consensus.watch_view(cx, now)),
+            // Nor does one that rejoins give up on a view, whose block a witness may know to be final.
+            if self.sync.is_rejoining() {
+                None
+            } else {
+                self.with_consensus(|consensus, cx| consensus.watch_view(cx, now))
+            },
             self.with_consensus(|consensus, cx| consensus.tell_waiting(cx, now)),
             self.send_previews(now),
             self.collect_proofs(now),
@@ -55,7 +60,7 @@ impl Node {
         self.hand_on_leftovers(now);
         // Blocks wake a replica that votes often enough, and each wake-up costs more than a tick.
         let tick =
-            self.next_tick + if self.consensus.is_voting() { TICK * 2 } else { Duration::ZERO };
+            self.next_tick + if self.sync.is_rejoining() { Duration::ZERO } else { TICK * 2 };
         wakes.into_iter().flatten().fold(tick, Duration::min)
     }
 
@@ -94,13 +99,14 @@ impl Node {
     fn check_tip_for_lost_vote(&mut self) {
         if let Some(certificate) = self.chain.certificate() {
             let view = self.chain.tip().view;
+            self.sync.saw_signers(self.host.me, view, certificate);
             self.on_lost_vote(self.sync.lost_vote(self.host.me, view, certificate));
         }
     }
 
     /// Starts the engine once that is safe, or necessary.
     fn rejoin_if_ready(&mut self) {
-        if self.consensus.is_voting() || self.halt.is_on() || self.sync.awaits_shown(&self.chain) {
+        if !self.sync.is_rejoining() || self.halt.is_on() || self.sync.awaits_shown(&self.chain) {
             return;
         }
         self.check_tip_for_lost_vote();
@@ -123,8 +129,10 @@ impl Node {
     fn start_engine(&mut self, overheard: impl Iterator<Item = (u8, Vec<u8>)>) {
         // The blocks that it has caught up with may be in nothing but the log's buffer.
         self.storage.history().owe_sync();
-        let engine = self.with_consensus(|consensus, cx| consensus.start(cx, overheard));
-        self.chores.start(engine.map(|()| Err(Error::Stopped("consensus engine"))));
+        match self.with_consensus(|consensus, cx| consensus.start(cx, overheard)) {
+            Some(it) => self.chores.start(it.map(|()| Err(Error::Stopped("consensus engine")))),
+            None => self.post.to_shard(&PeerMessage::Back),
+        }
     }
 
     fn tick(&mut self, now: Duration) {
@@ -217,9 +225,8 @@ impl Node {
             self.service.count_earnings(block.inputs.weight(), host.clock.elapsed());
             self.inspection.count_work(&finalized, host.clock.unix_ms());
             self.pacemaker.score(&block.header, block.inputs.weight(), host.clock.elapsed());
-        } else {
-            self.sync.saw_final(block);
         }
+        self.sync.saw_final(block);
         self.mempool.finalized(host, self.chain.ledger().settled(), &block.inputs);
         self.storage.record(finalized);
     }

@@ -36,9 +36,9 @@ impl Halt {
     /// Reads the proof that an earlier process has kept, unless the shard has resumed since.
     pub async fn open(host: &Host, disk: Arc<dyn Disk>, rng: &mut impl CryptoRng) -> Self {
         let kept = disk.read(FORK).await.ok().flatten();
-        let fork = kept.and_then(|bytes| Fork::from_file(&bytes).ok()).filter(|fork| {
-            is_current(host, &fork.0[1].certified.header) && fork.verify(&host.network, rng).is_ok()
-        });
+        let fork = kept
+            .and_then(|bytes| Fork::from_file(&bytes).ok())
+            .filter(|fork| holds(host, fork, rng));
         fork.iter().for_each(raise_alarm);
         Self { disk, fork: fork.map(Box::new), is_proving: false, lacks_block: false }
     }
@@ -49,6 +49,11 @@ impl Halt {
     }
 }
 
+/// Whether an unchecked proof is true of the shard as it is now.
+pub(super) fn holds(host: &Host, fork: &Fork, rng: &mut impl CryptoRng) -> bool {
+    is_current(host, &fork.0[1].certified.header) && fork.verify(&host.network, rng).is_ok()
+}
+
 fn raise_alarm(fork: &Fork) {
     let heights = fork.headers().map(|header| header.height);
     tracing::error!(?heights, "the shard has forked: two final blocks conflict; not voting");
@@ -57,7 +62,7 @@ fn raise_alarm(fork: &Fork) {
 impl Node {
     /// Whether it votes, as it says to others.
     pub(super) fn takes_part(&self) -> bool {
-        self.consensus.is_voting() && !self.halt.is_on()
+        !self.sync.is_rejoining() && !self.halt.is_on()
     }
 
     pub(super) fn on_witness(&mut self, client: ClientId, certified: Box<Certified>) {

@@ -5,7 +5,7 @@ use tallyport_archive::history::{Custody, Offer, Reach, Want};
 use tallyport_net::Peer;
 use tallyport_protocol::{Digest, ReplicaId, SignedRequest, Slice, decode, wire::Chunk};
 
-use super::{Done, Node};
+use super::{Done, Node, forks};
 use crate::{
     admission::Account,
     mempool::{Arrived, Via},
@@ -53,6 +53,10 @@ impl Node {
         match message {
             // The engine stays in its view, so that its open questions do not pile up.
             Engine(..) if self.halt.fork.is_some() => {}
+            // One that ran before its replica had to rejoin hears as little as one that has yet to start.
+            Engine(channel, bytes) if sync.is_rejoining() && self.consensus.is_voting() => {
+                sync.overhear(peer, channel, bytes);
+            }
             Engine(channel, bytes) => {
                 let unheard =
                     self.with_consensus(|it, cx| it.on_engine_message(cx, peer, channel, bytes));
@@ -79,6 +83,9 @@ impl Node {
             Subscribe(_) | Proofs(_) | WantReach(_) | Seen(_) => {}
 
             Rejoin(nonce) => {
+                if sync.on_rejoining(peer) {
+                    storage.marker().withdraw();
+                }
                 mempool.take_nonce(peer, nonce);
                 pacemaker.peer_is_rejoining(now);
                 if let Some(notarization) = chain.notarization() {
@@ -92,6 +99,11 @@ impl Node {
             Block(block) => sync.on_block(host, chain, block),
             WantChain(after) => self.on_want_chain(peer, after),
             Chain(blocks) => {
+                if let Some(fork) =
+                    chain.forked_by(&blocks).filter(|it| forks::holds(host, it, rng))
+                {
+                    return self.on_fork(Some(fork.into()));
+                }
                 let lost_vote = sync.on_chain(host, chain, peer, blocks, rng);
                 self.on_lost_vote(lost_vote);
             }

@@ -88,6 +88,13 @@ impl Marker {
         self.renew();
     }
 
+    /// Voids the marker until [`Self::begin`], so that no restart can end a wait.
+    pub fn withdraw(&self) {
+        let mut state = self.state.lock();
+        state.floor = None;
+        self.store.iter().for_each(|store| store.write(&[]).expect("the marker must not stand"));
+    }
+
     /// Has the marker name all of the log that is durable.
     pub fn renew(&self) {
         let State { floor, notes } = &*self.state.lock();

@@ -48,6 +48,8 @@ use crate::{chain::Chain, host::Host};
 pub(crate) struct Synchronizer {
     /// `None` once this replica votes.
     rejoin: Option<Rejoin>,
+    /// The wait that its marker has spared it, until it has signed a final block.
+    spared: Option<Rejoin>,
     fetcher: Fetcher,
     downloads: Downloads,
     exports: Exports,
@@ -61,6 +63,7 @@ impl Synchronizer {
         let (fetcher, downloads, exports, refill, shown) = Default::default();
         Self {
             rejoin: Some(Rejoin::new(logged_view, host, rng)),
+            spared: None,
             fetcher,
             downloads,
             exports,

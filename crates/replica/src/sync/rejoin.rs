@@ -27,12 +27,17 @@
 //!
 //! Amnesia ends with a snapshot that is beyond the nonce, and the replica votes only after that. It counts as
 //! correct from its first vote, so from then on a restart must not cost it the right to trust its log.
+//!
+//! **A marker speaks only for its own disk.** Its replica may have missed a block that three old disks have lost, and have
+//! the only witnesses that know of it. So if more than f peers ask to rejoin before it has signed a final block, it
+//! stops and rejoins with them. Liars alone cannot bring that about, and a shard of which three wait is stalled anyway.
 
 use std::{collections::VecDeque, mem, time::Duration};
 
 use rand::{CryptoRng, Rng, RngExt};
 use tallyport_protocol::{
-    Block, Certificate, Certified, Digest, Nonce, QUORUM, REPLICAS, ReplicaId, SignatureBatch,
+    Block, Certificate, Certified, Digest, FAULTS, Nonce, QUORUM, REPLICAS, ReplicaId,
+    SignatureBatch,
 };
 use tallyport_store::Log;
 
@@ -59,6 +64,8 @@ pub(super) struct Rejoin {
     /// The latest view that the log knew of at the start.
     logged_view: u64,
     peers: [Witness; REPLICAS],
+    /// A bit for each peer that has asked to rejoin, while this replica was spared the wait.
+    rejoining: u8,
     witnesses: Witnesses,
     leads: Leads,
     /// Whether the operator has been told that a missing block keeps this replica from voting.
@@ -96,6 +103,7 @@ impl Rejoin {
             nonce_time,
             logged_view,
             peers,
+            rejoining: 0,
             witnesses,
             leads,
             has_warned,
@@ -172,9 +180,9 @@ impl Synchronizer {
         questions
     }
 
-    /// The witnesses, until this replica votes.
+    /// The witnesses, while this replica waits or may yet have to.
     pub(super) fn witnesses(&mut self) -> Option<&mut Witnesses> {
-        self.rejoin.as_mut().map(|rejoin| &mut rejoin.witnesses)
+        self.rejoin.as_mut().or(self.spared.as_mut()).map(|rejoin| &mut rejoin.witnesses)
     }
 
     /// The looks at the store that the caller must begin now.
@@ -262,7 +270,31 @@ impl Synchronizer {
     /// Ends the wait before it has begun, for a replica that has lost no vote.
     pub fn carry_on(&mut self, chain: &Chain) {
         tracing::info!(height = chain.tip().height, by_the_marker = true, "voting");
-        self.rejoin = None;
+        self.spared = self.rejoin.take();
+    }
+
+    pub fn is_rejoining(&self) -> bool {
+        self.rejoin.is_some()
+    }
+
+    /// Takes the tip's certificate. A vote in it that the log did not have at the start is this process's.
+    pub fn saw_signers(&mut self, me: ReplicaId, view: u64, certificate: &Certificate) {
+        self.spared.take_if(|spared| spared.has_lost(me, view, certificate));
+    }
+
+    /// Notes that a peer asks to rejoin. Returns whether this replica must now do so too, in spite of its marker.
+    #[must_use]
+    pub fn on_rejoining(&mut self, peer: u8) -> bool {
+        let Some(spared) = self.spared.take_if(|spared| {
+            spared.rejoining |= 1 << peer;
+            spared.rejoining.count_ones() as usize > FAULTS
+        }) else {
+            return false;
+        };
+        tracing::info!("three peers doubt their disks; not voting until the witnesses are heard");
+        // It has lost no vote, whatever a certificate shows.
+        self.rejoin = Some(Rejoin { logged_view: u64::MAX, ..spared });
+        true
     }
 
     /// Ends the wait, once voting is safe or necessary. Returns the notarizations that count, and

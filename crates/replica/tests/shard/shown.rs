@@ -5,10 +5,10 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_net::{ClientId, Clock, Event, Peer, Rights};
 use tallyport_protocol::{
-    Certificate, Certified, CooperativeId, Digest, Fork, Header, Keyring, Network,
+    Block, Certificate, Certified, CooperativeId, Digest, Fork, Header, Inputs, Keyring, Network,
     Outcome::Committed, REPLICAS, Resume, ShardId, Vote, VoteKind, encode, wire::ToReplica,
 };
-use tallyport_replica::{Limits, format};
+use tallyport_replica::{Limits, format, messages::PeerMessage};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -142,6 +142,29 @@ async fn a_fork_is_also_proved_when_the_tip_reaches_the_header() {
     show(&shard, &rival);
     sleep(SECOND).await;
     assert_eq!(proof(&shard, 0).await.headers()[1], &rival.header);
+}
+
+/// The other branch took fewer views for its blocks, so its next one can be no candidate here.
+#[tokio::test(start_paused = true)]
+async fn and_by_a_peers_blocks_though_the_first_is_of_no_later_view_than_the_tip() {
+    let mut shard = Shard::new(0).await;
+    (2..5).for_each(|index| shard.kill(index));
+    sleep(SECOND).await;
+    let (Wires { network, keyring, .. }, own) = (&*shard.wires, tip(&shard, 0).await);
+    let inputs = Inputs::default();
+    let (view, parent) = (own.header.view, Digest::ZERO);
+    let first = Header { view, parent, inputs: inputs.digest(), ..beyond(&own.header, 1) };
+    let last = Header { parent: first.digest(), ..beyond(&first, 1) };
+    let true_one = certify(network, keyring, last.clone()).certificate;
+    let block =
+        |header: &Header| Arc::new(Block { header: header.clone(), inputs: inputs.clone() });
+    for (certificate, is_true) in [(own.certificate, false), (true_one, true)] {
+        let blocks = vec![(block(&first), None), (block(&last), Some(certificate))];
+        shard.wires.say(1, 0, &PeerMessage::Chain(blocks), MS);
+        sleep(MS * 10).await;
+        assert_eq!(shard.status(0).await.fork.is_some(), is_true);
+    }
+    assert_eq!(proof(&shard, 0).await.headers()[1], &first);
 }
 
 #[tokio::test(start_paused = true)]
