@@ -19,7 +19,7 @@ use tokio::{net::TcpListener, time::sleep};
 
 use crate::{
     Counts, Error, Tls, Tokens,
-    api::{self, Readiness},
+    api::{self, BatchPlaces, Readiness},
     dispatcher::{Dispatcher, Parts},
     entries::Entries,
     floor::Floor,
@@ -62,6 +62,7 @@ pub struct Gateway {
     pub(crate) shard: ShardId,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) readiness: Readiness,
+    pub(crate) batch_places: BatchPlaces,
     pub(crate) tokens: Tokens,
     pub(crate) floor: Floor,
     /// For co-payers' proposals.
@@ -137,6 +138,7 @@ impl Gateway {
             shard,
             metrics,
             readiness,
+            batch_places: BatchPlaces::default(),
             tokens,
             floor,
             key,

@@ -1,6 +1,7 @@
 //! The places for connections, which nobody without the spending token can hold against those who have it.
 //!
-//! A connection is whoever's made its latest call, since a proxy may put anybody's calls on it.
+//! A connection is whoever's made its latest call, since a proxy may put anybody's calls on it. With HTTP/2
+//! it is whoever's has shown the strongest token, and each of its calls needs a place of its own too.
 //!
 //! - It is a **stranger's** until it has shown a token. When every place is taken and strangers have over
 //!   a quarter, the oldest stranger makes room for the newest connection.
@@ -101,6 +102,12 @@ impl Place {
         self.keep();
         *self.seat.lock() = Some((Scope::Read, Some(permit)));
         true
+    }
+
+    /// Makes it a spender's that takes no place on the gateway's own thread.
+    pub fn seat_with_workers(&self) {
+        self.keep();
+        *self.seat.lock() = Some((Scope::Spend, None));
     }
 
     /// Makes it a spender's. Returns whether it is to be on the gateway's own thread.

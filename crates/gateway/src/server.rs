@@ -1,4 +1,4 @@
-//! HTTP/1.1, with or without TLS, and which thread serves whom.
+//! HTTP/1.1 and HTTP/2, with or without TLS, and which thread serves whom.
 //!
 //! Nobody without the spending token is served on a thread that makes payments. Every connection begins at
 //! the *door*, a thread that accepts it, shakes hands and reads the head of its call. The token then decides.
@@ -11,17 +11,25 @@
 //!
 //! The door never waits for those threads. So calls do not age unseen in the kernel's queue: if the threads
 //! are slow to take a connection, the door itself refuses the call, before its body is parsed.
+//!
+//! An HTTP/1.1 connection goes wherever its one call does. The calls of an HTTP/2 connection are [`streams`],
+//! and each goes by itself.
+
+mod ration;
+mod streams;
 
 use std::{
     convert::Infallible,
     io, net,
     path::Path,
+    pin::pin,
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use axum::{
     Router,
+    body::Body,
     http::{HeaderMap, HeaderValue, header::CONNECTION},
     response::{IntoResponse, Response},
 };
@@ -30,13 +38,13 @@ use futures::{
     future::{AbortHandle, Abortable, ready},
 };
 use hyper::{
-    Request,
+    Request, Version,
     body::Incoming,
-    server::conn::http1,
     service::{Service, service_fn},
 };
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
+    server::conn::auto,
     service::TowerToHyperService,
 };
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
@@ -57,6 +65,10 @@ use tokio_rustls::{
     },
 };
 
+use self::{
+    ration::Ration,
+    streams::{Step, StreamPlaces, Streams},
+};
 use crate::{
     Error, Scope, Tokens,
     api::{Kind, Problem},
@@ -71,7 +83,7 @@ use crate::{
 /// How long a handshake may take.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// How long a connection may be without a whole request head.
+/// How long a connection may be without a whole request head, or without having shown a token.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The longest request head.
@@ -112,7 +124,8 @@ impl Tls {
             .and_then(|builder| {
                 builder.with_no_client_auth().with_single_cert(certificates, secret)
             });
-        let config = config.map_err(|e| Error::file(chain, io::Error::other(e)))?;
+        let mut config = config.map_err(|e| Error::file(chain, io::Error::other(e)))?;
+        config.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
         Ok(Self(Arc::new(config).into()))
     }
 }
@@ -156,6 +169,7 @@ pub async fn serve<Backlog: Send + 'static>(
         threads: Arc::downgrade(&threads),
         unstarted: Arc::new(Semaphore::new(UNSTARTED)),
         strangers: Share::new(),
+        stream_places: StreamPlaces::new(),
     });
     let listener = listener.into_std().expect("a listener can leave its thread");
     threads.door.handle().spawn(server.accept(listener)).await.expect("the door stays open")
@@ -183,6 +197,7 @@ struct Server {
     threads: Weak<Threads>,
     unstarted: Arc<Semaphore>,
     strangers: Share,
+    stream_places: StreamPlaces,
 }
 
 /// One connection.
@@ -190,9 +205,21 @@ struct Visit {
     server: Arc<Server>,
     place: Place,
     mover: Arc<Mover>,
+    ration: Ration,
+    streams: Streams,
 }
 
 impl Server {
+    fn scope_of<B>(&self, request: &Request<B>) -> Option<Scope> {
+        bearer(request.headers()).and_then(|token| self.tokens.scope_of(token))
+    }
+
+    async fn answer_stranger(&self, request: Request<Body>) -> Result<Response, Infallible> {
+        let is_health_check = is_health_check(&request);
+        let call = self.router.call(request);
+        if is_health_check { call.await } else { self.strangers.spend_on(call).await }
+    }
+
     async fn accept(self: Arc<Self>, listener: net::TcpListener) -> Infallible {
         let listener = TcpListener::from_std(listener).expect("the door can take a listener");
         let (places, mut arrivals) = (Places::new(self.counts.connections.clone()), 0);
@@ -203,7 +230,13 @@ impl Server {
                     let (closer, closing) = AbortHandle::new_pair();
                     let (place, mover) =
                         (places.take(arrivals, closer).await, Arc::<Mover>::default());
-                    let visit = Visit { server: self.clone(), place, mover: mover.clone() };
+                    let visit = Arc::new(Visit {
+                        server: self.clone(),
+                        place,
+                        mover: mover.clone(),
+                        ration: Ration::default(),
+                        streams: Streams::default(),
+                    });
                     let conversation = Abortable::new(visit.attend(stream), closing);
                     tokio::spawn(mover.host(conversation.map(drop).boxed()));
                     if arrivals % ACCEPTS == 0 {
@@ -220,13 +253,13 @@ impl Server {
 }
 
 impl Visit {
-    async fn attend(self, stream: TcpStream) {
+    async fn attend(self: Arc<Self>, stream: TcpStream) {
         if let Err(error) = self.open(stream).await {
             tracing::debug!(%error, "a connection ended");
         }
     }
 
-    async fn open(&self, stream: TcpStream) -> io::Result<()> {
+    async fn open(self: &Arc<Self>, stream: TcpStream) -> io::Result<()> {
         stream.set_nodelay(true)?;
         let socket = Socket::new(stream, self.mover.clone());
         match &self.server.tls {
@@ -238,31 +271,56 @@ impl Visit {
         }
     }
 
-    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
-        let service = service_fn(|request| self.answer(request));
-        let mut http = http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(HEAD_BYTES);
+    async fn converse(
+        self: &Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
+    ) -> io::Result<()> {
+        let visit = self.clone();
+        let service = service_fn(move |request: Request<Incoming>| {
+            if request.version() == Version::HTTP_2 {
+                return visit.take_stream(request);
+            }
+            let visit = visit.clone();
+            async move { visit.answer(request).await.map_err(|never| match never {}) }.boxed()
+        });
+        let mut http = auto::Builder::new(self.streams.spawner());
+        let mut http1 = http.http1();
+        http1.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(HEAD_BYTES);
         // An answer is short, so copying it into one buffer costs less than a vectored write.
-        http.writev(false);
-        http.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
+        http1.writev(false);
+        streams::set_limits(&mut http.http2());
+        let stream = TokioIo::new(self.ration.apply_to(stream));
+        let mut connection = pin!(http.serve_connection(stream, service));
+        loop {
+            tokio::select! {
+                biased;
+                ended = &mut connection => return ended.map_err(io::Error::other),
+                step = self.next_step() => match step {
+                    Step::Move(threads) => self.mover.move_to(threads, ready(()).boxed()).await,
+                    Step::WindDown => connection.as_mut().graceful_shutdown(),
+                    Step::Close => return Ok(()),
+                },
+            }
+        }
     }
 
+    /// Answers a call of HTTP/1.1.
     async fn answer(&self, request: Request<Incoming>) -> Result<Response, Infallible> {
-        let Server { router, tokens, strangers, counts, .. } = &*self.server;
-        match bearer(request.headers()).and_then(|token| tokens.scope_of(token)) {
+        let Server { router, counts, .. } = &*self.server;
+        let scope = self.server.scope_of(&request);
+        if scope.is_some() {
+            self.ration.lift();
+        }
+        match scope {
             None => {
                 self.place.expose();
-                let is_health_check = HEALTH_CHECKS.contains(&request.uri().path());
-                let call = router.call(request);
-                if is_health_check { call.await } else { strangers.spend_on(call).await }.map(last)
+                self.server.answer_stranger(request.map(Body::new)).await.map(last)
             }
             Some(scope) if self.place.is_seated_for(scope) => router.call(request).await,
             Some(Scope::Read) if self.join_readers().await => router.call(request).await,
             Some(Scope::Read) => {
                 self.place.expose();
-                let problem =
-                    Kind::Overloaded.because("readers have all the connections that they may");
-                Ok(last(problem.into_response()))
+                Ok(last(no_place_for_readers().into_response()))
             }
             Some(Scope::Spend) if self.join_spenders(request.headers()).await => {
                 router.call(request).await
@@ -310,6 +368,14 @@ impl Visit {
     fn threads(&self, choose: impl FnOnce(&Threads) -> Handle) -> Handle {
         self.server.threads.upgrade().map_or_else(Handle::current, |threads| choose(&threads))
     }
+}
+
+fn is_health_check<B>(request: &Request<B>) -> bool {
+    HEALTH_CHECKS.contains(&request.uri().path())
+}
+
+fn no_place_for_readers() -> Problem {
+    Kind::Overloaded.because("readers have all the connections that they may")
 }
 
 /// Makes an answer the last of its connection.

@@ -2,11 +2,11 @@
 //!
 //! ```sh
 //! cargo build --release --bin tallyport --example gateway_cost
-//! target/release/examples/gateway_cost --rate 10000 --seconds 15 --seed 1
+//! target/release/examples/gateway_cost --rate 10000 --seconds 15 --seed 1 --ways http1,http2,batches
 //! ```
 //!
-//! The same transfers of one cooperative go to two fresh networks of four shards: to one through
-//! the client, and to the other through `tallyport gateway`. The loop is open: each goes out when it
+//! The same transfers of one cooperative go to a fresh network of four shards for each way: through
+//! the client, or through `tallyport gateway` singly or in batches. The loop is open: each goes out when it
 //! is due, and its latency counts from then. Every one must commit, and every balance come out right.
 //! One that is refused is tried again, and the pause counts.
 
@@ -16,7 +16,7 @@ mod probe;
 use std::{collections::BTreeMap, env, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use futures::future::try_join_all;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyport::{
@@ -48,6 +48,8 @@ struct Args {
     seconds: u64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    #[arg(long, value_delimiter = ',', default_value = "client,http1,http2,batches")]
+    ways: Vec<Way>,
 }
 
 #[derive(Clone, Copy)]
@@ -59,10 +61,15 @@ struct Payment {
     amount: u64,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 enum Way {
     Client,
-    Gateway,
+    /// A connection for each transfer under way
+    Http1,
+    /// A few connections
+    Http2,
+    /// Over HTTP/2, with all that has come due in 10 ms
+    Batches,
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -70,9 +77,9 @@ async fn main() -> Result<()> {
     let args = Args::parse();
     let binary = env::current_exe()?.with_file_name("../tallyport");
     let payments = payments(&args);
-    // Whichever goes second finds the disk as the first left it.
-    let mut ways = [Way::Client, Way::Gateway];
-    ways.rotate_left(args.seed as usize % 2);
+    // Each finds the disk as the one before left it.
+    let mut ways = args.ways.clone();
+    ways.rotate_left(args.seed as usize % args.ways.len());
     for way in ways {
         println!("{way:?}");
         let mut latencies = measure(way, &binary, &payments).await?;
@@ -118,8 +125,8 @@ async fn measure(way: Way, binary: &Path, payments: &[Payment]) -> Result<Vec<Du
             let client = connect(folder.credentials_of([PAYER])?)?;
             play(payments, |payment| pay(client.clone(), payment)).await?
         }
-        Way::Gateway => {
-            let gateway = Arc::new(http::Gateway::start(binary, &folder).await?);
+        Way::Http1 | Way::Http2 | Way::Batches => {
+            let gateway = Arc::new(http::Gateway::start(binary, &folder, way).await?);
             let latencies = play(payments, |payment| gateway.clone().pay(payment)).await?;
             gateway.print_costs(payments.len()).await?;
             latencies

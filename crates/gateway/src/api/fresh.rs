@@ -11,7 +11,7 @@ use utoipa::IntoParams;
 use super::problem::{Answer, Kind, Problem};
 use crate::Gateway;
 
-const SEEN: &str = "tallyport-seen";
+pub const SEEN: &str = "tallyport-seen";
 
 /// What the caller says that it has seen.
 #[derive(IntoParams)]

@@ -29,21 +29,27 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, _: &S) -> Answer<Self> {
-        let bytes = read_body(request.into_body()).await?;
-        // Axum's reader names the field at fault, and pays for that on every field of every body.
-        let explain = |_| axum::Json::from_bytes(&bytes).map(|axum::Json(body)| body);
-        let body = serde_json::from_slice(&bytes).or_else(explain);
-        body.map(Self).map_err(|rejection| Kind::InvalidRequest.because(rejection.body_text()))
+        parse(&read_body(request.into_body()).await?).map(Self)
     }
 }
 
+pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Answer<T> {
+    // Axum's reader names the field at fault, and pays for that on every field of every body.
+    let explain = |_| axum::Json::from_bytes(json).map(|axum::Json(body)| body);
+    let body = serde_json::from_slice(json).or_else(explain);
+    body.map_err(|rejection| Kind::InvalidRequest.because(rejection.body_text()))
+}
+
 pub async fn read_body(body: body::Body) -> Answer<Bytes> {
-    let bytes = timeout(BODY_TIMEOUT, to_bytes(body, MAX_BODY_BYTES)).await.map_err(|_| {
+    read_up_to(MAX_BODY_BYTES, body).await
+}
+
+pub async fn read_up_to(max_bytes: usize, body: body::Body) -> Answer<Bytes> {
+    let bytes = timeout(BODY_TIMEOUT, to_bytes(body, max_bytes)).await.map_err(|_| {
         Kind::Unavailable.because(format!("the body did not arrive within {BODY_TIMEOUT:?}"))
     })?;
     bytes.map_err(|_| {
-        Kind::InvalidRequest
-            .because(format!("the body is cut short, or over {MAX_BODY_BYTES} bytes"))
+        Kind::InvalidRequest.because(format!("the body is cut short, or over {max_bytes} bytes"))
     })
 }
 
@@ -87,13 +93,20 @@ impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Answer<Self> {
         let mut values = parts.headers.get_all("idempotency-key").iter();
-        let Some(value) = values.next() else {
-            return Err(Kind::IdempotencyKeyMissing.because("the request has no Idempotency-Key"));
-        };
-        if values.any(|other| other != value) {
+        let value = values.next();
+        if values.any(|other| Some(other) != value) {
             return Err(Kind::InvalidRequest.because("the request has several Idempotency-Keys"));
         }
-        value.to_str().unwrap_or_default().parse().map(Self).map_err(|error| match error {
+        Self::read(value.map(|it| it.to_str().unwrap_or_default()))
+    }
+}
+
+impl IdempotencyKey {
+    pub fn read(text: Option<&str>) -> Answer<Self> {
+        let Some(text) = text else {
+            return Err(Kind::IdempotencyKeyMissing.because("the request has no Idempotency-Key"));
+        };
+        text.parse().map(Self).map_err(|error| match error {
             KeyError::Unprintable | KeyError::Misquoted => Kind::InvalidRequest.because(error),
             KeyError::Undated => Kind::IdempotencyKeyUndated.because(error),
         })

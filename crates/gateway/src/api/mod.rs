@@ -1,6 +1,7 @@
 //! The routes. Each is declared once, beside its handler, for the router and the OpenAPI document.
 
 mod accounts;
+mod batch;
 mod documented;
 mod entry;
 mod feed;
@@ -40,11 +41,12 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use self::{documented::Documented, problem::Document};
 pub use self::{
+    batch::BatchPlaces,
     operations::Readiness,
     problem::{Kind, Problem},
 };
+use self::{documented::Documented, problem::Document};
 use crate::{Gateway, Scope};
 
 type Shared = State<Arc<Gateway>>;
@@ -76,6 +78,7 @@ struct Preamble;
 pub fn router(gateway: &Arc<Gateway>) -> Router {
     let mut guarded = OpenApiRouter::new()
         .routes(routes!(requests::create_transfer))
+        .routes(routes!(batch::create_transfers))
         .routes(routes!(requests::get_transfer))
         .routes(routes!(requests::change_account))
         .routes(routes!(requests::get_account_change))

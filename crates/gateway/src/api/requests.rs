@@ -29,6 +29,8 @@ use crate::{
 /// How long a download waits for a receipt that is on its way.
 const RECEIPT_WAIT: Duration = Duration::from_secs(5);
 
+pub const REPLAYED: &str = "idempotent-replayed";
+
 enum Found {
     Record(Arc<Record>),
     /// The id was never decided, and never will be.
@@ -54,9 +56,20 @@ pub async fn create_transfer(
     Seen(seen): Seen,
     Body(transfer): Body<NewTransfer>,
 ) -> Answer<Response> {
+    pay(&gateway, key, transfer, wait.or(USUAL_WAIT)?, seen).await
+}
+
+/// Answers for one transfer, whether it came alone or in a batch.
+pub async fn pay(
+    gateway: &Gateway,
+    key: IdempotencyKey,
+    transfer: NewTransfer,
+    wait: Duration,
+    seen: Option<u64>,
+) -> Answer<Response> {
     let transfer = Transfer::try_from(transfer)?;
-    check_own(&gateway, transfer.debits[0].account)?;
-    submit(&gateway, key, Action::Transfer(transfer), wait, seen).await
+    check_own(gateway, transfer.debits[0].account)?;
+    submit(gateway, key, Action::Transfer(transfer), wait, seen).await
 }
 
 /// Open, freeze, unfreeze or close an account
@@ -79,7 +92,7 @@ pub async fn change_account(
         return Err(Kind::InvalidRequest.because(format!("member numbers are below {limit}")));
     }
     check_own(&gateway, account)?;
-    submit(&gateway, key, Action::Account(account, change.into()), wait, None).await
+    submit(&gateway, key, Action::Account(account, change.into()), wait.or(USUAL_WAIT)?, None).await
 }
 
 /// Look up a transfer
@@ -145,14 +158,13 @@ async fn submit(
     gateway: &Gateway,
     IdempotencyKey(key): IdempotencyKey,
     action: Action,
-    wait: Wait,
+    wait: Duration,
     seen: Option<u64>,
 ) -> Answer<Response> {
-    let wait = wait.or(USUAL_WAIT)?;
     let Accepted { record, is_replay } = gateway.dispatcher.submit(key, action, wait, seen).await?;
     let mut response = report(gateway, &record);
     if is_replay {
-        response.headers_mut().insert("idempotent-replayed", HeaderValue::from_static("true"));
+        response.headers_mut().insert(REPLAYED, HeaderValue::from_static("true"));
     }
     Ok(response)
 }

@@ -94,7 +94,7 @@ fn a_gateway_signs_only_as_a_co_payer_and_only_for_now() {
 }
 
 /// A gateway that serves HTTPS, and the flags with which a caller trusts it.
-fn start_with_tls(scratch: &Scratch) -> (Process, Vec<String>) {
+pub fn start_with_tls(scratch: &Scratch) -> (Process, Vec<String>) {
     let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     fs::write(scratch.path("cert.pem"), made.cert.pem()).unwrap();
     fs::write(scratch.path("key.pem"), made.signing_key.serialize_pem()).unwrap();

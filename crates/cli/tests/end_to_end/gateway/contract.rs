@@ -1,6 +1,6 @@
 //! The gateway does what its OpenAPI document and the README say.
 
-use std::process::Command;
+use std::{fs, process::Command};
 
 use super::caller::Caller;
 use crate::{
@@ -31,6 +31,10 @@ fn schemathesis_finds_no_server_error_and_no_answer_that_is_not_documented() {
     let Caller { url, token, .. } = Caller::spending(&scratch, 1);
     let checks = "not_a_server_error,status_code_conformance,content_type_conformance,\
         response_schema_conformance,negative_data_rejection,ignored_auth,unsupported_method";
+    // A batch refuses a bad transfer in its line, under a 200. `batches.rs` checks those lines.
+    let batch = "[[operations]]\ninclude-path = '/v1/transfers/batch'\n\
+        checks.negative_data_rejection.expected-statuses = [200, 400, 401]";
+    fs::write(scratch.path("schemathesis.toml"), batch).unwrap();
     let ran = Command::new("schemathesis")
         .args(["run", &format!("{url}/openapi.json"), "--checks", checks, "--seed", "1"])
         .args(["--header", &format!("Authorization: Bearer {}", token.unwrap())])

@@ -15,10 +15,10 @@ use super::{
 use crate::harness::{ONE_SHARD, Scratch, eventually};
 
 /// nginx, with nothing but `proxy_pass`. Dropping it kills it.
-struct Nginx(Child);
+pub struct Nginx(Child);
 
 impl Nginx {
-    fn start(scratch: &Scratch, port: u16, upstream: &str) -> Self {
+    pub fn start(scratch: &Scratch, port: u16, upstream: &str) -> Self {
         let folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
         let folders = String::from_iter(folders.map(|name| format!("{name}_temp_path {name}; ")));
         let configuration = format!(

@@ -12,6 +12,7 @@ const ID: &str = "01a5c8f0-6e80-7abc-8def-0123456789ab";
 fn body_of(schema: &str) -> Value {
     match schema.rsplit('/').next().unwrap() {
         "NewTransfer" => payment("1:1", "2:1", 1),
+        "Batch" => json!({ "transfers": [payment("1:1", "2:1", 1)] }),
         "Consent" => json!({ "cooperative": 2, "signature": "0".repeat(128) }),
         "Proposal" => json!({
             "id": ID, "expires_ms": 1, "debits": [leg("2:1", 1), leg("1:1", 1)],
@@ -69,7 +70,18 @@ fn every_route_refuses_a_parameter_or_a_field_that_it_does_not_know() {
                 _ => refused(caller.post(&asked, "key", &body), "surprise"),
             }
             for body in with_a_surprise(&body) {
-                refused(caller.post(&path, "key", &body), schema.map_or("body", |_| "surprise"));
+                let reply = caller.post(&path, "key", &body);
+                if body.get("transfers").is_some() && body.get("surprise").is_none() {
+                    // A batch's only transfer is refused in its line.
+                    let line = reply.is(200);
+                    assert_eq!(
+                        (&line["http_status"], &line["code"]),
+                        (&json!(400), &json!("invalid_request"))
+                    );
+                    assert!(line["detail"].to_string().contains("surprise"), "{line}");
+                } else {
+                    refused(reply, schema.map_or("body", |_| "surprise"));
+                }
             }
         }
     }

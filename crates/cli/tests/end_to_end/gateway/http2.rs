@@ -1,0 +1,170 @@
+//! HTTP/2, whose connections carry many calls, and perhaps of many callers.
+
+use std::{io::Write, net, time::Duration};
+
+use futures::future::join_all;
+use http_body_util::BodyExt;
+use hyper::{
+    Request, Response,
+    body::Incoming,
+    client::conn::http2::{Builder, SendRequest},
+};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+use super::{
+    access::start_with_tls,
+    caller::{Caller, payment},
+    keys::uuid,
+};
+use crate::harness::{ONE_SHARD, OPENING, Scratch};
+
+/// Only a hang takes this long. It is less than the gateway gives an idle connection.
+const PATIENCE: Duration = Duration::from_secs(50);
+
+struct Connection(SendRequest<String>);
+
+impl Connection {
+    async fn to(caller: &Caller) -> Self {
+        Self::with_window(caller, 1 << 20).await
+    }
+
+    /// The gateway may send this much of each answer before it is read.
+    async fn with_window(caller: &Caller, bytes: u32) -> Self {
+        let stream = TcpStream::connect(caller.url.trim_start_matches("http://")).await.unwrap();
+        let mut http = Builder::new(TokioExecutor::new());
+        let shaken = http.initial_stream_window_size(bytes).handshake(TokioIo::new(stream));
+        let (sender, connection) = shaken.await.unwrap();
+        tokio::spawn(connection);
+        Self(sender)
+    }
+
+    /// It is a `POST` if it has a body.
+    async fn call(
+        &self,
+        caller: &Caller,
+        path: &str,
+        key: &str,
+        body: String,
+    ) -> hyper::Result<Response<Incoming>> {
+        let request = Request::builder().method(if body.is_empty() { "GET" } else { "POST" });
+        let mut request =
+            request.uri(format!("{}{path}", caller.url)).header("idempotency-key", key);
+        if let Some(token) = &caller.token {
+            request = request.header("authorization", format!("Bearer {token}"));
+        }
+        let answer = self.0.clone().send_request(request.body(body).unwrap());
+        timeout(PATIENCE, answer).await.expect("there is no answer")
+    }
+
+    async fn get(&self, caller: &Caller, path: &str) -> Response<Incoming> {
+        self.call(caller, path, "", String::new()).await.unwrap()
+    }
+
+    /// Pays 1, and repeats that while it is refused. Returns the status.
+    async fn pay(&self, caller: &Caller) -> u16 {
+        let (key, body) = (uuid(0), payment("1:1", "2:1", 1).to_string());
+        loop {
+            let answer =
+                self.call(caller, "/v1/transfers?wait=40", &key, body.clone()).await.unwrap();
+            let status = answer.status().as_u16();
+            answer.collect().await.unwrap();
+            if status != 429 {
+                return status;
+            }
+            sleep(Duration::from_millis(200)).await;
+        }
+    }
+}
+
+#[test]
+fn over_tls_a_caller_chooses_either_version() {
+    let scratch = Scratch::new();
+    scratch.create();
+    let (_gateway, flags) = start_with_tls(&scratch);
+    for (flag, version) in
+        [("--http2", "http/2 "), ("--http1.1", "http/1.1 "), ("--http1.0", "http/1.0 ")]
+    {
+        let flags = [&flags[..], &[flag.to_owned()]].concat();
+        let reader = Caller { flags, ..Caller::reading(&scratch, 1) };
+        let reply = reader.get("/v1/network");
+        assert!(reply.head.starts_with(version), "{}", reply.head);
+        assert_eq!(reply.is(200)["cooperative"], 1);
+        assert_eq!(Caller { token: None, ..reader }.get("/healthz").text(), "ok\n");
+    }
+}
+
+#[tokio::test]
+async fn one_connection_carries_many_payments_and_each_call_has_only_its_own_tokens_rights() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let (spender, reader) = (Caller::spending(&scratch, 1), Caller::reading(&scratch, 1));
+    let stranger = Caller { token: None, ..reader.clone() };
+    let connection = Connection::to(&spender).await;
+    let mut feed = connection.get(&reader, "/v1/feed").await;
+    assert_eq!(join_all((0..300).map(|_| connection.pay(&spender))).await, [200; 300]);
+    assert!(feed.frame().await.unwrap().unwrap().is_data());
+
+    // Bodies that nobody reads must not use up the window that spenders need.
+    for (caller, status) in [(&stranger, 401), (&reader, 403)] {
+        let posts =
+            (0..20).map(|_| connection.call(caller, "/v1/transfers", "", " ".repeat(300_000)));
+        for answer in join_all(posts).await {
+            assert_eq!(answer.unwrap().status(), status);
+        }
+    }
+    let long = connection.call(&spender, "/v1/transfers", &uuid(0), " ".repeat(300_000)).await;
+    assert_eq!(long.unwrap().status(), 400);
+    assert_eq!(connection.pay(&spender).await, 200);
+    assert_eq!(spender.balance("1:1"), OPENING - 301);
+}
+
+#[tokio::test]
+async fn a_connection_without_a_token_has_few_calls_and_little_is_read_from_it() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let stranger = Caller { token: None, ..Caller::reading(&scratch, 1) };
+    let connection = Connection::to(&stranger).await;
+    let calls = (0..100).map(|_| connection.call(&stranger, "/healthz", "", String::new()));
+    let answered = join_all(calls).await.into_iter().flatten().count();
+    assert!((1..=16).contains(&answered), "{answered} were answered");
+    let closed = async {
+        while !connection.0.is_closed() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(PATIENCE, closed).await.expect("the connection stays open");
+
+    // Frames of an unknown type need no answer, so only the ration stops them.
+    let mut stream = net::TcpStream::connect(stranger.url.trim_start_matches("http://")).unwrap();
+    stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").unwrap();
+    stream.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+    let frame = [&b"\0\x40\0\xf0\0\0\0\0\0"[..], &[0; 1 << 14]].concat();
+    let error = (0..8_192).find_map(|_| stream.write_all(&frame).err()).expect("128 MiB were read");
+    assert_eq!(error.kind(), std::io::ErrorKind::WouldBlock);
+}
+
+/// With a window of one byte each answer waits in its connection, although its task has ended.
+#[tokio::test]
+async fn readers_who_take_no_answers_use_up_only_their_own_places() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let (spender, reader) = (Caller::spending(&scratch, 1), Caller::reading(&scratch, 1));
+    let (mut connections, mut unread) = (Vec::new(), Vec::new());
+    for _ in 0..8 {
+        let connection = Connection::with_window(&reader, 1).await;
+        unread.extend(join_all((0..1_024).map(|_| connection.get(&reader, "/healthz"))).await);
+        connections.push(connection);
+    }
+    assert!(unread.iter().all(|answer| answer.status() == 200));
+
+    let connection = Connection::to(&reader).await;
+    assert_eq!(connection.get(&reader, "/v1/network").await.status(), 429);
+    assert_eq!(connection.pay(&spender).await, 200);
+    drop(unread);
+    let served = async { while connection.get(&reader, "/v1/network").await.status() != 200 {} };
+    timeout(PATIENCE, served).await.expect("the places are not given back");
+}

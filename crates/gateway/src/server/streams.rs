@@ -1,0 +1,297 @@
+//! The calls of an HTTP/2 connection, which may be anybody's at the same time.
+//!
+//! Each call is a task of its own, on the threads that its token decides, and holds a place among its kind
+//! until the last of its answer has been written. So no kind can hold places against another.
+//!
+//! The connection's frames follow the strongest token that it has shown: from the door to the readers'
+//! thread, and from either to the workers. They never come to the gateway's own thread, since one
+//! connection can carry a whole cooperative's calls.
+
+use std::{
+    future::{pending, poll_fn},
+    mem,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use axum::{
+    body::{Body, Bytes, HttpBody},
+    response::{IntoResponse, Response},
+};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, ready},
+};
+use hyper::{
+    Request,
+    body::{Frame, Incoming, SizeHint},
+    rt::Executor,
+    service::Service,
+};
+use hyper_util::server::conn::auto::Http2Builder;
+use parking_lot::Mutex;
+use tokio::{
+    runtime::Handle,
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::sleep,
+};
+
+use super::{HEAD_BYTES, IDLE_TIMEOUT, Visit, Waiting, is_health_check, no_place_for_readers};
+use crate::{
+    Scope,
+    api::{Kind, Problem},
+    dispatcher::Refusal,
+};
+
+/// How many calls one connection may have under way.
+const STREAMS: u32 = 1_024;
+
+/// How much of its bodies a connection may send before the gateway has read them. It is the least
+/// that HTTP/2 allows, since a stranger has it too.
+const WINDOW_BYTES: u32 = 65_535;
+
+/// How much of an endless answer is made ahead of a slow reader.
+const AHEAD_BYTES: usize = 32 << 10;
+
+/// How many calls a connection may make before it has shown a token. A browser asks for a page's files together.
+const CALLS_AT_THE_DOOR: usize = 16;
+
+/// The places of all connections' calls, in the proportions of [those for connections](crate::places).
+pub struct StreamPlaces {
+    spenders: Arc<Semaphore>,
+    readers: Arc<Semaphore>,
+    strangers: Arc<Semaphore>,
+    /// For answers that are ready at once: refusals and health checks.
+    brief: Arc<Semaphore>,
+}
+
+impl StreamPlaces {
+    pub fn new() -> Self {
+        let [spenders, readers, strangers, brief] =
+            [16_384, 8_192, 4_096, 16_384].map(Semaphore::new).map(Arc::new);
+        Self { spenders, readers, strangers, brief }
+    }
+}
+
+pub fn set_limits<E>(http: &mut Http2Builder<'_, E>) {
+    http.max_concurrent_streams(STREAMS).max_header_list_size(HEAD_BYTES as u32);
+    http.initial_connection_window_size(WINDOW_BYTES).initial_stream_window_size(WINDOW_BYTES);
+    // A caller may give up all of its calls at once.
+    http.max_pending_accept_reset_streams(STREAMS as usize).max_send_buf_size(AHEAD_BYTES);
+}
+
+/// What a connection is to do next.
+pub enum Step {
+    Move(Handle),
+    /// Tell the caller to make no more calls on it, and finish those that it has.
+    WindDown,
+    Close,
+}
+
+/// One connection's calls.
+#[derive(Default)]
+pub struct Streams {
+    spawner: Spawner,
+    /// Each call under way has a copy.
+    under_way: Arc<()>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    calls: usize,
+    is_winding_down: bool,
+    step: Option<Step>,
+}
+
+impl Streams {
+    pub fn spawner(&self) -> Spawner {
+        self.spawner.clone()
+    }
+}
+
+/// Starts a call on the threads that were chosen for it. Hyper hands each call over right after it was taken.
+#[derive(Clone, Default)]
+pub struct Spawner(Arc<Mutex<Option<Handle>>>);
+
+impl<F: Future<Output = ()> + Send + 'static> Executor<F> for Spawner {
+    fn execute(&self, call: F) {
+        self.0.lock().take().unwrap_or_else(Handle::current).spawn(call);
+    }
+}
+
+/// An answer, or the reason with which its stream is reset.
+type Answering = BoxFuture<'static, Result<Response, h2::Error>>;
+
+impl Visit {
+    /// Gives a call its place and its threads, or refuses it.
+    pub(super) fn take_stream(&self, request: Request<Incoming>) -> Answering {
+        let (server, scope) = (self.server.clone(), self.server.scope_of(&request));
+        let is_seated = scope.is_some_and(|scope| self.seat(scope));
+        if !self.count_call() {
+            return reset();
+        }
+        let places = &server.stream_places;
+        let (places, threads) = match scope {
+            None if is_health_check(&request) => {
+                (&places.brief, self.threads(|it| it.door.handle()))
+            }
+            None => (&places.strangers, self.threads(|it| it.door.handle())),
+            Some(_) if !is_seated => return self.refuse(no_place_for_readers()),
+            Some(Scope::Read) => (&places.readers, self.threads(|it| it.readers.handle())),
+            Some(Scope::Spend) => (&places.spenders, self.threads(|it| it.workers.handle())),
+        };
+        let Some(place) = self.take_place(places) else {
+            return self.refuse(Kind::Overloaded.because("too many calls are under way"));
+        };
+        let mut waiting = None;
+        if scope == Some(Scope::Spend) {
+            let spared = || Some(Box::new((server.spare)(request.headers())?) as Waiting);
+            waiting = (server.backlog)().or_else(spared);
+            if waiting.is_none() {
+                server.counts.refused_for_cpu.inc();
+                return self.refuse(Refusal::Behind.into());
+            }
+        }
+        // Only a spender's body is ever read. Any other would fill the window that all calls share, so
+        // the routes learn only that there was one.
+        let request =
+            request.map(|body| match scope == Some(Scope::Spend) || body.is_end_stream() {
+                true => Body::new(body),
+                false => Body::from(" "),
+            });
+        *self.streams.spawner.0.lock() = Some(threads);
+        async move {
+            drop(waiting);
+            let Ok(response) = match scope {
+                None => server.answer_stranger(request).await,
+                Some(_) => server.router.call(request).await,
+            };
+            Ok(place.keep_for(response))
+        }
+        .boxed()
+    }
+
+    /// Resolves when the connection has something to do. Poll it after the connection, whose calls decide that.
+    pub(super) async fn next_step(&self) -> Step {
+        let state = &self.streams.state;
+        tokio::select! {
+            biased;
+            step = poll_fn(|_| state.lock().step.take().map_or(Poll::Pending, Poll::Ready)) => step,
+            step = self.outstay() => step,
+        }
+    }
+
+    /// Resolves when the connection has been a stranger's, or idle, for too long.
+    async fn outstay(&self) -> Step {
+        loop {
+            let calls = self.streams.state.lock().calls;
+            sleep(IDLE_TIMEOUT).await;
+            if !self.ration.is_lifted() {
+                return Step::Close;
+            }
+            if self.streams.state.lock().calls == 0 {
+                // It is HTTP/1.1, whose idleness hyper watches.
+                return pending().await;
+            }
+            let mut state = self.streams.state.lock();
+            if state.calls == calls && Arc::strong_count(&self.streams.under_way) == 1 {
+                let was_told = mem::replace(&mut state.is_winding_down, true);
+                return if was_told { Step::Close } else { Step::WindDown };
+            }
+        }
+    }
+
+    /// Sees to it that the connection has a seat for this scope, or a better one. Returns whether it has.
+    fn seat(&self, scope: Scope) -> bool {
+        if self.place.is_seated_for(Scope::Spend) || self.place.is_seated_for(scope) {
+            return true;
+        }
+        let threads = match scope {
+            Scope::Read if !self.place.seat_reader() => return false,
+            Scope::Read => self.threads(|it| it.readers.handle()),
+            Scope::Spend => {
+                self.place.seat_with_workers();
+                self.threads(|it| it.workers.handle())
+            }
+        };
+        self.ration.lift();
+        let mut state = self.streams.state.lock();
+        if let Some(Step::WindDown) = state.step.replace(Step::Move(threads)) {
+            state.is_winding_down = false;
+        }
+        true
+    }
+
+    /// Returns whether the connection may make this call. One that is still a stranger's is wound down.
+    fn count_call(&self) -> bool {
+        let (mut state, is_strangers) = (self.streams.state.lock(), !self.ration.is_lifted());
+        state.calls += 1;
+        if is_strangers && !mem::replace(&mut state.is_winding_down, true) {
+            state.step = Some(Step::WindDown);
+        }
+        !is_strangers || state.calls <= CALLS_AT_THE_DOOR
+    }
+
+    fn take_place(&self, places: &Arc<Semaphore>) -> Option<StreamPlace> {
+        let permit = places.clone().try_acquire_owned().ok()?;
+        Some(StreamPlace { _shared: Arc::new((permit, self.streams.under_way.clone())) })
+    }
+
+    fn refuse(&self, problem: Problem) -> Answering {
+        match self.take_place(&self.server.stream_places.brief) {
+            Some(place) => ready(Ok(place.keep_for(problem.into_response()))).boxed(),
+            None => reset(),
+        }
+    }
+}
+
+/// HTTP/2's own way to say that a call was not looked at.
+fn reset() -> Answering {
+    ready(Err(h2::Reason::REFUSED_STREAM.into())).boxed()
+}
+
+/// One call's place, until every copy is dropped.
+#[derive(Clone)]
+struct StreamPlace {
+    _shared: Arc<(OwnedSemaphorePermit, Arc<()>)>,
+}
+
+impl StreamPlace {
+    fn keep_for(self, response: Response) -> Response {
+        response.map(|body| Body::new(Placed(body, self)))
+    }
+}
+
+/// A body, or a piece of one, that keeps its call's place. A piece can wait in the connection long after
+/// the call's task has ended.
+struct Placed<T>(T, StreamPlace);
+
+impl AsRef<[u8]> for Placed<Bytes> {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl HttpBody for Placed<Body> {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
+        let Self(body, place) = self.get_mut();
+        let keep_place = |piece| Bytes::from_owner(Placed(piece, place.clone()));
+        Pin::new(body).poll_frame(cx).map_ok(|frame| frame.map_data(keep_place))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.size_hint()
+    }
+}
