@@ -19,7 +19,7 @@ _LONGEST_PAUSE_S = 2.0
 _LONGEST_WAIT_S = 15
 
 # How much longer than it was asked to wait the gateway may take.
-_GRACE_S = 2.0
+GRACE_S = 2.0
 
 _ABORTED = 402
 
@@ -36,6 +36,9 @@ class Patience:
     def wait_s(self) -> int:
         """How long the gateway may keep one attempt waiting."""
         return int(max(0, min(_LONGEST_WAIT_S, self._deadline - time.monotonic())))
+
+    def is_over(self) -> bool:
+        return time.monotonic() >= self._deadline
 
     def pause(self, trouble: str, at_least: float = 0) -> None:
         """Sleeps before another attempt, or raises `Unavailable` if there is no time for one."""
@@ -83,14 +86,18 @@ def call(
         query = {"wait": wait} if waits else params
         try:
             response = http.request(
-                method, path, params=query, headers=headers, json=json, timeout=wait + _GRACE_S
+                method, path, params=query, headers=headers, json=json, timeout=wait + GRACE_S
             )
         except httpx.RequestError as error:
             patience.pause(f"the gateway did not answer: {error!r}")
             continue
-        if response.is_success or response.status_code == _ABORTED:
+        if is_answer(response):
             return response
         endure(response, patience)
+
+
+def is_answer(response: httpx.Response) -> bool:
+    return response.is_success or response.status_code == _ABORTED
 
 
 def endure(response: httpx.Response, patience: Patience) -> None:

@@ -16,7 +16,7 @@ from uuid import UUID
 import httpx
 
 from . import _wire
-from ._http import Patience, call
+from ._http import Patience, call, endure, is_answer
 from .absence import verify_absence
 from .errors import InvalidReceipt, Refused, Unavailable
 from .keys import alias
@@ -37,10 +37,11 @@ class Submission:
     headers: Mapping[str, str]
     is_acknowledged: bool = False
     """Whether the gateway has answered about this request."""
+    answer: httpx.Response | None = None
+    """What a batch's line has said already. It stands for the first attempt."""
 
-    def post(self, path: str, body: Any) -> Outcome:
-        if not self.is_acknowledged:
-            self._check_sendable(path, body)
+    def unsendable(self) -> Unknown | None:
+        """The outcome, if the key must not be sent."""
         if self.id is None:
             return Unknown(
                 None,
@@ -53,6 +54,14 @@ class Submission:
                 "the key is from before this network opened, so this call sent nothing. It may "
                 "have committed on an earlier network, whose records alone can tell",
             )
+        return None
+
+    def post(self, path: str, body: Any) -> Outcome:
+        if not self.is_acknowledged and self.answer is None:
+            self.check_sendable(path, body)
+        if (unsent := self.unsendable()) is not None:
+            return unsent
+        assert self.id is not None
         try:
             ended = self._pursue(self.id, path, body)
         except Refused as refusal:
@@ -76,7 +85,7 @@ class Submission:
             return _outcome(receipt) if receipt.action == self.action else refusal
         return self._conclude(request)
 
-    def _check_sendable(self, path: str, body: Any) -> None:
+    def check_sendable(self, path: str, body: Any) -> None:
         """Raises the caller's own mistakes, while it is certain that nothing has left."""
         if self.http.is_closed:
             raise RuntimeError("the client has been closed")
@@ -95,9 +104,13 @@ class Submission:
         return receipt
 
     def _attempt(self, path: str, body: Any) -> _wire.Request:
-        response = call(
-            self.http, self.patience, "POST", path, waits=True, headers=self.headers, json=body
-        )
+        response, self.answer = self.answer, None
+        if response is not None and not is_answer(response):
+            endure(response, self.patience)
+        if response is None or not is_answer(response):
+            response = call(
+                self.http, self.patience, "POST", path, waits=True, headers=self.headers, json=body
+            )
         if response.is_success:
             request = _wire.Request.model_validate_json(response.content)
         else:

@@ -30,6 +30,17 @@ class Abort(BaseModel):
     request: Request
 
 
+class Line(BaseModel):
+    """What a batch needs of its line. The rest is read as a single call's answer."""
+
+    index: int
+    http_status: int
+    status: str | int
+    seen: int = 0
+    retry_after_s: int = 0
+    detail: str = "the network has not decided it yet"
+
+
 class Page(BaseModel):
     data: list[Entry]
     has_more: bool

@@ -1,7 +1,7 @@
 """One cooperative's gateway, as `docs/gateway.md` describes it."""
 
 import ssl
-from collections.abc import Generator, Iterator
+from collections.abc import Generator, Iterator, Mapping
 from contextlib import closing
 from dataclasses import asdict
 from datetime import date
@@ -11,7 +11,7 @@ from uuid import UUID
 import httpx
 from pydantic import TypeAdapter, ValidationError
 
-from . import _arguments, _feed, _wire
+from . import _arguments, _batch, _feed, _wire
 from ._arguments import Legs, must_be, natural, of_type
 from ._http import Patience, Seen, call
 from ._submission import Submission, fetch_receipt
@@ -105,6 +105,28 @@ class Client:
         transfer = _arguments.transfer(debits, credits, reference, full_vote)
         body = _wire.transfer(transfer)
         return self._submission(transfer, idempotency_key).post("/v1/transfers", body)
+
+    def transfer_batch(
+        self, transfers: Mapping[str, Transfer] | Mapping[UUID, Transfer]
+    ) -> dict[str, Outcome | Refused]:
+        """Makes many transfers, each under its idempotency key, and returns what each key got.
+
+        Each is what `transfer` would return, with its receipt verified, or the `Refused` that it
+        would raise. They apply in any order, and one that fails spoils no other. An exception means
+        that this call sent nothing. After a crash, call again with the same keys.
+        """
+        if not isinstance(transfers, Mapping):
+            raise TypeError(must_be("transfers", "a mapping of keys to Transfers", "another type"))
+        results: dict[str, Outcome | Refused] = {}
+        submissions: dict[str, Submission] = {}
+        for key, given in transfers.items():
+            given = of_type("transfers", given, Transfer, "a mapping of keys to Transfers")
+            try:
+                submissions[str(key)] = self._submission(_arguments.transfer(**vars(given)), key)
+            except Refused as refusal:
+                results[str(key)] = refusal
+        results |= _batch.settle(self._http, self._seen, self.timeout, submissions)
+        return {str(key): results[str(key)] for key in transfers}
 
     def change_account(
         self, account: str, change: Change, *, idempotency_key: str | UUID
