@@ -12,7 +12,7 @@ Before, over nine tenths of the bytes that it read were copies or came too late.
 
 ## The problem
 
-The [check from outside](../docs/promises.md) found 1,462 transfers later than 10 s, up to
+The [check from outside](runs/the-outside-check.md) found 1,462 transfers later than 10 s, up to
 17 s, on shards that were finalizing nine blocks a second. Other clients heard of those blocks at once.
 
 ## How we knew

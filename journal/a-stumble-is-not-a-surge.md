@@ -49,7 +49,7 @@ No client can keep the 10 s promise through every possible fall in speed, but 3 
 (`58fb586`, where the full-size figures were taken) our test of a stop of 2 s failed, and we wrongly eased that test to 1.8 s.
 A review showed that 2.1 s meets both tests, so the test has its old limit again.
 
-**The fix was incomplete.** The [outside check](../docs/promises.md#what-earlier-checks-found) paused each of 4 shards for 1.5 s,
+**The fix was incomplete.** The [outside check](runs/the-outside-check.md#what-earlier-checks-found) paused each of 4 shards for 1.5 s,
 and 4% of what was due there was refused, from 0.9 s on. All of that crossed shards, and most was one
 cooperative's. A backlog on several shards still forgets its rate when it is empty, since there are too
 many such sets to keep, and we take that to be the cause. [A queue in the client](a-queue-in-the-client.md) has since replaced all of this.

@@ -33,7 +33,7 @@ the first fix left every figure as it was when healthy, under `two-down` and und
 Under `liars` p99 went from 359 to 337 ms, and under `colluders` from 369 to 362 ms. The tail at 40 shards on real processes has not been measured.
 
 Plain mode may also cost something when replicas are starved of CPU. In ten noisy runs of the outside check's `slump`, 14,420 transfers took over 10 s, against 8,250 with the mode switched off.
-In five of those ten the bound on a view's time was off too. With all the fixes, `slump` was [not measurably worse](../docs/promises.md#did-the-fixes-make-slump-worse) than on `a315713`.
+In five of those ten the bound on a view's time was off too. With all the fixes, `slump` was [not measurably worse](runs/the-outside-check.md#did-the-fixes-make-slump-worse) than on `a315713`.
 
 ## What the first fix missed
 

@@ -27,7 +27,7 @@ none of them slept, and a view took 2 s. Followers waited 750 ms at most, so man
 | The same on seeds 1 to 4, together with the fixes of T8 and T10 | | **10.6**, 8.1, 8.9, 8.5 |
 | Eight slow shards, simulated | 14.4 on a315713 | **10.9** |
 | `outside-check/run --scenario slump`, seed 1 | Broken | **17.7** |
-| The same on seeds 41 and 44, in [the outside check](../docs/promises.md) | | **17.2**, **21.4** |
+| The same on seeds 41 and 44, in [the outside check](runs/the-outside-check.md) | | **17.2**, **21.4** |
 
 The eight shards are `tallyport-lab overload --shards 8 --cooperatives 400 --accounts-per-cooperative 1000 --seconds 14 --until 8 --seed 1 --speed 30000 --rate 1000 --surge 24000 --slump`.
 The rows of `slump` have payrolls and 100 busy loops, as [T2](bug-t2-the-floor.md) has.

@@ -19,7 +19,7 @@ Each was reproduced. Which of them the run met is inferred from its heights. A c
 
 **Tests.** In the ledger's `attacks::standing_votes`, `an_acknowledgement_that_overtakes_a_withdrawal_renews_no_lease` and
 `nor_is_one_renewed_past_a_withdrawal_that_waits_for_the_answer_to_another` failed before. The three after them guard the cost.
-`mayhem` [held on seed 91](../docs/promises.md#checked-on-e5e1e8b) afterwards, which shows little, since a seed does not fix the timing.
+`mayhem` [held on seed 91](runs/the-outside-check.md#checked-on-e5e1e8b) afterwards, which shows little, since a seed does not fix the timing.
 
 **Failed attempts.** None. The fix was at first set aside, because two model checks seemed never to end. They do, and pass unchanged.
 

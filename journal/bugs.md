@@ -134,5 +134,5 @@ when CPU is short. *Dozing*: wake-up coalescing. *Engine*: the consensus library
 | The simulator blamed the network for its own impatience. A request that a wrong clock had dated ahead committed during the inquest or the wait for quiet. That wait began while gateways were still sending. Keys that a full gateway had refused were counted as late. | Seeds 302745, and 404417 and 404114 with gateways, at `5029001`; seed 508011 at `cda43f4` | It settles such requests first, and times each hold from its start. A refused key's 10 s begin later, but only while its gateway is ending others. |
 | The checker called a true hold unexplained. A co-payer's shard had pledged, home came back from an outage with the id forgotten, and the gateways said `too_late`. The checker then dropped the transfer altogether, although its pledge lasts until home's release. | Seeds 829095 and 831161 with gateways, at `433279d`. Neither allows time after an outage. The pledges ended 0.6 s and 1.6 s after the last `too_late` | Such a transfer may hold what an expired one may: a co-payer's debit, from its sending until 10 s after the answer, and nothing at home. |
 | The simulator called a gateway late with a key whose co-payer's signature the other gateway was still refusing as overload. That one took it at 25.3 s, home committed at 27.2 s, and the first had the receipt at 29.7 s. Its 10 s had been counted from 18.3 s. | Seed 830071 with gateways, at `433279d` | A gateway that lacks the signatures has the same 10 s as the one that is given them, but they begin by the key's expiry, when it can send the withdrawal itself. The last 2.5 s are real, and remain: a lookup drops another shard's proof that comes before the request's body, and here got it again only by dialling that shard. |
-| A wiped replica voted before its mark of amnesia was removed. Killed in between, it came back with amnesia, and two more lost disks then stopped its shard for good. | The [outside check](../docs/promises.md) of `a997010` | It saves the snapshot that ends amnesia first, and votes afterwards. Syncing only the log would be quicker, but would need a second argument for safety. |
+| A wiped replica voted before its mark of amnesia was removed. Killed in between, it came back with amnesia, and two more lost disks then stopped its shard for good. | The [outside check](runs/the-outside-check.md) of `a997010` | It saves the snapshot that ends amnesia first, and votes afterwards. Syncing only the log would be quicker, but would need a second argument for safety. |
 | With 280 machines in four sites, the plan left 25 empty and gave 25 two replicas. Ties went to the first sites, and the last could not catch up. | Planning a machine for each replica | Among equal machines, the idler site goes first. |

@@ -1,6 +1,6 @@
 # The promises, checked from outside
 
-[promise-list.md](promise-list.md) numbers the promises, and [outside-check](../outside-check/README.md) is the recorder and the judge that check them today.
+[promise-list.md](../../docs/promise-list.md) numbers the promises, and [outside-check](../../outside-check/README.md) is the recorder and the judge that check them today.
 
 ## Checked on `e5e1e8b`
 
@@ -21,7 +21,7 @@ No run was left out. The other scenarios were not run again.
 ## Checked on `1f6e2cb`
 
 **In 1,375,756 commits, none was lost, paid twice or half applied.** All 59 scenarios ran on two new seeds, and 114 of those 118 runs kept every promise that is judged. None was void.
-**`mayhem` once credited a frozen account too late, by a bug that it was the first to find, [W22](../journal/bug-w22-lease-past-a-freeze.md). `slump` broke the 10 s on both seeds, by the known issue T1.**
+**`mayhem` once credited a frozen account too late, by a bug that it was the first to find, [W22](../bug-w22-lease-past-a-freeze.md). `slump` broke the 10 s on both seeds, by the known issue T1.**
 The fourth break, in `shared-date`, was the check's own fault. Outside `slump`, the longest wait was 6.5 s.
 The judge verified 252,057 receipts and 454,354 reads, and replicas were given an empty or old disk 1,116 times. The self-test passed.
 
@@ -102,7 +102,7 @@ The columns are those of [the check of `136e28a`](#checked-on-136e28a).
 
 ### What the runs of `1f6e2cb` do not show
 
-- Most of [the latest promises](promise-list.md#promised-since), P71 to P81, are not judged. No scenario garbles a sector, spoils a backup, or has wrong clocks together with liars.
+- Most of [the latest promises](../../docs/promise-list.md#promised-since), P71 to P81, are not judged. No scenario garbles a sector, spoils a backup, or has wrong clocks together with liars.
 - Each network had three shards on one machine. A seed does not fix the timing, so a rare break can be missed: every earlier run of `mayhem` missed W22.
 
 ## Checked on `e1468fd`
@@ -130,7 +130,7 @@ Seed 83 was run because of that.
 
 ## Checked on `205f152`
 
-Five scenarios ran, and four kept every promise that is judged. **`full-disks` broke P5**: a replica exited after its disk had room again. That was [H23](../journal/bug-h23-room-again.md), which has since been fixed, and its file has two later runs.
+Five scenarios ran, and four kept every promise that is judged. **`full-disks` broke P5**: a replica exited after its disk had room again. That was [H23](../bug-h23-room-again.md), which has since been fixed, and its file has two later runs.
 
 | Scenario | Seed | Commits | Refused | Lost disks | Longest wait | Other waits | Broken |
 |---|---:|---:|---:|---:|---:|---:|---|
@@ -143,7 +143,7 @@ Five scenarios ran, and four kept every promise that is judged. **`full-disks` b
 ## Checked on `f9d3645`
 
 Twelve scenarios ran again after the fixes that followed `fea6b88`, and **each kept every promise that is judged**. No run was left out.
-Four ran at once, on four cores each, beside the test suite. The binaries were built for release without link-time optimization. `slump` still breaks the 10 s, and [T1's file](../journal/bug-t1-the-slump.md) has its runs.
+Four ran at once, on four cores each, beside the test suite. The binaries were built for release without link-time optimization. `slump` still breaks the 10 s, and [T1's file](../bug-t1-the-slump.md) has its runs.
 
 | Scenario | Seed | Commits | Refused | Lost disks | Longest wait | Other waits | Broken |
 |---|---:|---:|---:|---:|---:|---:|---|
@@ -163,7 +163,7 @@ Four ran at once, on four cores each, beside the test suite. The binaries were b
 ## Checked on `adc746b` and `fea6b88`
 
 **In 784,886 commits, none was lost, paid twice or half applied, and no answer was wrong.** Of 65 runs of 57 scenarios, 57 kept every promise that is judged.
-**The new scenario `shared-date` broke the 10 s, by a bug that it was the first to find, [T24](../journal/bug-t24-keys-of-a-wrong-date.md).** The other breaks, and the void runs, are [explained below](#what-was-broken-in-those-runs).
+**The new scenario `shared-date` broke the 10 s, by a bug that it was the first to find, [T24](../bug-t24-keys-of-a-wrong-date.md).** The other breaks, and the void runs, are [explained below](#what-was-broken-in-those-runs).
 The judge verified 142,383 receipts and 259,254 reads, and replicas were given an empty or old disk 510 times. The self-test passed its 87 cases, and `--quick` passed.
 
 Each row is one run of `outside-check/run --scenario NAME --seed N`, on release binaries that were built without link-time optimization. No run was left out.
@@ -247,11 +247,11 @@ On `adc746b`:
 
 ### What was broken in those runs
 
-1. **`shared-date` broke P11 on both seeds, and P4 on one. That is T24.** Every clock was 80 s ahead for 15 s, and was then put right. A gateway [holds a request](../crates/gateway/src/dispatcher/pursuit.rs) until its shard's date is within 10 s of the key's time, and did not look it up meanwhile.
+1. **`shared-date` broke P11 on both seeds, and P4 on one. That is T24.** Every clock was 80 s ahead for 15 s, and was then put right. A gateway [holds a request](../../crates/gateway/src/dispatcher/pursuit.rs) until its shard's date is within 10 s of the key's time, and did not look it up meanwhile.
    - **A repeat of a key that had been committed under the wrong date got a 202, `pending`**, until that moment came. On each seed 15 repeats waited so for over 10 s, and up to 47 s. Each then had the right outcome.
    - **On seed 62, 63 transfers that were sent under the wrong date waited for up to 42 s** after the clocks were right, and with the recorder's stalls for up to 67 s. That run was slow, and they were still open when the clocks stepped back. By the code, a larger error would make both waits as much longer, and `a315713` has the same rule.
    - No key was `too_late` when the date truly came, so P58 held.
-   - The first wait has [since been fixed](../journal/bug-t24-keys-of-a-wrong-date.md), and both seeds then kept every promise, in one run each. The second did not show in those two runs, and was fixed later: such a transfer is now withdrawn.
+   - The first wait has [since been fixed](../bug-t24-keys-of-a-wrong-date.md), and both seeds then kept every promise, in one run each. The second did not show in those two runs, and was fixed later: such a transfer is now withdrawn.
 2. **`power` on seed 64 and `full-no-store` on seed 61 broke P4, in the same 11 s.** These two separate networks both stopped deciding on every shard, and went on again, within a second of each other. No fault was being dealt to either.
    47 and 119 transfers took 10 to 11.6 s. Both had their disks in image files on the machine's one disk, so a stall of that disk is the likely cause. Nothing measured it.
 3. **`mayhem` on seed 63 was called broken for its recorder's faults.** That recorder stalled for 148 s in all, and for 31 s at once.
@@ -262,7 +262,7 @@ On `adc746b`:
 
 ### What the check has gained
 
-- **Eight scenarios are new**: `crowd`, `crowd-outages`, `gateway-crashes`, `three-old-disks`, `resume`, `full-no-store`, `lost-objects` and `shared-date`. With them P47, P53 to P58, P60 and P62 are judged, as far as [the list](promise-list.md) says.
+- **Eight scenarios are new**: `crowd`, `crowd-outages`, `gateway-crashes`, `three-old-disks`, `resume`, `full-no-store`, `lost-objects` and `shared-date`. With them P47, P53 to P58, P60 and P62 are judged, as far as [the list](../../docs/promise-list.md) says.
 - **The judge's verifier knows resumes**, and every receipt's path is searched for a decision without a blind.
 - **The closing questions include every account that anyone tried to open, and every body of a key that has no outcome.** No rule was changed.
 
@@ -381,12 +381,12 @@ On `c88790f`:
    Small transfers were late too, and not only the payrolls of the surge.
 2. **The first `overload` was void.** Its recorder had one core of four, stalled for 22 of 25 s, and sent two thirds of the surge in time. Its stalls hid 663 waits of 10 to 14.9 s,
    and nothing shows whose fault those were. On eight cores, with another seed, the whole surge was sent, and the longest wait was 4.0 s with nothing taken off.
-3. **A gateway with a full disk takes no transfer with payers at several cooperatives.** Its first answer would be a 202, so it is a 503, as [gateway.md](gateway.md) says.
+3. **A gateway with a full disk takes no transfer with payers at several cooperatives.** Its first answer would be a 202, so it is a 503, as [gateway.md](../../docs/gateway.md) says.
    The first form of P51 excused nothing, and 43 such transfers broke P4 by waiting up to 17.5 s for room at one of their two gateways. The rule now excuses that 503 alone, and the record passes.
 
 ### What changed in the check
 
-- **A run can be [void](../outside-check/README.md#a-run).** Before, the first `overload` would have passed, as `slump` once did on seed 17.
+- **A run can be [void](../../outside-check/README.md#a-run).** Before, the first `overload` would have passed, as `slump` once did on seed 17.
 - **`too_late` is held to its certificate.** P4 and P7 once rejected every `too_late` of a request that was accepted in time. They now accept one with a valid certificate of absence, which is
   a certified outcome, so those two rules accept more than they did. In return the certificate must verify (P1), must be served (P50), and excuses no request that had 10 s of quorums before it expired (P7).
   The callers now fetch it at once.
@@ -399,12 +399,12 @@ On `c88790f`:
 - `far-droppers` and `long-cut` broke promises on `136e28a`, and `payroll-outages` on `a89dbf2`. They held here, but on other seeds.
 - The judge holds a 429 or a 503 for a decided key only to the 10 s. On `c88790f`, `long-cut` had 212 and 391, and `mayhem` had 140 and 326.
 - No scenario has three old disks in one shard, slow disks, links that take seconds, or a resume. So these runs say nothing of the known issues about those.
-- Each network had three shards on one machine. Later commits, and the promises that [the list](promise-list.md) marks as not judged, were not checked.
+- Each network had three shards on one machine. Later commits, and the promises that [the list](../../docs/promise-list.md) marks as not judged, were not checked.
 
 ## Checked on `a89dbf2`
 
 **In 308,376 commits, none was lost, paid twice or half applied, and the judge found no wrong answer.** Of 26 runs of 26 scenarios, 25 kept every promise that is judged.
-**`payroll-outages` broke P28, by a bug that these runs were the first to find**: a payroll could not be finished on another machine until its minute was over. That was [W19](../journal/bug-w19-inherited-aborts.md), which has since been fixed.
+**`payroll-outages` broke P28, by a bug that these runs were the first to find**: a payroll could not be finished on another machine until its minute was over. That was [W19](../bug-w19-inherited-aborts.md), which has since been fixed.
 The judge verified 55,288 receipts and 103,180 reads, and replicas were given an empty or old disk 134 times.
 Later commits were not checked, and one of them changes what a gateway sends for a joint transfer whose key has expired.
 
@@ -447,7 +447,7 @@ Up to four ran at once, on four cores each. **The project's full tests ran on th
 The shard came back. Four runs on new machines, 16 to 34 s later, each exited 1 with the same count. Nobody was paid twice, and no run said that those three were paid.
 
 A run without the payroll's record starts at the first id of the minute. It counts each abort that an earlier run had as one of its own three tries, so it stops before it reaches a new id.
-[payroll.md](payroll.md#running-it-again) promises that "a new request is sent". A separate trial showed the same on `a89dbf2` and on `a315713`, so no fix brought it:
+[payroll.md](../../docs/payroll.md#running-it-again) promises that "a new request is sent". A separate trial showed the same on `a89dbf2` and on `a315713`, so no fix brought it:
 
 | Second of the minute | Run | Result on both commits |
 |---:|---|---|
@@ -463,7 +463,7 @@ Two earlier forms of that trial did not show it, since their first run did not u
 - **`slump`, `far-droppers` and `long-cut`, which broke promises on `136e28a`, were not run again.** T1, T4 and T7 were still open.
 - These scenarios were not run, for lack of time: `disks`, `first-starts`, `handover`, `blackout`, `full-disks`, `hung-disks`, `long-cut`, `store`, `liars`, `colluders`, `liar-and-disks`, `slump`, `starved-liars`, `short`, `in-turn`, `in-turn-busy`, `in-turn-liar`, `forged-grants`, `droppers`, `distant-hiders`, `far-droppers`. Nor was the self-test.
 - The judge holds a 429 or a 503 for a decided key only to the 10 s. `mayhem` had 150 and 68. A 429 there is T6.
-- Each scenario had one seed, and each network had three shards on one machine. The promises that [the list](promise-list.md) marks as not judged were not checked.
+- Each scenario had one seed, and each network had three shards on one machine. The promises that [the list](../../docs/promise-list.md) marks as not judged were not checked.
 
 ## Checked on `136e28a`
 
@@ -517,7 +517,7 @@ Two ran at once, on four cores each. **The 32-core machine was busy with builds 
 
 ### What was broken
 
-All three are [known issues](../README.md#known-issues).
+All three are [known issues](../../README.md#known-issues).
 
 1. **`long-cut` broke P4 and P7, by T7.** 230 transfers that had a 202 ended as `too_late`, which has no certificate. For 70 s, the home of 185 was cut off, and so was the gateway of the other 45.
    One more, which nobody repeated, was never decided, and a later repeat got `too_late`. None of them paid.
@@ -545,8 +545,8 @@ All three are [known issues](../README.md#known-issues).
 
 - **The count is noisy**, so these runs could miss even a doubling. The machine was busy with other work. The judge also takes the recorder's own stalls off each wait,
   and they ranged from none to nearly all of the slump. That is why the runs of seed 17 passed, and they show nothing. Without that deduction the ten runs' sums are 13,730 and 12,857.
-- **[Plain mode](protocol.md#plain-mode) may cost something here.** With it switched off, 8,250 transfers were late in ten runs (five without the bound on a view's time too), against 14,420 in the runs beside them.
-  Eight of the ten had fewer, one of them by a single transfer. That is no proof, and the mode stays, since [liars can stop a shard without it](../journal/bug-h1-late-parents.md).
+- **[Plain mode](../../docs/protocol.md#plain-mode) may cost something here.** With it switched off, 8,250 transfers were late in ten runs (five without the bound on a view's time too), against 14,420 in the runs beside them.
+  Eight of the ten had fewer, one of them by a single transfer. That is no proof, and the mode stays, since [liars can stop a shard without it](../bug-h1-late-parents.md).
 - **The late calls of P11 are T1 too.** Both commits have them. All 152 that were examined overlapped the slump, and were answered within 2 s of its end at the latest.
 - The extra lookups of T6 and T14, the round trip of W8 and the syncs of history were not tried apart.
 
@@ -576,7 +576,7 @@ A name that begins with *No* is the fixed commit with something switched off, by
 - The judge counts a 429 or a 503 for a decided key, and holds it only to the 10 s. Runs that passed had some: `mayhem` had 62 and 100. A 429 there is T6.
 - `hiders`, `distant-hiders`, `droppers`, `in-turn-busy` and `in-turn-liar` [passed on `a315713` too](#what-outside-check-finds-on-a315713), so they are no evidence for a fix.
 - These scenarios were not run, for lack of time: `calm`, `kills`, `pauses`, `quiet`, `clocks`, `overload`, `starved`, `id-pile`, `receipts`, `distance`, `far`.
-- Each network had three shards on one machine. The promises that [the list](promise-list.md) marks as not judged were not checked, and 50,000 a second is one of them.
+- Each network had three shards on one machine. The promises that [the list](../../docs/promise-list.md) marks as not judged were not checked, and 50,000 a second is one of them.
 
 ## Checked on `a997010`
 
@@ -642,19 +642,19 @@ Each seed was run once. The recorder was ten processes. It stalled for up to 3.1
 
 | Promise | Source | What the judge requires |
 |---|---|---|
-| A commit is certified by every shard involved | [README](../README.md) | It names exactly its shards. Each of 616,726 receipts passes a verifier written from [their page](receipt.md), and proves the very body and heights that the caller had. No two show different blocks at one height |
+| A commit is certified by every shard involved | [README](../../README.md) | It names exactly its shards. Each of 616,726 receipts passes a verifier written from [their page](../../docs/receipt.md), and proves the very body and heights that the caller had. No two show different blocks at one height |
 | It is never lost or reversed, and applies on all shards or none | README | The statements have each commit's legs once, at those heights, and nothing else |
 | Money is conserved, none is spent twice, and every hold ends | README | Every balance follows from the last and is never negative. The sum is unchanged, nothing stays held, and audits balance |
-| A read reflects what its caller has seen, at any gateway | README, [gateway](gateway.md#reading-your-own-writes) | It is no older than the commit, and is the statement's balance at its height. No lookup of a decided id gets a 404 or a 409 |
+| A read reflects what its caller has seen, at any gateway | README, [gateway](../../docs/gateway.md#reading-your-own-writes) | It is no older than the commit, and is the statement's balance at its height. No lookup of a decided id gets a 404 or a 409 |
 | What is sent has an outcome within 10 s of quorums | README | See the table, and the misses |
-| A refusal is never sent, and never pays | [Allowances](protocol.md#ten-seconds-under-overload) | It is in no statement, and the network knows no decision of those that are looked up |
-| What is sent 2 s or more into a payee's outage is not committed during it | [Standing votes](protocol.md#standing-votes) | Home has no entry of it that is dated before the outage's last 0.4 s |
+| A refusal is never sent, and never pays | [Allowances](../../docs/protocol.md#ten-seconds-under-overload) | It is in no statement, and the network knows no decision of those that are looked up |
+| What is sent 2 s or more into a payee's outage is not committed during it | [Standing votes](../../docs/protocol.md#standing-votes) | Home has no entry of it that is dated before the outage's last 0.4 s |
 | What is in flight completes | Standing votes | It ends as a commit, on every shard |
 | A freeze stops debits at once and credits soon. A closed account takes nothing | Standing votes | No later debit, and no credit sent 2 s later, commits. A closed account is empty, and has no later entry |
-| No payer is debited without its signature | [Several payers](protocol.md#payers-on-several-shards) | A transfer that lacks one moves nothing |
-| One key has one outcome, whatever disks are lost | [Gateway](gateway.md#keys) | Every answer to it agrees, at both gateways and at new ones. A key that is first sent over 60 s late never pays |
+| No payer is debited without its signature | [Several payers](../../docs/protocol.md#payers-on-several-shards) | A transfer that lacks one moves nothing |
+| One key has one outcome, whatever disks are lost | [Gateway](../../docs/gateway.md#keys) | Every answer to it agrees, at both gateways and at new ones. A key that is first sent over 60 s late never pays |
 | A repeat of a decided key gets its outcome | Gateway | It has that within 10 s, and no 429 once the key is 2 s old |
-| Statements and feeds are whole | [Gateway](gateway.md#entries) | No cursor is missing, and a feed that moves between gateways equals the statement |
+| Statements and feeds are whole | [Gateway](../../docs/gateway.md#entries) | No cursor is missing, and a feed that moves between gateways equals the statement |
 
 **The judge can fail.** It was given 26 doctored copies of run 200's record: a lost commit, one paid twice, one half applied, a refusal that paid, a receipt with one bit changed, a commit 2.05 s into an outage,
 an answer after 10.05 s and so on. It rejected each for the right reason. No rule was changed after the first run.
@@ -667,12 +667,12 @@ Keys that must never pay were sent 66 to 200 s late, so the edge at 60 s was not
 1. **On `a997010` a shard stopped for good, though five correct replicas were up. Fixed in `bbeae23`.** In run 208 a wiped replica logged `voting`, passed `/readyz`, and was killed 0.5 s later with its disk intact. Its `data/amnesia`
    was still there, so it came back and would not vote. One other was then on an old disk and one was wiped, and all three waited for a block that needed one of them.
    2,696 requests never had an outcome, and 83 of them stayed in flight to that shard, with their payers debited. It happened without starvation too, when a replica under load was wiped and killed as soon as it was ready, and two others were then wiped.
-   On a copy of the disks, the [runbook's cure](runbook.md#a-stalled-shard) started the shard again. Most of that run's final statements and balances could not be had, so its commits and reads were held against its feeds, which agreed with them.
-   Amnesia now [ends before the first vote](protocol.md#starting-again). Both that short way and run 208 were [tried again](#checked-again-on-654ca50), and no shard stopped.
-   Miss 2 remains, as the [known issues](../README.md#known-issues) T1 and T16, and miss 3 as T6. The cause of miss 4 without faults was [found and fixed](../journal/bug-t5-displaced-pulses.md).
+   On a copy of the disks, the [runbook's cure](../../docs/runbook.md#a-stalled-shard) started the shard again. Most of that run's final statements and balances could not be had, so its commits and reads were held against its feeds, which agreed with them.
+   Amnesia now [ends before the first vote](../../docs/protocol.md#starting-again). Both that short way and run 208 were [tried again](#checked-again-on-654ca50), and no shard stopped.
+   Miss 2 remains, as the [known issues](../../README.md#known-issues) T1 and T16, and miss 3 as T6. The cause of miss 4 without faults was [found and fixed](../bug-t5-displaced-pulses.md).
 2. **When CPU was short, 931 requests took 10 to 16.5 s**, in five runs. In each of those, replicas at times spent over four fifths of a second waiting for a core.
-   The three runs with payrolls on top break [an assumption](protocol.md#ten-seconds-under-overload) on purpose. The other two were starved, and had liars or crashes as well. Starvation without those cost at most 6.0 s.
-3. **Of 230,000 repeats of decided keys, 1,515 got a 429.** Of those, 1,477 came from gateways that were [short of CPU](gateway.md#threads-and-a-shortage-of-cpu), which refuse whatever the key.
+   The three runs with payrolls on top break [an assumption](../../docs/protocol.md#ten-seconds-under-overload) on purpose. The other two were starved, and had liars or crashes as well. Starvation without those cost at most 6.0 s.
+3. **Of 230,000 repeats of decided keys, 1,515 got a 429.** Of those, 1,477 came from gateways that were [short of CPU](../../docs/gateway.md#threads-and-a-shortage-of-cpu), which refuse whatever the key.
    The other 38 were for want of room, 26 of them while one of the transfer's shards was out. Repeating again brought every outcome within 8.4 s.
 4. **A cooperative's other gateway is sometimes slow to find what the first has just shown.** 57 lookups got a 503, beside 740,000 that were answered. Two of them were in the run without faults, after 5 s each.
    In one of those the same gateway had meanwhile answered a repeat of the key. Asking again brought the answer within 7.2 s.
@@ -716,7 +716,7 @@ The judge passed runs 220, 221 and 223. It failed the other four, for misses 2 a
 - 40 shards, 50,000 a second, real distance, separate machines, and the README's rates and latencies.
 - Whether an abort as `funds_held` or `shard_unavailable` was needed.
 - Partitions, which were checked on `cda43f4`. Wrong clocks, failing stores, payroll files and `status`, which were checked on `a4fc11a`.
-- Power cuts, damaged disks, more than two liars in a shard, a dishonest cooperative, floods, tokens, TLS and most [limits](limits.md).
+- Power cuts, damaged disks, more than two liars in a shard, a dishonest cooperative, floods, tokens, TLS and most [limits](../../docs/limits.md).
 - The console, the metrics, the Python and generated clients, the simulator and `./test.sh`.
 
 ## What `outside-check` finds on `a315713`
@@ -755,8 +755,8 @@ The ids are the bugs that each break looks like from outside. `in-turn` caught n
 4. On `f7c1861`, before the archive, the four promises held at 40 shards and up to 50,000 a second, over 10 million commits. A surge had 21% refused unsent.
    That check did not try colluders, wrong clocks or a gateway's lost disk, and so missed two ways to halt a shard and one to pay twice.
 5. **On `d0cd7a7` the 10 s promise was broken** at full size, for 1,462 of 6.2 million transfers, by waits of up to 17.1 s. Clients that were short of CPU
-   [asked again for what they had not yet read](../journal/a-client-that-falls-behind.md). Fixed in `f743f99`.
+   [asked again for what they had not yet read](../a-client-that-falls-behind.md). Fixed in `f743f99`.
 6. In another run 2,569 transfers took up to 14.3 s, while a benchmark had nearly all of the CPU. Nothing shows that
-   10 s holds on a machine that is [so starved](../journal/overload.md#what-is-left).
-7. On `58fb586`, pauses of 1.5 s got [465 transfers refused](../journal/a-stumble-is-not-a-surge.md). The client now [defers them](../journal/a-queue-in-the-client.md).
+   10 s holds on a machine that is [so starved](../overload.md#what-is-left).
+7. On `58fb586`, pauses of 1.5 s got [465 transfers refused](../a-stumble-is-not-a-surge.md). The client now [defers them](../a-queue-in-the-client.md).
 8. A log cut to an unaligned length stopped its replica for good, six fresh transfers were called "too old", and a full disk was reported as "Invalid argument". All are fixed.
