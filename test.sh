@@ -14,6 +14,8 @@ cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 
 missing=()
 command -v curl >/dev/null || missing+=(curl)
+command -v xz >/dev/null || missing+=(xz-utils)
+command -v dpkg-deb >/dev/null || missing+=(dpkg)
 # It gives a gateway or a command a wrong clock.
 command -v faketime >/dev/null || missing+=(faketime)
 # The feed is tested behind a real proxy.
