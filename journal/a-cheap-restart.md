@@ -6,7 +6,7 @@ those contents in its own log goes on as if it had been paused. Any other start 
 **Status.** In force.
 
 **Key numbers.** A stalled shard of 500,000 accounts went on 0.8 to 1.3 s after the exec of the replica that it needed, and now does after 0.11 to 0.27 s. All but 7 ms of that is the replay.
-In the simulator, p99 under `colluders-and-restarts` fell from 2.2-2.4 s to 0.3-0.6 s. A renewal of the marker takes 2 to 5 µs.
+At full size under `colluders-and-restarts`, failures fell from 1.1-8.3% to at most 0.004%, with a p99 of 0.9 to 2.0 s. A renewal of the marker takes 2 to 5 µs.
 
 ## The problem
 
@@ -39,6 +39,26 @@ The figures are ms from its exec, in six restarts each, taken in turn. They are 
 | Before the marker | 96-124 | 710, 1,109, 1,110, 1,111, 1,111, 1,216 |
 | With the views' ages | 82-209 | 4, 43, 44, 67, 117, 138 |
 | With the next two steps | 100-260 | 5, 6, 6, 7, 7, 7 |
+
+### At full size
+
+`scripts/measure NAME --faults colluders-and-restarts --seed N`: 40 x 7, `clearing` at 50,000 a second for 20 s, on an otherwise idle machine of 32 cores. The four versions took turns on each of seeds 7101 to 7103,
+in release builds without link-time optimization. Each row adds to the one above, and no run was left out.
+
+| | Failed, % | p99, ms | Longest, s | Replica µs | Blocks a second | Cores stolen |
+|---|---|---|---|---|---|---|
+| `02298fda` | 8.3, 2.3, 1.1 | Never | **11.2**, 8.0, 7.9 | 539, 469, 487 | 5.9, 7.2, 8.3 | 0.7, 0.2, 0 |
+| The marker, `5c7444ae` | 2.3, 1.0, 0.98 | Never, never, 4,655 | 8.1, 6.4, 6.3 | 473, 449, 451 | 7.7, 8.0, 8.2 | 0.4, 0.1, 0 |
+| The views' ages, `9ebaa62e` | 0.42, 0, 0 | 2,674, 783, 877 | 6.8, 2.3, 2.7 | 429, 447, 439 | 7.9, 11.4, 11.1 | 0.2, 0, 0 |
+| The three smaller steps, `7e10525b` | 0, 0.004, 0 | 1,204, 1,990, 857 | 3.2, 5.5, 3.6 | 433, 413, 440 | 9.0, 9.2, 10.2 | 0.3, 0.1, 0 |
+| No fault, `02298fda` | 0 | 381, 220, 239 | 0.9, 0.7, 0.6 | 380, 402, 403 | 12.4, 15.7, 16.0 | 1.1, 0, 0 |
+| No fault, `7e10525b` | 0 | 248, 257, 258 | 0.5, 0.5, 0.5 | 400, 402, 399 | 14.9, 16.2, 16.4 | 0.1, 0, 0 |
+
+- The marker alone about halves the failures. The views' ages remove nearly all the rest.
+- **The three smaller steps show no gain here.** They were better on one seed, worse on another and level on the third. That row also has the gateways' witness.
+- With no fault the CPU is the same. On the two quiet seeds p99 was 19 and 37 ms longer, and p50 5 and 11 ms shorter, which three runs cannot tell from noise.
+- The first run of `02298fda` broke the 10 s. No other had a violation.
+- Two of the last three runs still miss a p99 of 1 s, and one waits over 5 s. Blocks fall to 9 or 10 a second while 7 cores are idle, so what is left is the pacemaker's and the allowances'.
 
 ## The marker
 
