@@ -37,7 +37,7 @@ except Refused as refusal:
 def test_its_client_pays_and_reads_a_credit(dev: Dev, client: Client, tmp_path: Path) -> None:
     source = first_release(tmp_path) / "python/src"
     gateways = [dev.gateway_file(it, name) for it in (1, 2) for name in ("url", "spend.token")]
-    arguments = source, dev.dir / "network.toml", fresh(1), fresh(2), *gateways
+    arguments = map(str, (source, dev.dir / "network.toml", fresh(1), fresh(2), *gateways))
     ran = subprocess.run(
         [sys.executable, "-c", PROGRAM, *arguments],
         env=os.environ | {"PYTHONPATH": str(source)},
