@@ -56,7 +56,9 @@ fn a_successor_pays_a_payroll_only_under_a_key_from_after_its_opening() {
 fn a_trial_with_imported_balances_pays_an_older_file() {
     let scratch = Scratch::new();
     scratch.shell(FILES).exits(0);
+    let old_key = format!("transfer --csv old.csv --key {}/wages", unix_ms() - 1);
     let _dev = scratch.dev("--shards 1 --opening-csv opening.csv --no-gateways");
+    assert_eq!(scratch.json(&old_key, 3)["doubt"], "before_opening");
     scratch.json("transfer --csv old.csv", 0);
     assert_eq!(scratch.balance("2:1"), (100, 0));
     scratch.run("dev --opening-csv opening.csv --successor").exits(2).says("without --successor");
@@ -85,8 +87,13 @@ fn no_join_takes_another_opening_and_a_deployed_network_doubts_an_older_file() {
             }
             on("tallyport deploy join --dir own").exits(0);
         }
-        on("tallyport transfer --dir own --csv old.csv")
-            .exits(3)
-            .says("before this network opened");
+        // No replica runs, so a payroll that is not doubted gets as far as the ledger's silence.
+        on("cp old.csv new.csv").exits(0);
+        let pay = |flags| on(&format!("tallyport transfer --dir own --timeout 0.1 --csv {flags}"));
+        for flags in ["old.csv", "old.csv --name june", "- --name june < new.csv"] {
+            pay(flags).exits(3).says("before this network opened");
+        }
+        let is_doubted = pay("new.csv --json").exits(3).json()["doubt"] == "before_opening";
+        assert_eq!(is_doubted, flag == "--successor");
     }
 }

@@ -47,6 +47,8 @@ struct Office<'a> {
     since_ms: Option<u64>,
     /// Whether a run that is told to add its `--name` is made again with that.
     takes_advice: bool,
+    /// The name and the transfers of each run that was not refused at its start.
+    begun: RefCell<Vec<(OsString, Vec<Transfer>)>>,
     /// Each payee that a run which exited 1 called unpaid, with when that run began.
     declines: RefCell<Vec<(AccountId, Instant)>>,
     /// Each transfer that such a run reported as declined, with its payroll's name.
@@ -62,6 +64,7 @@ impl<'a> Office<'a> {
             folder,
             since_ms: None,
             takes_advice: false,
+            begun: RefCell::default(),
             declines: RefCell::default(),
             standing: RefCell::default(),
         }
@@ -97,11 +100,17 @@ impl<'a> Office<'a> {
         let mut payer = match Payer::begin(&link, plan, &records, self.since_ms, PATIENCE).await {
             Ok(payer) => payer,
             Err(Stop::Refusal(Refusal::Changed { .. })) if self.takes_advice => {
+                let is_draft = |(name, transfers): &(OsString, Vec<Transfer>)| {
+                    (*name == plan.name && *transfers != plan.transfers)
+                        && transfers.iter().any(|it| plan.transfers.contains(it))
+                };
+                assert!(self.begun.borrow().iter().any(is_draft), "the file has not changed");
                 let named = with_its_name(plan);
                 return Box::pin(self.run_with(&named, machine, skew_ms, retry_declined)).await;
             }
             Err(_) => return false,
         };
+        self.begun.borrow_mut().push((plan.name.clone(), plan.transfers.clone()));
         if payer.pay(retry_declined, &ProgressBar::hidden()).await.is_ok() {
             let aborted = payer.record.payments.iter().filter(|payment| payment.is_aborted());
             let payees = aborted.flat_map(|payment| &payment.transfer.credits);
