@@ -271,7 +271,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W22. A lease was renewed past a freeze that home had not been told of](bug-w22-lease-past-a-freeze.md) | Fixed |
 | [W27. A declined payroll was paid by a rerun on another machine](bug-w27-declines-elsewhere.md) | Fixed |
 | [W28 and U2. The advice for a corrected payroll paid its good lines again](bug-w28-corrected-payrolls.md) | Fixed |
-| [W32. A new network called a paid key unpaid, and paid a payroll again](bug-w32-a-new-network.md) | Fixed for keys, and for payrolls on a `--successor` |
+| [W32. A new network called a paid key unpaid, and paid a payroll again](bug-w32-a-new-network.md) | Fixed for keys, and for payrolls on a network that opens from a `closing.csv` |
 | [W23 and W24. Two payments had one id, and a payee was told that its credit had no decision](bug-w23-one-id-two-payments.md) | Fixed |
 | [W34 to W36, S15 and H28. Five faults where a gateway meets other programs](bug-w34-what-callers-wrote.md) | Fixed |
 | [W29 to W31. An export claimed more than it had](bug-w29-exports.md) | Fixed |

@@ -60,6 +60,10 @@ advice to add `--name rest.csv`. That paid the first line again. The corrected `
 
 The random tests now add the name when they are told to. Without that, 84 of 1,000 seeds ended with a whole file that was refused after its draft had paid.
 
-Read and left: a file in which the paying account was changed is another employer's, unless a paid line has kept its place.
+A second review tried what the first had only read.
+
+- **A changed payer** paid a line again when the line had moved, and when the new payer was of another cooperative, whose entries cannot show the first payment. The advice is always to keep the paid lines, so this is left, and the guide warns of it.
+- **One name for two weeks** began "This run paid 1 transfer", and listed every line as `committed`. The advice for a pipe, to give the same name whenever it is run again, could lead there. It now asks for a name for each occasion, and the answer begins with what was not paid.
+- **The random tests** took the advice to add the name even if it was given for no reason. They now fail unless an earlier run had another version of that file.
 
 What held: the outside check's `payrolls` and `payroll-doubt` (514 runs of 246 versions), and the planted bug `payroll-ignores-ledger`, which its test still catches.

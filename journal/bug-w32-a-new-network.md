@@ -3,7 +3,7 @@
 **Finding.** A network that opened with another's closing balances said that an old key "never applied, and never will", and advised a new one. A key under a minute old
 was even paid again. Now its manifest has `opened_ms`, and the client neither sends nor looks up an earlier id. The gateway and the commands inherit that one check.
 
-**Status.** Fixed for keys. Fixed for payrolls on a network that is made with `--successor`. If the planner leaves that out, an old file that was copied since the opening is still paid.
+**Status.** Fixed for keys. Fixed for payrolls on a network that is made from a `closing.csv`, or with `--successor`. If the planner cuts the file's mark out and gives no flag, an old file that was copied since the opening is still paid.
 
 ## Where the date comes from
 
@@ -31,7 +31,16 @@ A name has no date, and a first network cannot be told from a second.
 | Refuse for some weeks on a successor | A rerun is promised to be safe however much later it comes. |
 | **A network that is planned as a `--successor` always demands a key** | It rests on no file's time, and a cooperative whose entries were pruned has the same rule. |
 
-A planner can forget the flag, so the plan's answer and the export's both name it. A deployed network without it still refuses a file that is older than its plan,
+A planner can forget the flag, and a test showed the old payroll paid again from an untouched `closing.csv`. So the file now says what it is.
+
+| How to know a `closing.csv` | Verdict |
+|---|---|
+| Its name, or its exact heading | Lost when it is renamed or saved again. |
+| Its column `status` | Any bank's books may have one, and the advice for frozen accounts is to remove it. |
+| A title line | Lost when the sheet is sorted or tidied. |
+| **A column `tallyport_network`, on any line** | It survives all of those, for 9 bytes an account. |
+
+The flag stays for balances that lack the column, and the plan's answer names it. A deployed network with neither still refuses a file that is older than its plan,
 which costs a first network little, since its plan is days older than its opening. It allows 2 s, by which some file systems round a time down.
 Without them, a first network refused a payroll that a script had written just before the plan. So this is a last warning, and no promise.
 
@@ -46,3 +55,5 @@ A `dev` network has no plan, and whoever can edit its manifest has all of its ke
 The advice to give a refused payroll a new key spoke only of the earlier network. A payroll that this one had paid under a key, and that was run again without it, would have been paid twice.
 
 What held: on a successor, the Python client of release 0.1.0 pays a new key, and calls keys from 30 s and an hour before unknown.
+
+A second review found that the three tests which replaced the test of a file's date had lost three cases: an old file with a `--name`, a new file, and an old key on a network that is no successor. They are back.

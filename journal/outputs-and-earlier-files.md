@@ -19,6 +19,7 @@ An abort replaced another transfer's commit. And a run that ended without an out
 
 Empty files pass, since `mktemp` makes them. So does a file of zeros, which a power cut can leave of a payroll's unsynced copy. The one input of an output's own kind is the manifest
 that a folder runs on, which is refused by its place. Every rename refuses to replace, so two calls with one path lose nothing. `closing.csv` is kept, since every party to a network that opened from it needs that very file.
+Each repeat of an export used to keep one more copy of the same bytes. Now the two are hashed first, whole, since they may be larger than what is read to tell a kind.
 
 ## When to clear
 

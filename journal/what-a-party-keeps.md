@@ -14,8 +14,15 @@ An old `client/` is safe: it is what another machine would know. An old token ma
 
 The plan has the first addresses for good, since its digest is in the network id. `assemble` now starts from the manifest at `--out`, if that has the same id, and changes only its timing. That also keeps the resumes.
 
-Whoever assembles in an empty folder cannot know of a move, so `join` guards too. It refuses a manifest that changes the timing and is back at exactly the plan's seats, if the last one was not.
-A true move back needs no flag, since it can come without a new timing.
+Whoever assembles in an empty folder cannot know of a move, so `join` guards too.
+
+| `join` refuses a new timing that | Finding |
+|---|---|
+| Is back at exactly the plan's seats | The first fix. After two moves, a timing that was assembled over the first one's manifest undid the second, and exited 0. |
+| Puts a replica where it has been before | Each party would need a history of the seats, which no existing folder has. |
+| **Comes with any other address or site** | Chosen. It needs only the last manifest. Whoever means both, or has missed a join, gives `--accept-moves`. |
+
+A move by itself needs no flag, even a move back.
 
 ## The trial used the shell (H29)
 
@@ -37,5 +44,3 @@ the variables, or may mean the machine's role.
 
 A language model that had not written the change restored a folder that 0.1.0 had made, with a gateway's and a console's tokens and a payroll's record. Only the gateway's data and address were left out, and the payroll
 did not pay again. The trial of a store passed and failed as the saved file did, with `AWS_ENDPOINT_URL`, `AWS_DEFAULT_REGION`, and a file that relied on the shell's `AWS_ALLOW_HTTP`.
-
-One gap stays. `join` refuses a new timing that undoes every move, but takes one that was assembled over an out-of-date manifest with some move in it, since a party knows only the plan's digest.

@@ -12,15 +12,18 @@ use crate::spreadsheet::{self, Checked, Fault, Flags, Layout, Reading};
 
 const MAX_BYTES: u64 = 4 << 30;
 
+/// The column that marks an export's closing balances. It has the start of their network's id.
+pub const ORIGIN: &str = "tallyport_network";
+
 const ALL_OPEN: &str = "Every account of a new network is open. Remove the lines of closed accounts, \
-                        and then the column. Once the network runs, and before anyone can pay, \
+                        and then that column only. Once the network runs, and before anyone can pay, \
                         freeze the frozen ones with `tallyport account freeze`.";
 
 const LAYOUT: Layout = Layout {
     rows: "accounts",
     max_rows: usize::MAX,
     required: &["account", "balance"],
-    optional: &[],
+    optional: &[ORIGIN],
     amount: Some("balance"),
     keys: &["account"],
     is_key: spreadsheet::is_account,
@@ -40,24 +43,27 @@ const LAYOUT: Layout = Layout {
     ],
 };
 
-/// The balances in a file, and warnings about it. If they are just those that a plan or a network
-/// is `known` to have, no line of it is in doubt.
-pub fn read(
-    path: &Path,
-    flags: &Flags,
-    known: Option<&Opening>,
-) -> Result<(OpeningBalances, Vec<String>)> {
+/// What a file has.
+pub struct Books {
+    /// Each account's balance.
+    pub balances: OpeningBalances,
+    /// Whether any line is [marked](ORIGIN) as another network's closing balance.
+    pub are_closing: bool,
+    /// What the file's owner should know, though it is no fault.
+    pub warnings: Vec<String>,
+}
+
+/// Reads a file. If its balances are just those that a plan or a network is `known` to have, no line
+/// of it is in doubt.
+pub fn read(path: &Path, flags: &Flags, known: Option<&Opening>) -> Result<Books> {
     let read = || parse(&spreadsheet::load(path, MAX_BYTES)?, flags, known);
     read().with_context(|| format!("cannot use {}", path.display()))
 }
 
-pub(crate) fn parse(
-    bytes: &[u8],
-    flags: &Flags,
-    known: Option<&Opening>,
-) -> Result<(OpeningBalances, Vec<String>)> {
-    let mut rows = Vec::new();
+pub(crate) fn parse(bytes: &[u8], flags: &Flags, known: Option<&Opening>) -> Result<Books> {
+    let (mut rows, mut are_closing) = (Vec::new(), false);
     let mut reading = Reading::new(bytes, &LAYOUT, flags, |row| {
+        are_closing |= !row.text(ORIGIN).is_empty();
         let (line, balance) = (row.number, row.amount.unwrap_or_default());
         rows.extend(row.account("account").map(|account| (account, line, balance)));
     })?;
@@ -76,5 +82,5 @@ pub(crate) fn parse(
         reading.confirm();
     }
     let warnings = reading.finish()?;
-    Ok((balances?, warnings))
+    Ok(Books { balances: balances?, are_closing, warnings })
 }

@@ -30,14 +30,19 @@ pub struct Change {
 impl Change {
     /// All that differs between two manifests that have one id.
     pub fn all(old: &Network, new: &Network) -> Vec<Self> {
+        let timing = Self::of_settings(old.timing(), new.timing());
+        let resumes = new.shards().filter_map(|shard| Self::of_resumes(Some(old), new, shard));
+        Self::of_seats(old, new).chain(timing).chain(resumes).collect()
+    }
+
+    /// The addresses and sites that differ.
+    pub(super) fn of_seats(old: &Network, new: &Network) -> impl Iterator<Item = Self> {
         let pairs = old.manifest().replicas.iter().zip(&new.manifest().replicas);
         let moves = pairs.flat_map(|(old, new)| {
             [("address", &old.address, &new.address), ("site", &old.site, &new.site)]
                 .map(|(name, from, to)| Self::of(format!("replica {}'s {name}", old.id), from, to))
         });
-        let timing = Self::of_settings(old.timing(), new.timing());
-        let resumes = new.shards().filter_map(|shard| Self::of_resumes(Some(old), new, shard));
-        moves.flatten().chain(timing).chain(resumes).collect()
+        moves.flatten()
     }
 
     /// How a shard's resumes differ from those of an earlier manifest, or from none.

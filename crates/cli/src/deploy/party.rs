@@ -66,16 +66,36 @@ pub struct Joined {
     pub has_unchecked_balances: bool,
 }
 
-/// The shards whose resumes a party lets a manifest change.
-pub struct ResumeConsent<'a> {
-    /// These may gain later ones.
+/// What a party lets a manifest change.
+pub struct Consent<'a> {
+    /// These shards may gain later resumes.
     pub accepted: &'a [u16],
     /// These may lose their last, which makes the blocks that it voided count again.
     pub withdrawn: &'a [u16],
+    /// Whether addresses and sites may change together with the timing.
+    pub moves: bool,
 }
 
-impl ResumeConsent<'_> {
-    fn check(&self, last: Option<&Network>, network: &Network, shard: ShardId) -> Result<()> {
+impl Consent<'_> {
+    /// A new timing is assembled over some manifest. If that was out of date, it undoes the later moves.
+    fn check_moves(&self, last: &Network, network: &Network) -> Result<()> {
+        let moves = Vec::from_iter(Change::of_seats(last, network).map(|it| it.to_string()));
+        ensure!(
+            moves.is_empty() || last.timing() == network.timing() || self.moves,
+            "the manifest changes the timing, and also {}. If it was assembled over an out-of-date \
+             manifest, that undoes a move: have it assembled again where the one in force lies. Only \
+             if the replicas' operators say that those places are right, give --accept-moves",
+            moves.join(", and ")
+        );
+        Ok(())
+    }
+
+    fn check_resumes(
+        &self,
+        last: Option<&Network>,
+        network: &Network,
+        shard: ShardId,
+    ) -> Result<()> {
         let Some(change) = Change::of_resumes(last, network, shard) else { return Ok(()) };
         let old = Vec::from_iter(last.into_iter().flat_map(|it| it.resumes(shard)));
         let new = Vec::from_iter(network.resumes(shard));
@@ -113,7 +133,7 @@ pub fn join(
     dir: &Path,
     network: &Network,
     balances: Option<&OpeningBalances>,
-    consent: &ResumeConsent,
+    consent: &Consent,
 ) -> Result<Joined> {
     let part = Part::read(&dir.join(PART))?;
     if let Some(holder) = part.missing_from(network) {
@@ -138,15 +158,8 @@ pub fn join(
     } else {
         ensure!(followed.digest() == part.plan, "the manifest departs from the plan");
     }
-    network.shards().try_for_each(|shard| consent.check(last.as_ref(), network, shard))?;
-    // A true move back to the plan's places can come by itself.
-    let has_moved = |it: &Network| Plan::of(it.manifest()).digest() != part.plan;
-    ensure!(
-        has_moved(network)
-            || last.iter().all(|it| !has_moved(it) || it.timing() == network.timing()),
-        "the manifest changes the timing, and also undoes every move since the plan. Have it \
-         assembled again where the manifest in force lies, or with a copy of that as --out"
-    );
+    network.shards().try_for_each(|shard| consent.check_resumes(last.as_ref(), network, shard))?;
+    last.iter().try_for_each(|last| consent.check_moves(last, network))?;
     followed.check().context("the manifest")?;
     timing::check(network)?;
     check_own_machines(dir, &followed.replicas)?;

@@ -267,6 +267,8 @@ fn a_later_manifest_shows_what_it_changes_and_has_another_fingerprint() {
     send(scratch, "sent.toml", &manifest, |it| it.replicas[1].address = "elsewhere:1".to_owned());
     let moved =
         format!("replica 0-1's address from {} to elsewhere:1", manifest.replicas[1].address);
-    let ran = scratch.run(JOIN).exits(0).says(&moved).says("leader_timeout_ms from 300 to 270");
+    scratch.run(JOIN).exits(2).says(&moved);
+    let ran = scratch.run(&format!("{JOIN} --accept-moves")).exits(0);
+    let ran = ran.says(&moved).says("leader_timeout_ms from 300 to 270");
     assert!(!ran.stdout.contains(first["fingerprint"].as_str().unwrap()));
 }

@@ -84,6 +84,33 @@ fn next_weeks_file_of_the_same_name_does_not_pay_the_newcomer_alone() {
 }
 
 #[test]
+fn a_run_that_pays_only_the_new_lines_says_first_what_it_did_not_pay() {
+    let scratch = Scratch::new();
+    let dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let pay = |payer: &str, name: &str, last: &str| {
+        write(
+            &scratch,
+            &format!("{payer}.csv"),
+            &format!("{payer},1:1,100\n{payer},1:2,20\n{last}"),
+        );
+        format!("transfer --csv {payer}.csv --line-by-line {name}")
+    };
+    // One name for two weeks, and no name but a file that mends last week's decline.
+    scratch.run(&pay("0:1", "--name week", "")).exits(0);
+    scratch.run(&pay("2:1", "", "2:1,1:99,3\n")).exits(1);
+    drop(dev);
+    let _dev = scratch.dev_with_clock("--no-gateways", "+7d");
+    for (payer, name) in [("0:1", "--name week"), ("2:1", "")] {
+        let next = pay(payer, name, &format!("{payer},1:3,3\n"));
+        let text = Ran::of(scratch.command_with_clock(&next, "+7d")).exits(0).stdout;
+        assert_eq!(scratch.balance(payer), (OPENING - 123, 0));
+        assert!(text.starts_with("This run did not pay 2 transfers"), "{text}");
+        assert_eq!(text.matches("committed earlier").count(), 2, "{text}");
+        assert!(text.contains("another occasion"), "{text}");
+    }
+}
+
+#[test]
 fn a_file_that_two_payrolls_have_paid_between_them_is_sent_to_neither() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
@@ -125,7 +152,7 @@ fn a_payroll_from_a_pipe_needs_a_name() {
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
     write(&scratch, "pay.csv", "0:1,1:1,100\n");
     let pay = "cat pay.csv | tallyport transfer --csv /dev/stdin";
-    scratch.shell(pay).exits(2).says("give --name");
+    scratch.shell(pay).exits(2).says("give --name").says("Each occasion");
     scratch.shell(&format!("{pay} --name may")).exits(0);
     assert_eq!(scratch.balance("1:1"), (OPENING + 100, 0));
 }

@@ -227,7 +227,9 @@ fn a_party_joins_only_what_it_agreed_to_and_later_takes_only_new_addresses_and_t
     join(|m| m.rules.vote_deadline_ms += 1).exits(2).says("has joined another network");
     join(|m| m.replicas[1].address = "127.0.1.1:1".to_owned()).exits(2);
     join(|m| (m.replicas[1].address, m.timing.leader_timeout_ms) = ("b3:1".to_owned(), 670))
-        .exits(0);
+        .exits(2)
+        .says("--accept-moves");
+    deployment.on(FIRST, "tallyport deploy join --dir $HOST --accept-moves").exits(0);
 }
 
 #[test]

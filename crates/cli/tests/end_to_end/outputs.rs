@@ -160,6 +160,10 @@ fn an_export_replaces_only_an_earlier_export_and_keeps_the_balances_that_may_hav
     scratch.json(export, 0);
     let both = kept(&scratch, "out", "closing.csv");
     assert!(both.len() == 2 && both.is_superset(&first));
+    let listing = || scratch.shell("ls out").stdout;
+    let before = listing();
+    scratch.json(export, 0);
+    assert_eq!((listing(), kept(&scratch, "out", "closing.csv")), (before, both));
 
     // The second had all the rows of the first. One cooperative's export does not, and nor does a later period's.
     let mut entries = kept(&scratch, "out", "entries.parquet");

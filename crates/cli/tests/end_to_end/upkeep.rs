@@ -63,9 +63,31 @@ fn a_new_timing_keeps_moves_and_resumes_and_one_that_undoes_the_moves_is_not_joi
 
     let join = "deploy join --dir cooperatives --network elsewhere.toml";
     scratch.shell(&format!("{assemble} --round-trip-ms 40 --out elsewhere.toml")).exits(0);
-    scratch.run(join).exits(2).says("undoes every move");
+    scratch.run(join).exits(2).says("undoes a move").says("from e1:7400");
     scratch.shell(&format!("{assemble} --round-trip-ms 20 --out elsewhere.toml")).exits(0);
     scratch.run(join).exits(0).says("from e1:7400");
+}
+
+#[test]
+fn a_new_timing_over_a_stale_manifest_undoes_no_later_move() {
+    let deployment = Deployment::before("## 4. Choose");
+    let scratch = &deployment.scratch;
+    let join = |file: &str| format!("deploy join --dir auditor --network {file}");
+    let mut manifest = read_manifest(&scratch.path("network.toml")).unwrap().manifest().clone();
+    for (file, replica, address) in
+        [("a.toml", 3, "e1:7400"), ("b.toml", 4, "e2:7400"), ("c.toml", 4, "e3:7400")]
+    {
+        manifest.replicas[replica].address = address.into();
+        fs::write(scratch.path(file), Network::new(manifest.clone()).unwrap().to_toml()).unwrap();
+        scratch.run(&join(file)).exits(0);
+    }
+    let assemble = "tallyport deploy assemble *.part cooperatives/part.toml auditor/part.toml";
+    for stale in ["a.toml", "b.toml"] {
+        scratch.shell(&format!("{assemble} --round-trip-ms 40 --out {stale}")).exits(0);
+        scratch.run(&join(stale)).exits(2).says("replica 0-4's address from e3:7400");
+        scratch.shell("cmp c.toml auditor/network.toml").exits(0);
+    }
+    scratch.run(&join("b.toml --accept-moves")).exits(0).says("from e3:7400 to e2:7400");
 }
 
 #[test]

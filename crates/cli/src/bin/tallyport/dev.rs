@@ -161,9 +161,9 @@ fn reopen(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
         "the network in {dir} was made without --successor: {remedy}"
     );
     let opening = &network.genesis().opening;
-    if let Some(balances) = args.network.opening.read(Some(opening))? {
+    if let Some(books) = args.network.opening.read(Some(opening))? {
         ensure!(
-            balances.opening() == *opening,
+            books.balances.opening() == *opening,
             "the network in {dir} did not open with the balances in that file: {remedy}"
         );
     }

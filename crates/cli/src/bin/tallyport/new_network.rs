@@ -13,7 +13,8 @@ pub struct NewNetwork {
     pub size: Size,
     #[command(flatten)]
     pub opening: OpeningFile,
-    /// Those balances are another Tallyport network's, so pay no payroll that it may have paid
+    /// Those balances are another Tallyport network's, so pay no payroll that it may have paid.
+    /// An export's closing.csv implies this
     #[arg(long, requires = "opening_csv")]
     pub successor: bool,
     /// Check the files and flags and say what they come to, but write and start nothing
@@ -28,11 +29,12 @@ impl NewNetwork {
     /// `matches` are those that these flags were parsed from.
     pub fn terms(&self, matches: &ArgMatches) -> Result<Terms> {
         let cooperatives = is_given(matches, "cooperatives").then_some(self.size.cooperatives);
-        let mut terms = match self.opening.read(None)? {
-            Some(balances) => Terms::import(&balances, self.size.shards, cooperatives)?,
+        let books = self.opening.read(None)?;
+        let mut terms = match &books {
+            Some(books) => Terms::import(&books.balances, self.size.shards, cooperatives)?,
             None => Terms::generate(&self.size)?,
         };
-        terms.successor = self.successor;
+        terms.successor = self.successor || books.is_some_and(|it| it.are_closing);
         Ok(self.retention_days.into_iter().fold(terms, Terms::with_retention))
     }
 }

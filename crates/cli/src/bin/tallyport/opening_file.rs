@@ -3,8 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use tallyport::{opening, spreadsheet::Flags};
-use tallyport_protocol::{Opening, OpeningBalances};
+use tallyport::{
+    opening::{self, Books},
+    spreadsheet::Flags,
+};
+use tallyport_protocol::Opening;
 
 use crate::answer::warn;
 
@@ -19,14 +22,14 @@ pub struct OpeningFile {
 
 impl OpeningFile {
     /// The balances, if a file was given. `known` are those that they are about to be compared with.
-    pub fn read(&self, known: Option<&Opening>) -> Result<Option<OpeningBalances>> {
+    pub fn read(&self, known: Option<&Opening>) -> Result<Option<Books>> {
         let Some(path) = &self.opening_csv else {
             let is_bare = self.flags == Flags::default();
             ensure!(is_bare, "--units, --expect-total and --expect-count go with --opening-csv");
             return Ok(None);
         };
-        let (balances, warnings) = opening::read(path, &self.flags, known)?;
-        warnings.iter().for_each(|it| warn(format_args!("{}: {it}", path.display())));
-        Ok(Some(balances))
+        let books = opening::read(path, &self.flags, known)?;
+        books.warnings.iter().for_each(|it| warn(format_args!("{}: {it}", path.display())));
+        Ok(Some(books))
     }
 }

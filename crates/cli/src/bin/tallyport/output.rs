@@ -82,9 +82,9 @@ impl Kind {
                 let id = decode::<Digest>(signing_id).ok()?.to_string();
                 backup.starts_with(b"tallyport backup ").then(|| format!("{id:.16}"))
             }
-            Self::Balances => {
-                bytes.starts_with(b"account,balance,status\n").then(|| "closing".into())
-            }
+            Self::Balances => bytes
+                .starts_with(b"account,balance,status,tallyport_network\n")
+                .then(|| "closing".into()),
             Self::Export => {
                 let is_such = bytes.starts_with(b"PAR1") || bytes.starts_with(b"{\"format\":");
                 is_such.then(|| "export".into())

@@ -3,6 +3,7 @@
 use std::fs;
 
 use serde_json::json;
+use tallyport::deploy::Plan;
 use tallyport_protocol::{AccountChange, Action};
 
 use super::{
@@ -33,7 +34,8 @@ fn every_account_is_there_with_its_status_and_only_one_moments_figures_can_open_
     assert_eq!(query(&scratch, "out", sql), changed);
     let csv = fs::read_to_string(scratch.path("out/closing.csv")).unwrap();
     assert_eq!(csv.lines().count() as u64, 1 + total / OPENING);
-    assert!(csv.starts_with("account,balance,status\n") && csv.contains("\n3:5,1000000,frozen\n"));
+    let frozen = format!("\n3:5,1000000,frozen,{:.8}\n", folder.network().id().to_string());
+    assert!(csv.starts_with("account,balance,status,tallyport_network\n") && csv.contains(&frozen));
 
     let has = |name: &str| scratch.path(&format!("out/{name}")).exists();
     scratch.run("archive export --out out --shard 0").exits(0).says("There is no closing.csv");
@@ -89,4 +91,18 @@ fn a_network_that_has_come_to_rest_is_carried_into_a_new_one() {
     let _dev = new.dev(&format!("--shards 1 --no-gateways --opening-csv {}", closing.display()));
     let balances = ["1:7", "2:9", "3:19"].map(|account| new.balance(account).0);
     assert_eq!(balances, [OPENING - 1_250, OPENING + 1_250, OPENING]);
+    fs::write(new.path("old.csv"), "from,to,amount\n1:7,2:9,1250\n").unwrap();
+    assert_eq!(new.json("transfer --csv old.csv", 3)["doubt"], "before_opening");
+
+    new.shell("(echo host,site; seq 7 | sed 's/.*/m&,s&/') > machines.csv").exits(0);
+    let is_successor = |edit: &str| {
+        new.shell(&format!("< {} {edit} > books.csv", closing.display())).exits(0);
+        new.run("deploy plan --machines machines.csv --opening-csv books.csv").exits(0);
+        Plan::read(&new.path("plan.toml")).unwrap().successor
+    };
+    let without_status = "cut -d, -f1,2,4 | sed '3d; $a 3:20,5,'";
+    let saved_again = r"tr ,a-z ';A-Z' | sed 's/$/\r/; 1i Balances' | iconv -t UTF-16";
+    assert!(is_successor(without_status) && is_successor(saved_again));
+    // Any bank's books may have these columns.
+    assert!(!is_successor("cut -d, -f1-3"));
 }

@@ -8,12 +8,14 @@
 
 use std::{
     collections::BTreeMap,
+    fs::File,
     io::{BufWriter, Write},
     path::Path,
 };
 
 use anyhow::Result;
 use serde_json::json;
+use tallyport::opening::ORIGIN;
 use tallyport_ledger::{
     Ledger,
     audit::{Position, money, reconcile},
@@ -51,6 +53,7 @@ const BALANCES: [(&str, Kind); 10] = [
 
 pub struct Closing {
     only: Option<CooperativeId>,
+    origin: String,
     table: Table<{ BALANCES.len() }>,
     csv: BufWriter<NamedTempFile>,
     states: BTreeMap<ShardId, State>,
@@ -67,11 +70,12 @@ struct State {
 }
 
 impl Closing {
-    pub fn create(folder: &Path, only: Option<CooperativeId>) -> Result<Self> {
+    pub fn create(folder: &Path, network: &Network, only: Option<CooperativeId>) -> Result<Self> {
         let table = Table::create(folder, "balances", BALANCES)?;
         let mut csv = BufWriter::new(NamedTempFile::new_in(folder)?);
-        writeln!(csv, "account,balance,status")?;
-        Ok(Self { only, table, csv, states: BTreeMap::new(), total: 0, not_open: 0 })
+        writeln!(csv, "account,balance,status,{ORIGIN}")?;
+        let origin = format!("{:.8}", network.id().to_string());
+        Ok(Self { only, origin, table, csv, states: BTreeMap::new(), total: 0, not_open: 0 })
     }
 
     pub fn add(&mut self, ledger: &Ledger) -> Result<()> {
@@ -91,7 +95,7 @@ impl Closing {
                 Cell::number(header.height),
                 Cell::number(header.time_ms),
             ])?;
-            writeln!(self.csv, "{id},{balance},{status}")?;
+            writeln!(self.csv, "{id},{balance},{status},{}", self.origin)?;
             self.total += i128::from(balance);
             self.not_open += usize::from(account.status != AccountStatus::Open);
         }
@@ -100,12 +104,22 @@ impl Closing {
         Ok(())
     }
 
+    /// Whether it will write the very [`CSV`] that the folder has.
+    pub fn repeats(&mut self, folder: &Path, network: &Network) -> Result<bool> {
+        let earlier = File::open(folder.join(CSV)).ok();
+        let Some(earlier) = earlier.filter(|_| self.is_all(network) && self.is_one_moment()) else {
+            return Ok(false);
+        };
+        self.csv.flush()?;
+        let digest = |file| blake3::Hasher::new().update_reader(file).map(|it| it.finalize());
+        Ok(digest(earlier)? == digest(self.csv.get_ref().reopen()?)?)
+    }
+
     /// Gives the files their names, and adds to an answer what they are good for.
     pub fn finish(self, folder: &Path, network: &Network, answer: Answer) -> Result<Answer> {
-        let is_one_moment = self.is_one_moment();
-        let Self { only, table, csv, states, total, not_open } = self;
+        let (is_all, is_one_moment) = (self.is_all(network), self.is_one_moment());
+        let Self { table, csv, states, total, not_open, .. } = self;
         let positions = Vec::from_iter(states.values().map(|it| it.position.clone()));
-        let is_all = only.is_none() && positions.len() == network.shards().len();
         let totals = is_all.then(|| reconcile(network, &positions)).transpose()?;
         let (_, rows) = table.finish()?;
         let times = || states.values().map(|it| it.time_ms);
@@ -135,7 +149,7 @@ impl Closing {
                 file.as_file().sync_all()?;
                 file.persist(folder.join(CSV))?;
                 format!(
-                    "{CSV} has them for --successor --opening-csv: all of the network's money, with nothing in \
+                    "{CSV} has them for --opening-csv: all of the network's money, with nothing in \
                      flight. Of that, {} is held for undecided transfers. Frozen or closed: {}.",
                     money(totals.held),
                     count(not_open, "account")
@@ -151,6 +165,10 @@ impl Closing {
             "file": is_written.then(|| folder.join(CSV).to_string_lossy().into_owned()),
         });
         Ok(answer.paragraph(text).field("closing", json))
+    }
+
+    fn is_all(&self, network: &Network) -> bool {
+        self.only.is_none() && self.states.len() == network.shards().len()
     }
 
     fn is_one_moment(&self) -> bool {

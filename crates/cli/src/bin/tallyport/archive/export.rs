@@ -125,18 +125,19 @@ async fn balances(source: &Source, out: &Path, only: Option<CooperativeId>) -> R
         "{} has an export of entries: give --balances-only a folder of its own",
         out.display()
     );
-    let mut closing = Closing::create(out, only)?;
+    let network = source.session.network();
+    let mut closing = Closing::create(out, network, only)?;
     for archive in &source.archives {
         let Some(ledger) = source.state(archive).await?.0 else {
             return Ok(unknown(source.without_anchor(archive.shard())));
         };
         closing.add(&ledger)?;
     }
-    clear(out, true)?;
+    clear(out, true, closing.repeats(out, network)?)?;
     let headline = format!("{}  to {}.", keyword(Verdict::Success, "Exported"), out.display());
     let shards = Vec::from_iter(source.archives.iter().map(Archive::shard));
     let answer = Answer::new(Verdict::Success, headline, json!({ "shards": shards }));
-    closing.finish(out, source.session.network(), answer).map(Ok)
+    closing.finish(out, network, answer).map(Ok)
 }
 
 async fn period(source: &Source, args: &Args, only: Option<CooperativeId>) -> Result<Exported> {
@@ -160,7 +161,8 @@ async fn period(source: &Source, args: &Args, only: Option<CooperativeId>) -> Re
         extent.check_same(earlier)?;
     }
     let start_ms = args.from.or(earlier.as_ref().map(|it| it.until_ms));
-    let mut closing = args.until.is_none().then(|| Closing::create(out, only)).transpose()?;
+    let mut closing =
+        args.until.is_none().then(|| Closing::create(out, network, only)).transpose()?;
     let (mut whole_from_ms, mut catalogs) = (start_ms.unwrap_or(0), Vec::new());
     for archive in &source.archives {
         let shard = archive.shard();
@@ -207,7 +209,8 @@ async fn period(source: &Source, args: &Args, only: Option<CooperativeId>) -> Re
     }
     bar.finish_and_clear();
     extent.whole_from_ms = whole_from_ms;
-    clear(out, Extent::read(out).is_ok_and(|there| extent.covers(&there)))?;
+    let is_repeat = closing.as_mut().map_or(Ok(false), |it| it.repeats(out, network))?;
+    clear(out, Extent::read(out).is_ok_and(|there| extent.covers(&there)), is_repeat)?;
     let files = tables.finish()?;
     extent.write(out)?;
 
@@ -251,9 +254,10 @@ fn kind_of(name: &str) -> Kind {
 }
 
 /// Takes an earlier export out of the way. Unless this one has all of its rows it is kept, since the archive
-/// may have been pruned of them, or be another network's. A network may have opened from its closing balances.
-fn clear(out: &Path, is_covered: bool) -> Result<()> {
-    for name in FILES {
+/// may have been pruned of them, or be another network's. A network may have opened from its closing balances,
+/// so those are kept too, unless this one's are a repeat of them.
+fn clear(out: &Path, is_covered: bool, is_repeat: bool) -> Result<()> {
+    for name in FILES.into_iter().filter(|&name| !(is_repeat && name == closing::CSV)) {
         let path = out.join(name);
         let Ok(earlier) = output::read(&path) else { continue };
         let failure = || format!("cannot clear away {}", path.display());

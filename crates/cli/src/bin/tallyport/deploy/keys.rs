@@ -62,6 +62,9 @@ pub struct JoinArgs {
     /// Accept that these shards give up their last resume, of which no replica has made use
     #[arg(long, value_name = "SHARD", value_delimiter = ',')]
     withdraw_resume: Vec<u16>,
+    /// Accept new addresses or sites together with a new timing
+    #[arg(long)]
+    accept_moves: bool,
 }
 
 #[derive(clap::Args)]
@@ -118,9 +121,12 @@ pub fn keygen(args: &KeygenArgs) -> Result<Answer> {
 
 pub fn join(args: &JoinArgs) -> Result<Answer> {
     let network = read_manifest(&args.network)?;
-    let consent =
-        party::ResumeConsent { accepted: &args.accept_resumes, withdrawn: &args.withdraw_resume };
-    let balances = args.opening.read(Some(&network.genesis().opening))?;
+    let consent = party::Consent {
+        accepted: &args.accept_resumes,
+        withdrawn: &args.withdraw_resume,
+        moves: args.accept_moves,
+    };
+    let balances = args.opening.read(Some(&network.genesis().opening))?.map(|it| it.balances);
     let Joined { holders, changes, has_unchecked_balances } =
         party::join(&args.dir, &network, balances.as_ref(), &consent)?;
     let (plan, fingerprint) = (Plan::of(network.manifest()), fingerprint(&network));

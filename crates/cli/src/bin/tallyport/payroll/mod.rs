@@ -87,7 +87,7 @@ pub async fn run(
     ensure!(
         chosen.is_some() || dating::saved_ms(&args.csv).is_some() || reading.dry_run,
         "a payroll on standard input or from a pipe has no name to be remembered by: give --name or \
-         --key, and the same whenever it is run again"
+         --key. Each occasion, such as a month, needs its own, and keeps it whenever it is run again"
     );
     let name = chosen.as_deref().or(args.csv.file_name()).unwrap_or_default();
     ensure!(PathBuf::from(name).file_name() == Some(name), "a payroll's name is like a file's");

@@ -76,7 +76,7 @@ impl Run<'_> {
             "paid": paid, "lines": Value::from_iter(lines().map(line_json)),
         });
         // The summary comes last, where a long table cannot push it off the screen.
-        let rows = table("rllrll", &Vec::from_iter(lines().map(row)));
+        let rows = table("rllrll", &Vec::from_iter(lines().zip(&self.paid_before).map(row)));
         let mut answer = Answer::new(verdict, summary, json).preface(rows);
         if verdict == Verdict::Unknown {
             answer = self.unfinished(answer);
@@ -126,14 +126,17 @@ impl Run<'_> {
         let paid_ms = earlier.iter().filter_map(|it| it.paid_ms()).max();
         let is_repeat = earlier.len() == self.paid_before.len();
         if !earlier.is_empty() {
-            let now = match paid_now {
-                0 if is_repeat || self.stop.is_none() => "Nothing was paid now. ".to_owned(),
-                0 => String::new(),
-                _ => format!("This run paid {}. ", count(paid_now, "transfer")),
-            };
             let when = paid_ms.map(|it| format!(" at {}", date(it))).unwrap_or_default();
             let paid = count(earlier.len(), "transfer");
-            let news = format!("{now}An earlier run of {name} paid {paid}{when}.");
+            let before = format!("An earlier run of {name} paid {paid}{when}.");
+            let news = match paid_now {
+                0 if is_repeat || self.stop.is_none() => format!("Nothing was paid now. {before}"),
+                0 => before,
+                _ => format!(
+                    "This run did not pay {paid}, which an earlier run of {name} paid{when}. It paid {}.",
+                    count(paid_now, "other")
+                ),
+            };
             // A long table would push the first line off the screen.
             answer = answer.preface(&news).paragraph(if self.paid_before.len() > 1 {
                 &news
@@ -141,7 +144,8 @@ impl Run<'_> {
                 ""
             });
         }
-        if is_repeat {
+        // Whoever gave two occasions one name must not take this for the second one's payment.
+        if !earlier.is_empty() && self.record.payments.iter().all(Payment::is_paid) {
             answer = answer.paragraph(DUE_AGAIN);
         }
         if self.record.payments.iter().any(Payment::is_aborted) && self.stop.is_none() {
@@ -164,11 +168,12 @@ const RESULTS: [&str; 4] = ["committed", "aborted", "unknown", "unsent"];
 /// A line, how far it has come, and which of the [`RESULTS`] that is.
 type Row<'a> = (&'a Line, &'a Progress, &'static str);
 
-fn row((line, progress, result): Row) -> [String; 6] {
+fn row(((line, progress, result), &was_paid): (Row, &bool)) -> [String; 6] {
     let result = match progress.outcome() {
         Some(Outcome::Aborted { reason, leg }) if result == "aborted" => {
             format!("aborted: {reason} ({})", if leg == 0 { line.from } else { line.to })
         }
+        Some(Outcome::Committed) if was_paid => format!("{result} earlier"),
         _ => result.to_owned(),
     };
     let id = progress.id().map(|id| id.to_string()).unwrap_or_default();
