@@ -66,8 +66,30 @@ Only the chosen ones were built.
 | How is a line made? | From the single call's finished answer, with its headers as fields. | A shape of its own: it saves a copy, and the two could drift apart. |
 | Is a transfer of the wrong shape a bad batch? | No, it gets a line with a 400. So Schemathesis is told that a 200 may hold a refusal, on this route only. | Refusing the batch: one mistyped account would hold up 999 payments. |
 
+## An independent review
+
+A language model that had not written the code tried to break it. Its numbers are from the test profile, on four cores.
+
+| Found | Fix |
+|---|---|
+| The console answered every HTTP/2 call with a 421, since such a call has no `Host` header. Browsers and Prometheus choose HTTP/2 over TLS. | It judges the name in the address. |
+| A reader's body was replaced with a blank, which routes let pass. So a `GET` with a body got the answer to another question. | A short one is read, and any other is refused. |
+| A few hundred transfers at once, each ending in an empty frame, made `h2` end the connection with `too_many_data_frames`. Its budget for short frames is half of the window. | A window of 512 KiB. |
+| Strangers who sent 1,000 calls of 12 bytes on each connection filled the door. A payment on a new connection took 3 to 6 s, and not 15 ms. The ration bounded a connection's work, and not the sum. | All but the first KiB is read in the strangers' share. Payments then took 14 to 284 ms. The flood's connections now linger, and took up to 1 GB, which their places bound. |
+| Callers without a token who took no answers held all places for such calls, so health checks were reset and scrapes got a 429. | Each connection has one place of its own. |
+| A finished task kept its future's room until its line was read. 200 unread batches took 850 MB, so 1,024 would take about 4 GB. | The future is boxed, and they take 240 MB. |
+| In Python each thousand transfers waited 15 s for an undecided one, so the fifth thousand would be sent after its keys had expired. | They share one wait. |
+| In Python a key given both as a `UUID` and as text lost one transfer, and got the other's outcome. | It is a `ValueError`. |
+
+These held:
+
+- 300 keys, each three times in one batch with two bodies, and that batch repeated. Each key paid once, and its other body got a 409.
+- A reader's floods of resets, pings, settings and header frames, and 10,000 unread scrapes. Payments took at most 107 ms.
+- The timers, which were watched by hand and have no test. Silent connections and strangers' closed after 60 s, and an idle HTTP/2 one after 120 s. A feed, and HTTP/1.1 with a token, stayed open for 200 s.
+
 ## What is left
 
+- While strangers hold all of their places, a browser can get a 429 for some of the console's files, since it asks for several at once.
 - An answer with no body, and a reset, hold no place while they wait in a connection that is not read. They are bounded only by 1,024 for each connection that has shown a token.
 - Behind a proxy that mixes callers on one connection, readers can take all of its 1,024 streams. The proxy must then open another.
 - A batch that is refused whole is not spared as a repeat, since its keys are in a body that has not been parsed.

@@ -4,6 +4,7 @@ import json
 import re
 import subprocess
 import sys
+from typing import Any
 from uuid import UUID
 
 import httpx
@@ -53,6 +54,9 @@ def test_a_wrong_argument_sends_nothing(client: Client) -> None:
     good = {new_key(): Transfer({payer: 1}, {payee: 1})}
     with pytest.raises(ValueError, match="account"):
         client.transfer_batch(good | {new_key(): Transfer({"payer": 1}, {payee: 1})})
+    twice: dict[Any, Transfer] = {UUID(key): Transfer({payer: 2}, {payee: 2}) for key in good}
+    with pytest.raises(ValueError, match="twice"):
+        client.transfer_batch(good | twice)
     assert client.transfer_batch({}) == {}
     assert client.account(payer).balance == OPENING
 
@@ -104,3 +108,17 @@ def test_a_line_is_not_believed_without_its_receipt(meddler: Meddler, lie: str) 
     batch = {new_key(): Transfer({payer: it}, {payee: it}) for it in [1, OPENING + 1]}
     kinds = [type(outcome) for outcome in meddler.client.transfer_batch(batch).values()]
     assert kinds == ([Unknown, Unknown] if lie == "index" else [Committed, Aborted])
+
+
+def test_batches_share_one_wait_so_that_the_last_keys_do_not_expire(meddler: Meddler) -> None:
+    """A batch with one undecided transfer takes its whole wait, and the next is sent only then."""
+    waits_s: list[int] = []
+
+    def note_wait(answer: httpx.Response) -> httpx.Response:
+        waits_s.append(int(answer.request.url.params["wait"]))
+        return answer
+
+    meddler.meddle = note_wait
+    foreign = Transfer({fresh(2): 1}, {fresh(1): 1})
+    meddler.client.transfer_batch({new_key(): foreign for _ in range(4_001)})
+    assert sum(waits_s[:5]) <= 15

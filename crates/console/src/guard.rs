@@ -61,7 +61,11 @@ impl IntoResponse for Refusal {
 /// Wraps every route.
 pub async fn screen(State(console): State<Shared>, request: Request, next: Next) -> Response {
     let host = request.headers().get(header::HOST).map(HeaderValue::as_bytes);
-    let host = host.and_then(|host| Authority::try_from(host).ok());
+    // HTTP/2 has the name in the address instead.
+    let host = match host {
+        Some(host) => Authority::try_from(host).ok(),
+        None => request.uri().authority().cloned(),
+    };
     let mut response = if host.is_some_and(|host| is_ours(host.host(), &console.hosts)) {
         next.run(request).await
     } else {

@@ -3,6 +3,7 @@
 import json
 import re
 import socket
+import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -209,6 +210,15 @@ def test_a_site_that_points_its_name_at_the_console_gets_nothing(network: Networ
         assert ask(network.url, path, Host="localhost:8300")[0] == 200
         for name in ("evil.example", "127.0.0.1.evil.example:8300", "localhost.evil.example", ""):
             assert ask(network.url, path, Host=name)[0] == 421, name
+
+
+def test_over_http_2_it_answers_to_the_same_names(network: Network) -> None:
+    """Browsers and Prometheus choose it over TLS. It has no `Host` header."""
+    curl = ["curl", "-so", "/dev/null", "-w", "%{http_code}", "--http2-prior-knowledge"]
+    for path in ("/", "/api/network", "/metrics"):
+        for name, status in (("localhost:8300", "200"), ("evil.example", "421")):
+            command = [*curl, "--header", f"Host: {name}", network.url + path]
+            assert subprocess.check_output(command, text=True) == status
 
 
 def test_the_alert_rules_name_only_metrics_that_exist(network: Network) -> None:

@@ -168,7 +168,7 @@ pub async fn serve<Backlog: Send + 'static>(
         spare: Box::new(spare),
         threads: Arc::downgrade(&threads),
         unstarted: Arc::new(Semaphore::new(UNSTARTED)),
-        strangers: Share::new(),
+        strangers: Share::new().into(),
         stream_places: StreamPlaces::new(),
     });
     let listener = listener.into_std().expect("a listener can leave its thread");
@@ -196,7 +196,7 @@ struct Server {
     /// Their tasks own the server, so the server must not own them.
     threads: Weak<Threads>,
     unstarted: Arc<Semaphore>,
-    strangers: Share,
+    strangers: Arc<Share>,
     stream_places: StreamPlaces,
 }
 
@@ -235,7 +235,7 @@ impl Server {
                         place,
                         mover: mover.clone(),
                         ration: Ration::default(),
-                        streams: Streams::default(),
+                        streams: Streams::new(),
                     });
                     let conversation = Abortable::new(visit.attend(stream), closing);
                     tokio::spawn(mover.host(conversation.map(drop).boxed()));
@@ -289,7 +289,7 @@ impl Visit {
         // An answer is short, so copying it into one buffer costs less than a vectored write.
         http1.writev(false);
         streams::set_limits(&mut http.http2());
-        let stream = TokioIo::new(self.ration.apply_to(stream));
+        let stream = TokioIo::new(self.ration.apply_to(stream, self.server.strangers.clone()));
         let mut connection = pin!(http.serve_connection(stream, service));
         loop {
             tokio::select! {

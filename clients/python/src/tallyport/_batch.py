@@ -5,6 +5,7 @@ proof. All are sent before any receipt is fetched, since keys expire and receipt
 """
 
 import json
+import math
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -65,8 +66,11 @@ def _send(http: httpx.Client, seen: Seen, timeout: float, waiting: list[Submissi
     while waiting:
         trouble, pauses_s = "the gateway's answer lacked its line", []
         try:
-            for batch in _batches(waiting):
-                for line, text in _lines(http, patience, batch):
+            batches = list(_batches(waiting))
+            for batch in batches:
+                # They share one wait, or the last keys would expire behind undecided transfers.
+                wait = math.ceil(patience.wait_s() / len(batches))
+                for line, text in _lines(http, patience, wait, batch):
                     seen.note(line.seen)
                     is_open = line.status == "pending" or line.http_status == 429
                     if is_open or line.http_status >= 500:
@@ -96,16 +100,15 @@ def _batches(submissions: list[Submission]) -> Iterator[list[tuple[Submission, b
 
 
 def _lines(
-    http: httpx.Client, patience: Patience, batch: list[tuple[Submission, bytes]]
+    http: httpx.Client, patience: Patience, wait: int, batch: list[tuple[Submission, bytes]]
 ) -> Iterator[tuple[_wire.Line, bytes]]:
-    wait = patience.wait_s()
     with http.stream(
         "POST",
         _ROUTE,
         params={"wait": wait},
         headers={"Content-Type": "application/json"},
         content=b'{"transfers":[%b]}' % b",".join(text for _, text in batch),
-        timeout=wait + GRACE_S,
+        timeout=patience.wait_s() + GRACE_S,
     ) as response:
         if not response.is_success:
             endure(response, patience)

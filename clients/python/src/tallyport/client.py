@@ -121,6 +121,8 @@ class Client:
         submissions: dict[str, Submission] = {}
         for key, given in transfers.items():
             given = of_type("transfers", given, Transfer, "a mapping of keys to Transfers")
+            if str(key) in submissions or str(key) in results:
+                raise ValueError(must_be("transfers", "under different keys", f"under {key} twice"))
             try:
                 submissions[str(key)] = self._submission(_arguments.transfer(**vars(given)), key)
             except Refused as refusal:

@@ -133,7 +133,7 @@ pub async fn create_transfers(
     let mut calls = JoinSet::new();
     for (index, transfer) in transfers.into_iter().enumerate() {
         let (gateway, place) = (gateway.0.clone(), places.split(1));
-        calls.spawn(async move {
+        let call = async move {
             let answer = match read(&transfer) {
                 Ok((key, transfer)) => pay(&gateway, key, transfer, wait, seen).await,
                 Err(problem) => Err(problem),
@@ -142,7 +142,9 @@ pub async fn create_transfers(
             gateway.metrics.count_answer(LINE_ROUTE, answer.status().as_u16(), began.elapsed());
             drop(place);
             line(index, answer).await
-        });
+        };
+        // A task keeps the room of its future until its line is read, and a box is small.
+        calls.spawn(Box::pin(call));
     }
     let lines = stream::poll_fn(move |cx| {
         let _kept = &batch_place;

@@ -43,6 +43,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub use self::{
     batch::BatchPlaces,
+    input::read_up_to,
     operations::Readiness,
     problem::{Kind, Problem},
 };

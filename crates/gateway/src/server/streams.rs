@@ -40,16 +40,24 @@ use tokio::{
 use super::{HEAD_BYTES, IDLE_TIMEOUT, Visit, Waiting, is_health_check, no_place_for_readers};
 use crate::{
     Scope,
-    api::{Kind, Problem},
+    api::{Kind, Problem, read_up_to},
     dispatcher::Refusal,
 };
 
 /// How many calls one connection may have under way.
 const STREAMS: u32 = 1_024;
 
-/// How much of its bodies a connection may send before the gateway has read them. It is the least
-/// that HTTP/2 allows, since a stranger has it too.
-const WINDOW_BYTES: u32 = 65_535;
+/// How much of its bodies a connection may send before the gateway has read them. A stranger has its ration.
+///
+/// `h2` ends a connection whose short unread frames, at up to 256 bytes each, come to half of this. Many
+/// callers send a transfer in such a frame, and end its stream with another.
+const WINDOW_BYTES: u32 = 2 * 256 * STREAMS;
+
+/// How much of that one call may use.
+const STREAM_WINDOW_BYTES: u32 = 65_535;
+
+/// No route takes a reader's body, unless it says nothing.
+const READERS_BODY_BYTES: usize = 1 << 10;
 
 /// How much of an endless answer is made ahead of a slow reader.
 const AHEAD_BYTES: usize = 32 << 10;
@@ -76,7 +84,8 @@ impl StreamPlaces {
 
 pub fn set_limits<E>(http: &mut Http2Builder<'_, E>) {
     http.max_concurrent_streams(STREAMS).max_header_list_size(HEAD_BYTES as u32);
-    http.initial_connection_window_size(WINDOW_BYTES).initial_stream_window_size(WINDOW_BYTES);
+    http.initial_connection_window_size(WINDOW_BYTES)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES);
     // A caller may give up all of its calls at once.
     http.max_pending_accept_reset_streams(STREAMS as usize).max_send_buf_size(AHEAD_BYTES);
 }
@@ -90,8 +99,9 @@ pub enum Step {
 }
 
 /// One connection's calls.
-#[derive(Default)]
 pub struct Streams {
+    /// For a call without a token, when its kind has none left.
+    own_place: Arc<Semaphore>,
     spawner: Spawner,
     /// Each call under way has a copy.
     under_way: Arc<()>,
@@ -106,6 +116,11 @@ struct State {
 }
 
 impl Streams {
+    pub fn new() -> Self {
+        let (spawner, under_way, state) = Default::default();
+        Self { own_place: Semaphore::new(1).into(), spawner, under_way, state }
+    }
+
     pub fn spawner(&self) -> Spawner {
         self.spawner.clone()
     }
@@ -142,7 +157,9 @@ impl Visit {
             Some(Scope::Read) => (&places.readers, self.threads(|it| it.readers.handle())),
             Some(Scope::Spend) => (&places.spenders, self.threads(|it| it.workers.handle())),
         };
-        let Some(place) = self.take_place(places) else {
+        // Anybody can use up the places of calls without a token, and must not stop health checks by that.
+        let own = || self.take_place(&self.streams.own_place).filter(|_| scope.is_none());
+        let Some(place) = self.take_place(places).or_else(own) else {
             return self.refuse(Kind::Overloaded.because("too many calls are under way"));
         };
         let mut waiting = None;
@@ -154,16 +171,11 @@ impl Visit {
                 return self.refuse(Refusal::Behind.into());
             }
         }
-        // Only a spender's body is ever read. Any other would fill the window that all calls share, so
-        // the routes learn only that there was one.
-        let request =
-            request.map(|body| match scope == Some(Scope::Spend) || body.is_end_stream() {
-                true => Body::new(body),
-                false => Body::from(" "),
-            });
         *self.streams.spawner.0.lock() = Some(threads);
         async move {
             drop(waiting);
+            let (head, body) = request.into_parts();
+            let request = Request::from_parts(head, body_for(scope, Body::new(body)).await);
             let Ok(response) = match scope {
                 None => server.answer_stranger(request).await,
                 Some(_) => server.router.call(request).await,
@@ -244,6 +256,18 @@ impl Visit {
             Some(place) => ready(Ok(place.keep_for(problem.into_response()))).boxed(),
             None => reset(),
         }
+    }
+}
+
+/// Only a spender's body may wait in the window that all calls share. A reader's is read at once if it is
+/// short. In place of any other, the routes get one that they refuse.
+async fn body_for(scope: Option<Scope>, body: Body) -> Body {
+    let unread = Body::from("unread");
+    match scope {
+        _ if body.is_end_stream() => body,
+        Some(Scope::Spend) => body,
+        Some(Scope::Read) => read_up_to(READERS_BODY_BYTES, body).await.map_or(unread, Body::from),
+        None => unread,
     }
 }
 

@@ -1,12 +1,12 @@
 //! HTTP/2, whose connections carry many calls, and perhaps of many callers.
 
-use std::{io::Write, net, time::Duration};
+use std::{convert::Infallible, io::Write, net, time::Duration};
 
-use futures::future::join_all;
-use http_body_util::BodyExt;
+use futures::{future::join_all, stream};
+use http_body_util::{BodyExt, StreamBody};
 use hyper::{
     Request, Response,
-    body::Incoming,
+    body::{Bytes, Frame, Incoming},
     client::conn::http2::{Builder, SendRequest},
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -35,6 +35,7 @@ impl Connection {
     /// The gateway may send this much of each answer before it is read.
     async fn with_window(caller: &Caller, bytes: u32) -> Self {
         let stream = TcpStream::connect(caller.url.trim_start_matches("http://")).await.unwrap();
+        stream.set_nodelay(true).unwrap();
         let mut http = Builder::new(TokioExecutor::new());
         let shaken = http.initial_stream_window_size(bytes).handshake(TokioIo::new(stream));
         let (sender, connection) = shaken.await.unwrap();
@@ -167,4 +168,88 @@ async fn readers_who_take_no_answers_use_up_only_their_own_places() {
     drop(unread);
     let served = async { while connection.get(&reader, "/v1/network").await.status() != 200 {} };
     timeout(PATIENCE, served).await.expect("the places are not given back");
+}
+
+#[tokio::test]
+async fn a_readers_body_is_judged_as_it_is_over_http_1() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let (reader, long) = (Caller::reading(&scratch, 1), "1".repeat(300_000));
+    let connection = Connection::to(&reader).await;
+    for (body, status) in [(r#"{"at_ms": 1}"#, 400), (&long, 400), ("{}", 200)] {
+        let request = Request::get(format!("{}/v1/accounts/1:1", reader.url))
+            .header("authorization", format!("Bearer {}", reader.token.as_ref().unwrap()));
+        let answer = connection.0.clone().send_request(request.body(body.to_owned()).unwrap());
+        assert_eq!(answer.await.unwrap().status(), status);
+    }
+}
+
+/// A reader's connections make these calls without its token, since strangers would need over a thousand.
+#[tokio::test]
+async fn callers_who_take_no_answers_cannot_stop_a_health_check_or_a_scrape() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let reader = Caller::reading(&scratch, 1);
+    let stranger = Caller { token: None, ..reader.clone() };
+    let mut unread = Vec::new();
+    for path in ["/nothing"; 5].into_iter().chain(["/healthz"; 17]) {
+        let connection = Connection::with_window(&reader, 1).await;
+        let first = connection.get(&reader, "/healthz").await;
+        let calls = (0..1_000).map(|_| connection.call(&stranger, path, "", String::new()));
+        unread.push((first, join_all(calls).await, connection));
+    }
+    assert!(unread.last().unwrap().1.iter().any(Result::is_err), "some places are left");
+
+    for path in ["/healthz", "/metrics"] {
+        assert_eq!(Connection::to(&stranger).await.get(&stranger, path).await.status(), 200);
+    }
+}
+
+#[tokio::test]
+async fn no_more_than_1024_batches_are_under_way() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let spender = Caller::spending(&scratch, 1);
+    let post = async |connection: &Connection| {
+        let body = r#"{"transfers": [7]}"#.to_owned();
+        connection.call(&spender, "/v1/transfers/batch", "", body).await.unwrap()
+    };
+    let (stalled, mut unread) = (Connection::with_window(&spender, 0).await, Vec::new());
+    let filled = async {
+        while unread.len() < 1_024 {
+            unread.extend(Some(post(&stalled).await).filter(|answer| answer.status() == 200));
+        }
+    };
+    timeout(PATIENCE, filled).await.expect("fewer are taken");
+
+    let connection = Connection::to(&spender).await;
+    assert_eq!(post(&connection).await.status(), 429);
+    assert_eq!(connection.pay(&spender).await, 200);
+    drop(unread);
+    let served = async { while post(&connection).await.status() != 200 {} };
+    timeout(PATIENCE, served).await.expect("the places are not given back");
+}
+
+/// A caller that streams its bodies learns of each one's end only after it has sent the text.
+#[tokio::test]
+async fn many_short_bodies_that_end_in_frames_of_their_own_do_not_end_the_connection() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let spender = Caller::spending(&scratch, 1);
+    let stream = TcpStream::connect(spender.url.trim_start_matches("http://")).await.unwrap();
+    let shaken = Builder::new(TokioExecutor::new()).handshake(TokioIo::new(stream));
+    let (sender, connection) = shaken.await.unwrap();
+    tokio::spawn(connection);
+    let post = async || {
+        let request = Request::post(format!("{}/v1/transfers", spender.url))
+            .header("authorization", format!("Bearer {}", spender.token.as_ref().unwrap()))
+            .header("idempotency-key", uuid(0));
+        let text = Frame::data(Bytes::from(payment("1:1", "2:1", 1).to_string()));
+        let body = StreamBody::new(stream::iter([Ok::<_, Infallible>(text)]));
+        let answer = sender.clone().send_request(request.body(body).unwrap()).await.unwrap();
+        assert!([200, 202, 429].contains(&answer.status().as_u16()), "{answer:?}");
+        answer.collect().await.unwrap();
+    };
+    post().await;
+    timeout(PATIENCE, join_all((0..1_000).map(|_| post()))).await.expect("there is no answer");
 }
