@@ -73,6 +73,7 @@ A language model that had not written the code tried to break it. Its numbers ar
 | Found | Fix |
 |---|---|
 | The console answered every HTTP/2 call with a 421, since such a call has no `Host` header. Browsers and Prometheus choose HTTP/2 over TLS. | It judges the name in the address. |
+| Even then Chromium lost the page's script in 2 loads of 8, as `ERR_CONNECTION_CLOSED`. Probably it raced with the closing of a connection that had shown no token. | The console offers no HTTP/2 over TLS. |
 | A reader's body was replaced with a blank, which routes let pass. So a `GET` with a body got the answer to another question. | A short one is read, and any other is refused. |
 | A few hundred transfers at once, each ending in an empty frame, made `h2` end the connection with `too_many_data_frames`. Its budget for short frames is half of the window. | A window of 512 KiB. |
 | Strangers who sent 1,000 calls of 12 bytes on each connection filled the door. A payment on a new connection took 3 to 6 s, and not 15 ms. The ration bounded a connection's work, and not the sum. | All but the first KiB is read in the strangers' share. Payments then took 14 to 284 ms. The flood's connections now linger, and took up to 1 GB, which their places bound. |
@@ -89,7 +90,7 @@ These held:
 
 ## What is left
 
-- While strangers hold all of their places, a browser can get a 429 for some of the console's files, since it asks for several at once.
+- `h2` logs a warning whenever it ends a connection for too many resets, and nothing limits how often.
 - An answer with no body, and a reset, hold no place while they wait in a connection that is not read. They are bounded only by 1,024 for each connection that has shown a token.
 - Behind a proxy that mixes callers on one connection, readers can take all of its 1,024 streams. The proxy must then open another.
 - A batch that is refused whole is not spared as a repeat, since its keys are in a body that has not been parsed.

@@ -32,7 +32,9 @@ impl Console {
         let (tokens, router) = (self.tokens.clone(), router(Arc::new(self)));
         tallyport_gateway::serve(
             listener,
-            tls,
+            // The page's files come without a token, so their connection is told to close. Over HTTP/2
+            // Chromium then loses some of them.
+            tls.map(Tls::without_http2),
             router,
             tokens,
             Default::default(),

@@ -213,7 +213,7 @@ def test_a_site_that_points_its_name_at_the_console_gets_nothing(network: Networ
 
 
 def test_over_http_2_it_answers_to_the_same_names(network: Network) -> None:
-    """Browsers and Prometheus choose it over TLS. It has no `Host` header."""
+    """A proxy may speak it. It has no `Host` header."""
     curl = ["curl", "-so", "/dev/null", "-w", "%{http_code}", "--http2-prior-knowledge"]
     for path in ("/", "/api/network", "/metrics"):
         for name, status in (("localhost:8300", "200"), ("evil.example", "421")):

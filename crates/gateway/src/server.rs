@@ -128,6 +128,13 @@ impl Tls {
         config.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
         Ok(Self(Arc::new(config).into()))
     }
+
+    /// Offers callers no choice, so they speak HTTP/1.1.
+    pub fn without_http2(self) -> Self {
+        let mut config = ServerConfig::clone(self.0.config());
+        config.alpn_protocols.clear();
+        Self(Arc::new(config).into())
+    }
 }
 
 /// What a server counts.

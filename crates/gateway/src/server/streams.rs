@@ -62,7 +62,7 @@ const READERS_BODY_BYTES: usize = 1 << 10;
 /// How much of an endless answer is made ahead of a slow reader.
 const AHEAD_BYTES: usize = 32 << 10;
 
-/// How many calls a connection may make before it has shown a token. A browser asks for a page's files together.
+/// How many calls a connection may make before it has shown a token.
 const CALLS_AT_THE_DOOR: usize = 16;
 
 /// The places of all connections' calls, in the proportions of [those for connections](crate::places).

@@ -1,6 +1,12 @@
 //! HTTP/2, whose connections carry many calls, and perhaps of many callers.
 
-use std::{convert::Infallible, io::Write, net, time::Duration};
+use std::{
+    convert::Infallible,
+    io::Write,
+    net,
+    process::{Command, Stdio},
+    time::Duration,
+};
 
 use futures::{future::join_all, stream};
 use http_body_util::{BodyExt, StreamBody};
@@ -10,6 +16,7 @@ use hyper::{
     client::conn::http2::{Builder, SendRequest},
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use tallyport::ports::Ports;
 use tokio::{
     net::TcpStream,
     time::{sleep, timeout},
@@ -96,6 +103,24 @@ fn over_tls_a_caller_chooses_either_version() {
         assert_eq!(reply.is(200)["cooperative"], 1);
         assert_eq!(Caller { token: None, ..reader }.get("/healthz").text(), "ok\n");
     }
+}
+
+#[test]
+fn the_console_offers_a_browser_no_http_2() {
+    let (scratch, port) = (Scratch::new(), Ports::reserve(1).unwrap());
+    scratch.create();
+    let (_gateway, flags) = start_with_tls(&scratch);
+    let address = format!("127.0.0.1:{}", port.first());
+    let console = format!("console --listen {address} --tls-cert cert.pem --tls-key key.pem");
+    let mut console = scratch.command(&console).stdout(Stdio::null()).spawn().unwrap();
+    let asked = Command::new("curl")
+        .args("--http2 --silent --head --retry 50 --retry-delay 1 --retry-connrefused".split(' '))
+        .args(flags)
+        .arg(format!("https://{address}/"))
+        .output();
+    let _ = (console.kill(), console.wait());
+    let head = String::from_utf8(asked.unwrap().stdout).unwrap();
+    assert!(head.starts_with("HTTP/1.1 200"), "{head}");
 }
 
 #[tokio::test]
