@@ -218,6 +218,7 @@ measurements or bugs, and decides nothing.
 
 | Entry | Status |
 |---|---|
+| [Builds skip link-time optimization, and nextest runs real networks side by side](quick-builds.md) | In force |
 | [Each of the replica's folders is one type with private state](one-type-for-each-folder.md) | In force |
 
 ### Bugs, by id

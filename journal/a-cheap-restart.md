@@ -60,6 +60,16 @@ in release builds without link-time optimization. Each row adds to the one above
 - The first run of `02298fda` broke the 10 s. No other had a violation.
 - Two of the last three runs still miss a p99 of 1 s, and one waits over 5 s. Blocks fall to 9 or 10 a second while 7 cores are idle, so what is left is the pacemaker's and the allowances'.
 
+After the review's fixes, `c6408dd2` took turns with `02298fda` on seeds 7201 to 7203. The host took at most 0.1 cores, and no run had a violation.
+
+| | Failed, % | p99, ms | Longest, s | Replica µs |
+|---|---|---|---|---|
+| `colluders-and-restarts`, `02298fda` | 2.2, 1.9, 0.91 | Never, never, 4,359 | 8.6, 7.1, 6.7 | 492, 485, 480 |
+| `colluders-and-restarts`, `c6408dd2` | 0, 0, 0 | 1,421, 1,010, 1,206 | 4.1, 3.2, 3.2 | 453, 440, 439 |
+| `leader-churn`, `02298fda` | 0 | 464, 302, 309 | 1.7, 1.0, 1.4 | 417, 405, 403 |
+| `leader-churn`, `c6408dd2` | 0 | 318, 259, 377 | 1.0, 0.9, 1.0 | 405, 406, 394 |
+| `site-and-one`, `c6408dd2` | 0 | 533, 605, 488 | 1.9, 1.4, 1.8 | 438, 437, 433 |
+
 ## The marker
 
 | Question | Chosen | Not chosen |

@@ -3,7 +3,7 @@
 **Decision.** A batch is an envelope for single calls: each of its transfers is a task that runs the single call's code. Each
 HTTP/2 stream is a task on the threads that its own token decides, and holds a place among its kind.
 
-**Status.** In force. The aims of 30,000 a second singly and 60,000 in batches **have not been shown**. No release build of this code has been measured.
+**Status.** In force. The aims of 30,000 a second singly and 60,000 in batches **have not been shown**.
 
 **Key numbers.** At 4,000 a second a transfer costs the gateway 105 to 114 µs in batches, against 166 to 187 µs before. Singly, HTTP/2
 saves connections and memory, and no CPU: it costs 184 to 204 µs.
@@ -39,6 +39,15 @@ One run of a release build of the earlier code, at 10,000 a second, took 143 µs
 
 HTTP/1.1 may have become dearer: by 2% on average at 4,000 a second, which is within the noise, and by more in overload, where these runs
 are too few to tell. Its calls are now boxed, and a connection has one more timer and one more read. Measure that again on a quiet machine.
+
+**In release builds on an idle machine** of 32 cores, `c6408dd2` took turns with `02298fda` at 10,000 a second for 6 s. Only the end of each run's output was kept, which left one figure for each new way.
+
+| | µs a transfer | p99, ms | Peak MB |
+|---|---|---|---|
+| `02298fda`, HTTP/1.1 | 154, 153, 157 | 54, 56, 55 | 319, 275, 301 |
+| HTTP/1.1 | 156 | 56 | 358 |
+| HTTP/2 | 171 | 55 | 205 |
+| Batches | 106 | 66 | 129 |
 
 ## Where the rest goes
 

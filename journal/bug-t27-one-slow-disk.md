@@ -54,11 +54,11 @@ a view may not vote to finalize it. Real processes gave the same sequence. In si
    which would explain the aborts. They were not traced.
 4. **One sync in each rotation saves no vote.** A replica that waits overtime flushes its log in each heartbeat, in case it is stuck with a notarization (`save_notarization`). It does so even while it saves a vote.
    As leader, its vote for its own block then queues behind that flush, and the block comes just as 3 s of overtime end. It lost all six of its turns in 80 s.
-   To flush only while `is_at_rest` cured that. The change is not merged, since two simulated tests were failing at the time, alike with and without it.
+   To flush only while `is_at_rest` cured that. The change, `82cba2f5`, is not in force, since two simulated tests were failing at the time, alike with and without it.
 
 ## Each cause alone
 
-Causes 1 and 3 were removed by switches that are not in the code. *Long waits* gives every view 5 s. *Agreement* is the rule in the last section. *A long lease* is a `standing_vote_ms` of 20 s, with a `silence_limit_ms` of 40 s.
+Causes 1 and 3 were removed by switches that are only in `f8ec72fe`. *Long waits* gives every view 5 s. *Agreement* is the rule in the last section. *A long lease* is a `standing_vote_ms` of 20 s, with a `silence_limit_ms` of 40 s.
 
 Real processes, in a test build on four cores of a busy machine. A cell is three runs of ten transfers: the median and the longest in seconds, and how many of the 30 took over 10 s.
 

@@ -2,6 +2,16 @@
 
 [promise-list.md](../../docs/promise-list.md) numbers the promises, and [outside-check](../../outside-check/README.md) is the recorder and the judge that check them today.
 
+## Checked on `c6408dd`
+
+This has the cheap restart, gateways as witnesses, and the new names of transfers. 35 scenarios ran once, on seed 8200 or 8201, six at a time on four cores each, in release builds. **34 held.**
+
+They were `blackout`, `clocks`, `colluders`, `cuts`, `disks`, `distance`, `droppers`, `first-starts`, `floods`, `full-gateways`, `gateway-crashes`, `handover`, `hiders`, `hung-disks`, `in-turn`, `kills`, `liar-and-disks`, `liars`,
+`long-outage`, `lost-objects`, `mayhem`, `partitions`, `pauses`, `payroll-doubt`, `payroll-minute`, `payroll-outages`, `payrolls`, `power`, `quiet`, `quorum`, `receipts`, `resume`, `store` and `three-old-disks`.
+
+`python-client` broke P29, by the check's own fault: that client's entries now have a `name`, which the statements that it was compared with lack. The judge now checks that name against the entry, and the same record holds.
+The other 24 scenarios were not run, and the check knows nothing of batches or HTTP/2.
+
 ## Checked on `e5e1e8b`
 
 This commit adds the fix of W22, which the check below found. Eight runs followed it, side by side on four cores each and beside the test suite, and **each kept every promise that is judged**.

@@ -1,5 +1,6 @@
 """Holds a record against each promise. The numbers are those of promise-list.md."""
 
+import contextlib
 import tomllib
 import uuid
 from bisect import bisect_left, bisect_right
@@ -75,6 +76,19 @@ def alias(submitter, id):
 def name_in(entry, submitter, id):
     """What an entry must call a transfer: an id is one of its own cooperative's."""
     return id if owner(entry["account"]) == submitter else alias(submitter, id)
+
+
+def less_true_name(entry):
+    """The Python client asks for each entry's `name`, and statements here do not. A false one
+    stays, so that its entry matches none."""
+    submitter, _, id = entry.get("name", "").partition(".")
+    with contextlib.suppress(ValueError):
+        if (submitter, name_in(entry, entry["submitter"], id)) == (
+            str(entry["submitter"]),
+            entry["transfer"],
+        ):
+            return {field: value for field, value in entry.items() if field != "name"}
+    return entry
 
 
 def legs_of(body):
@@ -367,7 +381,7 @@ class Judge:
         fed = [line for line in self.record.python if "entry" in line]
         if fed and fed[0]["cooperative"] in self.complete:
             statement = self.statements[fed[0]["cooperative"]]
-            if [line["entry"] for line in fed[1:]] != statement:
+            if [less_true_name(line["entry"]) for line in fed[1:]] != statement:
                 self.broken(
                     29,
                     f"the Python client's feed of {len(fed) - 1} entries is not the statement "

@@ -582,6 +582,21 @@ def the_python_clients_feed_is_whole(p):
     python_feed(p)
 
 
+def name_an_entry(p, submitter):
+    line = next(it for it in python_feed(p) if it["entry"] and it["entry"]["submitter"] == 0)
+    line["entry"] = line["entry"] | {"name": f"{submitter}.{line['entry']['transfer']}"}
+
+
+@breaks(None)
+def the_python_clients_feed_names_a_transfer(p):
+    name_an_entry(p, 0)
+
+
+@breaks(29)
+def the_python_clients_feed_names_another_cooperatives(p):
+    name_an_entry(p, 1)
+
+
 @breaks(29)
 def the_python_clients_feed_skips(p):
     del python_feed(p)[-3]
