@@ -45,6 +45,7 @@ impl Mempool {
         let mut submitted = Submitted { wasted: requests.len(), ..Submitted::default() };
         for signed in requests {
             let key = signed.request.key;
+            tracing::debug!(id = %key.id, ?proposers, "SUBMIT");
             // What must queue gains nothing by being with the next proposer too, unless views
             // are so slow that it could wait many seconds for our own turn.
             let is_urgent = is_lagging || !self.requests.must_queue(key, turn);
@@ -102,6 +103,7 @@ impl Mempool {
     ) {
         let now = host.clock.elapsed();
         for signed in requests.into_iter().take(MAX_ITEMS) {
+            tracing::debug!(id = %signed.request.key.id, "PEER");
             if admission(host, settled, &signed) == Some(Admission::Fresh)
                 && let Arrival::Refused = self.requests.insert(via, signed, now)
             {

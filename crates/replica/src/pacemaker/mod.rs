@@ -164,3 +164,5 @@ pub(crate) fn fullness_percent(weight: u32, room: u32) -> u8 {
         .checked_div(u64::from(room) * 3 / 4)
         .map_or(100, |it| it.min(100) as u8)
 }
+
+pub(crate) fn x(n: &str) -> bool { static X: std::sync::OnceLock<String> = std::sync::OnceLock::new(); X.get_or_init(|| std::env::var("X").unwrap_or_default()).contains(n) }

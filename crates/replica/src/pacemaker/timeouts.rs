@@ -58,6 +58,8 @@ pub(super) struct Timeouts {
     hung_up: [bool; REPLICAS],
     /// The latest view for which each peer is out of time.
     gave_up: [u64; REPLICAS],
+    nullified: [u64; REPLICAS],
+    pub voted_at: Duration,
 }
 
 /// What to do about the present view.
@@ -93,6 +95,7 @@ impl Pacemaker {
         self.timeouts.voted = view;
     }
 
+    pub fn voted_at(&mut self, now: Duration) { self.timeouts.voted_at = now; }
     /// Notes that the block of this view has a quorum's votes.
     pub fn notarized(&mut self, view: u64) {
         self.plain.notarized = self.plain.notarized.max(view);
@@ -164,6 +167,7 @@ impl Pacemaker {
         timeouts.heard_at[usize::from(peer)] = now;
         if vote.kind == VoteKind::Nullify {
             timeouts.gave_up[usize::from(peer)] = vote.view;
+            timeouts.nullified[usize::from(peer)] = vote.view;
         }
         // A vote for a view long past does not show that its sender is ready to lead.
         let heard_in = &mut timeouts.heard_in[usize::from(peer)];
@@ -212,6 +216,7 @@ impl Pacemaker {
         let Progress { view, can_show_entry, .. } = progress;
         let leader = leaders::leader(self.me.shard, view);
         let has_no_chance = chain.proposal(view).is_none() && schedule.is_passed_over(leader, view);
+        let nullified = self.timeouts.nullified.iter().filter(|&&it| it == view).count();
         let (bound, overtime) = match self.timeouts.abandoned {
             // An engine that was still starting did not hear us. One that did just repeats its vote.
             (abandoned, when) if abandoned == view => {
@@ -219,14 +224,17 @@ impl Pacemaker {
             }
             // Without these no quorum is left for the view, and they wait for us to say so too. A peer
             // that only seems to be gone does not count: it must have time to vote, or it would stay so.
-            _ if self.quitters(view).count() > FAULTS => (now, now),
+            _ if super::x("C") && nullified > FAULTS => (now, now),
+            _ if !super::x("C") && self.quitters(view).count() > FAULTS => (now, now),
             _ if has_no_chance || self.timeouts.out_of_time == view => (now, now),
             _ if chain.proposal(view).is_some_and(|(_, is_invalid)| is_invalid) => (now, now),
+            _ if super::x("B") => (self.timeouts.entered + Duration::from_secs(5), Duration::ZERO),
+            _ if super::x("C") => (schedule.view_deadline(view).max(self.timeouts.voted_at + self.pace.collection_time()), Duration::ZERO),
             _ => (schedule.view_deadline(view), schedule.overtime_deadline(view)),
         };
         // Peers may be stuck in the view before. Unless we can show them its end, our vote must have the engine do so.
         let must_agree =
-            self.timeouts.abandoned.0 < view && can_show_entry && self.do_peers_hold_out(view);
+            self.timeouts.abandoned.0 < view && can_show_entry && if super::x("C") { !has_no_chance && nullified <= FAULTS && self.quitters(view).count() < QUORUM - 1 } else { self.do_peers_hold_out(view) };
         // To agree takes a crossing, which must not lengthen the view.
         let ahead = if must_agree { self.pace.crossing() } else { Duration::ZERO };
         let [bound, overtime] = [bound, overtime].map(|it| it.saturating_sub(ahead));

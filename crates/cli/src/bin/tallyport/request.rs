@@ -183,7 +183,7 @@ pub async fn retry(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer
         }
     };
     let client = ending.session.connect_as(signed.request.key.submitter)?;
-    send(&ending, &client, signed, None, Interrupt::catch()?).await
+    send(&ending, &client, signed, None, false, Interrupt::catch()?).await
 }
 
 /// The requests on file that have this name and any given body, and that the session may act on.
@@ -272,20 +272,24 @@ async fn sign_and_send(
         // Nothing else names this request, and the process or its terminal may not see the outcome.
         note(format!("Sending {}", signed.request.key.id));
     }
-    send(&ending, &client, signed, Some(taken_ms), interrupt).await
+    send(&ending, &client, signed, Some(taken_ms), key.is_none(), interrupt).await
 }
 
 /// Of a request that has expired only the withdrawal leaves, since a lying leader can date a block a little behind.
 /// One that the clocks are [put back from](Client::until_misdated) is withdrawn too.
+///
+/// Nobody can have taken a request for expired if its id `is_new`, so that one does not wait for home's date.
 async fn send(
     ending: &Ending,
     client: &Client,
     mut signed: SignedRequest,
     taken_ms: Option<u64>,
+    is_new: bool,
     mut interrupt: Interrupt,
 ) -> Result<Answer> {
     let question = Question::from(&signed.request);
-    let is_late = timeout(ending.session.patience(), client.has_expired(&signed.request));
+    let is_late = async { !is_new && client.has_expired(&signed.request).await };
+    let is_late = timeout(ending.session.patience(), is_late);
     let Some(is_late) = interrupt.unless_raised(is_late).await else {
         return Ok(ending.unknown(question, Doubt::Interrupted, true));
     };
