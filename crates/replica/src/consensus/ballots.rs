@@ -290,7 +290,10 @@ impl Consensus {
         if self.ballots.waiting.is_none_or(|(told, due)| due <= now || is_news(told)) {
             self.ballots.waiting = Some((waiting, now + cx.pacemaker.pace().heartbeat()));
             cx.post.to_shard(&PeerMessage::Waiting(waiting));
-            save_notarization(cx, self.view);
+            // One that is saving a vote is not stuck, and its next vote would queue behind this sync.
+            if self.is_at_rest() {
+                save_notarization(cx, self.view);
+            }
         }
         self.ballots.waiting.map(|(_, due)| due)
     }
