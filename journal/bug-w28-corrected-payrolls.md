@@ -39,7 +39,8 @@ Both share most lines with the last payroll, and nothing in the files tells them
 ## Two employers
 
 Scoping the ids by payer would have changed the ids of payrolls that were begun. Instead a debit of an account that pays nothing in the file is ignored, and a chain steps over
-another employer's commit. If that debit paid the very same line, the file is refused, since only its payer was edited. Two employers who pay line by line under one name still
+another employer's commit. If that debit paid any payee of the file the same, the file is refused, since only its payer was edited. At first only the line in that debit's place was compared.
+That paid a sorted file with a new payer again, which `02298fda` had refused. So each of the other employer's transfers now takes a lookup. Two employers who pay line by line under one name still
 take turns by the minute.
 
 ## Independent review

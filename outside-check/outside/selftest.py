@@ -598,6 +598,12 @@ def the_python_clients_feed_names_another_cooperatives(p):
 
 
 @breaks(29)
+def the_python_clients_feed_takes_an_alias_for_an_id(p):
+    line = next(it for it in python_feed(p) if it["entry"] and it["entry"]["submitter"] != 0)
+    line["entry"] = line["entry"] | {"name": "{submitter}.{transfer}".format(**line["entry"])}
+
+
+@breaks(29)
 def the_python_clients_feed_skips(p):
     del python_feed(p)[-3]
 

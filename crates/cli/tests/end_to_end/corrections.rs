@@ -147,6 +147,21 @@ fn a_name_belongs_to_the_accounts_that_pay() {
 }
 
 #[test]
+fn a_file_that_is_sorted_and_given_another_payer_pays_nobody_again() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    for (name, flags) in [("whole.csv", ""), ("lines.csv", "--line-by-line")] {
+        let pay = format!("transfer --csv {name} {flags}");
+        let amount = 100 + flags.len();
+        write(&scratch, name, &format!("0:1,1:1,{amount}\n0:1,1:2,{amount}\n"));
+        scratch.run(&pay).exits(0);
+        write(&scratch, name, &format!("0:2,1:2,{amount}\n0:2,1:3,7\n0:2,1:1,{amount}\n"));
+        scratch.run(&pay).exits(2).says("the file was edited");
+    }
+    assert_eq!(scratch.balance("0:2"), (OPENING, 0));
+}
+
+#[test]
 fn a_payroll_from_a_pipe_needs_a_name() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));

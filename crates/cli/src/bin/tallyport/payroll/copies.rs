@@ -6,9 +6,9 @@
 //! - If it has all that the payroll has paid: line by line, in any order, or as one transfer of its first lines.
 //! - If it has any payment that the payroll has made [lately](LATELY_MS). It may then be a corrected copy.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use tallyport_protocol::{AccountId, Entry, Network, RequestKey, Transfer};
+use tallyport_protocol::{Entry, Network, RequestKey, Transfer};
 
 use super::{
     attempts::{Name, Place},
@@ -96,14 +96,7 @@ impl<'a> Copies<'a> {
     pub fn compare(&mut self, name: Name, transfer: Option<&Transfer>) {
         let other = self.others.get_mut(&name).expect("it has been noted");
         other.unread = None;
-        let Some(Transfer { credits, reference, .. }) = transfer else { return };
-        let (mut dues, mut totals) = (BTreeSet::new(), BTreeMap::<AccountId, u64>::new());
-        for line in self.plan.sheet.lines.iter().filter(|line| line.reference == *reference) {
-            let total = totals.entry(line.to).or_default();
-            *total = total.saturating_add(line.amount.0);
-            dues.extend([(line.to, line.amount.0), (line.to, *total)]);
-        }
-        other.is_repeated = credits.iter().any(|leg| dues.contains(&(leg.account, leg.amount.0)));
+        other.is_repeated = transfer.is_some_and(|it| self.plan.shares_a_credit_with(it));
     }
 
     /// Each payroll of which the file is a copy, and when that last paid.

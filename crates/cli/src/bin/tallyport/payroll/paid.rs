@@ -4,13 +4,14 @@
 //! long as it keeps every line that has been paid. Equal lines have one payer, so every run sees their
 //! debits in one order, and gives each to the same line.
 //!
-//! A debit of an account that pays nothing in the file is another employer's, unless it paid the same.
+//! A debit of an account that pays nothing in the file is another employer's, unless it paid any payee of the
+//! file the same. Then only the payer was edited.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use futures::future::try_join_all;
 use tallyport_client::Error;
-use tallyport_protocol::{Digest, Entry, Network, Transfer};
+use tallyport_protocol::{Digest, Entry, Network, RequestKey, Transfer};
 
 use super::{
     attempts::Place,
@@ -30,6 +31,8 @@ pub struct Paid<'a> {
     queue: VecDeque<(Place, Entry)>,
     /// The requests that have been queued. One with several payers has several debits.
     seen: BTreeSet<Digest>,
+    /// The transfers of other accounts whose payees have yet to be compared.
+    others: Vec<RequestKey>,
 }
 
 impl<'a> Paid<'a> {
@@ -38,8 +41,8 @@ impl<'a> Paid<'a> {
         for (place, transfer) in plan.transfers.iter().enumerate() {
             unpaid.entry(transfer.clone()).or_default().insert(place);
         }
-        let (places, queue, seen) = Default::default();
-        Self { network, plan, places, unpaid, queue, seen }
+        let (places, queue, seen, others) = Default::default();
+        Self { network, plan, places, unpaid, queue, seen, others }
     }
 
     /// Takes in a debit of the name.
@@ -49,11 +52,16 @@ impl<'a> Paid<'a> {
             place.explains(self.network, debit, &transfer)
         };
         let numbered = self.plan.transfers.get(usize::from(place.transfer));
-        if (self.plan.accounts.contains(&debit.account)
-            || numbered.cloned().is_some_and(has_changed_payer))
-            && self.seen.insert(debit.request)
+        if self.plan.accounts.contains(&debit.account)
+            || numbered.cloned().is_some_and(has_changed_payer)
         {
-            self.queue.push_back((place, debit.clone()));
+            if self.seen.insert(debit.request) {
+                self.queue.push_back((place, debit.clone()));
+            }
+        } else if debit.key.submitter == debit.account.cooperative
+            && self.others.last() != Some(&debit.key)
+        {
+            self.others.push(debit.key);
         }
     }
 
@@ -72,6 +80,17 @@ impl<'a> Paid<'a> {
                     .insert(line.ok_or(Stop::Refusal(Refusal::Edited(debit.key.id)))?, *place);
                 self.queue.pop_front();
             }
+        }
+        while !self.others.is_empty() {
+            let rest = self.others.len().saturating_sub(LOOKUPS);
+            let batch = &self.others[rest..];
+            let found = try_join_all(batch.iter().map(|&key| shards.transfer(key))).await?;
+            for (key, transfer) in batch.iter().zip(found) {
+                if transfer.is_some_and(|it| self.plan.shares_a_credit_with(&it)) {
+                    return Err(Stop::Refusal(Refusal::Edited(key.id)));
+                }
+            }
+            self.others.truncate(rest);
         }
         Ok(())
     }

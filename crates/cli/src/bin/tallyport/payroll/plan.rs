@@ -31,6 +31,8 @@ pub struct Plan {
     pub accounts: BTreeSet<AccountId>,
     /// The places of the lines in the sheet, by all that a debit shows of them.
     alike: BTreeMap<(AccountId, Amount, String), Vec<usize>>,
+    /// By reference, what a payee gets of one line, and of its lines so far.
+    dues: BTreeMap<String, BTreeSet<(AccountId, u128)>>,
 }
 
 impl Plan {
@@ -42,9 +44,14 @@ impl Plan {
             vec![sheet.as_one_transfer(sheet.lines.len())?]
         };
         let mut totals = BTreeMap::<_, (u128, u128)>::new();
+        let mut dues = BTreeMap::<_, BTreeSet<_>>::new();
         for Line { from, to, amount, reference, .. } in &sheet.lines {
             totals.entry((from, reference)).or_default().0 += u128::from(amount.0);
-            totals.entry((to, reference)).or_default().1 += u128::from(amount.0);
+            let (_, total) = totals.entry((to, reference)).or_default();
+            *total += u128::from(amount.0);
+            dues.entry(reference.clone())
+                .or_default()
+                .extend([(*to, amount.0.into()), (*to, *total)]);
         }
         let (digest, payments) = (PLAN.hash(&transfers), PAYMENTS.hash(&Vec::from_iter(totals)));
         let payers = sheet.lines.iter().map(|line| (line.from.cooperative, line.from)).collect();
@@ -53,7 +60,24 @@ impl Plan {
         for (place, line) in sheet.lines.iter().enumerate() {
             alike.entry((line.from, line.amount, line.reference.clone())).or_default().push(place);
         }
-        Ok(Self { name, may_repeat, sheet, transfers, digest, payments, payers, accounts, alike })
+        Ok(Self {
+            name,
+            may_repeat,
+            sheet,
+            transfers,
+            digest,
+            payments,
+            payers,
+            accounts,
+            alike,
+            dues,
+        })
+    }
+
+    /// Whether a transfer paid any payee what this plan would, for the same reference.
+    pub fn shares_a_credit_with(&self, Transfer { credits, reference, .. }: &Transfer) -> bool {
+        let Some(dues) = self.dues.get(reference) else { return false };
+        credits.iter().any(|leg| dues.contains(&(leg.account, leg.amount.0.into())))
     }
 
     /// The places of the lines that could have made a debit, which does not name its payee.
