@@ -4,13 +4,13 @@
 
 **Status.** In force.
 
-**Key numbers.** On 32 cores a release build takes 2.5 minutes, and `./test.sh` from a fresh clone took 15.6 on a shared machine, before its last two changes. They took 15 on a busy machine, and 35.
+**Key numbers.** On 32 cores a release build takes 2.5 minutes, and `./test.sh` from a fresh clone 14.0, with nextest and Garage already built. They took 15 on a busy machine, and 35.
 
 ## Where the time went
 
 | Cause | Cost | Change | After |
 |---|---|---|---|
-| One unit of code for each crate, and a last link on one core | Most of the release build | Only in `dist` | 145 to 167 s, in five clean builds |
+| One unit of code for each crate, and a last link on one core | Most of the release build | Only in `dist` | 145 to 167 s, in four clean builds |
 | At most two networks at once, by a lock in the tests' process | 1,950 s of end-to-end tests, in pairs | A process for each test, and two of the machine's cores for each network | 274 s for all 447 tests with real processes |
 | Three model checks, each on one thread | 143, 205 and 643 s | `--long` | 66 s for the other 1,197 tests that need no real time |
 | Lints before the build, in one build folder | About 3 minutes in a row | Beside it, in a folder of their own | Hidden |
