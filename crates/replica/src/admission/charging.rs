@@ -61,9 +61,10 @@ impl Account {
             Some(Slice) if sender.shard != me.shard => Self::Outsider(sender),
             _ if sender.shard != me.shard => Self::Agent(sender),
             None
-            | Some(Engine | Plan | Proposal | Tags | Rejoin | Tip | Clock | FastClock | Pressure) => {
-                Self::Voter(sender.index)
-            }
+            | Some(
+                Engine | Plan | Proposal | Tags | Rejoin | Tip | Clock | FastClock | Pressure
+                | Waiting,
+            ) => Self::Voter(sender.index),
             Some(Requests | SecondHand | Previews) => Self::Forwarder(sender.index),
             Some(_) => Self::Peer(sender.index),
         }

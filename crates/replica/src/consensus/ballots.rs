@@ -20,13 +20,9 @@
 //! | Nullified | Each correct replica tells everyone its own vote to nullify, or else the certificate |
 //! | Notarized | A peer that gives up on it is sent the certificate |
 //!
-//! The second takes as long as that peer waits. So in [plain mode](crate::pacemaker::Pacemaker::is_plain) every vote and certificate goes to
-//! everyone at once, and a vote for a block is repeated for as long as its view lasts.
-//!
-//! A replica that waits overtime may have no vote to send, so it says in each heartbeat which view it is in.
-//! Otherwise its peers, who wait likewise, would not learn that it is back. It also says whether blocks
-//! reach it too late. It casts no vote for those, so nothing else would show its peers that they must wait longer.
-//! And it says when its own time for the view is over, since it does not give up on such a view alone.
+//! The second takes as long as that peer waits. So a leader whose block is a little late is sent the certificates
+//! by which its view began. A replica whose view is a heartbeat late, or that is out of time, tells everyone in each
+//! heartbeat how it waits, with its certificates and its vote. Its peers so learn that it is there, even if it has nothing to vote for.
 
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -61,6 +57,8 @@ pub(super) struct Ballots {
     let_down: u64,
     /// The latest view that we have voted to nullify.
     nullified: u64,
+    /// The latest view whose leader we have reminded of it.
+    reminded: u64,
     /// What we last said of our wait for a view, and when that is to be repeated.
     waiting: Option<(Waiting, Duration)>,
     /// The latest view in which each replica has voted to notarize, and to finalize.
@@ -79,6 +77,11 @@ struct Entrusted {
 impl Ballots {
     fn was_let_down_in(&self, view: u64) -> bool {
         self.let_down == view
+    }
+
+    /// Whether we have told our peers that this view is late.
+    pub fn is_late(&self, view: u64) -> bool {
+        self.waiting.is_some_and(|(told, _)| told.view == view)
     }
 
     /// Keeps these messages until our vote for our own block in `view` leaves.
@@ -145,10 +148,7 @@ impl Consensus {
                 }
                 return self.tell_everyone(cx, &message);
             }
-            VoteKind::Notarize { .. } => {
-                cx.pacemaker.voted(vote.view);
-                Phase::Notarize
-            }
+            VoteKind::Notarize { .. } => Phase::Notarize,
             VoteKind::Finalize { block, .. } => {
                 cx.post.deliver(cx.relay.share_tags(cx.host, cx.chain, leader, &vote, block));
                 Phase::Finalize
@@ -162,7 +162,7 @@ impl Consensus {
         if names_proposal {
             self.send_riders(cx, vote.view);
         }
-        if self.ballots.was_let_down_in(vote.view) || cx.pacemaker.is_plain(self.view) {
+        if self.ballots.was_let_down_in(vote.view) {
             self.tell_everyone(cx, &message);
         } else if names_proposal || is_thought_absent || !is_collected(cx) {
             cx.post.to_shard(&message);
@@ -170,6 +170,7 @@ impl Consensus {
             cx.post.to_peers([leader], &message);
         }
         let sent = cx.host.clock.elapsed();
+        cx.pacemaker.voted(sent);
         let deadline = sent + cx.pacemaker.pace().collection_time();
         self.ballots.entrusted.push(Entrusted {
             stage: (vote.view, phase),
@@ -201,9 +202,6 @@ impl Consensus {
     ) {
         let message = PeerMessage::Engine(Channel::Certificates, bytes);
         let leader = leaders::leader(cx.host.me.shard, view);
-        if phase == Phase::Notarize {
-            cx.pacemaker.notarized(view);
-        }
         let entrusted = &mut self.ballots.entrusted;
         let own = entrusted.iter().find(|vote| vote.stage == (view, phase));
         if let Some(vote) = own.filter(|_| phase == Phase::Finalize) {
@@ -221,12 +219,9 @@ impl Consensus {
         if is_for_everyone {
             cx.post.to_shard(&message);
         } else if phase == Phase::Notarize {
-            cx.post.to_peers(cx.pacemaker.quitters(view), &message);
+            cx.post.to_peers(cx.pacemaker.timed_out(view), &message);
         }
         self.ballots.hold((view, phase), message);
-        if cx.pacemaker.is_plain(self.view) && view + 1 >= self.view {
-            self.tell_certificates(cx);
-        }
     }
 
     /// Goes round leaders that are late with a certificate. Returns when to look again.
@@ -239,17 +234,6 @@ impl Consensus {
             tracing::debug!(view, "the leader is late with a certificate");
             self.ballots.let_down = self.ballots.let_down.max(view);
             self.tell_everyone(cx, &message);
-            let is_open =
-                (view, phase) == (self.view, Phase::Notarize) && self.ballots.nullified < view;
-            if is_open && cx.pacemaker.is_plain(view) {
-                let deadline = now + cx.pacemaker.pace().heartbeat();
-                self.ballots.entrusted.push(Entrusted {
-                    stage: (view, phase),
-                    message,
-                    sent,
-                    deadline,
-                });
-            }
         }
         self.ballots.entrusted.iter().map(|vote| vote.deadline).min()
     }
@@ -283,21 +267,49 @@ impl Consensus {
         wanted.for_each(|(_, certificate)| cx.post.to_peers([peer], certificate));
     }
 
-    /// Tells everyone how we wait for our view, if it may last overtime. Returns when to do so again.
-    pub fn tell_waiting(&mut self, cx: &mut Context<'_>, now: Duration) -> Option<Duration> {
-        let waiting = cx.pacemaker.waiting(self.view).filter(|_| self.is_voting())?;
-        let is_news = |told: Waiting| waiting.is_out_of_time && told != waiting;
-        if self.ballots.waiting.is_none_or(|(told, due)| due <= now || is_news(told)) {
-            self.ballots.waiting = Some((waiting, now + cx.pacemaker.pace().heartbeat()));
+    /// Sends what the present view may be held up for. Returns when to do so again.
+    pub(super) fn remind(
+        &mut self,
+        cx: &mut Context<'_>,
+        is_out_of_time: bool,
+        now: Duration,
+    ) -> Duration {
+        let (view, due) = (self.view, cx.pacemaker.due(cx.chain));
+        let (waiting, heartbeat) =
+            (Waiting { view, is_out_of_time }, cx.pacemaker.pace().heartbeat());
+        let mut next = match self.ballots.waiting.filter(|(told, _)| told.view == view) {
+            Some((told, next)) if told.is_out_of_time || !is_out_of_time => next,
+            _ if is_out_of_time => now,
+            _ => due + heartbeat,
+        };
+        if next <= now {
+            next = now + heartbeat;
+            self.ballots.waiting = Some((waiting, next));
+            self.tell_certificates(cx);
+            let vote = self.ballots.cast.iter().find(|(it, _)| *it == (view, Phase::Notarize));
+            vote.into_iter().for_each(|(_, vote)| cx.post.to_shard(vote));
             cx.post.to_shard(&PeerMessage::Waiting(waiting));
-            save_notarization(cx, self.view);
+            save_notarization(cx, view);
         }
-        self.ballots.waiting.map(|(_, due)| due)
+        let has_begun = cx.chain.proposal(view).is_some() || cx.chain.speculated(view).is_some();
+        if self.ballots.reminded < view && !has_begun {
+            let reminder = due + cx.pacemaker.reminder();
+            if now < reminder {
+                return next.min(reminder);
+            }
+            self.ballots.reminded = view;
+            self.send_held(
+                cx,
+                leaders::leader(cx.host.me.shard, view),
+                (view - 1, Phase::Notarize),
+            );
+        }
+        next
     }
 
     /// Takes a peer's word on how it waits.
     pub fn on_waiting(&self, cx: &mut Context<'_>, peer: u8, waiting: Waiting) {
-        cx.pacemaker.heard_waiting(peer, waiting, self.view, &*cx.host.clock);
+        cx.pacemaker.heard_waiting(peer, waiting, &*cx.host.clock);
         self.send_held(cx, peer, (waiting.view, Phase::Notarize));
     }
 

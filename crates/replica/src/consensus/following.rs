@@ -28,7 +28,7 @@ impl Consensus {
 
     pub fn on_proposal(&self, cx: &mut Context<'_>, peer: u8, header: Header) {
         let view = header.view;
-        cx.pacemaker.heard_proposal(view, self.view);
+        cx.pacemaker.heard_proposal(peer);
         let added = cx.chain.add_header(peer, header, self.view, cx.host.clock.elapsed());
         let Some(digest) = added else { return };
         // A correct leader has then seen more become final than we have, and liars can keep that from us.

@@ -57,8 +57,8 @@ pub(crate) struct Consensus {
     engine: Option<Engine>,
     /// The view that the engine is in.
     view: u64,
-    /// The latest view that the engine has seen finalized.
-    final_view: u64,
+    /// The latest view that the engine has seen notarized or finalized.
+    notarized_view: u64,
     /// Our turn to propose, once it has come.
     turn: Option<Turn>,
     /// The latest view for which we tried to build ahead of our turn, and what came of it.
@@ -106,7 +106,7 @@ impl Consensus {
         Self {
             engine: None,
             view: 0,
-            final_view: 0,
+            notarized_view: 0,
             turn: None,
             ahead: (0, None),
             questions: Vec::new(),
@@ -131,7 +131,7 @@ impl Consensus {
         cx.storage.marker().begin(cx.chain.tip().view);
         let running = self.engine.is_none().then(|| self.start_engine(cx));
         let engine = self.engine.as_mut().expect("it has been started");
-        cx.pacemaker.started(cx.host.clock.elapsed());
+        cx.pacemaker.started(self.view, cx.host.clock.elapsed());
         overheard.for_each(|(peer, bytes)| _ = engine.receive(peer, Channel::Certificates, bytes));
         running
     }
@@ -148,8 +148,7 @@ impl Consensus {
             seed: cx.rng.random(),
         };
         let (engine, running) = Engine::start(setup, cx.chain.tip(), cx.chain.certificate());
-        self.final_view = cx.chain.tip().view;
-        (self.engine, self.view) = (Some(engine), self.final_view + 1);
+        (self.engine, self.view) = (Some(engine), cx.chain.tip().view + 1);
         running.boxed()
     }
 
@@ -223,8 +222,7 @@ impl Consensus {
         peer: u8,
         signed @ SignedVote { vote, .. }: SignedVote,
     ) {
-        cx.pacemaker.heard_vote(peer, &vote, self.view, cx.chain, cx.host.clock.elapsed());
-        cx.pacemaker.weigh_vote(peer, &vote, self.view, &*cx.host.clock);
+        cx.pacemaker.heard_vote(peer, &vote, &*cx.host.clock);
         self.help_straggler(cx, peer, &vote);
         self.ask_for_lost_block(cx, peer, &vote);
         self.watch_vote(cx, peer, signed);
@@ -244,7 +242,10 @@ impl Consensus {
                 self.gate.certified(view, phase);
                 self.send_certificate(cx, view, phase, bytes);
             }
-            Call::Notarized(it) => cx.chain.add_notarization(*it, Some(cx.storage.log())),
+            Call::Notarized(it) => {
+                self.notarized_view = self.notarized_view.max(it.view);
+                cx.chain.add_notarization(*it, Some(cx.storage.log()));
+            }
             Call::Passed { view } => self.enter_view(cx, view + 1),
             Call::Finalized { view, block, certificate } => {
                 if let Some((arrived, _)) = cx.chain.proposal(view) {
@@ -253,7 +254,7 @@ impl Consensus {
                     cx.pacemaker.finalized(leader, cx.host.clock.elapsed() - arrived, has_voted);
                 }
                 cx.chain.add_certificate(view, block, *certificate);
-                self.final_view = self.final_view.max(view);
+                self.notarized_view = self.notarized_view.max(view);
                 self.enter_view(cx, view + 1);
             }
             call => {
@@ -269,10 +270,8 @@ impl Consensus {
     fn enter_view(&mut self, cx: &mut Context<'_>, view: u64) {
         if view > self.view {
             self.view = view;
-            cx.pacemaker.entered_view(view, self.final_view, cx.host.clock.elapsed());
-            if cx.pacemaker.is_plain(view) {
-                self.tell_certificates(cx);
-            }
+            let is_notarized = self.notarized_view >= view - 1;
+            cx.pacemaker.entered_view(view, is_notarized, cx.chain, cx.host.clock.elapsed());
         }
     }
 
@@ -353,7 +352,7 @@ impl Consensus {
     ) -> Result<(), Wait> {
         cx.chain.execute(parent, Some(cx.storage.log()))?;
         // The engine takes no block while it saves its vote for the parent. What comes meanwhile would miss ours.
-        if cx.pacemaker.pace().has_slow_disks() && !self.is_at_rest() {
+        if cx.pacemaker.pace().are_blocks_slow() && !self.is_at_rest() {
             return Err(Wait::Event);
         }
         let has_work = |parent: Branch<'_>, when| cx.mempool.has_work(parent, when);
@@ -381,17 +380,16 @@ impl Consensus {
         Ok(is_valid)
     }
 
-    /// Gives up on the present view if it is time to, or else returns when it will be.
-    pub fn watch_view(&self, cx: &mut Context<'_>, now: Duration) -> Option<Duration> {
+    /// Does what the pacemaker says about the present view, and returns when to look again.
+    pub fn watch_view(&mut self, cx: &mut Context<'_>, now: Duration) -> Option<Duration> {
         // While it saves a vote, the engine may be in a view that it has not told us of.
         let engine = self.engine.as_ref().filter(|engine| !engine.is_saving_vote())?;
-        match cx.pacemaker.watch_view(cx.chain, &*cx.host.clock, self.progress(), now) {
-            Verdict::WaitUntil(deadline) => Some(deadline),
-            Verdict::GiveUp => {
-                engine.give_up();
-                None
-            }
-        }
+        let verdict = cx.pacemaker.watch_view(cx.chain, &*cx.host.clock, self.progress(), now);
+        let (Verdict::WaitUntil(until) | Verdict::OutOfTime(until)) = verdict else {
+            engine.give_up();
+            return None;
+        };
+        Some(until.min(self.remind(cx, matches!(verdict, Verdict::OutOfTime(_)), now)))
     }
 
     fn schedule<'a>(&self, cx: &'a Context<'_>) -> Schedule<'a> {

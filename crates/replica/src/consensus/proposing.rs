@@ -162,8 +162,7 @@ impl Consensus {
         let (weight, plan) = (plan.inputs.weight(), Arc::new(plan));
         // A starved leader would lose its core to the followers that it woke.
         let unsent = (weight <= LIGHT || cx.pacemaker.pace().is_starved()).then(|| plan.clone());
-        let may_be_lost = cx.pacemaker.is_plain(plan.view) || cx.pacemaker.has_any_hung_up();
-        let kept = (may_be_lost || unsent.is_some()).then(|| plan.clone());
+        let kept = (cx.pacemaker.may_resend() || unsent.is_some()).then(|| plan.clone());
         if unsent.is_none() {
             // The plan leaves first, so that the others work on it while we do.
             cx.post.to_shard(&PeerMessage::Plan(plan.clone()));

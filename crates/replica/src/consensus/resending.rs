@@ -3,7 +3,7 @@
 //! A peer that has restarted has missed how the present view began, and the shard may be waiting for it. So as soon as
 //! it says that it is back, it is sent the latest certificates, our block if we lead, and our votes.
 //!
-//! A block can also be lost on an open link, and its view would then last all of [overtime](crate::pacemaker).
+//! A block can also be lost on an open link, and its view would then last all of a wait that may be long.
 //! A leader repeats its vote for as long as its view lasts. A link keeps the order of its frames, so a replica that
 //! hears that vote and lacks the block has lost it, and asks. A link that is only slow gets no second copy.
 
@@ -53,7 +53,7 @@ impl Consensus {
         let names_proposal = matches!(vote.kind, VoteKind::Notarize { .. })
             && (vote.view, peer) == (self.view, leaders::leader(cx.host.me.shard, self.view));
         let is_lacking = cx.chain.proposal(self.view).is_none();
-        if names_proposal && is_lacking && cx.pacemaker.waiting(self.view).is_some() {
+        if names_proposal && is_lacking && self.ballots.is_late(self.view) {
             cx.post.to_peers([peer], &PeerMessage::WantProposal(self.view));
         }
     }

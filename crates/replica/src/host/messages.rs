@@ -30,8 +30,6 @@ pub struct Waiting {
     pub view: u64,
     /// Whether it would give up, but for peers that hold out.
     pub is_out_of_time: bool,
-    /// Whether a block has lately reached it too late.
-    pub was_block_late: bool,
 }
 
 /// The most weight in a slice.
@@ -124,7 +122,7 @@ pub enum PeerMessage {
     Landmark(Arc<Block>, Certificate),
     /// In place of `Clock`: what the sender's clock shows, and the earlier date that a quorum's have reached.
     FastClock(u64, u64),
-    /// The sender is in a view that may last overtime.
+    /// The sender is in a view that is late.
     Waiting(Waiting),
     /// Asks the leader of this view to send its block again.
     WantProposal(u64),

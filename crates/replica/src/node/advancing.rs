@@ -53,7 +53,6 @@ impl Node {
             } else {
                 self.with_consensus(|consensus, cx| consensus.watch_view(cx, now))
             },
-            self.with_consensus(|consensus, cx| consensus.tell_waiting(cx, now)),
             self.send_previews(now),
             self.collect_proofs(now),
         ];

@@ -42,7 +42,7 @@ use tallyport_ledger::ShelfLife;
 use tallyport_net::Clock;
 use tallyport_protocol::{FAULTS, Header, QUORUM, REPLICAS, Request, Timing, allowance::PROMISE};
 
-use super::Pacemaker;
+use super::{Pacemaker, timer::LIMIT};
 use crate::messages::{Envelope, PeerMessage};
 
 /// A reading is told again after this long, in case it was lost. Usually proposals carry it sooner.
@@ -338,7 +338,7 @@ impl Pacemaker {
 
     /// Whether starting this request could make a block of this date overdue, if the block's way to
     /// the voters takes as long as has passed since its parent. Each lost view adds to that.
-    /// In overtime the way may take a whole view, since a lost block is sent again. A view has no overtime once its
+    /// The way may take the whole wait, since a lost block is sent again. A view has no long wait once its
     /// block is overdue, so a leader that has lost its last turn allows for all of it, however fresh the parent.
     pub fn risks_being_overdue(
         &self,
@@ -349,11 +349,10 @@ impl Pacemaker {
     ) -> bool {
         let tolerance_ms = u64::from(self.network.timing().clock_tolerance_ms);
         let margin_ms = time_ms.saturating_sub(parent_ms).saturating_sub(tolerance_ms);
-        let overtime = self.pace.overtime(self.plain.overtime());
-        let is_wary =
-            self.plain.overtime() > 0 && self.plain.was_last_turn_lost(self.me.index, view);
-        let least = if is_wary { overtime } else { Duration::ZERO };
-        let margin = Duration::from_millis(margin_ms).clamp(least, PROMISE.max(overtime));
+        let wait = self.timer.waits.wait();
+        let is_wary = wait > LIMIT && self.reputation.was_last_turn_lost(self.me.index, view);
+        let least = if is_wary { wait } else { Duration::ZERO };
+        let margin = Duration::from_millis(margin_ms).clamp(least, PROMISE.max(wait));
         let margin_ms = margin.as_millis() as u64;
         !request.has_expired(time_ms) && request.has_expired(time_ms.saturating_add(margin_ms))
     }

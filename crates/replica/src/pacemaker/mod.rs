@@ -20,30 +20,37 @@
 mod clocks;
 mod crowding;
 mod lag;
-mod onset;
 mod pace;
-mod plain;
 mod pressure;
 mod reputation;
 mod schedule;
-#[cfg(test)]
-mod tests;
-mod timeouts;
+mod timer;
 mod typical;
 mod view_ages;
+mod views;
+mod waits;
+
+/// A temporary switch, for measuring variants.
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var(concat!("PM_", $name)).map_or($default, |it| it.parse().unwrap())
+        });
+        *VALUE
+    }};
+}
+pub(crate) use knob;
 
 use std::{sync::Arc, time::Duration};
 
 use tallyport_net::{Clock, CoreTimes};
 use tallyport_protocol::{Header, Network, ReplicaId, leaders};
 
-use self::{
-    clocks::Clocks, plain::Plain, reputation::Reputation, timeouts::Timeouts, view_ages::ViewAges,
-};
+use self::{clocks::Clocks, reputation::Reputation, timer::Timer, view_ages::ViewAges};
 pub(crate) use self::{
     pace::Pace,
     schedule::{Progress, Schedule},
-    timeouts::Verdict,
+    timer::Verdict,
     view_ages::ViewNotes,
 };
 use crate::chain::Chain;
@@ -59,8 +66,7 @@ pub(crate) struct Pacemaker {
     pace: Pace,
     clocks: Clocks,
     view_ages: ViewAges,
-    timeouts: Timeouts,
-    plain: Plain,
+    timer: Timer,
     reputation: Reputation,
 }
 
@@ -70,8 +76,7 @@ impl Pacemaker {
             pace: Pace::new(&network, me.shard),
             clocks: Clocks::default(),
             view_ages: ViewAges::default(),
-            timeouts: Timeouts::default(),
-            plain: Plain::default(),
+            timer: Timer::new(me, network.timing()),
             reputation: Reputation::new(network.timing()),
             network,
             me,
@@ -82,11 +87,6 @@ impl Pacemaker {
     /// The present block interval and timeouts.
     pub fn pace(&self) -> &Pace {
         &self.pace
-    }
-
-    /// Whether `view` is to be played [with no shortcut](plain).
-    pub fn is_plain(&self, view: u64) -> bool {
-        self.plain.is_on(view)
     }
 
     pub fn schedule<'a>(
@@ -142,9 +142,7 @@ impl Pacemaker {
 
     /// See [`Reputation::score`].
     pub fn score(&mut self, header: &Header, weight: u32, now: Duration) {
-        self.reputation.score(header, weight, !self.plain.is_on(header.view), now);
-        self.plain.saw_final(header);
-        self.pace.saw_final(leaders::leader(header.shard, header.view), weight);
+        self.reputation.score(header, weight, now);
     }
 
     /// Notes how much a peer would add to the block interval.

@@ -12,12 +12,11 @@
 //! *Usual* is what the latest blocks of f + 1 leaders reach, so f liars cannot raise it. No turn is poor in a shard
 //! that is idle or short of CPU, since its blocks differ by themselves.
 //!
-//! All of this is advice: no more than f are ever passed over, none is for good, and reputation is ignored
-//! whenever the shard is not finalizing, or [has no pulse](super::plain).
+//! All of this is advice: no more than f leaders are on the *bench*, and none is for good. Trouble does not empty it.
 
 use std::{cmp::Reverse, mem, time::Duration};
 
-use tallyport_protocol::{FAULTS, Header, REPLICAS, Timing, leaders};
+use tallyport_protocol::{FAULTS, Header, QUORUM, REPLICAS, Timing, leaders};
 
 /// What a wasted turn adds to its leader's score, and what a poor one does. A good one takes 1 off.
 const WASTE: u8 = 3;
@@ -38,6 +37,8 @@ const BUSY_WEIGHT: u32 = 32;
 pub(super) struct Reputation {
     interval: Duration,
     scores: [u8; REPLICAS],
+    /// The latest view in which each leader is known to have a final block.
+    led: [u64; REPLICAS],
     /// The latest view in which we gave each leader no chance, which is not held against it.
     passed_over: [u64; REPLICAS],
     /// Each leader's latest block.
@@ -56,21 +57,38 @@ struct Turn {
 impl Reputation {
     pub fn new(timing: &Timing) -> Self {
         let interval = Duration::from_millis(timing.block_interval_ms.into());
-        let (scores, passed_over, turns, previous) = Default::default();
-        Self { interval, scores, passed_over, turns, previous }
+        let (scores, led, passed_over, turns, previous) = Default::default();
+        Self { interval, scores, led, passed_over, turns, previous }
     }
 
     pub fn pass_over(&mut self, leader: u8, view: u64) {
         self.passed_over[usize::from(leader)] = view;
     }
 
+    /// Whether five leaders have final blocks within so many views, not counting the one before `view`.
+    pub fn have_five_led(&self, views: u64, view: u64) -> bool {
+        self.led.iter().filter(|&&led| led + views + 1 >= view).count() >= QUORUM
+    }
+
+    /// Whether the turn that the leader of `view` had before it brought no final block.
+    pub fn was_last_turn_lost(&self, leader: u8, view: u64) -> bool {
+        self.led[usize::from(leader)] + (REPLICAS as u64) < view
+    }
+
     /// Scores the leaders of a block that has just become final, and of the views since its parent's.
-    /// Without a pulse correct leaders fail too, so their turns are not held against them.
-    pub fn score(&mut self, header: &Header, weight: u32, has_pulse: bool, now: Duration) {
+    /// While most leaders fail the fault is not theirs.
+    pub fn score(&mut self, header: &Header, weight: u32, now: Duration) {
         let leader = |view| usize::from(leaders::leader(header.shard, view));
         for view in (header.parent_view + 1..header.view).take(REPLICAS) {
-            if has_pulse && self.passed_over[leader(view)] < view {
+            let do_most_fail = header.absent.count_ones() as usize > REPLICAS / 2;
+            if !do_most_fail && self.passed_over[leader(view)] < view {
                 self.blame(leader(view), WASTE);
+            }
+        }
+        // A header tells of each leader's last turn, so a replica that has just started agrees with its peers.
+        for view in (0..=header.view).rev().take(REPLICAS) {
+            if header.absent & (1 << leader(view)) == 0 {
+                self.led[leader(view)] = view;
             }
         }
         let (then, were_absent) = mem::replace(&mut self.previous, (now, header.absent));
@@ -83,20 +101,14 @@ impl Reputation {
         self.turns[leader] = turn;
     }
 
-    /// Whether the leader of `view` sits it out, if only the `seats` worst of `present` may.
-    pub fn excludes(
-        &self,
-        leader: u8,
-        view: u64,
-        present: impl Iterator<Item = u8>,
-        seats: usize,
-    ) -> bool {
+    /// Whether the leader of `view` sits it out.
+    pub fn is_benched(&self, leader: u8, view: u64) -> bool {
         let rank = |index: u8| (Reverse(self.scores[usize::from(index)]), index);
         let Some(excess) = self.scores[usize::from(leader)].checked_sub(BAD) else { return false };
         // Leaders get their chances in different rotations, so that two do not waste one together.
         let rotation = view / REPLICAS as u64 + 2 * u64::from(leader);
         !rotation.is_multiple_of(ROTATIONS << (excess / WASTE))
-            && present.filter(|&other| rank(other) < rank(leader)).count() < seats
+            && (0..REPLICAS as u8).filter(|&other| rank(other) < rank(leader)).count() < FAULTS
     }
 
     fn blame(&mut self, leader: usize, points: u8) {
@@ -112,7 +124,8 @@ impl Reputation {
         // Nobody aimed at a leader that was absent, and one that follows a failure had to wait for it.
         let was_expected = were_absent & (1 << leaders::leader(header.shard, header.view)) == 0;
         let had_its_slot = header.absent & !were_absent == 0;
-        let is_steady = weight >= BUSY_WEIGHT && took <= self.interval * 3 / 2;
+        let is_steady =
+            weight >= BUSY_WEIGHT && took <= self.interval * super::knob!("STEADY", 3) as u32 / 2;
         is_steady
             && ((was_expected && turn.weight < weight / 8)
                 || (had_its_slot && turn.took > took * 5 / 3))

@@ -6,11 +6,14 @@ use tallyport_ledger::Branch;
 use tallyport_net::Clock;
 use tallyport_protocol::{Digest, FAULTS, REPLICAS, leaders};
 
-use super::{Pace, Pacemaker};
+use super::{Pace, Pacemaker, pace::PILED_INTERVAL};
 use crate::chain::{Chain, Sighting};
 
 /// How long before its proposal is due a proposer stops coalescing its wake-ups, and reads what has come.
 const WAKE_AHEAD: Duration = Duration::from_millis(3);
+
+/// So many views without a final block cost a peer that has missed them next to nothing.
+const LONG_PILE: u64 = 256;
 
 /// How far consensus has got at this replica.
 #[derive(Clone, Copy)]
@@ -86,7 +89,7 @@ impl Schedule<'_> {
 
     /// Without those that missed their last turn, or will be skipped in their next.
     fn upcoming_leaders(&self) -> impl Iterator<Item = u8> + use<> {
-        let gone = (0..REPLICAS as u8).filter(|&index| self.is_gone(index));
+        let gone = (0..REPLICAS as u8).filter(|&index| self.pacemaker.timer.is_gone(index));
         let absent = gone.fold(self.chain.tip().absent, |absent, index| absent | 1 << index);
         leaders::upcoming(self.pacemaker.me.shard, self.open_view(), absent)
     }
@@ -137,9 +140,8 @@ impl Schedule<'_> {
         let has_work = |parent: Branch<'_>| has_work(parent, (self.date_ms(), now));
         let mut paced = self.due_after(&sighting, view);
         // Liars can notarize each block at once, so only its leader can slow a pile that a peer is missing.
-        let Pacemaker { plain, me, .. } = self.pacemaker;
-        if sighting.is_piled && plain.is_missed(view, me.index) {
-            paced = paced.max(asked + self.pace().overtime(plain.overtime()) / 2);
+        if sighting.is_piled && view > self.chain.tip().view + LONG_PILE {
+            paced = paced.max(self.pacemaker.timer.last_moment(asked + PILED_INTERVAL));
         }
         if now < paced || sighting.is_busy || self.chain.on_branch(parent, has_work) == Some(true) {
             paced

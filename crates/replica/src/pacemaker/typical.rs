@@ -28,11 +28,6 @@ impl Typical {
         latest.map(|&(_, sample)| sample).min().unwrap_or_default()
     }
 
-    /// Whether a correct leader has given a sample.
-    pub fn is_known(&self) -> bool {
-        self.samples.len() > FAULTS
-    }
-
     /// Whether enough leaders have given samples for most of those to be correct ones'.
     pub fn is_full(&self) -> bool {
         self.samples.len() >= QUORUM

@@ -12,6 +12,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_protocol::REPLICAS;
 
 use super::Pacemaker;
 
@@ -110,7 +111,8 @@ impl Pacemaker {
     /// Liars can ask to rejoin for ever, so that counts only while more turns are lost than their own.
     pub fn stale_view(&self, view: u64, now: Duration) -> u64 {
         let ViewAges { notes, forgotten_until } = &self.view_ages;
-        let forgotten_until = forgotten_until.filter(|_| self.plain.are_correct_turns_lost(view));
+        let forgotten_until =
+            forgotten_until.filter(|_| !self.reputation.have_five_led(REPLICAS as u64, view));
         let forgotten = forgotten_until.map_or(0, |then| notes.older_than(Duration::ZERO, then));
         notes.older_than(self.lease(), now).max(forgotten)
     }

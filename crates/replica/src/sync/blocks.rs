@@ -1,6 +1,6 @@
 //! Fetching blocks that this replica missed.
 
-use std::{iter, sync::Arc, time::Duration};
+use std::{iter, mem, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
 use rand::{CryptoRng, Rng, seq::IndexedRandom};
@@ -54,6 +54,8 @@ pub(super) struct Fetcher {
     missing: Vec<Digest>,
     /// When to ask next, while there is anything to ask.
     due: Option<Duration>,
+    /// Whether all peers have been asked since nothing was missing. A long way back is walked with one at a time.
+    has_asked: bool,
     /// Who was asked last.
     peer: u8,
     /// Whose questions are being answered from the log. Each may have one at a time.
@@ -73,16 +75,21 @@ impl Synchronizer {
         let (fetcher, now) = (&mut self.fetcher, host.clock.elapsed());
         fetcher.missing = missing;
         if fetcher.missing.is_empty() && self.rejoin.is_none() {
-            fetcher.due = None;
+            (fetcher.due, fetcher.has_asked) = (None, false);
         } else if *fetcher.due.get_or_insert(now + GRACE) <= now {
             (fetcher.peer, fetcher.due) = (next_peer(fetcher.peer, host.me), Some(now + PATIENCE));
             let wanted = match &fetcher.missing[..] {
                 few if few.len() <= MAX_WANTED => few.to_vec(),
                 many => many.sample(rng, MAX_WANTED).copied().collect(),
             };
-            let blocks = wanted.into_iter().map(PeerMessage::WantBlock);
-            let questions = blocks.chain([PeerMessage::WantChain(chain.tip().height)]);
-            return questions.map(|question| Envelope::to_peer(fetcher.peer, question)).collect();
+            let chain = Envelope::to_peer(fetcher.peer, PeerMessage::WantChain(chain.tip().height));
+            // A view may be waiting for one block, which only three correct peers need have.
+            let is_urgent = !mem::replace(&mut fetcher.has_asked, true);
+            let ask = |digest| match is_urgent {
+                true => Envelope::Shard(PeerMessage::WantBlock(digest)),
+                false => Envelope::to_peer(fetcher.peer, PeerMessage::WantBlock(digest)),
+            };
+            return wanted.into_iter().map(ask).chain([chain]).collect();
         }
         Vec::new()
     }

@@ -1,0 +1,256 @@
+//! When a view ends. [`Timer::verdict`] alone says so, and `docs/protocol.md` has the argument.
+//!
+//! A vote to nullify cannot be taken back, and may leave a view without a quorum. So a replica whose time is over
+//! first only says that it is *out of time*, and can still vote for the block. It gives up once a quorum agrees.
+//! A quorum that needs a slow replica therefore waits for it, and one that does not need it does not wait.
+
+use std::time::Duration;
+
+use tallyport_protocol::{FAULTS, QUORUM, REPLICAS, ReplicaId, Timing, Voting, leaders};
+
+use super::{
+    knob,
+    waits::{MARGIN, Waits},
+};
+use crate::messages::Waiting;
+
+/// How long a view can last when nothing shows that the shard needs longer.
+pub(super) const LIMIT: Duration = Duration::from_millis(2_500);
+
+/// What the chain and the engine know of the present view.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Facts {
+    /// When its block is due.
+    pub due: Duration,
+    pub block: Proposal,
+    /// Whether its leader has a bad [reputation](super::reputation).
+    pub is_benched: bool,
+    /// Whether five leaders have recent final blocks, which shows that the replicas' benches do no harm.
+    pub is_bench_proven: bool,
+    /// Whether a peer that is one view behind would be sent the certificate that it lacks.
+    pub can_show_entry: bool,
+}
+
+/// What has come of a view's block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Proposal {
+    #[default]
+    Missing,
+    /// Its plan has come, or all of it.
+    Begun,
+    /// A replica that got it only now would not vote for it.
+    Overdue,
+    /// It is invalid, or was overdue when it came.
+    Refused,
+}
+
+/// What to do about the present view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    WaitUntil(Duration),
+    /// Say so, and look again at this time.
+    OutOfTime(Duration),
+    GiveUp,
+}
+
+/// The present view, and what has been heard of each peer.
+#[derive(Debug)]
+pub(super) struct Timer {
+    me: ReplicaId,
+    timing: Timing,
+    pub waits: Waits,
+    peers: [Peer; REPLICAS],
+    view: u64,
+    pub entered: Duration,
+    /// When our latest vote for a block left.
+    voted: Duration,
+    /// When we last told the engine to give up on this view.
+    pub gave_up: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Peer {
+    /// When it was first heard to be in the present view.
+    present_since: Option<Duration>,
+    /// Our latest view in which it was heard to be in that view or the one before.
+    level_in: u64,
+    /// Our view when its latest block came, however late that was.
+    proposed_in: u64,
+    /// The views in which it last said that it waits, was out of time, and voted to nullify.
+    waited_in: u64,
+    timed_out_in: u64,
+    quit_in: u64,
+    /// Whether its link has closed, or it has let its turn pass in silence, and it has not been heard since.
+    is_gone: bool,
+    /// Whether its last turn brought a block in time.
+    has_won: bool,
+}
+
+impl Timer {
+    pub fn verdict(&self, facts: Facts, now: Duration) -> Verdict {
+        let is_skipped = self.leader().is_gone
+            || (facts.is_benched && (facts.is_bench_proven || knob!("ALONE", 0) == 1));
+        let is_lost = self.count(|peer| peer.quit_in == self.view) > FAULTS
+            || facts.block == Proposal::Refused
+            || (facts.block == Proposal::Missing && is_skipped);
+        let (deadline, limit) = (self.deadline(facts), self.entered + LIMIT);
+        // Beyond the limit, silence counts as agreement.
+        let holds_out = |peer: &Peer| {
+            let is_waiting = peer.waited_in + u64::from(facts.can_show_entry) >= self.view;
+            peer.timed_out_in != self.view && (now < limit || is_waiting)
+        };
+        if is_lost {
+            Verdict::GiveUp
+        } else if now < deadline {
+            Verdict::WaitUntil(deadline)
+        } else if self.count(holds_out) > FAULTS {
+            Verdict::OutOfTime(if now < limit { limit } else { now + LIMIT })
+        } else {
+            Verdict::GiveUp
+        }
+    }
+
+    /// When our own time for the view is over.
+    fn deadline(&self, facts: Facts) -> Duration {
+        let (wait, slack) = (self.waits.wait(), self.waits.slack);
+        let wait = match facts.block {
+            Proposal::Missing if facts.is_benched => return self.entered,
+            Proposal::Missing if self.is_behind(self.leader()) => slack / 2,
+            Proposal::Missing => wait,
+            _ => wait + (wait * knob!("BEGUN", 1) as u32).min(MARGIN),
+        };
+        let shares = self.peers.iter().enumerate().filter_map(|(index, peer)| {
+            Some(peer.present_since?.max(facts.due) + self.waits.wait_beside(index))
+        });
+        let is_doubtful = self.count(|peer| peer.timed_out_in == self.view) > FAULTS
+            || facts.block == Proposal::Overdue
+            || (facts.block == Proposal::Missing && !self.has_proposed(self.leader()));
+        let limit = is_doubtful.then_some(self.entered + LIMIT);
+        let deadline = shares.chain(limit).fold(facts.due + wait, Duration::min);
+        // Our own vote has time to come back. To agree takes a crossing, which the slack allows for.
+        deadline.max(self.voted + slack)
+            - Duration::from_millis(self.timing.crossing_ms()).min(slack)
+    }
+
+    /// How late we may propose a block that is `due` then, to spare a peer that is gone the blocks that it would have to fetch.
+    pub fn last_moment(&self, due: Duration) -> Duration {
+        let wait = self.deadline(Facts { due, ..Facts::default() }).saturating_sub(due);
+        if self.count(|peer| peer.is_gone) > 0 { due + wait - (wait / 4).min(MARGIN) } else { due }
+    }
+
+    fn leader(&self) -> &Peer {
+        &self.peers[self.leader_index()]
+    }
+
+    fn leader_index(&self) -> usize {
+        leaders::leader(self.me.shard, self.view).into()
+    }
+
+    /// How many of the other six are so.
+    fn count(&self, is_so: impl Fn(&Peer) -> bool) -> usize {
+        let others = (0..).zip(&self.peers).filter(|&(index, _)| index != self.me.index);
+        others.filter(|(_, peer)| is_so(peer)).count()
+    }
+
+    /// Whether a block of this peer's has come within the last rotation.
+    fn has_proposed(&self, peer: &Peer) -> bool {
+        peer.proposed_in + REPLICAS as u64 >= self.view
+    }
+
+    /// Whether a quorum has voted in a later view than this peer, which only broadcast votes show. Liars can bring that
+    /// about, so it is held against a leader only if its last turn was a good one.
+    fn is_behind(&self, peer: &Peer) -> bool {
+        self.timing.voting == Voting::Broadcast
+            && peer.has_won
+            && self.count(|other| other.level_in > peer.level_in) >= QUORUM - 1
+    }
+}
+
+/// What the timer is told.
+impl Timer {
+    pub fn new(me: ReplicaId, timing: &Timing) -> Self {
+        let slack_ms = timing.leader_timeout_ms - timing.heartbeat_ms;
+        let waits = Waits::new(Duration::from_millis(slack_ms.into()));
+        let (peers, view, entered, voted, gave_up) = Default::default();
+        Self { me, timing: timing.clone(), waits, peers, view, entered, voted, gave_up }
+    }
+
+    pub fn view(&self) -> u64 {
+        self.view
+    }
+
+    pub fn enter(&mut self, view: u64, now: Duration) {
+        assert!(view >= self.view, "views only go forward");
+        (self.view, self.entered, self.gave_up) = (view, now, None);
+        self.peers.iter_mut().for_each(|peer| peer.present_since = None);
+        let own = Peer { level_in: view, proposed_in: view, ..Peer::default() };
+        self.peers[usize::from(self.me.index)] = own;
+    }
+
+    /// Notes how the present view has ended, whose block was due or came at `began`.
+    pub fn end(&mut self, is_notarized: bool, began: Duration, now: Duration) {
+        // What goes beyond this is an outage, and says nothing of the next block.
+        let most = self.waits.wait() + MARGIN;
+        let since = |then: Duration| now.saturating_sub(then).min(most);
+        let (index, has_won) = (self.leader_index(), is_notarized && self.gave_up.is_none());
+        let leader = &mut self.peers[index];
+        leader.has_won = has_won;
+        leader.is_gone |= !is_notarized && leader.level_in < self.view;
+        match has_won {
+            true => self.waits.won(index, since(began)),
+            false => self.waits.lost(index, since(began)),
+        }
+        for (index, peer) in self.peers.iter().enumerate() {
+            self.waits.was_present(index, peer.present_since.map(since).unwrap_or_default());
+        }
+    }
+
+    /// Notes that our vote for a block has left.
+    pub fn voted(&mut self, now: Duration) {
+        self.voted = now;
+    }
+
+    /// Notes that a peer has voted, or waits, in `view`. One that is far behind is not ready to lead.
+    pub fn heard(&mut self, peer: u8, view: u64, can_vote: bool, now: Duration) {
+        assert_ne!(peer, self.me.index, "a replica does not hear itself");
+        let peer = &mut self.peers[usize::from(peer)];
+        peer.level_in = self.view.min(view.saturating_add(1)).max(peer.level_in);
+        peer.is_gone &= peer.level_in + (FAULTS as u64) < self.view;
+        if view == self.view && can_vote {
+            peer.present_since.get_or_insert(now);
+        }
+    }
+
+    pub fn heard_nullify(&mut self, peer: u8, view: u64) {
+        let peer = &mut self.peers[usize::from(peer)];
+        (peer.quit_in, peer.timed_out_in) = (view, view);
+    }
+
+    pub fn heard_waiting(&mut self, peer: u8, Waiting { view, is_out_of_time }: Waiting) {
+        let peer = &mut self.peers[usize::from(peer)];
+        peer.waited_in = view.min(self.view + 1);
+        if is_out_of_time {
+            peer.timed_out_in = view;
+        }
+    }
+
+    pub fn heard_proposal(&mut self, peer: u8) {
+        self.peers[usize::from(peer)].proposed_in = self.view;
+    }
+
+    pub fn hung_up(&mut self, peer: u8) {
+        self.peers[usize::from(peer)].is_gone = peer != self.me.index;
+    }
+
+    pub fn is_gone(&self, peer: u8) -> bool {
+        self.peers[usize::from(peer)].is_gone
+    }
+
+    /// The peers that are out of time for this view, or have voted to nullify it.
+    pub fn timed_out(&self, view: u64) -> impl Iterator<Item = u8> {
+        (0..)
+            .zip(&self.peers)
+            .filter(move |(_, it)| it.timed_out_in == view)
+            .map(|(index, _)| index)
+    }
+}

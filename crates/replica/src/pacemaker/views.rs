@@ -1,0 +1,139 @@
+//! Tells the [timer](super::timer) what the chain and the peers show of the present view.
+
+use std::time::Duration;
+
+use tallyport_net::Clock;
+use tallyport_protocol::{REPLICAS, Vote, VoteKind, leaders};
+
+use super::{
+    Pacemaker, Progress, Verdict,
+    pace::PILED_INTERVAL,
+    timer::{Facts, Proposal},
+    waits::MARGIN,
+};
+use crate::{chain::Chain, messages::Waiting};
+
+impl Pacemaker {
+    /// What was to be done about the present view at `now`.
+    pub fn watch_view(
+        &mut self,
+        chain: &Chain,
+        clock: &dyn Clock,
+        Progress { view, can_show_entry, .. }: Progress,
+        now: Duration,
+    ) -> Verdict {
+        assert_eq!(view, self.timer.view(), "the timer is told of every view");
+        // An engine that was still starting did not hear us. One that did just repeats its vote.
+        let again = self.timer.gave_up.map(|then| then + self.pace.heartbeat() * 2);
+        let leader = leaders::leader(self.me.shard, view);
+        let facts = Facts {
+            due: self.due(chain),
+            block: self.proposal(chain, clock),
+            is_benched: leader != self.me.index && self.reputation.is_benched(leader, view),
+            is_bench_proven: self.reputation.have_five_led(2 * REPLICAS as u64, view),
+            can_show_entry,
+        };
+        if facts.block == Proposal::Missing && (facts.is_benched || self.timer.is_gone(leader)) {
+            self.reputation.pass_over(leader, view);
+        }
+        let verdict = match again {
+            Some(again) if now < again => Verdict::WaitUntil(again),
+            Some(_) => Verdict::GiveUp,
+            None => self.timer.verdict(facts, now),
+        };
+        if verdict == Verdict::GiveUp {
+            if again.is_none() {
+                let (waited, wait) =
+                    (now.saturating_sub(self.timer.entered), self.timer.waits.wait());
+                tracing::debug!(view, ?waited, ?wait, ?facts, "giving up");
+            }
+            self.timer.gave_up = Some(now);
+        }
+        verdict
+    }
+
+    /// When the present view's block is due, on any parent that a correct leader may have.
+    pub fn due(&self, chain: &Chain) -> Duration {
+        let (pace, view, entered) = (&self.pace, self.timer.view(), self.timer.entered);
+        let due = chain.possible_parents(view).map(|parent| {
+            let pause = pace.expected_after(&parent) + pace.vacancy(&parent, view);
+            let pause = if parent.is_busy { pause } else { pause.max(pace.heartbeat()) };
+            parent.arrived.min(entered) + pause
+        });
+        // On a pile the leader may have had to fetch its parent, and then it pauses from when its turn came.
+        let pause = if chain.is_piled() { PILED_INTERVAL } else { Duration::ZERO };
+        due.fold(entered + pause, Duration::max)
+    }
+
+    fn proposal(&self, chain: &Chain, clock: &dyn Clock) -> Proposal {
+        let view = self.timer.view();
+        let life = chain.executed_proposal(view).and_then(|digest| chain.timeliness(&digest));
+        match chain.proposal(view) {
+            Some((_, true)) => Proposal::Refused,
+            _ if life.is_some_and(|(it, arrived)| self.is_overdue(clock, it, arrived)) => {
+                Proposal::Refused
+            }
+            None if chain.speculated(view).is_none() => Proposal::Missing,
+            _ if life.is_some_and(|(it, _)| self.is_overdue(clock, it, clock.elapsed())) => {
+                Proposal::Overdue
+            }
+            _ => Proposal::Begun,
+        }
+    }
+
+    /// How long a message that should come at once is waited for, before its sender is reminded or gone round.
+    pub fn reminder(&self) -> Duration {
+        (self.timer.waits.wait() / 2).min(self.pace.heartbeat())
+    }
+
+    /// Whether a view may last long enough for a peer to ask for its block again.
+    pub fn may_resend(&self) -> bool {
+        self.timer.waits.wait() > MARGIN || (0..REPLICAS as u8).any(|it| self.timer.is_gone(it))
+    }
+
+    /// Notes that the engine has started, in this view.
+    pub fn started(&mut self, view: u64, now: Duration) {
+        self.timer.enter(view, now);
+    }
+
+    pub fn entered_view(&mut self, view: u64, is_notarized: bool, chain: &Chain, now: Duration) {
+        if view == self.timer.view() + 1 {
+            let arrived = chain.proposal(view - 1).map_or(now, |(arrived, _)| arrived);
+            let began = self.due(chain).min(arrived).max(self.timer.entered);
+            // A block on a pile decides nothing.
+            self.timer.end(is_notarized && !chain.is_piled(), began, now);
+        }
+        self.timer.enter(view, now);
+    }
+
+    /// Notes that our vote for a block has left.
+    pub fn voted(&mut self, now: Duration) {
+        self.timer.voted(now);
+    }
+
+    pub fn heard_vote(&mut self, peer: u8, vote: &Vote, clock: &dyn Clock) {
+        self.timer.heard(peer, vote.view, !self.is_misdated(peer, clock), clock.elapsed());
+        if vote.kind == VoteKind::Nullify {
+            self.timer.heard_nullify(peer, vote.view);
+        }
+    }
+
+    pub fn heard_waiting(&mut self, peer: u8, waiting: Waiting, clock: &dyn Clock) {
+        self.timer.heard(peer, waiting.view, !self.is_misdated(peer, clock), clock.elapsed());
+        self.timer.heard_waiting(peer, waiting);
+    }
+
+    pub fn heard_proposal(&mut self, peer: u8) {
+        self.timer.heard_proposal(peer);
+    }
+
+    pub fn hung_up(&mut self, peer: u8) {
+        self.timer.hung_up(peer);
+        self.clocks.hung_up(peer);
+    }
+
+    /// The peers that are out of time for this view, or have voted to nullify it.
+    pub fn timed_out(&self, view: u64) -> impl Iterator<Item = u8> {
+        self.timer.timed_out(view)
+    }
+}

@@ -1,0 +1,62 @@
+//! How long a block is waited for: about twice what recent views took.
+//!
+//! Each leader's latest view leaves a *need*, and the wait is the third highest of the seven, so two liars can
+//! neither raise it above the correct leaders' needs nor keep it below them all. A lost view needs twice the time that
+//! it took. So the wait doubles with every three lost views, without limit, and a shard that is slower than declared goes on.
+//!
+//! Liars can lose views on purpose while a correct replica is out, to spend the long wait when it is back. But a
+//! wait that grew without a peer says nothing of a quorum that has it. So each peer has a *share* of the wait, which
+//! grows only while it is present, and it limits every view in which it is heard to that share.
+//! A liar that cuts views short in this way earns its share by doing so.
+
+use std::time::Duration;
+
+use tallyport_protocol::REPLICAS;
+
+use super::{knob, reputation::usual};
+
+/// The most that is allowed without evidence: beyond the time that a block took, or beyond a peer's share.
+pub(super) const MARGIN: Duration = Duration::from_millis(500);
+
+/// A share grows by one part in so many of the time for which its peer is present. The wait grows by about one in four.
+const SHARE_PARTS: u32 = 3;
+
+#[derive(Debug)]
+pub(super) struct Waits {
+    /// How late the manifest lets a leader be.
+    pub slack: Duration,
+    needs: [Duration; REPLICAS],
+    shares: [Duration; REPLICAS],
+}
+
+impl Waits {
+    pub fn new(slack: Duration) -> Self {
+        Self { slack, needs: [MARGIN / 2; REPLICAS], shares: [Duration::ZERO; REPLICAS] }
+    }
+
+    /// How long after it is due a block is waited for.
+    pub fn wait(&self) -> Duration {
+        self.slack + usual(self.needs).max(Duration::from_millis(knob!("FLOOR", 0)))
+    }
+
+    /// The most that it is waited for once this peer is present.
+    pub fn wait_beside(&self, peer: usize) -> Duration {
+        self.slack + Duration::from_millis(knob!("BESIDE", 250)) + self.shares[peer]
+    }
+
+    /// Notes that a view's block had its quorum so long after it was due.
+    pub fn won(&mut self, leader: usize, took: Duration) {
+        self.needs[leader] = took + (took * knob!("FACTOR", 1) as u32).min(MARGIN);
+    }
+
+    /// Notes that a view ended without that. One that was skipped took no time, and leaves the need that it found, within the margin.
+    pub fn lost(&mut self, leader: usize, took: Duration) {
+        self.needs[leader] = (took + took.min(super::timer::LIMIT).max(took / 16))
+            .max(self.needs[leader].min(MARGIN));
+    }
+
+    /// Notes for how long a peer was present in the view that has just ended.
+    pub fn was_present(&mut self, peer: usize, span: Duration) {
+        self.shares[peer] = (self.shares[peer] + span / SHARE_PARTS).min(self.wait());
+    }
+}
