@@ -1,55 +1,74 @@
-//! What a gateway adds to the Rust client.
+//! How much one gateway carries, and what that costs it.
 //!
 //! ```sh
 //! cargo build --release --bin tallyport --example gateway_cost
-//! target/release/examples/gateway_cost --rate 10000 --seconds 15 --seed 1 --ways http1,http2,batches
+//! target/release/examples/gateway_cost --rates 30000,60000 --ways http1,http2,batches
 //! ```
 //!
-//! The same transfers of one cooperative go to a fresh network of four shards for each way: through
-//! the client, or through `tallyport gateway` singly or in batches. The loop is open: each goes out when it
-//! is due, and its latency counts from then. Every one must commit, and every balance come out right.
-//! One that is refused is tried again, and the pause counts.
+//! For each way and rate, one cooperative pays through its gateway into a fresh network of four shards. The loop
+//! is open: each transfer goes out when it is due, and its latency counts from then. One that is refused is not
+//! repeated. Every other must commit, and every balance must come out right.
+//!
+//! It uses only commands and routes, so `--binary` may be of another version.
 
-mod http;
-mod probe;
+mod caller;
+mod network;
 
-use std::{collections::BTreeMap, env, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, env, path::PathBuf, rc::Rc, thread, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
 use futures::future::try_join_all;
+use procfs::{Current, LoadAverage};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tallyport::{
-    folder::{NetworkFolder, Size},
-    local::LocalNetwork,
-    ports::Ports,
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tallyport_protocol::AccountId;
+use tokio::{
+    runtime,
+    task::{LocalSet, spawn_local},
+    time::{Instant, sleep_until},
 };
-use tallyport_client::{Client, Config, Error};
-use tallyport_protocol::{AccountId, Action, Amount, CooperativeId, Leg, Outcome, Transfer};
-use tokio::time::{Instant, sleep, sleep_until};
+
+use self::{
+    caller::Caller,
+    network::{Gateway, MEMBERS, Network, OPENING_BALANCE},
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const PAYER: CooperativeId = CooperativeId(1);
+const PAYER: u32 = 1;
 
 /// Transfers that are due before this are checked, and not timed.
 const WARM_UP: Duration = Duration::from_secs(2);
 
-/// What the gateway asks of a caller that it has no room for.
-const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
+/// What one thread of callers sends in a second.
+const RATE_PER_THREAD: u32 = 10_000;
 
 #[derive(Parser)]
 struct Args {
     /// Transfers a second
-    #[arg(long, default_value_t = 10_000.0)]
-    rate: f64,
+    #[arg(long, value_delimiter = ',', default_value = "10000")]
+    rates: Vec<u32>,
+    #[arg(long, value_delimiter = ',', default_value = "http1,http2,batches")]
+    ways: Vec<Way>,
     #[arg(long, default_value_t = 15)]
     seconds: u64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    #[arg(long, value_delimiter = ',', default_value = "client,http1,http2,batches")]
-    ways: Vec<Way>,
+    /// The `tallyport` to test [default: this build's]
+    #[arg(long)]
+    binary: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum Way {
+    /// A connection for each transfer under way
+    Http1,
+    /// A few connections
+    Http2,
+    /// Over HTTP/2, with all that has come due at a thread in 10 ms
+    Batches,
 }
 
 #[derive(Clone, Copy)]
@@ -61,138 +80,117 @@ struct Payment {
     amount: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
-enum Way {
-    Client,
-    /// A connection for each transfer under way
-    Http1,
-    /// A few connections
-    Http2,
-    /// Over HTTP/2, with all that has come due in 10 ms
-    Batches,
-}
+fn main() -> Result<()> {
+    let Args { rates, ways, seconds, seed, binary } = Args::parse();
+    let binary = binary.unwrap_or(env::current_exe()?.with_file_name("../tallyport"));
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    for (way, rate) in ways.into_iter().flat_map(|way| rates.iter().map(move |&it| (way, it))) {
+        let (network, payments) = (Network::start(&binary)?, payments(rate, seconds, seed));
+        let gateway = network.gateway(PAYER)?;
+        let committed = play(&gateway, way, rate.div_ceil(RATE_PER_THREAD) as usize, &payments)?;
+        let (costs, load) = (gateway.costs(committed.len())?, LoadAverage::current()?.one);
+        check_balances(&network, gateway, &payments, &committed)?;
 
-#[tokio::main(worker_threads = 4)]
-async fn main() -> Result<()> {
-    let args = Args::parse();
-    let binary = env::current_exe()?.with_file_name("../tallyport");
-    let payments = payments(&args);
-    // Each finds the disk as the one before left it.
-    let mut ways = args.ways.clone();
-    ways.rotate_left(args.seed as usize % args.ways.len());
-    for way in ways {
-        println!("{way:?}");
-        let mut latencies = measure(way, &binary, &payments).await?;
-        latencies.sort_unstable();
-        let at = |share: f64| latencies[((latencies.len() - 1) as f64 * share) as usize];
-        let (rate, [p50, p99, p999, max]) =
-            (latencies.len() as u64 / args.seconds, [0.5, 0.99, 0.999, 1.0].map(at));
+        let offered = payments.iter().filter(|it| it.due >= WARM_UP).count();
+        let timed = committed.iter().filter(|(payment, _)| payment.due >= WARM_UP);
+        let mut waits = Vec::from_iter(timed.map(|&(_, wait)| wait));
+        waits.sort_unstable();
+        let at = |share| waits.get(waits.len().saturating_sub(1) * share / 100).copied();
+        let [p50, p99, max] = [50, 99, 100].map(|share| at(share).unwrap_or_default().as_millis());
+        // A backlog that is worked off after the end must not count as carried.
+        let period = WARM_UP..WARM_UP + Duration::from_secs(seconds);
+        let carried = committed.iter().filter(|(it, wait)| period.contains(&(it.due + *wait)));
         println!(
-            "  {rate} committed/s, p50 {p50:.1?}, p99 {p99:.1?}, p99.9 {p999:.1?}, max {max:.1?}"
+            "{way:?} {rate}: {} committed/s, refused {:.2}%, commits' ms {p50}/{p99}/{max}, {costs}, load {load}",
+            carried.count() as u64 / seconds,
+            100.0 - 100.0 * waits.len() as f64 / offered as f64,
         );
     }
     Ok(())
 }
 
-/// Poisson arrivals. Seven in ten stay on the payer's shard.
-fn payments(args: &Args) -> Vec<Payment> {
-    let (mut rng, size) = (StdRng::seed_from_u64(args.seed), Size::default());
+/// Poisson arrivals. Seven in ten stay on the payer's shard, and a tenth of each side is one account.
+fn payments(rate: u32, seconds: u64, seed: u64) -> Vec<Payment> {
+    let mut rng = StdRng::seed_from_u64(seed);
     let (mut payments, mut due) = (Vec::new(), Duration::ZERO);
-    while due < WARM_UP + Duration::from_secs(args.seconds) {
+    while due < WARM_UP + Duration::from_secs(seconds) {
         let payee = if rng.random_bool(0.7) { [1, 5, 9] } else { [2, 3, 4] };
-        let mut member = || rng.random_range(0..size.accounts_per_cooperative);
-        let (from, to) = (AccountId::new(PAYER.0, member()), member());
+        let mut member = || (rng.random::<f64>().powi(3) * f64::from(MEMBERS)) as _;
+        let (from, to) = (AccountId::new(PAYER, member()), member());
         let to = AccountId::new(payee[rng.random_range(0..payee.len())], to);
         if from != to {
             let (number, amount) = (payments.len(), rng.random_range(1..=100));
             payments.push(Payment { number, due, from, to, amount });
-            due += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / args.rate);
+            due += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / f64::from(rate));
         }
     }
     payments
 }
 
-async fn measure(way: Way, binary: &Path, payments: &[Payment]) -> Result<Vec<Duration>> {
-    let (size, scratch) = (Size::default(), tempfile::tempdir_in(".")?);
-    let ports = Ports::reserve(size.replicas())?;
-    let folder = NetworkFolder::create(scratch.path(), &size, ports.first())?;
-    let local = LocalNetwork::start(binary, &folder)?;
-    local.wait_ready(Duration::from_secs(60), |_| ()).await?;
-    let connect = |keys| Client::connect(folder.network().clone(), keys, Config::default());
-    let probe = probe::Probe::start(scratch.path())?;
-    let latencies = match way {
-        Way::Client => {
-            let client = connect(folder.credentials_of([PAYER])?)?;
-            play(payments, |payment| pay(client.clone(), payment)).await?
-        }
-        Way::Http1 | Way::Http2 | Way::Batches => {
-            let gateway = Arc::new(http::Gateway::start(binary, &folder, way).await?);
-            let latencies = play(payments, |payment| gateway.clone().pay(payment)).await?;
-            gateway.print_costs(payments.len()).await?;
-            latencies
-        }
-    };
-    probe.print()?;
-    check_balances(&connect(folder.auditor_credentials()?)?, payments).await?;
-    Ok(latencies)
-}
-
-async fn play<F>(payments: &[Payment], pay: impl Fn(Payment) -> F) -> Result<Vec<Duration>>
-where
-    F: Future<Output = Result<()>> + Send + 'static,
-{
-    let (began, mut calls) = (Instant::now(), Vec::with_capacity(payments.len()));
-    for &payment in payments {
-        let due = began + payment.due;
-        if Instant::now() < due {
-            sleep_until(due).await;
-        }
-        let paid = pay(payment);
-        calls.push(tokio::spawn(async move { paid.await.map(|()| due.elapsed()) }));
-    }
-    let mut latencies = Vec::new();
-    for (call, payment) in calls.into_iter().zip(payments) {
-        let latency = call.await?.with_context(|| format!("transfer {}", payment.number))?;
-        latencies.extend((payment.due >= WARM_UP).then_some(latency));
-    }
-    Ok(latencies)
-}
-
-async fn pay(client: Client, Payment { number, from, to, amount, .. }: Payment) -> Result<()> {
-    let [debits, credits] = [from, to].map(|account| vec![Leg { account, amount: Amount(amount) }]);
-    let transfer = Transfer {
-        debits: debits.into(),
-        credits: credits.into(),
-        reference: format!("invoice {number}"),
-        full_vote: false,
-    };
-    let signed = client.sign(Action::Transfer(transfer))?;
-    let outcome = loop {
-        match client.submit(signed.clone()).await {
-            Err(Error::Refused | Error::Unknown { .. } | Error::InFlight { .. }) => {
-                sleep(REFUSAL_PAUSE).await
+/// Returns the payments that committed, with their waits.
+fn play(
+    gateway: &Gateway,
+    way: Way,
+    threads: usize,
+    payments: &[Payment],
+) -> Result<Vec<(Payment, Duration)>> {
+    let began = Instant::now() + Duration::from_millis(500);
+    let play_share = async |share| {
+        let (caller, mut calls) = (Caller::connect(gateway, way, threads).await?, Vec::new());
+        for &payment in payments.iter().skip(share).step_by(threads) {
+            let due = began + payment.due;
+            if Instant::now() < due {
+                sleep_until(due).await;
             }
-            decided => break decided?.outcome(),
+            // A task keeps the room of its future until it is joined, and a box is small.
+            let paid = Box::pin(Rc::clone(&caller).pay(payment));
+            let timed = move |is_paid: bool| is_paid.then(|| (payment, due.elapsed()));
+            calls.push(spawn_local(async move { paid.await.map(timed) }));
         }
+        let mut committed = Vec::new();
+        for call in calls {
+            committed.extend(call.await??);
+        }
+        Ok(committed)
     };
-    ensure!(outcome == Outcome::Committed, "{outcome:?}");
+    thread::scope(|scope| {
+        let start = |share| scope.spawn(move || block_on(play_share(share)));
+        let shares = Vec::from_iter((0..threads).map(start)).into_iter();
+        let shares = shares.map(|share| share.join().expect("it does not panic"));
+        Ok(shares.collect::<Result<Vec<_>>>()?.concat())
+    })
+}
+
+fn check_balances(
+    network: &Network,
+    payer: Gateway,
+    offered: &[Payment],
+    committed: &[(Payment, Duration)],
+) -> Result<()> {
+    let mut expected = BTreeMap::new();
+    expected.extend(offered.iter().flat_map(|it| [it.from, it.to]).map(|it| (it, OPENING_BALANCE)));
+    for (Payment { from, to, amount, .. }, _) in committed {
+        expected.entry(*from).and_modify(|balance| *balance -= amount);
+        expected.entry(*to).and_modify(|balance| *balance += amount);
+    }
+    drop(payer);
+    for own in Vec::from_iter(expected).chunk_by(|a, b| a.0.cooperative == b.0.cooperative) {
+        let gateway = network.gateway(own[0].0.cooperative.0)?;
+        block_on(async {
+            let caller = Caller::connect(&gateway, Way::Http1, 1).await?;
+            for some in own.chunks(100) {
+                let found = try_join_all(some.iter().map(|it| caller.balance(it.0))).await?;
+                for ((account, due), found) in some.iter().zip(found) {
+                    ensure!(found == *due, "{account} has {found}, and should have {due}");
+                }
+            }
+            Ok(())
+        })?;
+    }
     Ok(())
 }
 
-async fn check_balances(auditor: &Client, payments: &[Payment]) -> Result<()> {
-    let (mut expected, opening) = (BTreeMap::new(), Size::default().opening_balance);
-    for Payment { from, to, amount, .. } in payments {
-        *expected.entry(*from).or_insert(opening) -= amount;
-        *expected.entry(*to).or_insert(opening) += amount;
-    }
-    // This client has seen none of the transfers, so give every replica time to have the last.
-    sleep(Duration::from_secs(1)).await;
-    for some in Vec::from_iter(expected).chunks(500) {
-        let found = try_join_all(some.iter().map(|&(account, _)| auditor.balance(account))).await?;
-        for ((account, expected), found) in some.iter().zip(found) {
-            let found = found.account.balance.0;
-            ensure!(found == *expected, "{account} has {found}, and should have {expected}");
-        }
-    }
-    Ok(())
+fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    LocalSet::new().block_on(&runtime::Builder::new_current_thread().enable_all().build()?, work)
 }
