@@ -108,7 +108,8 @@ impl Load {
             let mut loads = BTreeMap::new();
             let performers = ops.iter().filter_map(|&op| trace.cooperative(op));
             performers.for_each(|cooperative| *loads.entry(cooperative).or_default() += 1);
-            let caller = Caller::new(*trace.size(), directory, &loads, callers, stride)?;
+            let caller =
+                Caller::new(*trace.size(), directory, &loads, callers, stride, plan.calls)?;
             let cues = Cue::all(trace.clone(), ops);
             load.spawn(new_runtime()?, move |seat| async move {
                 let play = async |clock, history: &mut Vec<_>| {

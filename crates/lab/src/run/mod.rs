@@ -73,7 +73,7 @@ pub use self::{
     flooder::Toll,
     followers::Following,
     footprint::{Footprint, Sample, Sizes, Trend},
-    gateways::{GatewayUsage, Sampling},
+    gateways::{Calls, GatewayUsage, Sampling},
     injector::Recovery,
     meter::Usage,
     other_build::OtherRun,
@@ -125,6 +125,8 @@ pub struct Plan {
     pub clients: Option<NonZero<usize>>,
     /// Whether every cooperative has a gateway, in place of those clients.
     pub gateways: bool,
+    /// How gateways are called.
+    pub calls: Calls,
     /// How many of the gateways' receipts are verified.
     pub receipts: Sampling,
     /// What is done to one cooperative's gateways.

@@ -91,10 +91,13 @@ fn a_hand_written_trace_gets_the_answers_that_it_should_from_gateways() {
     }
     let bench = Bench::new();
     fs::write(bench.path("trace.jsonl"), &text).unwrap();
-    let (_, evidence) = bench.clean_run("--trace trace.jsonl --gateways");
-    let answers = Vec::from_iter(evidence.history.iter().map(|r| (r.outcome, r.reason)));
-    assert_eq!(answers, script.map(|(_, outcome, reason)| (outcome, reason)));
-    assert_eq!((evidence.history[2].leg, evidence.history[5].leg), (Some(1), Some(0)));
+    for calls in ["http1", "http2", "batches"] {
+        let (_, evidence) =
+            bench.clean_run(&format!("--trace trace.jsonl --gateways --calls {calls}"));
+        let answers = Vec::from_iter(evidence.history.iter().map(|r| (r.outcome, r.reason)));
+        assert_eq!(answers, script.map(|(_, outcome, reason)| (outcome, reason)));
+        assert_eq!((evidence.history[2].leg, evidence.history[5].leg), (Some(1), Some(0)));
+    }
 
     fs::write(bench.path("trace.jsonl"), text.replace(r#""by":2"#, r#""by":1"#)).unwrap();
     bench.lab("run --out out --trace trace.jsonl --gateways", 2);

@@ -7,7 +7,9 @@ use clap::Args;
 use futures::FutureExt;
 use tallyport_lab::{
     faults::{Faults, Flood},
-    run::{Build, Drill, OtherRun, Pace, Plan, Report, Retention, Run, Sampling, Subject, Venue},
+    run::{
+        Build, Calls, Drill, OtherRun, Pace, Plan, Report, Retention, Run, Sampling, Subject, Venue,
+    },
     settings::Settings,
     trace::Trace,
     workload::Workload,
@@ -87,6 +89,9 @@ pub struct RunArgs {
     /// Give every cooperative a gateway process, and load those over HTTP
     #[arg(long, conflicts_with_all = ["clients", "flood"])]
     gateways: bool,
+    /// How to call the gateways
+    #[arg(long, value_enum, default_value_t)]
+    calls: Calls,
     #[command(flatten)]
     receipts: Sampling,
     /// Test the `tallyport` and `tallyport-lab` in this folder, which may be of another version
@@ -142,6 +147,7 @@ impl RunArgs {
             seed,
             clients,
             gateways: self.gateways,
+            calls: self.calls,
             receipts: self.receipts,
             drill: self.drill,
             follow_feeds,

@@ -182,7 +182,7 @@ impl<'a> Drilling<'a> {
         let cosigner = Cosigner { network: folder.network().clone(), keys: folder.credentials()? };
         let loads = BTreeMap::from([(cooperative, 1)]);
         // Pooled clients need sockets too, so it counts as one caller of two.
-        let caller = Caller::new(subject.size()?, &fleet.directory(), &loads, 2, 1)?;
+        let caller = Caller::new(subject.size()?, &fleet.directory(), &loads, 2, 1, plan.calls)?;
         caller.warm_up().await?;
         let report = Drilled {
             name: drill,

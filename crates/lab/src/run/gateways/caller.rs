@@ -4,7 +4,7 @@
 //! that key until there is an outcome, as the API asks. Only a 429 that comes before the gateway can
 //! have taken the transfer ends it as refused.
 //!
-//! Each cooperative may have only so many operations outstanding, since each needs a socket. The rest
+//! Each cooperative may have only so many operations outstanding, since each needs a socket or a stream. The rest
 //! wait, which counts in their latency and shows as the load generator's own lag.
 
 use std::{
@@ -34,7 +34,7 @@ use uuid::Uuid;
 use super::{
     answers::{self, Answer, Ending, Order, Proposal},
     consent::{self, Cosigner},
-    door::{Call, Directory, Door, PAUSE, Silence, describe},
+    door::{Call, Calls, Directory, Door, PAUSE, Silence, describe},
     receipts::Claim,
 };
 use crate::{
@@ -46,13 +46,16 @@ use crate::{
 };
 
 /// The header with which a caller that moves between gateways reads its own writes.
-const SEEN: &str = "tallyport-seen";
+pub(super) const SEEN: &str = "tallyport-seen";
 
 /// Files that are kept for everything but calls.
 const KEPT_FILES: u64 = 2_000;
 
 /// However many files there are, a gateway has no more places than this.
 const MAX_SOCKETS: u64 = 16_000;
+
+/// What stands for a caller's sockets, where calls share them.
+const MAX_STREAMS: usize = 100_000;
 
 /// Even the quietest cooperative may have this many operations outstanding.
 const MIN_ROOM: usize = 8;
@@ -127,8 +130,10 @@ impl Caller {
         loads: &BTreeMap<u32, usize>,
         callers: usize,
         claim_stride: Op,
+        calls: Calls,
     ) -> Result<Self> {
         let sockets = (socket_budget() / callers).saturating_sub(directory.len());
+        let sockets = if calls == Calls::Http1 { sockets } else { MAX_STREAMS };
         let spare = sockets.saturating_sub(MIN_ROOM * loads.len());
         let total = loads.values().sum::<usize>().max(1);
         let hosted = loads.iter().filter(|(cooperative, _)| directory.contains_key(cooperative));
@@ -137,7 +142,8 @@ impl Caller {
             (cooperative, Hosted { room, seen: Cell::default() })
         });
         let doors = directory.iter().map(|(&cooperative, addresses)| {
-            Ok((cooperative, addresses.iter().map(Door::new).collect::<Result<_>>()?))
+            let open = |address| Ok(Door::new(address)?.with(calls));
+            Ok((cooperative, addresses.iter().map(open).collect::<Result<_>>()?))
         });
         Ok(Self {
             size,

@@ -6,13 +6,14 @@
 //! | File | Is about |
 //! |---|---|
 //! | `process`, `fleet` | One gateway's process and disk, and all of those on this machine |
-//! | `door` | The connections to a gateway |
+//! | `door`, `batches` | The connections to a gateway, and transfers that go together |
 //! | `answers` | What its answers mean |
 //! | `caller`, `consent` | Transfers, retries and reads, and co-payers' signatures |
 //! | `receipts` | Holding a gateway to its word |
 //! | `feed` | Its entries |
 
 mod answers;
+mod batches;
 mod caller;
 mod consent;
 mod door;
@@ -24,7 +25,7 @@ mod receipts;
 pub use self::{
     caller::{Caller, Findings, Manner},
     consent::Cosigner,
-    door::{Directory, Door},
+    door::{Calls, Directory, Door},
     feed::Feed,
     fleet::{Fleet, GatewayUsage},
     process::Launcher,

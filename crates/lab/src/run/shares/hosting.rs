@@ -13,7 +13,7 @@ use crate::{
         GatewayUsage, Sampling, Subject,
         clock::RunClock,
         cues::{self, Cue},
-        gateways::{Caller, Directory, Fleet, Launcher},
+        gateways::{Caller, Calls, Directory, Fleet, Launcher},
         meter::{Meter, Usage},
     },
 };
@@ -42,6 +42,9 @@ pub struct Gateways {
     /// Cooperative C's gateway listens on this port plus C
     #[arg(long, value_name = "FIRST", default_value_t = 8400, requires = "gateways")]
     gateway_port: u16,
+    /// How to call the gateways
+    #[arg(long, value_enum, default_value_t)]
+    calls: Calls,
     #[command(flatten)]
     receipts: Sampling,
 }
@@ -70,7 +73,7 @@ impl<'a> Host<'a> {
     /// Starts them in a folder beside the part, and returns shortly before the start, when they are warm.
     pub async fn start(
         subject: &'a Subject,
-        Gateways { hosts, gateway_port, receipts, .. }: &Gateways,
+        Gateways { hosts, gateway_port, calls, receipts, .. }: &Gateways,
         recipe: Recipe,
         dealt: &Dealt,
         part: &Path,
@@ -93,7 +96,8 @@ impl<'a> Host<'a> {
             directory.insert(cooperative, vec![address]);
         }
         directory.extend(fleet.directory());
-        let caller = Caller::new(size, &directory, &dealt.loads, 1, receipts.stride(dealt.all))?;
+        let caller =
+            Caller::new(size, &directory, &dealt.loads, 1, receipts.stride(dealt.all), *calls)?;
 
         fleet.wait_ready().await?;
         let start = instant_of(recipe.start_at)?;
