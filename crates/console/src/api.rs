@@ -11,7 +11,7 @@ use axum::{
 };
 use serde_json::{Value, json};
 use tallyport_client::Error;
-use tallyport_gateway::{Scope, Tls};
+use tallyport_gateway::{Scope, Tenant, Tenants, Tls};
 use tokio::net::TcpListener;
 
 use crate::{
@@ -30,18 +30,10 @@ impl Console {
             tokio::spawn(self.auditor.clone().repeat(pause));
         }
         let (tokens, router) = (self.tokens.clone(), router(Arc::new(self)));
-        tallyport_gateway::serve(
-            listener,
-            // The page's files come without a token, so their connection is told to close. Over HTTP/2
-            // Chromium then loses some of them.
-            tls.map(Tls::without_http2),
-            router,
-            tokens,
-            Default::default(),
-            || Some(()),
-            |_| None,
-        )
-        .await
+        let tenants = Tenants::new(vec![Tenant::new(router, tokens)]).expect("there is only one");
+        // The page's files come without a token, so their connection is told to close. Over HTTP/2
+        // Chromium then loses some of them.
+        tallyport_gateway::serve(listener, tls.map(Tls::without_http2), tenants).await
     }
 }
 

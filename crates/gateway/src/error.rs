@@ -24,6 +24,8 @@ pub enum Error {
         .0.display()
     )]
     Lost(PathBuf),
+    #[error("two cooperatives have the same token, so no call could say which it is for")]
+    SharedToken,
     #[error("the gateway's store has failed: {0}")]
     Store(#[from] fjall::Error),
     #[error("the gateway's store is damaged: {0}")]

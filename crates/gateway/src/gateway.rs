@@ -10,23 +10,22 @@ use std::{
     time::Duration,
 };
 
-use axum::http::HeaderMap;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use tallyport_client::{Client, Config, Credentials, IdempotencyKey, TokioClock, format_mark};
+use tallyport_client::{Client, Config, Credentials, TokioClock, format_mark};
 use tallyport_protocol::{CooperativeId, Network, SecretKey, ShardId};
-use tokio::{net::TcpListener, time::sleep};
+use tokio::time::sleep;
 
 use crate::{
-    Counts, Error, Tls, Tokens,
-    api::{self, BatchPlaces, Readiness},
-    dispatcher::{Dispatcher, Parts},
+    Error, Tenant, Tokens,
+    api::{BatchPlaces, Readiness},
+    dispatcher::{Dispatcher, MAX_OPEN, Parts},
     entries::Entries,
     floor::Floor,
     metrics::Metrics,
     request_store::DiskRequestStore,
-    server,
     store::has_room,
+    threads::Threads,
 };
 
 /// How often the disk is looked at.
@@ -58,6 +57,7 @@ pub struct Limits {
 /// One cooperative's gateway.
 pub struct Gateway {
     pub(crate) dispatcher: Arc<Dispatcher>,
+    pub(crate) threads: Arc<Threads>,
     pub(crate) entries: Entries,
     pub(crate) shard: ShardId,
     pub(crate) metrics: Arc<Metrics>,
@@ -70,14 +70,14 @@ pub struct Gateway {
     /// Why it cannot count on its disk, while it cannot.
     pub(crate) disk_fault: Mutex<Option<String>>,
     request_store: Arc<DiskRequestStore>,
-    /// The dispatcher's work, until [`Self::serve`] takes it.
+    /// The dispatcher's work, until [`Self::start`] takes it.
     work: Mutex<Option<BoxFuture<'static, Infallible>>>,
     limits: Limits,
 }
 
 impl Gateway {
     /// Opens or creates its folder, and takes up the requests that were left unsettled. If the disk
-    /// is full, that waits until it has room.
+    /// is full, that waits until it has room. The current thread becomes its own.
     pub async fn open(settings: Settings) -> Result<Self, Error> {
         let Settings { folder, network, cooperative, key, limits } = settings;
         let shard = network.shard_of(cooperative);
@@ -110,6 +110,7 @@ impl Gateway {
             headers: Vec::from_iter(header),
             stands_witness: true,
             coalesces_wakeups: true,
+            window: MAX_OPEN,
             ..Config::default()
         };
         let (dispatcher, work) = Dispatcher::open(Parts {
@@ -133,6 +134,7 @@ impl Gateway {
         .await?;
         let (readiness, work) = (Readiness::default(), Mutex::new(Some(work.boxed())));
         Ok(Self {
+            threads: Threads::new(Some(dispatcher.clone())),
             dispatcher,
             entries,
             shard,
@@ -163,32 +165,25 @@ impl Gateway {
         }
     }
 
-    /// Answers callers for ever, whatever becomes of its disk. Its tasks end with the runtime.
-    pub async fn serve(self, listener: TcpListener, tls: Option<Tls>) -> Result<Infallible, Error> {
+    /// Returns what to [serve](crate::serve), and the work that its own thread must do. That goes on whatever
+    /// becomes of its disk, and its tasks end with the runtime.
+    pub fn start(self) -> (Tenant, impl Future<Output = Error>) {
         let gateway = Arc::new(self);
-        let (router, tokens) = (api::router(&gateway), gateway.tokens.clone());
-        let counts = Counts {
-            connections: gateway.metrics.connections.clone(),
-            refused_for_cpu: gateway.metrics.refused_for_cpu.clone(),
-        };
-        let dispatcher = gateway.dispatcher.clone();
-        let backlog = move || dispatcher.stand_in_line();
-        let dispatcher = gateway.dispatcher.clone();
-        let spare = move |headers: &HeaderMap| {
-            let key: IdempotencyKey =
-                headers.get("idempotency-key")?.to_str().ok()?.parse().ok()?;
-            dispatcher.spare_repeat(key.id())
-        };
+        (Tenant::of(&gateway), gateway.work())
+    }
+
+    async fn work(self: Arc<Self>) -> Error {
         // Tasks of their own, so that their frequent wake-ups do not poll all that is below.
-        let work = tokio::spawn(gateway.work.lock().take().expect("a gateway serves once"));
-        let follower = gateway.clone();
+        let work = tokio::spawn(self.work.lock().take().expect("a gateway starts once"));
+        let follower = self.clone();
         let following = tokio::spawn(async move { follower.entries.run().await });
         tokio::select! {
-            never = server::serve(listener, tls, router, tokens, counts, backlog, spare) => Ok(never),
-            never = gateway.watch_disk() => Ok(never),
-            _ = following => Err(Error::Stopped),
-            _ = work => Err(Error::Stopped),
+            never = self.watch_disk() => match never {},
+            () = self.threads.panic() => {}
+            _ = following => {}
+            _ = work => {}
         }
+        Error::Stopped
     }
 
     async fn watch_disk(&self) -> Infallible {

@@ -31,8 +31,8 @@ mod request_store;
 mod server;
 mod share;
 mod store;
+mod threads;
 mod tokens;
-mod workers;
 
 // Open to the cache's tests.
 #[doc(hidden)]
@@ -41,5 +41,5 @@ pub mod entries;
 pub use error::Error;
 pub use gateway::{Gateway, Limits, Settings};
 pub use metrics::Metrics;
-pub use server::{Counts, Tls, serve};
+pub use server::{Tenant, Tenants, Tls, serve};
 pub use tokens::{Scope, Tokens};

@@ -6,8 +6,8 @@
 //! | The call has | It is served |
 //! |---|---|
 //! | No token | At the door, in the strangers' [share](Share) unless it is a health check. Its connection is then closed. |
-//! | A read token | On the readers' thread, if readers have a [place](crate::places) left. |
-//! | The spending token | On the gateway's own thread, or beyond its places by the workers. |
+//! | A read token | On the cooperative's thread for readers, if readers have a [place](crate::places) left. |
+//! | The spending token | On the cooperative's own thread, or while that is busy by its [workers](crate::threads). |
 //!
 //! The door never waits for those threads. So calls do not age unseen in the kernel's queue: if the threads
 //! are slow to take a connection, the door itself refuses the call, before its body is parsed.
@@ -17,18 +17,11 @@
 
 mod ration;
 mod streams;
+mod tenants;
 
-use std::{
-    convert::Infallible,
-    io, net,
-    path::Path,
-    pin::pin,
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{convert::Infallible, io, net, path::Path, pin::pin, sync::Arc, time::Duration};
 
 use axum::{
-    Router,
     body::Body,
     http::{HeaderMap, HeaderValue, header::CONNECTION},
     response::{IntoResponse, Response},
@@ -45,14 +38,12 @@ use hyper::{
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     server::conn::auto,
-    service::TowerToHyperService,
 };
-use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
     runtime::Handle,
-    sync::{OwnedSemaphorePermit, Semaphore},
     task::yield_now,
     time::{sleep, timeout},
 };
@@ -65,19 +56,19 @@ use tokio_rustls::{
     },
 };
 
+pub use self::tenants::{Tenant, Tenants};
 use self::{
     ration::Ration,
     streams::{Step, StreamPlaces, Streams},
 };
 use crate::{
-    Error, Scope, Tokens,
+    Error, Scope,
     api::{Kind, Problem},
-    dispatcher::Refusal,
+    dispatcher::lane::LaneId,
     moving::{Mover, Socket},
     places::{Place, Places},
     share::Share,
-    tokens::bearer,
-    workers::Workers,
+    threads::{self, UnderWay},
 };
 
 /// How long a handshake may take.
@@ -95,15 +86,12 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// How many connections the door accepts before it attends to those that it has.
 const ACCEPTS: u64 = 32;
 
-/// How many spenders' connections may wait for a thread to start on them. More would lengthen the wait
+/// How many of a cooperative's spenders' connections may wait for a thread to start on them. More would lengthen the wait
 /// of the calls that have been taken.
 const UNSTARTED: usize = 32;
 
 /// How long a further one waits at the door, before its call is refused.
 const DOOR_PATIENCE: Duration = Duration::from_millis(500);
-
-/// With more than this, the gateway's own thread would be the limit.
-const MAX_WORKERS: usize = 3;
 
 /// These cost less than their connections do, and must not wait behind strangers.
 const HEALTH_CHECKS: [&str; 2] = ["/healthz", "/readyz"];
@@ -137,73 +125,26 @@ impl Tls {
     }
 }
 
-/// What a server counts.
-#[derive(Clone, Default)]
-pub struct Counts {
-    /// The open connections.
-    pub connections: Gauge,
-    /// The calls that were refused because no thread took them in time.
-    pub refused_for_cpu: Counter,
-}
-
-/// Serves `router` for ever, with this thread as its own. Callers are told apart by `tokens`.
-///
-/// What `backlog` returns is kept for as long as a spender's connection waits for a thread. If it returns
-/// nothing, the threads are behind, and the door refuses the call at once. But it never refuses a call for
-/// whose headers `spare` has a permit, which is kept for as long.
-pub async fn serve<Backlog: Send + 'static>(
-    listener: TcpListener,
-    tls: Option<Tls>,
-    router: Router,
-    tokens: Tokens,
-    counts: Counts,
-    backlog: impl Fn() -> Option<Backlog> + Send + Sync + 'static,
-    spare: impl Fn(&HeaderMap) -> Option<OwnedSemaphorePermit> + Send + Sync + 'static,
-) -> Infallible {
-    let threads = Arc::new(Threads {
-        own: Handle::current(),
-        door: Workers::new("door", 1),
-        readers: Workers::new("readers", 1),
-        workers: Workers::new("worker", MAX_WORKERS),
-    });
+/// Serves for ever. Its threads end with the current runtime.
+pub async fn serve(listener: TcpListener, tls: Option<Tls>, tenants: Tenants) -> Infallible {
+    let door = threads::start("door", &Handle::current()).unwrap_or_else(Handle::current);
     let server = Arc::new(Server {
         tls,
-        router: TowerToHyperService::new(router),
-        tokens,
-        counts,
-        backlog: Box::new(move || Some(Box::new(backlog()?))),
-        spare: Box::new(spare),
-        threads: Arc::downgrade(&threads),
-        unstarted: Arc::new(Semaphore::new(UNSTARTED)),
+        tenants,
+        door: door.clone(),
         strangers: Share::new().into(),
         stream_places: StreamPlaces::new(),
     });
     let listener = listener.into_std().expect("a listener can leave its thread");
-    threads.door.handle().spawn(server.accept(listener)).await.expect("the door stays open")
+    door.spawn(server.accept(listener)).await.expect("the door stays open")
 }
-
-struct Threads {
-    own: Handle,
-    door: Workers,
-    readers: Workers,
-    workers: Workers,
-}
-
-type Waiting = Box<dyn Send>;
-
-type Spare = dyn Fn(&HeaderMap) -> Option<OwnedSemaphorePermit> + Send + Sync;
 
 struct Server {
     tls: Option<Tls>,
-    router: TowerToHyperService<Router>,
-    tokens: Tokens,
-    counts: Counts,
-    backlog: Box<dyn Fn() -> Option<Waiting> + Send + Sync>,
-    spare: Box<Spare>,
-    /// Their tasks own the server, so the server must not own them.
-    threads: Weak<Threads>,
-    unstarted: Arc<Semaphore>,
+    tenants: Tenants,
+    door: Handle,
     strangers: Arc<Share>,
+    /// For calls without a token.
     stream_places: StreamPlaces,
 }
 
@@ -211,25 +152,24 @@ struct Server {
 struct Visit {
     server: Arc<Server>,
     place: Place,
+    /// While it is on a spenders' thread: its number among the cooperative's connections, and that thread's lane.
+    station: Mutex<Option<(usize, LaneId)>>,
     mover: Arc<Mover>,
     ration: Ration,
     streams: Streams,
 }
 
 impl Server {
-    fn scope_of<B>(&self, request: &Request<B>) -> Option<Scope> {
-        bearer(request.headers()).and_then(|token| self.tokens.scope_of(token))
-    }
-
     async fn answer_stranger(&self, request: Request<Body>) -> Result<Response, Infallible> {
         let is_health_check = is_health_check(&request);
-        let call = self.router.call(request);
+        let call = self.tenants.lobby.call(request);
         if is_health_check { call.await } else { self.strangers.spend_on(call).await }
     }
 
     async fn accept(self: Arc<Self>, listener: net::TcpListener) -> Infallible {
         let listener = TcpListener::from_std(listener).expect("the door can take a listener");
-        let (places, mut arrivals) = (Places::new(self.counts.connections.clone()), 0);
+        let gauges = self.tenants.all.iter().map(|tenant| tenant.metrics.connections.clone());
+        let (places, mut arrivals) = (Places::new(gauges.collect()), 0);
         loop {
             match listener.accept().await {
                 Ok((stream, _)) => {
@@ -240,6 +180,7 @@ impl Server {
                     let visit = Arc::new(Visit {
                         server: self.clone(),
                         place,
+                        station: Mutex::default(),
                         mover: mover.clone(),
                         ration: Ration::default(),
                         streams: Streams::new(),
@@ -296,7 +237,9 @@ impl Visit {
         // An answer is short, so copying it into one buffer costs less than a vectored write.
         http1.writev(false);
         streams::set_limits(&mut http.http2());
-        let stream = TokioIo::new(self.ration.apply_to(stream, self.server.strangers.clone()));
+        let (visit, share) = (self.clone(), self.server.strangers.clone());
+        let stream =
+            TokioIo::new(self.ration.apply_to(stream, share, move || visit.place.weigh_down()));
         let mut connection = pin!(http.serve_connection(stream, service));
         loop {
             tokio::select! {
@@ -313,51 +256,61 @@ impl Visit {
 
     /// Answers a call of HTTP/1.1.
     async fn answer(&self, request: Request<Incoming>) -> Result<Response, Infallible> {
-        let Server { router, counts, .. } = &*self.server;
-        let scope = self.server.scope_of(&request);
-        if scope.is_some() {
-            self.ration.lift();
-        }
-        match scope {
-            None => {
+        let Some(holder) = self.server.tenants.holder_of(request.headers()) else {
+            self.place.expose();
+            return self.server.answer_stranger(request.map(Body::new)).boxed().await.map(last);
+        };
+        self.ration.lift();
+        let tenant = &self.server.tenants.all[holder.tenant];
+        if self.place.holder() != Some(holder) {
+            *self.station.lock() = None;
+            if !self.place.seat(holder) {
                 self.place.expose();
-                self.server.answer_stranger(request.map(Body::new)).await.map(last)
+                return Ok(last(no_place().into_response()));
             }
-            Some(scope) if self.place.is_seated_for(scope) => router.call(request).await,
-            Some(Scope::Read) if self.join_readers().await => router.call(request).await,
-            Some(Scope::Read) => {
-                self.place.expose();
-                Ok(last(no_place_for_readers().into_response()))
-            }
-            Some(Scope::Spend) if self.join_spenders(request.headers()).await => {
-                router.call(request).await
-            }
-            Some(Scope::Spend) => {
-                counts.refused_for_cpu.inc();
-                Ok(Problem::from(Refusal::Behind).into_response())
+            if holder.scope == Scope::Read {
+                self.mover.move_to(tenant.threads.readers().clone(), ready(()).boxed()).await;
             }
         }
+        let under_way = (holder.scope == Scope::Spend).then(|| tenant.threads.begin(1));
+        if let Some(under_way) = &under_way {
+            if self.station.lock().is_none() {
+                if !self.join_spenders(tenant, under_way, request.headers()).boxed().await {
+                    return Ok(tenant.refuse_for_cpu().into_response());
+                }
+            } else if let (lane, true) = self.follow_crowd(tenant, under_way) {
+                self.mover.move_to(tenant.threads.of(lane).clone(), ready(()).boxed()).await;
+            }
+        }
+        tenant.router.call(request).await
     }
 
-    /// Moves to the readers' thread, if there is a place. Returns whether it did.
-    async fn join_readers(&self) -> bool {
-        let is_seated = self.place.seat_reader();
-        if is_seated {
-            self.mover.move_to(self.threads(|it| it.readers.handle()), ready(()).boxed()).await;
-        }
-        is_seated
+    /// Notes the lane where a spender's connection belongs now. Returns that, and whether it has to move there.
+    fn follow_crowd(&self, tenant: &Tenant, under_way: &UnderWay) -> (LaneId, bool) {
+        let mut station = self.station.lock();
+        let number = station.map_or_else(|| tenant.threads.next_number(), |(number, _)| number);
+        let lane = under_way.lane(number);
+        (lane, station.replace((number, lane)) != Some((number, lane)))
     }
 
     /// Moves to a thread that makes payments, if that can take it soon or the call is spared. Returns whether it did.
-    async fn join_spenders(&self, headers: &HeaderMap) -> bool {
-        self.place.keep();
-        let waiting = (self.server.backlog)();
-        let turn = self.server.unstarted.clone().acquire_owned();
+    async fn join_spenders(
+        &self,
+        tenant: &Tenant,
+        under_way: &UnderWay,
+        headers: &HeaderMap,
+    ) -> bool {
+        let (lane, _) = self.follow_crowd(tenant, under_way);
+        let (thread, waiting) = (tenant.threads.of(lane).clone(), tenant.stand_in_line(lane));
+        let turn = tenant.unstarted.clone().acquire_owned();
         let turn = match waiting {
-            Some(_) => timeout(DOOR_PATIENCE, turn).await.ok().and_then(Result::ok),
-            None => None,
+            Ok(_) => timeout(DOOR_PATIENCE, turn).await.ok().and_then(Result::ok),
+            Err(_) => None,
         };
-        let Some(turn) = turn.or_else(|| (self.server.spare)(headers)) else { return false };
+        let Some(turn) = turn.or_else(|| tenant.spare(headers)) else {
+            *self.station.lock() = None;
+            return false;
+        };
         // The call's body is read in the thread's next round.
         let arrival = async move {
             drop(turn);
@@ -365,15 +318,8 @@ impl Visit {
             yield_now().await;
             drop(waiting);
         };
-        let is_own = self.place.seat_spender();
-        let threads = self.threads(|it| if is_own { it.own.clone() } else { it.workers.handle() });
-        self.mover.move_to(threads, arrival.boxed()).await;
+        self.mover.move_to(thread, arrival.boxed()).await;
         true
-    }
-
-    /// The chosen threads, unless the server is stopping.
-    fn threads(&self, choose: impl FnOnce(&Threads) -> Handle) -> Handle {
-        self.server.threads.upgrade().map_or_else(Handle::current, |threads| choose(&threads))
     }
 }
 
@@ -381,8 +327,8 @@ fn is_health_check<B>(request: &Request<B>) -> bool {
     HEALTH_CHECKS.contains(&request.uri().path())
 }
 
-fn no_place_for_readers() -> Problem {
-    Kind::Overloaded.because("readers have all the connections that they may")
+fn no_place() -> Problem {
+    Kind::Overloaded.because("this token's holders have all the connections that they may")
 }
 
 /// Makes an answer the last of its connection.

@@ -40,6 +40,9 @@ const JOURNAL_BYTES: u64 = 256 << 20;
 /// The same for a durable store, whose padding fills a journal sooner. `fjall` allows no less.
 const PADDED_JOURNAL_BYTES: u64 = 64 << 20;
 
+/// How many of its tables' files a store keeps open. One process may have hundreds of stores.
+const OPEN_FILES: usize = 32;
+
 /// The table of a durable store that takes its padding, and the one key there.
 const PADDING: &str = "padding";
 
@@ -188,7 +191,8 @@ impl<T: Send + Sync + 'static> Slot<T> {
 }
 
 fn open_database(path: &Path, keeping: Keeping) -> Result<SingleWriterTxDatabase, Error> {
-    let builder = SingleWriterTxDatabase::builder(path).worker_threads(2);
+    let builder =
+        SingleWriterTxDatabase::builder(path).worker_threads(2).max_cached_files(Some(OPEN_FILES));
     let builder = match keeping {
         // Compression would hide how long a write is.
         Keeping::Durable => builder

@@ -49,6 +49,10 @@ impl Tokens {
         self.0.iter().find(|(granted, ..)| *granted == scope).map(|(_, token, _)| token.as_str())
     }
 
+    pub(crate) fn hashes(&self) -> impl Iterator<Item = (blake3::Hash, Scope)> {
+        self.0.iter().map(|&(scope, _, hash)| (hash, scope))
+    }
+
     /// What a token allows. Hashes are compared, so the time taken says nothing of any token.
     pub fn scope_of(&self, token: &str) -> Option<Scope> {
         let offered = blake3::hash(token.as_bytes());

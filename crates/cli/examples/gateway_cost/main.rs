@@ -98,12 +98,9 @@ fn main() -> Result<()> {
         waits.sort_unstable();
         let at = |share| waits.get(waits.len().saturating_sub(1) * share / 100).copied();
         let [p50, p99, max] = [50, 99, 100].map(|share| at(share).unwrap_or_default().as_millis());
-        // A backlog that is worked off after the end must not count as carried.
-        let period = WARM_UP..WARM_UP + Duration::from_secs(seconds);
-        let carried = committed.iter().filter(|(it, wait)| period.contains(&(it.due + *wait)));
         println!(
-            "{way:?} {rate}: {} committed/s, refused {:.2}%, commits' ms {p50}/{p99}/{max}, {costs}, load {load}",
-            carried.count() as u64 / seconds,
+            "{way:?} {rate}: {}/s committed within 1 s, refused {:.2}%, commits' ms {p50}/{p99}/{max}, {costs}, load {load}",
+            waits.partition_point(|wait| wait.as_secs() < 1) as u64 / seconds,
             100.0 - 100.0 * waits.len() as f64 / offered as f64,
         );
     }
@@ -135,6 +132,7 @@ fn play(
     threads: usize,
     payments: &[Payment],
 ) -> Result<Vec<(Payment, Duration)>> {
+    block_on(Caller::connect(gateway, Way::Http1, 1))?;
     let began = Instant::now() + Duration::from_millis(500);
     let play_share = async |share| {
         let (caller, mut calls) = (Caller::connect(gateway, way, threads).await?, Vec::new());

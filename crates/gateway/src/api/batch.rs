@@ -1,22 +1,22 @@
 //! Many transfers in one call. A batch is only an envelope: it has no key and no outcome of its own.
 //!
-//! Each transfer is a task that runs the [single call](pay), and its line is made from that call's answer.
-//! The tasks do not wait for the caller to read. One that did would keep its place in the dispatcher's
-//! line, and the gateway would seem to be behind. They end with the connection, as single calls do.
+//! Each transfer runs the [single call](pay), and its line is made from that call's answer. One task runs them
+//! all, and does not wait for the caller to read. If it did, they would keep their places in the dispatcher's
+//! line, and the gateway would seem to be behind. It ends with the connection, as single calls do.
 
-use std::{sync::Arc, time::Instant};
+use std::{convert::Infallible, sync::Arc, time::Instant};
 
 use axum::{
     body::{Body, to_bytes},
     http::header::{CONTENT_TYPE, LOCATION, RETRY_AFTER},
     response::{IntoResponse, Response},
 };
-use futures::{StreamExt, stream};
+use futures::{StreamExt, channel::mpsc, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
-    task::{JoinError, JoinSet},
+    task::{JoinSet, unconstrained},
 };
 use utoipa::ToSchema;
 
@@ -38,8 +38,8 @@ const MAX_BODY_BYTES: usize = 1 << 20;
 /// How many batches may be under way, from the start of the body to the end of the answer.
 const BATCHES: usize = 1_024;
 
-/// How many of all batches' transfers may be without their lines. Single calls have as many places.
-const TRANSFERS: usize = 16_384;
+/// How many of all batches' transfers may be without their lines. Single calls have half as many places.
+const TRANSFERS: usize = 32_768;
 
 /// How many lines that are ready are written together.
 const LINES_AT_ONCE: usize = 64;
@@ -130,28 +130,34 @@ pub async fn create_transfers(
     }
     let mut places = take(&gateway.batch_places.transfers, count, "transfers of batches")?;
 
-    let mut calls = JoinSet::new();
-    for (index, transfer) in transfers.into_iter().enumerate() {
-        let (gateway, place) = (gateway.0.clone(), places.split(1));
-        let call = async move {
+    let threads = gateway.threads.clone();
+    let under_way = threads.begin(count);
+    let (thread, (sender, pieces)) =
+        (threads.of(under_way.lane(threads.next_number())), mpsc::unbounded());
+    let work = async move {
+        let gateway = &**gateway;
+        let call = |(index, transfer): (usize, Box<RawValue>)| async move {
             let answer = match read(&transfer) {
-                Ok((key, transfer)) => pay(&gateway, key, transfer, wait, seen).await,
+                Ok((key, transfer)) => pay(gateway, key, transfer, wait, seen).await,
                 Err(problem) => Err(problem),
             };
-            let answer = stamp(&gateway, answer.into_response());
+            let answer = stamp(gateway, answer.into_response());
             gateway.metrics.count_answer(LINE_ROUTE, answer.status().as_u16(), began.elapsed());
-            drop(place);
             line(index, answer).await
         };
-        // A task keeps the room of its future until its line is read, and a box is small.
-        calls.spawn(Box::pin(call));
-    }
-    let lines = stream::poll_fn(move |cx| {
-        let _kept = &batch_place;
-        calls.poll_join_next(cx)
-    });
-    let pieces = lines.ready_chunks(LINES_AT_ONCE).map(|lines| {
-        Ok::<_, JoinError>(lines.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
+        let calls = FuturesUnordered::from_iter(transfers.into_iter().enumerate().map(call));
+        let mut ready = calls.ready_chunks(LINES_AT_ONCE);
+        while let Some(lines) = ready.next().await {
+            drop(places.split(lines.len()));
+            let _ = sender.unbounded_send(lines.concat());
+        }
+        drop(under_way);
+    };
+    let mut task = JoinSet::new();
+    task.spawn_on(unconstrained(work), thread);
+    let pieces = pieces.map(move |piece| {
+        let _kept = (&batch_place, &task);
+        Ok::<_, Infallible>(piece)
     });
     Ok(([(CONTENT_TYPE, MEDIA_TYPE)], Body::from_stream(pieces)).into_response())
 }

@@ -11,12 +11,13 @@
 //! completed the request. So only the ledger's word makes an answer final, and a request is shown as
 //! lacking signatures only when a quorum has just said that its id is unused.
 //!
-//! The dispatcher meets the world only through its [`Parts`], and all of its work is done by one future
-//! and by its callers. So the simulator runs it too.
+//! The dispatcher meets the world only through its [`Parts`], and all of its work is done by a future for
+//! each thread and by its callers. So the simulator runs it too.
 //!
 //! | File | Knows |
 //! |---|---|
 //! | This one | Which requests are taken, and what is answered |
+//! | `lane.rs` | Which thread does a request's work |
 //! | `line.rs` | Whether the gateway has the CPU for another |
 //! | `paid_keys.rs` | Which keys are looked up even if it has not |
 //! | `coalescing.rs` | When new calls can be left unread for a moment |
@@ -29,6 +30,7 @@
 
 mod cases;
 mod coalescing;
+pub(crate) mod lane;
 #[doc(hidden)]
 pub mod line;
 mod paid_keys;
@@ -48,9 +50,8 @@ use std::{
 };
 
 use futures::{
-    FutureExt, StreamExt,
-    channel::mpsc,
-    future::{BoxFuture, join3},
+    FutureExt,
+    future::{BoxFuture, join},
 };
 use parking_lot::Mutex;
 use tallyport_client::{self as client, Client, Clock, IdempotencyKey, WrongClock};
@@ -64,6 +65,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use self::{
     cases::{Case, Cases},
     coalescing::Vigils,
+    lane::{LaneId, Lanes},
     line::{Behind, Line},
     timekeeper::{Now, Timekeeper},
 };
@@ -74,7 +76,7 @@ pub use self::{
 use crate::{Error, Metrics};
 
 /// While this many requests are open, further ones are refused.
-const MAX_OPEN: usize = 16_000;
+pub(crate) const MAX_OPEN: usize = 65_536;
 
 /// How many calls with a read token may wait for their turn in the line.
 const READERS_IN_LINE: usize = 32;
@@ -156,13 +158,11 @@ pub struct Dispatcher {
     request_store: Arc<dyn RequestStore>,
     metrics: Arc<Metrics>,
     timekeeper: Timekeeper,
-    line: Line,
+    lanes: Lanes,
     readers: Semaphore,
     repeats: Arc<Semaphore>,
     vigils: Vigils,
     cases: Mutex<Cases>,
-    /// Bounded by [`MAX_OPEN`].
-    to_pursue: mpsc::UnboundedSender<(Arc<Case>, Option<u64>)>,
 }
 
 /// The answer to a key and a body.
@@ -214,8 +214,6 @@ impl Dispatcher {
     ) -> Result<(Arc<Self>, impl Future<Output = Infallible> + Send + 'static), client::Error> {
         let Parts { cooperative, client, clock, request_store, unsettled, metrics } = parts;
         let shard = client.network().shard_of(cooperative);
-        let (to_pursue, cases) = mpsc::unbounded();
-        let (line, moving) = Line::open();
         let dispatcher = Arc::new(Self {
             cooperative,
             shard: shard.ok_or(client::Error::NoSuchCooperative(cooperative))?,
@@ -226,22 +224,19 @@ impl Dispatcher {
             request_store,
             metrics,
             timekeeper: Timekeeper::default(),
-            line,
+            lanes: Lanes::default(),
             readers: Semaphore::new(READERS_IN_LINE),
             repeats: Semaphore::new(SPARED_REPEATS).into(),
             vigils: Vigils::default(),
             cases: Mutex::default(),
-            to_pursue,
         });
+        let own_lane = dispatcher.open_lane(LaneId::OWN);
         let filed = unsettled.into_iter().map(|record| dispatcher.take_up(record, None).0);
         filed.for_each(|case| case.filed.store(1 + case.record.get().consents.len(), SeqCst));
-        let (pursuer, timer) = (dispatcher.clone(), dispatcher.clone());
-        let pursuits = cases.for_each_concurrent(None, move |(case, taken_ms)| {
-            pursuer.clone().pursue(case, taken_ms)
-        });
+        let timer = dispatcher.clone();
         let time =
             async move { timer.timekeeper.run(&timer.client, &*timer.clock, timer.shard).await };
-        Ok((dispatcher, join3(pursuits, moving, time).map(|((), (), never)| never)))
+        Ok((dispatcher, join(own_lane, time).map(|((), never)| never)))
     }
 
     /// Takes up what is in a request store that has been opened again. Meanwhile some of those requests
@@ -402,10 +397,15 @@ impl Dispatcher {
         wrong.map_or(Ok(shard_ms), |wrong| Err(Refusal::WrongClock(wrong)))
     }
 
-    /// Stands in the line for a connection that waits to be served, unless the gateway is behind.
-    pub(crate) fn stand_in_line(&self) -> Option<line::Waiting> {
-        let now = self.clock.elapsed();
-        (!self.line.is_behind(now)).then(|| self.line.stand(now))
+    /// Stands in a lane's line for a call that waits to be served there, unless that lane is behind.
+    pub(crate) fn stand_in_line(&self, lane: LaneId) -> Option<line::Waiting> {
+        let (line, now) = (&self.lanes.get(lane).line, self.clock.elapsed());
+        (!line.is_behind(now)).then(|| line.stand(now))
+    }
+
+    /// That of this thread.
+    fn line(&self) -> &Line {
+        &self.lanes.current().line
     }
 
     /// The right not to be refused for want of CPU, if this id is in memory or may have paid.
@@ -418,7 +418,7 @@ impl Dispatcher {
     /// stands in the line, so neither their number nor their own thread's delay can make it long.
     pub(crate) async fn serve_reader<F: Future>(&self, call: F) -> Result<F::Output, Refusal> {
         let permit = self.readers.acquire().await;
-        if let Err(Behind) = self.line.pass_aside(&*self.clock).await {
+        if let Err(Behind) = self.line().pass_aside(&*self.clock).await {
             self.metrics.refused_for_cpu.inc();
             return Err(Refusal::Behind);
         }
@@ -431,13 +431,13 @@ impl Dispatcher {
         if READER.try_with(|()| ()).is_ok() {
             return Ok(());
         }
-        let Err(Behind) = self.line.pass(&*self.clock).await else { return Ok(()) };
+        let Err(Behind) = self.line().pass(&*self.clock).await else { return Ok(()) };
         Err(self.refuse_for_cpu().await)
     }
 
     async fn refuse_for_cpu(&self) -> Refusal {
         self.metrics.refused_for_cpu.inc();
-        self.line.refuse(&*self.clock).await;
+        self.line().refuse(&*self.clock).await;
         Refusal::Behind
     }
 
@@ -445,7 +445,7 @@ impl Dispatcher {
     async fn find_repeat(&self, id: RequestId) -> Result<Arc<Case>, Refusal> {
         if let Some(_permit) = self.spare_repeat(id) {
             let search = async {
-                self.line.turn().await;
+                self.line().turn().await;
                 self.case_of(id).await
             };
             match self.within(HISTORY_PATIENCE, search).await {
@@ -463,7 +463,7 @@ impl Dispatcher {
         key: &IdempotencyKey,
         request: &Request,
     ) -> Result<(Arc<Case>, bool), Refusal> {
-        if let Err(Behind) = self.line.pass(&*self.clock).await {
+        if let Err(Behind) = self.line().pass(&*self.clock).await {
             return Ok((self.find_repeat(key.id()).await?, false));
         }
         let mut now = self.now().await;
@@ -582,7 +582,7 @@ impl Dispatcher {
         if is_new {
             self.metrics.pursued.inc();
             // Nothing receives only when the gateway is stopping.
-            let _ = self.to_pursue.unbounded_send((case.clone(), taken_ms));
+            let _ = self.lanes.current().to_pursue.unbounded_send((case.clone(), taken_ms));
         }
         (case, is_new)
     }

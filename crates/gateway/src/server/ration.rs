@@ -33,6 +33,9 @@ const FREE_BYTES: usize = 1 << 10;
 /// How much more is read for each turn. At worst that costs about what a turn is charged.
 const TURN_BYTES: usize = 256;
 
+/// A connection of HTTP/1.1 is bulky once this much has been read from it.
+const SLIGHT_BYTES: usize = 4 << 10;
+
 /// Whether a connection's ration has been lifted.
 #[derive(Clone, Default)]
 pub struct Ration(Arc<AtomicBool>);
@@ -49,10 +52,17 @@ pub struct Rationed<S> {
     share: Arc<Share>,
     /// A turn is a task, since it holds the others up if it is not polled.
     turn: JoinSet<()>,
+    on_bulky: Option<Box<dyn FnOnce() + Send>>,
 }
 
 impl Ration {
-    pub fn apply_to<S>(&self, stream: S, share: Arc<Share>) -> Rationed<S> {
+    /// `on_bulky` is called if the connection begins HTTP/2 or a long head before it has shown a token.
+    pub fn apply_to<S>(
+        &self,
+        stream: S,
+        share: Arc<Share>,
+        on_bulky: impl FnOnce() + Send + 'static,
+    ) -> Rationed<S> {
         let (ration, opening, turn) = (self.clone(), Vec::new(), JoinSet::new());
         Rationed {
             stream,
@@ -62,6 +72,7 @@ impl Ration {
             granted: FREE_BYTES,
             share,
             turn,
+            on_bulky: Some(Box::new(on_bulky)),
         }
     }
 
@@ -102,6 +113,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for Rationed<S> {
             (&buffer.filled()[before..], HTTP2_OPENING.len() - self.opening.len());
         self.opening.extend(read.iter().take(lacking));
         self.bytes_left = self.bytes_left.saturating_sub(read.len());
+        if self.opening == HTTP2_OPENING || self.bytes_left < RATION_BYTES - SLIGHT_BYTES {
+            self.on_bulky.take().into_iter().for_each(|tell| tell());
+        }
         Poll::Ready(Ok(()))
     }
 }
@@ -151,7 +165,8 @@ mod tests {
         let (share, began) = (Arc::new(Share::new()), Instant::now());
         let sent = Vec::from_iter(opening.iter().copied().cycle().take(HEAD_BYTES));
         for _ in 0..40 {
-            let (mut stream, mut read) = (ration.apply_to(&sent[..], share.clone()), vec![0; 24]);
+            let (mut stream, mut read) =
+                (ration.apply_to(&sent[..], share.clone(), || ()), vec![0; 24]);
             stream.read_exact(&mut read).await.unwrap();
             stream.read_to_end(&mut read).await.unwrap();
             assert_eq!(read, sent);

@@ -3,9 +3,8 @@
 //! Each call is a task of its own, on the threads that its token decides, and holds a place among its kind
 //! until the last of its answer has been written. So no kind can hold places against another.
 //!
-//! The connection's frames follow the strongest token that it has shown: from the door to the readers'
-//! thread, and from either to the workers. They never come to the gateway's own thread, since one
-//! connection can carry a whole cooperative's calls.
+//! The connection's frames follow the first of the strongest tokens that it has shown: from the door to that
+//! cooperative's thread for readers, and from either to one of its [threads for spenders](crate::threads).
 
 use std::{
     future::{pending, poll_fn},
@@ -37,11 +36,11 @@ use tokio::{
     time::sleep,
 };
 
-use super::{HEAD_BYTES, IDLE_TIMEOUT, Visit, Waiting, is_health_check, no_place_for_readers};
+use super::{HEAD_BYTES, IDLE_TIMEOUT, Visit, is_health_check, no_place};
 use crate::{
     Scope,
     api::{Kind, Problem, read_up_to},
-    dispatcher::Refusal,
+    places::Holder,
 };
 
 /// How many calls one connection may have under way.
@@ -65,7 +64,10 @@ const AHEAD_BYTES: usize = 32 << 10;
 /// How many calls a connection may make before it has shown a token.
 const CALLS_AT_THE_DOOR: usize = 16;
 
-/// The places of all connections' calls, in the proportions of [those for connections](crate::places).
+/// After this many it is closed, since each further call waits in memory to be reset.
+const ATTEMPTS_AT_THE_DOOR: usize = 128;
+
+/// The places of all of one cooperative's calls, or of those without a token, in the proportions of [those for connections](crate::places).
 pub struct StreamPlaces {
     spenders: Arc<Semaphore>,
     readers: Arc<Semaphore>,
@@ -142,44 +144,63 @@ type Answering = BoxFuture<'static, Result<Response, h2::Error>>;
 impl Visit {
     /// Gives a call its place and its threads, or refuses it.
     pub(super) fn take_stream(&self, request: Request<Incoming>) -> Answering {
-        let (server, scope) = (self.server.clone(), self.server.scope_of(&request));
-        let is_seated = scope.is_some_and(|scope| self.seat(scope));
+        let holder = self.server.tenants.holder_of(request.headers());
+        let is_seated = holder.is_some_and(|holder| self.seat(holder));
         if !self.count_call() {
             return reset();
         }
-        let places = &server.stream_places;
-        let (places, threads) = match scope {
-            None if is_health_check(&request) => {
-                (&places.brief, self.threads(|it| it.door.handle()))
-            }
-            None => (&places.strangers, self.threads(|it| it.door.handle())),
-            Some(_) if !is_seated => return self.refuse(no_place_for_readers()),
-            Some(Scope::Read) => (&places.readers, self.threads(|it| it.readers.handle())),
-            Some(Scope::Spend) => (&places.spenders, self.threads(|it| it.workers.handle())),
-        };
-        // Anybody can use up the places of calls without a token, and must not stop health checks by that.
-        let own = || self.take_place(&self.streams.own_place).filter(|_| scope.is_none());
-        let Some(place) = self.take_place(places).or_else(own) else {
-            return self.refuse(Kind::Overloaded.because("too many calls are under way"));
-        };
-        let mut waiting = None;
-        if scope == Some(Scope::Spend) {
-            let spared = || Some(Box::new((server.spare)(request.headers())?) as Waiting);
-            waiting = (server.backlog)().or_else(spared);
-            if waiting.is_none() {
-                server.counts.refused_for_cpu.inc();
-                return self.refuse(Refusal::Behind.into());
-            }
+        let Some(holder) = holder else { return self.take_strangers_stream(request) };
+        let tenant = self.server.tenants.all[holder.tenant].clone();
+        let places = &tenant.stream_places;
+        if !is_seated {
+            return self.refuse(places, no_place());
         }
-        *self.streams.spawner.0.lock() = Some(threads);
+        let kind = if holder.scope == Scope::Read { &places.readers } else { &places.spenders };
+        let Some(place) = self.take_place(kind) else { return self.refuse(places, too_many()) };
+        let under_way = (holder.scope == Scope::Spend).then(|| tenant.threads.begin(1));
+        let lane = under_way.as_ref().map(|under_way| {
+            if self.place.holder() != Some(holder) {
+                return under_way.lane(tenant.threads.next_number());
+            }
+            let (lane, must_move) = self.follow_crowd(&tenant, under_way);
+            if must_move {
+                self.move_frames(tenant.threads.of(lane));
+            }
+            lane
+        });
+        let thread = lane.map_or_else(|| tenant.threads.readers(), |it| tenant.threads.of(it));
+        let waiting = lane
+            .map(|lane| tenant.stand_in_line(lane).map_err(|_| tenant.spare(request.headers())));
+        if let Some(Err(None)) = waiting {
+            return self.refuse(places, tenant.refuse_for_cpu());
+        }
+        *self.streams.spawner.0.lock() = Some(thread.clone());
         async move {
             drop(waiting);
             let (head, body) = request.into_parts();
-            let request = Request::from_parts(head, body_for(scope, Body::new(body)).await);
-            let Ok(response) = match scope {
-                None => server.answer_stranger(request).await,
-                Some(_) => server.router.call(request).await,
-            };
+            let body = body_for(Some(holder.scope), Body::new(body)).await;
+            let Ok(response) = tenant.router.call(Request::from_parts(head, body)).await;
+            drop(under_way);
+            Ok(place.keep_for(response))
+        }
+        .boxed()
+    }
+
+    fn take_strangers_stream(&self, request: Request<Incoming>) -> Answering {
+        let server = self.server.clone();
+        let places = &server.stream_places;
+        let kind = if is_health_check(&request) { &places.brief } else { &places.strangers };
+        // Anybody can use up the places of calls without a token, and must not stop health checks by that.
+        let Some(place) =
+            self.take_place(kind).or_else(|| self.take_place(&self.streams.own_place))
+        else {
+            return self.refuse(places, too_many());
+        };
+        *self.streams.spawner.0.lock() = Some(server.door.clone());
+        async move {
+            let (head, body) = request.into_parts();
+            let request = Request::from_parts(head, body_for(None, Body::new(body)).await);
+            let Ok(response) = server.answer_stranger(request).await;
             Ok(place.keep_for(response))
         }
         .boxed()
@@ -215,25 +236,26 @@ impl Visit {
         }
     }
 
-    /// Sees to it that the connection has a seat for this scope, or a better one. Returns whether it has.
-    fn seat(&self, scope: Scope) -> bool {
-        if self.place.is_seated_for(Scope::Spend) || self.place.is_seated_for(scope) {
+    /// Sees to it that the connection has a seat of this scope, or a better one. Returns whether it has.
+    fn seat(&self, holder: Holder) -> bool {
+        if self.place.holder().is_some_and(|it| [Scope::Spend, holder.scope].contains(&it.scope)) {
             return true;
         }
-        let threads = match scope {
-            Scope::Read if !self.place.seat_reader() => return false,
-            Scope::Read => self.threads(|it| it.readers.handle()),
-            Scope::Spend => {
-                self.place.seat_with_workers();
-                self.threads(|it| it.workers.handle())
-            }
-        };
+        if !self.place.seat(holder) {
+            return false;
+        }
         self.ration.lift();
-        let mut state = self.streams.state.lock();
-        if let Some(Step::WindDown) = state.step.replace(Step::Move(threads)) {
-            state.is_winding_down = false;
+        if holder.scope == Scope::Read {
+            self.move_frames(self.server.tenants.all[holder.tenant].threads.readers());
         }
         true
+    }
+
+    fn move_frames(&self, thread: &Handle) {
+        let mut state = self.streams.state.lock();
+        if let Some(Step::WindDown) = state.step.replace(Step::Move(thread.clone())) {
+            state.is_winding_down = false;
+        }
     }
 
     /// Returns whether the connection may make this call. One that is still a stranger's is wound down.
@@ -243,6 +265,9 @@ impl Visit {
         if is_strangers && !mem::replace(&mut state.is_winding_down, true) {
             state.step = Some(Step::WindDown);
         }
+        if is_strangers && state.calls > ATTEMPTS_AT_THE_DOOR {
+            state.step = Some(Step::Close);
+        }
         !is_strangers || state.calls <= CALLS_AT_THE_DOOR
     }
 
@@ -251,8 +276,8 @@ impl Visit {
         Some(StreamPlace { _shared: Arc::new((permit, self.streams.under_way.clone())) })
     }
 
-    fn refuse(&self, problem: Problem) -> Answering {
-        match self.take_place(&self.server.stream_places.brief) {
+    fn refuse(&self, places: &StreamPlaces, problem: Problem) -> Answering {
+        match self.take_place(&places.brief) {
             Some(place) => ready(Ok(place.keep_for(problem.into_response()))).boxed(),
             None => reset(),
         }
@@ -266,9 +291,15 @@ async fn body_for(scope: Option<Scope>, body: Body) -> Body {
     match scope {
         _ if body.is_end_stream() => body,
         Some(Scope::Spend) => body,
-        Some(Scope::Read) => read_up_to(READERS_BODY_BYTES, body).await.map_or(unread, Body::from),
+        Some(Scope::Read) => {
+            read_up_to(READERS_BODY_BYTES, body).boxed().await.map_or(unread, Body::from)
+        }
         None => unread,
     }
+}
+
+fn too_many() -> Problem {
+    Kind::Overloaded.because("too many calls are under way")
 }
 
 /// HTTP/2's own way to say that a call was not looked at.

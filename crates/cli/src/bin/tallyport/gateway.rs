@@ -1,7 +1,7 @@
-//! `tallyport gateway`: a cooperative's HTTP API, alone or as a part of `tallyport dev`.
+//! `tallyport gateway`: the HTTP API of one cooperative or of several, alone or as a part of `tallyport dev`.
 
 use std::{
-    convert::Infallible,
+    collections::BTreeSet,
     fs, io,
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
@@ -9,13 +9,17 @@ use std::{
     thread,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use futures::future::{select_all, try_join_all};
 use serde::Serialize;
 use serde_json::json;
 use tallyport::{durable, folder::NetworkFolder};
-use tallyport_gateway::{Error, Gateway, Limits, Scope, Settings, Tls};
+use tallyport_gateway::{
+    Error, Gateway, Limits, Scope, Settings, Tenant, Tenants, Tls, Tokens, serve,
+};
 use tallyport_protocol::CooperativeId;
 use tokio::{
+    net::TcpListener,
     runtime::{self, Handle},
     sync::oneshot,
     task::JoinHandle,
@@ -41,13 +45,13 @@ const DEV_GATEWAYS: [u32; 2] = [1, 2];
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cooperative to act for
-    #[arg(long = "as", value_name = "COOP")]
-    cooperative: u32,
-    /// The network's folder, with the manifest and that cooperative's key
+    /// The cooperative to act for, or several with commas. A call's token then says whose it is
+    #[arg(long = "as", value_name = "COOP", value_delimiter = ',', required = true)]
+    cooperatives: Vec<u32>,
+    /// The network's folder, with the manifest and each cooperative's key
     #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
-    /// Where to listen [default: 127.0.0.1, on port 8400 + COOP]
+    /// Where to listen [default: 127.0.0.1, on port 8400 + the first COOP]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     #[command(flatten)]
@@ -73,31 +77,42 @@ pub struct DevArgs {
 pub async fn run(args: Args, format: Format) -> Result<Answer> {
     logging::start();
     let mut interrupt = Interrupt::catch()?;
-    let (folder, id) = (NetworkFolder::open(&args.dir)?, CooperativeId(args.cooperative));
-    let settings = settings(&folder, id, args.cached_entries, args.max_disk_gib)?;
-    let address = args.listen.unwrap_or(usual_address(id));
+    let folder = NetworkFolder::open(&args.dir)?;
+    let ids = Vec::from_iter(args.cooperatives.into_iter().map(CooperativeId));
+    ensure!(BTreeSet::from_iter(&ids).len() == ids.len(), "--as names a cooperative twice");
+    let settings =
+        ids.iter().map(|&id| settings(&folder, id, args.cached_entries, args.max_disk_gib));
+    let settings = settings.collect::<Result<_>>()?;
+    let address = args.listen.unwrap_or(usual_address(ids[0]));
     let tls = args.encryption.for_address(address)?;
 
-    let thread = Thread::start(Some(IdleHook::default()))?;
-    let (Door { url, .. }, serving) = thread.open(settings, address, None, tls).await?;
-    let text = format!(
-        "The gateway of cooperative {id} is {} at {url}. Its tokens are in {}.",
-        keyword(Verdict::Success, "ready"),
-        folder.gateway_path(id).display()
-    );
-    let json = json!({ "event": "ready", "cooperative": id, "url": url });
+    let Server { doors, work, threads: _threads } =
+        Server::start(settings, || listen(address), tls).await?;
+    let (id, url, ready) = (ids[0], &doors[0].url, keyword(Verdict::Success, "ready"));
+    let tokens = folder.gateway_path(id);
+    let text = match ids.len() {
+        1 => format!(
+            "The gateway of cooperative {id} is {ready} at {url}. Its tokens are in {}.",
+            tokens.display()
+        ),
+        count => format!(
+            "The gateway of {count} cooperatives is {ready} at {url}. Their tokens are in {}.",
+            tokens.with_file_name("COOP").display()
+        ),
+    };
+    let json = json!({ "event": "ready", "cooperative": id, "cooperatives": ids, "url": url });
     Answer::new(Verdict::Success, text, json).print(format);
-    Ok(match interrupt.unless_raised(serving).await {
+    Ok(match interrupt.unless_raised(select_all(work)).await {
         None => Answer::stopped(),
-        Some(Ok(Err(error))) => Answer::error(Verdict::Negative, error),
-        Some(Err(panic)) => Answer::error(Verdict::Negative, panic),
+        Some((Ok(error), ..)) => Answer::error(Verdict::Negative, error),
+        Some((Err(panic), ..)) => Answer::error(Verdict::Negative, panic),
     })
 }
 
 /// The gateways that `dev` runs, for as long as this lives.
 pub struct Gateways {
     doors: Vec<Door>,
-    _thread: Thread,
+    _threads: Vec<Thread>,
 }
 
 impl Gateways {
@@ -106,20 +121,22 @@ impl Gateways {
     pub async fn start(folder: &NetworkFolder, args: &DevArgs, is_usual: bool) -> Result<Self> {
         let exists = |&number: &u32| folder.network().cooperative(CooperativeId(number)).is_some();
         let usual = DEV_GATEWAYS.into_iter().filter(exists).filter(|_| !args.no_gateways);
-        let (thread, mut doors) = (Thread::start(None)?, Vec::new());
+        let (mut threads, mut doors) = (Vec::new(), Vec::new());
         for id in args.gateways.clone().unwrap_or(usual.collect()).into_iter().map(CooperativeId) {
             let settings = settings(folder, id, CACHED_ENTRIES, DISK_GIB)?;
             let any = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
             let address = if is_usual { usual_address(id) } else { any };
-            let (door, serving) = thread.open(settings, address, Some(any), None).await?;
-            doors.push(door);
+            let listen = || listen(address).or_else(|_| listen(any));
+            let server = Server::start(vec![settings], listen, None).await?;
+            doors.extend(server.doors);
+            threads.extend(server.threads);
             tokio::spawn(async move {
-                if let Ok(Err(error)) = serving.await {
+                if let (Ok(error), ..) = select_all(server.work).await {
                     warn(format!("the gateway of cooperative {id} has ended: {error}"));
                 }
             });
         }
-        Ok(Self { doors, _thread: thread })
+        Ok(Self { doors, _threads: threads })
     }
 
     /// Adds their addresses and their tokens to an answer.
@@ -143,27 +160,63 @@ struct Door {
     read_token: String,
 }
 
-type Serving = JoinHandle<Result<Infallible, Error>>;
+/// Some cooperatives' gateways, on one port.
+struct Server {
+    doors: Vec<Door>,
+    /// Each ends only if its gateway fails.
+    work: Vec<JoinHandle<Error>>,
+    threads: Vec<Thread>,
+}
 
-type IdleHook = Arc<OnceLock<Box<dyn Fn() + Send + Sync>>>;
+impl Server {
+    /// Opens each cooperative's gateway, listens, and puts the URL on file for each.
+    async fn start(
+        settings: Vec<Settings>,
+        listen: impl FnOnce() -> Result<TcpListener>,
+        tls: Option<Tls>,
+    ) -> Result<Self> {
+        let opened = try_join_all(settings.into_iter().map(async |settings| {
+            let (thread, cooperative) = (Thread::start()?, settings.cooperative);
+            let url_file = settings.folder.join("url");
+            anyhow::Ok((cooperative, url_file, thread.open(settings).await?, thread))
+        }));
+        let (opened, listener) = (opened.await?, listen()?);
+        let url = web::url(&listener, tls.as_ref())?;
+        let (line, mut tenants) = (format!("{url}\n"), Vec::new());
+        let mut server = Self { doors: Vec::new(), work: Vec::new(), threads: Vec::new() };
+        for (cooperative, file, (tenant, tokens, work), thread) in opened {
+            // A full disk must not keep a gateway from starting where it listened before.
+            if fs::read_to_string(&file).ok().as_ref() != Some(&line) {
+                durable::replace(&file, line.as_bytes())
+                    .with_context(|| format!("cannot write {}", file.display()))?;
+            }
+            let [spend_token, read_token] = [Scope::Spend, Scope::Read]
+                .map(|scope| tokens.first(scope).unwrap_or_default().to_owned());
+            server.doors.push(Door { cooperative, url: url.clone(), spend_token, read_token });
+            server.work.push(work);
+            server.threads.push(thread);
+            tenants.push(tenant);
+        }
+        server.threads[0].runtime.spawn(serve(listener, tls, Tenants::new(tenants)?));
+        Ok(server)
+    }
+}
 
-/// The thread on which gateways run. Dropping it stops them, which for a gateway is the same as a crash.
-///
-/// There is only one, because waking a second costs more than a step of a transfer does. A gateway
-/// with many callers starts more threads by itself.
+/// A gateway's own thread. Dropping it stops the gateway, which is the same as a crash.
 struct Thread {
     runtime: Handle,
-    /// What it does when it has nothing to do, if it is one gateway's alone.
-    idle_hook: Option<IdleHook>,
+    /// What it does when it has nothing to do.
+    idle_hook: Arc<IdleHook>,
     _alive: oneshot::Sender<()>,
 }
 
+type IdleHook = OnceLock<Box<dyn Fn() + Send + Sync>>;
+
 impl Thread {
-    fn start(idle_hook: Option<IdleHook>) -> io::Result<Self> {
-        let mut builder = runtime::Builder::new_current_thread();
-        if let Some(idle_hook) = idle_hook.clone() {
-            builder.on_thread_park(move || idle_hook.get().into_iter().for_each(|wait| wait()));
-        }
+    fn start() -> io::Result<Self> {
+        let idle_hook = Arc::new(IdleHook::new());
+        let (mut builder, hook) = (runtime::Builder::new_current_thread(), idle_hook.clone());
+        builder.on_thread_park(move || hook.get().into_iter().for_each(|wait| wait()));
         let runtime = builder.enable_all().build()?;
         let (handle, (_alive, dropped)) = (runtime.handle().clone(), oneshot::channel());
         thread::Builder::new().name("gateway".to_owned()).spawn(move || {
@@ -173,33 +226,14 @@ impl Thread {
         Ok(Self { runtime: handle, idle_hook, _alive })
     }
 
-    /// Starts a gateway at `address`, or failing that at `fallback`, and puts its URL on file.
-    async fn open(
-        &self,
-        settings: Settings,
-        address: SocketAddr,
-        fallback: Option<SocketAddr>,
-        tls: Option<Tls>,
-    ) -> Result<(Door, Serving)> {
+    async fn open(&self, settings: Settings) -> Result<(Tenant, Tokens, JoinHandle<Error>)> {
         let idle_hook = self.idle_hook.clone();
         let open = async move {
-            let (cooperative, file) = (settings.cooperative, settings.folder.join("url"));
             let gateway = Gateway::open(settings).await?;
-            if let Some(idle_hook) = idle_hook {
-                idle_hook.get_or_init(|| Box::new(gateway.idle_hook()));
-            }
-            let listener = listen(address).or_else(|error| fallback.map_or(Err(error), listen))?;
-            let url = web::url(&listener, tls.as_ref())?;
-            let line = format!("{url}\n");
-            // A full disk must not keep a gateway from starting where it listened before.
-            if fs::read_to_string(&file).ok().as_ref() != Some(&line) {
-                durable::replace(&file, line.as_bytes())
-                    .with_context(|| format!("cannot write {}", file.display()))?;
-            }
-            let [spend_token, read_token] = [Scope::Spend, Scope::Read]
-                .map(|scope| gateway.tokens().first(scope).unwrap_or_default().to_owned());
-            let door = Door { cooperative, url, spend_token, read_token };
-            Ok((door, tokio::spawn(gateway.serve(listener, tls))))
+            idle_hook.get_or_init(|| Box::new(gateway.idle_hook()));
+            let tokens = gateway.tokens().clone();
+            let (tenant, work) = gateway.start();
+            Ok((tenant, tokens, tokio::spawn(work)))
         };
         self.runtime.spawn(open).await?
     }

@@ -16,6 +16,7 @@ use hyper::{
     client::conn::http2::{Builder, SendRequest},
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tallyport::ports::Ports;
 use tokio::{
     net::TcpStream,
@@ -24,7 +25,7 @@ use tokio::{
 
 use super::{
     access::start_with_tls,
-    caller::{Caller, payment},
+    caller::{Caller, Process, payment},
     keys::uuid,
 };
 use crate::harness::{ONE_SHARD, OPENING, Scratch};
@@ -32,10 +33,10 @@ use crate::harness::{ONE_SHARD, OPENING, Scratch};
 /// Only a hang takes this long. It is less than the gateway gives an idle connection.
 const PATIENCE: Duration = Duration::from_secs(50);
 
-struct Connection(SendRequest<String>);
+pub struct Connection(SendRequest<String>);
 
 impl Connection {
-    async fn to(caller: &Caller) -> Self {
+    pub async fn to(caller: &Caller) -> Self {
         Self::with_window(caller, 1 << 20).await
     }
 
@@ -51,7 +52,7 @@ impl Connection {
     }
 
     /// It is a `POST` if it has a body.
-    async fn call(
+    pub async fn call(
         &self,
         caller: &Caller,
         path: &str,
@@ -73,7 +74,7 @@ impl Connection {
     }
 
     /// Pays 1, and repeats that while it is refused. Returns the status.
-    async fn pay(&self, caller: &Caller) -> u16 {
+    pub async fn pay(&self, caller: &Caller) -> u16 {
         let (key, body) = (uuid(0), payment("1:1", "2:1", 1).to_string());
         loop {
             let answer =
@@ -171,6 +172,37 @@ async fn a_connection_without_a_token_has_few_calls_and_little_is_read_from_it()
     let frame = [&b"\0\x40\0\xf0\0\0\0\0\0"[..], &[0; 1 << 14]].concat();
     let error = (0..8_192).find_map(|_| stream.write_all(&frame).err()).expect("128 MiB were read");
     assert_eq!(error.kind(), std::io::ErrorKind::WouldBlock);
+}
+
+/// Each sends a thousand calls of 12 bytes, and reads nothing.
+#[tokio::test]
+async fn strangers_on_thousands_of_connections_take_little_memory() {
+    const STRANGERS: usize = 4_000;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let (gateway, spender) = (Process::start(&scratch, "--as 1"), Caller::spending(&scratch, 1));
+    let process = procfs::process::Process::new(gateway.pid().as_raw_pid()).unwrap();
+    let peak_mb = || process.status().unwrap().vmhwm.unwrap() / 1_000;
+    let regular = Connection::to(&spender).await;
+    assert_eq!(regular.pay(&spender).await, 200);
+
+    let mut frames = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
+    for stream in (1_u32..2_000).step_by(2) {
+        frames.extend([&b"\0\0\x03\x01\x05"[..], &stream.to_be_bytes(), b"\x82\x86\x84"].concat());
+    }
+    let before_mb = peak_mb();
+    let _strangers = Vec::from_iter((0..STRANGERS).map(|_| {
+        let mut stream =
+            net::TcpStream::connect(spender.url.trim_start_matches("http://")).unwrap();
+        stream.write_all(&frames).unwrap();
+        stream
+    }));
+    // The door takes connections in their order, so it has then seen them all.
+    assert_eq!(Connection::to(&spender).await.pay(&spender).await, 200);
+    assert_eq!(regular.pay(&spender).await, 200);
+    assert!(peak_mb() < before_mb + 100, "it grew from {before_mb} MB to {}", peak_mb());
 }
 
 /// With a window of one byte each answer waits in its connection, although its task has ended.

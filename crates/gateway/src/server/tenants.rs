@@ -1,0 +1,115 @@
+//! The cooperatives that one server serves. A call's token says whose it is.
+//!
+//! They share the port, the door and the [places](crate::places) for connections. Each has its own routes,
+//! threads and bounds on calls, so the kernel divides the cores among those that are busy.
+
+use std::{collections::HashMap, sync::Arc};
+
+use axum::{Router, http::HeaderMap, routing::get};
+use hyper_util::service::TowerToHyperService;
+use tallyport_client::IdempotencyKey;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::{UNSTARTED, streams::StreamPlaces};
+use crate::{
+    Error, Metrics, Tokens,
+    api::{Kind, Problem},
+    dispatcher::{
+        Dispatcher, Refusal,
+        lane::LaneId,
+        line::{Behind, Waiting},
+    },
+    places::Holder,
+    threads::Threads,
+    tokens::bearer,
+};
+
+/// What is served to the holders of some tokens.
+pub struct Tenant {
+    pub(super) router: TowerToHyperService<Router>,
+    pub(super) threads: Arc<Threads>,
+    pub(super) metrics: Arc<Metrics>,
+    pub(super) stream_places: StreamPlaces,
+    pub(super) unstarted: Arc<Semaphore>,
+    tokens: Tokens,
+    dispatcher: Option<Arc<Dispatcher>>,
+}
+
+/// All that one server serves.
+pub struct Tenants {
+    pub(super) all: Vec<Arc<Tenant>>,
+    /// For calls without a token.
+    pub(super) lobby: TowerToHyperService<Router>,
+    /// By the token's hash, so the time of a search says nothing of any token.
+    holders: HashMap<blake3::Hash, Holder>,
+}
+
+impl Tenant {
+    /// Routes with no dispatcher behind them, and with the current thread as their own.
+    pub fn new(router: Router, tokens: Tokens) -> Self {
+        Self {
+            router: TowerToHyperService::new(router),
+            threads: Threads::new(None),
+            metrics: Arc::default(),
+            stream_places: StreamPlaces::new(),
+            unstarted: Semaphore::new(UNSTARTED).into(),
+            tokens,
+            dispatcher: None,
+        }
+    }
+
+    pub(crate) fn of(gateway: &Arc<crate::Gateway>) -> Self {
+        Self {
+            threads: gateway.threads.clone(),
+            metrics: gateway.metrics.clone(),
+            dispatcher: Some(gateway.dispatcher.clone()),
+            ..Self::new(crate::api::router(gateway), gateway.tokens.clone())
+        }
+    }
+
+    /// What to keep for as long as a spender's call waits for this lane's thread.
+    pub(super) fn stand_in_line(&self, lane: LaneId) -> Result<Option<Waiting>, Behind> {
+        self.dispatcher.as_ref().map(|it| it.stand_in_line(lane).ok_or(Behind)).transpose()
+    }
+
+    /// A repeat's right not to be refused for want of CPU.
+    pub(super) fn spare(&self, headers: &HeaderMap) -> Option<OwnedSemaphorePermit> {
+        let key: IdempotencyKey = headers.get("idempotency-key")?.to_str().ok()?.parse().ok()?;
+        self.dispatcher.as_ref()?.spare_repeat(key.id())
+    }
+
+    pub(super) fn refuse_for_cpu(&self) -> Problem {
+        self.metrics.refused_for_cpu.inc();
+        Refusal::Behind.into()
+    }
+}
+
+impl Tenants {
+    /// Fails if two have a token in common.
+    pub fn new(tenants: Vec<Tenant>) -> Result<Self, Error> {
+        let mut holders = HashMap::new();
+        for (tenant, Tenant { tokens, .. }) in tenants.iter().enumerate() {
+            for (hash, scope) in tokens.hashes() {
+                if holders.entry(hash).or_insert(Holder { tenant, scope }).tenant != tenant {
+                    return Err(Error::SharedToken);
+                }
+            }
+        }
+        let lobby = match &tenants[..] {
+            [only] => only.router.clone(),
+            _ => TowerToHyperService::new(lobby_of_several()),
+        };
+        Ok(Self { all: tenants.into_iter().map(Arc::new).collect(), lobby, holders })
+    }
+
+    pub(super) fn holder_of(&self, headers: &HeaderMap) -> Option<Holder> {
+        self.holders.get(&blake3::hash(bearer(headers)?.as_bytes())).copied()
+    }
+}
+
+/// A cooperative's metrics and readiness are not for its neighbours to read.
+fn lobby_of_several() -> Router {
+    let detail = "this gateway serves several cooperatives, and only a token says which is meant";
+    let refuse = async move || Kind::Unauthorized.because(detail);
+    Router::new().route("/healthz", get("ok\n")).fallback(refuse)
+}

@@ -1,0 +1,170 @@
+//! One cooperative's threads, and which of them serves a spender.
+//!
+//! A quiet gateway does everything on its own thread, since waking a second costs more than a step of a
+//! transfer does. **It uses one *worker* for every [`CALLS_PER_WORKER`] spenders' calls that are under way.** Its
+//! own thread is then left with the client's core, which must be serial.
+//!
+//! A worker takes whole connections, with their TLS, HTTP and JSON, and has its own [lane](crate::dispatcher::lane)
+//! of the dispatcher. Each thread is a runtime by itself, so it runs its tasks in their order and shares no timer.
+
+use std::{
+    future::pending,
+    io,
+    num::NonZero,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::Notify,
+    time::Instant,
+};
+
+use crate::dispatcher::{Dispatcher, lane::LaneId};
+
+/// A transfer is under way until it is answered, so this many are some thousands a second.
+const CALLS_PER_WORKER: usize = 256;
+
+/// How long a worker stays in use after it was last needed.
+const LINGER: Duration = Duration::from_secs(10);
+
+pub struct Threads {
+    own: Handle,
+    readers: OnceLock<Handle>,
+    /// Each starts when it is first needed. `None` is one that could not.
+    workers: Box<[OnceLock<Option<Handle>>]>,
+    /// The console has none.
+    dispatcher: Option<Arc<Dispatcher>>,
+    crowd: Mutex<Crowd>,
+    numbered: AtomicUsize,
+    panicked: Arc<Notify>,
+}
+
+struct Crowd {
+    calls: usize,
+    workers: usize,
+    needed_at: Instant,
+}
+
+/// Some spenders' calls that are under way, until it is dropped.
+pub struct UnderWay {
+    threads: Arc<Threads>,
+    calls: usize,
+    /// How many were in use when they began.
+    workers: usize,
+}
+
+impl Threads {
+    /// With the current thread as its own. The others end when that one's runtime does.
+    pub fn new(dispatcher: Option<Arc<Dispatcher>>) -> Arc<Self> {
+        // Even on one core, a crowd of callers must not stand between the steps of a transfer.
+        let spare_cores = thread::available_parallelism().map_or(1, NonZero::get) - 1;
+        Arc::new(Self {
+            own: Handle::current(),
+            readers: OnceLock::new(),
+            workers: vec![OnceLock::new(); spare_cores.clamp(1, LaneId::WORKERS)].into(),
+            dispatcher,
+            crowd: Mutex::new(Crowd { calls: 0, workers: 0, needed_at: Instant::now() }),
+            numbered: AtomicUsize::new(0),
+            panicked: Arc::default(),
+        })
+    }
+
+    /// A number for a connection or a batch. Consecutive ones go to different workers.
+    pub fn next_number(&self) -> usize {
+        self.numbered.fetch_add(1, Relaxed)
+    }
+
+    pub fn begin(self: &Arc<Self>, calls: usize) -> UnderWay {
+        let (now, mut crowd) = (Instant::now(), self.crowd.lock());
+        crowd.calls += calls;
+        let needed = (crowd.calls / CALLS_PER_WORKER).min(self.workers.len());
+        if needed >= crowd.workers || crowd.needed_at + LINGER <= now {
+            (crowd.workers, crowd.needed_at) = (needed, now);
+        }
+        UnderWay { threads: self.clone(), calls, workers: crowd.workers }
+    }
+
+    pub fn readers(&self) -> &Handle {
+        self.readers.get_or_init(|| start("readers", &self.own).unwrap_or(self.own.clone()))
+    }
+
+    /// The thread that runs a lane.
+    pub fn of(&self, lane: LaneId) -> &Handle {
+        let Some(index) = lane.worker() else { return &self.own };
+        self.workers[index].get_or_init(|| self.start_worker(lane)).as_ref().unwrap_or(&self.own)
+    }
+
+    /// Resolves if a worker's lane has stopped.
+    pub async fn panic(&self) {
+        self.panicked.notified().await;
+    }
+
+    fn start_worker(&self, lane: LaneId) -> Option<Handle> {
+        let worker = start("worker", &self.own)?;
+        if let Some(dispatcher) = &self.dispatcher {
+            let (work, panicked) =
+                (worker.spawn(dispatcher.open_lane(lane)), self.panicked.clone());
+            self.own.spawn(async move {
+                let _ = work.await;
+                panicked.notify_one();
+            });
+        }
+        Some(worker)
+    }
+}
+
+impl UnderWay {
+    /// Where the connection or the batch with this number belongs now.
+    pub fn lane(&self, number: usize) -> LaneId {
+        number.checked_rem(self.workers).map_or(LaneId::OWN, LaneId::of_worker)
+    }
+}
+
+impl Drop for UnderWay {
+    fn drop(&mut self) {
+        self.threads.crowd.lock().calls -= self.calls;
+    }
+}
+
+/// Starts a thread that runs for as long as `owner` does.
+pub fn start(name: &str, owner: &Handle) -> Option<Handle> {
+    let start = || {
+        // An answer is a wake-up from another thread, and must not wait behind all new calls.
+        let runtime =
+            Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
+        let (handle, life) = (runtime.handle().clone(), owner.spawn(pending::<()>()));
+        thread::Builder::new().name(name.to_owned()).spawn(move || {
+            let _ = runtime.block_on(life);
+            runtime.shutdown_background();
+        })?;
+        io::Result::Ok(handle)
+    };
+    start().inspect_err(|error| tracing::warn!(%error, "cannot start another thread")).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_goes_to_the_workers_and_later_calls_come_back() {
+        let threads = Threads::new(None);
+        let crowd = threads.begin(CALLS_PER_WORKER - 1);
+        assert_eq!(crowd.lane(7), LaneId::OWN);
+        assert_eq!(threads.begin(1).lane(7), LaneId::of_worker(0));
+        drop(crowd);
+        advance(LINGER / 2).await;
+        assert_eq!(threads.begin(1).lane(7), LaneId::of_worker(0));
+        advance(LINGER / 2).await;
+        assert_eq!(threads.begin(1).lane(7), LaneId::OWN);
+    }
+}
