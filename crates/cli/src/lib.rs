@@ -12,3 +12,4 @@ pub mod ports;
 pub mod private;
 pub mod spreadsheet;
 pub mod terms;
+pub mod upgrade;

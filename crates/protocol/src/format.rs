@@ -10,14 +10,16 @@
 //! Whoever converts a folder adds the later mark first. Nothing of a later format is read, repaired or replaced.
 
 /// The format of all that is stored. A test holds each format to its bytes.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 
 /// The name of the empty file which says that a folder is of [`FORMAT`].
-pub const MARK: &str = "format-1";
+pub const MARK: &str = "format-2";
 
 /// Something was written by a later version of this program.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("it is of format {0}, and this program reads only format {FORMAT}: use a later tallyport")]
+#[error(
+    "it is of format {0}, and this program reads only up to format {FORMAT}: use a later tallyport"
+)]
 pub struct LaterFormat(pub u32);
 
 /// Refuses a format that is later than this program's.

@@ -90,7 +90,7 @@ pub const VERSION: u8 = 1;
 
 /// The version of all that is said on links. Programs that differ in it refuse each other, and
 /// those that do not may run side by side. Unlike [`VERSION`], it is no part of the network id.
-pub const WIRE_VERSION: u8 = 6;
+pub const WIRE_VERSION: u8 = 7;
 
 /// Replicas in a shard: 3f + 1.
 pub const REPLICAS: usize = 7;

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_archive::history::Custody;
 use tallyport_ledger::{Draft, ShelfLife};
-use tallyport_protocol::{Block, Digest, FAULTS, Header, SliceProof};
+use tallyport_protocol::{Block, Digest, FAULTS, Header, SliceProof, format::FORMAT};
 use tallyport_store::{Log, Position};
 
 use super::{Chain, WORKING_DEPTH};
@@ -127,13 +127,13 @@ impl Chain {
             reached.contains(&candidate.block.header.parent) && reached.insert(**digest)
         });
         let logged = candidates.into_iter().filter(|(_, candidate)| candidate.logged.is_some());
-        logged.map(|(_, candidate)| &candidate.block.header)
+        let unproved = self.unproved.iter().map(|block| &block.header);
+        logged.map(|(_, candidate)| &candidate.block.header).chain(unproved)
     }
 
     /// The stretch of history that a jump over those blocks could lose.
     pub fn at_risk(&self) -> Custody {
-        let from_segment = self.ledger.catalog().open_segment();
-        Custody { from_segment, until_decision: self.logged_decisions() }
+        Custody { from_segment: self.unproved_segment(), until_decision: self.logged_decisions() }
     }
 
     /// The first view from `view` on whose leader has not been heard from.
@@ -193,7 +193,7 @@ impl Chain {
         let is_new = header.height > tip.height && header.view > tip.view;
         // A draft's header was made from these inputs.
         let is_whole = || candidate.draft.is_some() || header.inputs == inputs.digest();
-        if !is_new || header.shard != tip.shard || !is_whole() {
+        if !is_new || (header.shard, header.format().into()) != (tip.shard, FORMAT) || !is_whole() {
             return None;
         }
         let digest = header.digest();

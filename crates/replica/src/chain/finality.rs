@@ -3,7 +3,7 @@
 //! A certificate makes its block final, with all that block's ancestors. It may come before they
 //! do, and then it waits.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use tallyport_ledger::{Decisions, Ledger};
 use tallyport_protocol::{
@@ -11,7 +11,7 @@ use tallyport_protocol::{
 };
 use tallyport_store::{Log, Position};
 
-use super::{Candidate, Chain, Gap, needs_finality};
+use super::{Candidate, Chain, Gap, Proved, needs_finality, prove};
 use crate::storage::recovery::Record;
 
 /// How many certificates may wait for their blocks. The newest implies the rest.
@@ -23,6 +23,16 @@ pub(crate) struct Finalized {
     /// Its decisions and their proof, if it has any.
     pub decided: Option<(Decisions, Finality)>,
     pub filing: Filing,
+    /// The last blocks of the term before, if this is the first of its own.
+    earlier: Vec<Proved>,
+}
+
+impl Finalized {
+    /// What history keeps of it, after any blocks that had to wait for its proof.
+    pub fn into_proved(self) -> impl Iterator<Item = Proved> {
+        let decided = self.decided.map(|(decisions, finality)| decisions.with_finality(finality));
+        self.earlier.into_iter().chain([(self.filing, decided)])
+    }
 }
 
 /// A final block that peers can fetch.
@@ -52,7 +62,7 @@ impl Chain {
 
     /// The view of the latest block that is known to be final, whether or not it is here.
     pub fn latest_final_view(&self) -> u64 {
-        self.waiting.last_key_value().map_or(self.tip().view, |(&view, _)| view)
+        self.waiting.last_key_value().map_or(self.floor_view(), |(&view, _)| view)
     }
 
     /// Applies the oldest waiting certificate, and returns the blocks that it made final: none, if
@@ -76,6 +86,7 @@ impl Chain {
             self.landmark = Some((last.block.clone(), certificate.clone()));
         }
 
+        let mut earlier = prove(mem::take(&mut self.unproved), ancestors, &certified);
         let commit = |(index, candidate): (usize, Candidate)| {
             self.sighting = candidate.sighting();
             let Candidate { block, bytes, draft, logged, .. } = candidate;
@@ -92,6 +103,7 @@ impl Chain {
             };
             Finalized {
                 block,
+                earlier: mem::take(&mut earlier),
                 filing: decisions.filing.clone(),
                 decided: (!decisions.list.is_empty()).then(|| (decisions, finality())),
             }
@@ -117,6 +129,7 @@ impl Chain {
         assert!(ledger.header().height > self.tip().height, "a snapshot would undo final blocks");
         self.ledger = ledger;
         self.logged.clear();
+        self.unproved.clear();
         self.move_tip(certificate);
     }
 

@@ -10,6 +10,7 @@
 //! | [`finality`] | Gets its certificate, and becomes part of the final state |
 //! | [`forks`] | Is held against the final chain, if another says that it is final |
 //! | [`reach`] | Is notarized, and accounts for what other shards have seen of this one |
+//! | [`terms`] | Is the last of its term, and the genesis of the next |
 
 mod candidates;
 mod execution;
@@ -19,6 +20,7 @@ pub(crate) mod pending;
 mod piles;
 mod reach;
 mod speculation;
+mod terms;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -36,6 +38,7 @@ pub(crate) use self::{
     candidates::Sighting,
     finality::{Finalized, Logged},
     speculation::Speculated,
+    terms::{Floor, Proved, TermStart, Unproved, prove},
 };
 
 /// How far beyond the final tip a block with any work or nonce in it may be. While more than f replicas fail,
@@ -47,8 +50,11 @@ pub(crate) struct Chain {
     ledger: Ledger,
     /// The digest of the ledger's header.
     tip: Digest,
-    /// Its certificate. Genesis has none.
+    /// Its certificate. A term's genesis has none.
     certificate: Option<Certificate>,
+    /// The first view of the term that this chain has begun, or 0.
+    first_view: u64,
+    unproved: Vec<Unproved>,
     /// What the pace goes by.
     sighting: Sighting,
     candidates: BTreeMap<Digest, Candidate>,
@@ -84,6 +90,8 @@ impl Chain {
             tip: ledger.header().digest(),
             ledger,
             certificate,
+            first_view: 0,
+            unproved: Vec::new(),
             sighting: Sighting::default(),
             candidates: BTreeMap::new(),
             proposals: BTreeMap::new(),

@@ -89,12 +89,12 @@ impl Chain {
     /// The latest notarization that is known, if that is beyond the tip. Its block descends from every
     /// final one of an earlier view, and need not be here.
     pub fn notarization(&self) -> Option<&Notarization> {
-        self.notarization.as_ref().filter(|it| it.view > self.tip().view)
+        self.notarization.as_ref().filter(|it| it.view > self.floor_view())
     }
 
     /// Keeps a verified notarization, if it is the latest. There is no log while it is being replayed.
     pub fn add_notarization(&mut self, notarization: Notarization, log: Option<&Log>) {
-        if notarization.view > self.notarization().map_or(self.tip().view, |it| it.view) {
+        if notarization.view > self.notarization().map_or(self.floor_view(), |it| it.view) {
             self.notarization = Some(notarization);
             log.into_iter().for_each(|log| self.log_notarization(log));
         }

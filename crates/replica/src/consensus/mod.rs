@@ -143,12 +143,13 @@ impl Consensus {
             signer: self.signer.clone(),
             clock: cx.host.clock.clone(),
             post: cx.post.clone(),
+            wrap: PeerMessage::Engine,
             journal: cx.storage.journal().clone(),
             calls: self.calls.clone(),
             seed: cx.rng.random(),
         };
-        let (engine, running) = Engine::start(setup, cx.chain.tip(), cx.chain.certificate());
-        self.final_view = cx.chain.tip().view;
+        let (engine, running) = Engine::start(setup, cx.chain.floor());
+        self.final_view = cx.chain.floor_view();
         (self.engine, self.view) = (Some(engine), self.final_view + 1);
         running.boxed()
     }
@@ -246,7 +247,7 @@ impl Consensus {
             }
             Call::Notarized(it) => cx.chain.add_notarization(*it, Some(cx.storage.log())),
             Call::Passed { view } => self.enter_view(cx, view + 1),
-            Call::Finalized { view, block, certificate } => {
+            Call::Finalized { view, block, certificate, .. } => {
                 if let Some((arrived, _)) = cx.chain.proposal(view) {
                     let leader = leaders::leader(cx.host.me.shard, view);
                     let has_voted = self.ballots.has_just_voted(cx.host.me.index, view);

@@ -21,6 +21,7 @@ use crate::Plan;
 pub use crate::{
     chain::{Notarization, Reach},
     consensus::engine::{read_vote, write_vote},
+    upgrade::messages as upgrade,
 };
 
 /// How a replica waits for the view that it is in.
@@ -136,6 +137,8 @@ pub enum PeerMessage {
     Notarized(Box<Notarization>),
     /// The sender has started, and votes already. It has missed how the present view began.
     Back,
+    /// About the end of format 1.
+    Upgrade(upgrade::Message),
 }
 
 /// Which of a shard's proofs a relay wants.

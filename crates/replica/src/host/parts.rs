@@ -239,6 +239,10 @@ pub enum Error {
     ForeignData,
     #[error("the data folder was left as it is, since {0}")]
     LaterFormat(#[from] tallyport_protocol::format::LaterFormat),
+    #[error(
+        "the data folder is of format 1: run `tallyport upgrade --dir DIR` on the network's folder"
+    )]
+    NotUpgraded,
     #[error(transparent)]
     Archive(tallyport_archive::StoreFailure),
     #[error("replica {0} has data, which may be newer than any backup; if it is not, move it away")]
@@ -265,7 +269,7 @@ impl Error {
     pub fn is_bad_input(&self) -> bool {
         match self {
             Self::File { .. } | Self::Genesis(_) | Self::Listen(_) | Self::ForeignData => true,
-            Self::NotEmpty(_) | Self::LaterFormat(_) => true,
+            Self::NotEmpty(_) | Self::LaterFormat(_) | Self::NotUpgraded => true,
             Self::Store(error) => matches!(error, StoreError::Locked { .. }),
             Self::WouldLoseHistory(_) | Self::System(_) | Self::Stopped(_) | Self::Broken => false,
             Self::HasRoomAgain(_) | Self::Archive(_) => false,

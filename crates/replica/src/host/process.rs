@@ -18,7 +18,7 @@ use tallyport_net::{
     tcp::{self, Coalescer, TcpLinks},
 };
 use tallyport_protocol::{Network, Opening, OpeningBalances, ReplicaId, SecretKey, TagKeys};
-use tallyport_store::FileDisk;
+use tallyport_store::{Disk, FileDisk};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
@@ -27,6 +27,7 @@ use crate::{
     format,
     host::{marker_file::MarkerFile, monitor::Monitor},
     serve,
+    upgrade::disk::needs_upgrade,
 };
 
 /// The pause between two links that are opened ahead of need.
@@ -148,6 +149,14 @@ impl Folder {
         installer.if_fit().await
     }
 
+    /// Takes the disk of a replica that is not running. `None` if it needs no upgrade.
+    pub async fn lock_if_outdated(self) -> Result<Option<Outdated>, Error> {
+        let disk: Arc<dyn Disk> = Arc::new(FileDisk::open(self.path.join("data"))?);
+        let clock = TokioClock::default();
+        let is_needed = needs_upgrade(&self.network, self.id, &self.limits, &disk, &clock).await?;
+        Ok(is_needed.then_some(Outdated(self, disk)))
+    }
+
     fn store(&self) -> Result<Arc<dyn Store>, Error> {
         open_store(&self.archive).map_err(|why| bad_file(&self.path.join("replica.toml"), why))
     }
@@ -207,6 +216,17 @@ impl Folder {
         // A store that hangs must not keep the process from ending.
         background.shutdown_background();
         ended
+    }
+}
+
+/// A stopped replica's disk of format 1, which no other process can use meanwhile.
+pub struct Outdated(Folder, Arc<dyn Disk>);
+
+impl Outdated {
+    /// See [`upgrade`](crate::upgrade()).
+    pub async fn upgrade(&self) -> Result<(), Error> {
+        let Self(Folder { network, id, limits, .. }, disk) = self;
+        crate::upgrade(network, *id, limits, disk, &TokioClock::default()).await.map(drop)
     }
 }
 

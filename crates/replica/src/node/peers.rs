@@ -120,6 +120,8 @@ impl Node {
             }
             Chunk(chunk) => self.on_chunk(peer, chunk),
 
+            Upgrade(message) => post.deliver(storage.aftercare().answer(chain, peer, &message)),
+
             WantHistory(start, end) => self.on_want_history(peer, Want::Blocks(start..end)),
             WantPiece(first, sent) => self.on_want_history(peer, Want::Piece(first, sent)),
             WantIndex(carrier, digest) => self.on_want_history(peer, Want::Index(carrier, digest)),

@@ -15,7 +15,7 @@ use super::{
     Storage,
     recovery::{AMNESIA, OWN_ROOM_BYTES, Record, SNAPSHOT, load_snapshot, save_snapshot},
 };
-use crate::{Error, Limits, chain::Chain, host::Host};
+use crate::{Error, Limits, chain::Chain, host::Host, upgrade::disk::HANDOVER};
 
 /// The log is pruned this many times in a stretch.
 const PRUNINGS: u64 = 8;
@@ -110,7 +110,7 @@ impl Storage {
         self.checkpoints.borrowed.is_none()
     }
 
-    /// Prunes the log, and returns the write of a snapshot if one is due. One that would end amnesia is due at once.
+    /// Prunes the log, and returns the write of a snapshot if one is due. One that would end amnesia, or replace a handover, is due at once.
     pub fn checkpoint_if_due(
         &mut self,
         chain: &mut Chain,
@@ -121,7 +121,8 @@ impl Storage {
         let Checkpoints { latest, interval_bytes, owed, saving, .. } = self.checkpoints;
         let start = self.log.end();
         let cured = self.amnesia && is_past_lost_votes;
-        let is_due = owed || cured || start.bytes_since(latest) >= interval_bytes;
+        let has_handover = self.aftercare.has_handover();
+        let is_due = owed || cured || has_handover || start.bytes_since(latest) >= interval_bytes;
         if saving || self.is_marking || !is_due {
             return None;
         }
@@ -150,6 +151,9 @@ impl Storage {
             logged.await;
             recorded.await;
             disk.replace(SNAPSHOT, snapshot).await?;
+            if has_handover {
+                disk.remove(HANDOVER).await?;
+            }
             if cured {
                 disk.remove(AMNESIA).await?;
             }
@@ -162,6 +166,7 @@ impl Storage {
         self.checkpoints.saving = false;
         self.checkpoints.borrowed.take_if(|borrowed| *borrowed <= height);
         self.amnesia &= !cured;
+        self.aftercare.forget_handover();
     }
 
     fn prune_log(&mut self, chain: &mut Chain) {

@@ -41,6 +41,7 @@ use crate::{
     chain::{Chain, Finalized},
     consensus::engine::Journal,
     host::Host,
+    upgrade::Aftercare,
 };
 
 pub(crate) struct Storage {
@@ -52,6 +53,7 @@ pub(crate) struct Storage {
     history: History,
     checkpoints: Checkpoints,
     shipper: Shipper,
+    aftercare: Aftercare,
     /// Whether this replica knows that it may have forgotten votes.
     amnesia: bool,
     /// Whether the mark of amnesia is on its way to the disk.
@@ -100,8 +102,16 @@ impl Storage {
         if !is_marked {
             recovery::mark_format(&disk).await?;
         }
-        let Recovered { chain, log, writer, sections, checkpoint, amnesia, is_snapshot_unread } =
-            recovery::recover(replayed, network, limits, &disk, &history).await?;
+        let Recovered {
+            chain,
+            log,
+            writer,
+            sections,
+            checkpoint,
+            amnesia,
+            is_snapshot_unread,
+            aftercare,
+        } = recovery::recover(replayed, limits, &disk, &history).await?;
         let mark = mark.filter(|mark| !amnesia && mark.is_reached_by(&chain));
         let marker = Marker::new(marker, clock.clone(), log.clone());
         let journal = Journal::new(log.clone(), marker.clone(), sections);
@@ -122,6 +132,7 @@ impl Storage {
             history,
             checkpoints,
             shipper,
+            aftercare,
             amnesia,
             is_marking: false,
         };
@@ -145,6 +156,10 @@ impl Storage {
         &self.history
     }
 
+    pub fn aftercare(&self) -> &Aftercare {
+        &self.aftercare
+    }
+
     /// How the history is doing. After a jump no replay would reach the newest blocks, so something
     /// is missing until a snapshot has been saved.
     pub fn health(&self) -> Health {
@@ -154,7 +169,7 @@ impl Storage {
 
     /// Keeps a final block's decisions and entries.
     pub fn record(&self, finalized: Finalized) {
-        recovery::record(&self.history, finalized);
+        recovery::record(&self.history, finalized.into_proved());
     }
 
     /// Whether this replica knows that it may have forgotten votes.

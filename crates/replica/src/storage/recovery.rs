@@ -2,11 +2,12 @@
 //!
 //! | File | Holds | If it is lost |
 //! |---|---|---|
-//! | `format-1` | Nothing. It is the [mark](format::MARK) of the other files' format | Written again |
-//! | `identity` | The shard's [signing id](Network::signing_id) and the replica's id | Written again, unless the log or the history is another's |
+//! | `format-2` | Nothing. It is the [mark](format::MARK) of the other files' format | Written again |
+//! | `identity` | The shard's [signing id](Network::signing_id) in this format, and the replica's id | Written again, unless the log or the history is another's |
 //! | `log*` | [`Record`]s: blocks, certificates, and the engine's journal | Amnesia |
 //! | `snapshot` | A certified header, and the state after it | Fetched from peers, or read again if it could not be |
 //! | `history*` | The newest segments of history | Read from the archive, or refilled from peers |
+//! | `handover`, `ending` | What [the upgrade](crate::upgrade) has left | The state is fetched from peers |
 //! | `amnesia` | Nothing. It says that votes may have been forgotten | |
 
 use std::{sync::Arc, time::Duration};
@@ -28,8 +29,9 @@ use tallyport_store::{Disk, Fingerprint, Log, LogConfig, Position, Replay, Store
 
 use crate::{
     Error, Limits,
-    chain::{Chain, Finalized, Notarization},
+    chain::{Chain, Finalized, Notarization, Proved},
     consensus::engine::{Journal, Sections},
+    upgrade::Aftercare,
 };
 
 /// What this replica once held in memory is never too large to load. Whoever else can write to its
@@ -43,7 +45,10 @@ pub(crate) const AMNESIA: &str = "amnesia";
 /// Tells a damaged identity from a foreign one.
 const IDENTITY_DOMAIN: Domain = Domain::new("tallyport data folder");
 
-/// What the log holds.
+/// Makes a disk of format 2 another's, to a program that knows only format 1.
+const OWNER_DOMAIN: Domain = Domain::new("tallyport data folder 2");
+
+/// What the log holds. Format 1's records differ only in their blocks, and an upgraded log begins with those.
 #[derive(BorshSerialize, BorshDeserializeBounded)]
 pub(crate) enum Record {
     /// A block that this replica may vote for, or that a quorum has.
@@ -60,15 +65,19 @@ pub(crate) enum Record {
     Owner(Identity),
 }
 
+/// The first byte of a [`Record::Block`], and of a [`Record::Landmark`].
+pub(crate) const BLOCK: u8 = 0;
+const LANDMARK: u8 = 3;
+
 impl Record {
     pub fn append_to(&self, log: &Log) -> Position {
         with_encoding(self, |bytes| log.append(bytes))
     }
 
-    /// The height of an encoded [`Self::Block`], without decoding its inputs.
-    fn block_height(bytes: &[u8]) -> Option<u64> {
-        let header: Header = decode_first(&mut bytes.strip_prefix(&[0])?).ok()?;
-        Some(header.height)
+    /// The header of the block in an encoded record of either format, without decoding its inputs.
+    pub fn header(bytes: &[u8]) -> Option<Header> {
+        let [BLOCK | LANDMARK, block @ ..] = bytes else { return None };
+        decode_first(&mut &*block).ok()
     }
 }
 
@@ -84,6 +93,7 @@ pub(crate) struct Recovered {
     /// Whether it knows that it may have forgotten votes.
     pub amnesia: bool,
     pub is_snapshot_unread: bool,
+    pub aftercare: Aftercare,
 }
 
 /// Prepares the disk of a replica whose key has never signed a vote. On a disk that is merely
@@ -92,7 +102,7 @@ pub async fn format(disk: Arc<dyn Disk>, limits: &Limits) -> Result<(), StoreErr
     Log::create(disk, log_config(limits)).await.map(drop)
 }
 
-fn log_config(limits: &Limits) -> LogConfig {
+pub(crate) fn log_config(limits: &Limits) -> LogConfig {
     LogConfig { segment_bytes: limits.log_segment_bytes, ..LogConfig::default() }
 }
 
@@ -116,15 +126,28 @@ pub(crate) struct Identity(Digest, ReplicaId);
 
 impl Identity {
     pub fn of(network: &Network, me: ReplicaId) -> Self {
+        Self(OWNER_DOMAIN.hash(&Self::of_format_1(network, me).0), me)
+    }
+
+    pub fn of_format_1(network: &Network, me: ReplicaId) -> Self {
         Self(network.signing_id(me.shard, u64::MAX), me)
+    }
+
+    /// Whom a disk's `identity` file names, if anyone.
+    pub async fn read(disk: &dyn Disk, clock: &dyn Clock) -> Result<Option<Self>, Error> {
+        let found: Option<(Self, Digest)> =
+            read_replaceable(disk, clock, IDENTITY).await?.and_then(|bytes| decode(&bytes).ok());
+        Ok(found.filter(|(identity, seal)| IDENTITY_DOMAIN.hash(identity) == *seal).map(|it| it.0))
+    }
+
+    pub async fn write(self, disk: &dyn Disk) -> Result<(), Error> {
+        Ok(disk.replace(IDENTITY, encode(&(self, IDENTITY_DOMAIN.hash(&self))).into()).await?)
     }
 
     /// Refuses a disk whose `identity` file names another. Returns whether it names anyone.
     pub async fn check(self, disk: &dyn Disk, clock: &dyn Clock) -> Result<bool, Error> {
-        let found: Option<(Self, Digest)> =
-            read_replaceable(disk, clock, IDENTITY).await?.and_then(|bytes| decode(&bytes).ok());
-        match found.filter(|(identity, seal)| IDENTITY_DOMAIN.hash(identity) == *seal) {
-            Some((found, _)) if found != self => Err(Error::ForeignData),
+        match Self::read(disk, clock).await? {
+            Some(found) if found != self => Err(Error::ForeignData),
             found => Ok(found.is_some()),
         }
     }
@@ -134,7 +157,7 @@ impl Identity {
         if history.has_foreign_blocks().await {
             return Err(Error::ForeignData);
         }
-        Ok(disk.replace(IDENTITY, encode(&(self, IDENTITY_DOMAIN.hash(&self))).into()).await?)
+        self.write(disk).await
     }
 }
 
@@ -160,39 +183,51 @@ pub(crate) async fn open_history(
     .await
 }
 
-/// Makes a log that has been replayed ready for more, or else begins a new one.
+/// Goes on from a replay, with a log that is ready for more.
 pub(crate) async fn recover(
-    Replayed { mut chain, mut sections, mut checkpoint, rest, is_snapshot_unread }: Replayed,
-    network: &Arc<Network>,
+    Replayed { mut chain, mut sections, mut checkpoint, rest, is_snapshot_unread, aftercare }: Replayed,
     limits: &Limits,
     disk: &Arc<dyn Disk>,
     history: &History,
 ) -> Result<Recovered, Error> {
     let mut amnesia = disk.read(AMNESIA).await?.is_some();
-    let intact = match rest {
-        Some(rest) => rest.finish().await?,
-        None => None,
-    };
-    let (log, writer) = match intact {
-        Some((log, writer)) => {
-            checkpoint.get_or_insert(log.end());
-            (log, writer)
-        }
-        None => {
-            tracing::warn!(
-                "the log is missing or damaged; not voting until the shard has moved on"
-            );
-            // The mark comes first, or a crash here would leave a new log that looks complete.
-            disk.replace(AMNESIA, Bytes::new()).await?;
-            // What could be replayed is about to be in no log.
-            history.flush().await?;
-            (amnesia, checkpoint, sections) = (true, None, Sections::new());
-            chain =
-                Chain::new(network.clone(), chain.ledger().clone(), chain.certificate().cloned());
-            Log::create(disk.clone(), log_config(limits)).await?
-        }
-    };
-    Ok(Recovered { chain, log, writer, sections, checkpoint, amnesia, is_snapshot_unread })
+    let (log, writer, is_intact) = reopen_log(rest, limits, disk, history).await?;
+    if is_intact {
+        checkpoint.get_or_insert(log.end());
+    } else {
+        (amnesia, checkpoint, sections, chain) = (true, None, Sections::new(), chain.without_log());
+    }
+    Ok(Recovered {
+        chain,
+        log,
+        writer,
+        sections,
+        checkpoint,
+        amnesia,
+        is_snapshot_unread,
+        aftercare,
+    })
+}
+
+/// Makes a log that has been replayed ready for more, or else marks amnesia and begins a new one. Says whether it was intact.
+pub(crate) async fn reopen_log(
+    rest: Option<Replay>,
+    limits: &Limits,
+    disk: &Arc<dyn Disk>,
+    history: &History,
+) -> Result<(Log, Writer, bool), Error> {
+    if let Some(rest) = rest
+        && let Some((log, writer)) = rest.finish().await?
+    {
+        return Ok((log, writer, true));
+    }
+    tracing::warn!("the log is missing or damaged; not voting until the shard has moved on");
+    // The mark comes first, or a crash here would leave a new log that looks complete.
+    disk.replace(AMNESIA, Bytes::new()).await?;
+    // What could be replayed is about to be in no log.
+    history.flush().await?;
+    let (log, writer) = Log::create(disk.clone(), log_config(limits)).await?;
+    Ok((log, writer, false))
 }
 
 /// What a disk's snapshot and log lead to.
@@ -204,6 +239,7 @@ pub(crate) struct Replayed {
     /// The log, if there is one, read as far as it goes.
     rest: Option<Replay>,
     is_snapshot_unread: bool,
+    aftercare: Aftercare,
 }
 
 impl Replayed {
@@ -237,16 +273,21 @@ pub(crate) async fn replay(
 ) -> Result<Replayed, Error> {
     let saved = history.read_replaceable(SNAPSHOT).await?;
     let is_snapshot_unread = saved.as_ref().is_some_and(Bytes::is_empty);
+    let saved = saved.filter(|bytes| !is_of_format_1(bytes));
     let saved = saved.map(|bytes| load_snapshot(network, me.shard, &bytes, OWN_ROOM_BYTES, rng));
     if matches!(saved, Some(None)) {
         tracing::warn!("the snapshot is damaged; the state will be fetched from peers");
     }
+    let aftercare = Aftercare::open(disk, history).await?;
     let mut chain = match saved.flatten() {
         Some((ledger, certificate)) => Chain::new(network.clone(), ledger, Some(certificate)),
-        None => {
-            let ledger = Ledger::genesis(network.clone(), me.shard, opening.as_ref())?;
-            Chain::new(network.clone(), ledger, None)
-        }
+        None => match aftercare.term_start(network, me.shard, opening.as_ref(), rng)? {
+            Some(start) => Chain::begin_term(network.clone(), start),
+            None => {
+                let ledger = Ledger::genesis(network.clone(), me.shard, opening.as_ref())?;
+                Chain::new(network.clone(), ledger, None)
+            }
+        },
     };
 
     let (mut sections, mut checkpoint) = (Sections::new(), None);
@@ -256,7 +297,8 @@ pub(crate) async fn replay(
         let saved_height = chain.tip().height;
         while let Some((position, bytes)) = replay.next().await? {
             // Most of the log is blocks that the snapshot covers, and that are kept only for peers.
-            if Record::block_height(&bytes).is_some_and(|height| height <= saved_height) {
+            let is_covered = |header: &Header| bytes[0] == BLOCK && header.height <= saved_height;
+            if Record::header(&bytes).is_some_and(|it| is_covered(&it) || it.format() == 1) {
                 continue;
             }
             match decode_within(&bytes, OWN_ROOM_BYTES).map_err(|_| Error::ForeignData)? {
@@ -267,10 +309,11 @@ pub(crate) async fn replay(
                 Record::Final { view, block, certificate } => {
                     chain.add_certificate(view, block, certificate);
                     let finalized = chain.finalize(None).unwrap_or_default();
-                    finalized.into_iter().for_each(|block| record(history, block));
-                    Journal::trim(&mut sections, chain.tip().view);
+                    record(history, finalized.into_iter().flat_map(Finalized::into_proved));
+                    Journal::trim(&mut sections, chain.floor_view());
                 }
                 Record::Owner(owner) if owner == Identity::of(network, me) => {}
+                Record::Owner(owner) if owner == Identity::of_format_1(network, me) => {}
                 Record::Owner(_) => return Err(Error::ForeignData),
                 Record::Journal(changed) => sections.extend(changed),
                 Record::Landmark(block, certificate) => chain.restore_landmark(block, certificate),
@@ -278,18 +321,23 @@ pub(crate) async fn replay(
             }
         }
     }
-    Ok(Replayed { chain, sections, checkpoint, rest, is_snapshot_unread })
+    Journal::trim(&mut sections, chain.floor_view());
+    Ok(Replayed { chain, sections, checkpoint, rest, is_snapshot_unread, aftercare })
 }
 
-/// Keeps a final block's decisions and entries.
-pub(crate) fn record(history: &History, finalized: Finalized) {
-    let decided = finalized.decided.map(|(decisions, finality)| decisions.with_finality(finality));
-    history.record(finalized.filing, decided);
+/// Keeps final blocks' decisions and entries.
+pub(crate) fn record(history: &History, blocks: impl IntoIterator<Item = Proved>) {
+    blocks.into_iter().for_each(|(filing, decided)| history.record(filing, decided));
 }
 
 /// The contents of the `snapshot` file.
 pub(crate) fn save_snapshot(certified: &Certified, ledger: &Ledger) -> Bytes {
     ledger.snapshot_after(certified).into()
+}
+
+/// Whether a snapshot file is of format 1, by its header.
+pub(crate) fn is_of_format_1(mut snapshot: &[u8]) -> bool {
+    decode_first(&mut snapshot).is_ok_and(|it: Header| it.format() == 1)
 }
 
 /// Checks the file as it would a peer's snapshot, with so much memory for the state.

@@ -126,7 +126,7 @@ pub(crate) enum Sequel {
 
 impl Synchronizer {
     pub fn heard_custody(&mut self, chain: &Chain, peer: u8, custody: Custody) {
-        if custody.from_segment <= chain.ledger().catalog().open_segment() {
+        if custody.from_segment <= chain.unproved_segment() {
             let vouched = &mut self.downloads.vouched[usize::from(peer)];
             *vouched = custody.until_decision.max(*vouched);
         }
@@ -151,7 +151,7 @@ impl Synchronizer {
 
     /// The question for a peer that has yet to vouch for the blocks that a jump would drop.
     pub fn ask_for_custody(&self, chain: &Chain, peer: u8) -> Option<Envelope> {
-        let vouched = self.downloads.vouched[usize::from(peer)].max(chain.tip().decided);
+        let vouched = self.downloads.vouched[usize::from(peer)].max(chain.proved_decisions());
         let wanted = self.is_fetching().then(|| chain.at_risk())?;
         (wanted.until_decision > vouched)
             .then(|| Envelope::to_peer(peer, PeerMessage::WantCustody(wanted)))
@@ -245,8 +245,8 @@ impl Synchronizer {
         let at_risk = chain.logged_decisions().min(header.decided);
         let guarantors = self.downloads.vouched.iter().filter(|&&until| at_risk <= until).count();
         let is_passed = chain.logged_height() <= self.downloads.passed;
-        if at_risk > chain.tip().decided && guarantors <= FAULTS && !is_passed {
-            self.downloads.refuse(chain.tip().decided..at_risk, host.clock.elapsed());
+        if at_risk > chain.proved_decisions() && guarantors <= FAULTS && !is_passed {
+            self.downloads.refuse(chain.proved_decisions()..at_risk, host.clock.elapsed());
             // The peer has not failed, so it keeps its turn in this round.
             self.downloads.current.remove(&peer);
             return Some(Sequel::Nothing);

@@ -1,7 +1,13 @@
 //! The two loops that change the log's files. One writes sectors. The other keeps a segment ready
 //! ahead of it and prunes behind it, so that a sync waits for neither.
 
-use std::{convert::Infallible, iter, mem, time::Duration};
+use std::{
+    convert::Infallible,
+    future::pending,
+    iter, mem,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -38,16 +44,35 @@ impl Writer {
     /// Runs until the disk fails. After that no sync resolves: what a failed write left on the
     /// disk is unknown, so the only safe way on is to replay.
     pub async fn run(self) -> StoreError {
-        tokio::select! {
-            biased;
-            Err(error) = self.write_batches() => error,
-            Err(error) = self.keep_segments() => error,
-        }
+        let Err(error) = self.run_beside(pending::<Infallible>()).await;
+        error
     }
 
-    async fn write_batches(&self) -> Result<Infallible, StoreError> {
+    /// Runs until `work` is done, and then ends every write that is due or under way. So the same
+    /// process can open the log again.
+    pub async fn run_beside<T>(self, work: impl Future<Output = T>) -> Result<T, StoreError> {
+        let (has_worked, has_written) = (AtomicBool::new(false), AtomicBool::new(false));
+        let writing = async {
+            self.write_batches(&has_worked).await?;
+            has_written.store(true, Relaxed);
+            self.upkeep_due.notify_one();
+            Ok(())
+        };
+        let working = async {
+            let output = work.await;
+            has_worked.store(true, Relaxed);
+            self.log.0.write_due.notify_one();
+            Ok(output)
+        };
+        Ok(tokio::try_join!(biased; writing, self.keep_segments(&has_written), working)?.2)
+    }
+
+    async fn write_batches(&self, may_end: &AtomicBool) -> Result<(), StoreError> {
         loop {
             while !self.log.state().write_is_due(&self.log.0.config) {
+                if may_end.load(Relaxed) {
+                    return Ok(());
+                }
                 self.log.0.write_due.notified().await;
             }
             let (first, batch, unwanted) = {
@@ -80,10 +105,13 @@ impl Writer {
         Ok(())
     }
 
-    async fn keep_segments(&self) -> Result<Infallible, StoreError> {
+    async fn keep_segments(&self, may_end: &AtomicBool) -> Result<(), StoreError> {
         let disk = &*self.log.0.disk;
         loop {
             while !self.log.state().upkeep_is_due() {
+                if may_end.load(Relaxed) {
+                    return Ok(());
+                }
                 self.upkeep_due.notified().await;
             }
             let (mut layout, prunable, end) = {

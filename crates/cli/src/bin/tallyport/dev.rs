@@ -72,6 +72,7 @@ pub async fn run(args: Args, matches: &ArgMatches, format: Format) -> Result<Ans
     } else {
         (create(&args, matches).await?, "created", "Created")
     };
+    tallyport::upgrade::ensure_upgraded(&folder).await?;
     let local = LocalNetwork::start(&env::current_exe()?, &folder)?;
     let is_usual = first_port(folder.network()) == Some(USUAL_PORT);
     let gateways = Gateways::start(&folder, &args.gateways, is_usual).await?;

@@ -32,6 +32,7 @@ mod session;
 mod statement;
 mod status;
 mod supervise;
+mod upgrade;
 mod verify;
 mod version;
 mod web;
@@ -100,6 +101,8 @@ enum Command {
     Deploy(deploy::Command),
     /// Run this machine's replicas, and start again any that ends
     Supervise(supervise::Args),
+    /// Prepare a stopped folder that an earlier release wrote
+    Upgrade(upgrade::Args),
     /// Run one replica
     Replica(replica::Args),
     /// Print a script that makes a shell complete these commands
@@ -148,6 +151,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Console(args) => block_on(console::run(args, format)),
         Command::Deploy(command) => deploy::run(command, matches, format),
         Command::Supervise(args) => block_on(supervise::run(args, format)),
+        Command::Upgrade(args) => block_on(upgrade::run(args)),
         Command::Replica(args) => replica::run(&args),
         Command::Completions(args) => completions::run(&args, Cli::command()),
     }

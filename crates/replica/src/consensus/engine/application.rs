@@ -13,7 +13,7 @@ use commonware_utils::channel::oneshot;
 use futures::channel::mpsc;
 use tallyport_protocol::{Certificate, Digest, Vote, VoteKind};
 
-use super::scheme::{Label, Payload, Scheme, payload};
+use super::scheme::{Label, Payload, Scheme, is_genesis, payload};
 use crate::chain::Notarization;
 
 /// A question or a report from the engine. A question may wait as long as it must, and lapses when
@@ -34,7 +34,7 @@ pub(crate) enum Call {
     /// This view is over.
     Passed { view: u64 },
     /// This block is final, and so are its ancestors.
-    Finalized { view: u64, block: Digest, certificate: Box<Certificate> },
+    Finalized { view: u64, parent_view: u64, block: Digest, certificate: Box<Certificate> },
 }
 
 /// Which of a view's three votes.
@@ -170,8 +170,10 @@ impl Reporter for Application {
                 block: Digest(it.proposal.payload.0),
                 certificate: it.certificate.0,
             }))),
+            Activity::Finalization(it) if is_genesis(it.view().get()) => {}
             Activity::Finalization(finalization) => self.tell(Call::Finalized {
                 view: finalization.view().get(),
+                parent_view: finalization.proposal.parent.get(),
                 block: Digest(finalization.proposal.payload.0),
                 certificate: Box::new(finalization.certificate.0),
             }),

@@ -23,7 +23,7 @@ use tallyport_protocol::{FAULTS, REPLICAS, ReplicaId};
 
 use super::{
     Call, Journal, QUEUE,
-    scheme::{Label, index, label, read_certificate, read_vote},
+    scheme::{Label, index, is_genesis, label, read_certificate, read_vote},
 };
 use crate::messages::{Channel, PeerMessage, Post};
 
@@ -43,6 +43,7 @@ pub(super) struct Sender {
     pub channel: Channel,
     pub me: ReplicaId,
     pub post: Post,
+    pub wrap: fn(Channel, Vec<u8>) -> PeerMessage,
     pub journal: Journal,
     pub calls: mpsc::UnboundedSender<Call>,
 }
@@ -71,7 +72,7 @@ impl CheckedSender for Addressed<'_> {
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
-        let Self(Sender { channel, me, post, journal, calls }, mut indices) = self;
+        let Self(Sender { channel, me, post, wrap, journal, calls }, mut indices) = self;
         let bytes = message.into().coalesce().as_ref().to_vec();
         match channel {
             Channel::Votes => {
@@ -81,14 +82,16 @@ impl CheckedSender for Addressed<'_> {
             }
             Channel::Certificates => {
                 let (view, phase) = read_certificate(&bytes).expect("the engine wrote it");
-                _ = calls.unbounded_send(Call::Certificate { view, phase, bytes });
+                if !is_genesis(view) {
+                    _ = calls.unbounded_send(Call::Certificate { view, phase, bytes });
+                }
             }
             Channel::Resolver => {
                 if let (Some(&QUESTION), &[asked]) = (bytes.get(ID_BYTES), &indices[..]) {
                     let next = (1..REPLICAS as u8).map(|step| (asked + step) % REPLICAS as u8);
                     indices.extend(next.filter(|&peer| peer != me.index).take(FAULTS));
                 }
-                post.to_peers(indices, &PeerMessage::Engine(*channel, bytes));
+                post.to_peers(indices, &wrap(*channel, bytes));
             }
         }
         Unreliable::new(Feedback::Ok)

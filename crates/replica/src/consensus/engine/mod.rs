@@ -14,7 +14,7 @@ mod time;
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use commonware_consensus::{
-    simplex::{self, Floor, ForwardPolicy, SkipPolicy},
+    simplex::{self, ForwardPolicy, SkipPolicy},
     types::{Epoch, ViewDelta},
 };
 use commonware_parallel::Sequential;
@@ -22,7 +22,7 @@ use commonware_runtime::buffer::paged::CacheRef;
 use commonware_utils::{NZU16, NZUsize, NonZeroDuration};
 use futures::{FutureExt, channel::mpsc, future::BoxFuture};
 use tallyport_net::Clock;
-use tallyport_protocol::{Certificate, Header, Network, ReplicaId};
+use tallyport_protocol::{Network, ReplicaId};
 
 pub use self::scheme::{read_vote, write_vote};
 use self::{
@@ -40,19 +40,23 @@ pub(crate) use self::{
 };
 use crate::{
     Signer,
-    messages::{Channel, Post},
+    chain::Floor,
+    messages::{Channel, PeerMessage, Post},
 };
 
 /// How many messages may wait in each of the engine's queues.
 const QUEUE: NonZeroUsize = NZUsize!(256);
 
 /// What the engine is started with.
+#[derive(Clone)]
 pub(crate) struct Setup {
     pub network: Arc<Network>,
     pub me: ReplicaId,
     pub signer: Arc<dyn Signer>,
     pub clock: Arc<dyn Clock>,
     pub post: Post,
+    /// Makes a message of the bytes that it sends by itself.
+    pub wrap: fn(Channel, Vec<u8>) -> PeerMessage,
     pub journal: Journal,
     pub calls: mpsc::UnboundedSender<Call>,
     pub seed: [u8; 32],
@@ -66,22 +70,18 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
-    /// Starts an engine that never votes at or below the view of `floor`, a final header with its
-    /// certificate, or genesis. It runs while the returned future is polled.
-    pub fn start(
-        setup: Setup,
-        floor: &Header,
-        certificate: Option<&Certificate>,
-    ) -> (Self, BoxFuture<'static, ()>) {
-        let Setup { network, me, signer, clock, post, journal, calls, seed } = setup;
+    /// Starts an engine that never votes at or below the view of `floor`. It runs while the returned future is polled.
+    pub fn start(setup: Setup, floor: Floor) -> (Self, BoxFuture<'static, ()>) {
+        let Setup { network, me, signer, clock, post, wrap, journal, calls, seed } = setup;
         let retry = Duration::from_millis(network.timing().leader_timeout_ms.into());
         let time = Time::new(clock.clone());
         let (context, tasks) = Context::new(time.clone(), journal.clone(), seed);
         let (inbound, receivers) = Inbound::new(clock);
         let application = Application::new(calls.clone());
-        let sender = Sender { channel: Channel::Votes, me, post, journal: journal.clone(), calls };
+        let sender =
+            Sender { channel: Channel::Votes, me, post, wrap, journal: journal.clone(), calls };
         let config = simplex::Config {
-            scheme: Scheme::new(network, me, signer, journal.clone()),
+            scheme: Scheme::new(network, me, signer, journal.clone(), &floor),
             elector: Rotation(me.shard),
             blocker: inbound.blocker(),
             automaton: application.clone(),
@@ -91,11 +91,8 @@ impl Engine {
             strategy: Sequential,
             partition: "votes".to_owned(),
             mailbox_size: QUEUE,
-            epoch: Epoch::new(floor.epoch.into()),
-            floor: match certificate {
-                Some(certificate) => Floor::Finalized(scheme::finalization(floor, certificate)),
-                None => Floor::Genesis(scheme::payload(floor.digest())),
-            },
+            epoch: Epoch::new(0),
+            floor: scheme::floor(&floor),
             replay_buffer: NZUsize!(4096),
             write_buffer: NZUsize!(2048),
             // With its checksum, such a page has 256 bytes.

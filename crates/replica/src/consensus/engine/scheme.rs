@@ -2,6 +2,9 @@
 //!
 //! The engine signs the protocol's own [`Vote`], so its finalization *is* a [`Certificate`], and
 //! nobody outside this module needs the engine in order to check one.
+//!
+//! The engine knows no genesis but at view 0. So it is given that of a later term as a finalization
+//! without signatures, which is true by definition and never leaves this module.
 
 use std::{
     fmt,
@@ -28,11 +31,14 @@ use commonware_utils::{N3f1, Participant, iter::NonEmpty, ordered::Set, sync::Mu
 use rand::CryptoRng;
 use tallyport_protocol::{
     Certificate, Digest, Header, Network, PublicKey, QUORUM, REPLICAS, ReplicaId, ShardId,
-    Signature, SignatureBatch, Vote, VoteKind, leaders,
+    Signature, SignatureBatch, Vote, VoteKind, leaders, term,
 };
 
 use super::{Journal, Phase};
-use crate::{Signer, chain::Notarization};
+use crate::{
+    Signer,
+    chain::{Floor, Notarization},
+};
 
 /// A block's digest. To the engine it is 32 opaque bytes, whatever this type's name says.
 pub(super) type Payload = commonware_cryptography::sha256::Digest;
@@ -89,6 +95,8 @@ struct Keys {
     me: ReplicaId,
     signer: Arc<dyn Signer>,
     journal: Journal,
+    /// The term's genesis, if the engine starts from that.
+    genesis: Option<Vote>,
     /// Our latest two votes, which most certificates have and none needs checked.
     signed: Mutex<[Option<(Vote, Signature)>; 2]>,
 }
@@ -99,8 +107,15 @@ impl Scheme {
         me: ReplicaId,
         signer: Arc<dyn Signer>,
         journal: Journal,
+        floor: &Floor,
     ) -> Self {
-        Self(Arc::new(Keys { network, me, signer, journal, signed: Mutex::default() }))
+        let genesis = match *floor {
+            Floor::Genesis { view: view @ 1.., block } => {
+                Some(vote(me.shard, Subject::Finalize { proposal: &genesis(view, block) }))
+            }
+            _ => None,
+        };
+        Self(Arc::new(Keys { network, me, signer, journal, genesis, signed: Mutex::default() }))
     }
 
     fn all_signed<D: AnyDigest>(
@@ -142,6 +157,9 @@ impl certificate::Verifier for Scheme {
     ) -> bool {
         let Keys { network, me, signed, .. } = &*self.0;
         let (vote, mut batch) = (vote(me.shard, subject), SignatureBatch::default());
+        if Some(vote) == self.0.genesis {
+            return true;
+        }
         let is_formed = certificate.check(network, &vote, &mut batch).is_ok();
         let own = signed.lock().into_iter().flatten().find(|(own, _)| *own == vote);
         if let Some(((_, signature), entry)) = own.zip(network.replica(*me)) {
@@ -175,7 +193,7 @@ impl certificate::Scheme for Scheme {
     }
 
     fn sign<D: AnyDigest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
-        let Keys { network, me, signer, journal, signed } = &*self.0;
+        let Keys { network, me, signer, journal, signed, .. } = &*self.0;
         journal.vote_signed();
         let vote = vote(me.shard, subject);
         let (signature, mut signed) = (signer.sign(network, &vote), signed.lock());
@@ -272,10 +290,28 @@ impl elector::Elector<Scheme> for Rotation {
     }
 }
 
-pub(super) fn finalization(
-    header: &Header,
-    certificate: &Certificate,
-) -> Finalization<Scheme, Payload> {
+pub(super) fn floor(floor: &Floor) -> commonware_consensus::simplex::Floor<Scheme, Payload> {
+    use commonware_consensus::simplex::Floor::{Finalized, Genesis};
+    match *floor {
+        Floor::Genesis { view: 0, block } => Genesis(payload(block)),
+        Floor::Genesis { view, block } => {
+            let nobody = Certificate { signers: 0, signatures: [Signature([0; 64]); QUORUM] };
+            Finalized(Finalization { proposal: genesis(view, block), certificate: Quorum(nobody) })
+        }
+        Floor::Final(ref it) => Finalized(finalization(&it.header, &it.certificate)),
+    }
+}
+
+/// Whether this is a term's first view, in which nobody votes.
+pub(super) fn is_genesis(view: u64) -> bool {
+    term::start_of(view) == view
+}
+
+fn genesis(view: u64, block: Digest) -> Proposal<Payload> {
+    Proposal::new(Round::new(Epoch::new(0), View::new(view)), View::new(view - 1), payload(block))
+}
+
+fn finalization(header: &Header, certificate: &Certificate) -> Finalization<Scheme, Payload> {
     let proposal = proposal(&header.finalize_vote(), header.parent_view, header.digest());
     Finalization { proposal, certificate: Quorum(certificate.clone()) }
 }

@@ -5,6 +5,8 @@
 //!
 //! A later snapshot is a jump, after which no replay reaches the blocks in the disk's own log. So
 //! their history is synced first. For those that the log does not call final, it comes from the store.
+//!
+//! A state of format 1 goes on the disk as it is, and the replica then [ends that format](crate::upgrade) with its peers.
 
 use std::sync::Arc;
 
@@ -15,12 +17,11 @@ use tallyport_net::Clock;
 use tallyport_protocol::{Certified, OpeningBalances, ReplicaId, format};
 use tallyport_store::Disk;
 
-use super::Backup;
+use super::{Backup, replaying::AnyChain};
 use crate::{
     Error, Limits,
-    storage::recovery::{
-        self, AMNESIA, IDENTITY, Identity, OWN_ROOM_BYTES, SNAPSHOT, load_snapshot, save_snapshot,
-    },
+    storage::recovery::{self, AMNESIA, IDENTITY, Identity, OWN_ROOM_BYTES, SNAPSHOT},
+    upgrade::disk::{self as old, DUE, HANDOVER},
 };
 
 /// Why a replica is given a backup.
@@ -59,7 +60,7 @@ impl Installer {
     pub(crate) async fn if_fit(self) -> Result<Self, Error> {
         recovery::check_format(&self.disk).await?;
         let is_used = |(name, _): &(String, u64)| {
-            name != IDENTITY && name != format::MARK && !name.starts_with("original")
+            ![IDENTITY, format::MARK, DUE].contains(&name.as_str()) && !name.starts_with("original")
         };
         if self.purpose == Purpose::Resume && self.disk.list().await?.iter().any(is_used) {
             return Err(Error::NotEmpty(self.me));
@@ -75,28 +76,32 @@ impl Installer {
         if backup.shard() != me.shard {
             return Err(Error::ForeignData);
         }
+        let is_due = old::is_due(network, me, limits, disk, &**clock).await?;
         let identity = Identity::of(network, me);
         let is_named = identity.check(disk, &**clock).await?;
         let (history, _) = recovery::open_history(archive, me, limits, disk, clock, rng).await?;
-        let replayed =
-            recovery::replay(network, me, opening, limits, (disk, None), &history, rng).await?;
+        let (logged_view, mut own) = if is_due {
+            let replayed =
+                old::replay(network, me, opening.as_ref(), limits, disk, &history, rng).await?;
+            (replayed.logged_view(), AnyChain::Old(replayed.chain.into()))
+        } else {
+            let replayed =
+                recovery::replay(network, me, opening, limits, (disk, None), &history, rng).await?;
+            (replayed.logged_view(), AnyChain::Present(replayed.into_chain().into()))
+        };
         if !is_named {
             identity.claim(disk, &history).await?;
         }
         recovery::mark_format(disk).await?;
-        let (logged_view, mut own) = (replayed.logged_view(), replayed.into_chain());
         let Certified { header: base, certificate } =
             backup.base(network, rng).ok_or(Error::ForeignData)?;
-        if own.leads_to(base.digest()) {
-            own.add_certificate(base.view, base.digest(), certificate);
-            let blocks = own.finalize(None).unwrap_or_default();
-            blocks.into_iter().for_each(|block| recovery::record(&history, block));
-        }
-        let chain = backup.replay(network, rng, |block| recovery::record(&history, block));
+        recovery::record(&history, own.finalize(base.view, base.digest(), certificate));
+        let chain = backup.replay(network, rng, |block| recovery::record(&history, [block]));
         let chain = chain.ok_or(Error::ForeignData)?;
-        history.follow(chain.ledger().catalog());
-        let at_risk = own.tip().decided..own.logged_decisions().min(base.decided);
-        if !at_risk.is_empty() && !history.take_custody(chain.ledger().catalog(), at_risk).await {
+        let (catalog, unproved) = (chain.ledger().catalog().clone(), own.unproved_decisions());
+        history.follow(&catalog);
+        let at_risk = unproved.start..unproved.end.min(base.decided);
+        if !at_risk.is_empty() && !history.take_custody(&catalog, at_risk).await {
             return Err(history.last_failure().map_or(Error::WouldLoseHistory(me), Error::Archive));
         }
         history.flush().await?;
@@ -109,10 +114,16 @@ impl Installer {
         }
         let saved = history.read_replaceable(SNAPSHOT).await?;
         let saved =
-            saved.and_then(|bytes| load_snapshot(network, me.shard, &bytes, OWN_ROOM_BYTES, rng));
-        if saved.is_none_or(|(ledger, _)| ledger.header().height < certified.header.height) {
-            disk.replace(SNAPSHOT, save_snapshot(&certified, chain.ledger())).await?;
+            saved.and_then(|it| AnyChain::load(network, me.shard, &it, OWN_ROOM_BYTES, rng));
+        if saved.is_some_and(|saved| saved.tip().height >= certified.header.height) {
+            return Ok(());
         }
+        match chain {
+            AnyChain::Old(_) if old::has(disk, HANDOVER).await? => return Ok(()),
+            AnyChain::Old(_) => old::mark_due(disk).await?,
+            AnyChain::Present(_) => old::mark_done(disk).await?,
+        }
+        disk.replace(SNAPSHOT, chain.snapshot().expect("it has a certificate")).await?;
         Ok(())
     }
 

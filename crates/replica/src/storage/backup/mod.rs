@@ -5,7 +5,7 @@
 //! | `snapshot-MARK-HEIGHT` | A certified header and the state after it, like the `snapshot` file |
 //! | `blocks-FIRST-MARK-LAST` | A *shipment*: consecutive blocks, of which the last has a certificate |
 //! | `head` | How far the shipments reach, so that replicas which share a store keep one copy |
-//! | `format-1` | Nothing. It is the [mark](format::MARK) of their format |
+//! | `format-2` | Nothing. It is the [mark](format::MARK) of the latest format among them. Each header names its own |
 //!
 //! [`shipping`] writes them, a few seconds behind the shard. [`rebuilding`] reads them, believes
 //! only what a certificate proves, and executes the blocks again. [`looking`] finds only how far they go.
@@ -18,6 +18,7 @@
 mod installing;
 mod looking;
 mod rebuilding;
+mod replaying;
 mod scrubbing;
 mod shipping;
 

@@ -7,7 +7,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -15,17 +14,18 @@ use rand::CryptoRng;
 use tallyport_archive::{Archive, StoreFailure};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Block, Certificate, Certified, Header, Network, ShardId, decode, decode_first, encode_large,
+    Certificate, Certified, Header, Network, ShardId, decode, decode_first, encode_large,
 };
-use tallyport_store::{MAX_RECORD_BYTES, Position};
+use tallyport_store::MAX_RECORD_BYTES;
 
-use super::{Head, Object};
-use crate::{
-    chain::{Chain, Finalized},
-    storage::recovery::{Record, load_snapshot},
+use super::{
+    Head, Object,
+    replaying::{AnyBlock, AnyChain},
 };
+use crate::{chain::Proved, storage::recovery::is_of_format_1};
 
-const MAGIC: &[u8] = b"tallyport backup 1\n";
+/// A file's first line, if its snapshot is of format 1, and if it is of format 2.
+const FIRST_LINES: [&[u8]; 2] = [b"tallyport backup 1\n", b"tallyport backup 2\n"];
 
 /// A snapshot and shipments, none of which is believed until it is replayed.
 #[derive(BorshSerialize, BorshDeserializeBounded)]
@@ -38,7 +38,7 @@ pub struct Backup {
 
 /// The furthest state that some stores prove.
 pub struct Rebuilt {
-    /// The state.
+    /// The state. One of format 1 has been converted.
     pub ledger: Ledger,
     /// What leads to it.
     pub backup: Backup,
@@ -78,16 +78,16 @@ impl Findings {
             // Only what is proved stays in memory, and only once, under however many names it is.
             if let Object::Snapshot { .. } = object {
                 let state = load_state(network, shard, &bytes, rng);
-                let header = state.map(|(ledger, _)| ledger.header().clone());
+                let header = state.map(|chain| chain.tip().clone());
                 snapshots.extend(header.as_ref().map(|header| (header.height, (bytes, archive))));
                 findings.note(header, object.name(archive));
             } else {
                 let blocks = unpack(&bytes, network, shard, rng).unwrap_or_default();
                 let ends = blocks.first().zip(blocks.last());
                 let heights =
-                    ends.map(|(first, last)| (first.0.header.height, last.0.header.height));
+                    ends.map(|(first, last)| (first.0.header().height, last.0.header().height));
                 shipments.extend(heights.map(|heights| (heights, Vec::from(bytes))));
-                findings.note(blocks.last().map(|it| it.0.header.clone()), object.name(archive));
+                findings.note(blocks.last().map(|it| it.0.header().clone()), object.name(archive));
             }
         }
         for (height, (snapshot, archive)) in snapshots {
@@ -97,14 +97,14 @@ impl Findings {
                 continue;
             }
             let state = load_state(network, shard, &snapshot, rng);
-            let (ledger, certificate) = state.expect("it was loaded before");
-            let begun = ledger.catalog().summaries().rfind(|it| !it.decisions.is_empty());
+            let mut chain = state.expect("it was loaded before");
+            let catalog = chain.ledger().catalog().clone();
+            let begun = catalog.summaries().rfind(|it| !it.decisions.is_empty());
             let first_segment = begun.map_or(0, |summary| summary.segments.end);
-            let mut chain = Chain::new(network.clone(), ledger, Some(certificate));
             let mut useful = Vec::from_iter(shipments.values().cloned());
             useful.retain(|bytes| advance(&mut chain, network, bytes, rng, drop));
             let backup = Backup { shard, snapshot: snapshot.into(), shipments: useful };
-            let ledger = chain.ledger().clone();
+            let ledger = chain.ledger();
             findings.rebuilt = Some(Rebuilt { ledger, backup, first_segment });
         }
         Ok(findings)
@@ -132,17 +132,17 @@ impl Backup {
 
     /// The bytes of a file that carries it to the shard's operators.
     pub fn to_file(&self) -> Vec<u8> {
-        [MAGIC, &encode_large(self)].concat()
+        [FIRST_LINES[usize::from(!is_of_format_1(&self.snapshot))], &encode_large(self)].concat()
     }
 
     /// Parses such a file.
     pub fn from_file(bytes: &[u8]) -> Option<Self> {
-        decode(bytes.strip_prefix(MAGIC)?).ok()
+        decode(FIRST_LINES.iter().find_map(|line| bytes.strip_prefix(*line))?).ok()
     }
 
     /// The state that it leads to, unless some of it proves nothing.
     pub fn state(&self, network: &Arc<Network>, rng: &mut impl CryptoRng) -> Option<Ledger> {
-        Some(self.replay(network, rng, drop)?.ledger().clone())
+        Some(self.replay(network, rng, drop)?.ledger())
     }
 
     /// The block of its snapshot. It has the history only of those that follow.
@@ -153,14 +153,13 @@ impl Backup {
     }
 
     /// Checks the snapshot, and checks and executes each block.
-    pub(crate) fn replay(
+    pub(super) fn replay(
         &self,
         network: &Arc<Network>,
         rng: &mut impl CryptoRng,
-        mut on_final: impl FnMut(Finalized),
-    ) -> Option<Chain> {
-        let (ledger, certificate) = load_state(network, self.shard, &self.snapshot, rng)?;
-        let mut chain = Chain::new(network.clone(), ledger, Some(certificate));
+        mut on_final: impl FnMut(Proved),
+    ) -> Option<AnyChain> {
+        let mut chain = load_state(network, self.shard, &self.snapshot, rng)?;
         let mut shipments = self.shipments.iter();
         let is_whole = shipments.all(|it| advance(&mut chain, network, it, rng, &mut on_final));
         is_whole.then_some(chain)
@@ -169,23 +168,18 @@ impl Backup {
 
 /// Executes those of a shipment's blocks that follow the tip, and returns whether there were any.
 fn advance(
-    chain: &mut Chain,
+    chain: &mut AnyChain,
     network: &Network,
     shipment: &[u8],
     rng: &mut impl CryptoRng,
-    mut on_final: impl FnMut(Finalized),
+    mut on_final: impl FnMut(Proved),
 ) -> bool {
     let Header { shard, height, .. } = *chain.tip();
     for (block, certificate) in unpack(shipment, network, shard, rng).unwrap_or_default() {
-        let (view, digest) = (block.header.view, block.header.digest());
-        // This chain has no log, and never reads one.
-        chain.add_bare(block, Some(Position::default()), Duration::ZERO);
-        match certificate {
-            Some(certificate) if chain.leads_to(digest) => {
-                chain.add_certificate(view, digest, certificate);
-                chain.finalize(None).unwrap_or_default().into_iter().for_each(&mut on_final);
-            }
-            _ => {}
+        let (view, digest) = (block.header().view, block.header().digest());
+        chain.add(block);
+        if let Some(certificate) = certificate {
+            chain.finalize(view, digest, certificate).into_iter().for_each(&mut on_final);
         }
     }
     chain.tip().height > height
@@ -197,8 +191,8 @@ fn load_state(
     shard: ShardId,
     snapshot: &[u8],
     rng: &mut impl CryptoRng,
-) -> Option<(Ledger, Certificate)> {
-    load_snapshot(network, shard, snapshot, Ledger::ample_room(network, snapshot.len()), rng)
+) -> Option<AnyChain> {
+    AnyChain::load(network, shard, snapshot, Ledger::ample_room(network, snapshot.len()), rng)
 }
 
 /// The record and the certificate of each [block](super::Shipped) of a shipment, as far as it is well formed.
@@ -219,7 +213,7 @@ fn unpack(
     network: &Network,
     shard: ShardId,
     rng: &mut impl CryptoRng,
-) -> Option<Vec<(Arc<Block>, Option<Certificate>)>> {
+) -> Option<Vec<(AnyBlock, Option<Certificate>)>> {
     let (mut rest, mut last) = (shipment, None);
     for block in shipped(&mut rest) {
         let (mut record, certificate) = block?;
@@ -234,8 +228,7 @@ fn unpack(
     (is_final && rest.is_empty()).then_some(())?;
     let whole = |block: Option<(&[u8], _)>| {
         let (record, certificate) = block.filter(|(record, _)| record.len() <= MAX_RECORD_BYTES)?;
-        let Ok(Record::Block(block)) = decode(record) else { return None };
-        (block.header.inputs == block.inputs.digest()).then_some((block, certificate))
+        Some((AnyBlock::of_record(record)?, certificate))
     };
     shipped(&mut &shipment[..]).map(whole).collect()
 }

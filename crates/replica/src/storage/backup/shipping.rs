@@ -236,6 +236,8 @@ impl Turn {
         chain: &Chain,
         log: &Log,
     ) -> Self {
+        // No rebuild gets from a snapshot of format 1 to a block of format 2.
+        let head = head.filter(|head| head.latest.header.format() == latest.header.format());
         let after = head.as_ref().and_then(|head| chain.logged_after(head.latest.header.height));
         let blocks = Vec::from_iter(after.into_iter().flatten().cloned());
         let base = head.map(|head| head.base).filter(|_| naming.unsound.is_none());
