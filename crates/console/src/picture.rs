@@ -179,8 +179,8 @@ impl Shard {
             height: header.height,
             age_ms: now.time_ms.saturating_sub(header.time_ms),
             decided: header.decided,
-            spare_percent: header.grant.spare_percent,
-            behind: network.shards().filter(|&other| header.grant.is_behind(other)).collect(),
+            spare_percent: header.grant().spare_percent,
+            behind: network.shards().filter(|&other| header.grant().is_behind(other)).collect(),
             leader: leaders::leader(header.shard, header.view),
         });
         let clock = pulse.map(|pulse| pulse.ahead_ms);

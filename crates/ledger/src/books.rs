@@ -6,7 +6,7 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
     Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, MAX_LIFETIME_MS, Network,
-    Posting, REPLICAS, Rules, Salt, ShardId, Side, StreamHead, Ticket, allowance::Grant,
+    Posting, REPLICAS, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket, allowance::Grant,
     catalog::Catalog, merkle::Tree,
 };
 
@@ -164,7 +164,7 @@ impl Books {
         self.holds = holds;
     }
 
-    /// The tree under [`BookRoots::counts`].
+    /// The tree under [`Rest::counts`].
     pub fn counts(&self) -> Tree {
         BookRoots::tree_of_counts(
             &self.entry_counts,
@@ -177,10 +177,16 @@ impl Books {
 
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
-        let rest = (self.catalog.digest(), self.fullness_percent, self.standing.leases());
-        let working = WORKING.hash(&(self.working_digest(), rest, self.salt));
-        let counts = self.counts().root();
-        BookRoots { working, counts, extracts: self.extracts, signatures: self.signatures }
+        let others = (self.fullness_percent, self.standing.leases());
+        let rest = Rest {
+            clock_ms: self.timers.witnessed_ms(),
+            elapsed_ms: self.timers.elapsed_ms(),
+            signatures: self.signatures,
+            catalog: self.catalog.digest(),
+            counts: self.counts().root(),
+            working: WORKING.hash(&(self.working_digest(), others, self.salt)),
+        };
+        BookRoots { entries: self.extracts, rest }
     }
 
     /// See [`crate::Ledger::roots_without_history`].

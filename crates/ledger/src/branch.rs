@@ -147,7 +147,7 @@ impl<'a> Branch<'a> {
         let decisions = Decisions { list: decisions, tree, requests, entries, filing };
         let header = Header {
             shard: parent.shard,
-            epoch: parent.epoch,
+            zero: 0,
             height: parent.height + 1,
             view,
             parent_view: parent.view,
@@ -155,10 +155,10 @@ impl<'a> Branch<'a> {
             absent: leaders::absent(parent, view),
             beat_ms: leaders::beat_ms(parent, view, time_ms),
             decided: parent.decided + decisions.list.len() as u64,
-            grant: books.grant(network.rules()),
+            stamp: books.grant(network.rules()).stamp(parent.epoch()),
             parent: parent.digest(),
             inputs: inputs.digest(),
-            accounts: accounts.root(),
+            residents: accounts.root(),
             books: decisions.entries.roots.digest(),
             decisions: decisions.tree.root(),
             streams: heads.root(),

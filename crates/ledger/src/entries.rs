@@ -63,7 +63,7 @@ impl<'a> Daybook<'a> {
             }
         }
         let entries = BlockEntries::new(extracts, self.references, decisions, books.salt);
-        books.extracts = entries.roots.extracts;
+        books.extracts = entries.roots.entries;
         entries
     }
 }

@@ -27,7 +27,7 @@ use std::sync::Arc;
 use tallyport_protocol::{
     Account, AccountId, BalanceProof, BlockDecisions, BlockEntries, BookRoots, Certificate,
     Certified, CooperativeId, CountProof, Decision, Digest, Finality, Header, Message, Network,
-    OpeningBalances, ShardId, SignedRequest, Slice, StreamHead,
+    OpeningBalances, Rest, ShardId, SignedRequest, Slice, StreamHead,
     catalog::{Catalog, Filing},
     merkle::Tree,
 };
@@ -130,7 +130,7 @@ impl Ledger {
         let (roots, heads) = (books.roots(), books.heads());
         let header = Header {
             shard,
-            epoch: 0,
+            zero: 0,
             height: 0,
             view: 0,
             parent_view: 0,
@@ -138,10 +138,10 @@ impl Ledger {
             absent: 0,
             beat_ms: 0,
             decided: 0,
-            grant: books.grant(network.rules()),
+            stamp: books.grant(network.rules()).stamp(0),
             parent: network.id(),
             inputs: Digest::ZERO,
-            accounts: accounts.root(),
+            residents: accounts.root(),
             books: roots.digest(),
             decisions: Digest::ZERO,
             streams: heads.root(),
@@ -217,7 +217,9 @@ impl Ledger {
     /// Without standing votes it leaves the leases out, which then say only whether a preview is ignored.
     pub fn roots_without_history(&self) -> BookRoots {
         let working = self.books.digest_without_history(self.network.rules());
-        BookRoots { working, signatures: Digest::ZERO, ..self.roots }
+        let rest =
+            Rest { working, signatures: Digest::ZERO, catalog: Digest::ZERO, ..self.roots.rest };
+        BookRoots { rest, ..self.roots }
     }
 
     /// Where history has what, up to the latest final block.

@@ -85,7 +85,7 @@ impl Ledger {
             return Err(SnapshotError::Mismatch);
         }
         let (accounts, heads) = (Table::new(&network, registers, books.salt), books.heads());
-        if accounts.root() != header.accounts || heads.root() != header.streams {
+        if accounts.root() != header.residents || heads.root() != header.streams {
             return Err(SnapshotError::Mismatch);
         }
         let ids = ids.into_iter().zip(&books.ids).map(|(ids, tally)| ids.restore(tally));

@@ -2,7 +2,7 @@
 //!
 //! A cooperative's accounts lie in pages, under a tree of `member_limit / 8` leaves. The roots of
 //! those trees, in the order of the shard's residents, are the [blinded](crate::Salt) leaves under
-//! [`Header::accounts`](crate::Header::accounts). A member who never opened an account has a place
+//! [`Header::residents`](crate::Header::residents). A member who never opened an account has a place
 //! in a page all the same, so "no such account" is proved like any balance.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -111,12 +111,12 @@ impl BalanceProof {
     /// The state that this proves of `account`, once the caller has also verified `certified`.
     pub fn check(&self, network: &Network, account: AccountId) -> Result<Account, ProofError> {
         let header = &self.certified.header;
-        let then = network.at(header.epoch)?;
+        let then = network.at(header.epoch())?;
         let slot = then.slot(header.shard, account.cooperative).ok_or(ProofError::Shard)?;
         let limit = then.rules().member_limit;
         let place = Tree::blinded_position(slot) * u64::from(limit) + u64::from(account.member);
         let root = self.path.root(self.page.leaf(), place / PAGE_ACCOUNTS as u64);
-        if account.member >= limit || root != Some(header.accounts) {
+        if account.member >= limit || root != Some(header.residents) {
             return Err(ProofError::Path);
         }
         Ok(self.page.0[account.member as usize % PAGE_ACCOUNTS])

@@ -153,13 +153,13 @@ impl BlockDecisions {
         batch: &mut SignatureBatch,
     ) -> Result<(), ProofError> {
         let Self { finality, decisions, requests, entries } = self;
-        let then = network.at(finality.header().epoch)?;
+        let then = network.at(finality.header().epoch())?;
         let is_own = |decision: &&Decision| then.shard_of(decision.key.submitter) == Some(shard);
         let digests = Request::digests(network, requests.iter().map(|signed| &signed.request));
         let leads = self.tree().root() == finality.header().decisions
             && decisions.iter().filter(is_own).map(|decision| decision.request).eq(digests)
             && SignedRequest::digest_of_signatures(requests, entries.salt)
-                == entries.roots.signatures
+                == entries.roots.rest.signatures
             && requests.iter().all(|signed| signed.tags.is_none());
         if !leads {
             return Err(ProofError::Path);

@@ -16,12 +16,11 @@ use std::{collections::BTreeMap, ops::Range};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
-    AccountId, Amount, Certified, CooperativeId, Decision, Digest, Domain, EntryLink, Era,
-    Finality, Header, MAX_REFERENCE_BYTES, Network, ProofError, RequestKey, Salt, Side,
+    AccountId, Amount, BookRoots, Certified, CooperativeId, Decision, Digest, Domain, EntryLink,
+    Era, Finality, Header, MAX_REFERENCE_BYTES, Network, ProofError, RequestKey, Salt, Side,
     merkle::{Path, Tree},
 };
 
-const BOOKS: Domain = Domain::new("tallyport book roots");
 const COUNT: Domain = Domain::new("tallyport entry count");
 const EXTRACT: Domain = Domain::new("tallyport extract");
 
@@ -57,30 +56,8 @@ pub struct Entry {
     pub era: u64,
 }
 
-/// What [`Header::books`] is the digest of. Only proofs of entries carry these, which keeps
-/// them out of the headers that travel between shards.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
-pub struct BookRoots {
-    /// The digest of the undecided transfers, the remembered ids, the streams' counters and the
-    /// catalog.
-    pub working: Digest,
-    /// The root over how many entries each of the shard's residents has had, each with the era,
-    /// its [`Holds`] and what is [`Backdated`].
-    pub counts: Digest,
-    /// The root over this block's extracts.
-    pub extracts: Digest,
-    /// The digest of the [signatures](crate::SignedRequest::digest_of_signatures) on the requests
-    /// that this block decided as their home.
-    pub signatures: Digest,
-}
-
 impl BookRoots {
-    /// [`Header::books`].
-    pub fn digest(&self) -> Digest {
-        BOOKS.hash(self)
-    }
-
-    /// The tree under [`Self::counts`].
+    /// The tree under [`crate::Rest::counts`].
     pub fn tree_of_counts(
         counts: &[u64],
         era: Era,
@@ -129,7 +106,7 @@ pub struct CountProof {
     pub holds: Option<Holds>,
     /// Its debits for such ids that a search by date would miss, if there have ever been any.
     pub backdated: Option<Backdated>,
-    /// The path of those four to [`BookRoots::counts`].
+    /// The path of those four to [`crate::Rest::counts`].
     pub path: Path,
 }
 
@@ -137,11 +114,11 @@ impl CountProof {
     /// Checks that the count is this cooperative's. The caller must also verify `certified`.
     pub fn check(&self, network: &Network, cooperative: CooperativeId) -> Result<(), ProofError> {
         let header = &self.certified.header;
-        let then = network.at(header.epoch)?;
+        let then = network.at(header.epoch())?;
         let slot = then.slot(header.shard, cooperative).ok_or(ProofError::Shard)?;
         let leaf = COUNT.hash(&(self.count, self.era, self.holds, self.backdated));
         let root = self.path.root(leaf, Tree::blinded_position(slot));
-        let leads = root == Some(self.roots.counts) && self.roots.digest() == header.books;
+        let leads = root == Some(self.roots.rest.counts) && self.roots.digest() == header.books;
         if leads { Ok(()) } else { Err(ProofError::Path) }
     }
 }
@@ -176,7 +153,7 @@ pub struct Line<Text = String> {
     pub movement: Movement,
 }
 
-/// Consecutive entries that one block gave one cooperative: a leaf under [`BookRoots::extracts`].
+/// Consecutive entries that one block gave one cooperative: a leaf under [`BookRoots::entries`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Extract<Text = String> {
     /// Whose they are.
@@ -205,7 +182,7 @@ pub struct ExtractProof {
     pub extract: Extract,
     /// Its position in the block's tree.
     pub position: u32,
-    /// Its path to [`BookRoots::extracts`].
+    /// Its path to [`BookRoots::entries`].
     pub path: Path,
 }
 
@@ -214,8 +191,8 @@ impl ExtractProof {
     pub fn check(&self) -> Result<(), ProofError> {
         self.finality.check_chain()?;
         let root = self.path.root(EXTRACT.hash(&self.extract), self.position.into());
-        let leads = root == Some(self.roots.extracts)
-            && self.roots.digest() == self.finality.header().books;
+        let leads =
+            root == Some(self.roots.entries) && self.roots.digest() == self.finality.header().books;
         if leads { Ok(()) } else { Err(ProofError::Path) }
     }
 
@@ -295,7 +272,7 @@ impl BlockEntries {
     ) -> Self {
         let mut entries = Self { extracts, references, salt, ..Self::default() };
         entries.leaves = entries.hash(decisions).expect("each entry has its decision");
-        entries.roots.extracts = entries.tree().root();
+        entries.roots.entries = entries.tree().root();
         entries
     }
 
@@ -305,7 +282,7 @@ impl BlockEntries {
             (position as usize) < decisions.len() && reference.len() <= MAX_REFERENCE_BYTES
         };
         let leads = self.roots.digest() == header.books
-            && self.tree().root() == self.roots.extracts
+            && self.tree().root() == self.roots.entries
             && self.references.iter().all(is_bounded)
             && self.extracts.iter().all(|packed| packed.movements.len() <= Extract::MAX_LINES)
             && self.hash(decisions).as_ref() == Some(&self.leaves);

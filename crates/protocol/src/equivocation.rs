@@ -16,10 +16,13 @@ pub struct SignedVote {
 }
 
 impl SignedVote {
-    /// Whether this replica signed it, as a member of the shard and epoch that it names.
+    /// Whether this replica signed it, as a member of the shard in its view's term.
     #[must_use]
     pub fn is_by(&self, network: &Network, replica: ReplicaId) -> bool {
-        let then = network.at(self.vote.epoch).ok().filter(|_| replica.shard == self.vote.shard);
+        let then = network
+            .at(crate::term::epoch_of_view(self.vote.view))
+            .ok()
+            .filter(|_| replica.shard == self.vote.shard);
         let entry = then.and_then(|then| then.replica(replica));
         entry.is_some_and(|entry| entry.key.signed(&self.vote.digest(network), &self.signature))
     }
@@ -30,7 +33,7 @@ impl Vote {
     /// or finalize another that a quorum has notarized.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         use VoteKind::{Finalize, Notarize, Nullify};
-        (self.shard, self.epoch, self.view) == (other.shard, other.epoch, other.view)
+        (self.shard, self.zero, self.view) == (other.shard, other.zero, other.view)
             && match (self.kind, other.kind) {
                 (Notarize { .. }, Notarize { .. }) | (Finalize { .. }, Finalize { .. }) => {
                     self.kind != other.kind

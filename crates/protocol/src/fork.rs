@@ -20,7 +20,8 @@ impl Header {
             1 => high.parent != low.digest(),
             steps => {
                 let views_between = high.parent_view.saturating_sub(low.view);
-                high.decided < low.decided || (high.epoch == low.epoch && views_between < steps - 1)
+                high.decided < low.decided
+                    || (high.epoch() == low.epoch() && views_between < steps - 1)
             }
         }
     }

@@ -3,10 +3,7 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
-use crate::{
-    Digest, Directory, Domain, Network, QUORUM, ShardId, Signature, SignatureBatch,
-    allowance::Grant,
-};
+use crate::{Digest, Directory, Domain, Network, QUORUM, ShardId, Signature, SignatureBatch, term};
 
 const HEADER: Domain = Domain::new("tallyport header");
 const VOTE: Domain = Domain::new("tallyport vote");
@@ -17,8 +14,8 @@ const VOTE: Domain = Domain::new("tallyport vote");
 pub struct Header {
     /// Whose block this is.
     pub shard: ShardId,
-    /// The epoch whose [`Directory`] lists its signers, and the cooperatives that it speaks of.
-    pub epoch: u32,
+    /// Always 0, which a verifier of format 1 demands.
+    pub zero: u32,
     /// Blocks since genesis.
     pub height: u64,
     /// The consensus view in which it was proposed.
@@ -34,14 +31,14 @@ pub struct Header {
     pub beat_ms: u16,
     /// Decisions recorded in this block and all before it, so that a gap in history shows.
     pub decided: u64,
-    /// How much the shard allows its cooperatives to have outstanding.
-    pub grant: Grant,
+    /// Its [format](Self::format) and [epoch](Self::epoch).
+    pub stamp: Stamp,
     /// The parent's digest. Genesis has the network id here.
     pub parent: Digest,
     /// The digest of the block's [`crate::Inputs`].
     pub inputs: Digest,
     /// The root over every [`crate::Page`] of accounts.
-    pub accounts: Digest,
+    pub residents: Digest,
     /// The digest of the [`crate::BookRoots`]: the rest of the state, and this block's entries.
     pub books: Digest,
     /// The root over the [`crate::Decision`]s that this block recorded.
@@ -50,9 +47,45 @@ pub struct Header {
     pub streams: Digest,
 }
 
+/// The nine bytes of a header that name its format and epoch. Format 1 had other figures there, which
+/// began with a percentage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+pub struct Stamp {
+    format: u8,
+    epoch: u32,
+    pub(crate) spare: [u8; 4],
+}
+
+impl Stamp {
+    /// What is added to a format's number, so that it is no percentage.
+    const FORMAT_BASE: u8 = 128;
+
+    /// That of a block of the present format.
+    pub fn new(epoch: u32) -> Self {
+        Self { format: Self::FORMAT_BASE + 2, epoch, spare: [0; 4] }
+    }
+
+    /// That of a block of format 1, with the two figures that it had here.
+    pub fn of_format_1(percent: u8, bits: u64) -> Self {
+        assert!(percent <= 100, "{percent} is no percentage");
+        Self { format: percent, epoch: bits as u32, spare: ((bits >> 32) as u32).to_le_bytes() }
+    }
+}
+
 impl Header {
     /// The furthest that a block's time may be ahead of its child's date, and still be kept.
     pub const MAX_STANDSTILL_MS: u64 = 5_000;
+
+    /// The format of the block, and of all that its roots cover.
+    pub fn format(&self) -> u32 {
+        self.stamp.format.checked_sub(Stamp::FORMAT_BASE).map_or(1, u32::from)
+    }
+
+    /// How many amendments earlier blocks have executed. That epoch's [`Directory`] lists the
+    /// block's signers, and the cooperatives that it speaks of.
+    pub fn epoch(&self) -> u32 {
+        if self.stamp.format < Stamp::FORMAT_BASE { 0 } else { self.stamp.epoch }
+    }
 
     /// The time of a block whose leader's date is `date_ms`. It stays at the parent's while that is
     /// a little ahead, and steps back from one that no correct clock could have accepted.
@@ -85,7 +118,7 @@ impl Header {
     fn finalize(&self, block: Digest) -> Vote {
         Vote {
             shard: self.shard,
-            epoch: self.epoch.into(),
+            zero: self.zero.into(),
             view: self.view,
             kind: VoteKind::Finalize { parent_view: self.parent_view, block },
         }
@@ -97,8 +130,8 @@ impl Header {
 pub struct Vote {
     /// The voter's shard.
     pub shard: ShardId,
-    /// Its epoch.
-    pub epoch: u64,
+    /// Always 0, as in the header.
+    pub zero: u64,
     /// The view voted on.
     pub view: u64,
     /// What it says of that view.
@@ -171,25 +204,29 @@ impl Certificate {
         (0..8).filter(|index| self.signers & (1 << index) != 0).zip(&self.signatures)
     }
 
-    /// Checks the signers, and leaves their signatures on `vote` to `batch`.
+    /// Checks the signers by the [term] of the vote's view, and leaves their signatures to `batch`.
     pub fn check(
         &self,
         network: &Network,
         vote: &Vote,
         batch: &mut SignatureBatch,
     ) -> Result<(), ProofError> {
-        self.check_hashed(network, vote, vote.digest(network), batch)
+        let then = network.at(term::epoch_of_view(vote.view))?;
+        self.check_hashed(then, vote, vote.digest(network), batch)
     }
 
-    /// The same, given the vote's digest.
+    /// The same, given the signers' directory and the vote's digest.
     pub(crate) fn check_hashed(
         &self,
-        network: &Network,
+        directory: &Directory,
         vote: &Vote,
         digest: Digest,
         batch: &mut SignatureBatch,
     ) -> Result<(), ProofError> {
-        self.check_signers(network.at(vote.epoch)?, vote.shard, digest, batch)
+        if vote.zero != 0 {
+            return Err(ProofError::Epoch);
+        }
+        self.check_signers(directory, vote.shard, digest, batch)
     }
 
     /// Checks that the signers are a quorum of `shard`, and leaves their signatures on `digest` to `batch`.
@@ -231,7 +268,8 @@ impl Certified {
         if self.header.shard != shard {
             return Err(ProofError::Shard);
         }
-        self.certificate.check(network, &self.header.finalize_vote(), batch)
+        let (then, vote) = (network.at(self.header.epoch())?, self.header.finalize_vote());
+        self.certificate.check_hashed(then, &vote, vote.digest(network), batch)
     }
 
     /// The same, but leaves out the signatures that it shares with `known`, which is true. Two
@@ -245,7 +283,7 @@ impl Certified {
         let (shard, mut own) = (known.header.shard, SignatureBatch::default());
         self.check(network, shard, &mut own)?;
         let digest = known.header.finalize_vote().digest(network);
-        let then = network.at(known.header.epoch)?;
+        let then = network.at(known.header.epoch())?;
         for (index, signature) in known.certificate.signed() {
             let signer = then.replica(shard.replica(index)).ok_or(ProofError::Signers)?;
             own.concede(&signer.key, digest, signature);
@@ -291,7 +329,7 @@ impl Finality {
     pub fn check_chain(&self) -> Result<(), ProofError> {
         let children = self.ancestors.iter().skip(1).chain([&self.certified.header]);
         // Retired keys must not vouch for a block of a later epoch.
-        let leads = |(a, b): (&Header, &Header)| a.digest() == b.parent && a.epoch <= b.epoch;
+        let leads = |(a, b): (&Header, &Header)| a.digest() == b.parent && a.epoch() <= b.epoch();
         let linked = self.ancestors.iter().zip(children).all(leads);
         if linked { Ok(()) } else { Err(ProofError::Chain) }
     }

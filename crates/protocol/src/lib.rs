@@ -12,6 +12,7 @@ mod absence;
 mod account;
 pub mod allowance;
 mod block;
+mod books;
 pub mod catalog;
 mod decision;
 mod directory;
@@ -41,12 +42,14 @@ mod salt;
 mod standing;
 mod stream;
 mod tags;
+pub mod term;
 pub mod wire;
 mod work;
 
 pub use absence::Absence;
 pub use account::{Account, AccountStatus, BalanceProof, EntryLink, PAGE_ACCOUNTS, Page};
 pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
+pub use books::{BookRoots, Rest};
 pub use decision::{BlockDecisions, Decision, DecisionProof, Outcome, Reason};
 pub use directory::Directory;
 pub use encoding::{
@@ -54,15 +57,15 @@ pub use encoding::{
     with_encoding,
 };
 pub use entry::{
-    Backdated, BlockEntries, BookRoots, CountProof, Entry, Extract, ExtractProof, Holds, Line,
-    Movement, PackedExtract,
+    Backdated, BlockEntries, CountProof, Entry, Extract, ExtractProof, Holds, Line, Movement,
+    PackedExtract,
 };
 pub use equivocation::{Equivocation, EquivocationError, SignedVote};
 pub use few::Few;
 pub use fork::{Fork, ForkError};
 pub use genesis::Genesis;
 pub use hash::{Digest, Domain};
-pub use header::{Certificate, Certified, Finality, Header, ProofError, Vote, VoteKind};
+pub use header::{Certificate, Certified, Finality, Header, ProofError, Stamp, Vote, VoteKind};
 pub use ids::{
     AccountId, CooperativeId, Era, ParseError, ReplicaId, RequestId, RequestKey, ShardId,
 };

@@ -69,7 +69,7 @@ impl Receipt {
         rng: &mut impl CryptoRng,
     ) -> Result<Outcome, ReceiptError> {
         // No shard hears of a decision in an earlier epoch than home took it in.
-        let epochs = self.proofs.iter().map(|proof| proof.finality.header().epoch);
+        let epochs = self.proofs.iter().map(|proof| proof.finality.header().epoch());
         let then = network.at(epochs.min().unwrap_or(network.epoch()))?;
         let home = self.request.check(then)?;
         let outcome = self.claimed_outcome().ok_or(ReceiptError::Shards)?;

@@ -180,7 +180,8 @@ impl SliceProof {
                 return Err(ProofError::Signers);
             }
             if !keys.is_some_and(|keys| proof.is_tagged_by_quorum(&vote, &digest, keys)) {
-                proof.certified.certificate.check_hashed(network, &vote, digest, batch)?;
+                let then = network.at(proof.certified.header.epoch())?;
+                proof.certified.certificate.check_hashed(then, &vote, digest, batch)?;
             }
         }
         Ok(())
@@ -216,7 +217,9 @@ impl SliceProof {
         let is_true = |(index, tags): &&(u8, Tags)| {
             keys.is_by_replica(vote.shard.replica(*index), digest, tags)
         };
-        keys.are_of_epoch(vote.epoch) && self.tags.iter().filter(is_true).count() >= QUORUM
+        vote.zero == 0
+            && keys.are_of_epoch(self.certified.header.epoch())
+            && self.tags.iter().filter(is_true).count() >= QUORUM
     }
 }
 

@@ -100,8 +100,8 @@ impl TagKeys {
     }
 
     /// Whether these were agreed with the keys of that epoch.
-    pub(crate) fn are_of_epoch(&self, epoch: u64) -> bool {
-        u64::from(self.network.epoch()) == epoch
+    pub(crate) fn are_of_epoch(&self, epoch: u32) -> bool {
+        self.network.epoch() == epoch
     }
 
     /// Agrees the keys for a shard ahead of need.

@@ -134,7 +134,7 @@ impl Gathering {
         if decisions.len() as u64 == self.count && !piece.decisions.is_empty() {
             let tree = Decision::salted_tree(decisions, entries.salt);
             (tree.root() == finality.header().decisions).then_some(())?;
-            let then = network.at(finality.header().epoch).ok()?;
+            let then = network.at(finality.header().epoch()).ok()?;
             let own = decisions.iter().filter(|it| then.shard_of(it.key.submitter) == Some(shard));
             self.awaited = own.rev().map(|decision| decision.request).collect();
         }

@@ -346,8 +346,7 @@ impl BlockProof {
         batch: &mut SignatureBatch,
     ) -> Result<(), ProofError> {
         let Self { finality, roots, leaves, salt, .. } = self;
-        if roots.digest() != finality.header().books || salt.root(leaves.clone()) != roots.extracts
-        {
+        if roots.digest() != finality.header().books || salt.root(leaves.clone()) != roots.entries {
             return Err(ProofError::Path);
         }
         finality.check_chain()?;

@@ -103,7 +103,7 @@ impl Allowances {
     pub fn grant(&mut self, header: &Header) {
         let known = &mut self.grants[header.shard.index()];
         if known.0 < header.height
-            && mem::replace(known, (header.height, header.grant)).1 != header.grant
+            && mem::replace(known, (header.height, header.grant())).1 != header.grant()
         {
             self.eased.extend(self.lines.iter().map(|&(cooperative, _)| cooperative));
         }

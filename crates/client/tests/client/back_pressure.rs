@@ -167,7 +167,11 @@ async fn only_the_newest_certified_grant_sets_the_allowance_and_it_grows_back() 
         sent.len()
     };
     let (idle, full) = (Grant::default(), Grant { spare_percent: 0, behind: 0 });
-    let forged = |block: &mut Block| block.finality.certified.header.grant.spare_percent ^= 100;
+    let forged = |block: &mut Block| {
+        let header = &mut block.finality.certified.header;
+        header.stamp =
+            Grant { spare_percent: header.grant().spare_percent ^ 100, behind: 0 }.stamp(0);
+    };
     assert_eq!(allowed(idle, 1, forged).await, 80, "a new client has its share of the burst");
     assert_eq!(allowed(full, 5, |_| ()).await, 80, "neither a forgery nor a busy answer cut it");
     assert_eq!(allowed(idle, 4, |_| ()).await, 10, "a full shard grants only the reserve");

@@ -170,7 +170,7 @@ async fn an_accusation_is_returned_only_with_its_proof() {
     stage.script(move |replica, message| {
         let ToReplica::Status(serial) = message else { return None };
         let sign = |signer: usize, view, kind| {
-            let vote = Vote { shard: HOME, epoch: 0, view, kind };
+            let vote = Vote { shard: HOME, zero: 0, view, kind };
             let key = &shards.keyring.replicas[HOME.index() * REPLICAS + signer];
             SignedVote { vote, signature: key.sign(&vote.digest(&shards.network)) }
         };

@@ -80,7 +80,13 @@ impl Shards {
     ) -> Block {
         let tree = Decision::tree(decisions);
         let genesis = self.ledger(shard, 0).header().clone();
-        let header = Header { height, view: height, grant, decisions: tree.root(), ..genesis };
+        let header = Header {
+            height,
+            view: height,
+            stamp: grant.stamp(0),
+            decisions: tree.root(),
+            ..genesis
+        };
         let proofs = (0..decisions.len()).map(|place| DecisionProof::new(decisions, &tree, place));
         let finality = Finality { ancestors: Vec::new(), certified: self.certify(header) };
         Block { finality, proofs: proofs.collect() }

@@ -96,7 +96,7 @@ impl Liar {
             self.consider_rushing(header);
             if self.campaign.rushing_from.is_some() {
                 // Nobody waits for a block that is invalid.
-                header.accounts = Digest::ZERO;
+                header.residents = Digest::ZERO;
                 self.campaign.dud = Some(Header::clone(header));
             }
         }
@@ -244,7 +244,7 @@ impl Liar {
 }
 
 fn nullify(me: ReplicaId, view: u64) -> Vote {
-    Vote { shard: me.shard, epoch: 0, view, kind: VoteKind::Nullify }
+    Vote { shard: me.shard, zero: 0, view, kind: VoteKind::Nullify }
 }
 
 /// The engine's encoding of a quorum. It is that of a vote, with a set of signers in place of one.

@@ -115,7 +115,7 @@ impl Liar {
             let (shard, view) = (self.me.shard, self.voter.view + INFLATION);
             let (parent_view, block) = (view - 1, Digest(self.rng.random()));
             for kind in [VoteKind::Nullify, VoteKind::Finalize { parent_view, block }] {
-                self.send(pupil, &self.signed(&Vote { shard, epoch: 0, view, kind }));
+                self.send(pupil, &self.signed(&Vote { shard, zero: 0, view, kind }));
             }
         }
     }

@@ -254,7 +254,7 @@ impl Liar {
     }
 
     fn cast(&mut self, view: u64, kind: VoteKind) {
-        self.send_to_shard(&self.signed(&Vote { shard: self.me.shard, epoch: 0, view, kind }));
+        self.send_to_shard(&self.signed(&Vote { shard: self.me.shard, zero: 0, view, kind }));
     }
 
     /// Whether nobody gets this vote of the replica's. A leader's vote is what names its proposal.

@@ -281,14 +281,14 @@ impl Liar {
     fn falsify(&mut self, header: &mut Header) {
         let digest = Digest(self.rng.random());
         match self.rng.random_range(0..9) {
-            0 => header.accounts = digest,
+            0 => header.residents = digest,
             1 => header.books = digest,
             2 => header.decisions = digest,
             3 => header.streams = digest,
             4 => header.parent = digest,
             5 => header.height += 1,
             6 => header.decided += 1,
-            7 => header.epoch += 1,
+            7 => header.stamp = tallyport_protocol::Stamp::new(header.epoch() + 1),
             _ => header.absent = !header.absent,
         }
     }

@@ -175,7 +175,7 @@ impl Toll {
                 let outcomes = proofs.iter().map(|proof| proof.decision.outcome);
                 let committed = outcomes.filter(|&outcome| outcome == Outcome::Committed).count();
                 self.committed += committed;
-                if finality.header().grant.is_behind(OTHER) {
+                if finality.header().grant().is_behind(OTHER) {
                     self.filling += committed;
                 }
             }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, BookRoots, CooperativeId, DecisionProof, Digest, Inputs, PAGE_ACCOUNTS, Salt,
+    AccountId, BookRoots, CooperativeId, DecisionProof, Digest, Inputs, PAGE_ACCOUNTS, Rest, Salt,
     ShardId, SignatureBatch, Verified,
 };
 
@@ -43,8 +43,9 @@ fn shown(world: &World) -> BTreeSet<Digest> {
 
     let own_levels = (world.network.rules().member_limit as usize / PAGE_ACCOUNTS).ilog2() as usize;
     let paths = [&balance.path.0[own_levels..], &count.path.0, &extract.path.0, &decision.path.0];
-    let roots = [header.inputs, header.accounts, header.books, header.decisions, header.streams];
-    let BookRoots { working, counts, extracts, signatures } = count.roots;
+    let roots = [header.inputs, header.residents, header.books, header.decisions, header.streams];
+    let BookRoots { entries: extracts, rest: Rest { working, counts, signatures, .. } } =
+        count.roots;
     let books = [working, counts, extracts, signatures];
     let links = world.ledgers[HOME.index()].stream_heads().map(|head| head.link);
     paths.concat().into_iter().chain(roots).chain(books).chain(links).collect()

@@ -17,7 +17,7 @@ fn a_draft_that_loses_leaves_no_trace() {
     let loser = world.draft(HOME, &[], from_ref(&left), &[]).unwrap();
     let winner = world.draft(HOME, &[], from_ref(&right), &[]).unwrap();
     assert_eq!(world.ledgers[0].snapshot(), before);
-    assert_ne!(loser.header().accounts, winner.header().accounts);
+    assert_ne!(loser.header().residents, winner.header().residents);
 
     world.finalize(winner);
     world.play("expect 0:0 has 10");

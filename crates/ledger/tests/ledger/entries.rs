@@ -60,7 +60,7 @@ fn an_extract_with_an_entry_hidden_moved_changed_or_invented_is_refused() {
         |proof| proof.extract.lines[0].reference.clear(),
         |proof| proof.extract.first += 1,
         |proof| proof.extract.cooperative = CooperativeId(3),
-        |proof| proof.roots.working.0[0] ^= 1,
+        |proof| proof.roots.rest.working.0[0] ^= 1,
         |proof| proof.finality.ancestors.push(proof.finality.header().clone()),
     ];
     for (index, forge) in forgeries.iter().enumerate() {

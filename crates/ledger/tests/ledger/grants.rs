@@ -13,7 +13,7 @@ fn spare_after(views: impl Iterator<Item = u64>, figure: impl Fn(u8, u64) -> u8)
         let fullness_percent = figure(leaders::leader(HOME, view), view);
         let inputs = Inputs { fullness_percent, ..Inputs::default() };
         ledger.finalize(ledger.settled().execute(view, 0, Verified::vouched_by_quorum(&inputs)));
-        ledger.header().grant.spare_percent
+        ledger.header().grant().spare_percent
     };
     views.map(next).collect()
 }
@@ -39,7 +39,7 @@ fn three_full_blocks_after_a_stall_leave_the_grant_alone_and_a_fourth_does_not()
 fn a_shard_is_behind_from_a_second_of_silence_until_it_has_caught_up() {
     let mut world = World::new();
     let behind = |world: &World| {
-        let grant = world.tip(HOME).header.grant;
+        let grant = world.tip(HOME).header.grant();
         [1, 2].map(|shard| grant.is_behind(ShardId(shard)))
     };
     let request = world.signed("0:0=1 -> 1:0=1");

@@ -6,7 +6,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tallyport_protocol::{
     Amount, Cooperative, Manifest, Opening, Outcome, ProofError, Receipt, ReceiptError, SecretKey,
-    ShardId,
+    ShardId, Stamp,
 };
 
 use crate::mint::{Mint, crossing, local};
@@ -45,7 +45,7 @@ fn keys_count_only_in_their_own_epoch() {
     let second = first.next_epoch(|_| ());
     for (signer, claimed) in [(&first, 1), (&second, 0)] {
         let mut receipt = signer.commit(local());
-        signer.recertify(&mut receipt.proofs[0], |header| header.epoch = claimed);
+        signer.recertify(&mut receipt.proofs[0], |header| header.stamp = Stamp::new(claimed));
         assert_eq!(verdict(&second, &receipt), Err(ProofError::Signature));
     }
 }
@@ -56,7 +56,7 @@ fn retired_keys_cannot_make_a_later_epochs_block_final_through_a_descendant() {
     let second = first.next_epoch(|_| ());
     let mut receipt = second.commit(local());
     first.descend(&mut receipt.proofs[0]);
-    first.recertify(&mut receipt.proofs[0], |header| header.epoch = 0);
+    first.recertify(&mut receipt.proofs[0], |header| header.stamp = Stamp::new(0));
     assert_eq!(verdict(&second, &receipt), Err(ProofError::Chain));
 }
 

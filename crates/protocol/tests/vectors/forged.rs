@@ -225,7 +225,7 @@ fn add_signers(cases: &mut Cases, mint: &Mint) {
 }
 
 fn add_votes(cases: &mut Cases, mint: &Mint) {
-    let next_epoch = with_proof(mint, |proof| mint.recertify(proof, |header| header.epoch = 1));
+    let next_epoch = with_proof(mint, |proof| mint.recertify(proof, |header| header.zero = 1));
     cases.forged("a header of another epoch", "epoch", &next_epoch);
     let altered = with_proof(mint, |proof| proof.finality.certified.header.height += 1);
     cases.forged("a header changed after it was signed", "signature", &altered);
@@ -240,7 +240,7 @@ fn add_votes(cases: &mut Cases, mint: &Mint) {
     forge("the same keys' votes in another network", &|vote| {
         mint.with_manifest(|manifest| manifest.rules.id_lead_ms += 1).vote(&vote)
     });
-    forge("votes of another epoch", &|vote| mint.vote(&Vote { epoch: 1, ..vote }));
+    forge("votes of another epoch", &|vote| mint.vote(&Vote { zero: 1, ..vote }));
     forge("votes of another view", &|vote| mint.vote(&Vote { view: vote.view + 1, ..vote }));
     forge("a nullification", &|vote| mint.vote(&Vote { kind: VoteKind::Nullify, ..vote }));
     forge("a notarization", &|vote| {

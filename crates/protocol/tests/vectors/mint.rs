@@ -7,8 +7,8 @@ use rand_chacha::ChaCha8Rng;
 use tallyport_protocol::{
     Action, Amount, Certificate, Certified, CooperativeId, Decision, DecisionProof, Digest,
     Finality, Header, Keyring, Leg, Manifest, Network, Opening, Outcome, REPLICAS, Receipt,
-    Request, RequestId, Rules, SecretKey, ShardId, ShardProof, Timing, Transfer, Vote,
-    allowance::Grant, merkle::Tree,
+    Request, RequestId, Rules, SecretKey, ShardId, ShardProof, Stamp, Timing, Transfer, Vote,
+    merkle::Tree,
 };
 
 const TIME_MS: u64 = 1_800_000_000_000;
@@ -60,6 +60,14 @@ impl Mint {
         Self { network: Network::new(manifest).unwrap(), keyring: self.keyring.clone() }
     }
 
+    /// The vectors of epoch 0 are of format 1, and must verify for good.
+    fn stamp(&self) -> Stamp {
+        match self.network.epoch() {
+            0 => header(ShardId(0), Digest::ZERO).stamp,
+            epoch => Stamp::new(epoch),
+        }
+    }
+
     /// The same network in its next epoch, which has fresh keys for every replica, and these edits.
     pub fn next_epoch(&self, edit: impl FnOnce(&mut Manifest)) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(u64::from(self.network.epoch()) + 1_000);
@@ -94,8 +102,7 @@ impl Mint {
         let mut block = Vec::from_iter((0..count).map(|n| Decision { request: filler(n), ..of }));
         block[position] = of;
         let tree = Tree::new(block.iter().map(Decision::leaf));
-        let certified =
-            self.certify(Header { epoch: self.network.epoch(), ..header(shard, tree.root()) });
+        let certified = self.certify(Header { stamp: self.stamp(), ..header(shard, tree.root()) });
         let finality = Finality { ancestors: Vec::new(), certified };
         ShardProof { finality, decision: DecisionProof::new(&block, &tree, position) }
     }
@@ -141,7 +148,7 @@ impl Mint {
 fn header(shard: ShardId, decisions: Digest) -> Header {
     Header {
         shard,
-        epoch: 0,
+        zero: 0,
         height: 400 + u64::from(shard.0),
         view: 517,
         parent_view: 515,
@@ -149,10 +156,10 @@ fn header(shard: ShardId, decisions: Digest) -> Header {
         absent: 0b10_0100,
         beat_ms: 300,
         decided: 70_000,
-        grant: Grant { spare_percent: 80, behind: 0b100 },
+        stamp: Stamp::of_format_1(80, 0b100),
         parent: filler(0xa1),
         inputs: filler(0xa2),
-        accounts: filler(0xa3),
+        residents: filler(0xa3),
         books: filler(0xa4),
         decisions,
         streams: filler(0xa5),

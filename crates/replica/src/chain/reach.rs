@@ -38,9 +38,9 @@ pub struct Notarization {
 
 impl Notarization {
     /// What they have signed, if they are of this header's shard and epoch.
-    pub(crate) fn vote(&self, &Header { shard, epoch, .. }: &Header) -> Vote {
+    pub(crate) fn vote(&self, &Header { shard, zero, .. }: &Header) -> Vote {
         let kind = VoteKind::Notarize { parent_view: self.parent_view, block: self.block };
-        Vote { shard, epoch: epoch.into(), view: self.view, kind }
+        Vote { shard, zero: zero.into(), view: self.view, kind }
     }
 }
 

@@ -84,7 +84,7 @@ mod tests {
             Phase::Notarize => VoteKind::Notarize { parent_view, block },
             _ => VoteKind::Finalize { parent_view, block },
         };
-        let vote = Vote { shard: ShardId(6), epoch: 0, view: view.into(), kind };
+        let vote = Vote { shard: ShardId(6), zero: 0, view: view.into(), kind };
         let passed = gate.pass(peer, &vote, vec![view]);
         passed.into_iter().map(|(peer, bytes)| (peer, bytes[0])).collect()
     }

@@ -100,7 +100,7 @@ impl Consensus {
             (None, built) => self.ahead = (view, built),
             (Some(reply), Some(Built { block, weight, draft, unsent, kept })) => {
                 let (requests, room) = (block.inputs.requests.len(), cx.pacemaker.room());
-                tracing::debug!(view, beat_ms = block.header.beat_ms, weight, requests, room, spare = block.header.grant.spare_percent, pace = ?cx.pacemaker.pace(), "proposing");
+                tracing::debug!(view, beat_ms = block.header.beat_ms, weight, requests, room, spare = block.header.grant().spare_percent, pace = ?cx.pacemaker.pace(), "proposing");
                 let header = PeerMessage::Proposal(Box::new(block.header.clone()));
                 self.resending.keep(kept.map(|plan| (plan, block.header.clone())));
                 match unsent.map(PeerMessage::Plan) {

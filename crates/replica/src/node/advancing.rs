@@ -165,7 +165,12 @@ impl Node {
             self.chores.start_in_background(found.map(move |it| Ok(Done::Looked(look, it.into()))));
         }
         self.post.deliver(self.pacemaker.retell_clock(&*self.host.clock, now));
-        self.service.advise(&self.host, &self.post, self.chain.tip().grant, self.pacemaker.pace());
+        self.service.advise(
+            &self.host,
+            &self.post,
+            self.chain.tip().grant(),
+            self.pacemaker.pace(),
+        );
         self.admission.allow_for_waits(self.pacemaker.pace().wait_for_core());
         self.relay.allow_for_lag(self.pacemaker.pace().leeway());
         self.with_service(|service, cx| {

@@ -60,7 +60,7 @@ impl Follower {
     }
 
     fn hear_nullify(&mut self, peer: u8, view: u64) {
-        let vote = Vote { shard: SHARD, epoch: 0, view, kind: VoteKind::Nullify };
+        let vote = Vote { shard: SHARD, zero: 0, view, kind: VoteKind::Nullify };
         self.pacemaker.heard_vote(peer, &vote, PROGRESS.view, &self.chain, Duration::ZERO);
     }
 

@@ -45,7 +45,7 @@ pub(crate) enum Showing {
 /// Whether a header is of the shard as it is now. One from before a resume may still verify, and be of
 /// a branch that the resume has given up.
 pub(crate) fn is_current(Host { network, me, .. }: &Host, header: &Header) -> bool {
-    (header.shard, header.epoch) == (me.shard, network.epoch())
+    (header.shard, header.epoch()) == (me.shard, network.epoch())
         && network.resumes(me.shard).all(|resume| resume.view < header.view)
 }
 

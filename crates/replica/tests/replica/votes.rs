@@ -26,7 +26,7 @@ const SEND_TAKES: Duration = Duration::from_micros(100);
 async fn final_blocks(votes_per_ms: usize) -> usize {
     let mut shard = Shard::join(Stage::open(20, SEND_TAKES).await).await;
     let kind = VoteKind::Notarize { parent_view: 0, block: Digest::ZERO };
-    let vote = Vote { shard: ME.shard, epoch: 0, view: 1, kind };
+    let vote = Vote { shard: ME.shard, zero: 0, view: 1, kind };
     let forged = PeerMessage::Engine(Channel::Votes, write_vote(LIAR, &vote, Signature([1; 64])));
     let (events, frame) = (shard.stage.events.clone(), encode(&forged));
     tokio::spawn(async move {

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use crate::shard::Shard;
 
 async fn grant(shard: &Shard) -> Grant {
-    shard.status(0).await.tip.expect("it has a final block").header.grant
+    shard.status(0).await.tip.expect("it has a final block").header.grant()
 }
 
 #[tokio::test(start_paused = true)]

@@ -231,7 +231,7 @@ async fn no_other_kind_of_header_stops_a_shard() {
             one_twice,
             signed(network, keyring, header.clone(), Vote { kind, ..header.finalize_vote() }),
             certify(network, keyring, Header { shard: ShardId(1), ..header.clone() }),
-            certify(network, keyring, Header { epoch: 1, ..header.clone() }),
+            certify(network, keyring, Header { zero: 1, ..header.clone() }),
             certify(&other_network, keyring, header.clone()),
             Certified { header, certificate: own.certificate.clone() },
         ]);

@@ -162,7 +162,7 @@ impl Wires {
 }
 
 pub fn nullify(view: u64) -> Vote {
-    Vote { shard: SHARD, epoch: 0, view, kind: VoteKind::Nullify }
+    Vote { shard: SHARD, zero: 0, view, kind: VoteKind::Nullify }
 }
 
 /// The vote that a message carries, with its signature.

@@ -169,8 +169,9 @@ impl Wait {
         for (replica, due) in routes.proposers(now, now_ms, self.path.home).into_iter().flatten() {
             self.send_to(due, replica, routes);
         }
-        let is_slow =
-            |tip: &Header| tip.beat_ms >= SLOW_BEAT_MS && tip.grant.spare_percent >= AMPLE_PERCENT;
+        let is_slow = |tip: &Header| {
+            tip.beat_ms >= SLOW_BEAT_MS && tip.grant().spare_percent >= AMPLE_PERCENT
+        };
         if self.path.shards.len() > 1 && routes.tip(self.path.home).is_some_and(is_slow) {
             let mut ranked = routes.ranked(now, self.path.home).into_iter();
             if let Some(third) =

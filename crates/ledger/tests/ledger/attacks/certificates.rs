@@ -35,7 +35,7 @@ fn attack_10_a_certificate_has_too_few_repeated_or_foreign_signers() {
         (signed(0b1000_1111, [a, b, c, d, eighth]), ProofError::Signers),
         (world.certify(ShardId(2), &vote), ProofError::Signature),
         (same_keys.certify(HOME, &vote), ProofError::Signature),
-        (world.certify(HOME, &Vote { epoch: 1, ..vote }), ProofError::Signature),
+        (world.certify(HOME, &Vote { zero: 1, ..vote }), ProofError::Signature),
     ];
     for (certificate, error) in forgeries {
         let forged = Certified { header: header.clone(), certificate };
@@ -43,7 +43,7 @@ fn attack_10_a_certificate_has_too_few_repeated_or_foreign_signers() {
         assert_eq!(offer(&mut world, forged), Err(error.into()));
     }
 
-    let next_epoch = (Header { epoch: 1, ..header.clone() }, ProofError::Epoch);
+    let next_epoch = (Header { zero: 1, ..header.clone() }, ProofError::Epoch);
     for (header, error) in [next_epoch, (Header { shard: ShardId(2), ..header }, ProofError::Shard)]
     {
         let certificate = world.certify(header.shard, &header.finalize_vote());

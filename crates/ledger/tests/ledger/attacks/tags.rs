@@ -165,7 +165,7 @@ fn attack_24_true_tags_are_replayed_from_another_vote_shard_or_network() {
     }
 
     let header = slice.proof.certified.header.clone();
-    for header in [Header { epoch: 1, ..header.clone() }, Header { shard: ShardId(9), ..header }] {
+    for header in [Header { zero: 1, ..header.clone() }, Header { shard: ShardId(9), ..header }] {
         let mut slice = slice.clone();
         slice.proof.certified.header = header.clone();
         assert_eq!(slice_voters(&world, &slice, on(header.finalize_vote())), NOBODY);

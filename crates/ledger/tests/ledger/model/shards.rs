@@ -182,7 +182,7 @@ impl Shards {
         decided: Vec<(usize, Outcome)>,
     ) -> Arc<Shard> {
         let header = ledger.header();
-        let roots = [header.accounts, ledger.roots_without_history().digest(), header.streams];
+        let roots = [header.residents, ledger.roots_without_history().digest(), header.streams];
         let identity = (header.shard, roots, header.time_ms, decided.clone());
         if let Some(known) = self.states.get(&identity) {
             return known.clone();

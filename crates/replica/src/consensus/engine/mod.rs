@@ -91,7 +91,7 @@ impl Engine {
             strategy: Sequential,
             partition: "votes".to_owned(),
             mailbox_size: QUEUE,
-            epoch: Epoch::new(floor.epoch.into()),
+            epoch: Epoch::new(floor.zero.into()),
             floor: match certificate {
                 Some(certificate) => Floor::Finalized(scheme::finalization(floor, certificate)),
                 None => Floor::Genesis(scheme::payload(floor.digest())),

@@ -351,11 +351,11 @@ fn vote<D: AnyDigest>(shard: ShardId, subject: Subject<'_, D>) -> Vote {
             (proposal.round, VoteKind::Finalize { parent_view, block })
         }
     };
-    Vote { shard, epoch: round.epoch().get(), view: round.view().get(), kind }
+    Vote { shard, zero: round.epoch().get(), view: round.view().get(), kind }
 }
 
 fn round(vote: &Vote) -> Round {
-    Round::new(Epoch::new(vote.epoch), View::new(vote.view))
+    Round::new(Epoch::new(vote.zero), View::new(vote.view))
 }
 
 fn proposal(vote: &Vote, parent_view: u64, block: Digest) -> Proposal<Payload> {

@@ -83,7 +83,7 @@ impl Tables {
     pub fn add(&mut self, network: &Network, block: &BlockDecisions) -> Result<()> {
         let (header, only) = (block.finality.header(), self.only);
         let is_wanted = |cooperative| only.is_none_or(|only| only == cooperative);
-        let then = network.at(header.epoch)?;
+        let then = network.at(header.epoch())?;
         let is_own = |it: &&Decision| then.shard_of(it.key.submitter) == Some(header.shard);
         for (decision, signed) in block.decisions.iter().filter(is_own).zip(&block.requests) {
             if is_wanted(decision.key.submitter) {

@@ -1,0 +1,17 @@
+//! Terms: the runs of a shard's views, each under one set of keys and one format.
+//!
+//! No two terms share a view, so a vote's view says whose keys count for it. A network's first term
+//! begins at view 0.
+
+/// A term has 2^36 views, which is 136 years of blocks.
+const VIEW_BITS: u32 = 36;
+
+/// The first view of the term that begins `epoch`. In epoch 0 that is the one which follows format 1.
+pub fn first_view(epoch: u32) -> u64 {
+    (u64::from(epoch) + 1) << VIEW_BITS
+}
+
+/// The epoch in which the term of `view` began.
+pub fn epoch_of_view(view: u64) -> u32 {
+    ((view >> VIEW_BITS) as u32).saturating_sub(1)
+}
