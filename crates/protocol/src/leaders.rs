@@ -9,7 +9,7 @@
 //! tells a sender who proposes when. On one machine each shard has a slot of its own, so that they
 //! do not all want it at once. Over a distance they [share one](Timing::in_step).
 
-use crate::{Header, REPLICAS, ShardId, Timing};
+use crate::{Header, REPLICAS, ShardId, Timing, term};
 
 /// The index of the replica that leads `view`.
 pub fn leader(shard: ShardId, view: u64) -> u8 {
@@ -20,7 +20,7 @@ pub fn leader(shard: ShardId, view: u64) -> u8 {
 /// [`Header::absent`] for a child of `parent` in `view`.
 pub fn absent(parent: &Header, view: u64) -> u8 {
     let bit = |view| 1 << leader(parent.shard, view);
-    let skipped = (parent.view + 1..view).take(REPLICAS);
+    let skipped = (term::parent_view(parent, view) + 1..view).take(REPLICAS);
     skipped.fold(parent.absent, |absent, view| absent | bit(view)) & !bit(view)
 }
 

@@ -43,6 +43,7 @@ fn a_network_of_format_1_opens_whole() {
     scratch.run("verify commit.receipt").exits(0).says("proves a commit");
     scratch.run("verify abort.receipt").exits(1).says("proves an abort");
 
+    scratch.run("upgrade").exits(0).says("14 replicas");
     let dev = scratch.dev("");
     let gateways = BTreeMap::from([1, 2].map(|it| (it, Caller::spending(&scratch, it as u32))));
     let mut balances: BTreeMap<String, u64> =
@@ -83,7 +84,7 @@ fn a_network_of_format_1_opens_whole() {
     let logs = scratch.shell("grep -rE 'damaged|spoiled|another' tallyport-dev/logs").stdout;
     assert_eq!(logs, "", "{}", dev.output());
     for folder in ["replicas/1-6/data", "gateways/1/data", "client"] {
-        assert!(scratch.path(&format!("tallyport-dev/{folder}/format-1")).exists(), "{folder}");
+        assert!(scratch.path(&format!("tallyport-dev/{folder}/format-2")).exists(), "{folder}");
     }
 }
 
