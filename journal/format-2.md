@@ -237,7 +237,7 @@ A block whose amendment changes its own shard's keys or the format is the **last
 1. The only proposal that may follow a last block, or a repeat of it, is that block's digest again.
 2. The term is over when a quorum finalizes that digest, in any view.
 3. The next term is a new run of Simplex whose genesis is that block. Its first view is `(n + 1) × 2³⁶`, where `n` is the amendment's number, and no term uses another's views.
-   The engine counts from 0, so our scheme adds that offset, to the journal's names too, and signs the engine's view 0 as the last block's own.
+   [That much is built](../docs/protocol.md#terms): the last block counts as final in that view.
 
 So exactly one key counts for a seat in any view. A repeat's certificate never leaves the shard: the next term's first final block proves the last one and its ancestors.
 A retired replica goes on voting for repeats, and serving, until it has seen that block. A resume begins a term in the same way, at the block that the council names. Its first block is the one exception to the rule of epochs: it first executes
@@ -247,14 +247,7 @@ When the format changes, each shard converts its state after the last block. It 
 
 ## The upgrade
 
-`tallyport upgrade` converts one stopped folder, and keeps its votes and blocks. The shard then ends its format 1 as a term ends, with one difference: every block of format 1 counts as a last block.
-
-1. An upgraded replica goes on in the same run of Simplex, with the same journal. It rejoins by the rule of four peers, so until format 1 is over replicas pass each other its stored blocks and snapshots.
-   It votes only for a repeat of its parent, which needs no execution, and takes any notarized block as certified, since three correct replicas have it on disk.
-2. Format 1 is over when a quorum finalizes a **repeat**. That block extends every final one, even one whose certificate is on no disk.
-3. At least three correct replicas have that block and its ancestors on their own disks. They replay them with format 1's state machine, which is kept frozen for this alone, and convert the state.
-   The others download the converted state whose digest three replicas name, and refill their history as usual.
-4. Format 2 begins at view 2³⁶, in epoch 0.
+Built: see [docs/protocol.md](../docs/protocol.md#the-upgrade-from-format-1), and [what building it changed](a-term-ends-at-one-block.md#what-building-the-upgrade-changed).
 
 Until the first amendment states limits, a cooperative may have what it had, plus an equal part of the room that its shard had left. What was in flight arrives with no `payer`. History and receipts stay as they are.
 

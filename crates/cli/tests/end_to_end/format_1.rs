@@ -11,12 +11,12 @@ use std::{
 };
 
 use serde_json::Value;
-use tallyport::folder::read_manifest;
-use tallyport_protocol::Network;
+use tallyport::{folder::{NetworkFolder, read_manifest}, local::{LocalNetwork, StandIn}};
+use tallyport_protocol::{Network, ShardId};
 
 use crate::{
     gateway::caller::{Caller, alias},
-    harness::{Scratch, eventually},
+    harness::{BINARY, OPENING, Scratch, Turn, eventually, replica},
 };
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1");
@@ -86,6 +86,83 @@ fn a_network_of_format_1_opens_whole() {
     for folder in ["replicas/1-6/data", "gateways/1/data", "client"] {
         assert!(scratch.path(&format!("tallyport-dev/{folder}/format-2")).exists(), "{folder}");
     }
+}
+
+#[test]
+fn a_folder_is_refused_until_it_is_upgraded_and_is_upgraded_only_while_nothing_runs() {
+    let scratch = Scratch::new();
+    unpack(&scratch);
+    let files = || scratch.shell("find . -type f ! -name pid -printf '%p %s %T@\\n' | sort").stdout;
+    let before = files();
+    for command in ["dev", "supervise --dir tallyport-dev", "replica tallyport-dev/replicas/1-3", "archive seed 1-3"] {
+        scratch.run(command).exits(2).says("run `tallyport upgrade --dir");
+    }
+    for in_use in ["", "replicas/1-6/data", "gateways/2/data/requests/lock", "client/payrolls/wages.csv"] {
+        let lock = fs::File::open(scratch.path("tallyport-dev").join(in_use)).unwrap();
+        lock.lock().unwrap();
+        scratch.run("upgrade").exits(2).says("process");
+        lock.unlock().unwrap();
+    }
+    assert_eq!(files(), before);
+
+    let done = scratch.json("upgrade", 0);
+    assert_eq!(["replicas", "folders"].map(|it| done[it].as_array().unwrap().len()), [14, 5]);
+    let after = files();
+    scratch.run("upgrade").exits(0).says("needs no upgrade");
+    assert_eq!(files(), after);
+}
+
+#[test]
+fn shards_upgrade_at_different_moments_and_a_latecomer_can_be_seeded_in_either_format() {
+    let scratch = Scratch::new();
+    unpack(&scratch);
+    scratch.run("upgrade").exits(0);
+    scratch.shell("rm -r tallyport-dev/replicas/0-0/data").exits(0);
+    scratch.run("archive seed 0-0").exits(0);
+    let (_turn, folder) = (Turn::wait(), NetworkFolder::open(&scratch.path("tallyport-dev")).unwrap());
+    let late = Vec::from_iter(ShardId(0).replicas().chain(["1-5", "1-6"].map(replica)));
+    let absent = StandIn { program: "true".into(), arguments: Vec::new() };
+    let stand_ins = late.iter().map(|&id| (id, absent.clone())).collect();
+    let local = LocalNetwork::start_with(BINARY.as_ref(), &folder, stand_ins).unwrap();
+    eventually("shard 1 pays alone", || {
+        scratch.run("transfer --from 1:19=1.00 --to 3:19=1.00").code == Some(0)
+    });
+    let height = scratch.json("balance 1:19", 0)["height"].as_u64();
+    eventually("its backup is of format 2", || {
+        scratch.json("archive seed 1-5", 0)["height"].as_u64() >= height
+    });
+
+    local.replace_stand_ins(BTreeMap::new());
+    late.iter().for_each(|&id| local.restart(id).unwrap());
+    eventually("what was in flight arrives", || {
+        scratch.run("balance 2:13 --json").json()["balance"] == OPENING + 4_242
+    });
+    eventually("all vote", || {
+        scratch.shell("grep -l ' voting ' tallyport-dev/logs/*").stdout.lines().count() == 14
+    });
+    scratch.json("audit", 0);
+}
+
+#[test]
+fn a_backup_of_format_1_is_exported_rebuilt_and_resumed() {
+    let scratch = Scratch::new();
+    unpack(&scratch);
+    let exported = scratch.json("archive export --out out", 0);
+    assert!(exported["entries"].as_u64() > Some(20) && exported["closing"]["accounts"] == 81);
+
+    scratch.shell("rm -r tallyport-dev/replicas/*/data tallyport-dev/client tallyport-dev/gateways").exits(0);
+    let rebuilt = scratch.json("archive rebuild --shard 0 --shard 1 --out rebuilt", 0);
+    scratch.shell("cp rebuilt/network.toml tallyport-dev").exits(0);
+    for shard in [0, 1] {
+        let height = &rebuilt["shards"][shard]["height"];
+        scratch.json(&format!("archive resume rebuilt/{shard}.backup --accept-loss-after {height}"), 0);
+    }
+    let _dev = scratch.dev("--no-gateways");
+    assert_eq!(scratch.balance("3:700"), (OPENING, 0));
+    scratch.json("transfer --from 0:1=1.00 --to 3:1=1.00", 0);
+    scratch.run("verify commit.receipt").exits(0);
+    scratch.json("audit", 0);
+    eventually("the archive is whole", || scratch.run("archive verify --live").code == Some(0));
 }
 
 /// Repeats a call, which must get the outcome that it was told, and returns that outcome.
