@@ -4,6 +4,7 @@
 //! arrive during one commit, and they lie flat, with no pointer to follow for each.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{
     Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, MAX_LIFETIME_MS, Network,
     Posting, REPLICAS, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket, allowance::Grant,
@@ -212,5 +213,34 @@ impl Books {
             eras,
             (era, self.furthest_ms, self.ambiguous_until_ms),
         ))
+    }
+}
+
+impl From<&format_1::books::Books> for Books {
+    fn from(old: &format_1::books::Books) -> Self {
+        Self {
+            tickets_issued: old.tickets_issued,
+            undecided: (&old.undecided).into(),
+            home_legs: format_1::recode(&old.home_legs),
+            promises: (&old.promises).into(),
+            pledges: (&old.pledges).into(),
+            standing: (&old.standing).into(),
+            closings: old.closings.iter().map(From::from).collect(),
+            streams: old.streams.iter().map(From::from).collect(),
+            ids: format_1::recode(&old.ids),
+            timers: format_1::recode(&old.timers),
+            fullness_percent: old.fullness_percent,
+            entry_counts: old.entry_counts.clone(),
+            eras: old.eras.clone(),
+            era: old.era,
+            furthest_ms: old.furthest_ms,
+            ambiguous_until_ms: old.ambiguous_until_ms,
+            holds: old.holds.clone(),
+            backdated: old.backdated.clone(),
+            extracts: old.extracts,
+            signatures: old.signatures,
+            catalog: format_1::recode(&old.catalog),
+            salt: old.salt,
+        }
     }
 }

@@ -150,6 +150,28 @@ impl Ledger {
         Ok(Self { network, header, accounts, ids, books, roots, heads })
     }
 
+    /// The state after format 1's last block, in the present format.
+    ///
+    /// It keeps that block's header, which does not commit to it. So it can be executed on, but gives
+    /// no true proof, slice or snapshot until the next block is final.
+    pub fn from_format_1(old: &tallyport_format_1::Ledger) -> Self {
+        let (network, header) = (old.network.clone(), old.header().clone());
+        let books = Books::from(&old.books);
+        let accounts = Table::of(
+            &network,
+            header.shard,
+            old.accounts().map(|(id, it)| (id.into(), it.into())),
+            books.salt,
+        );
+        let ids = old.ids.iter().zip(&books.ids).map(|(ids, tally)| {
+            tallyport_format_1::recode::<Used>(ids)
+                .restore(tally)
+                .expect("the ids are their tally's")
+        });
+        let (ids, roots, heads) = (ids.collect(), books.roots(), books.heads());
+        Self { network, header, accounts, ids, books, roots, heads }
+    }
+
     /// The header of the latest final block.
     pub fn header(&self) -> &Header {
         &self.header

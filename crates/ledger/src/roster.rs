@@ -3,6 +3,7 @@
 use std::{io, iter};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
+use tallyport_format_1::roster::Roster as OldRoster;
 
 /// Entries in ascending order of key. One that is removed leaves a gap.
 type Run<K, V> = Vec<(K, Option<V>)>;
@@ -99,5 +100,12 @@ impl<K: Ord + BorshDeserializeBounded, V: BorshDeserializeBounded> BorshDeserial
         }
         let inherited = entries.into_iter().map(|(key, value)| (key, Some(value))).collect();
         Ok(Self { inherited, inserted: Run::new() })
+    }
+}
+
+impl<'a, K: Copy + Ord, Old, V: From<&'a Old>> From<&'a OldRoster<K, Old>> for Roster<K, V> {
+    fn from(old: &'a OldRoster<K, Old>) -> Self {
+        let inherited = old.iter().map(|(&key, value)| (key, Some(value.into()))).collect();
+        Self { inherited, inserted: Run::new() }
     }
 }

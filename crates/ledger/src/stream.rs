@@ -9,6 +9,7 @@
 use std::{mem, ops::Range, slice, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{
     Batch, Certified, Delivery, Digest, Message, Network, QUORUM, Rules, Slice, SliceProof,
     StreamHead, merkle::Path,
@@ -290,6 +291,26 @@ impl Stream {
     pub fn summary(&self) -> impl BorshSerialize {
         let chain = (self.unacknowledged.base(), self.unacknowledged.head());
         (self.counts, &self.outstanding, &self.asked, chain)
+    }
+}
+
+impl From<&format_1::stream::Stream> for Stream {
+    fn from(old: &format_1::stream::Stream) -> Self {
+        // The batches keep their numbers. They are encoded and weighed anew, and start a new chain.
+        let mut stream = Self { counts: format_1::recode(&old.counts), ..Self::default() };
+        for old in old.unacknowledged.batches() {
+            let batch = Batch {
+                messages: old.messages.iter().map(Message::from).collect(),
+                paid: old.paid,
+            };
+            stream.counts.load += u64::from(batch.weight());
+            stream.counts.load -= u64::from(old.weight());
+            batch.credits().for_each(|credit| stream.outstanding.add(credit));
+            batch.messages.iter().for_each(|message| stream.asked.add(message));
+            let digest = batch.digest();
+            stream.unacknowledged.push(batch, digest);
+        }
+        stream
     }
 }
 

@@ -59,6 +59,9 @@ pub struct EntryLink([u8; 7]);
 const _: () = assert!(size_of::<Account>() == 24);
 
 impl EntryLink {
+    /// The link to no entry.
+    pub const NONE: Self = Self([0; 7]);
+
     /// The link to an entry, if its number fits. At a million a second, all do for 2,000 years.
     pub fn to(number: u64) -> Option<Self> {
         let [low @ .., high] = number.to_le_bytes();

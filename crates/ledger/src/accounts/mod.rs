@@ -102,6 +102,23 @@ impl Table {
         Ok(Self::new(network, registers, Salt::default()))
     }
 
+    /// A table of these accounts, which have places on the shard.
+    pub fn of(
+        network: &Network,
+        shard: ShardId,
+        accounts: impl Iterator<Item = (AccountId, Account)>,
+        salt: Salt,
+    ) -> Self {
+        let mut registers = vec![Vec::new(); network.residents(shard).len()];
+        for (id, account) in accounts {
+            let slot = network.slot(shard, id.cooperative).expect("it is a resident's");
+            let page =
+                grown(&mut registers[slot], id.member as usize / PAGE_ACCOUNTS, &Page::EMPTY);
+            page.0[id.member as usize % PAGE_ACCOUNTS] = account;
+        }
+        Self::new(network, registers, salt)
+    }
+
     /// Hashes whole registers, none of which may have more pages than the member limit allows.
     pub fn new(network: &Network, registers: Vec<Vec<Page>>, salt: Salt) -> Self {
         let depth = (network.rules().member_limit as usize / PAGE_ACCOUNTS).ilog2() as usize;

@@ -16,6 +16,7 @@ use std::{
 };
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{
     AccountChange, AccountId, AccountStatus, Action, Amount, Decision, Digest, Posting, Reason,
     Refusal, RequestKey, ShardId, SignedRequest,
@@ -164,4 +165,16 @@ impl Execution<'_> {
 
 fn refusal(reason: Reason) -> Refusal {
     Refusal { reason, leg: 0 }
+}
+
+impl From<&format_1::commit::account_changes::Closing> for Closing {
+    fn from(old: &format_1::commit::account_changes::Closing) -> Self {
+        Self {
+            account: old.account.into(),
+            awaited: old.awaited,
+            deadline_ms: old.deadline_ms,
+            request: old.request,
+            signed: Arc::new(old.signed.as_ref().into()),
+        }
+    }
 }

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{
     Credit, Decision, Digest, Few, Message, Posting, Reason, Refusal, RequestKey, ShardId, Side,
     SignedRequest, Ticket, Transfer,
@@ -261,5 +262,24 @@ fn net(posting: &Posting) -> i128 {
     match posting.side {
         Side::Credit => i128::from(posting.amount.0),
         Side::Debit => -i128::from(posting.amount.0),
+    }
+}
+
+impl From<&format_1::commit::home::Undecided> for Undecided {
+    fn from(old: &format_1::commit::home::Undecided) -> Self {
+        let participant = |old: &format_1::commit::home::Participant| Participant {
+            shard: old.shard,
+            postings: old.postings.iter().map(Posting::from).collect(),
+            weight: old.weight,
+            vote: format_1::recode(&old.vote),
+        };
+        Self {
+            key: old.key,
+            request: old.request,
+            deadline_ms: old.deadline_ms,
+            postings: old.postings.iter().map(Posting::from).collect(),
+            signed: Arc::new(old.signed.as_ref().into()),
+            participants: old.participants.iter().map(participant).collect(),
+        }
     }
 }

@@ -4,6 +4,7 @@
 //! home has already paid out.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{
     Backdated, Decision, Digest, Few, Message, Outcome, Posting, Reason, Refusal, RequestKey,
     ShardId, Side, SignedRequest, Ticket,
@@ -106,6 +107,18 @@ impl Execution<'_> {
     pub(super) fn obey_abort(&mut self, home: ShardId, ticket: Ticket) {
         if let Some(promise) = self.books.promises.remove(&(home, ticket)) {
             self.accounts.release(&promise.postings);
+        }
+    }
+}
+
+impl From<&format_1::commit::participant::Promise> for Promise {
+    fn from(old: &format_1::commit::participant::Promise) -> Self {
+        Self {
+            key: old.key,
+            request: old.request,
+            shards: old.shards,
+            postings: old.postings.iter().map(Posting::from).collect(),
+            reference: old.reference.clone(),
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{AccountId, CooperativeId, Cover, Digest, Domain};
 
 const COVERS: Domain = Domain::new("tallyport covers");
@@ -60,5 +61,12 @@ impl Covers {
         let shared = Arc::make_mut(&mut self.0);
         shared.digest.take();
         &mut shared.list
+    }
+}
+
+impl From<&format_1::commit::standing::covers::Covers> for Covers {
+    fn from(old: &format_1::commit::standing::covers::Covers) -> Self {
+        let list = old.0.list.iter().map(|cover| Arc::new(cover.as_ref().into())).collect();
+        Self(Arc::new(Shared { list, digest: OnceLock::new() }))
     }
 }

@@ -13,6 +13,7 @@
 use std::{collections::BTreeSet, mem};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{
     AccountId, CooperativeId, Cover, Credit, Decision, Message, Network, Outcome, Posting, ShardId,
     Side, StandingVote,
@@ -151,4 +152,17 @@ impl Execution<'_> {
 fn window(network: &Network) -> u32 {
     let (rules, homes) = (network.rules(), network.shards().len() as u32 - 1);
     (WINDOW_BLOCKS * rules.block_weight / homes).min(rules.stream_weight / 2)
+}
+
+impl From<&format_1::commit::standing::giving::Given> for Given {
+    fn from(old: &format_1::commit::standing::giving::Given) -> Self {
+        Self {
+            number: old.number,
+            heeded: (&old.heeded).into(),
+            unheeded: old.unheeded.as_ref().map(Covers::from),
+            is_due: old.is_due,
+            outdated: old.outdated.clone(),
+            suspended: old.suspended.clone(),
+        }
+    }
 }

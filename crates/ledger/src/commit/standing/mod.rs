@@ -27,6 +27,7 @@ mod lease;
 mod relying;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{AccountId, AccountStatus, Cover, Network, ShardId};
 
 pub(crate) use self::relying::Outstanding;
@@ -77,5 +78,15 @@ impl Standing {
     pub fn summary(&self) -> impl BorshSerialize {
         let given = Vec::from_iter(self.given.iter().map(Given::summary));
         (self.offer.digest(), given, Vec::from_iter(self.held.iter().map(Held::summary)))
+    }
+}
+
+impl From<&format_1::commit::standing::Standing> for Standing {
+    fn from(old: &format_1::commit::standing::Standing) -> Self {
+        Self {
+            offer: (&old.offer).into(),
+            given: old.given.iter().map(Given::from).collect(),
+            held: old.held.iter().map(Held::from).collect(),
+        }
     }
 }

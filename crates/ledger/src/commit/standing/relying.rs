@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{
     CooperativeId, Credit, Message, Posting, Request, RequestKey, ShardId, Side, StandingVote,
 };
@@ -186,5 +187,15 @@ impl Execution<'_> {
     /// The time now, and the length of a lease.
     fn lease_times(&self) -> (u64, u64) {
         (self.books.timers.elapsed_ms(), self.network.rules().lease_ms())
+    }
+}
+
+impl From<&format_1::commit::standing::relying::Held> for Held {
+    fn from(old: &format_1::commit::standing::relying::Held) -> Self {
+        Self {
+            covers: (&old.covers).into(),
+            window: old.window,
+            lease: format_1::recode(&old.lease),
+        }
     }
 }

@@ -1,0 +1,175 @@
+//! The accounts: flat tables under Merkle trees, and a block's changes to them.
+
+mod workspace;
+
+use foldhash::HashMap;
+use tallyport_protocol::{
+    AccountStatus, CooperativeId, Digest, Network, Opening, OpeningBalances, Salt, ShardId,
+    merkle::{self, Tree},
+};
+
+use crate::data::{Account, AccountId, PAGE_ACCOUNTS, Page};
+
+pub(crate) use self::workspace::Workspace;
+
+const PAGE: u64 = PAGE_ACCOUNTS as u64;
+
+#[derive(Debug, thiserror::Error)]
+pub enum GenesisError {
+    #[error("the opening balances are not those that the manifest names")]
+    OtherBalances,
+    #[error("account {0} is beyond the manifest's cooperatives or its member limit")]
+    OutOfRange(tallyport_protocol::AccountId),
+}
+
+#[derive(Clone)]
+pub struct Table {
+    registers: Vec<Register>,
+    blank: Vec<Digest>,
+    top: Tree,
+}
+
+#[derive(Clone)]
+struct Register {
+    pages: Vec<Page>,
+    levels: Vec<Vec<Digest>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Changes {
+    accounts: Vec<(u64, Account)>,
+    by_place: HashMap<u64, Account>,
+    levels: Vec<Vec<(u64, Digest)>>,
+    top: Tree,
+}
+
+impl Changes {
+    pub(crate) fn root(&self) -> Digest {
+        self.top.root()
+    }
+}
+
+impl Table {
+    pub(crate) fn genesis(
+        network: &Network,
+        shard: ShardId,
+        imported: Option<&OpeningBalances>,
+    ) -> Result<Self, GenesisError> {
+        let mut registers = vec![Vec::new(); network.residents(shard).len()];
+        let mut open = |slot: usize, member: u32, balance| {
+            let page = grown(&mut registers[slot], member as usize / PAGE_ACCOUNTS, &Page::EMPTY);
+            page.0[member as usize % PAGE_ACCOUNTS] =
+                Account { balance, status: AccountStatus::Open, ..Account::default() };
+        };
+        match (&network.genesis().opening, imported) {
+            (&Opening::Generated { accounts_per_cooperative, balance }, _) => {
+                for slot in 0..network.residents(shard).len() {
+                    (0..accounts_per_cooperative).for_each(|member| open(slot, member, balance));
+                }
+            }
+            (opening, Some(imported)) if *opening == imported.opening() => {
+                for &(id, balance) in imported.balances() {
+                    let known = network.shard_of(id.cooperative).is_some();
+                    if !known || id.member >= network.rules().member_limit.into() {
+                        return Err(GenesisError::OutOfRange(id));
+                    }
+                    if let Some(slot) = network.slot(shard, id.cooperative) {
+                        open(slot, id.member as u32, balance);
+                    }
+                }
+            }
+            _ => return Err(GenesisError::OtherBalances),
+        }
+        Ok(Self::new(network, registers, Salt::default()))
+    }
+
+    pub(crate) fn new(network: &Network, registers: Vec<Vec<Page>>, salt: Salt) -> Self {
+        let depth = (network.rules().member_limit as usize / PAGE_ACCOUNTS).ilog2() as usize;
+        let above = |node: &Digest| Some(merkle::parent(node, node));
+        let blank = std::iter::successors(Some(Page::EMPTY.leaf()), above);
+        let blank = Vec::from_iter(blank.take(depth + 1));
+        let hash = |mut pages: Vec<Page>| {
+            pages.shrink_to_fit();
+            let mut levels = vec![Page::leaves(pages.iter().copied())];
+            for (level, blank) in blank[..depth].iter().enumerate() {
+                levels.push(merkle::level_above(&levels[level], blank));
+            }
+            Register { pages, levels }
+        };
+        let registers = Vec::from_iter(registers.into_iter().map(hash));
+        let roots = registers.iter().map(|r| *r.levels[depth].first().unwrap_or(&blank[depth]));
+        Self { top: salt.tree(roots.collect()), registers, blank }
+    }
+
+    pub(crate) fn root(&self) -> Digest {
+        self.top.root()
+    }
+
+    pub(crate) fn pages(&self) -> Vec<&[Page]> {
+        self.registers.iter().map(|register| register.pages.as_slice()).collect()
+    }
+
+    pub(crate) fn iter(
+        &self,
+        residents: &[CooperativeId],
+    ) -> impl Iterator<Item = (AccountId, Account)> {
+        let all = residents.iter().zip(&self.registers).flat_map(|(&cooperative, register)| {
+            let ids = (0..).map(move |member| AccountId { cooperative, member });
+            ids.zip(register.pages.iter().flat_map(|page| page.0))
+        });
+        all.filter(|(_, account)| account.status != AccountStatus::Unknown)
+    }
+
+    pub(crate) fn apply(&mut self, changes: Changes) {
+        for (place, account) in changes.accounts {
+            let (slot, index) = self.locate(0, place / PAGE);
+            let page = grown(&mut self.registers[slot].pages, index, &Page::EMPTY);
+            page.0[(place % PAGE) as usize] = account;
+        }
+        for (level, nodes) in changes.levels.into_iter().enumerate() {
+            for (position, node) in nodes {
+                let (slot, index) = self.locate(level, position);
+                *grown(&mut self.registers[slot].levels[level], index, &self.blank[level]) = node;
+            }
+        }
+        self.top = changes.top;
+    }
+
+    fn depth(&self) -> usize {
+        self.blank.len() - 1
+    }
+
+    fn place(&self, slot: usize, member: u32) -> Option<u64> {
+        let (member, limit) = (u64::from(member), PAGE << self.depth());
+        (member < limit).then_some(slot as u64 * limit + member)
+    }
+
+    fn locate(&self, level: usize, position: u64) -> (usize, usize) {
+        let bits = self.depth() - level;
+        ((position >> bits) as usize, (position & ((1 << bits) - 1)) as usize)
+    }
+
+    fn account(&self, place: u64) -> Account {
+        self.page(place / PAGE).0[(place % PAGE) as usize]
+    }
+
+    fn page(&self, position: u64) -> &Page {
+        let (slot, index) = self.locate(0, position);
+        self.registers[slot].pages.get(index).unwrap_or(&Page::EMPTY)
+    }
+
+    #[inline]
+    fn pair(&self, level: usize, parent: u64) -> [Digest; 2] {
+        let (slot, index) = self.locate(level, 2 * parent);
+        let nodes = &self.registers[slot].levels[level];
+        let node = |index| *nodes.get(index).unwrap_or(&self.blank[level]);
+        [node(index), node(index + 1)]
+    }
+}
+
+fn grown<'a, T: Copy>(items: &'a mut Vec<T>, index: usize, filler: &T) -> &'a mut T {
+    if index >= items.len() {
+        items.resize(index + 1, *filler);
+    }
+    &mut items[index]
+}

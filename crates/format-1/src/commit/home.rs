@@ -1,0 +1,238 @@
+//! Home's part: ask for votes, count them, and decide.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_protocol::{Decision, Digest, Few, Reason, RequestKey, ShardId, Side, Ticket};
+
+use crate::data::{Credit, Message, Posting, Refusal, SignedRequest, Transfer};
+
+use super::{Execution, outcome_of};
+
+#[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
+pub struct Undecided {
+    pub key: RequestKey,
+    pub request: Digest,
+    pub deadline_ms: u64,
+    pub postings: Few<Posting>,
+    pub signed: Arc<SignedRequest>,
+    pub participants: Few<Participant>,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
+pub struct Participant {
+    pub shard: ShardId,
+    pub postings: Few<Posting>,
+    pub weight: u32,
+    pub vote: Vote,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub enum Vote {
+    Unasked,
+    Awaited,
+    Yes,
+}
+
+impl Undecided {
+    pub(super) fn prepares(&self) -> impl Iterator<Item = (ShardId, u32)> {
+        self.participants.iter().map(|participant| (participant.shard, participant.weight))
+    }
+
+    pub(super) fn awaited(&self) -> impl Iterator<Item = ShardId> {
+        self.participants.iter().filter(|each| each.vote == Vote::Awaited).map(|each| each.shard)
+    }
+
+    fn transfer(&self) -> &Transfer {
+        self.signed.request.transfer().expect("only transfers wait for votes")
+    }
+
+    fn shards(&self) -> u16 {
+        1 + self.participants.len() as u16
+    }
+
+    fn prepare(&self, ticket: Ticket, Participant { postings, .. }: &Participant) -> Message {
+        if is_debited(postings) {
+            return Message::Draw { ticket, signed: self.signed.clone() };
+        }
+        let (key, request, shards) = (self.key, self.request, self.shards());
+        let (postings, reference) = (postings.clone(), self.transfer().reference.clone());
+        Message::Prepare { ticket, key, request, shards, postings, reference }
+    }
+}
+
+pub(super) enum Started {
+    Committed { shards: u16 },
+    Waiting,
+}
+
+impl Execution<'_> {
+    pub(super) fn start(
+        &mut self,
+        signed: &SignedRequest,
+        request: Digest,
+        transfer: &Transfer,
+    ) -> Result<Started, Refusal> {
+        let key = signed.request.key;
+        let (postings, elsewhere) = self.split(transfer)?;
+        self.accounts.check(&postings)?;
+        for (shard, postings) in &elsewhere {
+            let weight = prepare_weight(signed, postings);
+            if !self.has_room(key.submitter, postings.len(), weight, *shard) {
+                return Err(Refusal { reason: Reason::ShardUnavailable, leg: postings[0].leg });
+            }
+        }
+        let is_covered = elsewhere
+            .iter()
+            .all(|(&it, legs)| !transfer.full_vote && self.can_rely_on(key, it, legs));
+        if !is_covered
+            && !self.books.home_legs.has_room(key.submitter, postings.len(), self.network.rules())
+        {
+            let leg = elsewhere.values().next().expect("some shard must be asked")[0].leg;
+            return Err(Refusal { reason: Reason::ShardUnavailable, leg });
+        }
+        self.accounts.hold(&postings);
+        let shards = 1 + elsewhere.len() as u16;
+        elsewhere.keys().for_each(|&shard| self.keep_warm(shard));
+        if is_covered {
+            self.post(&postings, &transfer.reference);
+            for (shard, postings) in elsewhere {
+                let reference = transfer.reference.clone();
+                self.credit(shard, Credit { key, request, shards, postings, reference });
+            }
+            return Ok(Started::Committed { shards });
+        }
+
+        self.closes.note_vote(&postings);
+        self.books.home_legs.add(key.submitter, postings.len());
+        let (ticket, signed) = (self.books.next_ticket(), Arc::new(signed.without_tags()));
+        let enlist = |(shard, postings): (ShardId, Few<Posting>)| {
+            let weight = prepare_weight(&signed, &postings);
+            self.take_room(key.submitter, shard, weight);
+            Participant { shard, postings, weight, vote: Vote::Unasked }
+        };
+        let participants = elsewhere.into_iter().map(enlist).collect();
+        let deadline_ms = self.deadline_ms(key);
+        let undecided = Undecided { key, request, deadline_ms, postings, signed, participants };
+        self.books.undecided.insert(ticket, undecided);
+        self.ask(ticket);
+        Ok(Started::Waiting)
+    }
+
+    fn ask(&mut self, ticket: Ticket) -> bool {
+        let undecided = self.books.undecided.get(&ticket).expect("it is undecided");
+        let is_needed = |each: &Participant| {
+            each.vote == Vote::Unasked
+                && (undecided.transfer().full_vote
+                    || !self.can_rely_on(undecided.key, each.shard, &each.postings))
+        };
+        let needed = undecided.participants.iter().enumerate().filter(|(_, each)| is_needed(each));
+        let prepares =
+            Vec::from_iter(needed.map(|(at, each)| (at, undecided.prepare(ticket, each))));
+        let any = !prepares.is_empty();
+        let undecided = self.books.undecided.get_mut(&ticket).expect("it is undecided");
+        for (at, prepare) in prepares {
+            let participant = &mut undecided.participants[at];
+            participant.vote = Vote::Awaited;
+            let stream = &mut self.books.streams[participant.shard.index()];
+            stream.unreserve(participant.weight);
+            stream.send(prepare, 0);
+        }
+        any
+    }
+
+    pub(super) fn deadline_ms(&self, key: RequestKey) -> u64 {
+        let wait_ms = u64::from(self.network.rules().vote_deadline_ms);
+        let age_ms = self.now_ms.saturating_sub(key.id.time_ms());
+        self.books.timers.elapsed_ms() + wait_ms - age_ms.min(wait_ms / 2)
+    }
+
+    pub(super) fn count(&mut self, shard: ShardId, ticket: Ticket, refusal: Option<Refusal>) {
+        let Some(undecided) = self.books.undecided.get_mut(&ticket) else { return };
+        let participants = &mut undecided.participants;
+        let is_sender = |each: &&mut Participant| each.shard == shard && each.vote != Vote::Unasked;
+        let Some(sender) = participants.iter_mut().find(is_sender) else { return };
+        if let Some(refusal) = refusal {
+            return self.decide(ticket, Err(refusal));
+        }
+        sender.vote = Vote::Yes;
+        // A standing vote counts only in the block that decides, so the unasked are looked at afresh.
+        if undecided.awaited().next().is_none() && !self.ask(ticket) {
+            self.decide(ticket, Ok(()));
+        }
+    }
+
+    pub(super) fn abort_overdue(&mut self) {
+        let now_ms = self.books.timers.witnessed_ms();
+        let overdue = self.books.undecided.iter().filter(|(_, u)| u.deadline_ms <= now_ms);
+        let blamed = overdue.map(|(&ticket, undecided)| {
+            let silent = undecided.participants.iter().find(|each| each.vote == Vote::Awaited);
+            (ticket, silent.expect("all yes would have decided it").postings[0].leg)
+        });
+        for (ticket, leg) in Vec::from_iter(blamed) {
+            self.decide(ticket, Err(Refusal { reason: Reason::ShardUnavailable, leg }));
+        }
+    }
+
+    pub(super) fn abort_era_bound(&mut self) {
+        let bound = self.books.undecided.iter().filter(|(_, u)| u.key.id.era().is_some());
+        for ticket in Vec::from_iter(bound.map(|(&ticket, _)| ticket)) {
+            self.decide(ticket, Err(Refusal { reason: Reason::Expired, leg: 0 }));
+        }
+    }
+
+    fn decide(&mut self, ticket: Ticket, verdict: Result<(), Refusal>) {
+        let undecided = self.books.undecided.remove(&ticket).expect("a ticket is decided once");
+        let (key, request, transfer) = (undecided.key, undecided.request, undecided.transfer());
+        self.books.home_legs.remove(key.submitter, undecided.postings.len());
+        let shards = if verdict.is_ok() { undecided.shards() } else { 1 };
+        match verdict {
+            Ok(()) => self.post(&undecided.postings, &transfer.reference),
+            Err(_) => self.accounts.release(&undecided.postings),
+        }
+        for Participant { shard, postings, weight, vote } in &undecided.participants {
+            let stream = &mut self.books.streams[shard.index()];
+            stream.unreserve(if *vote == Vote::Unasked { 2 * weight } else { *weight });
+            match (verdict, vote) {
+                (Ok(()), Vote::Unasked) => {
+                    let (postings, reference) = (postings.clone(), transfer.reference.clone());
+                    self.credit(*shard, Credit { key, request, shards, postings, reference });
+                }
+                (Ok(()), _) => stream.send(Message::Commit(ticket), postings.iter().map(net).sum()),
+                (Err(_), Vote::Unasked) => {}
+                (Err(_), _) => stream.send(Message::Abort(ticket), 0),
+            }
+        }
+        self.decisions.push(Decision { key, request, outcome: outcome_of(verdict), shards });
+        self.requests.push(Arc::unwrap_or_clone(undecided.signed));
+    }
+
+    fn split(&self, transfer: &Transfer) -> Result<(Few<Posting>, ByShard), Refusal> {
+        let (mut own, mut elsewhere) = (Few::default(), ByShard::new());
+        for posting @ Posting { leg, account, .. } in transfer.postings() {
+            match self.network.shard_of(account.cooperative) {
+                None => return Err(Refusal { reason: Reason::UnknownAccount, leg }),
+                Some(shard) if shard == self.shard => own.push(posting),
+                Some(shard) => elsewhere.entry(shard).or_default().push(posting),
+            }
+        }
+        Ok((own, elsewhere))
+    }
+}
+
+type ByShard = BTreeMap<ShardId, Few<Posting>>;
+
+fn is_debited(postings: &[Posting]) -> bool {
+    postings[0].side == Side::Debit
+}
+
+fn prepare_weight(signed: &SignedRequest, postings: &[Posting]) -> u32 {
+    1 + if is_debited(postings) { signed.weight() } else { postings.len() as u32 }
+}
+
+fn net(posting: &Posting) -> i128 {
+    match posting.side {
+        Side::Credit => i128::from(posting.amount.0),
+        Side::Debit => -i128::from(posting.amount.0),
+    }
+}

@@ -1,0 +1,90 @@
+//! Format 1's values as the present protocol's. This is the one file here that follows the present format.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_protocol::{self as present, Few, Finality, decode_within, encode_large};
+
+use crate::{Decisions, data::*};
+
+/// A value as a type that has kept its encoding.
+pub fn recode<T: BorshDeserializeBounded>(value: &impl BorshSerialize) -> T {
+    decode_within(&encode_large(value), usize::MAX).expect("the two types have one encoding")
+}
+
+fn each<'a, Old, New: From<&'a Old>>(items: &'a [Old]) -> Few<New> {
+    items.iter().map(New::from).collect()
+}
+
+impl Decisions {
+    /// Where in history the block belongs.
+    pub fn filing(&self) -> present::catalog::Filing {
+        let catalog::Filing { segment, closing } = &self.filing;
+        present::catalog::Filing { segment: *segment, closing: recode(closing) }
+    }
+
+    /// What history keeps of them, given the proof that their block is final.
+    pub fn with_finality(&self, finality: Finality) -> present::BlockDecisions {
+        recode(&(finality, &self.list, &self.requests, &self.entries))
+    }
+}
+
+impl From<AccountId> for present::AccountId {
+    fn from(AccountId { cooperative, member }: AccountId) -> Self {
+        Self { cooperative, member: member.into() }
+    }
+}
+
+impl From<Account> for present::Account {
+    fn from(Account { balance, held, status, last_entry }: Account) -> Self {
+        Self { balance, held, status, last_entry }
+    }
+}
+
+impl From<&Posting> for present::Posting {
+    fn from(&Posting { leg, side, account, amount }: &Posting) -> Self {
+        Self { leg, side, account: account.into(), amount }
+    }
+}
+
+impl From<&SignedRequest> for present::SignedRequest {
+    /// A request keeps its encoding, and so its digest and its signatures.
+    fn from(SignedRequest { request, signatures, .. }: &SignedRequest) -> Self {
+        Self { request: recode(request), signatures: signatures.clone(), tags: None }
+    }
+}
+
+impl From<&Cover> for present::Cover {
+    fn from(cover: &Cover) -> Self {
+        recode(cover)
+    }
+}
+
+impl From<&Message> for present::Message {
+    fn from(message: &Message) -> Self {
+        match *message {
+            Message::Prepare { ticket, key, request, shards, ref postings, ref reference } => {
+                let (postings, reference) = (each(postings), reference.clone());
+                Self::Prepare { ticket, key, request, shards, postings, reference }
+            }
+            Message::Vote { ticket, refusal } => Self::Vote { ticket, refusal: recode(&refusal) },
+            Message::Commit(ticket) => Self::Commit(ticket),
+            Message::Abort(ticket) => Self::Abort(ticket),
+            Message::Standing(StandingVote { number, window, ref cover }) => {
+                let cover = Arc::new(cover.as_ref().into());
+                Self::Standing(present::StandingVote { number, window, cover })
+            }
+            Message::Heeded(number) => Self::Heeded(number),
+            Message::Credit(Credit { key, request, shards, ref postings, ref reference }) => {
+                let (postings, reference) = (each(postings), reference.clone());
+                Self::Credit(present::Credit { key, request, shards, postings, reference })
+            }
+            Message::Heartbeat => Self::Heartbeat,
+            Message::Draw { ticket, ref signed } => {
+                Self::Draw { ticket, signed: Arc::new(signed.as_ref().into()) }
+            }
+            Message::Pledge(request) => Self::Pledge(request),
+            Message::Release(request) => Self::Release(request),
+        }
+    }
+}
