@@ -30,7 +30,8 @@ struct Past {
 impl Past {
     fn run(seed: u64, blocks: u64) -> Self {
         let network = Arc::new(Network::from_toml(include_str!("format_1.toml")).unwrap());
-        let world = World { network, ..World::new() };
+        let mut world = World::new();
+        world.network = network;
         let genesis =
             |shard| format_1::Ledger::genesis(world.network.clone(), shard, None).unwrap();
         let ledgers = world.network.shards().map(genesis).collect();
