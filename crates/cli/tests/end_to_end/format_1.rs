@@ -11,7 +11,10 @@ use std::{
 };
 
 use serde_json::Value;
-use tallyport::{folder::{NetworkFolder, read_manifest}, local::{LocalNetwork, StandIn}};
+use tallyport::{
+    folder::{NetworkFolder, read_manifest},
+    local::{LocalNetwork, StandIn},
+};
 use tallyport_protocol::{Network, ShardId};
 
 use crate::{
@@ -94,10 +97,17 @@ fn a_folder_is_refused_until_it_is_upgraded_and_is_upgraded_only_while_nothing_r
     unpack(&scratch);
     let files = || scratch.shell("find . -type f ! -name pid -printf '%p %s %T@\\n' | sort").stdout;
     let before = files();
-    for command in ["dev", "supervise --dir tallyport-dev", "replica tallyport-dev/replicas/1-3", "archive seed 1-3"] {
+    for command in [
+        "dev",
+        "supervise --dir tallyport-dev",
+        "replica tallyport-dev/replicas/1-3",
+        "archive seed 1-3",
+    ] {
         scratch.run(command).exits(2).says("run `tallyport upgrade --dir");
     }
-    for in_use in ["", "replicas/1-6/data", "gateways/2/data/requests/lock", "client/payrolls/wages.csv"] {
+    for in_use in
+        ["", "replicas/1-6/data", "gateways/2/data/requests/lock", "client/payrolls/wages.csv"]
+    {
         let lock = fs::File::open(scratch.path("tallyport-dev").join(in_use)).unwrap();
         lock.lock().unwrap();
         scratch.run("upgrade").exits(2).says("process");
@@ -119,7 +129,8 @@ fn shards_upgrade_at_different_moments_and_a_latecomer_can_be_seeded_in_either_f
     scratch.run("upgrade").exits(0);
     scratch.shell("rm -r tallyport-dev/replicas/0-0/data").exits(0);
     scratch.run("archive seed 0-0").exits(0);
-    let (_turn, folder) = (Turn::wait(), NetworkFolder::open(&scratch.path("tallyport-dev")).unwrap());
+    let (_turn, folder) =
+        (Turn::wait(), NetworkFolder::open(&scratch.path("tallyport-dev")).unwrap());
     let late = Vec::from_iter(ShardId(0).replicas().chain(["1-5", "1-6"].map(replica)));
     let absent = StandIn { program: "true".into(), arguments: Vec::new() };
     let stand_ins = late.iter().map(|&id| (id, absent.clone())).collect();
@@ -150,12 +161,17 @@ fn a_backup_of_format_1_is_exported_rebuilt_and_resumed() {
     let exported = scratch.json("archive export --out out", 0);
     assert!(exported["entries"].as_u64() > Some(20) && exported["closing"]["accounts"] == 81);
 
-    scratch.shell("rm -r tallyport-dev/replicas/*/data tallyport-dev/client tallyport-dev/gateways").exits(0);
+    scratch
+        .shell("rm -r tallyport-dev/replicas/*/data tallyport-dev/client tallyport-dev/gateways")
+        .exits(0);
     let rebuilt = scratch.json("archive rebuild --shard 0 --shard 1 --out rebuilt", 0);
     scratch.shell("cp rebuilt/network.toml tallyport-dev").exits(0);
     for shard in [0, 1] {
         let height = &rebuilt["shards"][shard]["height"];
-        scratch.json(&format!("archive resume rebuilt/{shard}.backup --accept-loss-after {height}"), 0);
+        scratch.json(
+            &format!("archive resume rebuilt/{shard}.backup --accept-loss-after {height}"),
+            0,
+        );
     }
     let _dev = scratch.dev("--no-gateways");
     assert_eq!(scratch.balance("3:700"), (OPENING, 0));

@@ -232,6 +232,8 @@ pub enum Error {
     #[error(transparent)]
     Genesis(#[from] GenesisError),
     #[error(transparent)]
+    OldGenesis(#[from] tallyport_format_1::GenesisError),
+    #[error(transparent)]
     Listen(#[from] ListenError),
     #[error(
         "the data folder is that of another replica or network, or the manifest has other resumes of its shard"
@@ -269,7 +271,9 @@ impl Error {
     pub fn is_bad_input(&self) -> bool {
         match self {
             Self::File { .. } | Self::Genesis(_) | Self::Listen(_) | Self::ForeignData => true,
-            Self::NotEmpty(_) | Self::LaterFormat(_) | Self::NotUpgraded => true,
+            Self::NotEmpty(_) | Self::LaterFormat(_) | Self::NotUpgraded | Self::OldGenesis(_) => {
+                true
+            }
             Self::Store(error) => matches!(error, StoreError::Locked { .. }),
             Self::WouldLoseHistory(_) | Self::System(_) | Self::Stopped(_) | Self::Broken => false,
             Self::HasRoomAgain(_) | Self::Archive(_) => false,

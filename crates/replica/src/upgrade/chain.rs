@@ -19,7 +19,6 @@ use crate::{
 
 /// A final state of format 1, and blocks that may follow it.
 pub(crate) struct OldChain {
-    network: Arc<Network>,
     ledger: OldLedger,
     /// The tip's. Genesis has none.
     certificate: Option<Certificate>,
@@ -33,7 +32,7 @@ impl OldChain {
         opening: Option<&OpeningBalances>,
     ) -> Result<Self, Error> {
         let ledger = OldLedger::genesis(network.clone(), shard, opening)?;
-        Ok(Self { network: network.clone(), ledger, certificate: None, blocks: BTreeMap::new() })
+        Ok(Self { ledger, certificate: None, blocks: BTreeMap::new() })
     }
 
     /// Checks and reads a snapshot file, with so much memory for the state.
@@ -48,8 +47,8 @@ impl OldChain {
         certified.verify(network, shard, rng).ok().filter(|()| certified.header.format() == 1)?;
         let ledger =
             OldLedger::restore_within(network.clone(), certified.header, bytes, room_bytes);
-        let (network, certificate) = (network.clone(), Some(certified.certificate));
-        Some(Self { network, ledger: ledger.ok()?, certificate, blocks: BTreeMap::new() })
+        let certificate = Some(certified.certificate);
+        Some(Self { ledger: ledger.ok()?, certificate, blocks: BTreeMap::new() })
     }
 
     /// The contents of such a file, unless the tip is genesis.
@@ -78,7 +77,7 @@ impl OldChain {
 
     /// The state after the tip, in the present format.
     pub fn converted(&self) -> Ledger {
-        Ledger::from_format_1(self.network.clone(), &self.ledger)
+        Ledger::from_format_1(&self.ledger)
     }
 
     /// Takes in a [whole](Self::is_whole) block, if it is beyond the tip.
@@ -133,13 +132,13 @@ impl OldChain {
         for digest in Vec::from_iter(lineage.iter().rev().map(|block| block.header.digest())) {
             let block = self.blocks.remove(&digest).expect("it is in the lineage");
             let decided_before = self.tip().decided;
-            let decisions = self.ledger.replay(&block);
+            let decisions = self.ledger.replay(&block).expect("our state is that of a quorum");
             self.certificate = None;
             executed.push(Unproved {
                 header: block.header,
                 decided_before,
-                filing: decisions.filing.clone(),
-                with_finality: Box::new(|finality| decisions.with_finality(finality)),
+                filing: decisions.filing(),
+                with_finality: Box::new(move |finality| decisions.with_finality(finality)),
             });
         }
         let height = self.tip().height;

@@ -9,9 +9,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyport_net::TokioClock;
-use tallyport_protocol::{
-    BlockDecisions, Certified, Outcome, Vote, VoteKind, leaders, term,
-};
+use tallyport_protocol::{BlockDecisions, Certified, Outcome, Vote, VoteKind, leaders, term};
 use tallyport_replica::{
     Limits,
     messages::{
@@ -67,7 +65,11 @@ fn has(shard: &Shard, index: u8, file: &str) -> bool {
 }
 
 /// Checks that the shard pays, and that each of these replicas votes in format 2 and proves the receipt's block.
-async fn assert_goes_on(shard: &mut Shard, replicas: impl IntoIterator<Item = u8>, receipt: &Certified) {
+async fn assert_goes_on(
+    shard: &mut Shard,
+    replicas: impl IntoIterator<Item = u8>,
+    receipt: &Certified,
+) {
     sleep(PAUSE).await;
     assert_eq!(shard.pay().await, Some(Outcome::Committed));
     let rng = &mut StdRng::seed_from_u64(0);
@@ -145,7 +147,10 @@ async fn two_liars_can_neither_end_format_1_early_nor_hold_it_up() {
         let (view, parent_view, block) = (header.view, header.parent_view, header.digest());
         let standing = Standing {
             latest: None,
-            your_vote: Some((Vote { view: 1 << 20, ..header.finalize_vote() }, certificate.clone())),
+            your_vote: Some((
+                Vote { view: 1 << 20, ..header.finalize_vote() },
+                certificate.clone(),
+            )),
             ending: Some(Ending { last: header, view, parent_view, certificate }),
             offer,
         };
@@ -190,10 +195,15 @@ async fn replicas_that_lack_the_last_block_fetch_a_handover_past_liars_and_are_n
     }
     let mut shard = upgraded(&stopped, disks).await;
     shard.wires.tap(|wires, from, to, message| {
-        let standing = Standing { latest: None, ending: None, your_vote: None, offer: Offer::Handover(99) };
+        let standing =
+            Standing { latest: None, ending: None, your_vote: None, offer: Offer::Handover(99) };
         let answer = match (to, message) {
-            (1 | 2, PeerMessage::Upgrade(Message::WantStanding)) => Message::Standing(standing.into()),
-            (2, PeerMessage::Upgrade(Message::WantHandover(_))) => Message::Handover(0, vec![0; 99]),
+            (1 | 2, PeerMessage::Upgrade(Message::WantStanding)) => {
+                Message::Standing(standing.into())
+            }
+            (2, PeerMessage::Upgrade(Message::WantHandover(_))) => {
+                Message::Handover(0, vec![0; 99])
+            }
             _ => return true,
         };
         wires.say(to, from, &answer.into(), MOMENT);
@@ -238,7 +248,7 @@ async fn a_replica_whose_log_has_lost_votes_casts_none_in_format_1() {
     });
     (1..7).for_each(|index| shard.start(index));
     sleep(PAUSE).await;
-    assert!(ALL.all(|index| has(&shard, index, "format-1") && !shard.has_stopped(index)));
+    assert!((0..7).all(|index| has(&shard, index, "format-1") && !shard.has_stopped(index)));
     shard.start(0);
     assert_goes_on(&mut shard, ALL, &receipt).await;
 }
@@ -267,7 +277,8 @@ async fn a_power_cut_at_any_stage_of_the_handover_loses_nothing() {
         let voted = Arc::new(Mutex::new(false));
         let noted = voted.clone();
         shard.wires.tap(move |_, _, _, message| {
-            let is_repeat = |it: Vote| it.view > receipt.header.view && it.kind != VoteKind::Nullify;
+            let is_repeat =
+                |it: Vote| it.view > receipt.header.view && it.kind != VoteKind::Nullify;
             *noted.lock().unwrap() |= old_vote(message).is_some_and(is_repeat);
             true
         });

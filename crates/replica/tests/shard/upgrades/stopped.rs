@@ -75,13 +75,15 @@ impl Stopped {
     /// Whoever had no part in the block has not heard of it.
     pub async fn just_before(&self, Certified { header, certificate }: &Certified) -> Disks {
         let notarization = |record: &Bytes| {
-            let (view, _parent, _block, it): (u64, u64, Digest, Certificate) = fields(record, NOTARIZED)?;
+            let (view, _parent, _block, it): (u64, u64, Digest, Certificate) =
+                fields(record, NOTARIZED)?;
             (view == header.view).then_some(it.signers)
         };
         let notarizers = self.logs.iter().flatten().filter_map(notarization).fold(0, |a, b| a | b);
         let mut disks = Disks::default();
         for (index, log) in self.logs.iter().enumerate() {
-            let vote_after = |at: usize| at + 1 + log[at..].iter().position(|it| it[0] == JOURNAL).unwrap();
+            let vote_after =
+                |at: usize| at + 1 + log[at..].iter().position(|it| it[0] == JOURNAL).unwrap();
             let block = self.position(index, header.height);
             let end = if certificate.signers & (1 << index) != 0 {
                 let notarized = log.iter().position(|it| notarization(it).is_some()).unwrap();
@@ -99,11 +101,14 @@ impl Stopped {
     /// One replica's disk before it had heard of the block at this height.
     pub async fn one_before(&self, index: u8, height: u64) -> Arc<MemoryDisk> {
         let index = usize::from(index);
- with_log(&self.disks[index], &self.logs[index][..self.position(index, height)]).await
+        with_log(&self.disks[index], &self.logs[index][..self.position(index, height)]).await
     }
 
     fn position(&self, index: usize, height: u64) -> usize {
-        self.logs[index].iter().position(|it| header(it).is_some_and(|it| it.height >= height)).unwrap()
+        self.logs[index]
+            .iter()
+            .position(|it| header(it).is_some_and(|it| it.height >= height))
+            .unwrap()
     }
 
     /// A disk that has all its votes and no block, like one whose snapshot is lost.
