@@ -4,9 +4,10 @@
 //! arrive during one commit, and they lie flat, with no pointer to follow for each.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{
     Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, MAX_LIFETIME_MS, Network,
-    Posting, REPLICAS, Rules, Salt, ShardId, Side, StreamHead, Ticket, allowance::Grant,
+    Posting, REPLICAS, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket, allowance::Grant,
     catalog::Catalog, merkle::Tree,
 };
 
@@ -164,7 +165,7 @@ impl Books {
         self.holds = holds;
     }
 
-    /// The tree under [`BookRoots::counts`].
+    /// The tree under [`Rest::counts`].
     pub fn counts(&self) -> Tree {
         BookRoots::tree_of_counts(
             &self.entry_counts,
@@ -177,10 +178,16 @@ impl Books {
 
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
-        let rest = (self.catalog.digest(), self.fullness_percent, self.standing.leases());
-        let working = WORKING.hash(&(self.working_digest(), rest, self.salt));
-        let counts = self.counts().root();
-        BookRoots { working, counts, extracts: self.extracts, signatures: self.signatures }
+        let others = (self.fullness_percent, self.standing.leases());
+        let rest = Rest {
+            clock_ms: self.timers.witnessed_ms(),
+            elapsed_ms: self.timers.elapsed_ms(),
+            signatures: self.signatures,
+            catalog: self.catalog.digest(),
+            counts: self.counts().root(),
+            working: WORKING.hash(&(self.working_digest(), others, self.salt)),
+        };
+        BookRoots { entries: self.extracts, rest }
     }
 
     /// See [`crate::Ledger::roots_without_history`].
@@ -206,5 +213,34 @@ impl Books {
             eras,
             (era, self.furthest_ms, self.ambiguous_until_ms),
         ))
+    }
+}
+
+impl From<&format_1::books::Books> for Books {
+    fn from(old: &format_1::books::Books) -> Self {
+        Self {
+            tickets_issued: old.tickets_issued,
+            undecided: (&old.undecided).into(),
+            home_legs: format_1::recode(&old.home_legs),
+            promises: (&old.promises).into(),
+            pledges: (&old.pledges).into(),
+            standing: (&old.standing).into(),
+            closings: old.closings.iter().map(From::from).collect(),
+            streams: old.streams.iter().map(From::from).collect(),
+            ids: format_1::recode(&old.ids),
+            timers: format_1::recode(&old.timers),
+            fullness_percent: old.fullness_percent,
+            entry_counts: old.entry_counts.clone(),
+            eras: old.eras.clone(),
+            era: old.era,
+            furthest_ms: old.furthest_ms,
+            ambiguous_until_ms: old.ambiguous_until_ms,
+            holds: old.holds.clone(),
+            backdated: old.backdated.clone(),
+            extracts: old.extracts,
+            signatures: old.signatures,
+            catalog: format_1::recode(&old.catalog),
+            salt: old.salt,
+        }
     }
 }

@@ -27,7 +27,7 @@ use std::sync::Arc;
 use tallyport_protocol::{
     Account, AccountId, BalanceProof, BlockDecisions, BlockEntries, BookRoots, Certificate,
     Certified, CooperativeId, CountProof, Decision, Digest, Finality, Header, Message, Network,
-    OpeningBalances, ShardId, SignedRequest, Slice, StreamHead,
+    OpeningBalances, Rest, ShardId, SignedRequest, Slice, StreamHead,
     catalog::{Catalog, Filing},
     merkle::Tree,
 };
@@ -130,7 +130,7 @@ impl Ledger {
         let (roots, heads) = (books.roots(), books.heads());
         let header = Header {
             shard,
-            epoch: 0,
+            zero: 0,
             height: 0,
             view: 0,
             parent_view: 0,
@@ -138,16 +138,38 @@ impl Ledger {
             absent: 0,
             beat_ms: 0,
             decided: 0,
-            grant: books.grant(network.rules()),
+            stamp: books.grant(network.rules()).stamp(0),
             parent: network.id(),
             inputs: Digest::ZERO,
-            accounts: accounts.root(),
+            residents: accounts.root(),
             books: roots.digest(),
             decisions: Digest::ZERO,
             streams: heads.root(),
         };
         let ids = vec![Used::default(); books.ids.len()];
         Ok(Self { network, header, accounts, ids, books, roots, heads })
+    }
+
+    /// The state after format 1's last block, in the present format.
+    ///
+    /// It keeps that block's header, which does not commit to it. So it can be executed on, but gives
+    /// no true proof, slice or snapshot until the next block is final.
+    pub fn from_format_1(old: &tallyport_format_1::Ledger) -> Self {
+        let (network, header) = (old.network.clone(), old.header().clone());
+        let books = Books::from(&old.books);
+        let accounts = Table::of(
+            &network,
+            header.shard,
+            old.accounts().map(|(id, it)| (id.into(), it.into())),
+            books.salt,
+        );
+        let ids = old.ids.iter().zip(&books.ids).map(|(ids, tally)| {
+            tallyport_format_1::recode::<Used>(ids)
+                .restore(tally)
+                .expect("the ids are their tally's")
+        });
+        let (ids, roots, heads) = (ids.collect(), books.roots(), books.heads());
+        Self { network, header, accounts, ids, books, roots, heads }
     }
 
     /// The header of the latest final block.
@@ -217,7 +239,9 @@ impl Ledger {
     /// Without standing votes it leaves the leases out, which then say only whether a preview is ignored.
     pub fn roots_without_history(&self) -> BookRoots {
         let working = self.books.digest_without_history(self.network.rules());
-        BookRoots { working, signatures: Digest::ZERO, ..self.roots }
+        let rest =
+            Rest { working, signatures: Digest::ZERO, catalog: Digest::ZERO, ..self.roots.rest };
+        BookRoots { rest, ..self.roots }
     }
 
     /// Where history has what, up to the latest final block.
