@@ -182,15 +182,15 @@ fn batches_together_have_a_bound_and_give_their_places_back_when_their_callers_l
         body.len()
     );
     let mut waiting = Vec::new();
-    eventually("16 batches have been taken", || {
+    eventually("32 batches have been taken", || {
         let mut connection = TcpStream::connect(caller.url.trim_start_matches("http://")).unwrap();
         connection.write_all(call.as_bytes()).unwrap();
         let status = BufReader::new(&connection).lines().next().unwrap().unwrap();
         waiting.extend(status.contains("200").then_some(connection));
-        waiting.len() == 16
+        waiting.len() == 32
     });
 
-    let further = posting(&caller, &batch(&many(385, "1:1")));
+    let further = posting(&caller, &batch(&many(769, "1:1")));
     further.get(ROUTE).is_problem(429, "overloaded");
     caller.pay("alone", "1:3", "2:1", 1).is(200);
     assert_eq!(caller.balance("1:1"), OPENING);
