@@ -3,12 +3,9 @@
 //! The state has only each cooperative's count and era, and each account's latest entry. The
 //! entries themselves leave with their block's decisions, and the replica's history keeps them.
 
-use std::{collections::BTreeMap, mem};
+use std::mem;
 
-use tallyport_protocol::{
-    Account, BlockEntries, CooperativeId, Decision, EntryLink, Extract, Movement, PackedExtract,
-    Posting,
-};
+use tallyport_protocol::{Account, CooperativeId, EntryLink, Movement, PackedExtract, Posting, AccountId, GROUP_LEAVES, Memo, Memos};
 
 use crate::books::Books;
 
@@ -17,24 +14,24 @@ pub(crate) struct Daybook<'a> {
     residents: &'a [CooperativeId],
     /// By the cooperative's slot. Each has the position of its transfer's decision.
     movements: Vec<Vec<(u32, Movement)>>,
-    references: BTreeMap<u32, String>,
+    memos: Memos,
 }
 
 impl<'a> Daybook<'a> {
     pub fn new(residents: &'a [CooperativeId]) -> Self {
         let movements = vec![Vec::new(); residents.len()];
-        Self { residents, movements, references: BTreeMap::new() }
+        Self { residents, movements, memos: Memos::new() }
     }
 
     /// Notes what the transfer whose decision has this position was for.
-    pub fn describe(&mut self, position: u32, reference: &str) {
-        if !reference.is_empty() {
-            self.references.insert(position, reference.to_owned());
+    pub fn describe(&mut self, position: u32, memo: &Memo) {
+        if !memo.is_empty() {
+            self.memos.insert(position, memo.clone());
         }
     }
 
     /// Notes one of that transfer's legs, and links the account that it was applied to.
-    pub fn enter(&mut self, books: &Books, position: u32, posting: &Posting, after: &mut Account) {
+    pub fn enter(&mut self, books: &Books, position: u32, posting: &Posting, other: Option<AccountId>, after: &mut Account) {
         let &Posting { leg, side, account, amount } = posting;
         let slot = self.residents.binary_search(&account.cooperative).expect("it was applied here");
         let number = books.entry_counts[slot] + self.movements[slot].len() as u64 + 1;
@@ -45,25 +42,24 @@ impl<'a> Daybook<'a> {
             side,
             member: account.member,
             amount,
+            other,
             balance: after.balance,
             previous,
         };
         self.movements[slot].push((position, movement));
     }
 
-    /// Numbers and hashes the entries.
-    pub fn close(self, books: &mut Books, decisions: &[Decision]) -> BlockEntries {
+    /// Numbers the entries.
+    pub fn close(self, books: &mut Books) -> (Vec<PackedExtract>, Memos) {
         let mut extracts = Vec::new();
         let accounts = self.residents.iter().zip(&mut books.entry_counts).zip(&books.eras);
         for (((&cooperative, count), &era), movements) in accounts.zip(&self.movements) {
-            for movements in movements.chunks(Extract::MAX_LINES).map(<[_]>::to_vec) {
+            for movements in movements.chunks(GROUP_LEAVES).map(<[_]>::to_vec) {
                 let first = *count + 1;
                 *count += movements.len() as u64;
                 extracts.push(PackedExtract { cooperative, first, era, movements });
             }
         }
-        let entries = BlockEntries::new(extracts, self.references, decisions, books.salt);
-        books.extracts = entries.roots.extracts;
-        entries
+        (extracts, self.memos)
     }
 }

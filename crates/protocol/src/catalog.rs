@@ -10,6 +10,9 @@
 //!
 //! So the catalog is the root of a Merkle tree over all of history, whose other nodes may be kept
 //! anywhere. Whoever finds no segment in it that could hold an id knows that there is none.
+//! Each segment's summary has a [chain](Detail::Blocks) over its blocks, so a recent header commits to every earlier decision.
+//!
+//! A catalog or an index of format 1 is read as it is, and a segment that was open then goes on being filled.
 
 use std::{
     mem,
@@ -19,11 +22,9 @@ use std::{
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{
-    BlockEntries, CooperativeId, Decision, Digest, Domain, MAX_LIFETIME_MS, Network, RequestKey,
-    ShardId, SignedRequest,
-};
+use crate::{BlockEntries, CooperativeId, Decision, Digest, Domain, MAX_LIFETIME_MS, Network, RequestKey, ShardId, SignedRequest, KeptFrame, Roots, BlockDecisions, Header, Memos, PackedExtract, Transfer};
 
+const BLOCKS: Domain = Domain::new("tallyport blocks");
 const CATALOG: Domain = Domain::new("tallyport catalog");
 const INDEX: Domain = Domain::new("tallyport index");
 
@@ -104,8 +105,71 @@ pub struct Summary {
     ids: Vec<(Origin, Span)>,
     /// The numbers of their entries, ascending by cooperative.
     entries: Vec<(CooperativeId, Range<u64>)>,
-    /// The digest of the [`Index`] that tells more, unless this is of one segment.
-    pub index: Option<Digest>,
+    /// The digest of whatever tells more.
+    pub detail: Detail,
+}
+
+/// What a summary commits to, beyond what it says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub enum Detail {
+    /// Nothing. It is of one segment, whose blocks are all of format 1.
+    None,
+    /// The [`Index`] of its segments.
+    Index(Digest),
+    /// A hash chain over the height, time and roots of each later block of its one segment.
+    Blocks(Digest),
+}
+
+/// What the catalog is told of a block.
+#[derive(Clone, Copy)]
+pub struct Filed<'a> {
+    /// Its height.
+    pub height: u64,
+    /// Its time.
+    pub time_ms: u64,
+    /// The root over its decisions.
+    pub root: Digest,
+    /// [`BlockDecisions::decisions`].
+    pub decisions: &'a [Decision],
+    /// [`BlockDecisions::requests`].
+    pub requests: &'a [SignedRequest],
+    /// [`BlockDecisions::frames`].
+    pub frames: &'a [KeptFrame],
+    /// Its extracts.
+    pub extracts: &'a [PackedExtract],
+    /// What their transfers were for.
+    pub memos: &'a Memos,
+    /// The root over its entries, unless it is of format 1.
+    pub entries: Option<Digest>,
+}
+
+impl<'a> Filed<'a> {
+    /// What the catalog was told of a block in history.
+    pub fn of(block: &'a BlockDecisions) -> Self {
+        let BlockDecisions { finality, decisions, requests, frames, entries } = block;
+        let &Header { height, time_ms, decisions: root, .. } = finality.header();
+        let BlockEntries { roots, extracts, memos, .. } = entries;
+        let entries = match roots {
+            Roots::Format1(_) => None,
+            Roots::Format2(roots) => Some(roots.entries),
+        };
+        Self { height, time_ms, root, decisions, requests, frames, extracts, memos, entries }
+    }
+
+    /// About what the block adds to a segment. It decides the cuts, so it must not follow the encoding.
+    pub fn estimated_bytes(&self) -> u64 {
+        let request = |signed: &SignedRequest| {
+            let body = |it: &Transfer| 8 * it.legs().count() + it.reference.len() + it.end_to_end.len();
+            signed.request.transfer().map_or(0, body) + 64 * signed.signatures.len()
+        };
+        let frames = self.frames.iter().map(|frame| 80 + 32 * frame.items.len());
+        // A segment names an item by its decision, where the block has one.
+        let frames = frames.sum::<usize>().saturating_sub(30 * self.requests.len());
+        let movements = self.extracts.iter().map(|extract| 32 + 16 * extract.movements.len());
+        let memos = self.memos.values().map(|memo| memo.reference.len() + memo.end_to_end.len());
+        let items = self.requests.iter().map(request).chain(movements).chain(memos);
+        (LEAST_BLOCK_BYTES + 48 * self.decisions.len() + frames + items.sum::<usize>()) as u64
+    }
 }
 
 impl Summary {
@@ -113,18 +177,16 @@ impl Summary {
     pub fn empty(segment: u64, decided: u64) -> Self {
         let (segments, decisions) = (segment..segment + 1, decided..decided);
         let (ids, entries) = Default::default();
-        Self { segments, decisions, dates: Span::EMPTY, ids, entries, index: None }
+        Self { segments, decisions, dates: Span::EMPTY, ids, entries, detail: Detail::None }
     }
 
     /// Adds the segment's next block, which has at least one decision.
-    pub fn add(
-        &mut self,
-        network: &Network,
-        shard: ShardId,
-        time_ms: u64,
-        decisions: &[Decision],
-        entries: &BlockEntries,
-    ) {
+    pub fn add(&mut self, network: &Network, shard: ShardId, block: Filed<'_>) {
+        let Filed { height, time_ms, root, decisions, extracts, entries, .. } = block;
+        if let Some(entries) = entries {
+            let chain = if let Detail::Blocks(chain) = self.detail { chain } else { Digest::ZERO };
+            self.detail = Detail::Blocks(BLOCKS.hash(&(chain, height, time_ms, root, entries)));
+        }
         self.decisions.end += decisions.len() as u64;
         self.dates = self.dates.with(time_ms);
         for &Decision { key, .. } in decisions {
@@ -133,7 +195,7 @@ impl Summary {
             let span = slot(&mut self.ids, origin, Span::EMPTY);
             *span = span.with(key.id.time_ms());
         }
-        for extract in &entries.extracts {
+        for extract in extracts {
             slot(&mut self.entries, extract.cooperative, extract.numbers()).end =
                 extract.numbers().end;
         }
@@ -153,6 +215,11 @@ impl Summary {
     /// How many entries these segments have in all.
     pub fn entry_count(&self) -> u64 {
         self.entries.iter().map(|(_, numbers)| numbers.end - numbers.start).sum()
+    }
+
+    /// The digest of the [`Index`] that tells more, unless this is of one segment.
+    pub fn index(&self) -> Option<Digest> {
+        if let Detail::Index(digest) = self.detail { Some(digest) } else { None }
     }
 
     /// The last of its segments, which is the one that carries its index.
@@ -246,21 +313,13 @@ impl Default for Catalog {
 
 impl Catalog {
     /// Adds the next block, and ends the segment with it if that is due.
-    pub fn file(
-        &mut self,
-        network: &Network,
-        shard: ShardId,
-        time_ms: u64,
-        decisions: &[Decision],
-        requests: &[SignedRequest],
-        entries: &BlockEntries,
-    ) -> Filing {
-        if !decisions.is_empty() {
-            self.open.add(network, shard, time_ms, decisions, entries);
-            self.open_bytes += estimated_bytes(decisions, requests, entries);
+    pub fn file(&mut self, network: &Network, shard: ShardId, block: Filed<'_>) -> Filing {
+        if !block.decisions.is_empty() {
+            self.open.add(network, shard, block);
+            self.open_bytes += block.estimated_bytes();
         }
         let is_due = self.open_bytes >= network.rules().segment_bytes.into()
-            || time_ms.abs_diff(self.open.dates.earliest_ms) >= SEGMENT_AGE_MS;
+            || block.time_ms.abs_diff(self.open.dates.earliest_ms) >= SEGMENT_AGE_MS;
         let segment = self.open_segment();
         Filing { segment, closing: (is_due && self.open_bytes > 0).then(|| self.close()) }
     }
@@ -296,7 +355,7 @@ impl Catalog {
             && first.width() == last.width()
         {
             let index = Index(summaries.split_off(summaries.len() - FANOUT));
-            let mut whole = Summary { index: Some(index.digest()), ..index.0[0].clone() };
+            let mut whole = Summary { detail: Detail::Index(index.digest()), ..index.0[0].clone() };
             index.0[1..].iter().for_each(|next| whole.extend(next));
             summaries.push(whole);
             closing.indexes.push(index);
@@ -305,21 +364,4 @@ impl Catalog {
         self.open_bytes = 0;
         closing
     }
-}
-
-/// About what a block adds to a segment. It decides the cuts, so it must not follow the encoding.
-pub fn estimated_bytes(
-    decisions: &[Decision],
-    requests: &[SignedRequest],
-    entries: &BlockEntries,
-) -> u64 {
-    let request = |signed: &SignedRequest| {
-        let transfer = signed.request.transfer();
-        let body = transfer.map_or(0, |it| 8 * it.legs().count() + it.reference.len());
-        body + 64 * signed.signatures.len()
-    };
-    let movements = entries.extracts.iter().map(|extract| 32 + 16 * extract.movements.len());
-    let references = entries.references.values().map(String::len);
-    let items = requests.iter().map(request).chain(movements).chain(references);
-    (LEAST_BLOCK_BYTES + 48 * decisions.len() + items.sum::<usize>()) as u64
 }

@@ -1,13 +1,13 @@
 //! Outcomes, as shards record and prove them.
 
-use std::{fmt, ops::Range};
+use std::fmt;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockEntries, Digest, Domain, Finality, Header, Network, ProofError, Request, RequestKey, Salt,
-    ShardId, SignatureBatch, SignedRequest,
+    CooperativeId, Digest, Domain, GROUP_LEAVES, Header, ProofError, RequestKey, Salt, Seed,
+    group::{self, Groups, Kind},
     merkle::{Path, Tree},
 };
 
@@ -80,14 +80,68 @@ impl Decision {
         DECISION.hash(self)
     }
 
+    pub(crate) fn leaves<'a>(decisions: impl IntoIterator<Item = &'a Self>) -> Vec<Digest> {
+        DECISION.hash_each(decisions)
+    }
+
     /// The tree over a block's decisions.
-    pub fn salted_tree(decisions: &[Self], salt: Salt) -> Tree {
-        salt.tree(DECISION.hash_each(decisions))
+    pub fn salted_tree(decisions: &[Self], salt: Salt) -> DecisionTree {
+        let submitters = decisions.iter().map(|decision| u64::from(decision.key.submitter.0));
+        // Whole numbers sort several times faster than pairs.
+        let mut order = Vec::from_iter(submitters.zip(0..).map(|(whose, at)| whose << 32 | at));
+        order.sort_unstable();
+        let mut places = vec![0; order.len()];
+        (0..).zip(&order).for_each(|(place, &key)| places[key as u32 as usize] = place);
+        let leaves = Self::leaves(order.iter().map(|&key| &decisions[key as u32 as usize]));
+        let groups = order.chunk_by(|a, b| a >> 32 == b >> 32).flat_map(|it| it.chunks(GROUP_LEAVES));
+        let (owners, sizes): (Vec<_>, Vec<_>) =
+            groups.map(|group| (CooperativeId((group[0] >> 32) as u32), group.len())).unzip();
+        let seeds = Seed::of_each(salt, Kind::Decisions, owners).into_iter().zip(&sizes);
+        let blinds = Seed::blinds(seeds.flat_map(|(seed, &size)| blinding(seed, size)));
+        DecisionTree::new(Groups::new(&leaves, &blinds, sizes), places)
     }
 
     /// The same, in a shard that has had no salt.
-    pub fn tree(decisions: &[Self]) -> Tree {
+    pub fn tree(decisions: &[Self]) -> DecisionTree {
         Self::salted_tree(decisions, Salt::default())
+    }
+}
+
+/// What the blinds of a group of decisions are made of. A decision has no private part.
+fn blinding(seed: Seed, size: usize) -> impl Iterator<Item = (Seed, u32, ())> {
+    (0..size as u32).map(move |place| (seed, place, ()))
+}
+
+/// The tree under [`Header::decisions`], in which each submitter's decisions lie in [groups](crate::group).
+#[derive(Clone, Debug)]
+pub struct DecisionTree {
+    groups: Groups,
+    /// The tree over their roots.
+    top: Tree,
+    /// Each decision's place among the groups' leaves.
+    places: Vec<u32>,
+}
+
+impl DecisionTree {
+    pub(crate) fn new(groups: Groups, places: Vec<u32>) -> Self {
+        Self { top: Tree::new(groups.roots().iter().copied()), groups, places }
+    }
+
+    /// The root, which is zero if there are no decisions.
+    pub fn root(&self) -> Digest {
+        self.top.root()
+    }
+
+    /// The same, given each decision's submitter and leaf. It builds one group at a time.
+    pub(crate) fn root_over(mut leaves: Vec<(CooperativeId, Digest)>, salt: Salt) -> Digest {
+        leaves.sort_by_key(|&(submitter, _)| submitter);
+        let groups = leaves.chunk_by(|a, b| a.0 == b.0).flat_map(|it| it.chunks(GROUP_LEAVES).zip(0..));
+        let roots = groups.map(|(group, number)| {
+            let seed = Seed::new(salt, Kind::Decisions, group[0].0, number);
+            let leaves = Vec::from_iter(group.iter().map(|&(_, leaf)| leaf));
+            Groups::one(&leaves, &Seed::blinds(blinding(seed, group.len()))).roots()[0]
+        });
+        Tree::new(roots).root()
     }
 }
 
@@ -104,68 +158,15 @@ pub struct DecisionProof {
 
 impl DecisionProof {
     /// The proof of `decisions[place]`, given [their tree](Decision::salted_tree).
-    pub fn new(decisions: &[Decision], tree: &Tree, place: usize) -> Self {
-        Self {
-            decision: decisions[place],
-            position: tree.position(place) as u32,
-            path: tree.path(place),
-        }
+    pub fn new(decisions: &[Decision], tree: &DecisionTree, place: usize) -> Self {
+        let above = |group| group::prove(&tree.top, group);
+        let (position, path) = tree.groups.prove(tree.places[place] as usize, above);
+        Self { decision: decisions[place], position, path }
     }
 
     /// Checks that the block with this header recorded the decision.
     pub fn check(&self, header: &Header) -> Result<(), ProofError> {
         let root = self.path.root(self.decision.leaf(), self.position.into());
         if root == Some(header.decisions) { Ok(()) } else { Err(ProofError::Path) }
-    }
-}
-
-/// All of one final block's decisions: the unit in which history is kept and refilled.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
-pub struct BlockDecisions {
-    /// Proof that the block is final.
-    pub finality: Finality,
-    /// What it recorded, in order.
-    pub decisions: Vec<Decision>,
-    /// The requests of those decisions whose home is this shard, in the same order, without tags.
-    pub requests: Vec<SignedRequest>,
-    /// What its commits did to the shard's accounts.
-    pub entries: BlockEntries,
-}
-
-impl BlockDecisions {
-    /// The numbers of its decisions, which are counted from 0 at genesis.
-    pub fn numbers(&self) -> Range<u64> {
-        let end = self.finality.header().decided;
-        end.saturating_sub(self.decisions.len() as u64)..end
-    }
-
-    /// The tree over its decisions.
-    pub fn tree(&self) -> Tree {
-        Decision::salted_tree(&self.decisions, self.entries.salt)
-    }
-
-    /// Checks that this is all that a final block of `shard` recorded, but leaves its certificate's
-    /// signatures to `batch`.
-    pub fn check(
-        &self,
-        network: &Network,
-        shard: ShardId,
-        batch: &mut SignatureBatch,
-    ) -> Result<(), ProofError> {
-        let Self { finality, decisions, requests, entries } = self;
-        let then = network.at(finality.header().epoch)?;
-        let is_own = |decision: &&Decision| then.shard_of(decision.key.submitter) == Some(shard);
-        let digests = Request::digests(network, requests.iter().map(|signed| &signed.request));
-        let leads = self.tree().root() == finality.header().decisions
-            && decisions.iter().filter(is_own).map(|decision| decision.request).eq(digests)
-            && SignedRequest::digest_of_signatures(requests, entries.salt)
-                == entries.roots.signatures
-            && requests.iter().all(|signed| signed.tags.is_none());
-        if !leads {
-            return Err(ProofError::Path);
-        }
-        entries.check(finality.header(), decisions)?;
-        finality.check_chain()?;
-        finality.certified.check(network, shard, batch)
     }
 }

@@ -13,21 +13,27 @@ mod account;
 pub mod allowance;
 mod block;
 pub mod catalog;
+mod credit;
 mod decision;
 mod directory;
 mod encoding;
 mod entry;
 mod equivocation;
+mod extract;
 mod few;
 mod fork;
 pub mod format;
+pub mod format_1;
 mod genesis;
+pub mod group;
 mod hash;
 mod header;
+mod history;
 mod ids;
 mod keys;
 pub mod leaders;
 mod manifest;
+mod memo;
 pub mod merkle;
 mod message;
 mod money;
@@ -47,27 +53,29 @@ mod work;
 pub use absence::Absence;
 pub use account::{Account, AccountStatus, BalanceProof, EntryLink, PAGE_ACCOUNTS, Page};
 pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
-pub use decision::{BlockDecisions, Decision, DecisionProof, Outcome, Reason};
+pub use credit::{CreditError, CreditProof, Line};
+pub use decision::{Decision, DecisionProof, DecisionTree, Outcome, Reason};
 pub use directory::Directory;
 pub use encoding::{
     DecodeError, decode, decode_first, decode_within, encode, encode_large, usual_room,
     with_encoding,
 };
-pub use entry::{
-    Backdated, BlockEntries, BookRoots, CountProof, Entry, Extract, ExtractProof, Holds, Line,
-    Movement, PackedExtract,
-};
+pub use entry::{Backdated, BookRoots, CountProof, Entry, Holds};
 pub use equivocation::{Equivocation, EquivocationError, SignedVote};
+pub use extract::{Binding, Extract, ExtractLine, ExtractProof, Movement};
 pub use few::Few;
 pub use fork::{Fork, ForkError};
 pub use genesis::Genesis;
+pub use group::{GROUP_LEAVES, Seed};
 pub use hash::{Digest, Domain};
 pub use header::{Certificate, Certified, Finality, Header, ProofError, Vote, VoteKind};
+pub use history::{BlockDecisions, BlockEntries, KeptFrame, Memos, PackedExtract, Roots, Signing};
 pub use ids::{
     AccountId, CooperativeId, Era, ParseError, ReplicaId, RequestId, RequestKey, ShardId,
 };
 pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch, signatures_checked};
 pub use manifest::{Cooperative, Keyring, Manifest, Replica, Rules, Timing, Voting};
+pub use memo::{Memo, Particulars, Parties};
 pub use message::{Message, Posting, Refusal, Side, Ticket};
 pub use money::{Amount, MAX_EXACT};
 pub use name::RequestName;

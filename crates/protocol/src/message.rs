@@ -6,9 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{
-    AccountId, Amount, Credit, Digest, Few, Reason, RequestKey, SignedRequest, StandingVote,
-};
+use crate::{AccountId, Amount, Credit, Digest, Few, Reason, RequestKey, SignedRequest, StandingVote, Memo};
 
 /// Home's number for one attempt to commit across shards. It is never used twice, and it ties a
 /// vote or a decision to the prepare that it answers.
@@ -62,8 +60,10 @@ pub enum Message {
         shards: u16,
         /// The legs on that shard.
         postings: Few<Posting>,
-        /// What the transfer is for, which goes into that shard's entries.
-        reference: String,
+        /// The transfer's payer, if it has only one.
+        payer: Option<AccountId>,
+        /// What the transfer is for. Both go into that shard's entries.
+        memo: Memo,
     },
     /// A shard tells home its vote. After a yes it holds the debits until home decides.
     Vote {

@@ -3,13 +3,9 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use smallvec::SmallVec;
 
-use crate::{
-    AccountId, Amount, CooperativeId, Digest, Domain, Few, Network, Posting, RequestId, RequestKey,
-    Salt, SecretKey, ShardId, Side, Signature, SignatureBatch, TagKeys, Tags, VERSION,
-};
+use crate::{AccountId, Amount, CooperativeId, Digest, Domain, Few, Network, Posting, RequestId, RequestKey, SecretKey, ShardId, Side, Signature, SignatureBatch, TagKeys, Tags, VERSION};
 
 const REQUEST: Domain = Domain::new("tallyport request");
-const SIGNATURES: Domain = Domain::new("tallyport signatures");
 
 /// The most debits and credits in a transfer.
 pub const MAX_LEGS: usize = 1_000;
@@ -339,14 +335,6 @@ impl SignedRequest {
                         .cooperative(signer)
                         .is_some_and(|it| it.key.signed(digest, signature))
             })
-    }
-
-    /// What fixes the signatures that history keeps. They may be spoiled, where a tag stood in for
-    /// them, so checking them cannot tell whether they are those that a block had.
-    ///
-    /// Cooperatives see it, so it has the block's salt.
-    pub fn digest_of_signatures(requests: &[Self], salt: Salt) -> Digest {
-        SIGNATURES.hash(&(salt, Vec::from_iter(requests.iter().map(|signed| &signed.signatures))))
     }
 
     /// Checks the body, leaves the signatures to `batch`, and returns the home shard.

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{CooperativeId, Digest, Few, Posting, RequestKey};
+use crate::{CooperativeId, Digest, Few, Posting, RequestKey, Memo, AccountId};
 
 /// Tells a home which accounts of one cooperative it may credit without asking. It replaces the
 /// last such vote on that cooperative, so it withdraws whatever it leaves out.
@@ -29,8 +29,10 @@ pub struct Credit {
     pub shards: u16,
     /// The legs on the giver, all of them credits.
     pub postings: Few<Posting>,
-    /// What the transfer is for, which goes into the giver's entries.
-    pub reference: String,
+    /// The transfer's payer, if it has only one.
+    pub payer: Option<AccountId>,
+    /// What the transfer is for. Both go into the giver's entries.
+    pub memo: Memo,
 }
 
 /// Some of one cooperative's members, as runs of consecutive numbers.

@@ -265,7 +265,7 @@ impl History {
         let has_it = |summary: &&Summary| summary.segments.contains(&number);
         let mut summary = self.holdings().catalog.summaries().find(has_it)?.clone();
         let mut carried = Vec::new();
-        while let Some(digest) = summary.index {
+        while let Some(digest) = summary.index() {
             let carrier = summary.last_segment();
             let index = match self.index(carrier, digest, reach).await {
                 Some(index) => index,
@@ -480,8 +480,8 @@ impl History {
         let mut summary = catalog.summaries().find(has_it)?.clone();
         loop {
             let index =
-                self.index(summary.last_segment(), summary.index?, self.reach_for_peers()).await?;
-            if summary.index == Some(digest) {
+                self.index(summary.last_segment(), summary.index()?, self.reach_for_peers()).await?;
+            if summary.index() == Some(digest) {
                 return Some(index);
             }
             summary = index.0.iter().find(has_it)?.clone();

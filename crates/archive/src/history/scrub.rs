@@ -106,7 +106,7 @@ impl History {
         let has_it = |summary: &&Summary| summary.segments.contains(&number);
         let mut summary = self.holdings().catalog.summaries().find(has_it)?.clone();
         let mut carried = Vec::new();
-        while let Some(digest) = summary.index {
+        while let Some(digest) = summary.index() {
             let index = self.index(summary.last_segment(), digest, Reach::Store).await?;
             if summary.last_segment() == number {
                 carried.insert(0, encode(&*index));

@@ -59,7 +59,7 @@ impl Walk {
             if !test(&summary) {
                 continue;
             }
-            let Some(digest) = summary.index else {
+            let Some(digest) = summary.index() else {
                 let is_open = summary.last_segment() == self.open_segment;
                 return Some(Step::Segment(
                     summary,

@@ -4,7 +4,7 @@
 //! are small, and the rest of it is ids, digests and signatures, which no compressor can shorten.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{MAX_LEGS, MAX_REFERENCE_BYTES, decode_first};
+use tallyport_protocol::{MAX_LEGS, decode_first};
 
 use super::Flaw;
 
@@ -62,9 +62,9 @@ impl<'a> Reader<'a> {
         self.0.split_off(..length).ok_or(Flaw::Malformed)
     }
 
-    /// A transfer's reference. Each of its entries will have a copy, so its length is checked first.
-    pub fn reference(&mut self) -> Result<String, Flaw> {
-        let bytes = Some(self.bytes()?).filter(|bytes| bytes.len() <= MAX_REFERENCE_BYTES);
+    /// A text of at most so many bytes.
+    pub fn text(&mut self, most_bytes: usize) -> Result<String, Flaw> {
+        let bytes = Some(self.bytes()?).filter(|bytes| bytes.len() <= most_bytes);
         bytes.and_then(|bytes| String::from_utf8(bytes.to_vec()).ok()).ok_or(Flaw::Malformed)
     }
 

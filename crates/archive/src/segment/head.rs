@@ -9,10 +9,14 @@ use tallyport_protocol::{
 
 use super::Flaw;
 
-const MAGIC: &[u8] = b"tallyport segment 1\n";
+/// The first line, but for its end.
+const MAGIC: &[u8] = b"tallyport segment ";
 
-/// The magic, the head's length and its checksum.
-const PRELUDE_BYTES: usize = MAGIC.len() + 8;
+/// The first line, the head's length and its checksum.
+const PRELUDE_BYTES: usize = MAGIC.len() + 2 + 8;
+
+/// The formats that can be read, in ASCII.
+const DIGITS: [u8; 2] = *b"12";
 
 /// No head is longer. That is room for 160,000 cooperatives on one shard.
 const MAX_BYTES: u32 = 2 << 20;
@@ -71,7 +75,7 @@ impl Head {
 
     /// How much of a segment [`Self::parse`] needs, given its start.
     pub fn needed_bytes(start: &[u8]) -> Result<u64, Flaw> {
-        Ok(PRELUDE_BYTES as u64 + u64::from(prelude(start)?.0))
+        Ok(PRELUDE_BYTES as u64 + u64::from(Prelude::parse(start)?.length))
     }
 
     /// Reads the head from the start of what should be this segment.
@@ -81,10 +85,7 @@ impl Head {
         number: u64,
         start: &[u8],
     ) -> Result<Self, Flaw> {
-        let (length, checksum) = prelude(start)?;
-        let bytes = start[PRELUDE_BYTES..].get(..length as usize);
-        let bytes = bytes.filter(|it| crc32fast::hash(it) == checksum).ok_or(Flaw::Checksum)?;
-        let head: Self = decode(bytes)?;
+        let head: Self = decode(Prelude::parse(start)?.head(start).ok_or(Flaw::Checksum)?)?;
         let is_this = (head.network, head.shard, head.number) == (network.id(), shard, number);
         if is_this { Ok(head) } else { Err(Flaw::Misplaced) }
     }
@@ -104,29 +105,52 @@ impl Head {
         })
     }
 
-    pub(super) fn to_bytes(&self) -> Vec<u8> {
-        let head = encode(self);
-        [MAGIC, &encode(&(head.len() as u32, crc32fast::hash(&head))), &head].concat()
+    /// The start of a segment of this format.
+    pub(super) fn to_bytes(&self, format: u32) -> Vec<u8> {
+        let (head, digit) = (encode(self), b'0' + format as u8);
+        let (length, checksum) = (head.len() as u32, checksum(digit, &head));
+        [MAGIC, &encode(&Prelude { digit, newline: b'\n', length, checksum }), &head].concat()
     }
 }
 
-fn prelude(start: &[u8]) -> Result<(u32, u32), Flaw> {
-    if !has_flipped_digit(start) {
-        format::check_first_line("segment", start).map_err(Flaw::Later)?;
-    }
-    let numbers = start.get(..PRELUDE_BYTES).and_then(|bytes| bytes.strip_prefix(MAGIC));
-    let (length, checksum) = decode(numbers.ok_or(Flaw::NotASegment)?)?;
-    if length <= MAX_BYTES { Ok((length, checksum)) } else { Err(Flaw::Malformed) }
+/// What lies between the magic and the head.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded)]
+struct Prelude {
+    /// The segment's format, in ASCII.
+    digit: u8,
+    newline: u8,
+    length: u32,
+    checksum: u32,
 }
 
-/// Whether this is a head of our format but for one bit of the format's number, as an accident leaves it.
-/// So the checksum of a later format's head must cover that number.
-fn has_flipped_digit(start: &[u8]) -> bool {
-    let (digit, head) = (MAGIC.len() - 2, start.get(PRELUDE_BYTES..).unwrap_or_default());
-    let numbers =
-        start.get(MAGIC.len()..PRELUDE_BYTES).and_then(|it| decode::<(u32, u32)>(it).ok());
-    numbers.is_some_and(|(length, checksum)| {
-        (start[digit] ^ MAGIC[digit]).is_power_of_two()
-            && head.get(..length as usize).is_some_and(|it| crc32fast::hash(it) == checksum)
-    })
+impl Prelude {
+    fn parse(start: &[u8]) -> Result<Self, Flaw> {
+        let bytes = start.get(..PRELUDE_BYTES).and_then(|bytes| bytes.strip_prefix(MAGIC));
+        let prelude = bytes.and_then(|bytes| decode::<Self>(bytes).ok());
+        if !prelude.is_some_and(|it| it.has_flipped_digit(start)) {
+            format::check_first_line("segment", start).map_err(Flaw::Later)?;
+        }
+        let prelude = prelude.filter(|it| DIGITS.contains(&it.digit) && it.newline == b'\n');
+        let prelude = prelude.ok_or(Flaw::NotASegment)?;
+        if prelude.length <= MAX_BYTES { Ok(prelude) } else { Err(Flaw::Malformed) }
+    }
+
+    /// The head's bytes, if their checksum holds.
+    fn head(self, start: &[u8]) -> Option<&[u8]> {
+        let head = start[PRELUDE_BYTES..].get(..self.length as usize)?;
+        (checksum(self.digit, head) == self.checksum).then_some(head)
+    }
+
+    /// Whether this is of a known format but for one bit of the format's number, as an accident leaves it.
+    fn has_flipped_digit(self, start: &[u8]) -> bool {
+        let mut near = DIGITS.into_iter().filter(|digit| (digit ^ self.digit).is_power_of_two());
+        near.any(|digit| Self { digit, ..self }.head(start).is_some())
+    }
+}
+
+/// After format 1 it covers the format's number, so that no program takes a later format for a flipped bit.
+fn checksum(digit: u8, head: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(digit.wrapping_sub(b'1').into());
+    hasher.update(head);
+    hasher.finalize()
 }

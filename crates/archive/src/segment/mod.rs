@@ -1,7 +1,7 @@
 //! Consecutive blocks of one shard's history, as one object that proves itself.
 //!
 //! ```text
-//! segment = "tallyport segment 1\n" length:u32 checksum:u32 head  index*  proofs  cooperative*
+//! segment = "tallyport segment 2\n" length:u32 checksum:u32 head  index*  proofs  cooperative*
 //! ```
 //!
 //! The [`Head`] gives the length and CRC-32 of each [`Part`] after it, so each can be read alone.
@@ -10,9 +10,12 @@
 //! |---|---|
 //! | Index | A node of the [catalog](tallyport_protocol::catalog) whose last segment this is |
 //! | Proofs | For each block: its header, its certificate, its salt, and the roots and leaves of its entries |
-//! | Cooperative | For each block: the requests that it submitted, and the decisions that gave it entries |
+//! | Cooperative | For each block: the requests and frames that it submitted, and the decisions that gave it entries |
 //!
 //! So a cooperative's entries are read from the proofs and its own part, and nobody else's.
+//!
+//! Each block is laid out in the format that its header names, and the first line names that of the last block.
+//! So a segment of format 1 that is built again has the bytes that it always had, and one segment may have blocks of both.
 //!
 //! The same blocks give the same bytes at every replica, except that two replicas can hold different
 //! certificates for one block. Checksums only catch accidents. [`Segment::prove`] catches the rest.
@@ -20,26 +23,21 @@
 //! A record takes up to twenty times its length in memory. So proving goes from what is short to what is
 //! long: the certificates first, and then one block at a time, of which a long one is hashed before it is kept.
 
+mod block;
 mod compact;
+mod frames;
 mod head;
 mod record;
 mod share;
 
-use std::{borrow::Borrow, collections::BTreeMap, mem, ops::Range};
+use std::{borrow::Borrow, collections::BTreeMap, ops::Range};
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use rand::CryptoRng;
-use tallyport_protocol::{
-    BlockDecisions, BlockEntries, BookRoots, Certified, CooperativeId, DecodeError, Digest,
-    ExtractProof, Finality, Network, ProofError, Salt, ShardId, SignatureBatch,
-    catalog::{Index, LEAST_BLOCK_BYTES, Span, Summary, estimated_bytes},
-    decode, encode,
-    format::LaterFormat,
-};
+use tallyport_protocol::{BlockDecisions, Certified, CooperativeId, DecodeError, ExtractProof, Network, ProofError, ShardId, SignatureBatch, catalog::{Index, LEAST_BLOCK_BYTES, Span, Summary, Filed}, decode, encode, format::LaterFormat};
 
 pub use self::head::{Head, Part, Place};
-use self::share::Share;
+use self::{block::BlockProof, share::Share};
 
 /// The extracts that are read together end with the one whose proof brings them to this many headers,
 /// about 1 MB. A block that became final with a far later one is proved by all those between, in each of its extracts.
@@ -94,18 +92,6 @@ pub struct Proved {
     pub indexes: Vec<Index>,
 }
 
-/// One item of [`Part::Proofs`].
-#[derive(PartialEq, BorshSerialize, BorshDeserializeBounded)]
-struct BlockProof {
-    finality: Finality,
-    roots: BookRoots,
-    leaves: Vec<Digest>,
-    salt: Salt,
-    decisions: u32,
-    /// The times of its ids, so that a lookup can skip it.
-    ids: Span,
-}
-
 impl Segment {
     /// Lays out consecutive blocks that the ledger made, or that have been checked.
     ///
@@ -137,7 +123,7 @@ impl Segment {
             dates: Span::of(blocks.iter().map(|block| block.finality.header().time_ms)),
             parts: placed.collect(),
         };
-        let pieces = [head.to_bytes()].into_iter().chain(parts.into_iter().map(|(_, bytes)| bytes));
+        let pieces = [head.to_bytes(last.finality.header().format())].into_iter().chain(parts.into_iter().map(|(_, bytes)| bytes));
         Self { bytes: Vec::from_iter(pieces).concat().into(), head }
     }
 
@@ -179,7 +165,7 @@ impl Segment {
         mut is_wanted: impl FnMut(Range<u64>, Span) -> bool,
     ) -> Result<Vec<BlockDecisions>, Flaw> {
         let proofs = self.proofs()?;
-        let shares = self.shares(network, proofs.len())?;
+        let shares = self.shares(network, &proofs)?;
         let wanted =
             proofs.into_iter().zip(shares).filter(|(it, _)| is_wanted(it.numbers(), it.ids));
         wanted.map(|(proof, shares)| proof.assemble(network, &shares)).collect()
@@ -213,7 +199,7 @@ impl Segment {
         }
 
         let (mut summary, mut blocks) = (Summary::empty(number, decisions.start), Vec::new());
-        let (shares, mut bytes) = (self.shares(network, proofs.len())?, 0);
+        let (shares, mut bytes) = (self.shares(network, &proofs)?, 0);
         for (proof, shares) in proofs.into_iter().zip(shares) {
             if !blocks.is_empty() && bytes >= segment_bytes {
                 return Err(Flaw::Incomplete);
@@ -224,9 +210,8 @@ impl Segment {
             let block = blocks.push_mut(proof.assemble(network, &shares)?);
             // Its certificate's signatures were verified above.
             block.check(network, shard, &mut SignatureBatch::default())?;
-            let time_ms = block.finality.header().time_ms;
-            summary.add(network, shard, time_ms, &block.decisions, &block.entries);
-            bytes += estimated_bytes(&block.decisions, &block.requests, &block.entries);
+            summary.add(network, shard, Filed::of(block));
+            bytes += Filed::of(block).estimated_bytes();
         }
         let indexes =
             self.indexes().take(MAX_INDEXES).map(decode).collect::<Result<Vec<Index>, _>>()?;
@@ -270,9 +255,9 @@ impl Segment {
         indexes.map(|(_, place)| &self.bytes[within(&place)])
     }
 
-    /// The shares of each of so many blocks.
-    fn shares(&self, network: &Network, blocks: usize) -> Result<Vec<Vec<Share<'_>>>, Flaw> {
-        let (mut shares, mut last) = (Vec::from_iter((0..blocks).map(|_| Vec::new())), None);
+    /// The shares of each of its blocks.
+    fn shares(&self, network: &Network, blocks: &[BlockProof]) -> Result<Vec<Vec<Share<'_>>>, Flaw> {
+        let (mut shares, mut last) = (Vec::from_iter(blocks.iter().map(|_| Vec::new())), None);
         for (part, place) in self.head.places() {
             let Part::Cooperative(cooperative) = part else { continue };
             let is_resident = network.shard_of(cooperative) == Some(self.head.shard);
@@ -308,7 +293,7 @@ pub fn extracts(
 ) -> Result<Vec<ExtractProof>, Flaw> {
     let (blocks, mut extracts) = (decode::<Vec<BlockProof>>(proofs)?, Vec::new());
     let mut ancestors_left = ANSWER_ANCESTORS;
-    for share in Share::read_all(cooperative, part, blocks.len())? {
+    for share in Share::read_all(cooperative, part, &blocks)? {
         let (Range { start, end }, block) = (&share.entries, &blocks[share.block]);
         let ancestors = block.finality.ancestors.len();
         let room = (limit - extracts.len()).min(ancestors_left.div_ceil(ancestors.max(1)));
@@ -319,92 +304,6 @@ pub fn extracts(
         }
     }
     Ok(extracts)
-}
-
-impl BlockProof {
-    fn of(block: &BlockDecisions) -> Self {
-        Self {
-            finality: block.finality.clone(),
-            roots: block.entries.roots,
-            leaves: block.entries.leaves.clone(),
-            salt: block.entries.salt,
-            decisions: block.decisions.len() as u32,
-            ids: Span::of(block.decisions.iter().map(|decision| decision.key.id.time_ms())),
-        }
-    }
-
-    fn numbers(&self) -> Range<u64> {
-        let end = self.finality.header().decided;
-        end.saturating_sub(self.decisions.into())..end
-    }
-
-    /// Checks that it is of a final block, but leaves its certificate's signatures to `batch`.
-    fn check(
-        &self,
-        network: &Network,
-        shard: ShardId,
-        batch: &mut SignatureBatch,
-    ) -> Result<(), ProofError> {
-        let Self { finality, roots, leaves, salt, .. } = self;
-        if roots.digest() != finality.header().books || salt.root(leaves.clone()) != roots.extracts
-        {
-            return Err(ProofError::Path);
-        }
-        finality.check_chain()?;
-        finality.certified.check(network, shard, batch)
-    }
-
-    /// Checks that these shares have the block's decisions and requests, and no more entries than its
-    /// extracts could have. It keeps only a digest of each decision.
-    fn check_records(&self, network: &Network, shares: &[Share<'_>]) -> Result<(), Flaw> {
-        let bytes = shares.iter().map(Share::bytes).sum::<usize>();
-        let extracts = shares.iter().map(Share::extracts).fold(0, usize::saturating_add);
-        let count = self.decisions as usize;
-        if count > bytes / size_of::<Digest>() || extracts != self.leaves.len() {
-            return Err(Flaw::Malformed);
-        }
-        let mut leaves = vec![Digest::ZERO; count];
-        for share in shares {
-            share.each_record(network, |record| {
-                let leaf = record.decision.leaf();
-                let slot = leaves.get_mut(record.position as usize).ok_or(Flaw::Malformed)?;
-                let earlier = mem::replace(slot, leaf);
-                if [Digest::ZERO, leaf].contains(&earlier) { Ok(()) } else { Err(Flaw::Malformed) }
-            })?;
-        }
-        let is_true = self.salt.root(leaves) == self.finality.header().decisions;
-        if is_true { Ok(()) } else { Err(ProofError::Path.into()) }
-    }
-
-    /// Puts a block together again from the cooperatives' shares of it.
-    fn assemble(self, network: &Network, shares: &[Share<'_>]) -> Result<BlockDecisions, Flaw> {
-        let Self { finality, roots, leaves, salt, decisions: count, .. } = self;
-        let (mut entries, mut records) =
-            (BlockEntries { roots, leaves, salt, ..Default::default() }, Vec::new());
-        for share in shares {
-            let mut own = Vec::new();
-            share.each_record(network, |record| {
-                own.push(record);
-                Ok(())
-            })?;
-            entries.extracts.append(&mut share.packed(&own));
-            records.append(&mut own);
-        }
-        records.sort_unstable_by_key(|record| (record.position, record.signed.is_none()));
-        records.dedup_by_key(|record| record.position);
-        if !records.iter().map(|record| record.position).eq(0..count) {
-            return Err(Flaw::Incomplete);
-        }
-        let (mut decisions, mut requests) = (Vec::with_capacity(records.len()), Vec::new());
-        for record in records {
-            decisions.push(record.decision);
-            requests.extend(record.signed);
-            if !record.reference.is_empty() {
-                entries.references.insert(record.position, record.reference);
-            }
-        }
-        Ok(BlockDecisions { finality, decisions, requests, entries })
-    }
 }
 
 fn within(place: &Place) -> Range<usize> {

@@ -3,15 +3,13 @@
 //! ```text
 //! record   = position outcome shards id (0 request | 1 mention) count movement*
 //! request  = version expiry action count signature*      in its submitter's part
-//! mention  = submitter digest reference                  in any other
+//! mention  = submitter digest reference flags payer? payee? (end_to_end purpose)?      in any other
 //! ```
 //!
+//! In a block of format 1 a mention ends at its reference.
 //! A request's digest is worked out again from its body, so only a mention spells it out.
 
-use tallyport_protocol::{
-    AccountId, Action, Amount, CooperativeId, Decision, Digest, EntryLink, Few, Leg, Line,
-    Movement, Network, Request, RequestKey, Side, SignedRequest, Transfer,
-};
+use tallyport_protocol::{AccountId, Action, Amount, CooperativeId, Decision, Digest, EntryLink, Few, Leg, Movement, Network, Request, RequestKey, Side, SignedRequest, Transfer, ExtractLine, MAX_END_TO_END_CHARS, MAX_REFERENCE_BYTES, Memo, Particulars, Parties, Purpose};
 
 use super::{
     Flaw,
@@ -29,7 +27,7 @@ pub struct Record {
     /// Its request, if the cooperative submitted it.
     pub signed: Option<SignedRequest>,
     /// What it was for, if it made entries.
-    pub reference: String,
+    pub memo: Memo,
     /// The cooperative's entries.
     pub movements: Few<Movement>,
 }
@@ -37,19 +35,20 @@ pub struct Record {
 /// What a record says besides its decision and movements.
 pub enum Body<'a> {
     Request(&'a SignedRequest),
-    Mention { reference: &'a str },
+    Mention(&'a Memo),
 }
 
 impl Record {
     /// Reads the next few of the records that one block gave a cooperative.
     pub fn read_some(
         network: &Network,
+        format: u32,
         cooperative: CooperativeId,
         reader: &mut Reader<'_>,
     ) -> Result<Vec<Self>, Flaw> {
         let mut records = Vec::new();
         while !reader.is_done() && records.len() < AT_ONCE {
-            records.push(Self::read(cooperative, reader)?);
+            records.push(Self::read(format, cooperative, reader)?);
         }
         let bodies = records.iter().filter_map(|record| Some(&record.signed.as_ref()?.request));
         let digests = Request::digests(network, bodies);
@@ -58,15 +57,16 @@ impl Record {
         Ok(records)
     }
 
-    pub fn lines(&self) -> impl Iterator<Item = Line> {
+    pub fn lines(&self) -> impl Iterator<Item = ExtractLine> {
         let Decision { key, request, .. } = self.decision;
         let line =
-            move |&movement| Line { key, request, reference: self.reference.clone(), movement };
+            move |&movement| ExtractLine { key, request, memo: self.memo.clone(), movement };
         self.movements.iter().map(line)
     }
 
     pub fn write(
         out: &mut Writer,
+        format: u32,
         position: u32,
         decision: &Decision,
         body: Body<'_>,
@@ -76,35 +76,74 @@ impl Record {
         out.value(&decision.outcome);
         out.number(decision.shards);
         out.value(&decision.key.id);
-        out.value(&matches!(body, Body::Mention { .. }));
+        out.value(&matches!(body, Body::Mention(_)));
         match body {
             Body::Request(signed) => write_request(out, signed),
-            Body::Mention { reference } => {
+            Body::Mention(memo) => {
                 out.number(decision.key.submitter.0);
                 out.value(&decision.request);
-                out.bytes(reference.as_bytes());
+                out.bytes(memo.reference.as_bytes());
+                if format > 1 {
+                    write_sequel(out, memo, movements);
+                }
             }
         }
         out.count(movements.len());
         movements.iter().for_each(|(_, movement)| write_movement(out, movement));
     }
 
-    fn read(cooperative: CooperativeId, from: &mut Reader<'_>) -> Result<Self, Flaw> {
+    fn read(format: u32, cooperative: CooperativeId, from: &mut Reader<'_>) -> Result<Self, Flaw> {
         let (position, outcome, shards) = (from.number()?, from.value()?, from.number()?);
         let mut key = RequestKey { submitter: cooperative, id: from.value()? };
-        let (signed, request, reference) = if from.value()? {
+        let (signed, request, (memo, parties)) = if from.value()? {
             key.submitter = CooperativeId(from.number()?);
-            (None, from.value()?, from.reference()?)
+            let (request, reference) = (from.value()?, from.text(MAX_REFERENCE_BYTES)?);
+            match format {
+                1 => (None, request, (Memo::of_reference(reference), Parties::default())),
+                _ => (None, request, read_sequel(reference, from)?),
+            }
         } else {
             let signed = read_request(key, from)?;
-            let reference = signed.request.transfer().map(|transfer| transfer.reference.clone());
-            (Some(signed), Digest::ZERO, reference.unwrap_or_default())
+            let transfer = signed.request.transfer();
+            let memo = transfer.map(Memo::of).unwrap_or_default();
+            let parties = transfer.filter(|_| format > 1).map(Parties::of).unwrap_or_default();
+            (Some(signed), Digest::ZERO, (memo, parties))
         };
-        let movements: Few<_> = from.list(read_movement)?;
-        let reference = if movements.is_empty() { String::new() } else { reference };
+        let movements: Few<_> = from.list(|from| read_movement(&parties, from))?;
+        let memo = if movements.is_empty() { Memo::default() } else { memo };
         let decision = Decision { key, request, outcome, shards };
-        Ok(Self { position, decision, signed, reference, movements })
+        Ok(Self { position, decision, signed, memo, movements })
     }
+}
+
+/// Writes what follows a mention's reference. It names only the parties that these entries show.
+fn write_sequel(out: &mut Writer, memo: &Memo, movements: &[(u32, Movement)]) {
+    let other = |side| movements.iter().find(|(_, it)| it.side == side)?.1.other;
+    let (payer, payee, has_more) = (other(Side::Credit), other(Side::Debit), !memo.has_only_reference());
+    out.number(u8::from(payer.is_some()) | u8::from(payee.is_some()) << 1 | u8::from(has_more) << 2);
+    payer.into_iter().chain(payee).for_each(|account| write_account(out, account));
+    if has_more {
+        write_purpose(out, &memo.end_to_end, memo.purpose);
+    }
+}
+
+fn read_sequel(reference: String, from: &mut Reader<'_>) -> Result<(Memo, Parties), Flaw> {
+    let flags: u8 = from.number()?;
+    let mut party = |bit: u8| (flags & bit != 0).then(|| read_account(from)).transpose();
+    let parties = Parties { payer: party(1)?, payee: party(2)? };
+    let (end_to_end, purpose) = if flags & 4 == 0 { Default::default() } else { read_purpose(from)? };
+    let memo = Memo::new(Particulars { reference, end_to_end, purpose });
+    Ok((memo.map_err(|_| Flaw::Malformed)?, parties))
+}
+
+/// Writes what only a request of version 2 has.
+fn write_purpose(out: &mut Writer, end_to_end: &str, purpose: Purpose) {
+    out.bytes(end_to_end.as_bytes());
+    out.value(&purpose);
+}
+
+fn read_purpose(from: &mut Reader<'_>) -> Result<(String, Purpose), Flaw> {
+    Ok((from.text(MAX_END_TO_END_CHARS * char::MAX.len_utf8())?, from.value()?))
 }
 
 fn write_request(out: &mut Writer, SignedRequest { request, signatures, .. }: &SignedRequest) {
@@ -138,7 +177,7 @@ fn read_request(key: RequestKey, from: &mut Reader<'_>) -> Result<SignedRequest,
         Ok(Leg { account: read_account(from)?, amount: Amount(from.number()?) })
     };
     let action = if from.value()? {
-        let (debits, credits, reference) = (from.list(leg)?, from.list(leg)?, from.reference()?);
+        let (debits, credits, reference) = (from.list(leg)?, from.list(leg)?, from.text(MAX_REFERENCE_BYTES)?);
         Action::Transfer(Transfer { debits, credits, reference, full_vote: from.value()? })
     } else {
         Action::Account(read_account(from)?, from.value()?)
@@ -157,7 +196,7 @@ fn read_account(from: &mut Reader<'_>) -> Result<AccountId, Flaw> {
 }
 
 fn write_movement(out: &mut Writer, movement: &Movement) {
-    let &Movement { leg, side, member, amount, balance, previous } = movement;
+    let &Movement { leg, side, member, amount, balance, previous, .. } = movement;
     out.number(u32::from(leg) << 1 | u32::from(side == Side::Credit));
     out.number(member);
     out.number(amount.0);
@@ -165,11 +204,13 @@ fn write_movement(out: &mut Writer, movement: &Movement) {
     out.number(previous.number());
 }
 
-fn read_movement(from: &mut Reader<'_>) -> Result<Movement, Flaw> {
+fn read_movement(parties: &Parties, from: &mut Reader<'_>) -> Result<Movement, Flaw> {
     let leg_and_side: u16 = from.number()?;
+    let side = if leg_and_side & 1 == 1 { Side::Credit } else { Side::Debit };
     Ok(Movement {
         leg: leg_and_side >> 1,
-        side: if leg_and_side & 1 == 1 { Side::Credit } else { Side::Debit },
+        side,
+        other: parties.other(side),
         member: from.number()?,
         amount: Amount(from.number()?),
         balance: Amount(from.number()?),

@@ -1,22 +1,21 @@
 //! One cooperative's part of a segment: its **share** of each block that concerns it.
 //!
 //! ```text
-//! share = block extract first count era length record*
+//! share = block extract first count era length record* length frame*
 //! ```
 //!
 //! `block` is the block's place in the segment. The share has `count` entries from number `first`,
 //! and the first of their extracts has place `extract` in the block. A reader skips by `length`.
+//! In a block of format 1 a share ends with its records.
 
 use std::{collections::BTreeMap, iter, ops::Range};
 
-use tallyport_protocol::{
-    BlockDecisions, CooperativeId, Extract, ExtractProof, Movement, Network, PackedExtract,
-    SignedRequest,
-};
+use tallyport_protocol::{BlockDecisions, CooperativeId, Extract, ExtractProof, Movement, Network, PackedExtract, SignedRequest, KeptFrame, Memo};
 
 use super::{
     BlockProof, Flaw,
     compact::{Reader, Writer},
+    frames,
     record::{Body, Record},
 };
 
@@ -28,6 +27,11 @@ pub struct Share<'a> {
     pub entries: Range<u64>,
     era: u64,
     records: Reader<'a>,
+    pub frames: Reader<'a>,
+    /// That of its block.
+    format: u32,
+    /// The most entries in one of that block's extracts.
+    extract_lines: usize,
 }
 
 /// A share that is being gathered from its block.
@@ -37,6 +41,7 @@ struct Gathered<'a> {
     first: Option<(usize, &'a PackedExtract)>,
     requests: Vec<(u32, &'a SignedRequest)>,
     movements: Vec<(u32, Movement)>,
+    frames: &'a [KeptFrame],
 }
 
 impl<'a> Share<'a> {
@@ -58,6 +63,9 @@ impl<'a> Share<'a> {
             share.first.get_or_insert((at, extract));
             share.movements.extend(&extract.movements);
         }
+        for frames in block.frames.chunk_by(|a, b| a.submitter == b.submitter) {
+            shares.entry(frames[0].submitter).or_default().frames = frames;
+        }
         let mut records = Writer::default();
         for (cooperative, share) in shares {
             records.0.clear();
@@ -69,22 +77,31 @@ impl<'a> Share<'a> {
             out.count(share.movements.len());
             out.number(share.first.map_or(0, |(_, extract)| extract.era));
             out.bytes(&records.0);
+            if block.finality.header().format() > 1 {
+                records.0.clear();
+                let own = share.requests.iter().map(|&(at, _)| (block.decisions[at as usize].request, at));
+                frames::write(&mut records, share.frames, own);
+                out.bytes(&records.0);
+            }
         }
     }
 
-    /// The shares in a cooperative's part of a segment with so many blocks. Each has one at most.
+    /// The shares in a cooperative's part of a segment with these blocks. Each has one at most.
     pub fn read_all(
         cooperative: CooperativeId,
         part: &'a [u8],
-        blocks: usize,
+        blocks: &[BlockProof],
     ) -> Result<Vec<Self>, Flaw> {
-        let (mut from, mut later) = (Reader(part), 0..blocks);
+        let (mut from, mut later) = (Reader(part), 0..blocks.len());
         let mut read = |from: &mut Reader<'a>| {
-            let (block, extract, first) = (from.number()?, from.number()?, from.number::<u64>()?);
+            let (block, extract, first) = (from.number::<usize>()?, from.number()?, from.number::<u64>()?);
             later.find(|&it| it == block).ok_or(Flaw::Malformed)?;
             let entries = first..first.checked_add(from.number()?).ok_or(Flaw::Malformed)?;
             let (era, records) = (from.number()?, Reader(from.bytes()?));
-            Ok(Self { cooperative, block, extract, entries, era, records })
+            let BlockProof { finality, roots, .. } = &blocks[block];
+            let (format, extract_lines) = (finality.header().format(), roots.extract_lines());
+            let frames = Reader(if format > 1 { from.bytes()? } else { &[] });
+            Ok(Self { cooperative, block, extract, entries, era, records, frames, format, extract_lines })
         };
         iter::from_fn(|| (!from.is_done()).then(|| read(&mut from))).collect()
     }
@@ -104,7 +121,7 @@ impl<'a> Share<'a> {
         let (mut from, mut last) = (self.records, None);
         let mut left = self.entries.end - self.entries.start;
         while !from.is_done() {
-            for record in Record::read_some(network, self.cooperative, &mut from)? {
+            for record in Record::read_some(network, self.format, self.cooperative, &mut from)? {
                 left = left.checked_sub(record.movements.len() as u64).ok_or(Flaw::Malformed)?;
                 let is_idle = record.signed.is_none() && record.movements.is_empty();
                 if is_idle || last.replace(record.position) >= Some(record.position) {
@@ -118,7 +135,7 @@ impl<'a> Share<'a> {
 
     /// How many extracts its entries make.
     pub fn extracts(&self) -> usize {
-        ((self.entries.end - self.entries.start) as usize).div_ceil(Extract::MAX_LINES)
+        ((self.entries.end - self.entries.start) as usize).div_ceil(self.extract_lines)
     }
 
     /// Its extracts as a block keeps them, given its records.
@@ -148,23 +165,18 @@ impl<'a> Share<'a> {
             return Err(Flaw::Malformed);
         }
         let place_of = |number: u64| number.saturating_sub(self.entries.start) as usize;
-        let skipped = place_of(numbers.start) / Extract::MAX_LINES;
-        let end = place_of(numbers.end.min(self.entries.end)).div_ceil(Extract::MAX_LINES);
-        let wanted = skipped * Extract::MAX_LINES..end.min(skipped + limit) * Extract::MAX_LINES;
+        let skipped = place_of(numbers.start) / self.extract_lines;
+        let end = place_of(numbers.end.min(self.entries.end)).div_ceil(self.extract_lines);
+        let wanted = skipped * self.extract_lines..end.min(skipped + limit) * self.extract_lines;
         let (mut lines, mut places) = (Vec::new(), 0..);
         self.each_record(network, |record| {
             let placed = record.lines().zip(&mut places);
             lines.extend(placed.filter(|(_, at)| wanted.contains(at)).map(|(line, _)| line));
             Ok(())
         })?;
-        let (cooperative, tree) = (self.cooperative, block.salt.tree(block.leaves.clone()));
-        let prove = |((first, lines), place): (_, usize)| ExtractProof {
-            finality: block.finality.clone(),
-            roots: block.roots,
-            extract: Extract { cooperative, first, era: self.era, lines },
-            position: tree.position(place) as u32,
-            path: tree.path(place),
-        };
+        let (cooperative, era) = (self.cooperative, self.era);
+        let prover = block.roots.prover(&block.finality, &block.leaves, block.salt, self.extract);
+        let prove = |((first, lines), place)| prover(place, Extract { cooperative, first, era, lines });
         Ok(self
             .split(skipped, lines.into_iter())
             .zip(self.extract + skipped..)
@@ -178,9 +190,9 @@ impl<'a> Share<'a> {
         skipped: usize,
         mut entries: impl Iterator<Item = T>,
     ) -> impl Iterator<Item = (u64, Vec<T>)> {
-        let firsts = self.entries.clone().step_by(Extract::MAX_LINES).skip(skipped);
+        let firsts = self.entries.clone().step_by(self.extract_lines).skip(skipped);
         let chunks =
-            iter::repeat_with(move || Vec::from_iter(entries.by_ref().take(Extract::MAX_LINES)));
+            iter::repeat_with(move || Vec::from_iter(entries.by_ref().take(self.extract_lines)));
         firsts.zip(chunks.take_while(|chunk| !chunk.is_empty()))
     }
 }
@@ -188,6 +200,7 @@ impl<'a> Share<'a> {
 impl Gathered<'_> {
     /// Merges the requests and the movements, both of which are in the order of their decisions.
     fn write_records(&self, out: &mut Writer, block: &BlockDecisions) {
+        let (format, none) = (block.finality.header().format(), Memo::default());
         let (mut requests, mut movements) = (&self.requests[..], &self.movements[..]);
         loop {
             let next = [requests.first().map(|it| it.0), movements.first().map(|it| it.0)];
@@ -200,12 +213,9 @@ impl Gathered<'_> {
                     requests = rest;
                     Body::Request(signed)
                 }
-                _ => {
-                    let reference = block.entries.references.get(&position);
-                    Body::Mention { reference: reference.map_or("", String::as_str) }
-                }
+                _ => Body::Mention(block.entries.memos.get(&position).unwrap_or(&none)),
             };
-            Record::write(out, position, &block.decisions[position as usize], body, own);
+            Record::write(out, format, position, &block.decisions[position as usize], body, own);
         }
     }
 }

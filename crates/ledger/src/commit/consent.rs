@@ -12,7 +12,7 @@
 //! an id the payer must also give a *permit*: it uses up the same id, bound to this shard's era. The
 //! next step back ends every permit, and so a debit that the date had ruled out stays ruled out.
 
-use tallyport_protocol::{Domain, Few, Network, Posting, RequestId, ShardId, Side, SignedRequest};
+use tallyport_protocol::{Domain, Few, Network, Posting, RequestId, ShardId, Side, SignedRequest, Memo, Parties};
 
 use super::{Execution, Promise};
 use crate::{Admission, ids};
@@ -51,7 +51,8 @@ impl<'a> Claim<'a> {
             request: request.digest(network),
             shards: request.shards(network).len() as u16,
             postings,
-            reference: transfer.reference.clone(),
+            parties: Parties::of(transfer),
+            memo: Memo::of(transfer),
         };
         let (slot, own_slot) =
             (ids::slot_of_marks(network, shard, payer)?, network.slot(shard, payer)?);

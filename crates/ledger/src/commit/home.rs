@@ -3,10 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{
-    Credit, Decision, Digest, Few, Message, Posting, Reason, Refusal, RequestKey, ShardId, Side,
-    SignedRequest, Ticket, Transfer,
-};
+use tallyport_protocol::{Credit, Decision, Digest, Few, Message, Posting, Reason, Refusal, RequestKey, ShardId, Side, SignedRequest, Ticket, Transfer, Memo, Parties};
 
 use super::{Execution, outcome_of};
 
@@ -67,8 +64,8 @@ impl Undecided {
             return Message::Draw { ticket, signed: self.signed.clone() };
         }
         let (key, request, shards) = (self.key, self.request, self.shards());
-        let (postings, reference) = (postings.clone(), self.transfer().reference.clone());
-        Message::Prepare { ticket, key, request, shards, postings, reference }
+        let (payer, memo) = (Parties::of(self.transfer()).payer, Memo::of(self.transfer()));
+        Message::Prepare { ticket, key, request, shards, postings: postings.clone(), payer, memo }
     }
 }
 
@@ -108,10 +105,11 @@ impl Execution<'_> {
         let shards = 1 + elsewhere.len() as u16;
         elsewhere.keys().for_each(|&shard| self.keep_warm(shard));
         if is_covered {
-            self.post(&postings, &transfer.reference);
+            let (parties, memo) = (Parties::of(transfer), Memo::of(transfer));
+            self.post(&postings, parties, &memo);
             for (shard, postings) in elsewhere {
-                let reference = transfer.reference.clone();
-                self.credit(shard, Credit { key, request, shards, postings, reference });
+                let (payer, memo) = (parties.payer, memo.clone());
+                self.credit(shard, Credit { key, request, shards, postings, payer, memo });
             }
             return Ok(Started::Committed { shards });
         }
@@ -210,8 +208,9 @@ impl Execution<'_> {
         let (key, request, transfer) = (undecided.key, undecided.request, undecided.transfer());
         self.books.home_legs.remove(key.submitter, undecided.postings.len());
         let shards = if verdict.is_ok() { undecided.shards() } else { 1 };
+        let (parties, memo) = (Parties::of(transfer), Memo::of(transfer));
         match verdict {
-            Ok(()) => self.post(&undecided.postings, &transfer.reference),
+            Ok(()) => self.post(&undecided.postings, parties, &memo),
             Err(_) => self.accounts.release(&undecided.postings),
         }
         for Participant { shard, postings, weight, vote } in &undecided.participants {
@@ -219,8 +218,8 @@ impl Execution<'_> {
             stream.unreserve(if *vote == Vote::Unasked { 2 * weight } else { *weight });
             match (verdict, vote) {
                 (Ok(()), Vote::Unasked) => {
-                    let (postings, reference) = (postings.clone(), transfer.reference.clone());
-                    self.credit(*shard, Credit { key, request, shards, postings, reference });
+                    let (postings, payer, memo) = (postings.clone(), parties.payer, memo.clone());
+                    self.credit(*shard, Credit { key, request, shards, postings, payer, memo });
                 }
                 (Ok(()), _) => stream.send(Message::Commit(ticket), postings.iter().map(net).sum()),
                 (Err(_), Vote::Unasked) => {}

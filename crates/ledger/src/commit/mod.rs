@@ -56,10 +56,7 @@ mod prefetch;
 mod room;
 mod standing;
 
-use tallyport_protocol::{
-    Action, Decision, Delivery, Digest, Header, Inputs, Message, Network, Outcome, Posting, Reason,
-    Refusal, Request, RequestId, RequestKey, ShardId, SignedRequest,
-};
+use tallyport_protocol::{Action, Decision, Delivery, Digest, Header, Inputs, Message, Network, Outcome, Posting, Reason, Refusal, Request, RequestId, RequestKey, ShardId, SignedRequest, Memo, Parties};
 
 pub(crate) use self::{
     account_changes::{Closes, Closing},
@@ -165,9 +162,9 @@ impl Execution<'_> {
                 self.books.standing.invite(source);
             }
             match *message {
-                Message::Prepare { ticket, key, request, shards, ref postings, ref reference } => {
-                    let (postings, reference) = (postings.clone(), reference.clone());
-                    let promise = Promise { key, request, shards, postings, reference };
+                Message::Prepare { ticket, key, request, shards, ref postings, payer, ref memo } => {
+                    let (postings, parties, memo) = (postings.clone(), Parties::paid_by(payer), memo.clone());
+                    let promise = Promise { key, request, shards, postings, parties, memo };
                     self.vote(source, ticket, promise);
                 }
                 Message::Draw { ticket, ref signed } => self.vote_on_draw(source, ticket, signed),
@@ -235,11 +232,12 @@ impl Execution<'_> {
 
     /// Applies this shard's legs of a transfer, and makes an entry of each. The transfer's decision
     /// must be the next to be recorded.
-    fn post(&mut self, postings: &[Posting], reference: &str) {
+    fn post(&mut self, postings: &[Posting], parties: Parties, memo: &Memo) {
         let position = self.decisions.len() as u32;
-        self.daybook.describe(position, reference);
+        self.daybook.describe(position, memo);
         for posting in postings {
-            self.daybook.enter(&self.books, position, posting, self.accounts.apply(posting));
+            let (other, after) = (parties.other(posting.side), self.accounts.apply(posting));
+            self.daybook.enter(&self.books, position, posting, other, after);
         }
     }
 

@@ -4,10 +4,7 @@
 //! home has already paid out.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{
-    Backdated, Decision, Digest, Few, Message, Outcome, Posting, Reason, Refusal, RequestKey,
-    ShardId, Side, SignedRequest, Ticket,
-};
+use tallyport_protocol::{Backdated, Decision, Digest, Few, Message, Outcome, Posting, Reason, Refusal, RequestKey, ShardId, Side, SignedRequest, Ticket, Memo, Parties};
 
 use super::{
     Execution,
@@ -23,7 +20,8 @@ pub(crate) struct Promise {
     pub shards: u16,
     /// This shard's legs, which it holds.
     pub postings: Few<Posting>,
-    pub reference: String,
+    pub parties: Parties,
+    pub memo: Memo,
 }
 
 impl Promise {
@@ -82,7 +80,7 @@ impl Execution<'_> {
     pub(super) fn obey_commit(&mut self, home: ShardId, ticket: Ticket) {
         if let Some(promise) = self.books.promises.remove(&(home, ticket)) {
             self.note_if_backdated(&promise);
-            self.post(&promise.postings, &promise.reference);
+            self.post(&promise.postings, promise.parties, &promise.memo);
             let Promise { key, request, shards, .. } = promise;
             self.decisions.push(Decision { key, request, outcome: Outcome::Committed, shards });
         }

@@ -13,10 +13,7 @@
 use std::{collections::BTreeSet, mem};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{
-    AccountId, CooperativeId, Cover, Credit, Decision, Message, Network, Outcome, Posting, ShardId,
-    Side, StandingVote,
-};
+use tallyport_protocol::{AccountId, CooperativeId, Cover, Credit, Decision, Message, Network, Outcome, Posting, ShardId, Side, StandingVote, Parties};
 
 use super::{Covers, Standing};
 use crate::commit::Execution;
@@ -137,10 +134,10 @@ impl Execution<'_> {
     /// On the final chain a vote always covers it. Only a block that will never be final, or a
     /// shard with more than f liars, can bring another, and neither may stop the replica.
     pub(in crate::commit) fn obey_credit(&mut self, home: ShardId, credit: &Credit) {
-        let &Credit { key, request, shards, ref postings, ref reference } = credit;
+        let &Credit { key, request, shards, ref postings, payer, ref memo } = credit;
         let given = &self.books.standing.given[home.index()];
         if postings.iter().all(|it: &Posting| it.side == Side::Credit && given.binds(it.account)) {
-            self.post(postings, reference);
+            self.post(postings, Parties::paid_by(payer), memo);
             self.decisions.push(Decision { key, request, outcome: Outcome::Committed, shards });
         }
     }

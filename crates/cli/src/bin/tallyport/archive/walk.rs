@@ -41,7 +41,7 @@ pub fn stretches<'a>(
     stream::unfold(pending, move |mut pending| async move {
         loop {
             let Stretch { summary, mut carried } = pending.pop()?;
-            let Some(digest) = summary.index.filter(|_| is_too_wide(&summary)) else {
+            let Some(digest) = summary.index().filter(|_| is_too_wide(&summary)) else {
                 return Some((Ok(Stretch { summary, carried }), pending));
             };
             let Index(children) = match index(archive, summary.last_segment(), digest).await {

@@ -1,0 +1,55 @@
+//! One submitter's frames, in its share of a block.
+//!
+//! ```text
+//! frame = key_number start_by signature count item*
+//! item  = 0 digest | 1 + the position of a decision
+//! ```
+//!
+//! Most items are the digest of a request that the same block decided, and take a byte or two.
+
+use tallyport_protocol::{CooperativeId, Decision, Digest, KeptFrame};
+
+use super::{
+    Flaw,
+    compact::{Reader, Writer},
+};
+
+/// Writes frames, given the digest and the position of each of their submitter's decisions.
+pub fn write(out: &mut Writer, frames: &[KeptFrame], own: impl Iterator<Item = (Digest, u32)>) {
+    let mut unnamed = Vec::from_iter(own.map(|(digest, position)| (digest, Some(position))));
+    unnamed.sort_unstable_by_key(|&(digest, _)| digest);
+    for frame in frames {
+        out.number(frame.key_number);
+        out.number(frame.start_by_ms);
+        out.value(&frame.signature);
+        out.count(frame.items.len());
+        for item in &frame.items {
+            let found = unnamed.binary_search_by(|(digest, _)| digest.cmp(item)).ok();
+            match found.and_then(|at| unnamed[at].1.take()) {
+                Some(position) => out.number(1 + u64::from(position)),
+                None => out.value(&(0u8, item)),
+            }
+        }
+    }
+}
+
+/// Reads them. No decision is named twice, so a forger's frames take no more memory than its decisions.
+pub fn read(
+    submitter: CooperativeId,
+    mut from: Reader<'_>,
+    decisions: &[Decision],
+    is_named: &mut [bool],
+) -> Result<Vec<KeptFrame>, Flaw> {
+    let mut item = |from: &mut Reader<'_>| {
+        let Some(position) = from.number::<usize>()?.checked_sub(1) else { return from.value() };
+        *is_named.get_mut(position).filter(|is_named| !**is_named).ok_or(Flaw::Malformed)? = true;
+        Ok(decisions[position].request)
+    };
+    let mut frames = Vec::new();
+    while !from.is_done() {
+        let (key_number, start_by_ms, signature) = (from.number()?, from.number()?, from.value()?);
+        let items = from.list(&mut item)?;
+        frames.push(KeptFrame { submitter, key_number, start_by_ms, items, signature });
+    }
+    Ok(frames)
+}
