@@ -2,10 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tallyport_protocol::{
-    Account, Backdated, BalanceProof, Decision, DecisionProof, Entry, Era, Few, Finality, Holds,
-    Outcome, Receipt, Request, ShardId, ShardProof, Signature, SignedRequest,
-};
+use tallyport_protocol::{Account, Backdated, BalanceProof, Decision, DecisionProof, Entry, Era, Few, Finality, Holds, Outcome, Receipt, Request, ShardId, ShardProof, Signature, SignedRequest, ExtractProof};
 
 /// A verified [`ShardProof`] that shares its headers with the block's other decisions.
 #[derive(Clone, Debug)]
@@ -136,6 +133,8 @@ pub struct Balance {
 pub struct Statement {
     /// Consecutive entries. There are more already if the last one's number is below `latest`.
     pub entries: Vec<Entry>,
+    /// The verified extracts that they are from. The first may begin with earlier entries.
+    pub extracts: Vec<ExtractProof>,
     /// The number of the cooperative's latest entry, or 0.
     pub latest: u64,
     /// The block as of which that was the latest.

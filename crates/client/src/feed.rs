@@ -19,10 +19,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tallyport_protocol::{
-    CooperativeId, QUORUM, REPLICAS, ReplicaId, ShardId,
-    wire::{ENTRIES_WAIT, EntriesRequest},
-};
+use tallyport_protocol::{CooperativeId, QUORUM, REPLICAS, ReplicaId, ShardId, wire::{ENTRIES_WAIT, EntriesRequest}, CreditProof, Unprovable};
 
 use crate::{
     Client, Error, Statement,
@@ -130,6 +127,19 @@ impl Client {
     ) -> impl Future<Output = Result<Statement, Error>> + Send + 'static + use<> {
         let feed = self.feed(cooperative, after);
         async move { feed?.next().await }
+    }
+
+    /// The proof of the cooperative's entry with this number alone, which anyone can check offline, or else why it has none.
+    pub async fn credit(
+        &self,
+        cooperative: CooperativeId,
+        number: u64,
+    ) -> Result<Result<CreditProof, Unprovable>, Error> {
+        let Some(after) = number.checked_sub(1) else { return Ok(Err(Unprovable::NoSuchEntry)) };
+        let mut feed = self.feed(cooperative, after)?;
+        feed.until = number;
+        let Statement { extracts, .. } = feed.next().await?;
+        Ok(extracts.first().map_or(Err(Unprovable::NoSuchEntry), |extract| extract.credit(number)))
     }
 }
 

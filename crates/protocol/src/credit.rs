@@ -55,6 +55,18 @@ pub struct CreditProof {
     pub rest: Digest,
 }
 
+/// Why an entry has no proof of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says what its variant means")]
+pub enum Unprovable {
+    #[error("the cooperative has no such entry so far")]
+    NoSuchEntry,
+    #[error("it is a debit, which its transfer's receipt proves")]
+    Debit,
+    #[error("it is from before the upgrade to format 2, so only its payer's receipt proves it")]
+    Format1,
+}
+
 /// Why a credit's proof is not valid.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its variant means")]

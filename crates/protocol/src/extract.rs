@@ -7,11 +7,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{
-    AccountId, Amount, BookRoots, CooperativeId, CreditProof, Digest, Entry, EntryLink, Finality,
-    GROUP_LEAVES, Header, Line, Memo, ProofError, RequestKey, Seed, Side, format_1, group::Groups,
-    merkle::Path,
-};
+use crate::{AccountId, Amount, BookRoots, CooperativeId, CreditProof, Digest, Entry, EntryLink, Finality, GROUP_LEAVES, Header, Line, Memo, ProofError, RequestKey, Seed, Side, format_1, group::Groups, merkle::Path, Unprovable};
 
 /// What a leg did to an account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -141,21 +137,25 @@ impl ExtractProof {
         }
     }
 
-    /// The proof of one entry alone, which is valid if that is a credit. An entry of format 1 has none.
-    pub fn credit(&self, number: u64) -> Option<CreditProof> {
-        let Binding::Group { seed, rest } = self.binding else { return None };
-        let place = usize::try_from(number.checked_sub(self.extract.first)?).ok()?;
-        let line = self.extract.lines.get(place)?.clone().shown(self.extract.cooperative, number);
-        let above = |_| (self.position, self.path.clone());
-        let (position, path) = self.extract.group(seed)?.prove(place, above);
-        Some(CreditProof { finality: self.finality.clone(), line, position, path, rest })
+    /// The proof of one of its credits alone.
+    pub fn credit(&self, number: u64) -> Result<CreditProof, Unprovable> {
+        let Self { finality, extract, .. } = self;
+        let place = extract.numbers().position(|it| it == number).ok_or(Unprovable::NoSuchEntry)?;
+        let line = extract.lines[place].clone().shown(extract.cooperative, number);
+        if line.side == Side::Debit {
+            return Err(Unprovable::Debit);
+        }
+        let Binding::Group { seed, rest } = self.binding else { return Err(Unprovable::Format1) };
+        let group = extract.group(seed).ok_or(Unprovable::NoSuchEntry)?;
+        let (position, path) = group.prove(place, |_| (self.position, self.path.clone()));
+        Ok(CreditProof { finality: finality.clone(), line, position, path, rest })
     }
 
     /// The entries, once the proof has been checked.
-    pub fn into_entries(self) -> impl Iterator<Item = Entry> {
+    pub fn entries(&self) -> impl Iterator<Item = Entry> {
         let &Header { height, time_ms, .. } = self.finality.header();
-        let Extract { cooperative, first, era, lines } = self.extract;
-        lines.into_iter().zip(first..).map(move |(line, number)| {
+        let Extract { cooperative, first, era, ref lines } = self.extract;
+        lines.iter().cloned().zip(first..).map(move |(line, number)| {
             let ExtractLine { key, request, memo, movement } = line;
             let Movement { leg, side, member, amount, other, balance, previous } = movement;
             let (account, previous) = (AccountId { cooperative, member }, previous.number());

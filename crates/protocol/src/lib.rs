@@ -53,7 +53,7 @@ mod work;
 pub use absence::Absence;
 pub use account::{Account, AccountStatus, BalanceProof, EntryLink, PAGE_ACCOUNTS, Page};
 pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
-pub use credit::{CreditError, CreditProof, Line};
+pub use credit::{CreditError, CreditProof, Line, Unprovable};
 pub use decision::{Decision, DecisionProof, DecisionTree, Outcome, Reason};
 pub use directory::Directory;
 pub use encoding::{

@@ -79,12 +79,12 @@ impl Core {
         now: Moment,
         from: ReplicaId,
         EntriesRequest { cooperative, after, .. }: EntriesRequest,
-        Excerpt { mut latest, extracts }: Excerpt,
+        Excerpt { mut latest, mut extracts }: Excerpt,
     ) -> Result<Statement, Lie> {
         latest.check(&self.network, cooperative)?;
         self.accept(now, from.shard, &mut latest.certified)?;
         let (mut entries, mut cursor) = (Vec::new(), after);
-        for mut proof in extracts {
+        for proof in &mut extracts {
             proof.check()?;
             self.accept(now, from.shard, &mut proof.finality.certified)?;
             let (whose, first) = (proof.extract.cooperative, proof.extract.first);
@@ -92,7 +92,7 @@ impl Core {
             if whose != cooperative || !(first - 1..last).contains(&cursor) || last > latest.count {
                 return Err(Lie::Gap);
             }
-            entries.extend(proof.into_entries().filter(|entry| entry.number > cursor));
+            entries.extend(proof.entries().filter(|entry| entry.number > cursor));
             cursor = last;
         }
         if entries.is_empty() && latest.count > after {
@@ -100,6 +100,6 @@ impl Core {
         }
         let Header { height, time_ms, .. } = latest.certified.header;
         let (era, holds, backdated) = (latest.era, latest.holds, latest.backdated);
-        Ok(Statement { entries, latest: latest.count, height, time_ms, era, holds, backdated })
+        Ok(Statement { entries, extracts, latest: latest.count, height, time_ms, era, holds, backdated })
     }
 }

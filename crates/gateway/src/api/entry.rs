@@ -12,6 +12,10 @@ pub struct Fields {
     #[serde(default)]
     #[param(required = false)]
     names: bool,
+    /// Whether each entry has `payer`, `payee` and `end_to_end`.
+    #[serde(default)]
+    #[param(required = false)]
+    details: bool,
 }
 
 /// A certified debit or credit of one of the cooperative's accounts.
@@ -39,7 +43,23 @@ pub struct Entry {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, nullable = false)]
     pub name: Option<RequestName>,
+    /// With `details=true`: the account that paid a credit. It is null for a debit, for several payers, and before format 2.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, examples("1:7"))]
+    pub payer: Option<Party>,
+    /// With `details=true`: the account that a debit paid. It is null for a credit, for several payees, and before format 2.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub payee: Option<Party>,
+    /// With `details=true`: the payer's own id for the payment, which may be empty.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub end_to_end: Option<String>,
 }
+
+/// An account, or null. In CSV, null is an empty cell.
+#[derive(Clone, Copy, Serialize)]
+pub struct Party(Option<AccountId>);
 
 #[derive(Clone, Copy, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -52,12 +72,14 @@ impl Fields {
     /// The first line of a CSV file of entries.
     pub fn heading(self) -> String {
         let name = if self.names { ",name" } else { "" };
+        let details = if self.details { ",payer,payee,end_to_end" } else { "" };
         format!(
-            "cursor,account,side,amount,balance,transfer,submitter,reference,height,time_ms{name}\n"
+            "cursor,account,side,amount,balance,transfer,submitter,reference,height,time_ms{name}{details}\n"
         )
     }
 
     pub fn show(self, entry: protocol::Entry) -> Entry {
+        let party = |side| self.details.then(|| Party(entry.other.filter(|_| entry.side == side)));
         Entry {
             cursor: entry.number,
             account: entry.account,
@@ -69,10 +91,13 @@ impl Fields {
             balance: entry.balance.0,
             transfer: entry.key.id_at(entry.account.cooperative),
             submitter: entry.key.submitter.0,
-            reference: entry.reference,
+            reference: entry.memo.reference.clone(),
             height: entry.height,
             time_ms: entry.time_ms,
             name: self.names.then(|| entry.key.name()),
+            payer: party(protocol::Side::Credit),
+            payee: party(protocol::Side::Debit),
+            end_to_end: self.details.then(|| entry.memo.end_to_end.clone()),
         }
     }
 }

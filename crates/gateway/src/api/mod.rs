@@ -2,6 +2,7 @@
 
 mod accounts;
 mod batch;
+mod credits;
 mod documented;
 mod entry;
 mod feed;
@@ -87,6 +88,7 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(signatures::sign_proposal))
         .routes(routes!(signatures::add_signature))
         .routes(routes!(accounts::get_account))
+        .routes(routes!(credits::get_credit_proof))
         .routes(routes!(statements::get_statement))
         .routes(routes!(statements::export_statement))
         .routes(routes!(statements::get_cooperative_statement))

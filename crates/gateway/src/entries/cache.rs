@@ -1,7 +1,7 @@
 //! The gateway's copies of entries: the latest in memory, and many more on disk.
 //!
 //! Nothing here is ever the only copy, so no write is synced. A store that cannot be opened, or is
-//! another's, is deleted, and an entry that cannot be read counts as not kept. While the disk is full
+//! another's or of another format, is deleted, and an entry that cannot be read counts as not kept. While the disk is full
 //! the store may be closed, and then only the memory has any.
 
 use std::{
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use rangemap::RangeSet;
 use tallyport_client::Copies;
-use tallyport_protocol::{CooperativeId, Digest, Entry};
+use tallyport_protocol::{CooperativeId, Digest, Entry, format::FORMAT};
 
 use crate::{
     Error,
@@ -36,6 +36,9 @@ type Owner = (Digest, CooperativeId);
 
 /// The one key of [`Disk::contents`].
 const CONTENTS: &str = "contents";
+
+/// The format of the entries, their owner, and [`Disk::held`] as a list. Format 1 had only the last two, which never decode as this.
+type Contents = (u32, Owner, Vec<Range<u64>>);
 
 /// Clones share it. Only one task may save and forget.
 #[derive(Clone)]
@@ -60,8 +63,7 @@ struct Disk {
     entries: Table<Entry>,
     /// Numbers, by member and then by number.
     accounts: Table<u64>,
-    /// The owner, and `held` as a list.
-    contents: Table<(Owner, Vec<Range<u64>>)>,
+    contents: Table<Contents>,
     /// The cursors between which every entry is here.
     held: Mutex<RangeSet<u64>>,
 }
@@ -175,7 +177,7 @@ impl Cache {
         let open = self.0.disk.get()?;
         let (disk, list) = (open.clone(), held.iter().cloned().collect());
         let write = move |transaction: &mut Transaction| {
-            disk.contents.put(transaction, CONTENTS, &(disk.owner, list));
+            disk.contents.put(transaction, CONTENTS, &(FORMAT, disk.owner, list));
             change(&disk, transaction)
         };
         open.store.write(write).await?;
@@ -250,10 +252,10 @@ impl Disk {
     async fn open(path: &Path, owner: Owner, timer: Histogram) -> Result<Self, Error> {
         let store = Store::open(path, Keeping::Unsynced, timer)?;
         let contents = store.table("contents")?;
-        let reader = store.table::<(Owner, Vec<Range<u64>>)>("contents")?;
+        let reader = store.table::<Contents>("contents")?;
         let found = store.read(move |view| reader.get(view, CONTENTS)).await?;
-        let (found, held) = found.unwrap_or((owner, Vec::new()));
-        if found != owner {
+        let (format, found, held) = found.unwrap_or((FORMAT, owner, Vec::new()));
+        if (format, found) != (FORMAT, owner) {
             return Err(Error::Foreign(path.to_owned()));
         }
         Ok(Self {

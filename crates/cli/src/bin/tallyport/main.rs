@@ -7,6 +7,7 @@ mod balance;
 mod clearing;
 mod completions;
 mod console;
+mod credit;
 mod deadline;
 mod deploy;
 mod dev;
@@ -78,6 +79,8 @@ enum Command {
     Balance(balance::Args),
     /// List a cooperative's or an account's debits and credits, proved to have no gap
     Statement(statement::Args),
+    /// Write the proof of one credit, which shows no balance and no other payee
+    ProveCredit(credit::Args),
     /// Open, freeze, unfreeze or close an account
     Account(request::AccountArgs),
     /// Ask for the outcome of an earlier request, without sending it
@@ -138,6 +141,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Key => Ok(key::run()),
         Command::Balance(args) => block_on(balance::run(args)),
         Command::Statement(args) => block_on(statement::run(args)),
+        Command::ProveCredit(args) => block_on(credit::run(args)),
         Command::Account(args) => await_outcome(request::account(args)).map(Answer::of_sending),
         Command::Lookup(args) => await_outcome(args.ask(lookup::run)),
         Command::Retry(args) => await_outcome(args.ask(request::retry)).map(Answer::of_sending),

@@ -17,10 +17,7 @@ use tallyport::{
     durable,
     folder::NetworkFolder,
 };
-use tallyport_protocol::{
-    Absence, Digest, Equivocation, EquivocationError, Fork, ForkError, Network, Receipt,
-    ReceiptError, decode,
-};
+use tallyport_protocol::{Absence, Digest, Equivocation, EquivocationError, Fork, ForkError, Network, Receipt, ReceiptError, decode, CreditError, CreditProof};
 use tempfile::{Builder, TempPath};
 
 /// No more of a file is read. Only an export's and a backup are larger, and those are told by their start.
@@ -31,6 +28,8 @@ const MAX_BYTES: u64 = 64 << 20;
 pub enum Kind {
     /// A receipt, or a certificate of absence.
     Receipt,
+    /// The proof of a credit.
+    Credit,
     /// A proof of equivocation, or of a fork.
     Proof,
     Plan,
@@ -47,6 +46,7 @@ impl Kind {
     fn noun(self) -> &'static str {
         match self {
             Self::Receipt => "a receipt",
+            Self::Credit => "the proof of a credit",
             Self::Proof => "a proof",
             Self::Plan => "a plan",
             Self::Manifest => "a manifest",
@@ -68,6 +68,11 @@ impl Kind {
                 let is_such = !matches!(key, Err(ReceiptError::NotAReceipt));
                 is_such.then(|| key.map_or_else(|_| damaged(), |key| key.id.to_string()))
             }
+            Self::Credit => match CreditProof::from_file(bytes) {
+                Ok(CreditProof { line, .. }) => Some(format!("{}.{}", line.cooperative, line.number)),
+                Err(CreditError::NotAProof) => None,
+                Err(_) => Some(damaged()),
+            },
             Self::Proof => match (Equivocation::from_file(bytes), Fork::from_file(bytes)) {
                 (Ok(proof), _) => Some(proof.view().to_string()),
                 (_, Ok(fork)) => Some(fork.headers()[0].height.to_string()),

@@ -170,12 +170,12 @@ async fn read(
 }
 
 pub fn to_table(entries: &[Entry]) -> String {
-    let heading = ["entry", "time", "account", "amount", "balance", "transfer", "for"];
+    let heading = ["entry", "time", "account", "amount", "balance", "transfer", "from or to", "for"];
     let rows = [heading.map(str::to_owned)].into_iter().chain(entries.iter().map(row));
-    table("rllrrll", &Vec::from_iter(rows))
+    table("rllrrlll", &Vec::from_iter(rows))
 }
 
-fn row(entry: &Entry) -> [String; 7] {
+fn row(entry: &Entry) -> [String; 8] {
     let time =
         i64::try_from(entry.time_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
     let sign = if entry.side == Side::Credit { '+' } else { '-' };
@@ -186,8 +186,9 @@ fn row(entry: &Entry) -> [String; 7] {
         format!("{sign}{}", entry.amount),
         entry.balance.to_string(),
         entry.key.name().to_string(),
+        entry.other.map_or_else(|| "-".to_owned(), |other| other.to_string()),
         // The payer chose it, so it must not reach the terminal as it is.
-        entry.reference.escape_debug().to_string(),
+        entry.memo.reference.escape_debug().to_string(),
     ]
 }
 
@@ -203,7 +204,10 @@ fn object(entry: &Entry) -> Value {
         "submitter": entry.key.submitter,
         "id": entry.key.id,
         "digest": entry.request,
-        "reference": entry.reference,
+        "reference": entry.memo.reference,
+        "end_to_end": entry.memo.end_to_end,
+        "payer": entry.other.filter(|_| entry.side == Side::Credit),
+        "payee": entry.other.filter(|_| entry.side == Side::Debit),
         "leg": entry.leg,
         "side": if entry.side == Side::Credit { "credit" } else { "debit" },
         "account": entry.account,

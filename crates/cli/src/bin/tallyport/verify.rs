@@ -1,4 +1,4 @@
-//! `tallyport verify`: what a receipt, or a proof of equivocation or of a fork, proves, by the manifest alone.
+//! `tallyport verify`: what a receipt, or a proof of a credit, of equivocation or of a fork, proves, by the manifest alone.
 
 use std::{
     fmt::Display,
@@ -10,15 +10,9 @@ use std::{
 use anyhow::{Context, Result};
 use serde_json::json;
 use tallyport::folder::read_manifest;
-use tallyport_protocol::{
-    Absence, Equivocation, EquivocationError, Fork, ForkError, Network, Outcome, Receipt,
-    ReceiptError, format,
-};
+use tallyport_protocol::{Absence, Equivocation, EquivocationError, Fork, ForkError, Network, Outcome, Receipt, ReceiptError, format, CreditError, CreditProof};
 
-use crate::{
-    answer::{Answer, Verdict, keyword},
-    equivocation, fork, outcome,
-};
+use crate::{answer::{Answer, Verdict, keyword}, equivocation, fork, outcome, credit};
 
 /// Far more than a receipt of 1,000 legs on as many shards. A longer file is cut, and so invalid.
 const MAX_RECEIPT_BYTES: u64 = 64 << 20;
@@ -28,7 +22,7 @@ pub struct Args {
     /// The network's manifest
     #[arg(long, value_name = "FILE", default_value = "./tallyport-dev/network.toml")]
     network: PathBuf,
-    /// The receipt, or a proof that `status --proofs` wrote
+    /// The receipt, or a proof that `prove-credit` or `status --proofs` wrote
     file: PathBuf,
 }
 
@@ -36,12 +30,12 @@ pub fn run(args: &Args) -> Result<Answer> {
     let network = read_manifest(&args.network)?;
     let file = args.file.display();
     let bytes = read(&args.file).with_context(|| format!("cannot read {file}"))?;
-    for kind in ["receipt", "absence", "equivocation", "fork"] {
+    for kind in ["receipt", "absence", "credit", "equivocation", "fork"] {
         format::check_first_line(kind, &bytes).with_context(|| file.to_string())?;
     }
     let proved = match Equivocation::from_file(&bytes) {
         Err(EquivocationError::NotAProof) => match Fork::from_file(&bytes) {
-            Err(ForkError::NotAProof) => receipt(&network, &bytes, &file),
+            Err(ForkError::NotAProof) => credit(&network, &bytes, &file),
             proof => fork(&network, proof, &file),
         },
         proof => equivocation(&network, proof, &file),
@@ -54,6 +48,15 @@ pub fn run(args: &Args) -> Result<Answer> {
             json!({ "valid": false, "error": error.to_string() }),
         ),
     })
+}
+
+fn credit(network: &Network, bytes: &[u8], file: &impl Display) -> Result<Answer> {
+    let proof = match CreditProof::from_file(bytes) {
+        Err(CreditError::NotAProof) => return receipt(network, bytes, file),
+        proof => proof?,
+    };
+    proof.verify(network, &mut rand::rng())?;
+    Ok(credit::answer(&proof).preface(format!("{file} is a valid proof of a credit:")))
 }
 
 fn receipt(network: &Network, bytes: &[u8], file: &impl Display) -> Result<Answer> {

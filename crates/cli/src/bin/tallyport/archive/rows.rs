@@ -14,7 +14,7 @@ use super::table::{
     Table,
 };
 
-const ENTRIES: [(&str, Kind); 16] = [
+const ENTRIES: [(&str, Kind); 18] = [
     ("cooperative", Number),
     ("number", Number),
     ("time", Time),
@@ -31,6 +31,8 @@ const ENTRIES: [(&str, Kind); 16] = [
     ("height", Number),
     ("name", Text),
     ("transfer", Text),
+    ("other", Text),
+    ("end_to_end", Text),
 ];
 
 const OUTCOMES: [(&str, Kind); 15] = [
@@ -93,7 +95,7 @@ impl Tables {
         for extract in block.entries.extracts.iter().filter(|it| is_wanted(it.cooperative)) {
             for (number, (position, movement)) in extract.numbers().zip(&extract.movements) {
                 let key @ RequestKey { submitter, id } = block.decisions[*position as usize].key;
-                let reference = block.entries.references.get(position);
+                let memo = block.entries.memos.get(position).cloned().unwrap_or_default();
                 self.entries.push([
                     Cell::number(extract.cooperative.0),
                     Cell::number(number),
@@ -103,7 +105,7 @@ impl Tables {
                     Cell::text(if movement.side == Side::Credit { "credit" } else { "debit" }),
                     Cell::number(movement.amount.0),
                     Cell::number(movement.balance.0),
-                    Cell::text(reference.map_or("", String::as_str)),
+                    Cell::text(&memo.reference),
                     Cell::number(submitter.0),
                     Cell::text(id),
                     Cell::number(movement.leg),
@@ -111,6 +113,8 @@ impl Tables {
                     Cell::number(header.height),
                     Cell::text(key.name()),
                     Cell::text(key.id_at(extract.cooperative)),
+                    movement.other.map_or(Cell::Null, Cell::text),
+                    Cell::text(&memo.end_to_end),
                 ])?;
             }
         }
