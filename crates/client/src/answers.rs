@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tallyport_protocol::{Account, Backdated, BalanceProof, Decision, DecisionProof, Entry, Era, Few, Finality, Holds, Outcome, Receipt, Request, ShardId, ShardProof, Signature, SignedRequest, ExtractProof};
+use tallyport_protocol::{
+    Account, Backdated, BalanceProof, Decision, DecisionProof, Entry, Era, ExtractProof, Few,
+    Finality, Holds, Outcome, Receipt, Request, ShardId, ShardProof, Signature, SignedRequest,
+};
 
 /// A verified [`ShardProof`] that shares its headers with the block's other decisions.
 #[derive(Clone, Debug)]

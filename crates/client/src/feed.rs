@@ -19,7 +19,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tallyport_protocol::{CooperativeId, QUORUM, REPLICAS, ReplicaId, ShardId, wire::{ENTRIES_WAIT, EntriesRequest}, CreditProof, Unprovable};
+use tallyport_protocol::{
+    CooperativeId, CreditProof, QUORUM, REPLICAS, ReplicaId, ShardId, Unprovable,
+    wire::{ENTRIES_WAIT, EntriesRequest},
+};
 
 use crate::{
     Client, Error, Statement,

@@ -5,9 +5,9 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, MAX_LIFETIME_MS, Network,
-    Posting, REPLICAS, Rules, Salt, ShardId, Side, StreamHead, Ticket, allowance::Grant,
-    catalog::Catalog, merkle::Tree,
+    Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, KeptFrame, MAX_LIFETIME_MS,
+    Network, Posting, REPLICAS, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket,
+    allowance::Grant, catalog::Catalog, merkle::Tree,
 };
 
 use crate::{
@@ -61,8 +61,10 @@ pub(crate) struct Books {
     pub backdated: Vec<Option<Backdated>>,
     /// The root over the latest block's entries, which the state does not keep.
     pub extracts: Digest,
-    /// The digest of the signatures that the latest block left to history.
+    /// The digest of the frames and signatures that the latest block left to history.
     pub signatures: Digest,
+    /// The frames that have started something since history last took a block. It takes none without a decision.
+    pub frames: Vec<KeptFrame>,
     /// Where history has what.
     pub catalog: Catalog,
     /// The latest salt that a block has had.
@@ -92,6 +94,7 @@ impl Books {
             backdated: vec![None; network.residents(shard).len()],
             extracts: Digest::ZERO,
             signatures: Digest::ZERO,
+            frames: Vec::new(),
             catalog: Catalog::default(),
             salt: Salt::default(),
         }
@@ -164,7 +167,7 @@ impl Books {
         self.holds = holds;
     }
 
-    /// The tree under [`BookRoots::counts`].
+    /// The tree under [`Rest::counts`].
     pub fn counts(&self) -> Tree {
         BookRoots::tree_of_counts(
             &self.entry_counts,
@@ -177,10 +180,16 @@ impl Books {
 
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
-        let rest = (self.catalog.digest(), self.fullness_percent, self.standing.leases());
-        let working = WORKING.hash(&(self.working_digest(), rest, self.salt));
-        let counts = self.counts().root();
-        BookRoots { working, counts, extracts: self.extracts, signatures: self.signatures }
+        let others = (self.fullness_percent, self.standing.leases());
+        let rest = Rest {
+            clock_ms: self.timers.witnessed_ms(),
+            elapsed_ms: self.timers.elapsed_ms(),
+            frames: self.signatures,
+            catalog: self.catalog.digest(),
+            counts: self.counts().root(),
+            working: WORKING.hash(&(self.working_digest(), others, &self.frames, self.salt)),
+        };
+        BookRoots { entries: self.extracts, rest }
     }
 
     /// See [`crate::Ledger::roots_without_history`].

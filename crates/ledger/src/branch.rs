@@ -1,12 +1,12 @@
 //! The state after blocks that are not final yet, and executing one more on top of them.
 
 use tallyport_protocol::{
-    Decision, Digest, Header, Inputs, Request, RequestId, RequestKey, ShardId, SignedRequest,
-    Verified, leaders,
+    Digest, Header, Inputs, Request, RequestId, RequestKey, ShardId, SignedRequest, Verified,
+    leaders,
 };
 
 use crate::{
-    Admission, Decisions, Draft, Ledger, ShelfLife,
+    Admission, Draft, Ledger, ShelfLife,
     accounts::Workspace,
     books::Books,
     commit::{Claim, Closes, Closing, Execution},
@@ -137,17 +137,13 @@ impl<'a> Branch<'a> {
         books.fullness_percent[usize::from(leader)] = inputs.fullness_percent;
         books.salt = inputs.salt.or(books.salt);
         let (accounts, ids, heads) = (accounts.seal(books.salt), ids.seal(), books.heads());
-        let mut entries = daybook.close(&mut books, &decisions);
-        books.signatures = SignedRequest::digest_of_signatures(&requests, books.salt);
-        let (network, shard) = (&ledger.network, parent.shard);
-        let filing = books.catalog.file(network, shard, time_ms, &decisions, &requests, &entries);
-        books.note_holds(network.residents(shard));
-        entries.roots = books.roots();
-        let tree = Decision::salted_tree(&decisions, books.salt);
-        let decisions = Decisions { list: decisions, tree, requests, entries, filing };
+        let network = &ledger.network;
+        books.note_holds(network.residents(parent.shard));
+        let entries = daybook.close(&mut books);
+        let (decisions, roots) = books.file(network, parent, time_ms, decisions, requests, entries);
         let header = Header {
             shard: parent.shard,
-            epoch: parent.epoch,
+            zero: 0,
             height: parent.height + 1,
             view,
             parent_view: parent.view,
@@ -155,14 +151,14 @@ impl<'a> Branch<'a> {
             absent: leaders::absent(parent, view),
             beat_ms: leaders::beat_ms(parent, view, time_ms),
             decided: parent.decided + decisions.list.len() as u64,
-            grant: books.grant(network.rules()),
+            stamp: books.grant(network.rules()).stamp(parent.epoch()),
             parent: parent.digest(),
             inputs: inputs.digest(),
-            accounts: accounts.root(),
-            books: decisions.entries.roots.digest(),
+            residents: accounts.root(),
+            books: roots.digest(),
             decisions: decisions.tree.root(),
             streams: heads.root(),
         };
-        Draft { header, accounts, ids, books, heads, decisions, shelf_life }
+        Draft { header, accounts, ids, books, roots, heads, decisions, shelf_life }
     }
 }

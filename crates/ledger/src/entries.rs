@@ -5,7 +5,10 @@
 
 use std::mem;
 
-use tallyport_protocol::{Account, CooperativeId, EntryLink, Movement, PackedExtract, Posting, AccountId, GROUP_LEAVES, Memo, Memos};
+use tallyport_protocol::{
+    Account, AccountId, CooperativeId, EntryLink, GROUP_LEAVES, Memo, Memos, Movement,
+    PackedExtract, Posting,
+};
 
 use crate::books::Books;
 
@@ -31,7 +34,14 @@ impl<'a> Daybook<'a> {
     }
 
     /// Notes one of that transfer's legs, and links the account that it was applied to.
-    pub fn enter(&mut self, books: &Books, position: u32, posting: &Posting, other: Option<AccountId>, after: &mut Account) {
+    pub fn enter(
+        &mut self,
+        books: &Books,
+        position: u32,
+        posting: &Posting,
+        other: Option<AccountId>,
+        after: &mut Account,
+    ) {
         let &Posting { leg, side, account, amount } = posting;
         let slot = self.residents.binary_search(&account.cooperative).expect("it was applied here");
         let number = books.entry_counts[slot] + self.movements[slot].len() as u64 + 1;

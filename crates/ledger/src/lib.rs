@@ -15,6 +15,7 @@ mod batch_queue;
 mod books;
 mod branch;
 pub mod commit;
+mod decisions;
 mod entries;
 mod ids;
 mod roster;
@@ -25,14 +26,15 @@ mod timers;
 use std::sync::Arc;
 
 use tallyport_protocol::{
-    Account, AccountId, BalanceProof, BlockDecisions, BlockEntries, BookRoots, Certificate,
-    Certified, CooperativeId, CountProof, Decision, Digest, Finality, Header, Message, Network,
-    OpeningBalances, ShardId, SignedRequest, Slice, StreamHead,
-    catalog::{Catalog, Filing},
-    merkle::Tree,
+    Account, AccountId, BalanceProof, BookRoots, Certificate, Certified, CooperativeId, CountProof,
+    Digest, Header, Message, Network, OpeningBalances, Rest, ShardId, Slice, StreamHead,
+    catalog::Catalog, merkle::Tree,
 };
 
-pub use crate::{accounts::GenesisError, branch::Branch, ids::Admission, snapshot::SnapshotError};
+pub use crate::{
+    accounts::GenesisError, branch::Branch, decisions::Decisions, ids::Admission,
+    snapshot::SnapshotError,
+};
 use crate::{
     accounts::{Changes, Table},
     books::Books,
@@ -62,6 +64,7 @@ pub struct Draft {
     /// By the cooperative's slot.
     ids: Vec<Turnover>,
     books: Books,
+    roots: BookRoots,
     heads: Tree,
     decisions: Decisions,
     shelf_life: ShelfLife,
@@ -76,29 +79,6 @@ pub struct ShelfLife {
     pub until_ms: u64,
     /// The earliest view from which one of those leases counts, or the greatest number if there is none.
     pub lease_view: u64,
-}
-
-/// What a block decided.
-#[derive(Clone, Debug)]
-pub struct Decisions {
-    /// The decisions, in order.
-    pub list: Vec<Decision>,
-    /// The tree under [`Header::decisions`].
-    pub tree: Tree,
-    /// The requests of those whose home is this shard, in the same order.
-    pub requests: Vec<SignedRequest>,
-    /// What its commits did to the accounts.
-    pub entries: BlockEntries,
-    /// Where in history the block belongs.
-    pub filing: Filing,
-}
-
-impl Decisions {
-    /// What history keeps of them, given the proof that their block is final.
-    pub fn with_finality(self, finality: Finality) -> BlockDecisions {
-        let Self { list: decisions, requests, entries, .. } = self;
-        BlockDecisions { finality, decisions, requests, entries }
-    }
 }
 
 impl Draft {
@@ -130,7 +110,7 @@ impl Ledger {
         let (roots, heads) = (books.roots(), books.heads());
         let header = Header {
             shard,
-            epoch: 0,
+            zero: 0,
             height: 0,
             view: 0,
             parent_view: 0,
@@ -138,10 +118,10 @@ impl Ledger {
             absent: 0,
             beat_ms: 0,
             decided: 0,
-            grant: books.grant(network.rules()),
+            stamp: books.grant(network.rules()).stamp(0),
             parent: network.id(),
             inputs: Digest::ZERO,
-            accounts: accounts.root(),
+            residents: accounts.root(),
             books: roots.digest(),
             decisions: Digest::ZERO,
             streams: heads.root(),
@@ -171,7 +151,7 @@ impl Ledger {
         self.accounts.apply(draft.accounts);
         self.ids.iter_mut().zip(draft.ids).for_each(|(ids, turnover)| ids.apply(turnover));
         (self.header, self.books, self.heads) = (draft.header, draft.books, draft.heads);
-        self.roots = draft.decisions.entries.roots;
+        self.roots = draft.roots;
         draft.decisions
     }
 
@@ -217,7 +197,8 @@ impl Ledger {
     /// Without standing votes it leaves the leases out, which then say only whether a preview is ignored.
     pub fn roots_without_history(&self) -> BookRoots {
         let working = self.books.digest_without_history(self.network.rules());
-        BookRoots { working, signatures: Digest::ZERO, ..self.roots }
+        let rest = Rest { working, frames: Digest::ZERO, catalog: Digest::ZERO, ..self.roots.rest };
+        BookRoots { rest, ..self.roots }
     }
 
     /// Where history has what, up to the latest final block.

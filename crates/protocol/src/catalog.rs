@@ -22,7 +22,11 @@ use std::{
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{BlockEntries, CooperativeId, Decision, Digest, Domain, MAX_LIFETIME_MS, Network, RequestKey, ShardId, SignedRequest, KeptFrame, Roots, BlockDecisions, Header, Memos, PackedExtract, Transfer};
+use crate::{
+    BlockDecisions, BlockEntries, CooperativeId, Decision, Digest, Domain, Header, KeptFrame,
+    MAX_LIFETIME_MS, Memos, Network, PackedExtract, RequestKey, Roots, ShardId, SignedRequest,
+    Transfer,
+};
 
 const BLOCKS: Domain = Domain::new("tallyport blocks");
 const CATALOG: Domain = Domain::new("tallyport catalog");
@@ -159,7 +163,7 @@ impl<'a> Filed<'a> {
     /// About what the block adds to a segment. It decides the cuts, so it must not follow the encoding.
     pub fn estimated_bytes(&self) -> u64 {
         let request = |signed: &SignedRequest| {
-            let body = |it: &Transfer| 8 * it.legs().count() + it.reference.len() + it.end_to_end.len();
+            let body = |it: &Transfer| 8 * it.legs().count() + it.reference.len();
             signed.request.transfer().map_or(0, body) + 64 * signed.signatures.len()
         };
         let frames = self.frames.iter().map(|frame| 80 + 32 * frame.items.len());

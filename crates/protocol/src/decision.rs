@@ -93,7 +93,8 @@ impl Decision {
         let mut places = vec![0; order.len()];
         (0..).zip(&order).for_each(|(place, &key)| places[key as u32 as usize] = place);
         let leaves = Self::leaves(order.iter().map(|&key| &decisions[key as u32 as usize]));
-        let groups = order.chunk_by(|a, b| a >> 32 == b >> 32).flat_map(|it| it.chunks(GROUP_LEAVES));
+        let groups =
+            order.chunk_by(|a, b| a >> 32 == b >> 32).flat_map(|it| it.chunks(GROUP_LEAVES));
         let (owners, sizes): (Vec<_>, Vec<_>) =
             groups.map(|group| (CooperativeId((group[0] >> 32) as u32), group.len())).unzip();
         let seeds = Seed::of_each(salt, Kind::Decisions, owners).into_iter().zip(&sizes);
@@ -135,7 +136,8 @@ impl DecisionTree {
     /// The same, given each decision's submitter and leaf. It builds one group at a time.
     pub(crate) fn root_over(mut leaves: Vec<(CooperativeId, Digest)>, salt: Salt) -> Digest {
         leaves.sort_by_key(|&(submitter, _)| submitter);
-        let groups = leaves.chunk_by(|a, b| a.0 == b.0).flat_map(|it| it.chunks(GROUP_LEAVES).zip(0..));
+        let groups =
+            leaves.chunk_by(|a, b| a.0 == b.0).flat_map(|it| it.chunks(GROUP_LEAVES).zip(0..));
         let roots = groups.map(|(group, number)| {
             let seed = Seed::new(salt, Kind::Decisions, group[0].0, number);
             let leaves = Vec::from_iter(group.iter().map(|&(_, leaf)| leaf));

@@ -13,9 +13,12 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{AccountId, Amount, Certified, CooperativeId, Digest, Domain, Era, Network, ProofError, RequestKey, Salt, Side, merkle::{Path, Tree}, Memo};
+use crate::{
+    AccountId, Amount, BookRoots, Certified, CooperativeId, Digest, Domain, Era, Memo, Network,
+    ProofError, RequestKey, Salt, Side,
+    merkle::{Path, Tree},
+};
 
-const BOOKS: Domain = Domain::new("tallyport book roots");
 const COUNT: Domain = Domain::new("tallyport entry count");
 
 /// A debit or a credit that has been applied.
@@ -52,30 +55,8 @@ pub struct Entry {
     pub era: u64,
 }
 
-/// What [`Header::books`] is the digest of. Only proofs of entries carry these, which keeps
-/// them out of the headers that travel between shards.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
-pub struct BookRoots {
-    /// The digest of the undecided transfers, the remembered ids, the streams' counters and the
-    /// catalog.
-    pub working: Digest,
-    /// The root over how many entries each of the shard's residents has had, each with the era,
-    /// its [`Holds`] and what is [`Backdated`].
-    pub counts: Digest,
-    /// The root over this block's extracts.
-    pub extracts: Digest,
-    /// The digest of the [signatures](crate::SignedRequest::digest_of_signatures) on the requests
-    /// that this block decided as their home.
-    pub signatures: Digest,
-}
-
 impl BookRoots {
-    /// [`Header::books`].
-    pub fn digest(&self) -> Digest {
-        BOOKS.hash(self)
-    }
-
-    /// The tree under [`Self::counts`].
+    /// The tree under [`crate::Rest::counts`].
     pub fn tree_of_counts(
         counts: &[u64],
         era: Era,
@@ -124,7 +105,7 @@ pub struct CountProof {
     pub holds: Option<Holds>,
     /// Its debits for such ids that a search by date would miss, if there have ever been any.
     pub backdated: Option<Backdated>,
-    /// The path of those four to [`BookRoots::counts`].
+    /// The path of those four to [`crate::Rest::counts`].
     pub path: Path,
 }
 
@@ -132,12 +113,11 @@ impl CountProof {
     /// Checks that the count is this cooperative's. The caller must also verify `certified`.
     pub fn check(&self, network: &Network, cooperative: CooperativeId) -> Result<(), ProofError> {
         let header = &self.certified.header;
-        let then = network.at(header.epoch)?;
+        let then = network.at(header.epoch())?;
         let slot = then.slot(header.shard, cooperative).ok_or(ProofError::Shard)?;
         let leaf = COUNT.hash(&(self.count, self.era, self.holds, self.backdated));
         let root = self.path.root(leaf, Tree::blinded_position(slot));
-        let leads = root == Some(self.roots.counts) && self.roots.digest() == header.books;
+        let leads = root == Some(self.roots.rest.counts) && self.roots.digest() == header.books;
         if leads { Ok(()) } else { Err(ProofError::Path) }
     }
 }
-

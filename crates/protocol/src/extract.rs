@@ -7,7 +7,11 @@ use std::ops::Range;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{AccountId, Amount, BookRoots, CooperativeId, CreditProof, Digest, Entry, EntryLink, Finality, GROUP_LEAVES, Header, Line, Memo, ProofError, RequestKey, Seed, Side, format_1, group::Groups, merkle::Path, Unprovable};
+use crate::{
+    AccountId, Amount, BookRoots, CooperativeId, CreditProof, Digest, Entry, EntryLink, Finality,
+    GROUP_LEAVES, Header, Line, Memo, ProofError, RequestKey, Seed, Side, Unprovable, format_1,
+    group::Groups, merkle::Path,
+};
 
 /// What a leg did to an account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -17,7 +21,7 @@ pub struct Movement {
     /// Which way.
     pub side: Side,
     /// The account's number at its cooperative.
-    pub member: u64,
+    pub member: u32,
     /// How much.
     pub amount: Amount,
     /// [`Entry::other`].
@@ -121,7 +125,11 @@ impl ExtractProof {
     /// Checks that the extract leads to `finality.certified`, which the caller must also verify.
     pub fn check(&self) -> Result<(), ProofError> {
         self.finality.check_chain()?;
-        if self.books() == Some(self.finality.header().books) { Ok(()) } else { Err(ProofError::Path) }
+        if self.books() == Some(self.finality.header().books) {
+            Ok(())
+        } else {
+            Err(ProofError::Path)
+        }
     }
 
     /// The [`Header::books`] that it leads to.

@@ -7,7 +7,11 @@ use std::{collections::BTreeMap, io};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{Amount, BlockEntries, CooperativeId, Decision, DecisionTree, Digest, Domain, EntryLink, Extract, ExtractLine, Few, Memo, Request, Roots, Salt, Side, Signature, SignedRequest, group::Groups, Particulars};
+use crate::{
+    Amount, BlockEntries, CooperativeId, Decision, DecisionTree, Digest, Domain, EntryLink,
+    Extract, ExtractLine, Few, Memo, Particulars, Request, Roots, Salt, Side, Signature,
+    SignedRequest, group::Groups,
+};
 
 const BOOKS: Domain = Domain::new("tallyport book roots");
 const EXTRACT: Domain = Domain::new("tallyport extract");
@@ -68,7 +72,9 @@ impl From<Movement> for crate::Movement {
 }
 
 impl From<crate::Movement> for Movement {
-    fn from(crate::Movement { leg, side, member, amount, balance, previous, .. }: crate::Movement) -> Self {
+    fn from(
+        crate::Movement { leg, side, member, amount, balance, previous, .. }: crate::Movement,
+    ) -> Self {
         Self { leg, side, member: member as u32, amount, balance, previous }
     }
 }
@@ -116,9 +122,13 @@ impl Contents {
 
     pub fn unpack(self) -> io::Result<(Vec<SignedRequest>, BlockEntries)> {
         let Self { requests, roots, extracts, leaves, references, salt } = self;
-        let request = |(request, signatures, Tags::None)| SignedRequest { request, signatures, tags: None };
-        let extract = |PackedExtract { cooperative, first, era, movements }| {
-            crate::PackedExtract { cooperative, first, era, movements: converted(&movements) }
+        let request =
+            |(request, signatures, Tags::None)| SignedRequest { request, signatures, tags: None };
+        let extract = |PackedExtract { cooperative, first, era, movements }| crate::PackedExtract {
+            cooperative,
+            first,
+            era,
+            movements: converted(&movements),
         };
         let memo = |(position, reference)| {
             Ok((position, Memo::new(Particulars { reference, ..Particulars::default() })?))

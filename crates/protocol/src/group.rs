@@ -78,7 +78,11 @@ enum Parent {
 
 impl Groups {
     /// Builds groups of these sizes, none of which is 0, over consecutive leaves.
-    pub fn new(leaves: &[Digest], blinds: &[Digest], sizes: impl IntoIterator<Item = usize>) -> Self {
+    pub fn new(
+        leaves: &[Digest],
+        blinds: &[Digest],
+        sizes: impl IntoIterator<Item = usize>,
+    ) -> Self {
         let mut widths = Vec::from_iter((0..).zip(sizes));
         assert_eq!(widths.iter().map(|(_, width)| width).sum::<usize>(), leaves.len());
         let mut pairs = Vec::with_capacity(2 * leaves.len() + widths.len());

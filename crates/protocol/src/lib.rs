@@ -12,6 +12,7 @@ mod absence;
 mod account;
 pub mod allowance;
 mod block;
+mod books;
 pub mod catalog;
 mod credit;
 mod decision;
@@ -40,6 +41,7 @@ mod money;
 mod name;
 mod network;
 mod opening;
+mod purpose;
 mod receipt;
 mod request;
 mod resume;
@@ -47,12 +49,14 @@ mod salt;
 mod standing;
 mod stream;
 mod tags;
+pub mod term;
 pub mod wire;
 mod work;
 
 pub use absence::Absence;
 pub use account::{Account, AccountStatus, BalanceProof, EntryLink, PAGE_ACCOUNTS, Page};
 pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
+pub use books::{BookRoots, Rest};
 pub use credit::{CreditError, CreditProof, Line, Unprovable};
 pub use decision::{Decision, DecisionProof, DecisionTree, Outcome, Reason};
 pub use directory::Directory;
@@ -60,7 +64,7 @@ pub use encoding::{
     DecodeError, decode, decode_first, decode_within, encode, encode_large, usual_room,
     with_encoding,
 };
-pub use entry::{Backdated, BookRoots, CountProof, Entry, Holds};
+pub use entry::{Backdated, CountProof, Entry, Holds};
 pub use equivocation::{Equivocation, EquivocationError, SignedVote};
 pub use extract::{Binding, Extract, ExtractLine, ExtractProof, Movement};
 pub use few::Few;
@@ -68,7 +72,7 @@ pub use fork::{Fork, ForkError};
 pub use genesis::Genesis;
 pub use group::{GROUP_LEAVES, Seed};
 pub use hash::{Digest, Domain};
-pub use header::{Certificate, Certified, Finality, Header, ProofError, Vote, VoteKind};
+pub use header::{Certificate, Certified, Finality, Header, ProofError, Stamp, Vote, VoteKind};
 pub use history::{BlockDecisions, BlockEntries, KeptFrame, Memos, PackedExtract, Roots, Signing};
 pub use ids::{
     AccountId, CooperativeId, Era, ParseError, ReplicaId, RequestId, RequestKey, ShardId,
@@ -81,6 +85,7 @@ pub use money::{Amount, MAX_EXACT};
 pub use name::RequestName;
 pub use network::{ManifestError, Network};
 pub use opening::{Opening, OpeningBalances, OpeningError};
+pub use purpose::{MAX_END_TO_END_CHARS, Purpose};
 pub use receipt::{Receipt, ReceiptError, ShardProof};
 pub use request::{
     AccountChange, Action, Leg, MAX_LEGS, MAX_LIFETIME_MS, MAX_REFERENCE_BYTES, Malformed, Request,

@@ -26,13 +26,13 @@ impl Memo {
     pub fn new(particulars: Particulars) -> io::Result<Self> {
         let fits = particulars.reference.len() <= MAX_REFERENCE_BYTES
             && particulars.end_to_end.chars().count() <= MAX_END_TO_END_CHARS;
-        fits.then(|| Self::unchecked(particulars)).ok_or_else(|| io::Error::other("a transfer's text is too long"))
+        fits.then(|| Self::unchecked(particulars))
+            .ok_or_else(|| io::Error::other("a transfer's text is too long"))
     }
 
     /// That of a well-formed transfer.
-    pub fn of(Transfer { reference, end_to_end, purpose, .. }: &Transfer) -> Self {
-        let (reference, end_to_end) = (reference.clone(), end_to_end.clone());
-        Self::unchecked(Particulars { reference, end_to_end, purpose: *purpose })
+    pub fn of(Transfer { debits: _, credits: _, reference, full_vote: _ }: &Transfer) -> Self {
+        Self::of_reference(reference.clone())
     }
 
     /// That of a well-formed payment which has only a reference.
@@ -62,8 +62,11 @@ impl Deref for Memo {
     type Target = Particulars;
 
     fn deref(&self) -> &Particulars {
-        static EMPTY: Particulars =
-            Particulars { reference: String::new(), end_to_end: String::new(), purpose: Purpose::Payment };
+        static EMPTY: Particulars = Particulars {
+            reference: String::new(),
+            end_to_end: String::new(),
+            purpose: Purpose::Payment,
+        };
         self.0.as_deref().unwrap_or(&EMPTY)
     }
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{AccountId, Amount, Credit, Digest, Few, Reason, RequestKey, SignedRequest, StandingVote, Memo};
+use crate::{
+    AccountId, Amount, Credit, Digest, Few, Memo, Reason, RequestKey, SignedRequest, StandingVote,
+};
 
 /// Home's number for one attempt to commit across shards. It is never used twice, and it ties a
 /// vote or a decision to the prepare that it answers.

@@ -3,7 +3,10 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use smallvec::SmallVec;
 
-use crate::{AccountId, Amount, CooperativeId, Digest, Domain, Few, Network, Posting, RequestId, RequestKey, SecretKey, ShardId, Side, Signature, SignatureBatch, TagKeys, Tags, VERSION};
+use crate::{
+    AccountId, Amount, CooperativeId, Digest, Domain, Few, Network, Posting, RequestId, RequestKey,
+    SecretKey, ShardId, Side, Signature, SignatureBatch, TagKeys, Tags, VERSION,
+};
 
 const REQUEST: Domain = Domain::new("tallyport request");
 

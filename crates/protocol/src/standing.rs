@@ -4,7 +4,7 @@ use std::{cmp::Reverse, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{CooperativeId, Digest, Few, Posting, RequestKey, Memo, AccountId};
+use crate::{AccountId, CooperativeId, Digest, Few, Memo, Posting, RequestKey};
 
 /// Tells a home which accounts of one cooperative it may credit without asking. It replaces the
 /// last such vote on that cooperative, so it withdraws whatever it leaves out.

@@ -10,7 +10,10 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
-use tallyport_protocol::{BlockDecisions, BlockEntries, Decision, Digest, Finality, Network, PackedExtract, Request, Salt, ShardId, SignedRequest, KeptFrame, Memo, Roots, Signing};
+use tallyport_protocol::{
+    BlockDecisions, BlockEntries, Decision, Digest, Finality, KeptFrame, Memo, Network,
+    PackedExtract, Request, Roots, Salt, ShardId, SignedRequest, Signing,
+};
 
 /// A block is long if it has more than this besides its proof. Each piece but the last has as much.
 const PIECE_BYTES: usize = 1 << 20;
@@ -43,7 +46,9 @@ pub struct Piece {
 }
 
 /// Whether a block goes in pieces.
-pub fn is_long(BlockDecisions { decisions, requests, frames, entries, .. }: &BlockDecisions) -> bool {
+pub fn is_long(
+    BlockDecisions { decisions, requests, frames, entries, .. }: &BlockDecisions,
+) -> bool {
     length(&(decisions, requests, frames, entries)) > PIECE_BYTES
 }
 
@@ -55,8 +60,9 @@ impl Piece {
         let extracts = entries.extracts.iter().zip(&entries.leaves).skip(sent.extracts as usize);
         let bytes = &mut 0;
         Self {
-            outline: (sent == Progress::default())
-                .then(|| (finality.clone(), entries.roots.clone(), entries.salt, Signing::of(frames, requests))),
+            outline: (sent == Progress::default()).then(|| {
+                (finality.clone(), entries.roots, entries.salt, Signing::of(frames, requests))
+            }),
             decisions: fill(bytes, decisions.iter().skip(sent.decisions as usize).copied()),
             requests: fill(bytes, requests.iter().skip(sent.requests as usize).cloned()),
             frames: fill(bytes, frames.iter().skip(sent.frames as usize).cloned()),
@@ -114,7 +120,8 @@ impl Gathering {
         finality.certified.verify(network, shard, rng).ok()?;
         let count = finality.header().decided.checked_sub(first_decision)?;
         let items_left = roots.frame_items(finality.header(), signing, salt)?;
-        let ((decisions, requests, frames), entries) = (Default::default(), BlockEntries::empty(roots, salt));
+        let ((decisions, requests, frames), entries) =
+            (Default::default(), BlockEntries::empty(roots, salt));
         let block = BlockDecisions { finality, decisions, requests, frames, entries };
         Some(Self { block, count, awaited: Vec::new(), entries_left: most_entries, items_left })
     }
@@ -138,7 +145,7 @@ impl Gathering {
         if decisions.len() as u64 == self.count && !piece.decisions.is_empty() {
             let tree = Decision::salted_tree(decisions, entries.salt);
             (tree.root() == finality.header().decisions).then_some(())?;
-            let then = network.at(finality.header().epoch).ok()?;
+            let then = network.at(finality.header().epoch()).ok()?;
             let own = decisions.iter().filter(|it| then.shard_of(it.key.submitter) == Some(shard));
             self.awaited = own.rev().map(|decision| decision.request).collect();
         }
@@ -155,7 +162,8 @@ impl Gathering {
             frames.push(frame);
         }
         for (at, memo) in piece.memos {
-            ((at as usize) < decisions.len() && entries.memos.insert(at, memo).is_none()).then_some(())?;
+            ((at as usize) < decisions.len() && entries.memos.insert(at, memo).is_none())
+                .then_some(())?;
         }
         for (extract, leaf) in piece.extracts {
             let count = extract.movements.len().max(1) as u64;

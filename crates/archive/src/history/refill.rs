@@ -479,8 +479,9 @@ impl History {
         let has_it = |summary: &&Summary| summary.segments.contains(&carrier);
         let mut summary = catalog.summaries().find(has_it)?.clone();
         loop {
-            let index =
-                self.index(summary.last_segment(), summary.index()?, self.reach_for_peers()).await?;
+            let index = self
+                .index(summary.last_segment(), summary.index()?, self.reach_for_peers())
+                .await?;
             if summary.index() == Some(digest) {
                 return Some(index);
             }

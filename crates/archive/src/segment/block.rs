@@ -4,8 +4,8 @@ use std::{io, mem, ops::Range};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use tallyport_protocol::{
-    BlockDecisions, BlockEntries, CooperativeId, Digest, Finality, Network, ProofError, Roots, Salt, ShardId,
-    SignatureBatch, catalog::Span,
+    BlockDecisions, BlockEntries, CooperativeId, Digest, Finality, Network, ProofError, Roots,
+    Salt, ShardId, SignatureBatch, catalog::Span,
 };
 
 use super::{Flaw, frames, share::Share};
@@ -71,7 +71,8 @@ impl BlockProof {
                 if [unseen, leaf].contains(&earlier) { Ok(()) } else { Err(Flaw::Malformed) }
             })?;
         }
-        let is_true = self.roots.root_of_decisions(leaves, self.salt) == self.finality.header().decisions;
+        let is_true =
+            self.roots.root_of_decisions(leaves, self.salt) == self.finality.header().decisions;
         if is_true { Ok(()) } else { Err(ProofError::Path.into()) }
     }
 
@@ -104,7 +105,12 @@ impl BlockProof {
         }
         let (mut frames, mut is_named) = (Vec::new(), vec![false; decisions.len()]);
         for share in shares {
-            frames.extend(frames::read(share.cooperative, share.frames, &decisions, &mut is_named)?);
+            frames.extend(frames::read(
+                share.cooperative,
+                share.frames,
+                &decisions,
+                &mut is_named,
+            )?);
         }
         Ok(BlockDecisions { finality, decisions, requests, frames, entries })
     }

@@ -127,7 +127,7 @@ impl Prelude {
     fn parse(start: &[u8]) -> Result<Self, Flaw> {
         let bytes = start.get(..PRELUDE_BYTES).and_then(|bytes| bytes.strip_prefix(MAGIC));
         let prelude = bytes.and_then(|bytes| decode::<Self>(bytes).ok());
-        if !prelude.is_some_and(|it| it.has_flipped_digit(start)) {
+        if !prelude.is_some_and(|it| DIGITS.contains(&it.digit) || it.has_flipped_digit(start)) {
             format::check_first_line("segment", start).map_err(Flaw::Later)?;
         }
         let prelude = prelude.filter(|it| DIGITS.contains(&it.digit) && it.newline == b'\n');

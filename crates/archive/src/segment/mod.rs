@@ -34,7 +34,13 @@ use std::{borrow::Borrow, collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use rand::CryptoRng;
-use tallyport_protocol::{BlockDecisions, Certified, CooperativeId, DecodeError, ExtractProof, Network, ProofError, ShardId, SignatureBatch, catalog::{Index, LEAST_BLOCK_BYTES, Span, Summary, Filed}, decode, encode, format::LaterFormat};
+use tallyport_protocol::{
+    BlockDecisions, Certified, CooperativeId, DecodeError, ExtractProof, Network, ProofError,
+    ShardId, SignatureBatch,
+    catalog::{Filed, Index, LEAST_BLOCK_BYTES, Span, Summary},
+    decode, encode,
+    format::LaterFormat,
+};
 
 pub use self::head::{Head, Part, Place};
 use self::{block::BlockProof, share::Share};
@@ -123,7 +129,9 @@ impl Segment {
             dates: Span::of(blocks.iter().map(|block| block.finality.header().time_ms)),
             parts: placed.collect(),
         };
-        let pieces = [head.to_bytes(last.finality.header().format())].into_iter().chain(parts.into_iter().map(|(_, bytes)| bytes));
+        let pieces = [head.to_bytes(last.finality.header().format())]
+            .into_iter()
+            .chain(parts.into_iter().map(|(_, bytes)| bytes));
         Self { bytes: Vec::from_iter(pieces).concat().into(), head }
     }
 
@@ -256,7 +264,11 @@ impl Segment {
     }
 
     /// The shares of each of its blocks.
-    fn shares(&self, network: &Network, blocks: &[BlockProof]) -> Result<Vec<Vec<Share<'_>>>, Flaw> {
+    fn shares(
+        &self,
+        network: &Network,
+        blocks: &[BlockProof],
+    ) -> Result<Vec<Vec<Share<'_>>>, Flaw> {
         let (mut shares, mut last) = (Vec::from_iter(blocks.iter().map(|_| Vec::new())), None);
         for (part, place) in self.head.places() {
             let Part::Cooperative(cooperative) = part else { continue };

@@ -9,7 +9,11 @@
 //! In a block of format 1 a mention ends at its reference.
 //! A request's digest is worked out again from its body, so only a mention spells it out.
 
-use tallyport_protocol::{AccountId, Action, Amount, CooperativeId, Decision, Digest, EntryLink, Few, Leg, Movement, Network, Request, RequestKey, Side, SignedRequest, Transfer, ExtractLine, MAX_END_TO_END_CHARS, MAX_REFERENCE_BYTES, Memo, Particulars, Parties, Purpose};
+use tallyport_protocol::{
+    AccountId, Action, Amount, CooperativeId, Decision, Digest, EntryLink, ExtractLine, Few, Leg,
+    MAX_END_TO_END_CHARS, MAX_REFERENCE_BYTES, Memo, Movement, Network, Particulars, Parties,
+    Purpose, Request, RequestKey, Side, SignedRequest, Transfer,
+};
 
 use super::{
     Flaw,
@@ -59,8 +63,7 @@ impl Record {
 
     pub fn lines(&self) -> impl Iterator<Item = ExtractLine> {
         let Decision { key, request, .. } = self.decision;
-        let line =
-            move |&movement| ExtractLine { key, request, memo: self.memo.clone(), movement };
+        let line = move |&movement| ExtractLine { key, request, memo: self.memo.clone(), movement };
         self.movements.iter().map(line)
     }
 
@@ -119,8 +122,11 @@ impl Record {
 /// Writes what follows a mention's reference. It names only the parties that these entries show.
 fn write_sequel(out: &mut Writer, memo: &Memo, movements: &[(u32, Movement)]) {
     let other = |side| movements.iter().find(|(_, it)| it.side == side)?.1.other;
-    let (payer, payee, has_more) = (other(Side::Credit), other(Side::Debit), !memo.has_only_reference());
-    out.number(u8::from(payer.is_some()) | u8::from(payee.is_some()) << 1 | u8::from(has_more) << 2);
+    let (payer, payee, has_more) =
+        (other(Side::Credit), other(Side::Debit), !memo.has_only_reference());
+    out.number(
+        u8::from(payer.is_some()) | u8::from(payee.is_some()) << 1 | u8::from(has_more) << 2,
+    );
     payer.into_iter().chain(payee).for_each(|account| write_account(out, account));
     if has_more {
         write_purpose(out, &memo.end_to_end, memo.purpose);
@@ -131,7 +137,8 @@ fn read_sequel(reference: String, from: &mut Reader<'_>) -> Result<(Memo, Partie
     let flags: u8 = from.number()?;
     let mut party = |bit: u8| (flags & bit != 0).then(|| read_account(from)).transpose();
     let parties = Parties { payer: party(1)?, payee: party(2)? };
-    let (end_to_end, purpose) = if flags & 4 == 0 { Default::default() } else { read_purpose(from)? };
+    let (end_to_end, purpose) =
+        if flags & 4 == 0 { Default::default() } else { read_purpose(from)? };
     let memo = Memo::new(Particulars { reference, end_to_end, purpose });
     Ok((memo.map_err(|_| Flaw::Malformed)?, parties))
 }
@@ -177,7 +184,8 @@ fn read_request(key: RequestKey, from: &mut Reader<'_>) -> Result<SignedRequest,
         Ok(Leg { account: read_account(from)?, amount: Amount(from.number()?) })
     };
     let action = if from.value()? {
-        let (debits, credits, reference) = (from.list(leg)?, from.list(leg)?, from.text(MAX_REFERENCE_BYTES)?);
+        let (debits, credits, reference) =
+            (from.list(leg)?, from.list(leg)?, from.text(MAX_REFERENCE_BYTES)?);
         Action::Transfer(Transfer { debits, credits, reference, full_vote: from.value()? })
     } else {
         Action::Account(read_account(from)?, from.value()?)

@@ -10,7 +10,10 @@
 
 use std::{collections::BTreeMap, iter, ops::Range};
 
-use tallyport_protocol::{BlockDecisions, CooperativeId, Extract, ExtractProof, Movement, Network, PackedExtract, SignedRequest, KeptFrame, Memo};
+use tallyport_protocol::{
+    BlockDecisions, CooperativeId, Extract, ExtractProof, KeptFrame, Memo, Movement, Network,
+    PackedExtract, SignedRequest,
+};
 
 use super::{
     BlockProof, Flaw,
@@ -79,7 +82,10 @@ impl<'a> Share<'a> {
             out.bytes(&records.0);
             if block.finality.header().format() > 1 {
                 records.0.clear();
-                let own = share.requests.iter().map(|&(at, _)| (block.decisions[at as usize].request, at));
+                let own = share
+                    .requests
+                    .iter()
+                    .map(|&(at, _)| (block.decisions[at as usize].request, at));
                 frames::write(&mut records, share.frames, own);
                 out.bytes(&records.0);
             }
@@ -94,14 +100,25 @@ impl<'a> Share<'a> {
     ) -> Result<Vec<Self>, Flaw> {
         let (mut from, mut later) = (Reader(part), 0..blocks.len());
         let mut read = |from: &mut Reader<'a>| {
-            let (block, extract, first) = (from.number::<usize>()?, from.number()?, from.number::<u64>()?);
+            let (block, extract, first) =
+                (from.number::<usize>()?, from.number()?, from.number::<u64>()?);
             later.find(|&it| it == block).ok_or(Flaw::Malformed)?;
             let entries = first..first.checked_add(from.number()?).ok_or(Flaw::Malformed)?;
             let (era, records) = (from.number()?, Reader(from.bytes()?));
             let BlockProof { finality, roots, .. } = &blocks[block];
             let (format, extract_lines) = (finality.header().format(), roots.extract_lines());
             let frames = Reader(if format > 1 { from.bytes()? } else { &[] });
-            Ok(Self { cooperative, block, extract, entries, era, records, frames, format, extract_lines })
+            Ok(Self {
+                cooperative,
+                block,
+                extract,
+                entries,
+                era,
+                records,
+                frames,
+                format,
+                extract_lines,
+            })
         };
         iter::from_fn(|| (!from.is_done()).then(|| read(&mut from))).collect()
     }
@@ -176,7 +193,8 @@ impl<'a> Share<'a> {
         })?;
         let (cooperative, era) = (self.cooperative, self.era);
         let prover = block.roots.prover(&block.finality, &block.leaves, block.salt, self.extract);
-        let prove = |((first, lines), place)| prover(place, Extract { cooperative, first, era, lines });
+        let prove =
+            |((first, lines), place)| prover(place, Extract { cooperative, first, era, lines });
         Ok(self
             .split(skipped, lines.into_iter())
             .zip(self.extract + skipped..)

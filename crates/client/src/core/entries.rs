@@ -100,6 +100,15 @@ impl Core {
         }
         let Header { height, time_ms, .. } = latest.certified.header;
         let (era, holds, backdated) = (latest.era, latest.holds, latest.backdated);
-        Ok(Statement { entries, extracts, latest: latest.count, height, time_ms, era, holds, backdated })
+        Ok(Statement {
+            entries,
+            extracts,
+            latest: latest.count,
+            height,
+            time_ms,
+            era,
+            holds,
+            backdated,
+        })
     }
 }

@@ -29,7 +29,8 @@ pub async fn get_credit_proof(gateway: Shared, Path(cursor): Path<u64>) -> Answe
     check_cursor(&gateway, cursor).await?;
     let cooperative = gateway.dispatcher.cooperative;
     let proof = gateway.dispatcher.client.credit(cooperative, cursor).await?;
-    let proof = proof.map_err(|why| Kind::NotFound.because(format!("entry {cursor} has no proof: {why}")))?;
+    let proof = proof
+        .map_err(|why| Kind::NotFound.because(format!("entry {cursor} has no proof: {why}")))?;
     let name = format!("attachment; filename=\"{cooperative}.{cursor}.credit\"");
     let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, &name)];
     Ok((headers, proof.to_file()).into_response())

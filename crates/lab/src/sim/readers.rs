@@ -98,7 +98,7 @@ impl Reader {
         let decided = decision.map(|decision| (decision.request, decision.outcome));
         if told.number != self.cursor.replace(told.number) + 1
             || decided != Some((told.request, Outcome::Committed))
-            || told.reference != reference(told.key.id)
+            || told.memo.reference != reference(told.key.id)
         {
             world.findings.violation(format_args!("a feed gave {told:?}"));
         }

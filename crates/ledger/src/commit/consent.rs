@@ -12,7 +12,9 @@
 //! an id the payer must also give a *permit*: it uses up the same id, bound to this shard's era. The
 //! next step back ends every permit, and so a debit that the date had ruled out stays ruled out.
 
-use tallyport_protocol::{Domain, Few, Network, Posting, RequestId, ShardId, Side, SignedRequest, Memo, Parties};
+use tallyport_protocol::{
+    Domain, Few, Memo, Network, Parties, Posting, RequestId, ShardId, Side, SignedRequest,
+};
 
 use super::{Execution, Promise};
 use crate::{Admission, ids};

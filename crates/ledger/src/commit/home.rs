@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{Credit, Decision, Digest, Few, Message, Posting, Reason, Refusal, RequestKey, ShardId, Side, SignedRequest, Ticket, Transfer, Memo, Parties};
+use tallyport_protocol::{
+    Credit, Decision, Digest, Few, Memo, Message, Parties, Posting, Reason, Refusal, RequestKey,
+    ShardId, Side, SignedRequest, Ticket, Transfer,
+};
 
 use super::{Execution, outcome_of};
 

@@ -56,7 +56,10 @@ mod prefetch;
 mod room;
 mod standing;
 
-use tallyport_protocol::{Action, Decision, Delivery, Digest, Header, Inputs, Message, Network, Outcome, Posting, Reason, Refusal, Request, RequestId, RequestKey, ShardId, SignedRequest, Memo, Parties};
+use tallyport_protocol::{
+    Action, Decision, Delivery, Digest, Header, Inputs, Memo, Message, Network, Outcome, Parties,
+    Posting, Reason, Refusal, Request, RequestId, RequestKey, ShardId, SignedRequest,
+};
 
 pub(crate) use self::{
     account_changes::{Closes, Closing},
@@ -162,8 +165,17 @@ impl Execution<'_> {
                 self.books.standing.invite(source);
             }
             match *message {
-                Message::Prepare { ticket, key, request, shards, ref postings, payer, ref memo } => {
-                    let (postings, parties, memo) = (postings.clone(), Parties::paid_by(payer), memo.clone());
+                Message::Prepare {
+                    ticket,
+                    key,
+                    request,
+                    shards,
+                    ref postings,
+                    payer,
+                    ref memo,
+                } => {
+                    let (postings, parties, memo) =
+                        (postings.clone(), Parties::paid_by(payer), memo.clone());
                     let promise = Promise { key, request, shards, postings, parties, memo };
                     self.vote(source, ticket, promise);
                 }

@@ -4,7 +4,10 @@
 //! home has already paid out.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{Backdated, Decision, Digest, Few, Message, Outcome, Posting, Reason, Refusal, RequestKey, ShardId, Side, SignedRequest, Ticket, Memo, Parties};
+use tallyport_protocol::{
+    Backdated, Decision, Digest, Few, Memo, Message, Outcome, Parties, Posting, Reason, Refusal,
+    RequestKey, ShardId, Side, SignedRequest, Ticket,
+};
 
 use super::{
     Execution,

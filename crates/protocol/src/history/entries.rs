@@ -38,7 +38,12 @@ impl PackedExtract {
     /// # Panics
     ///
     /// If an extract is empty, or names a decision that is not there.
-    pub fn roots(extracts: &[Self], memos: &Memos, decisions: &[Decision], salt: Salt) -> Vec<Digest> {
+    pub fn roots(
+        extracts: &[Self],
+        memos: &Memos,
+        decisions: &[Decision],
+        salt: Salt,
+    ) -> Vec<Digest> {
         let seeds = Seed::of_each(salt, Kind::Entries, extracts.iter().map(|it| it.cooperative));
         let leaves = Line::leaves(extracts.iter().flat_map(|extract| {
             let numbered = extract.lines(memos, decisions).zip(extract.numbers());

@@ -80,7 +80,9 @@ impl BorshSerialize for BlockDecisions {
         let Self { finality, decisions, requests, frames, entries } = self;
         (finality, decisions).serialize(writer)?;
         match entries.roots {
-            Roots::Format1(roots) => format_1::Contents::of(requests, roots, entries).serialize(writer),
+            Roots::Format1(roots) => {
+                format_1::Contents::of(requests, roots, entries).serialize(writer)
+            }
             Roots::Format2(_) => (requests, frames, entries).serialize(writer),
         }
     }

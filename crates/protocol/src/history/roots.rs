@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// What [`Header::books`] is the digest of, in a block of any format.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 #[expect(missing_docs, reason = "each is named for its format")]
 pub enum Roots {
     Format1(format_1::BookRoots),
@@ -37,10 +37,16 @@ impl Roots {
     }
 
     /// Whether these are the frames and the signatures that the block left to history.
-    pub fn are_signed_by(&self, frames: &[KeptFrame], requests: &[SignedRequest], salt: Salt) -> bool {
+    pub fn are_signed_by(
+        &self,
+        frames: &[KeptFrame],
+        requests: &[SignedRequest],
+        salt: Salt,
+    ) -> bool {
         match self {
             Self::Format1(roots) => {
-                frames.is_empty() && format_1::digest_of_signatures(requests, salt) == roots.signatures
+                frames.is_empty()
+                    && format_1::digest_of_signatures(requests, salt) == roots.signatures
             }
             Self::Format2(roots) => Signing::of(frames, requests).seal(salt) == roots.rest.frames,
         }
@@ -51,7 +57,9 @@ impl Roots {
         match self {
             _ if self.digest() != header.books => None,
             Self::Format1(_) => Some(0),
-            Self::Format2(roots) => (signing.seal(salt) == roots.rest.frames).then_some(signing.items),
+            Self::Format2(roots) => {
+                (signing.seal(salt) == roots.rest.frames).then_some(signing.items)
+            }
         }
     }
 
@@ -96,7 +104,12 @@ impl Roots {
             let binding = match self {
                 Self::Format1(roots) => Binding::Format1(*roots),
                 Self::Format2(roots) => Binding::Group {
-                    seed: Seed::new(salt, Kind::Entries, extract.cooperative, (place - first) as u32),
+                    seed: Seed::new(
+                        salt,
+                        Kind::Entries,
+                        extract.cooperative,
+                        (place - first) as u32,
+                    ),
                     rest: roots.rest.digest(),
                 },
             };

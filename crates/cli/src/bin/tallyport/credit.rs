@@ -46,7 +46,10 @@ pub async fn run(Args { cooperative, entry, out, session }: Args) -> Result<Answ
     let proof = match session.unless_silent(&client, [shard], asking).await {
         Ok(Ok(proof)) => proof,
         Ok(Err(why)) => {
-            return Ok(Answer::error(Verdict::Negative, format!("entry {entry} has no proof: {why}")));
+            return Ok(Answer::error(
+                Verdict::Negative,
+                format!("entry {entry} has no proof: {why}"),
+            ));
         }
         Err(error) => return session.unanswered(error),
     };

@@ -17,7 +17,10 @@ use tallyport::{
     durable,
     folder::NetworkFolder,
 };
-use tallyport_protocol::{Absence, Digest, Equivocation, EquivocationError, Fork, ForkError, Network, Receipt, ReceiptError, decode, CreditError, CreditProof};
+use tallyport_protocol::{
+    Absence, CreditError, CreditProof, Digest, Equivocation, EquivocationError, Fork, ForkError,
+    Network, Receipt, ReceiptError, decode,
+};
 use tempfile::{Builder, TempPath};
 
 /// No more of a file is read. Only an export's and a backup are larger, and those are told by their start.
@@ -69,7 +72,9 @@ impl Kind {
                 is_such.then(|| key.map_or_else(|_| damaged(), |key| key.id.to_string()))
             }
             Self::Credit => match CreditProof::from_file(bytes) {
-                Ok(CreditProof { line, .. }) => Some(format!("{}.{}", line.cooperative, line.number)),
+                Ok(CreditProof { line, .. }) => {
+                    Some(format!("{}.{}", line.cooperative, line.number))
+                }
                 Err(CreditError::NotAProof) => None,
                 Err(_) => Some(damaged()),
             },

@@ -170,7 +170,8 @@ async fn read(
 }
 
 pub fn to_table(entries: &[Entry]) -> String {
-    let heading = ["entry", "time", "account", "amount", "balance", "transfer", "from or to", "for"];
+    let heading =
+        ["entry", "time", "account", "amount", "balance", "transfer", "from or to", "for"];
     let rows = [heading.map(str::to_owned)].into_iter().chain(entries.iter().map(row));
     table("rllrrlll", &Vec::from_iter(rows))
 }

@@ -10,9 +10,15 @@ use std::{
 use anyhow::{Context, Result};
 use serde_json::json;
 use tallyport::folder::read_manifest;
-use tallyport_protocol::{Absence, Equivocation, EquivocationError, Fork, ForkError, Network, Outcome, Receipt, ReceiptError, format, CreditError, CreditProof};
+use tallyport_protocol::{
+    Absence, CreditError, CreditProof, Equivocation, EquivocationError, Fork, ForkError, Network,
+    Outcome, Receipt, ReceiptError, format,
+};
 
-use crate::{answer::{Answer, Verdict, keyword}, equivocation, fork, outcome, credit};
+use crate::{
+    answer::{Answer, Verdict, keyword},
+    credit, equivocation, fork, outcome,
+};
 
 /// Far more than a receipt of 1,000 legs on as many shards. A longer file is cut, and so invalid.
 const MAX_RECEIPT_BYTES: u64 = 64 << 20;

@@ -13,7 +13,10 @@
 use std::{collections::BTreeSet, mem};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{AccountId, CooperativeId, Cover, Credit, Decision, Message, Network, Outcome, Posting, ShardId, Side, StandingVote, Parties};
+use tallyport_protocol::{
+    AccountId, CooperativeId, Cover, Credit, Decision, Message, Network, Outcome, Parties, Posting,
+    ShardId, Side, StandingVote,
+};
 
 use super::{Covers, Standing};
 use crate::commit::Execution;

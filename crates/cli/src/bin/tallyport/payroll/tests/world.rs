@@ -308,13 +308,22 @@ impl World {
             let prove =
                 |number| decided.entries.prove(cooperative, number, &decided.list, &finality);
             while let Some(proof) = prove(feed.len() as u64 + 1) {
-                feed.extend(proof.into_entries());
+                feed.extend(proof.entries());
             }
             let proof = ledger.prove_entry_count(cooperative, &self.certificate).unwrap();
             let CountProof { count: latest, era, holds, backdated, .. } = proof;
             (
                 cooperative,
-                Statement { entries: vec![], latest, height, time_ms, era, holds, backdated },
+                Statement {
+                    entries: vec![],
+                    extracts: vec![],
+                    latest,
+                    height,
+                    time_ms,
+                    era,
+                    holds,
+                    backdated,
+                },
             )
         })));
     }

@@ -1,0 +1,73 @@
+//! What a block leaves to history: its decisions, their requests and frames, and its entries.
+
+use std::mem;
+
+use tallyport_protocol::{
+    BlockDecisions, BlockEntries, BookRoots, Decision, DecisionTree, Finality, Header, KeptFrame,
+    Memos, Network, PackedExtract, Roots, SignedRequest, Signing,
+    catalog::{Filed, Filing},
+    merkle::Tree,
+};
+
+use crate::books::Books;
+
+/// What a block decided.
+#[derive(Clone, Debug)]
+pub struct Decisions {
+    /// The decisions, in order.
+    pub list: Vec<Decision>,
+    /// The tree under [`Header::decisions`].
+    pub tree: DecisionTree,
+    /// The requests of those whose home is this shard, in the same order.
+    pub requests: Vec<SignedRequest>,
+    /// [`BlockDecisions::frames`].
+    pub frames: Vec<KeptFrame>,
+    /// What its commits did to the accounts.
+    pub entries: BlockEntries,
+    /// Where in history the block belongs.
+    pub filing: Filing,
+}
+
+impl Decisions {
+    /// What history keeps of them, given the proof that their block is final.
+    pub fn with_finality(self, finality: Finality) -> BlockDecisions {
+        let Self { list: decisions, requests, frames, entries, .. } = self;
+        BlockDecisions { finality, decisions, requests, frames, entries }
+    }
+}
+
+impl Books {
+    /// Hashes what the child of `parent` leaves to history, and enters it in the catalog. That is a block's
+    /// last change to the books, so it also returns their roots.
+    pub fn file(
+        &mut self,
+        network: &Network,
+        parent: &Header,
+        time_ms: u64,
+        list: Vec<Decision>,
+        requests: Vec<SignedRequest>,
+        (extracts, memos): (Vec<PackedExtract>, Memos),
+    ) -> (Decisions, BookRoots) {
+        let salt = self.salt;
+        let mut frames = if list.is_empty() { Vec::new() } else { mem::take(&mut self.frames) };
+        frames.sort_by_key(|frame| frame.submitter);
+        self.signatures = Signing::of(&frames, &requests).seal(salt);
+        let tree = Decision::salted_tree(&list, salt);
+        let leaves = PackedExtract::roots(&extracts, &memos, &list, salt);
+        self.extracts = Tree::new(leaves.iter().copied()).root();
+        let filed = Filed {
+            height: parent.height + 1,
+            time_ms,
+            root: tree.root(),
+            decisions: &list,
+            requests: &requests,
+            frames: &frames,
+            extracts: &extracts,
+            memos: &memos,
+            entries: Some(self.extracts),
+        };
+        let (filing, roots) = (self.catalog.file(network, parent.shard, filed), self.roots());
+        let entries = BlockEntries { roots: Roots::Format2(roots), extracts, leaves, memos, salt };
+        (Decisions { list, tree, requests, frames, entries, filing }, roots)
+    }
+}
