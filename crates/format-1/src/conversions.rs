@@ -64,8 +64,9 @@ impl From<&Message> for present::Message {
     fn from(message: &Message) -> Self {
         match *message {
             Message::Prepare { ticket, key, request, shards, ref postings, ref reference } => {
-                let (postings, reference) = (each(postings), reference.clone());
-                Self::Prepare { ticket, key, request, shards, postings, reference }
+                let (postings, memo) =
+                    (each(postings), present::Memo::of_reference(reference.clone()));
+                Self::Prepare { ticket, key, request, shards, postings, payer: None, memo }
             }
             Message::Vote { ticket, refusal } => Self::Vote { ticket, refusal: recode(&refusal) },
             Message::Commit(ticket) => Self::Commit(ticket),
@@ -76,8 +77,9 @@ impl From<&Message> for present::Message {
             }
             Message::Heeded(number) => Self::Heeded(number),
             Message::Credit(Credit { key, request, shards, ref postings, ref reference }) => {
-                let (postings, reference) = (each(postings), reference.clone());
-                Self::Credit(present::Credit { key, request, shards, postings, reference })
+                let (postings, memo) =
+                    (each(postings), present::Memo::of_reference(reference.clone()));
+                Self::Credit(present::Credit { key, request, shards, postings, payer: None, memo })
             }
             Message::Heartbeat => Self::Heartbeat,
             Message::Draw { ticket, ref signed } => {

@@ -119,7 +119,8 @@ impl From<&format_1::commit::participant::Promise> for Promise {
             request: old.request,
             shards: old.shards,
             postings: old.postings.iter().map(Posting::from).collect(),
-            reference: old.reference.clone(),
+            parties: Parties::default(),
+            memo: Memo::of_reference(old.reference.clone()),
         }
     }
 }
