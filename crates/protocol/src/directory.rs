@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use crate::{
-    Cooperative, CooperativeId, Manifest, ManifestError, PublicKey, REPLICAS, Replica, ReplicaId,
+    Cooperative, CooperativeId, Manifest, Bylaws, Limits, Membership, PublicKey, REPLICAS, Replica, ReplicaId,
     Rules, ShardId, Timing,
 };
 
@@ -12,21 +12,21 @@ use crate::{
 pub struct Directory {
     epoch: u32,
     manifest: Manifest,
+    bylaws: Bylaws,
     /// Each shard's cooperatives, ascending.
     residents: Vec<Vec<CooperativeId>>,
     replica_keys: HashMap<PublicKey, ReplicaId>,
 }
 
 impl Directory {
-    pub(crate) fn new(epoch: u32, manifest: Manifest) -> Result<Self, ManifestError> {
-        manifest.check().map_err(ManifestError::Invalid)?;
+    pub(crate) fn new(epoch: u32, manifest: Manifest, bylaws: Bylaws) -> Self {
         let Manifest { cooperatives, replicas, .. } = &manifest;
         let mut residents = vec![Vec::new(); replicas.len() / REPLICAS];
         for (number, cooperative) in (0..).zip(cooperatives) {
             residents[cooperative.shard.index()].push(CooperativeId(number));
         }
         let replica_keys = replicas.iter().map(|replica| (replica.key, replica.id)).collect();
-        Ok(Self { epoch, manifest, residents, replica_keys })
+        Self { epoch, manifest, bylaws, residents, replica_keys }
     }
 
     /// Its number. Genesis is epoch 0.
@@ -37,6 +37,34 @@ impl Directory {
     /// The manifest as it stands in this epoch.
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+
+    /// The charter as it stands in this epoch.
+    pub fn bylaws(&self) -> &Bylaws {
+        &self.bylaws
+    }
+
+    /// The keys that may sign the next amendment: the council's, or every replica's while there is no council.
+    pub fn amendment_signers(&self) -> Vec<PublicKey> {
+        match &self.bylaws.council {
+            Some(council) => council.keys.clone(),
+            None => self.manifest.replicas.iter().map(|replica| replica.key).collect(),
+        }
+    }
+
+    /// What the council has settled about a cooperative, if there is such a cooperative.
+    pub fn membership(&self, id: CooperativeId) -> Option<&Membership> {
+        self.bylaws.memberships.get(id.0 as usize)
+    }
+
+    /// A cooperative's limits, if the charter or an amendment states them.
+    pub fn limits(&self, id: CooperativeId) -> Option<Limits> {
+        self.membership(id)?.limits
+    }
+
+    /// Whether the council has suspended a cooperative.
+    pub fn is_suspended(&self, id: CooperativeId) -> bool {
+        self.membership(id).is_some_and(|membership| membership.is_suspended)
     }
 
     /// The limits of the state machine.

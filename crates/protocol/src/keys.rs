@@ -9,6 +9,7 @@ use commonware_cryptography_curve25519::signing::{self, SigningKey, VerifyingKey
 use commonware_parallel::Sequential;
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
+use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 use sha2::{Digest as _, Sha512};
 
@@ -145,7 +146,8 @@ impl FromStr for PublicKey {
 
 /// A signature.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
-pub struct Signature(pub [u8; 64]);
+#[derive(Serialize, Deserialize)]
+pub struct Signature(#[serde(with = "hex")] pub [u8; 64]);
 
 impl fmt::Debug for Signature {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -1,12 +1,10 @@
 //! The manifest, `network.toml`: all that anyone needs in order to check anything.
 
-use std::collections::BTreeSet;
-
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::{
+use crate::{Charter, 
     Digest, Header, MAX_LEGS, Opening, PAGE_ACCOUNTS, PublicKey, REPLICAS, ReplicaId, Resume,
     SecretKey, ShardId, VERSION,
     allowance::{BLOCKS, GROWTH_ABROAD, HORIZON, PATIENCE, PROMISE},
@@ -18,8 +16,8 @@ use crate::{
 pub struct Manifest {
     /// The format's version.
     pub version: u8,
-    /// The digest of the plan that the parties made their keys for, if several did. The plan says
-    /// which machine holds each seat, so equal network ids mean that all agree on that too.
+    /// The digest of the charter. Without one it is that of the [deployment's plan](Self::deployment_plan),
+    /// which says which machine holds each seat. So equal network ids mean that all agree on those too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<Digest>,
     /// When its opening balances were taken over, if they come from earlier books. Those may be
@@ -42,6 +40,9 @@ pub struct Manifest {
     pub cooperatives: Vec<Cooperative>,
     /// The replicas, in order from 0-0.
     pub replicas: Vec<Replica>,
+    /// The council, and what it allows each cooperative. A network of format 1 has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub charter: Option<Box<Charter>>,
     /// Each time that a shard has gone on from a backup, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub resumes: Vec<Resume>,
@@ -347,6 +348,7 @@ impl Manifest {
                     site: "local".to_owned(),
                 })
                 .collect(),
+charter: None,
             resumes: Vec::new(),
         };
         (manifest, keyring)
@@ -369,10 +371,8 @@ impl Manifest {
         let resumed = self.resumes.iter().all(|resume| resume.shard.index() < shards);
         require(resumed, "a resume is of a shard that does not exist")?;
 
-        let keys = replicas.iter().map(|r| r.key).chain(cooperatives.iter().map(|c| c.key));
-        let keys = BTreeSet::from_iter(keys.chain([self.auditor]));
-        require(!keys.iter().any(PublicKey::is_weak), "a key is one that anyone can sign with")?;
-        require(keys.len() == replicas.len() + cooperatives.len() + 1, "a key is listed twice")?;
+        let is_bound = self.charter.iter().all(|charter| self.plan == Some(charter.digest()));
+        require(is_bound, "its `plan` is not the digest of its charter")?;
 
         let limit = rules.member_limit;
         let pages_fit = limit.is_power_of_two() && limit as usize >= PAGE_ACCOUNTS;

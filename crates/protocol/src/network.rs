@@ -4,11 +4,12 @@
 //! checks a proof goes by the epoch in the proof's header, with [`Network::at`], and so takes no
 //! proof from a later epoch than its own.
 
-use std::{iter::successors, ops::Deref, sync::Arc};
+use std::{collections::BTreeSet, iter::successors, ops::Deref, sync::Arc};
 
+use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::{
+use crate::{Amendment, AmendmentError, Bylaws, Change, Enactment, Endorsement, MAX_AMENDED_BYTES, MAX_AMENDMENTS, Motion, Signed, with_encoding, 
     Digest, Directory, Genesis, MAX_LIFETIME_MS, Manifest, ProofError, RequestId, VERSION,
 };
 
@@ -27,14 +28,29 @@ pub enum ManifestError {
     /// Its genesis part was edited.
     #[error("the manifest was altered: its plan, keys, rules and balances do not hash to its id")]
     Altered,
+    /// One of its amendments is not the network's next.
+    #[error("the manifest has an amendment that does not hold: {0}")]
+    Amendment(#[from] AmendmentError),
 }
 
 /// A network as of one epoch.
 #[derive(Clone, Debug)]
 pub struct Network {
     genesis: Arc<Genesis>,
-    directory: Directory,
+    directory: Arc<Directory>,
     previous: Option<Arc<Self>>,
+    beginning: Option<Beginning>,
+}
+
+/// The amendment that began an epoch.
+#[derive(Clone, Debug)]
+struct Beginning {
+    signed: Arc<Signed<Amendment>>,
+    digest: Digest,
+    /// Why it changed nothing, if that is so.
+    flaw: Option<String>,
+    /// How much of [`MAX_AMENDED_BYTES`] it and all before it take.
+    amended_bytes: usize,
 }
 
 impl Deref for Network {
@@ -52,6 +68,8 @@ struct File {
     id: Digest,
     #[serde(flatten)]
     manifest: Manifest,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    amendments: Vec<Signed<Amendment>>,
 }
 
 /// What the files of all versions have in common.
@@ -68,35 +86,145 @@ impl Network {
     /// Checks a manifest, as that of epoch 0.
     pub fn new(manifest: Manifest) -> Result<Self, ManifestError> {
         check_version(manifest.version)?;
-        let directory = Directory::new(0, manifest)?;
-        let genesis = Arc::new(Genesis::new(directory.manifest())?);
-        Ok(Self { genesis, directory, previous: None })
+        manifest.check().map_err(ManifestError::Invalid)?;
+        let genesis = Arc::new(Genesis::new(&manifest)?);
+        let bylaws = Bylaws::new(&manifest).map_err(ManifestError::Invalid)?;
+        bylaws.check(&manifest, genesis.total, &BTreeSet::new()).map_err(ManifestError::Invalid)?;
+        let directory = Arc::new(Directory::new(0, manifest, bylaws));
+        Ok(Self { genesis, directory, previous: None, beginning: None })
     }
 
-    /// The network in its next epoch, in which `manifest` stands. Whether that was authorized is for
-    /// the caller to check.
-    pub fn followed_by(self: &Arc<Self>, manifest: Manifest) -> Result<Self, ManifestError> {
+    /// The network in its next epoch, with this edit, or what is wrong with that. Whether the edit was
+    /// authorized is for the caller to check.
+    pub fn followed_by(
+        &self,
+        edit: impl FnOnce(&mut Manifest, &mut Bylaws) -> Result<(), String>,
+    ) -> Result<Self, String> {
         let before = self.manifest();
+        let (mut manifest, mut bylaws) = (Manifest { charter: None, ..before.clone() }, self.bylaws().clone());
+        let vetted = BTreeSet::from_iter(bylaws.keys(&manifest));
+        edit(&mut manifest, &mut bylaws)?;
         if (manifest.plan, manifest.opened_ms, manifest.successor, &manifest.opening)
             != (before.plan, before.opened_ms, before.successor, &before.opening)
         {
-            return Err(ManifestError::Altered);
+            return Err("it alters the opening".to_owned());
         }
         // Ids are places in these lists, and old proofs name them.
         if manifest.cooperatives.len() < before.cooperatives.len()
             || manifest.replicas.len() < before.replicas.len()
         {
-            return Err(ManifestError::Invalid("it drops a cooperative or a shard".to_owned()));
+            return Err("it drops a cooperative or a shard".to_owned());
         }
-        let directory = Directory::new(self.epoch() + 1, manifest)?;
-        Ok(Self { genesis: self.genesis.clone(), directory, previous: Some(self.clone()) })
+        manifest.check()?;
+        bylaws.check(&manifest, self.genesis.total, &vetted)?;
+        Ok(Self {
+            genesis: self.genesis.clone(),
+            directory: Arc::new(Directory::new(self.epoch() + 1, manifest, bylaws)),
+            previous: Some(Arc::new(self.clone())),
+            beginning: None,
+        })
+    }
+
+    /// The network that an amendment with these changes would make, or why it would change nothing.
+    pub fn changed(&self, changes: &[Change]) -> Result<Self, String> {
+        self.followed_by(|manifest, bylaws| {
+            changes.iter().try_for_each(|change| bylaws.change(manifest, change))?;
+            let council = bylaws.council.as_ref().map(drop);
+            council.ok_or_else(|| "the first amendment must name a council".to_owned())
+        })
+    }
+
+    /// The network after its next amendment. One that would break it changes nothing, and uses up its number.
+    pub fn amended(&self, signed: Arc<Signed<Amendment>>) -> Result<Self, AmendmentError> {
+        signed.check(self)?;
+        // Shards may execute it with different signatures, and must count alike.
+        let signature_bytes = 4 + self.amendment_signers().len() * size_of::<Endorsement>();
+        let before = self.beginning.as_ref().map_or(0, |it| it.amended_bytes);
+        let amended_bytes = before + with_encoding(&signed.motion, <[u8]>::len) + signature_bytes;
+        if amended_bytes > MAX_AMENDED_BYTES || self.epoch() == MAX_AMENDMENTS {
+            return Err(AmendmentError::TooLong);
+        }
+        let (next, flaw) = match self.changed(&signed.motion.changes) {
+            Ok(next) => (next, None),
+            Err(flaw) => (self.followed_by(|_, _| Ok(())).expect("it has been checked"), Some(flaw)),
+        };
+        let beginning = Beginning { digest: signed.motion.digest(), signed, flaw, amended_bytes };
+        Ok(Self { beginning: Some(beginning), ..next })
+    }
+
+    /// The network after those of these amendments that it does not have yet.
+    pub fn amended_by_all(
+        &self,
+        amendments: impl IntoIterator<Item = Arc<Signed<Amendment>>>,
+    ) -> Result<Self, AmendmentError> {
+        let mut new = amendments.into_iter().skip_while(|it| it.motion.number <= self.epoch());
+        new.try_fold(self.clone(), |network, signed| network.amended(signed))
+    }
+
+    /// The same, if a shard has certified that it has executed them, and no more.
+    pub fn enacted(
+        &self,
+        Enactment { amendments, proof }: &Enactment,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Self, AmendmentError> {
+        let network = self.amended_by_all(amendments.iter().cloned())?;
+        if proof.roots.rest.amendment != network.amendment_digest() {
+            return Err(ProofError::Epoch.into());
+        }
+        proof.check()?;
+        proof.certified.verify(&network, proof.certified.header.shard, rng)?;
+        Ok(network)
+    }
+
+    /// The amendment that began this epoch.
+    pub fn amendment(&self) -> Option<&Arc<Signed<Amendment>>> {
+        self.beginning.as_ref().map(|beginning| &beginning.signed)
+    }
+
+    /// Its digest, or the network id.
+    pub fn amendment_digest(&self) -> Digest {
+        self.beginning.as_ref().map_or(self.id(), |beginning| beginning.digest)
+    }
+
+    /// Why it changed nothing, if that is so.
+    pub fn amendment_flaw(&self) -> Option<&str> {
+        self.beginning.as_ref()?.flaw.as_deref()
+    }
+
+    /// The amendments that have followed `epoch`, in order.
+    pub fn amendments_after(&self, epoch: u32) -> Vec<Arc<Signed<Amendment>>> {
+        let later = self.epochs().take_while(|network| network.epoch() > epoch);
+        let mut amendments = Vec::from_iter(later.filter_map(Self::amendment).cloned());
+        amendments.reverse();
+        amendments
+    }
+
+    /// Whether it is `earlier`, after any number of further amendments.
+    pub fn continues(&self, earlier: &Self) -> bool {
+        self.at(earlier.epoch()).is_ok_and(|it| it.amendment_digest() == earlier.amendment_digest())
+    }
+
+    /// The network as it was in each epoch, newest first.
+    pub fn epochs(&self) -> impl Iterator<Item = &Self> {
+        successors(Some(self), |network| network.previous.as_deref())
+    }
+
+    /// The network as it was at genesis.
+    pub fn first(&self) -> &Self {
+        self.epochs().last().unwrap_or(self)
+    }
+
+    /// The same network with the same amendments, after an edit to what its id does not cover.
+    pub fn edited(&self, edit: impl FnOnce(&mut Manifest)) -> Result<Self, ManifestError> {
+        let mut manifest = self.first().manifest().clone();
+        edit(&mut manifest);
+        Ok(Self::new(manifest)?.amended_by_all(self.amendments_after(0))?)
     }
 
     /// The network as it was in `epoch`, unless that is a later one.
     pub fn at(&self, epoch: impl Into<u64>) -> Result<&Self, ProofError> {
         let epoch = epoch.into();
-        let mut epochs = successors(Some(self), |network| network.previous.as_deref());
-        epochs.find(|network| u64::from(network.epoch()) == epoch).ok_or(ProofError::Epoch)
+self.epochs().find(|network| u64::from(network.epoch()) == epoch).ok_or(ProofError::Epoch)
     }
 
     /// Parses and checks the text of `network.toml`.
@@ -107,13 +235,17 @@ impl Network {
             Err(ManifestError::Syntax(error))
         })?;
         let network = Self::new(file.manifest)?;
-        if network.id() == file.id { Ok(network) } else { Err(ManifestError::Altered) }
+        if network.id() != file.id {
+            return Err(ManifestError::Altered);
+        }
+        let mut amendments = file.amendments.into_iter();
+        Ok(amendments.try_fold(network, |network, signed| network.amended(signed.into()))?)
     }
 
-    /// The text of `network.toml`, which has the manifest of epoch 0.
+    /// The text of `network.toml`, which has the manifest of epoch 0 and every amendment.
     pub fn to_toml(&self) -> String {
-        let first = self.at(0_u32).expect("every network has a genesis");
-        let file = File { id: self.id(), manifest: first.manifest().clone() };
+        let amendments = self.amendments_after(0).into_iter().map(Arc::unwrap_or_clone).collect();
+        let file = File { id: self.id(), manifest: self.first().manifest().clone(), amendments };
         toml::to_string(&file).expect("a manifest has only what TOML can carry")
     }
 

@@ -140,6 +140,7 @@ pub fn assemble(plan: &Plan, parts: &[impl AsRef<Path>], timing: Timing) -> Resu
         timing,
         cooperatives: (0..).zip(&plan.cooperatives).map(cooperative).collect(),
         replicas: plan.replicas.iter().cloned().map(replica).collect(),
+charter: None,
         resumes: Vec::new(),
     })?)
 }

@@ -1,7 +1,5 @@
 //! A proof is checked by the directory of its own epoch.
 
-use std::sync::Arc;
-
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tallyport_protocol::{
@@ -73,7 +71,7 @@ fn a_new_cooperative_changes_neither_the_id_nor_the_opening_total() {
 
 #[test]
 fn no_epoch_changes_the_opening_or_drops_a_member() {
-    let network = Arc::new(Mint::new(0).network);
+    let mint = Mint::new(0);
     let richer = Opening::Generated { accounts_per_cooperative: 1_000, balance: Amount(901) };
     let edits: [&dyn Fn(&mut Manifest); 3] = [
         &|manifest| manifest.opening = richer.clone(),
@@ -84,8 +82,8 @@ fn no_epoch_changes_the_opening_or_drops_a_member() {
         },
     ];
     for edit in edits {
-        let mut manifest = network.manifest().clone();
+        let mut manifest = mint.network.manifest().clone();
         edit(&mut manifest);
-        assert!(network.followed_by(manifest).is_err());
+        assert!(mint.followed_by(manifest).is_err());
     }
 }

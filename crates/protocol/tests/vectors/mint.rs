@@ -1,7 +1,5 @@
 //! Certifies whatever it is asked to, true or not.
 
-use std::sync::Arc;
-
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tallyport_protocol::{
@@ -69,7 +67,15 @@ impl Mint {
             replica.key = key.public();
         }
         edit(&mut manifest);
-        Self { network: Arc::new(self.network.clone()).followed_by(manifest).unwrap(), keyring }
+        Self { network: self.followed_by(manifest).unwrap(), keyring }
+    }
+
+    /// The next epoch, in which `manifest` stands. No amendment can change seats or placement yet.
+    pub fn followed_by(&self, manifest: Manifest) -> Result<Network, String> {
+        self.network.followed_by(|standing, _| {
+            *standing = manifest;
+            Ok(())
+        })
     }
 
     pub fn key(&self, shard: ShardId, index: usize) -> &SecretKey {

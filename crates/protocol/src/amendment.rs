@@ -1,0 +1,287 @@
+//! Amendments, which prove themselves, and the fences with which a council gives a proposal up.
+//!
+//! Any leader may put the next [`Step`] in a block, so a dead shard stops none. Two amendments with
+//! one number would split the network, so a member signs one for each number and round. The next round
+//! opens only when every shard has executed a [`Fence`] of the last.
+//!
+//! An amendment can so have all its signatures and still be given up. Whoever follows a running network
+//! therefore believes only an [`Enactment`], in which a shard certifies that it has executed them.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CertifiedBooks, CooperativeId, Council, Digest, Domain, Limits, Network, ProofError, PublicKey,
+    QUORUM, REPLICAS, SecretKey, ShardId, Signature,
+};
+
+const AMENDMENT: Domain = Domain::new("tallyport amendment");
+const FENCE: Domain = Domain::new("tallyport fence");
+
+/// The most bytes of all of a network's amendments, if everyone had signed each. They travel in one frame.
+pub const MAX_AMENDED_BYTES: usize = 2_000_000;
+
+/// The most amendments of one network. Every program keeps a directory for each.
+pub const MAX_AMENDMENTS: u32 = 4_000;
+
+/// Changes that begin an epoch. They all apply, in order, or none does.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Amendment {
+    /// Whose it is.
+    pub network_id: Digest,
+    /// The epoch that it begins.
+    pub number: u32,
+    /// How many proposals under this number were given up before it.
+    pub round: u32,
+    /// The digest of the amendment before it, or the network id.
+    pub previous: Digest,
+    /// What it does.
+    pub changes: Vec<Change>,
+}
+
+/// One thing that an amendment does.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
+#[borsh(use_discriminant = true)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+#[repr(u8)]
+#[expect(missing_docs, reason = "the fields are those of the manifest and its charter")]
+pub enum Change {
+    /// Replaces the whole council.
+    Council(Council) = 0,
+    /// Replaces the auditor's key.
+    Auditor { key: PublicKey } = 1,
+    /// Names the settlement agent, or replaces its key.
+    Agent { key: PublicKey } = 2,
+    /// Names the currency, which can be done once.
+    Currency { code: String } = 3,
+    /// Adds a cooperative, with the next number and no accounts.
+    Admit { shard: ShardId, key: PublicKey, recovery: PublicKey, limits: Limits } = 7,
+    /// Stops a cooperative's accounts from paying, being paid and changing.
+    Suspend { cooperative: CooperativeId } = 8,
+    /// Ends a suspension.
+    Reinstate { cooperative: CooperativeId } = 9,
+    /// Replaces both of a cooperative's keys.
+    Keys { cooperative: CooperativeId, key: PublicKey, recovery: PublicKey } = 10,
+    /// Replaces a cooperative's limits.
+    Limits { cooperative: CooperativeId, limits: Limits } = 11,
+}
+
+/// Gives up the proposals of one round, and of the rounds before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fence {
+    /// Whose it is.
+    pub network_id: Digest,
+    /// The proposals' number.
+    pub number: u32,
+    /// Their round.
+    pub round: u32,
+}
+
+/// What a council signs.
+pub trait Motion {
+    /// What each member's key signs.
+    fn digest(&self) -> Digest;
+
+    /// Checks that it is for the number that follows this network's epoch.
+    fn check_turn(&self, network: &Network) -> Result<(), AmendmentError>;
+}
+
+impl Motion for Amendment {
+    fn digest(&self) -> Digest {
+        AMENDMENT.hash(self)
+    }
+
+    fn check_turn(&self, network: &Network) -> Result<(), AmendmentError> {
+        self.fence().check_turn(network)?;
+        let follows = self.previous == network.amendment_digest();
+        if follows { Ok(()) } else { Err(AmendmentError::OtherPredecessor) }
+    }
+}
+
+impl Motion for Fence {
+    fn digest(&self) -> Digest {
+        FENCE.hash(self)
+    }
+
+    fn check_turn(&self, network: &Network) -> Result<(), AmendmentError> {
+        let (number, next) = (self.number, network.epoch() + 1);
+        if self.network_id != network.id() {
+            Err(AmendmentError::OtherNetwork)
+        } else if number < next {
+            Err(AmendmentError::Spent { number, next })
+        } else if number > next {
+            Err(AmendmentError::Early { number, next })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Amendment {
+    /// The one that would follow `network`.
+    pub fn after(network: &Network, round: u32, changes: Vec<Change>) -> Self {
+        let (network_id, previous) = (network.id(), network.amendment_digest());
+        Self { network_id, number: network.epoch() + 1, round, previous, changes }
+    }
+
+    /// What gives it up.
+    pub fn fence(&self) -> Fence {
+        Fence { network_id: self.network_id, number: self.number, round: self.round }
+    }
+
+    /// Whether a shard with this fence needs another shard's word for it.
+    pub fn is_barred_by(&self, fence: Option<Fence>) -> bool {
+        fence.is_some_and(|fence| fence.number == self.number && fence.round >= self.round)
+    }
+}
+
+/// A motion with signatures, which may be too few or false.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Signed<T> {
+    /// What is signed.
+    pub motion: T,
+    /// Ascending by signer.
+    pub signatures: Vec<Endorsement>,
+}
+
+/// One signature on a motion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endorsement {
+    /// The signer's place among the [signers](Network::amendment_signers).
+    pub signer: u16,
+    /// On the motion's digest.
+    pub signature: Signature,
+}
+
+impl<T: Motion> Signed<T> {
+    /// A motion that nobody has signed.
+    pub fn by_nobody(motion: T) -> Self {
+        Self { motion, signatures: Vec::new() }
+    }
+
+    /// A motion with these keys' signatures.
+    pub fn by<'a>(
+        motion: T,
+        network: &Network,
+        keys: impl IntoIterator<Item = &'a SecretKey>,
+    ) -> Result<Self, AmendmentError> {
+        let (signers, digest) = (network.amendment_signers(), motion.digest());
+        let mut signed = Self::by_nobody(motion);
+        for key in keys {
+            let public = key.public();
+            let place = signers.iter().position(|signer| *signer == public);
+            let signer = place.ok_or(AmendmentError::Stranger(public))? as u16;
+            signed.add(Endorsement { signer, signature: key.sign(&digest) });
+        }
+        Ok(signed)
+    }
+
+    /// Adds a signature, in place of any of the same signer.
+    pub fn add(&mut self, endorsement: Endorsement) {
+        self.signatures.retain(|other| other.signer != endorsement.signer);
+        self.signatures.push(endorsement);
+        self.signatures.sort_by_key(|each| each.signer);
+    }
+
+    /// Checks that it is its turn, that every signature is true, and lastly that they are enough.
+    pub fn check(&self, network: &Network) -> Result<(), AmendmentError> {
+        self.motion.check_turn(network)?;
+        if !self.signatures.is_sorted_by(|a, b| a.signer < b.signer) {
+            return Err(AmendmentError::RepeatedSigner);
+        }
+        let (signers, digest) = (network.amendment_signers(), self.motion.digest());
+        for &Endorsement { signer, ref signature } in &self.signatures {
+            if !signers.get(usize::from(signer)).is_some_and(|key| key.signed(&digest, signature)) {
+                return Err(AmendmentError::FalseSignature(signer));
+            }
+        }
+        if let Some(Council { threshold, .. }) = network.bylaws().council {
+            let signed = self.signatures.len();
+            let is_enough = signed >= threshold.into();
+            return if is_enough { Ok(()) } else { Err(AmendmentError::TooFew { signed, threshold }) };
+        }
+        network.shards().try_for_each(|shard| {
+            let is_its = |it: &&Endorsement| usize::from(it.signer) / REPLICAS == shard.index();
+            let signed = self.signatures.iter().filter(is_its).count();
+            if signed >= QUORUM { Ok(()) } else { Err(AmendmentError::TooFewReplicas { signed, shard }) }
+        })
+    }
+}
+
+/// Amendments, with a shard's word that it has executed them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+pub struct Enactment {
+    /// Those that the reader may lack, in order, up to the epoch of `proof`.
+    pub amendments: Vec<Arc<Signed<Amendment>>>,
+    /// Any shard's header of that epoch. Each amendment names the one before, so this vouches for all.
+    pub proof: CertifiedBooks,
+}
+
+/// What a block does for the council.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+pub enum Step {
+    /// Ends the epoch with this block.
+    Amendment {
+        /// The next amendment.
+        signed: Arc<Signed<Amendment>>,
+        /// What overrides a fence that lost a race with it. It has only the later amendments.
+        executed_by: Option<Box<Enactment>>,
+    },
+    /// Bars a round's amendments.
+    Fence(Signed<Fence>),
+}
+
+impl Step {
+    /// Checks that a block of this network's epoch may have it.
+    pub fn check(&self, network: &Network, rng: &mut impl CryptoRng) -> Result<(), AmendmentError> {
+        let (signed, executed_by) = match self {
+            Self::Fence(signed) => return signed.check(network),
+            Self::Amendment { signed, executed_by } => (signed, executed_by),
+        };
+        let amended = network.amended(signed.clone())?;
+        let Some(enactment) = executed_by else { return Ok(()) };
+        let later = amended.enacted(enactment, rng)?.epoch() - amended.epoch();
+        let is_padded = enactment.amendments.len() > later as usize;
+        if is_padded { Err(AmendmentError::TooLong) } else { Ok(()) }
+    }
+}
+
+/// Why an amendment or a fence is not taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says what its variant means")]
+pub enum AmendmentError {
+    #[error("it is for another network")]
+    OtherNetwork,
+    #[error("number {number} has been used, and the next amendment is number {next}")]
+    Spent { number: u32, next: u32 },
+    #[error("it is number {number}, and amendment {next} must come first")]
+    Early { number: u32, next: u32 },
+    #[error("it follows another amendment than the one in force")]
+    OtherPredecessor,
+    #[error("the key {0} is not one of those that sign this network's amendments")]
+    Stranger(PublicKey),
+    #[error("its signers are repeated, or not in ascending order")]
+    RepeatedSigner,
+    #[error("the signature of signer {0} is false")]
+    FalseSignature(u16),
+    #[error("it has {signed} of the {threshold} signatures that it needs")]
+    TooFew { signed: usize, threshold: u16 },
+    #[error("it has {signed} of the {QUORUM} signatures that it needs from the replicas of shard {shard}")]
+    TooFewReplicas { signed: usize, shard: ShardId },
+    #[error("a network may have {MAX_AMENDMENTS} amendments, of {MAX_AMENDED_BYTES} bytes in all")]
+    TooLong,
+    #[error("no shard is shown to have executed it: {0}")]
+    Unproved(#[from] ProofError),
+}

@@ -1,0 +1,145 @@
+//! The charter as it has been amended: what each change does, and what no change may break.
+
+use std::collections::BTreeSet;
+
+use crate::{
+    Amount, Change, Cooperative, CooperativeId, Council, Limits, Manifest, PublicKey, REPLICAS,
+};
+
+/// The part of a [`Directory`](crate::Directory) that format 1 did not have.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bylaws {
+    /// Who signs the next amendment. A network without a charter has none until it is amended.
+    pub council: Option<Council>,
+    /// The settlement agent's key.
+    pub agent: Option<PublicKey>,
+    /// The currency's ISO 4217 code.
+    pub currency: Option<String>,
+    /// One for each cooperative, in order from 0.
+    pub memberships: Vec<Membership>,
+}
+
+/// What the council has settled about one cooperative.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Membership {
+    /// The key that it keeps offline, to replace its signing key.
+    pub recovery: Option<PublicKey>,
+    /// What it may have. They are stated for every cooperative once there is a council.
+    pub limits: Option<Limits>,
+    /// Whether its accounts can neither pay, be paid nor change.
+    pub is_suspended: bool,
+    /// The highest limits that it has had. A lower limit takes nothing away, so it may still have this much.
+    highest: Limits,
+}
+
+impl Membership {
+    fn new(recovery: PublicKey, limits: Limits) -> Self {
+        Self { recovery: Some(recovery), limits: Some(limits), is_suspended: false, highest: limits }
+    }
+}
+
+impl Bylaws {
+    /// Those of genesis.
+    pub(crate) fn new(manifest: &Manifest) -> Result<Self, String> {
+        let Some(charter) = &manifest.charter else {
+            let memberships = vec![Membership::default(); manifest.cooperatives.len()];
+            return Ok(Self { council: None, agent: None, currency: None, memberships });
+        };
+        if charter.cooperatives.len() != manifest.cooperatives.len() {
+            return Err("its charter needs one entry for each cooperative".to_owned());
+        }
+        let founders = charter.cooperatives.iter();
+        Ok(Self {
+            council: Some(charter.council.clone()),
+            agent: charter.agent,
+            currency: charter.currency.clone(),
+            memberships: founders.map(|it| Membership::new(it.recovery, it.limits)).collect(),
+        })
+    }
+
+    /// Makes one change, here and in `manifest`.
+    pub(crate) fn change(&mut self, manifest: &mut Manifest, change: &Change) -> Result<(), String> {
+        match *change {
+            Change::Council(ref council) => self.council = Some(council.clone()),
+            Change::Auditor { key } => manifest.auditor = key,
+            Change::Agent { key } => self.agent = Some(key),
+            Change::Currency { ref code } => {
+                // Another name would change the worth of every balance and every old receipt.
+                if let Some(named) = self.currency.replace(code.clone()) {
+                    return Err(format!("the currency is {named} for good"));
+                }
+            }
+            Change::Admit { shard, key, recovery, limits } => {
+                manifest.cooperatives.push(Cooperative { shard, key });
+                self.memberships.push(Membership::new(recovery, limits));
+            }
+            Change::Suspend { cooperative } => self.of(cooperative)?.is_suspended = true,
+            Change::Reinstate { cooperative } => self.of(cooperative)?.is_suspended = false,
+            Change::Keys { cooperative, key, recovery } => {
+                self.of(cooperative)?.recovery = Some(recovery);
+                manifest.cooperatives[cooperative.0 as usize].key = key;
+            }
+            Change::Limits { cooperative, limits } => {
+                let membership = self.of(cooperative)?;
+                membership.limits = Some(limits);
+                membership.highest = membership.highest.max(limits);
+            }
+        }
+        Ok(())
+    }
+
+    fn of(&mut self, id: CooperativeId) -> Result<&mut Membership, String> {
+        let membership = self.memberships.get_mut(id.0 as usize);
+        membership.ok_or_else(|| format!("there is no cooperative {id}"))
+    }
+
+    /// Every key that these and `manifest` list.
+    pub(crate) fn keys(&self, manifest: &Manifest) -> Vec<PublicKey> {
+        let mut keys = vec![manifest.auditor];
+        keys.extend(manifest.replicas.iter().map(|replica| replica.key));
+        keys.extend(manifest.cooperatives.iter().map(|cooperative| cooperative.key));
+        keys.extend(self.council.iter().flat_map(|council| &council.keys).chain(&self.agent));
+        keys.extend(self.memberships.iter().filter_map(|membership| membership.recovery));
+        keys
+    }
+
+    /// Checks them for a sound manifest that opened with `total`. The keys in `vetted` are known not to be weak.
+    pub(crate) fn check(
+        &self,
+        manifest: &Manifest,
+        total: Amount,
+        vetted: &BTreeSet<PublicKey>,
+    ) -> Result<(), String> {
+        let require = |holds: bool, problem: &str| holds.then_some(()).ok_or(problem.to_owned());
+        let listed = self.keys(manifest);
+        let keys = BTreeSet::from_iter(listed.iter().copied());
+        let is_any_weak = keys.difference(vetted).any(PublicKey::is_weak);
+        require(!is_any_weak, "a key is one that anyone can sign with")?;
+        require(keys.len() == listed.len(), "a key is listed twice")?;
+
+        if let Some(Council { keys, threshold }) = &self.council {
+            let members = 1..=Council::MAX_MEMBERS;
+            require(members.contains(&keys.len()), "a council needs between 1 and 64 members")?;
+            require(
+                (Council::least_threshold(keys.len())..=keys.len() as u16).contains(threshold),
+                "the threshold must be over two thirds of the council, and at most all of it",
+            )?;
+            let are_stated = self.memberships.iter().all(|it| it.limits.is_some());
+            require(are_stated, "a network with a council needs limits for every cooperative")?;
+        }
+        let is_code = |code: &String| code.len() == 3 && code.bytes().all(|it| it.is_ascii_uppercase());
+        require(self.currency.iter().all(is_code), "a currency is three capital letters")?;
+
+        let (mut rooms, mut money) = (vec![0_u64; manifest.replicas.len() / REPLICAS], total);
+        for (cooperative, membership) in manifest.cooperatives.iter().zip(&self.memberships) {
+            let room = &mut rooms[cooperative.shard.index()];
+            *room = room.saturating_add(membership.highest.room());
+            money = money.saturating_add(membership.highest.issued);
+        }
+        if let Some(shard) = rooms.iter().position(|&room| room > Limits::SHARD_ROOM) {
+            let most = Limits::SHARD_ROOM;
+            return Err(format!("shard {shard}'s limits add up to over {most} accounts and records"));
+        }
+        require(money <= Amount::MAX, "the limits let the money grow beyond 2^53 - 1 minor units")
+    }
+}
