@@ -3,6 +3,8 @@
 import ed25519_zebra
 from blake3 import blake3
 
+MESSAGE_PREFIX = b"\x09tallyport"
+
 _KEY_BYTES = 32
 _BLOCK_BYTES = 64
 

@@ -10,7 +10,8 @@ its key.
 
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Any
+from collections.abc import Callable
+from typing import Any, TypeVar
 from uuid import UUID
 
 import httpx
@@ -18,12 +19,14 @@ import httpx
 from . import _wire
 from ._http import Patience, call, endure, is_answer
 from .absence import verify_absence
-from .errors import InvalidReceipt, Refused, Unavailable
+from .errors import InvalidManifest, InvalidReceipt, Refused, Unavailable
 from .keys import alias
 from .network import Network
 from .outcomes import Aborted, AwaitingSignatures, Committed, Outcome, Proposal, Unknown
 from .receipt import Receipt, verify_receipt
 from .requests import Action, Transfer
+
+Proved = TypeVar("Proved")
 
 
 @dataclass
@@ -141,10 +144,28 @@ class Submission:
         return _outcome(receipt)
 
 
+def verify_following(
+    verify: Callable[[bytes, Network], Proved], file: bytes, http: httpx.Client, network: Network, patience: Patience
+) -> Proved:
+    """Verifies a file, with the gateway's amendments if it is of a later epoch than `network`."""
+    try:
+        return verify(file, network)
+    except InvalidReceipt as invalid:
+        if invalid.step != "epoch":
+            raise
+        answer = call(http, patience, "GET", "/v1/network").content
+        try:
+            network.follow(_wire.Network.model_validate_json(answer).manifest)
+        except (InvalidManifest, ValueError) as error:
+            raise invalid from error
+    return verify(file, network)
+
+
 def fetch_receipt(
     http: httpx.Client, network: Network, patience: Patience, id: UUID | str
 ) -> Receipt:
-    receipt = verify_receipt(call(http, patience, "GET", f"/v1/receipts/{id}").content, network)
+    file = call(http, patience, "GET", f"/v1/receipts/{id}").content
+    receipt = verify_following(verify_receipt, file, http, network, patience)
     ids = receipt.id, alias(receipt.submitter, receipt.id)
     if str(id).removeprefix(f"{receipt.submitter}.") not in map(str, ids):
         raise InvalidReceipt("request", f"it is of request {receipt.id}, and not of {id}")

@@ -8,15 +8,16 @@ import tomllib
 from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
-from typing import Annotated, Literal, Self
+from typing import Literal, Self
 
-from pydantic import BaseModel, ConfigDict, Field, ValidationError
+from pydantic import Field, ValidationError
 
 from . import _arguments
-from ._primitives import has_small_order, keyed_hash
+from ._amendments import Amendment, Charter, Directory, Member, directories
+from ._primitives import keyed_hash
+from ._tables import REPLICAS_PER_SHARD, U16, U32, U64, Hex, Table, listed, uint
 from .errors import InvalidManifest
 
-REPLICAS_PER_SHARD = 7
 _MAX_SHARDS = 4_096
 
 
@@ -26,8 +27,7 @@ class Network:
 
     id: str
     """In lower-case hexadecimal."""
-    cooperative_shards: tuple[int, ...] = field(repr=False)
-    """By the cooperative's number."""
+    _epochs: list[Directory] = field(repr=False, compare=False)
     replica_keys: tuple[bytes, ...] = field(repr=False)
     """Replica `i` of shard `s` is number `7s + i`."""
     resumes: tuple[tuple[int, int, bytes], ...] = field(default=(), repr=False)
@@ -51,18 +51,36 @@ class Network:
         """Checks the text of one, or raises `InvalidManifest`."""
         manifest = _parse(_arguments.of_type("text", text, str, "the text of a network.toml"))
         _check_shards(manifest)
-        _check_keys(manifest)
-        _check_money(manifest)
         network_id = keyed_hash("tallyport genesis", manifest.genesis())
         if network_id != bytes.fromhex(manifest.id):
             raise InvalidManifest("the manifest's id is not that of its contents")
         return cls(
             id=network_id.hex(),
-            cooperative_shards=tuple(cooperative.shard for cooperative in manifest.cooperatives),
+            _epochs=directories(_first_directory(manifest), manifest.amendments),
             replica_keys=tuple(bytes.fromhex(replica.key) for replica in manifest.replicas),
             resumes=tuple((it.shard, it.view, it.encode()) for it in manifest.resumes),
             opened_ms=manifest.opened_ms,
         )
+
+    @property
+    def epoch(self) -> int:
+        """How many amendments it has."""
+        return len(self._epochs) - 1
+
+    @property
+    def cooperative_shards(self) -> tuple[int, ...]:
+        """By the cooperative's number."""
+        return tuple(member.shard for member in self._epochs[-1].members)
+
+    def follow(self, text: str) -> None:
+        """Takes the amendments of a later manifest, or raises `InvalidManifest`.
+
+        The text may come from anyone: nothing is taken from it but what the council has signed.
+        """
+        manifest = _parse(_arguments.of_type("text", text, str, "the text of a network.toml"))
+        epochs = directories(self._epochs[0], manifest.amendments)
+        if len(epochs) > len(self._epochs):
+            self._epochs[: len(epochs)] = epochs
 
     def signing_id(self, shard: int, view: int) -> bytes:
         """What a shard's votes in a view are signed under."""
@@ -72,124 +90,104 @@ class Network:
                 signing_id = keyed_hash("tallyport resume", signing_id, encoded)
         return signing_id
 
-    def shard_of(self, cooperative: int) -> int | None:
-        """Where a cooperative's accounts are, if there is such a cooperative."""
-        shards, cooperative = (
-            self.cooperative_shards,
-            _arguments.integer("cooperative", cooperative),
-        )
-        return shards[cooperative] if 0 <= cooperative < len(shards) else None
+    def shard_of(self, cooperative: int, epoch: int = -1) -> int | None:
+        """Where a cooperative's accounts are in an epoch, or the last, if there is such a cooperative."""
+        members, cooperative = self._epochs[epoch].members, _arguments.integer("cooperative", cooperative)
+        return members[cooperative].shard if 0 <= cooperative < len(members) else None
 
 
 def checked_network(value: object) -> Network:
     return _arguments.of_type("network", value, Network, "a Network, as from Network.load(path)")
 
 
-_U16 = Annotated[int, Field(ge=0, lt=2**16)]
-_U32 = Annotated[int, Field(ge=0, lt=2**32)]
-_U64 = Annotated[int, Field(ge=0, lt=2**64)]
-_Hex = Annotated[str, Field(pattern="^[0-9a-fA-F]{64}$")]
-
-
-class _Table(BaseModel):
-    # Otherwise `true`, `1.0` and `"1"` would each pass for 1.
-    model_config = ConfigDict(strict=True)
-
-
-class _Generated(_Table):
+class _Generated(Table):
     kind: Literal["generated"]
-    accounts_per_cooperative: _U32
-    balance: _U64
+    accounts_per_cooperative: U32
+    balance: U64
 
     def encode(self) -> bytes:
-        return _uint(8, 0) + _uint(32, self.accounts_per_cooperative) + _uint(64, self.balance)
+        return uint(8, 0) + uint(32, self.accounts_per_cooperative) + uint(64, self.balance)
 
 
-class _Imported(_Table):
+class _Imported(Table):
     kind: Literal["imported"]
-    digest: _Hex
-    total: _U64
+    digest: Hex
+    total: U64
 
     def encode(self) -> bytes:
-        return _uint(8, 1) + bytes.fromhex(self.digest) + _uint(64, self.total)
+        return uint(8, 1) + bytes.fromhex(self.digest) + uint(64, self.total)
 
 
-class _Rules(_Table):
+class _Rules(Table):
     """The fields are in the order in which they are hashed."""
 
-    member_limit: _U32
-    block_weight: _U32
-    stream_weight: _U32
-    remembered_ids: _U32
-    id_limit: _U32
-    outage_grace_ms: _U32
-    vote_deadline_ms: _U32
-    silence_limit_ms: _U32
-    id_lead_ms: _U32
-    segment_bytes: _U32
-    retention_days: _U32
-    standing_vote_ms: _U32
+    member_limit: U32
+    block_weight: U32
+    stream_weight: U32
+    remembered_ids: U32
+    id_limit: U32
+    outage_grace_ms: U32
+    vote_deadline_ms: U32
+    silence_limit_ms: U32
+    id_lead_ms: U32
+    segment_bytes: U32
+    retention_days: U32
+    standing_vote_ms: U32
 
     def encode(self) -> bytes:
-        return b"".join(_uint(32, value) for value in self.model_dump().values())
+        return b"".join(uint(32, value) for value in self.model_dump().values())
 
 
-class _Cooperative(_Table):
-    shard: _U16
-    key: _Hex
+class _Cooperative(Table):
+    shard: U16
+    key: Hex
 
     def encode(self) -> bytes:
-        return _uint(16, self.shard) + bytes.fromhex(self.key)
+        return uint(16, self.shard) + bytes.fromhex(self.key)
 
 
-class _Replica(_Table):
+class _Replica(Table):
     id: str
-    key: _Hex
+    key: Hex
 
 
-class _Resume(_Table):
-    shard: _U16
-    height: _U64
-    view: _U64
-    block: _Hex
-    vouchers: list[_Hex]
+class _Resume(Table):
+    shard: U16
+    height: U64
+    view: U64
+    block: Hex
+    vouchers: list[Hex]
 
     def encode(self) -> bytes:
-        numbers = _uint(16, self.shard) + _uint(64, self.height) + _uint(64, self.view)
-        vouchers = _uint(32, len(self.vouchers)) + bytes.fromhex("".join(self.vouchers))
+        numbers = uint(16, self.shard) + uint(64, self.height) + uint(64, self.view)
+        vouchers = uint(32, len(self.vouchers)) + bytes.fromhex("".join(self.vouchers))
         return numbers + bytes.fromhex(self.block) + vouchers
 
 
-class _Manifest(_Table):
-    id: _Hex
+class _Manifest(Table):
+    id: Hex
     version: int = Field(ge=1, le=1)
-    plan: _Hex | None = None
-    opened_ms: _U64 | None = None
-    auditor: _Hex
+    plan: Hex | None = None
+    opened_ms: U64 | None = None
+    auditor: Hex
     opening: _Generated | _Imported = Field(discriminator="kind")
     rules: _Rules
     cooperatives: list[_Cooperative] = Field(min_length=1)
     replicas: list[_Replica]
     resumes: list[_Resume] = []
+    charter: Charter | None = None
+    amendments: list[Amendment] = []
 
     def genesis(self) -> bytes:
         return (
-            _uint(8, self.version)
+            uint(8, self.version)
             + bytes.fromhex(self.auditor)
             + self.opening.encode()
             + self.rules.encode()
-            + _list([cooperative.encode() for cooperative in self.cooperatives])
-            + _list([bytes.fromhex(replica.key) for replica in self.replicas])
-            + (b"" if self.plan is None else _uint(8, 1) + bytes.fromhex(self.plan))
+            + listed([cooperative.encode() for cooperative in self.cooperatives])
+            + listed([bytes.fromhex(replica.key) for replica in self.replicas])
+            + (b"" if self.plan is None else uint(8, 1) + bytes.fromhex(self.plan))
         )
-
-
-def _uint(bits: int, value: int) -> bytes:
-    return value.to_bytes(bits // 8, "little")
-
-
-def _list(items: list[bytes]) -> bytes:
-    return _uint(32, len(items)) + b"".join(items)
 
 
 def _parse(text: str) -> _Manifest:
@@ -212,31 +210,26 @@ def _check_shards(manifest: _Manifest) -> None:
         shard, index = divmod(number, REPLICAS_PER_SHARD)
         if replica.id != f"{shard}-{index}":
             raise InvalidManifest(f"replica {replica.id!r} is in the place of {shard}-{index}")
-    for number, cooperative in enumerate(manifest.cooperatives):
-        if cooperative.shard >= shards:
-            raise InvalidManifest(f"cooperative {number} is on a shard that does not exist")
     if any(resume.shard >= shards for resume in manifest.resumes):
         raise InvalidManifest("a resume is of a shard that does not exist")
 
 
-def _check_money(manifest: _Manifest) -> None:
+def _first_directory(manifest: _Manifest) -> Directory:
     opening = manifest.opening
     if isinstance(opening, _Imported):
         total = opening.total
     else:
         total = len(manifest.cooperatives) * opening.accounts_per_cooperative * opening.balance
-    if total >= 2**53:
-        raise InvalidManifest("the opening balances add up to more than 2^53 - 1")
-
-
-def _check_keys(manifest: _Manifest) -> None:
-    texts = [manifest.auditor]
-    texts += [cooperative.key for cooperative in manifest.cooperatives]
-    texts += [replica.key for replica in manifest.replicas]
-    seen: set[bytes] = set()
-    for key in map(bytes.fromhex, texts):
-        if key in seen:
-            raise InvalidManifest(f"the key {key.hex()} is used twice")
-        if has_small_order(key):
-            raise InvalidManifest(f"anyone can sign for the key {key.hex()}")
-        seen.add(key)
+    directory = Directory(
+        amendment=bytes.fromhex(manifest.id),
+        total=total,
+        replica_keys=tuple(replica.key for replica in manifest.replicas),
+        auditor=manifest.auditor,
+        members=tuple(Member(it.shard, it.key) for it in manifest.cooperatives),
+    )
+    if manifest.charter is not None:
+        if manifest.charter.digest() != bytes.fromhex(manifest.plan or ""):
+            raise InvalidManifest("the manifest's `plan` is not the digest of its charter")
+        directory = directory.chartered(manifest.charter)
+    directory.check()
+    return directory

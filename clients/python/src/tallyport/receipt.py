@@ -17,16 +17,16 @@ from ._format import (
     TransferAction,
     parse,
 )
-from ._primitives import keyed_hash, signature_is_valid
+from ._primitives import MESSAGE_PREFIX, keyed_hash, signature_is_valid
+from ._tables import REPLICAS_PER_SHARD
 from .errors import InvalidReceipt
-from .network import REPLICAS_PER_SHARD, Network, checked_network
+from .network import Network, checked_network
 from .requests import AccountChange, Action, Reason, Transfer, flaw
 
 _MAX_LIFETIME_MS = 60_000
 _MAX_PATH_DIGESTS = 64
 
 _FINALIZE = 2
-MESSAGE_PREFIX = b"\x09tallyport"
 
 
 @dataclass(frozen=True)
@@ -57,14 +57,17 @@ def verify_receipt(file: bytes, network: Network) -> Receipt:
     """What `file` proves, which may be an abort. Raises `InvalidReceipt` if it proves nothing."""
     file, network = _arguments.file(file), checked_network(network)
     request, proofs = parse(file)
-    _check_request(request, network)
-    outcome, by_shard = _pair_with_shards(request, proofs, network)
+    # No shard hears of a decision in an earlier epoch than home took it in.
+    epoch = min((proof.block.epoch for proof in proofs), default=network.epoch)
+    _check_epoch(epoch, network)
+    _check_request(request, network, epoch)
+    outcome, by_shard = _pair_with_shards(request, proofs, network, epoch)
     digest = keyed_hash("tallyport request", bytes.fromhex(network.id), request.encoded)
     for shard, proof in by_shard.items():
         _check_decision(proof, request, digest, outcome, len(by_shard))
         _check_path(proof)
         _check_chain(proof)
-        _check_certificate(proof, shard)
+        _check_certificate(proof, shard, network)
     for proof in proofs:
         _check_signatures(proof, network)
     return Receipt(
@@ -78,10 +81,15 @@ def verify_receipt(file: bytes, network: Network) -> Receipt:
     )
 
 
-def _check_request(request: Request, network: Network) -> None:
+def _check_epoch(epoch: int, network: Network) -> None:
+    if epoch > network.epoch:
+        raise InvalidReceipt("epoch", f"it needs a manifest that has amendment {epoch}")
+
+
+def _check_request(request: Request, network: Network, epoch: int) -> None:
     if request.version != 1:
         raise InvalidReceipt("request", f"its request is of version {request.version}")
-    if network.shard_of(request.submitter) is None:
+    if network.shard_of(request.submitter, epoch) is None:
         raise InvalidReceipt("request", "its submitter is not in this network")
     if request.expires_ms > int.from_bytes(request.id.bytes[:6], "big") + _MAX_LIFETIME_MS:
         raise InvalidReceipt("request", "its request expires too late")
@@ -100,7 +108,7 @@ def _check_request(request: Request, network: Network) -> None:
 
 
 def _pair_with_shards(
-    request: Request, proofs: list[Proof], network: Network
+    request: Request, proofs: list[Proof], network: Network, epoch: int
 ) -> tuple[Outcome, dict[int, Proof]]:
     """The outcome that is claimed, and which proof has to be which shard's."""
     if not proofs:
@@ -110,7 +118,8 @@ def _pair_with_shards(
     if outcome.reason is None and isinstance(request.action, TransferAction):
         legs = request.action.debits + request.action.credits
         cooperatives |= {leg.account.cooperative for leg in legs}
-    required = sorted({shard for shard in map(network.shard_of, cooperatives) if shard is not None})
+    shards = (network.shard_of(cooperative, epoch) for cooperative in cooperatives)
+    required = sorted({shard for shard in shards if shard is not None})
     if len(proofs) != len(required):
         raise InvalidReceipt("shards", f"it does not hold one proof for each shard of {required}")
     return outcome, dict(zip(required, proofs, strict=True))
@@ -147,11 +156,11 @@ def _check_path(proof: Proof) -> None:
 
 def _check_chain(proof: Proof) -> None:
     for parent, child in pairwise([*proof.ancestors, proof.certified]):
-        if child.parent != _digest(parent):
+        if child.parent != _digest(parent) or child.epoch < parent.epoch:
             raise InvalidReceipt("chain", "a block does not lead to the one that is certified")
 
 
-def _check_certificate(proof: Proof, shard: int) -> None:
+def _check_certificate(proof: Proof, shard: int, network: Network) -> None:
     """All but its signatures, which cost the most and so come last."""
     if proof.certified.shard != shard:
         raise InvalidReceipt("shard", f"shard {shard}'s proof is by shard {proof.certified.shard}")

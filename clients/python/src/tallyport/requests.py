@@ -19,6 +19,7 @@ Reason = Literal[
     "account_in_use",
     "expired",
     "shard_unavailable",
+    "cooperative_suspended",
 ]
 
 
