@@ -6,12 +6,13 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
     Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, MAX_LIFETIME_MS, Network,
-    Posting, REPLICAS, Rules, Salt, ShardId, Side, StreamHead, Ticket, allowance::Grant,
+    Posting, REPLICAS, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket, allowance::Grant,
     catalog::Catalog, merkle::Tree,
 };
 
 use crate::{
     accounts::Table,
+    amending::Amending,
     commit::{Closing, HomeLegs, Promise, Standing, Undecided},
     ids::{self, Tally},
     roster::Roster,
@@ -63,6 +64,7 @@ pub(crate) struct Books {
     pub extracts: Digest,
     /// The digest of the signatures that the latest block left to history.
     pub signatures: Digest,
+    pub amending: Amending,
     /// Where history has what.
     pub catalog: Catalog,
     /// The latest salt that a block has had.
@@ -92,6 +94,7 @@ impl Books {
             backdated: vec![None; network.residents(shard).len()],
             extracts: Digest::ZERO,
             signatures: Digest::ZERO,
+            amending: Amending::new(network),
             catalog: Catalog::default(),
             salt: Salt::default(),
         }
@@ -164,7 +167,7 @@ impl Books {
         self.holds = holds;
     }
 
-    /// The tree under [`BookRoots::counts`].
+    /// The tree under [`Rest::counts`].
     pub fn counts(&self) -> Tree {
         BookRoots::tree_of_counts(
             &self.entry_counts,
@@ -177,10 +180,18 @@ impl Books {
 
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
-        let rest = (self.catalog.digest(), self.fullness_percent, self.standing.leases());
-        let working = WORKING.hash(&(self.working_digest(), rest, self.salt));
-        let counts = self.counts().root();
-        BookRoots { working, counts, extracts: self.extracts, signatures: self.signatures }
+        let others = (self.fullness_percent, self.standing.leases(), self.amending.next);
+        let rest = Rest {
+            clock_ms: self.timers.witnessed_ms(),
+            elapsed_ms: self.timers.elapsed_ms(),
+            amendment: self.amending.in_force,
+            fence: self.amending.fence,
+            signatures: self.signatures,
+            catalog: self.catalog.digest(),
+            counts: self.counts().root(),
+            working: WORKING.hash(&(self.working_digest(), others, self.salt)),
+        };
+        BookRoots { entries: self.extracts, rest }
     }
 
     /// See [`crate::Ledger::roots_without_history`].

@@ -10,6 +10,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod accounts;
+mod amending;
 pub mod audit;
 mod batch_queue;
 mod books;
@@ -26,8 +27,8 @@ use std::sync::Arc;
 
 use tallyport_protocol::{
     Account, AccountId, BalanceProof, BlockDecisions, BlockEntries, BookRoots, Certificate,
-    Certified, CooperativeId, CountProof, Decision, Digest, Finality, Header, Message, Network,
-    OpeningBalances, ShardId, SignedRequest, Slice, StreamHead,
+    Certified, CertifiedBooks, CooperativeId, CountProof, Decision, Digest, Finality, Header,
+    Message, Network, OpeningBalances, Rest, ShardId, SignedRequest, Slice, StreamHead,
     catalog::{Catalog, Filing},
     merkle::Tree,
 };
@@ -42,7 +43,10 @@ use crate::{
 /// A shard's state as of a final block.
 #[derive(Clone)]
 pub struct Ledger {
+    /// As of the epoch in the header.
     network: Arc<Network>,
+    /// As of the next block's, which differs if this one has executed an amendment.
+    next_network: Arc<Network>,
     header: Header,
     accounts: Table,
     /// By the cooperative's slot.
@@ -57,6 +61,8 @@ pub struct Ledger {
 /// An executed block that is not final yet.
 #[derive(Clone)]
 pub struct Draft {
+    network: Arc<Network>,
+    next_network: Arc<Network>,
     header: Header,
     accounts: Changes,
     /// By the cooperative's slot.
@@ -125,12 +131,13 @@ impl Ledger {
         shard: ShardId,
         imported: Option<&OpeningBalances>,
     ) -> Result<Self, GenesisError> {
+        let network = Arc::new(network.first().clone());
         let accounts = Table::genesis(&network, shard, imported)?;
         let books = Books::new(&network, shard, &accounts);
         let (roots, heads) = (books.roots(), books.heads());
         let header = Header {
             shard,
-            epoch: 0,
+            zero: 0,
             height: 0,
             view: 0,
             parent_view: 0,
@@ -138,21 +145,40 @@ impl Ledger {
             absent: 0,
             beat_ms: 0,
             decided: 0,
-            grant: books.grant(network.rules()),
+            stamp: books.grant(network.rules()).stamp(0),
             parent: network.id(),
             inputs: Digest::ZERO,
-            accounts: accounts.root(),
+            residents: accounts.root(),
             books: roots.digest(),
             decisions: Digest::ZERO,
             streams: heads.root(),
         };
         let ids = vec![Used::default(); books.ids.len()];
-        Ok(Self { network, header, accounts, ids, books, roots, heads })
+        Ok(Self {
+            next_network: network.clone(),
+            network,
+            header,
+            accounts,
+            ids,
+            books,
+            roots,
+            heads,
+        })
     }
 
     /// The header of the latest final block.
     pub fn header(&self) -> &Header {
         &self.header
+    }
+
+    /// The network as of that block's epoch.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// That block with what is under its books, given its certificate.
+    pub fn prove_books(&self, certificate: &Certificate) -> CertifiedBooks {
+        CertifiedBooks { certified: self.certified(certificate), roots: self.roots }
     }
 
     /// The state after `drafts`, which descend one from another, the first from this ledger.
@@ -171,6 +197,7 @@ impl Ledger {
         self.accounts.apply(draft.accounts);
         self.ids.iter_mut().zip(draft.ids).for_each(|(ids, turnover)| ids.apply(turnover));
         (self.header, self.books, self.heads) = (draft.header, draft.books, draft.heads);
+        (self.network, self.next_network) = (draft.network, draft.next_network);
         self.roots = draft.decisions.entries.roots;
         draft.decisions
     }
@@ -217,7 +244,9 @@ impl Ledger {
     /// Without standing votes it leaves the leases out, which then say only whether a preview is ignored.
     pub fn roots_without_history(&self) -> BookRoots {
         let working = self.books.digest_without_history(self.network.rules());
-        BookRoots { working, signatures: Digest::ZERO, ..self.roots }
+        let rest =
+            Rest { working, signatures: Digest::ZERO, catalog: Digest::ZERO, ..self.roots.rest };
+        BookRoots { rest, ..self.roots }
     }
 
     /// Where history has what, up to the latest final block.

@@ -36,7 +36,8 @@ impl Ledger {
 
     /// The same, after the encoding of something else.
     pub fn snapshot_after(&self, prefix: &impl BorshSerialize) -> Vec<u8> {
-        encode_large(&(prefix, self.accounts.pages(), &self.books, &self.ids))
+        let amendments = self.next_network.amendments_after(0);
+        encode_large(&(prefix, self.accounts.pages(), &self.books, &self.ids, amendments))
     }
 
     /// Rebuilds the state that `header` commits to. The bytes may come from anyone.
@@ -64,8 +65,10 @@ impl Ledger {
         snapshot: &[u8],
         room_bytes: usize,
     ) -> Result<Self, SnapshotError> {
-        let (registers, books, ids): (Vec<Vec<Page>>, Books, Vec<Used>) =
+        let (registers, books, ids, amendments): (Vec<Vec<Page>>, Books, Vec<Used>, Vec<_>) =
             decode_within(snapshot, room_bytes)?;
+        let [network, next_network] =
+            books.amending.restore(&network, amendments).ok_or(SnapshotError::Mismatch)?;
         let page_limit = network.rules().member_limit as usize / PAGE_ACCOUNTS;
         // Empty pages at the end hash like none at all, so the root would not notice them.
         let is_padded = |pages: &[Page]| pages.last() == Some(&Page::default());
@@ -85,11 +88,11 @@ impl Ledger {
             return Err(SnapshotError::Mismatch);
         }
         let (accounts, heads) = (Table::new(&network, registers, books.salt), books.heads());
-        if accounts.root() != header.accounts || heads.root() != header.streams {
+        if accounts.root() != header.residents || heads.root() != header.streams {
             return Err(SnapshotError::Mismatch);
         }
         let ids = ids.into_iter().zip(&books.ids).map(|(ids, tally)| ids.restore(tally));
         let ids = ids.collect::<Option<_>>().ok_or(SnapshotError::Mismatch)?;
-        Ok(Self { network, header, accounts, ids, books, roots, heads })
+        Ok(Self { network, next_network, header, accounts, ids, books, roots, heads })
     }
 }

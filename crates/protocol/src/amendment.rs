@@ -177,12 +177,10 @@ impl<T: Motion> Signed<T> {
         network: &Network,
         keys: impl IntoIterator<Item = &'a SecretKey>,
     ) -> Result<Self, AmendmentError> {
-        let (signers, digest) = (network.amendment_signers(), motion.digest());
+        let digest = motion.digest();
         let mut signed = Self::by_nobody(motion);
         for key in keys {
-            let public = key.public();
-            let place = signers.iter().position(|signer| *signer == public);
-            let signer = place.ok_or(AmendmentError::Stranger(public))? as u16;
+            let signer = network.amendment_signer(&key.public())?;
             signed.add(Endorsement { signer, signature: key.sign(&digest) });
         }
         Ok(signed)
@@ -210,12 +208,20 @@ impl<T: Motion> Signed<T> {
         if let Some(Council { threshold, .. }) = network.bylaws().council {
             let signed = self.signatures.len();
             let is_enough = signed >= threshold.into();
-            return if is_enough { Ok(()) } else { Err(AmendmentError::TooFew { signed, threshold }) };
+            return if is_enough {
+                Ok(())
+            } else {
+                Err(AmendmentError::TooFew { signed, threshold })
+            };
         }
         network.shards().try_for_each(|shard| {
             let is_its = |it: &&Endorsement| usize::from(it.signer) / REPLICAS == shard.index();
             let signed = self.signatures.iter().filter(is_its).count();
-            if signed >= QUORUM { Ok(()) } else { Err(AmendmentError::TooFewReplicas { signed, shard }) }
+            if signed >= QUORUM {
+                Ok(())
+            } else {
+                Err(AmendmentError::TooFewReplicas { signed, shard })
+            }
         })
     }
 }
@@ -278,7 +284,9 @@ pub enum AmendmentError {
     FalseSignature(u16),
     #[error("it has {signed} of the {threshold} signatures that it needs")]
     TooFew { signed: usize, threshold: u16 },
-    #[error("it has {signed} of the {QUORUM} signatures that it needs from the replicas of shard {shard}")]
+    #[error(
+        "it has {signed} of the {QUORUM} signatures that it needs from the replicas of shard {shard}"
+    )]
     TooFewReplicas { signed: usize, shard: ShardId },
     #[error("a network may have {MAX_AMENDMENTS} amendments, of {MAX_AMENDED_BYTES} bytes in all")]
     TooLong,

@@ -34,7 +34,12 @@ pub struct Membership {
 
 impl Membership {
     fn new(recovery: PublicKey, limits: Limits) -> Self {
-        Self { recovery: Some(recovery), limits: Some(limits), is_suspended: false, highest: limits }
+        Self {
+            recovery: Some(recovery),
+            limits: Some(limits),
+            is_suspended: false,
+            highest: limits,
+        }
     }
 }
 
@@ -58,7 +63,11 @@ impl Bylaws {
     }
 
     /// Makes one change, here and in `manifest`.
-    pub(crate) fn change(&mut self, manifest: &mut Manifest, change: &Change) -> Result<(), String> {
+    pub(crate) fn change(
+        &mut self,
+        manifest: &mut Manifest,
+        change: &Change,
+    ) -> Result<(), String> {
         match *change {
             Change::Council(ref council) => self.council = Some(council.clone()),
             Change::Auditor { key } => manifest.auditor = key,
@@ -127,7 +136,8 @@ impl Bylaws {
             let are_stated = self.memberships.iter().all(|it| it.limits.is_some());
             require(are_stated, "a network with a council needs limits for every cooperative")?;
         }
-        let is_code = |code: &String| code.len() == 3 && code.bytes().all(|it| it.is_ascii_uppercase());
+        let is_code =
+            |code: &String| code.len() == 3 && code.bytes().all(|it| it.is_ascii_uppercase());
         require(self.currency.iter().all(is_code), "a currency is three capital letters")?;
 
         let (mut rooms, mut money) = (vec![0_u64; manifest.replicas.len() / REPLICAS], total);
@@ -138,7 +148,9 @@ impl Bylaws {
         }
         if let Some(shard) = rooms.iter().position(|&room| room > Limits::SHARD_ROOM) {
             let most = Limits::SHARD_ROOM;
-            return Err(format!("shard {shard}'s limits add up to over {most} accounts and records"));
+            return Err(format!(
+                "shard {shard}'s limits add up to over {most} accounts and records"
+            ));
         }
         require(money <= Amount::MAX, "the limits let the money grow beyond 2^53 - 1 minor units")
     }

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 
 use crate::{
-    Cooperative, CooperativeId, Manifest, Bylaws, Limits, Membership, PublicKey, REPLICAS, Replica, ReplicaId,
-    Rules, ShardId, Timing,
+    AmendmentError, Bylaws, Cooperative, CooperativeId, Limits, Manifest, Membership, PublicKey,
+    REPLICAS, Replica, ReplicaId, Rules, ShardId, Timing,
 };
 
 /// One epoch's manifest, checked and indexed.
@@ -50,6 +50,12 @@ impl Directory {
             Some(council) => council.keys.clone(),
             None => self.manifest.replicas.iter().map(|replica| replica.key).collect(),
         }
+    }
+
+    /// A key's place among those.
+    pub fn amendment_signer(&self, key: &PublicKey) -> Result<u16, AmendmentError> {
+        let place = self.amendment_signers().iter().position(|signer| signer == key);
+        place.map(|place| place as u16).ok_or(AmendmentError::Stranger(*key))
     }
 
     /// What the council has settled about a cooperative, if there is such a cooperative.

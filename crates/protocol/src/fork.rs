@@ -20,7 +20,8 @@ impl Header {
             1 => high.parent != low.digest(),
             steps => {
                 let views_between = high.parent_view.saturating_sub(low.view);
-                high.decided < low.decided || (high.epoch == low.epoch && views_between < steps - 1)
+                high.decided < low.decided
+                    || (high.epoch() == low.epoch() && views_between < steps - 1)
             }
         }
     }
@@ -72,7 +73,7 @@ impl Fork {
             return Err(ForkError::NoConflict);
         }
         for finality in &self.0 {
-            finality.certified.verify(network, one.shard, rng)?;
+            finality.certified.verify_in_term(network, one.shard, rng)?;
             finality.check_chain()?;
         }
         Ok(())

@@ -13,6 +13,7 @@ mod account;
 pub mod allowance;
 mod amendment;
 mod block;
+mod books;
 mod bylaws;
 pub mod catalog;
 mod charter;
@@ -45,16 +46,20 @@ mod salt;
 mod standing;
 mod stream;
 mod tags;
+pub mod term;
 pub mod wire;
 mod work;
 
 pub use absence::Absence;
 pub use account::{Account, AccountStatus, BalanceProof, EntryLink, PAGE_ACCOUNTS, Page};
-pub use amendment::{Amendment, AmendmentError, Change, Enactment, Endorsement, Fence, MAX_AMENDED_BYTES, MAX_AMENDMENTS, Motion, Signed, Step};
+pub use amendment::{
+    Amendment, AmendmentError, Change, Enactment, Endorsement, Fence, MAX_AMENDED_BYTES,
+    MAX_AMENDMENTS, Motion, Signed, Step,
+};
+pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
+pub use books::{BookRoots, CertifiedBooks, Rest};
 pub use bylaws::{Bylaws, Membership};
 pub use charter::{Charter, Council, Founder, Limits};
-pub use live::LiveNetwork;
-pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
 pub use decision::{BlockDecisions, Decision, DecisionProof, Outcome, Reason};
 pub use directory::Directory;
 pub use encoding::{
@@ -62,19 +67,20 @@ pub use encoding::{
     with_encoding,
 };
 pub use entry::{
-    Backdated, BlockEntries, BookRoots, CountProof, Entry, Extract, ExtractProof, Holds, Line,
-    Movement, PackedExtract,
+    Backdated, BlockEntries, CountProof, Entry, Extract, ExtractProof, Holds, Line, Movement,
+    PackedExtract,
 };
 pub use equivocation::{Equivocation, EquivocationError, SignedVote};
 pub use few::Few;
 pub use fork::{Fork, ForkError};
 pub use genesis::Genesis;
 pub use hash::{Digest, Domain};
-pub use header::{Certificate, Certified, Finality, Header, ProofError, Vote, VoteKind};
+pub use header::{Certificate, Certified, Finality, Header, ProofError, Stamp, Vote, VoteKind};
 pub use ids::{
     AccountId, CooperativeId, Era, ParseError, ReplicaId, RequestId, RequestKey, ShardId,
 };
 pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch, signatures_checked};
+pub use live::LiveNetwork;
 pub use manifest::{Cooperative, Keyring, Manifest, Replica, Rules, Timing, Voting};
 pub use message::{Message, Posting, Refusal, Side, Ticket};
 pub use money::{Amount, MAX_EXACT};

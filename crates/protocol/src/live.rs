@@ -5,7 +5,9 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use crate::Network;
+use rand::CryptoRng;
+
+use crate::{AmendmentError, Enactment, Network};
 
 /// A handle that dereferences to the latest [`Network`] that any of its clones has been given.
 ///
@@ -27,14 +29,29 @@ impl LiveNetwork {
         &self.0.networks[self.0.networks.count() - 1]
     }
 
-    /// Moves on to `network`, if that continues the latest. Returns whether it did.
-    pub fn adopt(&self, network: &Arc<Network>) -> bool {
+    /// Moves on to `network`, if that continues the latest or adds its proof.
+    pub fn adopt(&self, network: &Arc<Network>) {
         let _alone = self.0.writer.lock().expect("no holder panics");
-        let is_later = network.epoch() > self.epoch() && network.continues(self);
-        if is_later {
+        if self.is_behind(network.epoch(), network.is_proved()) && network.continues(self) {
             self.0.networks.push(network.clone());
         }
-        is_later
+    }
+
+    /// Moves on as far as anyone's enactment proves. One that says nothing new is not checked.
+    pub fn learn(
+        &self,
+        enactment: &Enactment,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), AmendmentError> {
+        if self.is_behind(enactment.proof.certified.header.epoch(), true) {
+            self.adopt(&Arc::new(self.enacted(enactment, rng)?));
+        }
+        Ok(())
+    }
+
+    fn is_behind(&self, epoch: u32, is_proved: bool) -> bool {
+        let latest = self.latest();
+        (latest.epoch(), latest.is_proved()) < (epoch, is_proved)
     }
 }
 

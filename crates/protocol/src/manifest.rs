@@ -4,9 +4,9 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, 
-    Digest, Header, MAX_LEGS, Opening, PAGE_ACCOUNTS, PublicKey, REPLICAS, ReplicaId, Resume,
-    SecretKey, ShardId, VERSION,
+use crate::{
+    Charter, Digest, Header, MAX_LEGS, Opening, PAGE_ACCOUNTS, PublicKey, REPLICAS, ReplicaId,
+    Resume, SecretKey, ShardId, VERSION,
     allowance::{BLOCKS, GROWTH_ABROAD, HORIZON, PATIENCE, PROMISE},
 };
 
@@ -348,7 +348,7 @@ impl Manifest {
                     site: "local".to_owned(),
                 })
                 .collect(),
-charter: None,
+            charter: None,
             resumes: Vec::new(),
         };
         (manifest, keyring)

@@ -9,8 +9,10 @@ use std::{collections::BTreeSet, iter::successors, ops::Deref, sync::Arc};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::{Amendment, AmendmentError, Bylaws, Change, Enactment, Endorsement, MAX_AMENDED_BYTES, MAX_AMENDMENTS, Motion, Signed, with_encoding, 
-    Digest, Directory, Genesis, MAX_LIFETIME_MS, Manifest, ProofError, RequestId, VERSION,
+use crate::{
+    Amendment, AmendmentError, Bylaws, CertifiedBooks, Change, Digest, Directory, Enactment,
+    Endorsement, Genesis, MAX_AMENDED_BYTES, MAX_AMENDMENTS, MAX_LIFETIME_MS, Manifest, Motion,
+    ProofError, RequestId, Signed, VERSION, with_encoding,
 };
 
 /// Why a manifest cannot be used.
@@ -51,6 +53,8 @@ struct Beginning {
     flaw: Option<String>,
     /// How much of [`MAX_AMENDED_BYTES`] it and all before it take.
     amended_bytes: usize,
+    /// A shard's word that it has executed it, if one has been seen.
+    proof: Option<Arc<CertifiedBooks>>,
 }
 
 impl Deref for Network {
@@ -101,7 +105,8 @@ impl Network {
         edit: impl FnOnce(&mut Manifest, &mut Bylaws) -> Result<(), String>,
     ) -> Result<Self, String> {
         let before = self.manifest();
-        let (mut manifest, mut bylaws) = (Manifest { charter: None, ..before.clone() }, self.bylaws().clone());
+        let (mut manifest, mut bylaws) =
+            (Manifest { charter: None, ..before.clone() }, self.bylaws().clone());
         let vetted = BTreeSet::from_iter(bylaws.keys(&manifest));
         edit(&mut manifest, &mut bylaws)?;
         if (manifest.plan, manifest.opened_ms, manifest.successor, &manifest.opening)
@@ -146,9 +151,12 @@ impl Network {
         }
         let (next, flaw) = match self.changed(&signed.motion.changes) {
             Ok(next) => (next, None),
-            Err(flaw) => (self.followed_by(|_, _| Ok(())).expect("it has been checked"), Some(flaw)),
+            Err(flaw) => {
+                (self.followed_by(|_, _| Ok(())).expect("it has been checked"), Some(flaw))
+            }
         };
-        let beginning = Beginning { digest: signed.motion.digest(), signed, flaw, amended_bytes };
+        let beginning =
+            Beginning { digest: signed.motion.digest(), signed, flaw, amended_bytes, proof: None };
         Ok(Self { beginning: Some(beginning), ..next })
     }
 
@@ -173,7 +181,28 @@ impl Network {
         }
         proof.check()?;
         proof.certified.verify(&network, proof.certified.header.shard, rng)?;
-        Ok(network)
+        Ok(network.proved_by(proof.clone()))
+    }
+
+    /// The same network, with a verified header of its epoch.
+    #[must_use]
+    pub fn proved_by(&self, proof: CertifiedBooks) -> Self {
+        assert_eq!(proof.roots.rest.amendment, self.amendment_digest(), "it is of another epoch");
+        let proof = Some(Arc::new(proof));
+        Self {
+            beginning: self.beginning.clone().map(|it| Beginning { proof, ..it }),
+            ..self.clone()
+        }
+    }
+
+    /// What brings someone from `epoch` to this one, if it has been [proved](Self::proved_by).
+    pub fn enactment(&self, epoch: u32) -> Option<Enactment> {
+        let proof = self.beginning.as_ref()?.proof.as_deref()?.clone();
+        Some(Enactment { amendments: self.amendments_after(epoch), proof })
+    }
+
+    pub(crate) fn is_proved(&self) -> bool {
+        self.beginning.as_ref().is_none_or(|beginning| beginning.proof.is_some())
     }
 
     /// The amendment that began this epoch.
@@ -224,7 +253,7 @@ impl Network {
     /// The network as it was in `epoch`, unless that is a later one.
     pub fn at(&self, epoch: impl Into<u64>) -> Result<&Self, ProofError> {
         let epoch = epoch.into();
-self.epochs().find(|network| u64::from(network.epoch()) == epoch).ok_or(ProofError::Epoch)
+        self.epochs().find(|network| u64::from(network.epoch()) == epoch).ok_or(ProofError::Epoch)
     }
 
     /// Parses and checks the text of `network.toml`.

@@ -11,7 +11,7 @@
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Domain, Header, Manifest, ManifestError, Network, ShardId};
+use crate::{Digest, Domain, Header, ManifestError, Network, ShardId};
 
 const RESUME: Domain = Domain::new("tallyport resume");
 
@@ -51,8 +51,7 @@ impl Resume {
 impl Network {
     /// The same network, once these shards have resumed.
     pub fn resumed(&self, more: impl IntoIterator<Item = Resume>) -> Result<Self, ManifestError> {
-        let resumes = self.manifest().resumes.iter().cloned().chain(more).collect();
-        Self::new(Manifest { resumes, ..self.manifest().clone() })
+        self.edited(|manifest| manifest.resumes.extend(more))
     }
 
     /// A shard's resumes, oldest first.

@@ -164,8 +164,9 @@ def _check_certificate(proof: Proof, shard: int, network: Network) -> None:
     """All but its signatures, which cost the most and so come last."""
     if proof.certified.shard != shard:
         raise InvalidReceipt("shard", f"shard {shard}'s proof is by shard {proof.certified.shard}")
-    if proof.certified.epoch != 0:
-        raise InvalidReceipt("epoch", f"shard {shard}'s proof is of epoch {proof.certified.epoch}")
+    if proof.certified.zero != 0:
+        raise InvalidReceipt("epoch", f"shard {shard}'s header has a `zero` that is not 0")
+    _check_epoch(proof.certified.epoch, network)
     if proof.signers.bit_count() != QUORUM or proof.signers >> REPLICAS_PER_SHARD:
         raise InvalidReceipt("signers", f"shard {shard}'s signers are not {QUORUM} of its replicas")
 
@@ -173,7 +174,7 @@ def _check_certificate(proof: Proof, shard: int, network: Network) -> None:
 def _check_signatures(proof: Proof, network: Network) -> None:
     header = proof.certified
     vote = struct.pack(
-        "<HQQBQ", header.shard, header.epoch, header.view, _FINALIZE, header.parent_view
+        "<HQQBQ", header.shard, header.zero, header.view, _FINALIZE, header.parent_view
     )
     signing_id = network.signing_id(header.shard, header.view)
     digest = keyed_hash("tallyport vote", signing_id, vote, _digest(header))

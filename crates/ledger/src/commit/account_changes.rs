@@ -71,6 +71,7 @@ impl Execution<'_> {
         account: AccountId,
         change: AccountChange,
     ) -> Result<Started, Refusal> {
+        self.check_membership(account, 0)?;
         let status = self.status_after(account, change)?;
         if status != AccountStatus::Open {
             self.books.standing.withdraw(account);

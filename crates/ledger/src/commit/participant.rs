@@ -52,7 +52,7 @@ impl Execution<'_> {
         }
         let refusal = if self.has_consent(&claim) {
             self.remember(&claim, Seen::Drawn);
-            self.accounts.check(&claim.promise.postings).err()
+            self.check(&claim.promise.postings).err()
         } else {
             no_consent(claim.promise.postings[0].leg)
         };
@@ -67,7 +67,7 @@ impl Execution<'_> {
     pub(super) fn vote(&mut self, home: ShardId, ticket: Ticket, promise: Promise) {
         let refusal = match promise.postings.iter().find(|posting| posting.side == Side::Debit) {
             Some(debit) => no_consent(debit.leg),
-            None => self.accounts.check(&promise.postings).err(),
+            None => self.check(&promise.postings).err(),
         };
         if refusal.is_none() {
             self.books.promises.insert((home, ticket), promise);

@@ -39,6 +39,8 @@ impl Books {
     /// A pledge takes room in the stream to its home, as a prepare would. None is given once half of
     /// that room is taken, or once home has begun to fall silent. An idle stream has no silence, so
     /// home must also have a fresh lease.
+    ///
+    /// Every cooperative in it must be known here. Home may have admitted one, whose legs the pledge would lack.
     pub fn wants_preview(
         &self,
         network: &Network,
@@ -46,8 +48,10 @@ impl Books {
         date_ms: u64,
         admission: impl Fn(Seen) -> Admission,
     ) -> bool {
+        let mut legs = claim.signed.request.transfer().into_iter().flat_map(|it| it.legs());
         !self.streams[claim.home.index()].may_be_crowded(network.rules())
             && self.was_up(claim.home)
+            && legs.all(|leg| network.shard_of(leg.account.cooperative).is_some())
             && !claim.signed.request.has_expired(date_ms)
             && admission(Seen::Previewed) == Admission::Fresh
             && admission(Seen::Drawn) == Admission::Fresh
@@ -68,7 +72,7 @@ impl Execution<'_> {
         }
         self.remember(&claim, Seen::Previewed);
         let Claim { home, promise, .. } = claim;
-        if self.accounts.check(&promise.postings).is_ok() {
+        if self.check(&promise.postings).is_ok() {
             self.use_lease(home);
             self.accounts.hold(&promise.postings);
             self.books.streams[home.index()].reserve(promise.weight());

@@ -16,12 +16,13 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tallyport_protocol::Network;
 
 use super::{
     Endpoint,
     connection::Connection,
     grants::{self, Grantor, Grantors},
-    inbox::{Allowance, Inbox},
+    inbox::Allowance,
     limits::{Limits, MAX_CLIENT_BACKLOG_BYTES, MAX_CLIENTS, MAX_CLIENTS_PER_GRANTOR, footprint},
     outbox::Outbox,
 };
@@ -41,6 +42,7 @@ struct Seats {
     next_id: u64,
     /// Each with its client's sponsor.
     outboxes: BTreeMap<ClientId, (Grantor, Arc<Outbox>)>,
+    grantors: BTreeMap<ClientId, Grantors>,
     taken: BTreeMap<Grantor, usize>,
     /// They outlive their clients, who could otherwise earn one after another by reconnecting.
     allowances: BTreeMap<Grantor, Allowance>,
@@ -117,26 +119,38 @@ impl Clients {
         }
     }
 
+    /// Hangs up on each client that a replaced key has vouched for.
+    pub fn unseat_replaced(&self, network: &Network) {
+        let seats = self.0.lock();
+        for (id, (_, outbox)) in &seats.outboxes {
+            if has_replaced_key(&seats.grantors[id], network) {
+                outbox.hang_up();
+            }
+        }
+    }
+
     fn seat(
         &self,
         grantors: &Grantors,
-        inbox: &Inbox,
+        Endpoint { identity, inbox, .. }: &Endpoint,
     ) -> Option<(ClientId, Arc<Outbox>, Allowance)> {
-        let (mut seats, &sponsor) = (self.0.lock(), grantors.last()?);
+        let (mut seats, &sponsor) = (self.0.lock(), grantors.keys().next_back()?);
         let is_full = |grantor| seats.taken.get(grantor) == Some(&MAX_CLIENTS_PER_GRANTOR);
-        if grantors.iter().any(is_full) {
+        // A key may have been replaced while its grant was being checked.
+        if grantors.keys().any(is_full) || has_replaced_key(grantors, &identity.network) {
             return None;
         }
         if seats.outboxes.len() == MAX_CLIENTS {
             seats.evict_for(sponsor)?;
         }
-        for &grantor in grantors {
+        for &grantor in grantors.keys() {
             *seats.taken.entry(grantor).or_default() += 1;
         }
         let outbox = Arc::new(Outbox::new(Limits::TO_CLIENT, seats.setbacks.clone()));
         let id = ClientId(seats.next_id);
         seats.next_id += 1;
         seats.outboxes.insert(id, (sponsor, outbox.clone()));
+        seats.grantors.insert(id, grantors.clone());
         let allowance = seats.allowances.entry(sponsor).or_insert_with(|| inbox.allowance());
         Some((id, outbox, allowance.clone()))
     }
@@ -144,15 +158,20 @@ impl Clients {
     fn unseat(&self, id: ClientId, grantors: &Grantors) {
         let mut seats = self.0.lock();
         seats.outboxes.remove(&id);
-        for &grantor in grantors {
+        seats.grantors.remove(&id);
+        for &grantor in grantors.keys() {
             seats.taken.entry(grantor).and_modify(|taken| *taken -= 1);
         }
     }
 }
 
+fn has_replaced_key(grantors: &Grantors, network: &Network) -> bool {
+    grantors.iter().any(|(grantor, key)| grantor.listed_key(network) != Some(key))
+}
+
 /// Serves a client that has proved its rights, from `Joined` to `Left`.
 pub async fn serve(endpoint: Arc<Endpoint>, connection: Box<Connection>, grantors: Grantors) {
-    let Some((id, outbox, allowance)) = endpoint.clients.seat(&grantors, &endpoint.inbox) else {
+    let Some((id, outbox, allowance)) = endpoint.clients.seat(&grantors, &endpoint) else {
         tracing::debug!("turned a client away: it has its share of the connections");
         return endpoint.inbox.setbacks.refused("client_without_seat", 1);
     };

@@ -218,6 +218,12 @@ impl Links for TcpLinks {
         self.endpoint.coalescer.set(duration);
     }
 
+    fn follow(&self, network: &Arc<Network>) {
+        let known = &self.endpoint.identity.network;
+        known.adopt(network);
+        self.endpoint.clients.unseat_replaced(known);
+    }
+
     fn setbacks(&self) -> Setbacks {
         self.endpoint.inbox.setbacks.clone()
     }

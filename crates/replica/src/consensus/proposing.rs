@@ -100,7 +100,7 @@ impl Consensus {
             (None, built) => self.ahead = (view, built),
             (Some(reply), Some(Built { block, weight, draft, unsent, kept })) => {
                 let (requests, room) = (block.inputs.requests.len(), cx.pacemaker.room());
-                tracing::debug!(view, beat_ms = block.header.beat_ms, weight, requests, room, spare = block.header.grant.spare_percent, pace = ?cx.pacemaker.pace(), "proposing");
+                tracing::debug!(view, beat_ms = block.header.beat_ms, weight, requests, room, spare = block.header.grant().spare_percent, pace = ?cx.pacemaker.pace(), "proposing");
                 let header = PeerMessage::Proposal(Box::new(block.header.clone()));
                 self.resending.keep(kept.map(|plan| (plan, block.header.clone())));
                 match unsent.map(PeerMessage::Plan) {
@@ -169,7 +169,9 @@ impl Consensus {
             cx.post.to_shard(&PeerMessage::Plan(plan.clone()));
             yield_now().await;
         }
-        let Host { network, me, clock, tag_keys, .. } = cx.host;
+        let Host { me, clock, tag_keys, .. } = cx.host;
+        let network =
+            &cx.chain.on_speculative_branch(plan.parent, |it| it.next_network().clone())?;
         let takes_tags = self.trust.takes_tags(clock.elapsed());
         let keys = takes_tags.then_some(tag_keys);
         let inputs = plan.inputs.verify_as_leader(network, me.shard, &plan.proofs, keys, cx.rng);

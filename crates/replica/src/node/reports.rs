@@ -11,6 +11,7 @@ impl Node {
         let (tip, clock) = (self.chain.certified(), &self.host.clock);
         Box::new(Status {
             streams: Vec::from_iter(self.chain.ledger().stream_heads().filter(|_| tip.is_some())),
+            books: self.chain.certified_books().map(|it| it.roots).unwrap_or_default(),
             tip,
             view: self.consensus.progress().view,
             voting: self.takes_part(),

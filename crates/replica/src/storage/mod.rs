@@ -91,8 +91,16 @@ impl Storage {
         let (history, wants) =
             recovery::open_history(&archive, *me, limits, &disk, clock, rng).await?;
         let sought = mark.as_ref().map(|mark| mark.log.clone());
-        let replayed =
-            recovery::replay(network, *me, opening, limits, (&disk, sought), &history, rng).await?;
+        let replayed = recovery::replay(
+            network.latest(),
+            *me,
+            opening,
+            limits,
+            (&disk, sought),
+            &history,
+            rng,
+        )
+        .await?;
         let mark = mark.filter(|_| replayed.has_found());
         if !is_named {
             identity.claim(&disk, &history).await?;
@@ -101,7 +109,7 @@ impl Storage {
             recovery::mark_format(&disk).await?;
         }
         let Recovered { chain, log, writer, sections, checkpoint, amnesia, is_snapshot_unread } =
-            recovery::recover(replayed, network, limits, &disk, &history).await?;
+            recovery::recover(replayed, limits, &disk, &history).await?;
         let mark = mark.filter(|mark| !amnesia && mark.is_reached_by(&chain));
         let marker = Marker::new(marker, clock.clone(), log.clone());
         let journal = Journal::new(log.clone(), marker.clone(), sections);

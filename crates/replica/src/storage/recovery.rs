@@ -163,7 +163,6 @@ pub(crate) async fn open_history(
 /// Makes a log that has been replayed ready for more, or else begins a new one.
 pub(crate) async fn recover(
     Replayed { mut chain, mut sections, mut checkpoint, rest, is_snapshot_unread }: Replayed,
-    network: &Arc<Network>,
     limits: &Limits,
     disk: &Arc<dyn Disk>,
     history: &History,
@@ -187,8 +186,7 @@ pub(crate) async fn recover(
             // What could be replayed is about to be in no log.
             history.flush().await?;
             (amnesia, checkpoint, sections) = (true, None, Sections::new());
-            chain =
-                Chain::new(network.clone(), chain.ledger().clone(), chain.certificate().cloned());
+            chain = Chain::new(chain.ledger().clone(), chain.certificate().cloned());
             Log::create(disk.clone(), log_config(limits)).await?
         }
     };
@@ -242,10 +240,10 @@ pub(crate) async fn replay(
         tracing::warn!("the snapshot is damaged; the state will be fetched from peers");
     }
     let mut chain = match saved.flatten() {
-        Some((ledger, certificate)) => Chain::new(network.clone(), ledger, Some(certificate)),
+        Some((ledger, certificate)) => Chain::new(ledger, Some(certificate)),
         None => {
             let ledger = Ledger::genesis(network.clone(), me.shard, opening.as_ref())?;
-            Chain::new(network.clone(), ledger, None)
+            Chain::new(ledger, None)
         }
     };
 
@@ -278,6 +276,7 @@ pub(crate) async fn replay(
             }
         }
     }
+    chain.share_epoch(history.archive().live_network());
     Ok(Replayed { chain, sections, checkpoint, rest, is_snapshot_unread })
 }
 
@@ -301,7 +300,7 @@ pub(crate) fn load_snapshot(
     rng: &mut impl CryptoRng,
 ) -> Option<(Ledger, Certificate)> {
     let certified: Certified = decode_first(&mut bytes).ok()?;
-    certified.verify(network, shard, rng).ok()?;
+    certified.verify_in_term(network, shard, rng).ok()?;
     let ledger = Ledger::restore_within(network.clone(), certified.header, bytes, room_bytes);
     Some((ledger.ok()?, certified.certificate))
 }

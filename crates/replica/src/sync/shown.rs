@@ -45,8 +45,7 @@ pub(crate) enum Showing {
 /// Whether a header is of the shard as it is now. One from before a resume may still verify, and be of
 /// a branch that the resume has given up.
 pub(crate) fn is_current(Host { network, me, .. }: &Host, header: &Header) -> bool {
-    (header.shard, header.epoch) == (me.shard, network.epoch())
-        && network.resumes(me.shard).all(|resume| resume.view < header.view)
+    header.shard == me.shard && network.resumes(me.shard).all(|resume| resume.view < header.view)
 }
 
 impl Synchronizer {
@@ -68,7 +67,7 @@ impl Synchronizer {
             return Showing::Known;
         }
         host.clock.worked(0, QUORUM);
-        if certified.verify(&host.network, host.me.shard, rng).is_err() {
+        if certified.verify_in_term(&host.network, host.me.shard, rng).is_err() {
             return Showing::Void;
         } else if is_rival {
             return Showing::Rival(certified);

@@ -142,7 +142,7 @@ impl World {
         let ahead_ms = branch.header().ahead_of_ms(self.now_ms);
         let inputs =
             Inputs { deliveries, requests: requests.to_vec(), ahead_ms, ..Inputs::default() };
-        let verified = inputs.verify(&self.network, shard, &proofs, &mut rng())?;
+        let verified = inputs.verify(branch.next_network(), shard, &proofs, &mut rng())?;
         Ok(branch.execute(branch.header().view + 1, self.now_ms, verified))
     }
 

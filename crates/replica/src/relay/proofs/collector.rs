@@ -19,8 +19,8 @@ use std::{
 use rand::CryptoRng;
 use tallyport_net::{ClientId, Setbacks};
 use tallyport_protocol::{
-    CooperativeId, Decision, DecisionProof, Finality, Network, ProofError, ReplicaId, Request,
-    RequestKey, ShardId,
+    CooperativeId, Decision, DecisionProof, Finality, LiveNetwork, Network, ProofError, ReplicaId,
+    Request, RequestKey, ShardId,
     allowance::PROMISE,
     wire::{MAX_ITEMS, WARY_FOR},
 };
@@ -52,7 +52,7 @@ pub(crate) enum Effect {
 }
 
 pub(crate) struct Collector {
-    network: Arc<Network>,
+    network: LiveNetwork,
     home: ShardId,
     setbacks: Setbacks,
     /// By shard.
@@ -86,7 +86,7 @@ struct Early {
 }
 
 impl Collector {
-    pub fn new(network: &Arc<Network>, me: ReplicaId, setbacks: Setbacks) -> Self {
+    pub fn new(network: &LiveNetwork, me: ReplicaId, setbacks: Setbacks) -> Self {
         Self {
             network: network.clone(),
             home: me.shard,

@@ -94,6 +94,7 @@ impl Installer {
         }
         let chain = backup.replay(network, rng, |block| recovery::record(&history, block));
         let chain = chain.ok_or(Error::ForeignData)?;
+        chain.share_epoch(archive.live_network());
         history.follow(chain.ledger().catalog());
         let at_risk = own.tip().decided..own.logged_decisions().min(base.decided);
         if !at_risk.is_empty() && !history.take_custody(chain.ledger().catalog(), at_risk).await {

@@ -53,6 +53,8 @@ pub struct Findings {
     pub rebuilt: Option<Rebuilt>,
     /// The latest block that they prove to be final. It is beyond that state if they have a gap.
     pub latest: Option<Header>,
+    /// The latest epoch that their lists of amendments prove.
+    pub epoch: u32,
     /// The names of the objects that prove nothing.
     pub spoiled: Vec<String>,
 }
@@ -62,6 +64,7 @@ impl Findings {
     pub async fn of(archives: &[Archive], rng: &mut impl CryptoRng) -> Result<Self, StoreFailure> {
         let (mut findings, mut objects) = (Self::default(), BTreeSet::new());
         for (place, archive) in archives.iter().enumerate() {
+            findings.epoch = findings.epoch.max(archive.follow(rng).await?);
             // The head comes first, so that all which it speaks of is listed.
             if let Some(bytes) = Object::Head.get(archive).await? {
                 let head = Head::load(&bytes, archive, rng).map(|head| head.latest.header);
@@ -100,9 +103,10 @@ impl Findings {
             let (ledger, certificate) = state.expect("it was loaded before");
             let begun = ledger.catalog().summaries().rfind(|it| !it.decisions.is_empty());
             let first_segment = begun.map_or(0, |summary| summary.segments.end);
-            let mut chain = Chain::new(network.clone(), ledger, Some(certificate));
+            let mut chain = Chain::new(ledger, Some(certificate));
             let mut useful = Vec::from_iter(shipments.values().cloned());
             useful.retain(|bytes| advance(&mut chain, network, bytes, rng, drop));
+            chain.share_epoch(archive.live_network());
             let backup = Backup { shard, snapshot: snapshot.into(), shipments: useful };
             let ledger = chain.ledger().clone();
             findings.rebuilt = Some(Rebuilt { ledger, backup, first_segment });
@@ -148,7 +152,7 @@ impl Backup {
     /// The block of its snapshot. It has the history only of those that follow.
     pub(crate) fn base(&self, network: &Network, rng: &mut impl CryptoRng) -> Option<Certified> {
         let certified: Certified = decode_first(&mut &self.snapshot[..]).ok()?;
-        certified.verify(network, self.shard, rng).ok()?;
+        certified.verify_in_term(network, self.shard, rng).ok()?;
         Some(certified)
     }
 
@@ -160,7 +164,7 @@ impl Backup {
         mut on_final: impl FnMut(Finalized),
     ) -> Option<Chain> {
         let (ledger, certificate) = load_state(network, self.shard, &self.snapshot, rng)?;
-        let mut chain = Chain::new(network.clone(), ledger, Some(certificate));
+        let mut chain = Chain::new(ledger, Some(certificate));
         let mut shipments = self.shipments.iter();
         let is_whole = shipments.all(|it| advance(&mut chain, network, it, rng, &mut on_final));
         is_whole.then_some(chain)
@@ -227,7 +231,7 @@ fn unpack(
         last.is_none_or(|(digest, _)| digest == header.parent).then_some(())?;
         last = Some((header.digest(), certificate.is_some()));
         if let Some(certificate) = certificate {
-            Certified { header, certificate }.verify(network, shard, rng).ok()?;
+            Certified { header, certificate }.verify_in_term(network, shard, rng).ok()?;
         }
     }
     let (_, is_final) = last?;

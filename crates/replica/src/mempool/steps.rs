@@ -1,0 +1,73 @@
+//! The council's motions that wait for a block.
+//!
+//! An amendment that any shard has executed comes first, and needs no submission here. Otherwise a
+//! leader takes what has been submitted: a fence, or an amendment that no fence bars.
+
+use std::sync::Arc;
+
+use rand::CryptoRng;
+use tallyport_ledger::Branch;
+use tallyport_protocol::{Amendment, Fence, LiveNetwork, Motion, Signed, Step};
+
+pub(crate) struct Steps {
+    known: LiveNetwork,
+    /// The latest of those submitted, by number and then by round. Their signatures are true and enough.
+    amendment: Option<Arc<Signed<Amendment>>>,
+    fence: Option<Signed<Fence>>,
+}
+
+fn rank(fence: Fence) -> (u32, u32) {
+    (fence.number, fence.round)
+}
+
+impl Steps {
+    pub fn new(known: LiveNetwork) -> Self {
+        Self { known, amendment: None, fence: None }
+    }
+
+    /// Keeps a submitted step if it is new and true, and returns whether it did.
+    pub fn take(&mut self, step: &Step, rng: &mut impl CryptoRng) -> bool {
+        let (offered, held) = match step {
+            Step::Fence(signed) => (signed.motion, self.fence.as_ref().map(|it| it.motion)),
+            Step::Amendment { signed, .. } => {
+                (signed.motion.fence(), self.amendment.as_ref().map(|it| it.motion.fence()))
+            }
+        };
+        if Some(rank(offered)) <= held.map(rank) || step.check(&self.known, rng).is_err() {
+            return false;
+        }
+        match step {
+            Step::Fence(signed) => self.fence = Some(signed.clone()),
+            Step::Amendment { signed, .. } => self.amendment = Some(signed.clone()),
+        }
+        true
+    }
+
+    /// The step for a child of `parent`.
+    pub fn next(&self, parent: Branch<'_>) -> Option<Step> {
+        let (network, fence) = (parent.next_network(), parent.fence());
+        if let Ok(next) = self.known.at(network.epoch() + 1) {
+            let signed =
+                next.amendment().filter(|it| it.motion.check_turn(network).is_ok())?.clone();
+            let mut executed_by = None;
+            if signed.motion.is_barred_by(fence) {
+                executed_by = Some(self.known.enactment(next.epoch())?.into());
+            }
+            return Some(Step::Amendment { signed, executed_by });
+        }
+        let is_news = |it: &&Signed<Fence>| {
+            it.motion.check_turn(network).is_ok() && Some(rank(it.motion)) > fence.map(rank)
+        };
+        if let Some(signed) = self.fence.as_ref().filter(is_news) {
+            return Some(Step::Fence(signed.clone()));
+        }
+        let signed = self.amendment.clone()?;
+        (signed.motion.check_turn(network).is_ok() && !signed.motion.is_barred_by(fence))
+            .then_some(Step::Amendment { signed, executed_by: None })
+    }
+
+    /// Whether a child of `parent` would have a step, or be the first block of an epoch.
+    pub fn has_work(&self, parent: Branch<'_>) -> bool {
+        parent.next_network().epoch() > parent.header().epoch() || self.next(parent).is_some()
+    }
+}
