@@ -52,6 +52,14 @@ def test_a_manifest_has_its_stated_id_or_is_refused(case: Case) -> None:
         assert Network.from_toml(case["toml"]).id == case["network_id"]
 
 
+@each([case for case in VECTORS["manifests"] if "epoch" in case])
+def test_amendments_lead_to_the_stated_directory(case: Case) -> None:
+    network = Network.from_toml(case["toml"].split("[[amendments]]")[0])
+    network.follow(case["toml"])
+    for it in (network, Network.from_toml(case["toml"])):
+        assert (it.epoch, list(it.cooperative_shards)) == (case["epoch"], case["shards"])
+
+
 def respelled(old: str, new: str) -> str:
     assert old in MANIFESTS["plain"]
     return MANIFESTS["plain"].replace(old, new, 1)

@@ -371,7 +371,7 @@ impl SignedRequest {
         if let (Some(keys), Some(tags), [_]) = (keys, &self.tags, &self.signatures[..])
             && self.request.payers(network).all(|payer| payer == submitter)
             && let Some(entry) = network.cooperative(submitter)
-            && keys.is_by_cooperative(submitter, &entry.key, &digest, tags)
+            && keys.is_by_cooperative(submitter, entry, &digest, tags)
         {
             return Ok(home);
         }

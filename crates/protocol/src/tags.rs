@@ -18,8 +18,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use siphasher::sip::SipHasher24;
 
 use crate::{
-    CooperativeId, Digest, Directory, Domain, Network, PublicKey, REPLICAS, ReplicaId, SecretKey,
-    ShardId,
+    Cooperative, CooperativeId, Digest, Directory, Domain, Network, PublicKey, REPLICAS, ReplicaId,
+    SecretKey, ShardId,
 };
 
 const TAG_KEY: Domain = Domain::new("tallyport tag key");
@@ -127,14 +127,18 @@ impl TagKeys {
         self.accepts(key, digest, tags)
     }
 
-    /// Whether this replica's tag shows that `sender`, whose key is now `public`, said `digest`.
+    /// Whether this replica's tag shows that `sender`, which is on its shard and now has this `entry`, said `digest`.
     pub fn is_by_cooperative(
         &self,
         sender: CooperativeId,
-        public: &PublicKey,
+        entry: &Cooperative,
         digest: &Digest,
         tags: &Tags,
     ) -> bool {
+        let Cooperative { shard, key: public } = entry;
+        if *shard != self.me.shard {
+            return false;
+        }
         let agree = || {
             Some(TagKey::new(&self.network, self.key.agree(public)?, public, &self.key.public()))
         };

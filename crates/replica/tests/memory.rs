@@ -82,8 +82,15 @@ fn busy_shard() -> (Arc<Network>, Arc<Block>, Ledger) {
     let request = Request::new(CooperativeId(0), id, 60_000, Action::Transfer(transfer));
     let requests = vec![request.sign(&network, |_| Some(&keys.cooperatives[0])).unwrap()];
     let batches = vec![Arc::new(Batch::default())];
-    let delivery =
-        Delivery { source: ShardId(1), first: 0, batches, acknowledged: 0, sent: 1, view: 0 };
+    let delivery = Delivery {
+        epoch: 0,
+        source: ShardId(1),
+        first: 0,
+        batches,
+        acknowledged: 0,
+        sent: 1,
+        view: 0,
+    };
     let inputs = Inputs { deliveries: vec![delivery], requests, ..Inputs::default() };
     let mut ledger = Ledger::genesis(network.clone(), ShardId(0), None).unwrap();
     ledger.finalize(ledger.settled().execute(1, 1_000, Verified::vouched_by_quorum(&inputs)));

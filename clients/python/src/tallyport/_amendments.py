@@ -222,14 +222,26 @@ class _ReplaceLimits(Table):
         return uint(32, self.cooperative) + self.limits.encode()
 
     def apply(self, to: Directory) -> Directory:
-        return to.with_member(self.cooperative, to.member(self.cooperative).with_limits(self.limits))
+        return to.with_member(
+            self.cooperative, to.member(self.cooperative).with_limits(self.limits)
+        )
 
 
 _Change = Annotated[
     _NameCouncil | _NameKey | _NameCurrency | _Admit | _Suspension | _ReplaceKeys | _ReplaceLimits,
     Field(discriminator="kind"),
 ]
-_TAGS = {"council": 0, "auditor": 1, "agent": 2, "currency": 3, "admit": 7, "suspend": 8, "reinstate": 9, "keys": 10, "limits": 11}
+_TAGS = {
+    "council": 0,
+    "auditor": 1,
+    "agent": 2,
+    "currency": 3,
+    "admit": 7,
+    "suspend": 8,
+    "reinstate": 9,
+    "keys": 10,
+    "limits": 11,
+}
 
 
 class _Motion(Table):

@@ -217,7 +217,9 @@ def _header(cursor: _Cursor) -> Header:
     # Format 1 has a percentage there, and then other figures.
     epoch = epoch if stamp >= 128 else 0
     parent, _inputs, _accounts, _books, decisions, _streams = (cursor.digest() for _ in range(6))
-    return Header(shard, zero, epoch, height, view, parent_view, parent, decisions, cursor.since(start))
+    return Header(
+        shard, zero, epoch, height, view, parent_view, parent, decisions, cursor.since(start)
+    )
 
 
 def _decision(cursor: _Cursor) -> Decision:

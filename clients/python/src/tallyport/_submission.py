@@ -8,9 +8,8 @@ raised needs the receipt of another body under its id. Whatever else goes wrong 
 its key.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from collections.abc import Callable
 from typing import Any, TypeVar
 from uuid import UUID
 
@@ -132,7 +131,7 @@ class Submission:
         if request.reason == "too_late":
             path = f"/v1/receipts/{_submitter(self.action)}.{request.id}"
             file = call(self.http, self.patience, "GET", path).content
-            absence = verify_absence(file, self.network)
+            absence = verify_following(verify_absence, file, self.http, self.network, self.patience)
             if (absence.submitter, absence.id) != (_submitter(self.action), request.id):
                 return Unknown(request.id, "the gateway gave the certificate of another request")
             return Aborted(request.id, "too_late", None, None, absence)
@@ -145,13 +144,17 @@ class Submission:
 
 
 def verify_following(
-    verify: Callable[[bytes, Network], Proved], file: bytes, http: httpx.Client, network: Network, patience: Patience
+    verify: Callable[[bytes, Network], Proved],
+    file: bytes,
+    http: httpx.Client,
+    network: Network,
+    patience: Patience,
 ) -> Proved:
-    """Verifies a file, with the gateway's amendments if it is of a later epoch than `network`."""
+    """Verifies a file, with the gateway's amendments if `network` lacks its epoch or submitter."""
     try:
         return verify(file, network)
     except InvalidReceipt as invalid:
-        if invalid.step != "epoch":
+        if invalid.step not in ("epoch", "request"):
             raise
         answer = call(http, patience, "GET", "/v1/network").content
         try:

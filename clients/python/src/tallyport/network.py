@@ -91,8 +91,11 @@ class Network:
         return signing_id
 
     def shard_of(self, cooperative: int, epoch: int = -1) -> int | None:
-        """Where a cooperative's accounts are in an epoch, or the last, if there is such a cooperative."""
-        members, cooperative = self._epochs[epoch].members, _arguments.integer("cooperative", cooperative)
+        """Where a cooperative's accounts are in an epoch, or in the last, if it is listed."""
+        members, cooperative = (
+            self._epochs[epoch].members,
+            _arguments.integer("cooperative", cooperative),
+        )
         return members[cooperative].shard if 0 <= cooperative < len(members) else None
 
 
@@ -174,9 +177,9 @@ class _Manifest(Table):
     rules: _Rules
     cooperatives: list[_Cooperative] = Field(min_length=1)
     replicas: list[_Replica]
-    resumes: list[_Resume] = []
+    resumes: list[_Resume] = Field(default_factory=list)
     charter: Charter | None = None
-    amendments: list[Amendment] = []
+    amendments: list[Amendment] = Field(default_factory=list)
 
     def genesis(self) -> bytes:
         return (

@@ -209,7 +209,8 @@ impl History {
         self.0.holdings.lock()
     }
 
-    fn archive(&self) -> &Archive {
+    /// The shard's part of the store.
+    pub fn archive(&self) -> &Archive {
         &self.0.setup.archive
     }
 

@@ -30,6 +30,11 @@ impl Parties {
         TagKeys::new(self.0.clone(), id, key.clone())
     }
 
+    fn is_by(&self, keys: &TagKeys, sender: u32, tags: &Tags) -> bool {
+        let id = CooperativeId(sender);
+        self.0.cooperative(id).is_some_and(|entry| keys.is_by_cooperative(id, entry, &SAID, tags))
+    }
+
     fn replicas(&self) -> impl Iterator<Item = ReplicaId> {
         self.0.shards().flat_map(|shard| shard.replicas())
     }
@@ -57,9 +62,20 @@ fn a_cooperatives_tags_count_only_as_its_own_and_only_at_its_home() {
         let keys = parties.keys(receiver);
         for sender in [0, 1, 2, 3, 4, u32::MAX] {
             let is_true = sender == 0 && receiver.shard == A.shard;
-            assert_eq!(keys.is_by_cooperative(CooperativeId(sender), &SAID, &tags), is_true);
+            assert_eq!(parties.is_by(&keys, sender, &tags), is_true);
         }
     }
+}
+
+#[test]
+fn a_replaced_keys_tags_stop_counting_and_the_new_ones_begin() {
+    let before = Parties::new(|_| ());
+    let after = Parties::new(|manifest| manifest.cooperatives.swap(0, 2));
+    let [old, new] =
+        [0, 2].map(|it| Tagger::new(&before.0, &before.1.cooperatives[it], A.shard).tag(&SAID));
+    let keys = before.keys(A);
+    assert!(before.is_by(&keys, 0, &old) && !before.is_by(&keys, 0, &new));
+    assert!(after.is_by(&keys, 0, &new) && !after.is_by(&keys, 0, &old));
 }
 
 #[test]
@@ -129,6 +145,6 @@ fn listing_the_negative_of_a_key_does_not_make_its_tags_ones_own() {
         manifest.cooperatives[2].key.0[31] ^= 0x80;
     });
     let tags = Tagger::new(&parties.0, &parties.1.cooperatives[0], A.shard).tag(&SAID);
-    assert!(parties.keys(A).is_by_cooperative(CooperativeId(0), &SAID, &tags));
-    assert!(!parties.keys(A).is_by_cooperative(CooperativeId(2), &SAID, &tags));
+    assert!(parties.is_by(&parties.keys(A), 0, &tags));
+    assert!(!parties.is_by(&parties.keys(A), 2, &tags));
 }

@@ -67,7 +67,7 @@ impl Chain {
     /// resume it counts only once the final state has a later proof.
     pub fn logged_view_of(&self, shard: ShardId) -> u64 {
         let seen_view = self.ledger.settled().seen_view(shard);
-        if self.network.resumes(shard).any(|resume| resume.view >= seen_view) {
+        if self.ledger.network().resumes(shard).any(|resume| resume.view >= seen_view) {
             return 0;
         }
         let logged = self.candidates.values().filter(|candidate| candidate.logged.is_some());
@@ -77,7 +77,7 @@ impl Chain {
 
     /// By shard, the furthest that the tip goes, or any block that was executed on a quorum's word.
     pub fn reach(&self) -> Vec<Reach> {
-        let mut reach = vec![Reach::default(); self.network.shards().len()];
+        let mut reach = vec![Reach::default(); self.ledger.network().shards().len()];
         raise(&mut reach, self.tip().view, self.ledger.stream_heads());
         let vouched = self.candidates.values().filter(|candidate| candidate.is_vouched);
         for draft in vouched.filter_map(|candidate| candidate.draft.as_ref()) {

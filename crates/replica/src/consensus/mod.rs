@@ -138,7 +138,7 @@ impl Consensus {
 
     fn start_engine(&mut self, cx: &mut Context<'_>) -> BoxFuture<'static, ()> {
         let setup = engine::Setup {
-            network: cx.host.network.clone(),
+            network: cx.host.network.latest().clone(),
             me: cx.host.me,
             signer: self.signer.clone(),
             clock: cx.host.clock.clone(),

@@ -7,7 +7,7 @@
 //! and then, when one starts, and when a slice is of an unknown epoch. Whoever is ahead sends what the
 //! other lacks. A network that has never been amended sends none of this.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use rand::RngExt;
 use tallyport_protocol::{AmendmentError, Enactment, ReplicaId, Step};

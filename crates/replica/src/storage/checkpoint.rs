@@ -96,7 +96,7 @@ impl Storage {
         let is_ahead = |it: Certified| it.header.height > chain.tip().height;
         if decode_first(&mut &*bytes).is_ok_and(is_ahead)
             && let Some((ledger, certificate)) =
-                load_snapshot(&host.network, host.me.shard, bytes, OWN_ROOM_BYTES, rng)
+                load_snapshot(host.network.latest(), host.me.shard, bytes, OWN_ROOM_BYTES, rng)
         {
             tracing::info!(height = ledger.header().height, "the snapshot can be read again");
             chain.install(ledger, certificate);

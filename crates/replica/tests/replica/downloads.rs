@@ -108,8 +108,15 @@ async fn a_true_snapshot_that_outgrows_the_usual_room_is_installed_in_a_later_ro
         reference: String::new(),
     });
     let batches = vec![Arc::new(Batch { messages: prepares.collect(), paid: 0 })];
-    let delivery =
-        Delivery { source: ShardId(1), first: 0, batches, acknowledged: 0, sent: 1, view: 0 };
+    let delivery = Delivery {
+        epoch: 0,
+        source: ShardId(1),
+        first: 0,
+        batches,
+        acknowledged: 0,
+        sent: 1,
+        view: 0,
+    };
     let (inputs, mut ledger) =
         (Inputs { deliveries: vec![delivery], ..Inputs::default() }, stage.genesis());
     ledger.finalize(ledger.settled().execute(1, START_MS, Verified::vouched_by_quorum(&inputs)));

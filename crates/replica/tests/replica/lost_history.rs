@@ -23,8 +23,15 @@ fn committed_elsewhere(key: RequestKey) -> Inputs {
     let prepare = Message::Prepare { ticket, key, request, shards: 2, postings, reference };
     let batches =
         vec![Arc::new(Batch { messages: vec![prepare, Message::Commit(ticket)], paid: 1 })];
-    let delivery =
-        Delivery { source: ShardId(1), first: 0, batches, acknowledged: 0, sent: 1, view: 0 };
+    let delivery = Delivery {
+        epoch: 0,
+        source: ShardId(1),
+        first: 0,
+        batches,
+        acknowledged: 0,
+        sent: 1,
+        view: 0,
+    };
     Inputs { deliveries: vec![delivery], ..Inputs::default() }
 }
 

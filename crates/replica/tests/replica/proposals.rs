@@ -22,8 +22,15 @@ fn propose(stage: &Stage, leader: u8, turn: usize, messages: usize) -> Digest {
 fn propose_in(stage: &Stage, view: u64, messages: usize) -> Digest {
     let batches =
         vec![Arc::new(Batch { messages: vec![Message::Abort(Ticket(1)); messages], paid: 0 })];
-    let delivery =
-        Delivery { source: ShardId(1), first: 0, batches, acknowledged: 0, sent: 1, view: 0 };
+    let delivery = Delivery {
+        epoch: 0,
+        source: ShardId(1),
+        first: 0,
+        batches,
+        acknowledged: 0,
+        sent: 1,
+        view: 0,
+    };
     let inputs = Inputs { deliveries: vec![delivery], ..Inputs::default() };
     let genesis = stage.genesis().header().clone();
     let header = Header { height: view, view, inputs: inputs.digest(), ..genesis };

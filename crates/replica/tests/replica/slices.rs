@@ -18,8 +18,15 @@ const SOURCE: ShardId = ShardId(1);
 fn slice(stage: &Stage) -> PeerMessage {
     // An answer to a pledge is the least that makes a shard send anything.
     let batches = vec![Arc::new(Batch { messages: vec![Message::Pledge(Digest::ZERO)], paid: 0 })];
-    let deliveries =
-        vec![Delivery { source: ME.shard, first: 0, batches, acknowledged: 0, sent: 1, view: 0 }];
+    let deliveries = vec![Delivery {
+        epoch: 0,
+        source: ME.shard,
+        first: 0,
+        batches,
+        acknowledged: 0,
+        sent: 1,
+        view: 0,
+    }];
     let inputs = Inputs { deliveries, ..Inputs::default() };
     let mut ledger = Ledger::genesis(stage.network.clone(), SOURCE, None).unwrap();
     ledger.finalize(ledger.settled().execute(1, 1, Verified::vouched_by_quorum(&inputs)));

@@ -278,8 +278,15 @@ async fn a_shard_with_nothing_to_send_acknowledges_unasked_and_with_a_quorums_ta
     // The release of a pledge that was never given calls for no answer.
     let batch = Batch { messages: vec![Message::Pledge(Digest::ZERO)], paid: 0 };
     let batches = vec![Arc::new(batch)];
-    let deliveries =
-        vec![Delivery { source: SHARD, first: 0, batches, acknowledged: 0, sent: 1, view: 0 }];
+    let deliveries = vec![Delivery {
+        epoch: 0,
+        source: SHARD,
+        first: 0,
+        batches,
+        acknowledged: 0,
+        sent: 1,
+        view: 0,
+    }];
     other.finalize(1, wires.true_date_ms(), &Inputs { deliveries, ..Inputs::default() });
     sleep(Duration::from_secs(1)).await;
     other.send_slice(2, 0..1);

@@ -14,8 +14,15 @@ const PAYER: ShardId = ShardId(1);
 fn captured(world: &mut World, source: u16, messages: Vec<Message>) {
     let (source, state) = (ShardId(source), world.ledgers[PAYER.index()].settled());
     let (first, batches) = (state.received(source), vec![Arc::new(Batch { messages, paid: 0 })]);
-    let deliveries =
-        vec![Delivery { source, first, batches, acknowledged: 0, sent: first + 1, view: 0 }];
+    let deliveries = vec![Delivery {
+        source,
+        first,
+        batches,
+        acknowledged: 0,
+        sent: first + 1,
+        view: 0,
+        epoch: 0,
+    }];
     let inputs = Inputs { deliveries, ..Inputs::default() };
     let view = state.header().view + 1;
     let draft = state.execute(view, world.now_ms, Verified::vouched_by_quorum(&inputs));

@@ -312,7 +312,8 @@ fn captured(world: &World, message: Message) -> u64 {
     let (source, state) = (ShardId(0), world.ledgers[1].settled());
     let (first, batches) =
         (state.received(source), vec![Arc::new(Batch { messages: vec![message], paid: 0 })]);
-    let delivery = Delivery { source, first, batches, acknowledged: 0, sent: first + 1, view: 0 };
+    let delivery =
+        Delivery { source, first, batches, acknowledged: 0, sent: first + 1, view: 0, epoch: 0 };
     let inputs = Inputs { deliveries: vec![delivery], ..Inputs::default() };
     let header = state.header();
     let draft = state.execute(header.view + 1, world.now_ms, Verified::vouched_by_quorum(&inputs));

@@ -153,6 +153,7 @@ fn blocks() -> Vec<Fields> {
     let (deliveries, proofs): (_, Vec<_>) =
         slices.map(|s| (s.delivery, s.proof)).into_iter().unzip();
     let inputs = Inputs {
+        amendment: None,
         deliveries,
         requests,
         previews: previews(),

@@ -142,6 +142,7 @@ impl Shards {
             Step::Deliver { source, first, head: (sent, acknowledged), submit, .. } => {
                 let (first, sent) = (first as u64, sent as u64);
                 inputs.deliveries.push(Delivery {
+                    epoch: 0,
                     source,
                     first,
                     batches,

@@ -12,15 +12,14 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
-    sync::Arc,
     time::Duration,
 };
 
 use rand::CryptoRng;
 use tallyport_net::{ClientId, Setbacks};
 use tallyport_protocol::{
-    CooperativeId, Decision, DecisionProof, Finality, LiveNetwork, Network, ProofError, ReplicaId,
-    Request, RequestKey, ShardId,
+    CooperativeId, Decision, DecisionProof, Finality, LiveNetwork, ProofError, ReplicaId, Request,
+    RequestKey, ShardId,
     allowance::PROMISE,
     wire::{MAX_ITEMS, WARY_FOR},
 };

@@ -43,7 +43,7 @@ impl Scene {
             Manifest::generate(3, 6, opening, Rules::new(3, 1), 1, &mut rng);
         manifest.replicas.iter_mut().for_each(|it| it.site = (it.id.index % 4).to_string());
         let network = Arc::new(Network::new(manifest).unwrap());
-        let mut collector = Collector::new(&network, ME, Default::default());
+        let mut collector = Collector::new(&network.clone().into(), ME, Default::default());
         collector.serve(CLIENT, &[CooperativeId(0)].into());
         Self { network, keyring, collector, now: Duration::from_secs(100), rng }
     }
