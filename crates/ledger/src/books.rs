@@ -221,8 +221,9 @@ impl Books {
     }
 }
 
-impl From<&format_1::books::Books> for Books {
-    fn from(old: &format_1::books::Books) -> Self {
+impl Books {
+    /// The same books in the present format.
+    pub fn from_format_1(old: &format_1::books::Books, network: &Network) -> Self {
         Self {
             tickets_issued: old.tickets_issued,
             undecided: (&old.undecided).into(),
@@ -244,6 +245,7 @@ impl From<&format_1::books::Books> for Books {
             backdated: old.backdated.clone(),
             extracts: old.extracts,
             signatures: old.signatures,
+            amending: Amending::new(network),
             catalog: format_1::recode(&old.catalog),
             salt: old.salt,
         }

@@ -171,8 +171,8 @@ impl Ledger {
     /// It keeps that block's header, which does not commit to it. So it can be executed on, but gives
     /// no true proof, slice or snapshot until the next block is final.
     pub fn from_format_1(old: &tallyport_format_1::Ledger) -> Self {
-        let (network, header) = (old.network.clone(), old.header().clone());
-        let books = Books::from(&old.books);
+        let (network, header) = (Arc::new(old.network.first().clone()), old.header().clone());
+        let books = Books::from_format_1(&old.books, &network);
         let accounts = Table::of(
             &network,
             header.shard,
@@ -185,7 +185,7 @@ impl Ledger {
                 .expect("the ids are their tally's")
         });
         let (ids, roots, heads) = (ids.collect(), books.roots(), books.heads());
-        Self { network, header, accounts, ids, books, roots, heads }
+        Self { next_network: network.clone(), network, header, accounts, ids, books, roots, heads }
     }
 
     /// The header of the latest final block.

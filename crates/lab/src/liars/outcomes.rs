@@ -65,6 +65,8 @@ impl Liar {
             | ToReplica::Status(_)
             | ToReplica::Lead(_)
             | ToReplica::Witness(_)
+            | ToReplica::Epoch(_)
+            | ToReplica::Step(_)
             | ToReplica::Block(..) => true,
         }
     }

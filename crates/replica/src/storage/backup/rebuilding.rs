@@ -53,8 +53,6 @@ pub struct Findings {
     pub rebuilt: Option<Rebuilt>,
     /// The latest block that they prove to be final. It is beyond that state if they have a gap.
     pub latest: Option<Header>,
-    /// The latest epoch that their lists of amendments prove.
-    pub epoch: u32,
     /// The names of the objects that prove nothing.
     pub spoiled: Vec<String>,
 }
@@ -64,7 +62,7 @@ impl Findings {
     pub async fn of(archives: &[Archive], rng: &mut impl CryptoRng) -> Result<Self, StoreFailure> {
         let (mut findings, mut objects) = (Self::default(), BTreeSet::new());
         for (place, archive) in archives.iter().enumerate() {
-            findings.epoch = findings.epoch.max(archive.follow(rng).await?);
+            archive.follow(rng).await?;
             // The head comes first, so that all which it speaks of is listed.
             if let Some(bytes) = Object::Head.get(archive).await? {
                 let head = Head::load(&bytes, archive, rng).map(|head| head.latest.header);

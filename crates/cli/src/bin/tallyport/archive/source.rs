@@ -98,6 +98,10 @@ impl Source {
                 sleep(POLL).await;
             }
         }
+        let epoch = ledger.as_ref().map_or(0, |it| it.header().epoch());
+        while archive.follow(&mut rand::rng()).await? < epoch && Instant::now() < deadline {
+            sleep(POLL).await;
+        }
         Ok((ledger, findings))
     }
 

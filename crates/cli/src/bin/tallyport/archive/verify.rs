@@ -45,6 +45,8 @@ struct Report {
     decisions: u64,
     requests: u64,
     entries: u64,
+    /// How many amendments it proves from genesis.
+    amendments: u32,
     anchor: Option<Anchor>,
     /// The block that the backup leads to.
     backup_height: Option<u64>,
@@ -70,6 +72,10 @@ pub async fn run(args: Args) -> Result<Answer> {
         let (ledger, findings) = source.anchor(archive).await?;
         let mut report = Report::new(archive.shard(), archive.pruned().await?, ledger.as_ref());
         report.check_backup(&findings);
+        report.amendments = archive.follow(&mut rand::rng()).await?;
+        if ledger.as_ref().is_some_and(|it| it.header().epoch() > report.amendments) {
+            report.flaw(format!("amendment {} is missing or spoiled", report.amendments + 1));
+        }
         report.check_segments(archive, ledger.as_ref(), &bar).await?;
         reports.push(report);
     }
