@@ -237,8 +237,15 @@ fn bloated_plan(tip: &Header, bytes: usize) -> [Vec<PeerMessage>; 2] {
     let messages = vec![Message::Abort(Ticket(1)); Batch::MAX_WEIGHT as usize];
     let batch = Arc::new(Batch { messages, paid: 0 });
     let batches = vec![batch.clone(); bytes / encode(&batch).len()];
-    let delivery =
-        Delivery { source: ShardId(1), first: 0, batches, acknowledged: 0, sent: 1, view: 0 };
+    let delivery = Delivery {
+        epoch: 0,
+        source: ShardId(1),
+        first: 0,
+        batches,
+        acknowledged: 0,
+        sent: 1,
+        view: 0,
+    };
     let inputs = Inputs { deliveries: vec![delivery], ..Inputs::default() };
     let [plan, _] = PeerMessage::proposal(Block { header: tip.clone(), inputs }, Vec::new());
     [vec![PeerMessage::Pruned], vec![plan]]
