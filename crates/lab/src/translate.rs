@@ -131,7 +131,7 @@ fn with_error(record: Record, error: &Error) -> Record {
     Record { outcome: Outcome::Refused, reason: Some(reason), ..record }
 }
 
-/// A reason that no transfer can have gets no name, and the checker reports the abort.
+/// A reason that no transfer of a trace can have gets no name, and the checker reports the abort.
 fn name(reason: protocol::Reason) -> Option<Reason> {
     match reason {
         protocol::Reason::InsufficientFunds => Some(Reason::InsufficientFunds),
@@ -141,6 +141,8 @@ fn name(reason: protocol::Reason) -> Option<Reason> {
         protocol::Reason::AccountClosed => Some(Reason::AccountClosed),
         protocol::Reason::Expired => Some(Reason::Expired),
         protocol::Reason::ShardUnavailable => Some(Reason::ShardUnavailable),
-        protocol::Reason::AccountExists | protocol::Reason::AccountInUse => None,
+        protocol::Reason::AccountExists
+        | protocol::Reason::AccountInUse
+        | protocol::Reason::CooperativeSuspended => None,
     }
 }

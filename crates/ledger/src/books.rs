@@ -13,6 +13,7 @@ use tallyport_protocol::{
 
 use crate::{
     accounts::Table,
+    amending::Amending,
     commit::{Closing, HomeLegs, Promise, Standing, Undecided},
     ids::{self, Tally},
     roster::Roster,
@@ -66,6 +67,7 @@ pub(crate) struct Books {
     pub signatures: Digest,
     /// The frames that have started something since history last took a block. It takes none without a decision.
     pub frames: Vec<KeptFrame>,
+    pub amending: Amending,
     /// Where history has what.
     pub catalog: Catalog,
     /// The latest salt that a block has had.
@@ -96,6 +98,7 @@ impl Books {
             extracts: Digest::ZERO,
             signatures: Digest::ZERO,
             frames: Vec::new(),
+            amending: Amending::new(network),
             catalog: Catalog::default(),
             salt: Salt::default(),
         }
@@ -181,11 +184,13 @@ impl Books {
 
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
-        let others = (self.fullness_percent, self.standing.leases());
+        let others = (self.fullness_percent, self.standing.leases(), self.amending.next);
         let rest = Rest {
             clock_ms: self.timers.witnessed_ms(),
             elapsed_ms: self.timers.elapsed_ms(),
             frames: self.signatures,
+            amendment: self.amending.in_force,
+            fence: self.amending.fence,
             catalog: self.catalog.digest(),
             counts: self.counts().root(),
             working: WORKING.hash(&(self.working_digest(), others, &self.frames, self.salt)),
@@ -219,8 +224,9 @@ impl Books {
     }
 }
 
-impl From<&format_1::books::Books> for Books {
-    fn from(old: &format_1::books::Books) -> Self {
+impl Books {
+    /// The same books in the present format.
+    pub fn from_format_1(old: &format_1::books::Books, network: &Network) -> Self {
         Self {
             tickets_issued: old.tickets_issued,
             undecided: (&old.undecided).into(),
@@ -242,6 +248,8 @@ impl From<&format_1::books::Books> for Books {
             backdated: old.backdated.clone(),
             extracts: old.extracts,
             signatures: old.signatures,
+            frames: Vec::new(),
+            amending: Amending::new(network),
             catalog: format_1::recode(&old.catalog),
             salt: old.salt,
         }

@@ -10,6 +10,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod accounts;
+mod amending;
 pub mod audit;
 mod batch_queue;
 mod books;
@@ -26,9 +27,9 @@ mod timers;
 use std::sync::Arc;
 
 use tallyport_protocol::{
-    Account, AccountId, BalanceProof, BookRoots, Certificate, Certified, CooperativeId, CountProof,
-    Digest, Header, Message, Network, OpeningBalances, Rest, ShardId, Slice, StreamHead,
-    catalog::Catalog, merkle::Tree,
+    Account, AccountId, BalanceProof, BookRoots, Certificate, Certified, CertifiedBooks,
+    CooperativeId, CountProof, Digest, Header, Message, Network, OpeningBalances, Rest, ShardId,
+    Slice, StreamHead, catalog::Catalog, merkle::Tree,
 };
 
 pub use crate::{
@@ -44,7 +45,10 @@ use crate::{
 /// A shard's state as of a final block.
 #[derive(Clone)]
 pub struct Ledger {
+    /// As of the epoch in the header.
     network: Arc<Network>,
+    /// As of the next block's, which differs if this one has executed an amendment.
+    next_network: Arc<Network>,
     header: Header,
     accounts: Table,
     /// By the cooperative's slot.
@@ -59,6 +63,8 @@ pub struct Ledger {
 /// An executed block that is not final yet.
 #[derive(Clone)]
 pub struct Draft {
+    network: Arc<Network>,
+    next_network: Arc<Network>,
     header: Header,
     accounts: Changes,
     /// By the cooperative's slot.
@@ -105,6 +111,7 @@ impl Ledger {
         shard: ShardId,
         imported: Option<&OpeningBalances>,
     ) -> Result<Self, GenesisError> {
+        let network = Arc::new(network.first().clone());
         let accounts = Table::genesis(&network, shard, imported)?;
         let books = Books::new(&network, shard, &accounts);
         let (roots, heads) = (books.roots(), books.heads());
@@ -127,7 +134,16 @@ impl Ledger {
             streams: heads.root(),
         };
         let ids = vec![Used::default(); books.ids.len()];
-        Ok(Self { network, header, accounts, ids, books, roots, heads })
+        Ok(Self {
+            next_network: network.clone(),
+            network,
+            header,
+            accounts,
+            ids,
+            books,
+            roots,
+            heads,
+        })
     }
 
     /// The state after format 1's last block, in the present format.
@@ -135,8 +151,8 @@ impl Ledger {
     /// It keeps that block's header, which does not commit to it. So it can be executed on, but gives
     /// no true proof, slice or snapshot until the next block is final.
     pub fn from_format_1(old: &tallyport_format_1::Ledger) -> Self {
-        let (network, header) = (old.network.clone(), old.header().clone());
-        let books = Books::from(&old.books);
+        let (network, header) = (Arc::new(old.network.first().clone()), old.header().clone());
+        let books = Books::from_format_1(&old.books, &network);
         let accounts = Table::of(
             &network,
             header.shard,
@@ -149,12 +165,22 @@ impl Ledger {
                 .expect("the ids are their tally's")
         });
         let (ids, roots, heads) = (ids.collect(), books.roots(), books.heads());
-        Self { network, header, accounts, ids, books, roots, heads }
+        Self { next_network: network.clone(), network, header, accounts, ids, books, roots, heads }
     }
 
     /// The header of the latest final block.
     pub fn header(&self) -> &Header {
         &self.header
+    }
+
+    /// The network as of that block's epoch.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// That block with what is under its books, given its certificate.
+    pub fn prove_books(&self, certificate: &Certificate) -> CertifiedBooks {
+        CertifiedBooks { certified: self.certified(certificate), roots: self.roots }
     }
 
     /// The state after `drafts`, which descend one from another, the first from this ledger.
@@ -173,6 +199,7 @@ impl Ledger {
         self.accounts.apply(draft.accounts);
         self.ids.iter_mut().zip(draft.ids).for_each(|(ids, turnover)| ids.apply(turnover));
         (self.header, self.books, self.heads) = (draft.header, draft.books, draft.heads);
+        (self.network, self.next_network) = (draft.network, draft.next_network);
         self.roots = draft.roots;
         draft.decisions
     }

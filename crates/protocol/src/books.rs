@@ -3,13 +3,13 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{Digest, Domain};
+use crate::{Certified, Digest, Domain, Fence, ProofError};
 
 const BOOKS: Domain = Domain::new("tallyport books 2");
 const REST: Domain = Domain::new("tallyport rest");
 
 /// What [`crate::Header::books`] is the digest of.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct BookRoots {
     /// The root over this block's entries.
     pub entries: Digest,
@@ -29,13 +29,34 @@ impl BookRoots {
     }
 }
 
+/// A certified header, with what is under its books.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+pub struct CertifiedBooks {
+    /// The header.
+    pub certified: Certified,
+    /// What its `books` is the digest of.
+    pub roots: BookRoots,
+}
+
+impl CertifiedBooks {
+    /// Checks that the roots are those of `certified`, which the caller must also verify.
+    pub fn check(&self) -> Result<(), ProofError> {
+        let are_its = self.roots.digest() == self.certified.header.books;
+        if are_its { Ok(()) } else { Err(ProofError::Path) }
+    }
+}
+
 /// The state after a block, apart from its residents and streams.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Rest {
     /// An elapsed time that a correct leader has seen come. It never falls.
     pub clock_ms: u64,
     /// The sum of the date's forward steps.
     pub elapsed_ms: u64,
+    /// The [digest](crate::Network::amendment_digest) of the amendment that began the block's epoch.
+    pub amendment: Digest,
+    /// The latest round of the next amendment that the shard has given up.
+    pub fence: Option<Fence>,
     /// The digest of the [frames and signatures](crate::Signing) that this block left to history.
     pub frames: Digest,
     /// The digest of the [catalog](crate::catalog) of history.

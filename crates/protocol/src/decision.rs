@@ -36,6 +36,8 @@ pub enum Reason {
     Expired,
     /// Another shard did not answer in time, or is too far behind to be asked.
     ShardUnavailable,
+    /// The council has suspended the account's cooperative.
+    CooperativeSuspended,
 }
 
 impl fmt::Display for Reason {

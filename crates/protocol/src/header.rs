@@ -303,6 +303,22 @@ impl Certified {
         self.check(network, shard, &mut batch)?;
         if batch.verify(rng) { Ok(()) } else { Err(ProofError::Signature) }
     }
+
+    /// The same, but by the keys of its view's [term]. So a replica can tell its own shard's blocks
+    /// before it has the amendments in them.
+    pub fn verify_in_term(
+        &self,
+        network: &Network,
+        shard: ShardId,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), ProofError> {
+        if self.header.shard != shard {
+            return Err(ProofError::Shard);
+        }
+        let mut batch = SignatureBatch::default();
+        self.certificate.check(network, &self.header.finalize_vote(), &mut batch)?;
+        batch.verify(rng).then_some(()).ok_or(ProofError::Signature)
+    }
 }
 
 /// Proof that a block is final. Most blocks have a certificate of their own; the others are final

@@ -11,9 +11,12 @@
 mod absence;
 mod account;
 pub mod allowance;
+mod amendment;
 mod block;
 mod books;
+mod bylaws;
 pub mod catalog;
+mod charter;
 mod credit;
 mod decision;
 mod directory;
@@ -33,6 +36,7 @@ mod history;
 mod ids;
 mod keys;
 pub mod leaders;
+mod live;
 mod manifest;
 mod memo;
 pub mod merkle;
@@ -55,8 +59,14 @@ mod work;
 
 pub use absence::Absence;
 pub use account::{Account, AccountStatus, BalanceProof, EntryLink, PAGE_ACCOUNTS, Page};
+pub use amendment::{
+    Amendment, AmendmentError, Change, Enactment, Endorsement, Fence, MAX_AMENDED_BYTES,
+    MAX_AMENDMENTS, Motion, Signed, Step,
+};
 pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
-pub use books::{BookRoots, Rest};
+pub use books::{BookRoots, CertifiedBooks, Rest};
+pub use bylaws::{Bylaws, Membership};
+pub use charter::{Charter, Council, Founder, Limits};
 pub use credit::{CreditError, CreditProof, Line, Unprovable};
 pub use decision::{Decision, DecisionProof, DecisionTree, Outcome, Reason};
 pub use directory::Directory;
@@ -78,6 +88,7 @@ pub use ids::{
     AccountId, CooperativeId, Era, ParseError, ReplicaId, RequestId, RequestKey, ShardId,
 };
 pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch, signatures_checked};
+pub use live::LiveNetwork;
 pub use manifest::{Cooperative, Keyring, Manifest, Replica, Rules, Timing, Voting};
 pub use memo::{Memo, Particulars, Parties};
 pub use message::{Message, Posting, Refusal, Side, Ticket};

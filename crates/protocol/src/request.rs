@@ -361,7 +361,8 @@ impl SignedRequest {
         let submitter = self.request.key.submitter;
         if let (Some(keys), Some(tags), [_]) = (keys, &self.tags, &self.signatures[..])
             && self.request.payers(network).all(|payer| payer == submitter)
-            && keys.is_by_cooperative(submitter, &digest, tags)
+            && let Some(entry) = network.cooperative(submitter)
+            && keys.is_by_cooperative(submitter, entry, &digest, tags)
         {
             return Ok(home);
         }

@@ -7,10 +7,10 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
-    AccountId, BalanceProof, Block, Certified, CooperativeId, CountProof, DecisionProof,
-    DecodeError, Digest, Equivocation, ExtractProof, Finality, Fork, Network, ProofError,
-    RequestKey, Signature, SignedRequest, StreamHead, Work, allowance::Advice, decode_within,
-    merkle::Tree,
+    AccountId, BalanceProof, Block, BookRoots, Certified, CertifiedBooks, CooperativeId,
+    CountProof, DecisionProof, DecodeError, Digest, Enactment, Equivocation, ExtractProof,
+    Finality, Fork, Network, ProofError, RequestKey, Signature, SignedRequest, Step, StreamHead,
+    Work, allowance::Advice, decode_within, merkle::Tree,
 };
 
 /// The most requests or keys in one message.
@@ -94,6 +94,10 @@ pub enum ToReplica {
     EndTurn(RequestKey),
     /// Shows a block of this shard that the client knows to be final. A replica that lacks it does not vote.
     Witness(Box<Certified>),
+    /// The client's epoch. It opens each link with this, unless that is 0.
+    Epoch(u32),
+    /// A motion with enough signatures, for the next block. The shard's [`Status`] shows whether it took it.
+    Step(Box<Step>),
 }
 
 impl ToReplica {
@@ -152,6 +156,8 @@ pub enum ToClient {
     Turn(RequestKey),
     /// This replica has been [shown a block](ToReplica::Witness), and votes. One that does not vote says nothing.
     Witnessed,
+    /// The amendments that the client lacks. They come before any proof that needs them.
+    Amended(Box<Enactment>),
 }
 
 /// Which entries are wanted.
@@ -202,6 +208,8 @@ pub struct Status {
     pub tip: Option<Certified>,
     /// The leaves under that block's [`crate::Header::streams`], or none.
     pub streams: Vec<StreamHead>,
+    /// What is under that block's [`crate::Header::books`].
+    pub books: BookRoots,
     /// The view that it is in.
     pub view: u64,
     /// Whether it has caught up and takes part in consensus.
@@ -249,6 +257,12 @@ impl Hindrance {
 }
 
 impl Status {
+    /// Its tip with `books`, unless those are false.
+    pub fn certified_books(&self) -> Option<CertifiedBooks> {
+        let books = CertifiedBooks { certified: self.tip.clone()?, roots: self.books };
+        books.check().is_ok().then_some(books)
+    }
+
     /// Whether one of its lists is longer than a correct replica's can be.
     pub fn is_padded(&self, network: &Network) -> bool {
         self.held_back.len() > network.manifest().cooperatives.len() * Hindrance::KINDS

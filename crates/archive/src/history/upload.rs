@@ -27,6 +27,9 @@ const REPORT_SEGMENTS: u64 = 16;
 /// How often that is looked at.
 const REPORT_PAUSE: Duration = Duration::from_secs(2);
 
+/// For how long the store is taken to have the amendments that it was last seen to have.
+const AMENDMENTS_TRUSTED: Duration = Duration::from_secs(60);
+
 const SET_ASIDE: Domain = Domain::new("tallyport set aside");
 
 impl History {
@@ -74,6 +77,26 @@ impl History {
             reported = told.inspect_err(|failure| self.failed(failure)).ok().or(reported);
             self.sleep(REPORT_PAUSE).await;
         }
+    }
+
+    /// Keeps the network's amendments in the store, and now and then reads them back.
+    pub(super) async fn archive_amendments(&self) -> Infallible {
+        let mut read = self.now();
+        loop {
+            self.sleep(REPORT_PAUSE).await;
+            let doubts = read + AMENDMENTS_TRUSTED <= self.now();
+            if doubts {
+                read = self.now();
+            }
+            self.keep_amendments(doubts).await.unwrap_or_else(|failure| self.failed(&failure));
+        }
+    }
+
+    async fn keep_amendments(&self, doubts: bool) -> Result<(), StoreFailure> {
+        if self.network().epoch() == 0 {
+            return Ok(());
+        }
+        self.archive().keep_amendments(doubts, &mut self.rng()).await
     }
 
     /// Has a file removed.
@@ -170,6 +193,8 @@ impl History {
             Err(error) if !error.needs_repair() => return Err(error),
             Err(error) => self.lose(number, &error),
         }
+        // They come first, so that the store never has a segment that genesis cannot verify.
+        self.keep_amendments(false).await?;
         archive.put(own).await?;
         check(&self.get(number).await?).map(|()| true)
     }

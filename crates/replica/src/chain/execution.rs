@@ -34,7 +34,7 @@ impl Chain {
         };
         let Block { header, inputs } = &**block;
         let draft = self.on_branch(header.parent, |parent| {
-            let inputs = self.verify(inputs, proofs, keys, rng, overhear)?;
+            let inputs = verify(parent, inputs, proofs, keys, rng, overhear)?;
             execute_child(parent, header.view, header.time_ms, inputs)
         })?;
         let draft = draft.filter(|draft| draft.header() == header);
@@ -58,22 +58,9 @@ impl Chain {
                 parent,
                 *view,
                 *time_ms,
-                self.verify(inputs, proofs, keys, rng, overhear)?,
+                verify(parent, inputs, proofs, keys, rng, overhear)?,
             )
         })?
-    }
-
-    fn verify<'a>(
-        &self,
-        inputs: &'a Inputs,
-        proofs: &[SliceProof],
-        keys: &TagKeys,
-        rng: &mut impl CryptoRng,
-        overhear: impl FnOnce(&[SliceProof]),
-    ) -> Option<Verified<&'a Inputs>> {
-        let verified =
-            inputs.verify_tagged(&self.network, self.tip().shard, proofs, Some(keys), rng);
-        verified.ok().inspect(|_| overhear(proofs))
     }
 
     /// Executes and logs a block that a quorum has vouched for, and its ancestors. There is no log
@@ -102,6 +89,19 @@ impl Chain {
         }
         Ok(lineage)
     }
+}
+
+/// Checks the inputs of a child of `parent`, by the directory of that child's epoch.
+fn verify<'a>(
+    parent: Branch<'_>,
+    inputs: &'a Inputs,
+    proofs: &[SliceProof],
+    keys: &TagKeys,
+    rng: &mut impl CryptoRng,
+    overhear: impl FnOnce(&[SliceProof]),
+) -> Option<Verified<&'a Inputs>> {
+    let (network, shard) = (parent.next_network(), parent.header().shard);
+    inputs.verify_tagged(network, shard, proofs, Some(keys), rng).ok().inspect(|_| overhear(proofs))
 }
 
 /// A block's view must be after its parent's.

@@ -103,6 +103,7 @@ impl Inbox {
             let next = parent.received(source);
             let usable = slices
                 .values()
+                .filter(move |slice| slice.delivery.epoch <= parent.next_network().epoch())
                 .filter(move |slice| slice.delivery.first <= next && is_news(slice, parent));
             usable.clone().next().map(|_| (next, usable))
         }));

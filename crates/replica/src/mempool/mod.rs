@@ -9,12 +9,14 @@
 //! | `requests` | Their queues, one for each cooperative |
 //! | `inbox` | Slices of other shards' streams |
 //! | `previews` | Copies of requests that will debit another shard, or this one |
+//! | `steps` | The council's amendments and fences |
 //! | `leftovers` | Handing on what a slow view has passed by |
 
 mod inbox;
 mod leftovers;
 mod previews;
 mod requests;
+mod steps;
 mod submissions;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -34,6 +36,7 @@ use crate::{Plan, admission::Throttle, host::Host, pacemaker::fullness_percent};
 pub(crate) struct Mempool {
     requests: RequestQueues,
     inbox: Inbox,
+    pub steps: steps::Steps,
     previews: previews::Incoming,
     outgoing_previews: previews::Outgoing,
     /// The nonce of each peer that waits to rejoin.
@@ -56,11 +59,12 @@ impl Mempool {
     pub fn new(host: &Host) -> Self {
         Self {
             requests: RequestQueues::new(
-                host.network.clone(),
+                host.network.latest().clone(),
                 host.me.shard,
                 host.limits.queue_weight,
             ),
             inbox: Inbox::default(),
+            steps: steps::Steps::new(host.network.clone()),
             previews: Default::default(),
             outgoing_previews: Default::default(),
             nonces: [None; REPLICAS],
@@ -80,7 +84,10 @@ impl Mempool {
     /// Whether a child of `parent` would have anything in it.
     pub fn has_work(&self, parent: Branch<'_>, (time_ms, now): (u64, Duration)) -> bool {
         let sample = self.requests.select(parent, (time_ms, now), MAX_LEGS as u32, 0);
-        !sample.is_empty() || self.inbox.has_batches(parent) || self.previews.any(now)
+        !sample.is_empty()
+            || self.inbox.has_batches(parent)
+            || self.previews.any(now)
+            || self.steps.has_work(parent)
     }
 
     /// Chooses the inputs of a child of `parent`. If that is full, returns up to a block of the
@@ -94,9 +101,10 @@ impl Mempool {
         rng: &mut impl CryptoRng,
     ) -> Selection {
         let Self { requests, inbox, previews, .. } = self;
-        let (network, view, time_ms) = (&host.network, plan.view, plan.time_ms);
+        let (network, view, time_ms) = (parent.next_network(), plan.view, plan.time_ms);
+        plan.inputs.amendment = self.steps.next(parent).map(Box::new);
         if is_wary {
-            inbox.purge(network, host.me.shard, now, rng);
+            inbox.purge(&host.network, host.me.shard, now, rng);
         }
         // Deliveries and requests each have half of the room, and whatever the other leaves.
         let mut slices = inbox.select(parent, room, view);

@@ -52,7 +52,7 @@ impl Follower {
         let network = Arc::new(Network::new(manifest).unwrap());
         let ledger = Ledger::genesis(network.clone(), SHARD, None).unwrap();
         let pacemaker = Pacemaker::new(network.clone(), SHARD.replica(leader(7)), 10_000);
-        Self { pacemaker, chain: Chain::new(network, ledger, None) }
+        Self { pacemaker, chain: Chain::new(ledger, None) }
     }
 
     fn watch(&mut self, now: Duration) -> Verdict {

@@ -29,7 +29,7 @@ use tallyport_archive::history::{Entries, History, Lookup, Reach};
 use tallyport_ledger::Decisions;
 use tallyport_net::{ClientId, Rights, Setbacks};
 use tallyport_protocol::{
-    AccountId, Certified, DecisionProof, Finality, RequestKey,
+    AccountId, Certified, DecisionProof, Finality, Network, RequestKey,
     allowance::Advice,
     decode,
     wire::{MAX_ITEMS, Serial, ToClient},
@@ -96,6 +96,8 @@ pub(crate) enum Finished {
 
 struct Session {
     rights: Rights,
+    /// The epoch that it has, or has been sent. None until it has spoken.
+    epoch: Option<u32>,
     follows: bool,
     lookups: usize,
     waiting: Waiting,
@@ -125,10 +127,36 @@ impl Service {
         }
     }
 
+    /// Sends a client the amendments that it lacks, by what it has just `claimed` or else by what it has been sent.
+    pub fn tell_of_epoch(
+        &mut self,
+        network: &Network,
+        post: &Post,
+        client: ClientId,
+        claimed: Option<u32>,
+    ) {
+        let Some(session) = self.sessions.get_mut(&client) else { return };
+        let its = claimed.or(session.epoch.replace(network.epoch())).unwrap_or(0);
+        if its < network.epoch()
+            && let Some(news) = network.enactment(its)
+        {
+            post.to_client(client, &ToClient::Amended(news.into()));
+        }
+    }
+
+    /// The same for each client that has spoken.
+    pub fn tell_all_of_epoch(&mut self, network: &Network, post: &Post) {
+        let spoken = self.sessions.iter().filter(|(_, session)| session.epoch.is_some());
+        for client in Vec::from_iter(spoken.map(|(&client, _)| client)) {
+            self.tell_of_epoch(network, post, client, None);
+        }
+    }
+
     pub fn joined(&mut self, client: ClientId, rights: Rights) {
         let (waiting, attestations, reads, readers, advice) = Default::default();
         let session = Session {
             rights,
+            epoch: None,
             follows: false,
             lookups: 0,
             waiting,

@@ -93,8 +93,16 @@ impl Storage {
         let (history, wants) =
             recovery::open_history(&archive, *me, limits, &disk, clock, rng).await?;
         let sought = mark.as_ref().map(|mark| mark.log.clone());
-        let replayed =
-            recovery::replay(network, *me, opening, limits, (&disk, sought), &history, rng).await?;
+        let replayed = recovery::replay(
+            network.latest(),
+            *me,
+            opening,
+            limits,
+            (&disk, sought),
+            &history,
+            rng,
+        )
+        .await?;
         let mark = mark.filter(|_| replayed.has_found());
         if !is_named {
             identity.claim(&disk, &history).await?;

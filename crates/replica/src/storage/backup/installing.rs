@@ -99,6 +99,7 @@ impl Installer {
         let chain = backup.replay(network, rng, |block| recovery::record(&history, [block]));
         let chain = chain.ok_or(Error::ForeignData)?;
         let (catalog, unproved) = (chain.ledger().catalog().clone(), own.unproved_decisions());
+        archive.live_network().adopt(chain.ledger().network());
         history.follow(&catalog);
         let at_risk = unproved.start..unproved.end.min(base.decided);
         if !at_risk.is_empty() && !history.take_custody(&catalog, at_risk).await {

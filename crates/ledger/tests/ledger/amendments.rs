@@ -1,0 +1,325 @@
+//! Amendments and fences in blocks, and the commit protocol between shards of different epochs.
+
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tallyport_ledger::Ledger;
+use tallyport_protocol::{
+    Amendment, AmendmentError, Amount, Change, Charter, CooperativeId, Council, Enactment, Founder,
+    Inputs, InvalidInputs, Limits, LiveNetwork, Motion, ProofError, SecretKey, ShardId, Signed,
+    Step, encode,
+};
+
+use crate::harness::{World, rng, with_standing_votes};
+
+const LIMITS: Limits = Limits { accounts: 20, records: 10, issued: Amount(1_000) };
+const ALL: &[u16] = &[0, 1, 2];
+const ONE: CooperativeId = CooperativeId(1);
+
+/// Keys 0 to 3 are the council's.
+fn key(number: u64) -> SecretKey {
+    SecretKey::generate(&mut ChaCha8Rng::seed_from_u64(100 + number))
+}
+
+/// The usual world, with standing votes and a council of four.
+pub fn chartered() -> World {
+    World::with(|manifest| {
+        with_standing_votes(manifest);
+        let founder = |number| Founder { recovery: key(number).public(), limits: LIMITS };
+        *manifest = manifest.clone().with_charter(Charter {
+            plan: None,
+            council: Council::new((0..4).map(|it| key(it).public()).collect()),
+            agent: None,
+            currency: None,
+            cooperatives: (10..16).map(founder).collect(),
+        });
+    })
+}
+
+fn step(signed: &Arc<Signed<Amendment>>) -> Step {
+    Step::Amendment { signed: signed.clone(), executed_by: None }
+}
+
+impl World {
+    fn passed<T: Motion>(&self, motion: T) -> Signed<T> {
+        Signed::by(motion, &self.network, &[0, 1, 2].map(key)).unwrap()
+    }
+
+    fn amendment(&self, round: u32, change: Change) -> Arc<Signed<Amendment>> {
+        self.passed(Amendment::after(&self.network, round, vec![change])).into()
+    }
+
+    /// Adds a final block with only this step, if that verifies.
+    fn try_step(&mut self, shard: u16, step: Step) -> Result<(), InvalidInputs> {
+        let inputs = Inputs { amendment: Some(step.into()), ..Inputs::default() };
+        let state = self.ledgers[usize::from(shard)].settled();
+        let verified = inputs.verify(state.next_network(), ShardId(shard), &[], &mut rng())?;
+        self.finalize(state.execute(state.header().view + 1, self.now_ms, verified));
+        Ok(())
+    }
+
+    /// Has these shards execute a new amendment, and gives it to the world's verifiers.
+    pub fn amend(&mut self, shards: &[u16], change: Change) -> &mut Self {
+        let signed = self.amendment(0, change);
+        self.network = Arc::new(self.network.amended(signed).unwrap());
+        self.catch_up(shards)
+    }
+
+    /// Has these shards execute the latest amendment, and make a block in its epoch.
+    fn catch_up(&mut self, shards: &[u16]) -> &mut Self {
+        for &shard in shards {
+            self.try_step(shard, step(self.network.amendment().unwrap())).unwrap();
+            self.play(&format!("block {shard}"));
+        }
+        self
+    }
+
+    /// Admits cooperative 6 to shard 1.
+    fn admit(&mut self, shards: &[u16]) -> &mut Self {
+        self.keys.cooperatives.push(key(20));
+        let [key, recovery] = [20, 21].map(|number| key(number).public());
+        self.amend(shards, Change::Admit { shard: ShardId(1), key, recovery, limits: LIMITS })
+    }
+
+    fn next_epochs(&self) -> Vec<u32> {
+        self.ledgers.iter().map(|ledger| ledger.settled().next_network().epoch()).collect()
+    }
+
+    /// A shard's word for its amendments after `epoch`.
+    fn enactment(&self, shard: u16, epoch: u32) -> Enactment {
+        let ledger = &self.ledgers[usize::from(shard)];
+        let proof = ledger.prove_books(&self.tip(ShardId(shard)).certificate);
+        Enactment { amendments: ledger.network().amendments_after(epoch), proof }
+    }
+}
+
+#[test]
+fn an_amendment_takes_effect_when_its_block_ends() {
+    let mut world = chartered();
+    let signed = world.amendment(0, Change::Suspend { cooperative: ONE });
+    world.try_step(1, step(&signed)).unwrap();
+    assert_eq!((world.tip(ShardId(1)).header.epoch(), world.next_epochs()), (0, vec![0, 1, 0]));
+    world.play("restart 1 \n send a 1:0=5 -> 1:1=5 \n expect a cooperative_suspended at leg 0");
+    assert_eq!(world.tip(ShardId(1)).header.epoch(), 1);
+    assert_eq!(world.enactment(1, 0).proof.roots.rest.amendment, signed.motion.digest());
+}
+
+#[test]
+fn no_block_has_an_amendment_that_is_short_replayed_out_of_order_or_a_rival() {
+    let mut world = chartered();
+    let [first, rival] =
+        [0, 1].map(|it| world.amendment(0, Change::Suspend { cooperative: CooperativeId(it) }));
+    let short = Signed { motion: first.motion.clone(), signatures: first.signatures[1..].to_vec() };
+    world.amend(&[0], first.motion.changes[0].clone());
+    let second = world.amendment(0, Change::Suspend { cooperative: ONE });
+    let spent = AmendmentError::Spent { number: 1, next: 2 };
+    for (shard, signed, error) in [
+        (1, short.into(), AmendmentError::TooFew { signed: 2, threshold: 3 }),
+        (1, second, AmendmentError::Early { number: 2, next: 1 }),
+        (0, first, spent),
+        (0, rival, spent),
+    ] {
+        assert_eq!(world.try_step(shard, step(&signed)), Err(error.into()));
+    }
+    assert_eq!(world.next_epochs(), [1, 0, 0]);
+}
+
+#[test]
+fn a_fence_bars_its_round_and_the_earlier_ones_but_not_the_next() {
+    let mut world = chartered();
+    let rounds =
+        [0, 1, 2].map(|round| world.amendment(round, Change::Suspend { cooperative: ONE }));
+    let unsigned = Step::Fence(Signed::by_nobody(rounds[1].motion.fence()));
+    assert!(matches!(world.try_step(0, unsigned), Err(InvalidInputs::Amendment(_))));
+    for round in [1, 0] {
+        world.try_step(0, Step::Fence(world.passed(rounds[round].motion.fence()))).unwrap();
+    }
+    world.play("restart 0");
+    assert_eq!(world.enactment(0, 0).proof.roots.rest.fence, Some(rounds[1].motion.fence()));
+    for (signed, epoch) in rounds.iter().zip([0, 0, 1]) {
+        world.try_step(0, step(signed)).unwrap();
+        assert_eq!(world.next_epochs()[0], epoch);
+    }
+    assert_eq!(world.ledgers[0].settled().fence(), None);
+}
+
+#[test]
+fn a_fence_that_lost_the_race_yields_to_a_shard_that_has_gone_on_since() {
+    let mut world = chartered();
+    let [signed, rival] =
+        [1, 2].map(|it| world.amendment(0, Change::Suspend { cooperative: CooperativeId(it) }));
+    world.try_step(1, Step::Fence(world.passed(signed.motion.fence()))).unwrap();
+    let too_soon = world.enactment(0, 1);
+    world
+        .amend(&[0], signed.motion.changes[0].clone())
+        .amend(&[0], Change::Reinstate { cooperative: ONE });
+    let (proof, padded) = (world.enactment(0, 1), world.enactment(0, 0));
+    let [mut other_books, mut uncertified] = [too_soon.clone(), proof.clone()];
+    other_books.proof.roots.rest.amendment = signed.motion.digest();
+    uncertified.proof.certified.certificate = too_soon.proof.certified.certificate.clone();
+    let mut offer = |signed: &Arc<Signed<Amendment>>, proof: Enactment| {
+        world.try_step(
+            1,
+            Step::Amendment { signed: signed.clone(), executed_by: Some(proof.into()) },
+        )
+    };
+    for false_proof in [too_soon, padded, other_books, uncertified] {
+        assert!(matches!(offer(&signed, false_proof), Err(InvalidInputs::Amendment(_))));
+    }
+    assert!(matches!(offer(&rival, proof.clone()), Err(InvalidInputs::Amendment(_))));
+    offer(&signed, proof).unwrap();
+    assert_eq!(world.next_epochs(), [2, 1, 0]);
+}
+
+#[test]
+fn a_follower_does_not_believe_an_amendment_that_was_given_up() {
+    let mut world = chartered();
+    let follower = LiveNetwork::from(world.network.clone());
+    let hidden = world.amendment(0, Change::Suspend { cooperative: ONE });
+    let executed = world.amendment(1, Change::Currency { code: "EUR".to_owned() });
+    world.try_step(0, step(&executed)).unwrap();
+    world.play("block 0");
+    let truth = world.enactment(0, 0);
+    assert!(
+        follower
+            .learn(&Enactment { amendments: vec![hidden], ..truth.clone() }, &mut rng())
+            .is_err()
+    );
+    follower.learn(&truth, &mut rng()).unwrap();
+    assert_eq!(follower.amendment(), Some(&executed));
+}
+
+#[test]
+fn a_snapshot_has_its_amendments_and_no_others_pass_for_them() {
+    let mut world = chartered();
+    let genesis = world.network.clone();
+    world.amend(ALL, Change::Suspend { cooperative: ONE });
+    let [signed, rival] =
+        [0, 1].map(|round| world.amendment(round, Change::Reinstate { cooperative: ONE }));
+    world.try_step(1, step(&signed)).unwrap();
+    let (ledger, first) = (&world.ledgers[1], world.network.amendment().unwrap());
+    let snapshot = ledger.snapshot();
+    let state = snapshot.strip_suffix(&encode(&vec![first, &signed])[..]).unwrap();
+    let restore = |amendments: Vec<&Arc<_>>| {
+        Ledger::restore(
+            genesis.clone(),
+            ledger.header().clone(),
+            &[state, &encode(&amendments)].concat(),
+        )
+    };
+    assert!(restore(vec![first, &signed]).unwrap().network().is_suspended(ONE));
+    assert!([vec![first], vec![first, &rival], vec![]].into_iter().all(|it| restore(it).is_err()));
+}
+
+#[test]
+fn a_shard_takes_no_delivery_from_a_later_epoch() {
+    let mut world = chartered();
+    world.amend(&[0], Change::Suspend { cooperative: CooperativeId(2) });
+    world.play("send a 0:0=5 -> 1:0=5");
+    let mut slice = world.slice(ShardId(0), ShardId(1));
+    assert_eq!(world.try_block(ShardId(1), &[], &[slice.clone()]), Err(ProofError::Epoch.into()));
+    slice.delivery.epoch = 0;
+    assert!(world.try_block(ShardId(1), &[], &[slice]).is_err());
+    world.catch_up(&[1, 2]).play("settle \n expect a committed").aftermath();
+}
+
+#[test]
+fn a_suspended_cooperative_neither_pays_nor_is_paid_until_it_is_reinstated() {
+    let mut world = chartered();
+    world.play(
+        "send warm 0:0=1 -> 1:0=1 \n settle \n send quick 0:0=1 -> 1:0=1 \n expect quick committed",
+    );
+    world.amend(ALL, Change::Suspend { cooperative: ONE }).play(
+        "
+        send pays 1:0=5 -> 4:0=5
+        send paid 0:0=5 -> 1:0=5       # although a standing vote covers it
+        send drawn 0:0=5 1:0=5 -> 0:1=10
+        send closes close 1:9
+        send neighbour 0:0=5 -> 4:0=5
+        expect pays cooperative_suspended at leg 0
+        expect paid cooperative_suspended at leg 1
+        expect drawn cooperative_suspended at leg 1
+        expect closes cooperative_suspended at leg 0
+        expect neighbour committed
+        ",
+    );
+    world.amend(ALL, Change::Reinstate { cooperative: ONE });
+    world.play("send again 0:0=5 -> 1:0=5 \n expect again committed").aftermath();
+}
+
+#[test]
+fn a_suspension_takes_back_no_yes_and_gives_no_new_one_to_a_home_that_lags() {
+    let mut world = chartered();
+    world.play(
+        "send warm 0:0=1 -> 1:0=1 \n settle \n send voted 0:1=5 1:1=5 -> 0:2=10 \n deliver 0>1",
+    );
+    world.amend(&[1], Change::Suspend { cooperative: ONE }).play(
+        "
+        send relied 0:0=5 -> 1:0=5
+        send drawn 0:3=5 1:3=5 -> 0:4=10
+        preview drawn
+        expect 1:3 has 100
+        sign asked 0:5=5 -> 1:5=5
+        insist asked
+        submit asked
+        deliver 0>1
+        ",
+    );
+    world.catch_up(&[0, 2]).play(
+        "
+        settle
+        expect voted committed
+        expect 1:0 has 106
+        expect drawn cooperative_suspended at leg 1
+        expect asked cooperative_suspended at leg 1
+        ",
+    );
+    world.aftermath();
+}
+
+#[test]
+fn a_replaced_key_signs_nothing_more_even_if_it_signed_beforehand() {
+    let mut world = chartered();
+    world.play("sign own 1:0=5 -> 1:1=5 \n send drawn 0:0=5 1:0=5 -> 0:1=10");
+    let [new, recovery] = [30, 31].map(|number| key(number).public());
+    world.amend(ALL, Change::Keys { cooperative: ONE, key: new, recovery });
+    let own = world.named["own"].clone();
+    assert!(world.try_block(ShardId(1), &[own], &[]).is_err());
+    world.play("settle \n expect 1:0 has 100");
+    world.keys.cooperatives[1] = key(30);
+    world.play("send new 1:0=5 -> 1:1=5 \n expect new committed").aftermath();
+}
+
+#[test]
+#[ignore = "the state does not grow yet"]
+fn an_admitted_cooperative_opens_accounts_is_paid_and_pays() {
+    let mut world = chartered();
+    world.play("send early 0:0=5 -> 6:0=5 \n send drawn 0:1=5 4:0=5 -> 0:2=10 \n deliver 0>1");
+    world.admit(ALL).play(
+        "
+        expect early unknown_account at leg 1
+        expect 6:0 has 0 unknown
+        send opens open 6:0
+        restart 0 1
+        send paid 0:0=50 -> 6:0=50
+        settle
+        send pays 6:0=10 -> 2:0=10
+        send shares 0:0=5 6:0=5 -> 1:0=10
+        settle
+        send quick 0:0=1 -> 6:0=1
+        expect quick committed
+        settle
+        expect 6:0 has 36
+        ",
+    );
+    world.aftermath();
+}
+
+#[test]
+#[ignore = "the state does not grow yet"]
+fn a_shard_that_lags_pledges_nothing_for_a_transfer_to_a_cooperative_that_it_lacks() {
+    let mut world = chartered();
+    world.admit(&[0, 1]).play("send opens open 6:0 \n send a 0:0=5 2:0=5 -> 6:0=10 \n preview a");
+    world.catch_up(&[2]).play("settle \n expect a committed").aftermath();
+}

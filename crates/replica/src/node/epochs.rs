@@ -1,0 +1,105 @@
+//! Following amendments, and passing them on.
+//!
+//! A replica learns of an epoch from its own tip, or from anyone's [`Enactment`]. It then tells every
+//! replica and client before it sends them anything else, so no proof arrives ahead of its epoch.
+//!
+//! That frame may be lost, and its receiver may be down. So replicas also exchange bare epoch numbers: now
+//! and then, when one starts, and when a slice is of an unknown epoch. Whoever is ahead sends what the
+//! other lacks. A network that has never been amended sends none of this.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use tallyport_protocol::{AmendmentError, Enactment, ReplicaId, Step};
+
+use super::Node;
+use crate::messages::{Envelope, PeerMessage};
+
+/// How often a replica tells its epoch to its peers, and to one replica at random.
+const REMINDER: Duration = Duration::from_secs(1);
+
+/// What the others have been told.
+#[derive(Default)]
+pub(super) struct Told {
+    epoch: u32,
+    reminded: Duration,
+}
+
+impl Node {
+    /// Moves on to the tip's epoch. It must come before anything is done with a final block.
+    pub(super) fn follow_tip(&mut self) {
+        self.chain.share_epoch(&self.host.network);
+        self.tell_of_new_epoch();
+    }
+
+    /// Gives the links the epoch that the disk had. The others have been told of that before.
+    pub(super) fn resume_epoch(&mut self) {
+        self.told.epoch = self.host.network.epoch();
+        self.post.follow(self.host.network.latest());
+    }
+
+    /// It is no part of hearing an enactment, whose sender would be charged for it.
+    fn tell_of_new_epoch(&mut self) {
+        let (network, post) = (&self.host.network, &self.post);
+        if self.told.epoch == network.epoch() {
+            return;
+        }
+        let news =
+            network.enactment(self.told.epoch).expect("a replica adopts only what is proved");
+        for shard in network.shards() {
+            let others = shard.replicas().filter(|&it| it != self.host.me).map(|it| it.index);
+            let message = PeerMessage::Amended(news.clone().into());
+            post.deliver([Envelope::Outsiders(shard, others.collect(), message)]);
+        }
+        self.service.tell_all_of_epoch(network, post);
+        tracing::info!(
+            epoch = network.epoch(),
+            flaw = network.amendment_flaw(),
+            "the network has been amended"
+        );
+        self.resume_epoch();
+    }
+
+    pub(super) fn remind_of_epoch(&mut self, now: Duration) {
+        let network = &self.host.network;
+        if network.epoch() > 0 && self.told.reminded + REMINDER <= now {
+            self.told.reminded = now;
+            self.post.to_shard(&PeerMessage::Epoch(network.epoch()));
+            let replicas = &network.manifest().replicas;
+            let other = replicas[self.rng.random_range(0..replicas.len())].id;
+            if other.shard != self.host.me.shard {
+                self.tell_epoch(other);
+            }
+        }
+    }
+
+    pub(super) fn tell_epoch(&self, to: ReplicaId) {
+        let message = PeerMessage::Epoch(self.host.network.epoch());
+        self.post.deliver([Envelope::to_outsider(to, message)]);
+    }
+
+    pub(super) fn on_epoch(&mut self, sender: ReplicaId, epoch: u32) {
+        let network = &self.host.network;
+        if epoch > network.epoch() {
+            self.tell_epoch(sender);
+        } else if epoch < network.epoch() {
+            let news = network.enactment(epoch).map(|it| PeerMessage::Amended(it.into()));
+            self.post.deliver(news.map(|it| Envelope::to_outsider(sender, it)));
+        }
+    }
+
+    pub(super) fn on_amended(&mut self, sender: ReplicaId, enactment: &Enactment) {
+        match self.host.network.learn(enactment, &mut self.rng) {
+            Ok(()) => {}
+            Err(AmendmentError::Early { .. }) => self.tell_epoch(sender),
+            Err(_) => self.host.setbacks.dropped("malformed", 1),
+        }
+    }
+
+    /// Takes a step from a client, and passes it on to the other leaders.
+    pub(super) fn on_submitted_step(&mut self, step: Box<Step>) {
+        if self.mempool.steps.take(&step, &mut self.rng) {
+            self.post.to_shard(&PeerMessage::Step(step));
+        }
+    }
+}
