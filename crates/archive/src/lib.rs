@@ -14,6 +14,7 @@
 
 #![warn(clippy::disallowed_methods)]
 
+mod amendments;
 mod archive;
 pub mod history;
 pub mod segment;

@@ -6,8 +6,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
 use crate::{
-    Delivery, Digest, Domain, Header, Malformed, Network, ProofError, REPLICAS, Request, Salt,
-    ShardId, SignatureBatch, SignedRequest, SliceProof, TagKeys,
+    AmendmentError, Delivery, Digest, Domain, Header, Malformed, Network, ProofError, REPLICAS,
+    Request, Salt, ShardId, SignatureBatch, SignedRequest, SliceProof, Step, TagKeys,
 };
 
 const INPUTS: Domain = Domain::new("tallyport inputs");
@@ -19,6 +19,8 @@ pub type Nonce = [u8; 16];
 /// What a block gives the state machine.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Inputs {
+    /// What the block does for the council, as it ends.
+    pub amendment: Option<Box<Step>>,
     /// At most one from each other shard, ascending by source.
     pub deliveries: Vec<Delivery>,
     /// Requests whose home is this shard.
@@ -66,6 +68,8 @@ pub enum InvalidInputs {
     Malformed(#[from] Malformed),
     #[error(transparent)]
     Proof(#[from] ProofError),
+    #[error("its amendment is refused: {0}")]
+    Amendment(#[from] AmendmentError),
 }
 
 /// A value whose signatures and proofs have been checked, here or by a quorum.
@@ -179,6 +183,11 @@ impl Inputs {
         {
             return Err(InvalidInputs::Deliveries);
         }
+        // Its messages could name a cooperative that this shard has yet to admit.
+        if deliveries.iter().any(|delivery| delivery.epoch > network.epoch()) {
+            return Err(ProofError::Epoch.into());
+        }
+        self.amendment.iter().try_for_each(|step| step.check(network, rng))?;
         let mut batch = SignatureBatch::default();
         SliceProof::check_each(network, shard, deliveries, proofs, for_slices, &mut batch)?;
         let digests = Request::digests(network, requests.iter().map(|signed| &signed.request));

@@ -5,11 +5,10 @@ use smallvec::SmallVec;
 
 use crate::{
     AccountId, Amount, CooperativeId, Digest, Domain, Few, Network, Posting, RequestId, RequestKey,
-    Salt, SecretKey, ShardId, Side, Signature, SignatureBatch, TagKeys, Tags, VERSION,
+    SecretKey, ShardId, Side, Signature, SignatureBatch, TagKeys, Tags, VERSION,
 };
 
 const REQUEST: Domain = Domain::new("tallyport request");
-const SIGNATURES: Domain = Domain::new("tallyport signatures");
 
 /// The most debits and credits in a transfer.
 pub const MAX_LEGS: usize = 1_000;
@@ -341,14 +340,6 @@ impl SignedRequest {
             })
     }
 
-    /// What fixes the signatures that history keeps. They may be spoiled, where a tag stood in for
-    /// them, so checking them cannot tell whether they are those that a block had.
-    ///
-    /// Cooperatives see it, so it has the block's salt.
-    pub fn digest_of_signatures(requests: &[Self], salt: Salt) -> Digest {
-        SIGNATURES.hash(&(salt, Vec::from_iter(requests.iter().map(|signed| &signed.signatures))))
-    }
-
     /// Checks the body, leaves the signatures to `batch`, and returns the home shard.
     pub fn check(
         &self,
@@ -370,7 +361,8 @@ impl SignedRequest {
         let submitter = self.request.key.submitter;
         if let (Some(keys), Some(tags), [_]) = (keys, &self.tags, &self.signatures[..])
             && self.request.payers(network).all(|payer| payer == submitter)
-            && keys.is_by_cooperative(submitter, &digest, tags)
+            && let Some(entry) = network.cooperative(submitter)
+            && keys.is_by_cooperative(submitter, entry, &digest, tags)
         {
             return Ok(home);
         }

@@ -212,6 +212,9 @@ fn advice(reason: AbortReason) -> &'static str {
             "This key will never apply. Empty the account and let its transfers end, and only then use a new key."
         }
         Reason::Expired => LATE,
+        Reason::CooperativeSuspended => {
+            "This key will never apply. Wait until the account's cooperative is reinstated, and only then use a new key."
+        }
         Reason::ShardUnavailable => "A shard is not answering. Try later, with a new key.",
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::{RngExt, seq::IndexedRandom};
 use tallyport_net::ClientId;
 use tallyport_protocol::{
-    CooperativeId, CountProof,
+    CooperativeId, CountProof, Memo,
     wire::{EntriesRequest, Excerpt, Serial, ToClient},
 };
 
@@ -70,7 +70,7 @@ impl Liar {
         let lines = &mut extracts[0].extract.lines;
         match self.rng.random_range(0..4) {
             0 => lines[0].movement.amount.0 += 1,
-            1 => lines[0].reference.push('!'),
+            1 => lines[0].memo = Memo::of_reference(format!("{}!", lines[0].memo.reference)),
             2 if lines.len() > 1 => lines.reverse(),
             _ => {
                 lines.push(lines[0].clone());

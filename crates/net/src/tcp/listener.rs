@@ -107,8 +107,8 @@ impl Listener {
 
 /// Finds out who has dialled. Hands a replica to its link, and returns a client.
 async fn greet(endpoint: &Endpoint, stream: TcpStream) -> io::Result<Option<Client>> {
-    let network = &endpoint.identity.network;
     let (key, mut connection) = endpoint.identity.answer(stream).await?;
+    let network = endpoint.identity.network.latest();
     if let Some(link) = network.replica_with_key(&key).and_then(|id| endpoint.replicas.get(&id)) {
         link.offer(connection);
         return Ok(None);

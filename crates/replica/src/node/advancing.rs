@@ -20,6 +20,7 @@ impl Node {
     pub(super) fn advance(&mut self) -> Duration {
         let now = self.host.clock.elapsed();
         self.pacemaker.ran(now);
+        self.follow_tip();
         self.check_tip_for_lost_vote();
         if self.next_tick <= now {
             self.next_tick = now + TICK;
@@ -183,6 +184,7 @@ impl Node {
         self.post.deliver(self.sync.tend_download(now));
         self.sync.expire_exports(now);
         self.mempool.tick(now);
+        self.remind_of_epoch(now);
         let (limits, is_past) = (&self.host.limits, self.sync.is_past_lost_votes());
         if let Some(save) = self.storage.checkpoint_if_due(&mut self.chain, limits, is_past) {
             self.chores.start(save.map_ok(Done::Checkpoint));
@@ -202,6 +204,7 @@ impl Node {
             match self.chain.finalize(Some(self.storage.log())) {
                 Ok(blocks) if blocks.is_empty() => break None,
                 Ok(blocks) => {
+                    self.follow_tip();
                     if let Some(tip) = self.chain.certified().filter(|_| self.consensus.is_voting())
                     {
                         let now = self.host.clock.elapsed();

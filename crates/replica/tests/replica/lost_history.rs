@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, Amount, Batch, Block, BlockDecisions, CooperativeId, Delivery, Digest, Finality,
-    Inputs, Message, Posting, RequestId, RequestKey, ShardId, Side, Ticket, Verified, encode,
+    Inputs, Memo, Message, Posting, RequestId, RequestKey, ShardId, Side, Ticket, Verified, encode,
     wire::{Chunk, ToClient, ToReplica},
 };
 use tallyport_replica::messages::PeerMessage;
@@ -19,12 +19,19 @@ const BLOCK_TIME_MS: u64 = 1_000_000;
 fn committed_elsewhere(key: RequestKey) -> Inputs {
     let (ticket, account) = (Ticket(1), AccountId::new(0, 0));
     let postings = vec![Posting { leg: 1, side: Side::Credit, account, amount: Amount(1) }].into();
-    let (request, reference) = (Digest::ZERO, String::new());
-    let prepare = Message::Prepare { ticket, key, request, shards: 2, postings, reference };
+    let (request, memo) = (Digest::ZERO, Memo::default());
+    let prepare = Message::Prepare { ticket, key, request, shards: 2, postings, payer: None, memo };
     let batches =
         vec![Arc::new(Batch { messages: vec![prepare, Message::Commit(ticket)], paid: 1 })];
-    let delivery =
-        Delivery { source: ShardId(1), first: 0, batches, acknowledged: 0, sent: 1, view: 0 };
+    let delivery = Delivery {
+        epoch: 0,
+        source: ShardId(1),
+        first: 0,
+        batches,
+        acknowledged: 0,
+        sent: 1,
+        view: 0,
+    };
     Inputs { deliveries: vec![delivery], ..Inputs::default() }
 }
 

@@ -18,8 +18,8 @@ use tallyport::{
     folder::NetworkFolder,
 };
 use tallyport_protocol::{
-    Absence, Digest, Equivocation, EquivocationError, Fork, ForkError, Network, Receipt,
-    ReceiptError, decode,
+    Absence, CreditError, CreditProof, Digest, Equivocation, EquivocationError, Fork, ForkError,
+    Network, Receipt, ReceiptError, decode,
 };
 use tempfile::{Builder, TempPath};
 
@@ -31,6 +31,8 @@ const MAX_BYTES: u64 = 64 << 20;
 pub enum Kind {
     /// A receipt, or a certificate of absence.
     Receipt,
+    /// The proof of a credit.
+    Credit,
     /// A proof of equivocation, or of a fork.
     Proof,
     Plan,
@@ -47,6 +49,7 @@ impl Kind {
     fn noun(self) -> &'static str {
         match self {
             Self::Receipt => "a receipt",
+            Self::Credit => "the proof of a credit",
             Self::Proof => "a proof",
             Self::Plan => "a plan",
             Self::Manifest => "a manifest",
@@ -68,6 +71,13 @@ impl Kind {
                 let is_such = !matches!(key, Err(ReceiptError::NotAReceipt));
                 is_such.then(|| key.map_or_else(|_| damaged(), |key| key.id.to_string()))
             }
+            Self::Credit => match CreditProof::from_file(bytes) {
+                Ok(CreditProof { line, .. }) => {
+                    Some(format!("{}.{}", line.cooperative, line.number))
+                }
+                Err(CreditError::NotAProof) => None,
+                Err(_) => Some(damaged()),
+            },
             Self::Proof => match (Equivocation::from_file(bytes), Fork::from_file(bytes)) {
                 (Ok(proof), _) => Some(proof.view().to_string()),
                 (_, Ok(fork)) => Some(fork.headers()[0].height.to_string()),

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use tallyport_protocol::{
-    Amount, Batch, Cover, Credit, Delivery, Digest, Inputs, Manifest, Message, Opening, Posting,
-    ShardId, Side, Verified,
+    Amount, Batch, Cover, Credit, Delivery, Digest, Inputs, Manifest, Memo, Message, Opening,
+    Posting, ShardId, Side, Verified,
 };
 
 use crate::{
@@ -216,8 +216,11 @@ fn a_captured_home_can_neither_debit_by_a_credit_nor_stop_the_giver() {
     let applied = |side, account: &str| {
         let posting =
             Posting { leg: 1, side, account: account.parse().unwrap(), amount: Amount(1) };
-        let (request, postings, reference) = (Digest::ZERO, vec![posting].into(), String::new());
-        captured(&world, Message::Credit(Credit { key, request, shards: 2, postings, reference }))
+        let (request, postings, memo) = (Digest::ZERO, vec![posting].into(), Memo::default());
+        captured(
+            &world,
+            Message::Credit(Credit { key, request, shards: 2, postings, payer: None, memo }),
+        )
     };
     assert_eq!(applied(Side::Credit, "1:0"), 1);
     assert_eq!(applied(Side::Debit, "1:0"), 0);
@@ -312,7 +315,8 @@ fn captured(world: &World, message: Message) -> u64 {
     let (source, state) = (ShardId(0), world.ledgers[1].settled());
     let (first, batches) =
         (state.received(source), vec![Arc::new(Batch { messages: vec![message], paid: 0 })]);
-    let delivery = Delivery { source, first, batches, acknowledged: 0, sent: first + 1, view: 0 };
+    let delivery =
+        Delivery { source, first, batches, acknowledged: 0, sent: first + 1, view: 0, epoch: 0 };
     let inputs = Inputs { deliveries: vec![delivery], ..Inputs::default() };
     let header = state.header();
     let draft = state.execute(header.view + 1, world.now_ms, Verified::vouched_by_quorum(&inputs));

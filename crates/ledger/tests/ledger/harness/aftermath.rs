@@ -76,17 +76,20 @@ impl World {
             };
             for (number, leg) in (0_u16..).zip(transfer.legs()) {
                 let side = if transfer.debits.contains(leg) { Side::Debit } else { Side::Credit };
+                let others = if side == Side::Debit { &transfer.credits } else { &transfer.debits };
+                let other = (others.len() == 1).then(|| others[0].account);
                 owed.insert(
                     (request.key, number),
-                    (digest, *leg, side, transfer.reference.clone()),
+                    (digest, *leg, side, other, transfer.reference.clone()),
                 );
             }
         }
         let cooperatives = self.network.shards().flat_map(|shard| self.network.residents(shard));
         let mut latest = BTreeMap::new();
         for entry in cooperatives.flat_map(|&cooperative| self.entries(cooperative)) {
-            let Entry { key, leg, request, account, amount, side, reference, balance, .. } = entry;
-            let told = (request, Leg { account, amount }, side, reference);
+            let Entry { key, leg, request, account, amount, side, other, memo, balance, .. } =
+                entry;
+            let told = (request, Leg { account, amount }, side, other, memo.reference.clone());
             assert_eq!(owed.remove(&(key, leg)), Some(told), "an entry is not a committed leg");
             let before = latest.insert(account, (entry.number, balance));
             assert_eq!(entry.previous, before.map_or(0, |(number, _)| number), "a link is wrong");

@@ -196,7 +196,7 @@ impl Head {
 
     fn load(bytes: &[u8], archive: &Archive, rng: &mut impl CryptoRng) -> Option<Self> {
         let head: Self = decode(bytes).ok()?;
-        head.latest.verify(archive.network(), archive.shard(), rng).ok()?;
+        head.latest.verify_in_term(archive.network(), archive.shard(), rng).ok()?;
         (head.base.height <= head.latest.header.height).then_some(head)
     }
 }

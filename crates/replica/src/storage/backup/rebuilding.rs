@@ -62,6 +62,7 @@ impl Findings {
     pub async fn of(archives: &[Archive], rng: &mut impl CryptoRng) -> Result<Self, StoreFailure> {
         let (mut findings, mut objects) = (Self::default(), BTreeSet::new());
         for (place, archive) in archives.iter().enumerate() {
+            archive.follow(rng).await?;
             // The head comes first, so that all which it speaks of is listed.
             if let Some(bytes) = Object::Head.get(archive).await? {
                 let head = Head::load(&bytes, archive, rng).map(|head| head.latest.header);
@@ -105,6 +106,7 @@ impl Findings {
             useful.retain(|bytes| advance(&mut chain, network, bytes, rng, drop));
             let backup = Backup { shard, snapshot: snapshot.into(), shipments: useful };
             let ledger = chain.ledger();
+            archive.live_network().adopt(ledger.network());
             findings.rebuilt = Some(Rebuilt { ledger, backup, first_segment });
         }
         Ok(findings)
@@ -148,7 +150,7 @@ impl Backup {
     /// The block of its snapshot. It has the history only of those that follow.
     pub(crate) fn base(&self, network: &Network, rng: &mut impl CryptoRng) -> Option<Certified> {
         let certified: Certified = decode_first(&mut &self.snapshot[..]).ok()?;
-        certified.verify(network, self.shard, rng).ok()?;
+        certified.verify_in_term(network, self.shard, rng).ok()?;
         Some(certified)
     }
 
@@ -221,7 +223,7 @@ fn unpack(
         last.is_none_or(|(digest, _)| digest == header.parent).then_some(())?;
         last = Some((header.digest(), certificate.is_some()));
         if let Some(certificate) = certificate {
-            Certified { header, certificate }.verify(network, shard, rng).ok()?;
+            Certified { header, certificate }.verify_in_term(network, shard, rng).ok()?;
         }
     }
     let (_, is_final) = last?;
