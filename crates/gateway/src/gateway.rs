@@ -176,11 +176,10 @@ impl Gateway {
         // Tasks of their own, so that their frequent wake-ups do not poll all that is below.
         let work = tokio::spawn(self.work.lock().take().expect("a gateway starts once"));
         let follower = self.clone();
-        let following = tokio::spawn(async move { follower.entries.run().await });
+        self.threads.keep_running("entries", async move { follower.entries.run().await });
         tokio::select! {
             never = self.watch_disk() => match never {},
             () = self.threads.panic() => {}
-            _ = following => {}
             _ = work => {}
         }
         Error::Stopped

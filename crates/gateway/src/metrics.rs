@@ -1,7 +1,8 @@
 //! What the gateway counts, for Prometheus. No label is an account, an amount or a caller's text.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{borrow::Cow, sync::atomic::Ordering::Relaxed, time::Duration};
 
+use parking_lot::RwLock;
 use prometheus_client::{
     encoding::prometheus_text::encode,
     metrics::{
@@ -23,8 +24,10 @@ type Labels<const N: usize> = [(&'static str, String); N];
 pub struct Metrics {
     registry: Registry,
     answers: Family<Labels<2>, Counter>,
+    /// Those of the two families that have been used, by route and status. Making their labels costs more than this search.
+    in_use: RwLock<Vec<(u16, String, Counter, Histogram)>>,
     answer_seconds: Family<Labels<1>, Histogram, fn() -> Histogram>,
-    outcomes: Family<Labels<1>, Counter>,
+    outcomes: Family<[(&'static str, Cow<'static, str>); 1], Counter>,
     commit_seconds: Family<Labels<1>, Histogram, fn() -> Histogram>,
     pub(crate) refused_for_cpu: Counter,
     setbacks: Family<[(&'static str, &'static str); 2], Counter>,
@@ -67,6 +70,7 @@ impl Default for Metrics {
             ),
             feed_cursor: add(to, "feed_cursor", "The latest entry", Gauge::default()),
             uncopied_entries: add(to, "uncopied_entries", "Yet to be cached", Gauge::default()),
+            in_use: RwLock::default(),
             registry,
         }
     }
@@ -78,19 +82,31 @@ impl Metrics {
     }
 
     pub(crate) fn count_answer(&self, route: &str, status: u16, took: Duration) {
-        let route = ("route", route.to_owned());
-        self.answers.get_or_create(&[route.clone(), ("status", status.to_string())]).inc();
-        self.answer_seconds.get_or_create(&[route]).observe(took.as_secs_f64());
+        let count = |answers: &Counter, seconds: &Histogram| {
+            answers.inc();
+            seconds.observe(took.as_secs_f64());
+        };
+        if let Some((.., answers, seconds)) =
+            self.in_use.read().iter().find(|it| it.0 == status && it.1 == route)
+        {
+            return count(answers, seconds);
+        }
+        let label = ("route", route.to_owned());
+        let answers =
+            self.answers.get_or_create(&[label.clone(), ("status", status.to_string())]).clone();
+        let seconds = self.answer_seconds.get_or_create(&[label]).clone();
+        count(&answers, &seconds);
+        self.in_use.write().push((status, route.to_owned(), answers, seconds));
     }
 
     /// Counts a request that has ended.
     pub(crate) fn count_outcome(&self, record: &Record) {
         let outcome = match (record.outcome(), &record.stage) {
-            (Some(Outcome::Committed), _) => "committed".to_owned(),
-            (Some(_), _) if record.is_unsigned() => "unsigned".to_owned(),
-            (Some(Outcome::Aborted { reason, .. }), _) => reason.to_string(),
-            (None, Stage::TooLate) => "too_late".to_owned(),
-            (None, _) => "unknown".to_owned(),
+            (Some(Outcome::Committed), _) => "committed".into(),
+            (Some(_), _) if record.is_unsigned() => "unsigned".into(),
+            (Some(Outcome::Aborted { reason, .. }), _) => reason.to_string().into(),
+            (None, Stage::TooLate) => "too_late".into(),
+            (None, _) => "unknown".into(),
         };
         self.outcomes.get_or_create(&[("outcome", outcome)]).inc();
     }

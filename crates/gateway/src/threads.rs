@@ -8,9 +8,11 @@
 //! of the dispatcher. Each thread is a runtime by itself, so it runs its tasks in their order and shares no timer.
 
 use std::{
-    future::pending,
+    convert::Infallible,
+    future::{pending, ready},
     io,
     num::NonZero,
+    panic::AssertUnwindSafe,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -19,6 +21,7 @@ use std::{
     time::Duration,
 };
 
+use futures::{FutureExt, future::join};
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle},
@@ -26,7 +29,10 @@ use tokio::{
     time::Instant,
 };
 
-use crate::dispatcher::{Dispatcher, lane::LaneId};
+use crate::{
+    dispatcher::{Dispatcher, lane::LaneId},
+    moving::Mover,
+};
 
 /// A transfer is under way until it is answered, so this many are some thousands a second.
 const CALLS_PER_WORKER: usize = 256;
@@ -43,6 +49,7 @@ pub struct Threads {
     dispatcher: Option<Arc<Dispatcher>>,
     crowd: Mutex<Crowd>,
     numbered: AtomicUsize,
+    has_grown: Notify,
     panicked: Arc<Notify>,
 }
 
@@ -72,6 +79,7 @@ impl Threads {
             dispatcher,
             crowd: Mutex::new(Crowd { calls: 0, workers: 0, needed_at: Instant::now() }),
             numbered: AtomicUsize::new(0),
+            has_grown: Notify::new(),
             panicked: Arc::default(),
         })
     }
@@ -101,7 +109,24 @@ impl Threads {
         self.workers[index].get_or_init(|| self.start_worker(lane)).as_ref().unwrap_or(&self.own)
     }
 
-    /// Resolves if a worker's lane has stopped.
+    /// Runs `work` on the gateway's own thread until a worker starts, and from then on in a thread with this name.
+    pub fn keep_running(
+        self: &Arc<Self>,
+        name: &'static str,
+        work: impl Future<Output = Infallible> + Send + 'static,
+    ) {
+        let (threads, mover) = (self.clone(), Arc::<Mover>::default());
+        let host = mover.clone();
+        let leave = async move {
+            threads.has_grown.notified().await;
+            if let Some(thread) = start(name, &threads.own) {
+                mover.move_to(thread, ready(()).boxed()).await;
+            }
+        };
+        self.own.spawn(host.host(join(self.watched(work), leave).map(drop).boxed()));
+    }
+
+    /// Resolves if that work, or a worker's lane, has stopped.
     pub async fn panic(&self) {
         self.panicked.notified().await;
     }
@@ -109,14 +134,15 @@ impl Threads {
     fn start_worker(&self, lane: LaneId) -> Option<Handle> {
         let worker = start("worker", &self.own)?;
         if let Some(dispatcher) = &self.dispatcher {
-            let (work, panicked) =
-                (worker.spawn(dispatcher.open_lane(lane)), self.panicked.clone());
-            self.own.spawn(async move {
-                let _ = work.await;
-                panicked.notify_one();
-            });
+            worker.spawn(self.watched(dispatcher.open_lane(lane)));
         }
+        self.has_grown.notify_one();
         Some(worker)
+    }
+
+    fn watched<F: Future>(&self, work: F) -> impl Future<Output = ()> + use<F> {
+        let panicked = self.panicked.clone();
+        AssertUnwindSafe(work).catch_unwind().map(move |_| panicked.notify_one())
     }
 }
 

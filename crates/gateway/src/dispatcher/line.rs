@@ -2,7 +2,8 @@
 //!
 //! Each time the thread has gone round all its tasks, [`TURNS`] calls may leave the line. One round
 //! can finish more calls than that, so work that has been taken goes before work that has not, and
-//! a shortage of CPU shows here first. It does not matter what has taken the CPU.
+//! a shortage of CPU shows here first. It does not matter what has taken the CPU. Turns that a round
+//! leaves over are taken without waiting.
 //!
 //! **While the oldest call in the line has waited [`BEHIND`], new calls are refused without a turn.**
 //!
@@ -16,7 +17,14 @@
 //! round answers only [`REFUSALS`] refused calls. The others stand in the line too, so nothing new is
 //! taken while they have long to wait.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{
     StreamExt,
@@ -46,6 +54,7 @@ pub struct Line {
     tickets: Tickets,
     /// Bounded by the connections.
     turns: mpsc::UnboundedSender<oneshot::Sender<()>>,
+    left_over: Arc<AtomicUsize>,
     refusals: Semaphore,
 }
 
@@ -60,14 +69,25 @@ impl Line {
     /// Makes a line, and the future that moves it. That must run on the thread that does the work.
     pub fn open() -> (Self, impl Future<Output = ()> + Send + 'static) {
         let (turns, waiting) = mpsc::unbounded::<oneshot::Sender<()>>();
-        let moving = waiting.ready_chunks(TURNS).for_each(async |callers| {
-            let is_full_round = callers.len() == TURNS;
-            callers.into_iter().for_each(|caller| _ = caller.send(()));
-            if is_full_round {
-                yield_now().await;
+        let (tickets, left_over) = (Tickets::default(), Arc::<AtomicUsize>::default());
+        let line = Self {
+            tickets,
+            turns,
+            left_over: left_over.clone(),
+            refusals: Semaphore::new(REFUSALS),
+        };
+        let moving = async move {
+            let mut rounds = waiting.ready_chunks(TURNS);
+            while let Some(callers) = rounds.next().await {
+                let spare = TURNS - callers.len();
+                left_over.store(spare, Relaxed);
+                callers.into_iter().for_each(|caller| _ = caller.send(()));
+                if spare == 0 {
+                    yield_now().await;
+                }
             }
-        });
-        (Self { tickets: Tickets::default(), turns, refusals: Semaphore::new(REFUSALS) }, moving)
+        };
+        (line, moving)
     }
 
     /// Waits for a turn, unless the gateway is behind.
@@ -75,6 +95,9 @@ impl Line {
         let joined = clock.elapsed();
         if self.is_behind(joined) {
             return Err(Behind);
+        }
+        if self.left_over.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
+            return Ok(());
         }
         let _waiting = self.stand(joined);
         self.turn().await;

@@ -464,7 +464,7 @@ impl Dispatcher {
         request: &Request,
     ) -> Result<(Arc<Case>, bool), Refusal> {
         if let Err(Behind) = self.line().pass(&*self.clock).await {
-            return Ok((self.find_repeat(key.id()).await?, false));
+            return Ok((Box::pin(self.find_repeat(key.id())).await?, false));
         }
         let mut now = self.now().await;
         if Self::untimely(request, now).is_some() {
@@ -540,7 +540,9 @@ impl Dispatcher {
                 true = self.client.is_unused_as_of(record.request.key, seen) => {}
             }
         };
-        self.within(COMPLETION_PATIENCE, known).await.ok_or(Refusal::Unconfirmed(record.id()))
+        Box::pin(self.within(COMPLETION_PATIENCE, known))
+            .await
+            .ok_or(Refusal::Unconfirmed(record.id()))
     }
 
     /// Fails if a key that has expired stays unanswered for too long. It is pursued all the same.
@@ -592,7 +594,7 @@ impl Dispatcher {
         if let Some(case) = self.cases.lock().get(id) {
             return Ok(Some(case));
         }
-        match self.client.find(self.key_of(id)).await {
+        match Box::pin(self.client.find(self.key_of(id))).await {
             Ok(found) => Ok(found.map(|it| Case::new(Record::decided(id.into(), it.into())))),
             Err(client::Error::NeverDecided(_)) => Err(Refusal::NeverDecided(id)),
             Err(error) => Err(error.into()),

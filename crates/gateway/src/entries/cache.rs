@@ -27,6 +27,9 @@ use crate::{
 /// How many of the follower's entries stay in memory. They take about 2 MB.
 pub const RECENT_ENTRIES: usize = 8_192;
 
+/// How many stay while the disk has none of them. The copier would otherwise fetch them again.
+const UNSAVED_ENTRIES: usize = 65_536;
+
 /// The most entries saved or forgotten in one write. Each takes about 1 KB of memory meanwhile, and
 /// a large write spent most of its time on page faults.
 const WRITE_ENTRIES: usize = 256;
@@ -113,8 +116,9 @@ impl Cache {
 
     /// Keeps new entries in memory.
     pub fn note(&self, entries: Vec<Entry>) {
+        let saved = self.held().last().map_or(0, |run| run.end);
         let mut recent = self.0.recent.lock();
-        entries.into_iter().for_each(|entry| recent.put(entry));
+        entries.into_iter().for_each(|entry| recent.put(entry, saved));
     }
 
     /// The stretches between these cursors that are not on disk, in order.
@@ -226,11 +230,14 @@ impl Copies for Cache {
 }
 
 impl Recent {
-    /// An entry that is not the next begins a new run.
-    fn put(&mut self, entry: Entry) {
+    /// An entry that is not the next begins a new run. `saved` is the latest on disk.
+    fn put(&mut self, entry: Entry, saved: u64) {
         if self.0.back().is_some_and(|last| last.number + 1 != entry.number) {
             self.0.clear();
-        } else if self.0.len() == RECENT_ENTRIES {
+        }
+        let most =
+            |oldest: &Entry| if oldest.number <= saved { RECENT_ENTRIES } else { UNSAVED_ENTRIES };
+        while self.0.front().is_some_and(|oldest| self.0.len() >= most(oldest)) {
             self.0.pop_front();
         }
         self.0.push_back(entry);
