@@ -61,7 +61,12 @@ impl Default for Metrics {
                 Counter::default(),
             ),
             pursued: add(to, "open_requests", "Requests that await an outcome", Gauge::default()),
-            connections: add(to, "connections", "Open connections", Gauge::default()),
+            connections: add(
+                to,
+                "connections",
+                "Connections that have shown a token",
+                Gauge::default(),
+            ),
             disk_bytes: add(
                 to,
                 "disk_bytes",

@@ -108,3 +108,14 @@ async fn nothing_new_is_taken_while_a_refusal_has_waited_long() {
     advance(millis(300)).await;
     assert_eq!(line.pass(&clock).await, Err(Behind));
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_the_turns_that_a_round_left_over_are_taken_without_waiting() {
+    let ((line, moving), clock) = (Line::open(), TokioClock::default());
+    tokio::spawn(moving);
+    line.pass(&clock).await.unwrap();
+    for _ in 0..15 {
+        assert_eq!(poll!(pin!(line.pass(&clock))), Ok(()).into());
+    }
+    assert!(poll!(pin!(line.pass(&clock))).is_pending());
+}
