@@ -21,11 +21,13 @@ mod equivocation;
 mod few;
 mod fork;
 pub mod format;
+mod frame;
 mod genesis;
 mod hash;
 mod header;
 mod ids;
 mod keys;
+mod lapse;
 pub mod leaders;
 mod manifest;
 pub mod merkle;
@@ -60,6 +62,7 @@ pub use entry::{
 pub use equivocation::{Equivocation, EquivocationError, SignedVote};
 pub use few::Few;
 pub use fork::{Fork, ForkError};
+pub use frame::{Frame, Item};
 pub use genesis::Genesis;
 pub use hash::{Digest, Domain};
 pub use header::{Certificate, Certified, Finality, Header, ProofError, Vote, VoteKind};
@@ -67,6 +70,7 @@ pub use ids::{
     AccountId, CooperativeId, Era, ParseError, ReplicaId, RequestId, RequestKey, ShardId,
 };
 pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch, signatures_checked};
+pub use lapse::{Lapse, LapseAnswer, LapseQuestion, Places};
 pub use manifest::{Cooperative, Keyring, Manifest, Replica, Rules, Timing, Voting};
 pub use message::{Message, Posting, Refusal, Side, Ticket};
 pub use money::{Amount, MAX_EXACT};

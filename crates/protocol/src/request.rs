@@ -1,5 +1,7 @@
 //! What a cooperative signs: a transfer, or a change to one of its accounts.
 
+use std::cell::LazyCell;
+
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use smallvec::SmallVec;
 
@@ -151,6 +153,8 @@ pub enum Malformed {
     Unbalanced { debits: Amount, credits: Amount },
     #[error("it needs exactly one signature from each payer's cooperative")]
     Signatures,
+    #[error("the frame is malformed: {0}")]
+    Frame(&'static str),
 }
 
 impl Action {
@@ -234,7 +238,12 @@ impl Request {
         ascending(self.payers(network))
     }
 
-    /// The same in any order, and perhaps repeated.
+    /// Those of them that sign the request itself. The submitter signs its [frame](crate::Frame).
+    pub fn cosigners(&self, network: &Network) -> Vec<CooperativeId> {
+        ascending(self.payers(network).filter(|&payer| payer != self.key.submitter))
+    }
+
+    /// The signers in any order, and perhaps repeated.
     fn payers(&self, network: &Network) -> impl Iterator<Item = CooperativeId> {
         let transfer = self.transfer().filter(|_| !self.is_withdrawal());
         let debits = transfer.map_or(&[][..], |transfer| &transfer.debits);
@@ -286,14 +295,14 @@ impl Request {
         self.action.weight()
     }
 
-    /// Signs with every payer's key. Fails with the first cooperative whose key is not at hand.
+    /// Signs with every co-payer's key. Fails with the first cooperative whose key is not at hand.
     pub fn sign<'a>(
         self,
         network: &Network,
         key_of: impl Fn(CooperativeId) -> Option<&'a SecretKey>,
     ) -> Result<SignedRequest, CooperativeId> {
-        let digest = self.digest(network);
-        let signers = self.signers(network).into_iter();
+        let digest = LazyCell::new(|| self.digest(network));
+        let signers = self.cosigners(network).into_iter();
         let signatures = signers.map(|signer| Ok(key_of(signer).ok_or(signer)?.sign(&digest)));
         let signatures = signatures.collect::<Result<_, _>>()?;
         Ok(SignedRequest { request: self, signatures, tags: None })
@@ -307,15 +316,22 @@ fn ascending<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
     items
 }
 
-/// A request with its payers' signatures.
+/// A request with its co-payers' signatures. The submitter signs the [frame](crate::Frame) around it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct SignedRequest {
     /// The body.
     pub request: Request,
-    /// One for each of [`Request::signers`], in that order.
+    /// One for each of [`Request::cosigners`], in that order.
     pub signatures: Few<Signature>,
     /// The submitter's tags on the digest, for home. They count only if it is the one signer.
     pub tags: Option<Tags>,
+}
+
+/// A request that needs no co-signature.
+impl From<Request> for SignedRequest {
+    fn from(request: Request) -> Self {
+        Self { request, signatures: Few::default(), tags: None }
+    }
 }
 
 impl SignedRequest {

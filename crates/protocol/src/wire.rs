@@ -8,9 +8,9 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     AccountId, BalanceProof, Block, Certified, CooperativeId, CountProof, DecisionProof,
-    DecodeError, Digest, Equivocation, ExtractProof, Finality, Fork, Network, ProofError,
-    RequestKey, Signature, SignedRequest, StreamHead, Work, allowance::Advice, decode_within,
-    merkle::Tree,
+    DecodeError, Digest, Equivocation, ExtractProof, Finality, Fork, Frame, LapseAnswer,
+    LapseQuestion, Network, ProofError, RequestKey, Signature, SignedRequest, StreamHead, Work,
+    allowance::Advice, decode_within, merkle::Tree,
 };
 
 /// The most requests or keys in one message.
@@ -94,6 +94,17 @@ pub enum ToReplica {
     EndTurn(RequestKey),
     /// Shows a block of this shard that the client knows to be final. A replica that lacks it does not vote.
     Witness(Box<Certified>),
+    /// Frames of this client's cooperatives whose home is this shard. The replica may drop any without a word.
+    /// A request that is decided already is answered like a lookup. Otherwise its decision goes to whoever follows.
+    Frames(Vec<Frame>),
+    /// Spare copies of frames that have just gone to another replica. A request that is decided
+    /// already gets no answer, since its decision is on its way.
+    SpareFrames(Vec<Frame>),
+    /// Like [`Self::Frames`], for frames that have only withdrawals. They wait behind no other frame.
+    Withdrawals(Vec<Frame>),
+    /// Asks for this replica's part of a [`crate::Lapse`], which it gives once its final block's clock is past
+    /// the question's time. It also answers like a lookup for the ids that are used.
+    AskLapse(Serial, LapseQuestion),
 }
 
 impl ToReplica {
@@ -152,6 +163,8 @@ pub enum ToClient {
     Turn(RequestKey),
     /// This replica has been [shown a block](ToReplica::Witness), and votes. One that does not vote says nothing.
     Witnessed,
+    /// The answer to a [question about a lapse](ToReplica::AskLapse).
+    Lapsed(Serial, LapseAnswer),
 }
 
 /// Which entries are wanted.

@@ -60,6 +60,10 @@ impl Liar {
             | ToReplica::Distrust
             | ToReplica::WantTurn { .. }
             | ToReplica::EndTurn(_)
+            | ToReplica::Frames(_)
+            | ToReplica::SpareFrames(_)
+            | ToReplica::Withdrawals(_)
+            | ToReplica::AskLapse(..)
             | ToReplica::Ping(_)
             | ToReplica::IsUnused(..)
             | ToReplica::Status(_)

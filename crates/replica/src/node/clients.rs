@@ -34,6 +34,10 @@ impl Node {
             ToReplica::WantTurn { key, weight, abroad, asked_ms } => {
                 self.service.want_turn(&self.host, client, (key, weight, abroad), asked_ms);
             }
+            ToReplica::Frames(_)
+            | ToReplica::SpareFrames(_)
+            | ToReplica::Withdrawals(_)
+            | ToReplica::AskLapse(..) => {}
             ToReplica::EndTurn(key) => self.service.end_turn(client, key),
             ToReplica::Witness(certified) => self.on_witness(client, certified),
             ToReplica::Lookup(mut keys) => {

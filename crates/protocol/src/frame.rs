@@ -1,0 +1,188 @@
+//! What a submitter signs: some of its requests, and the time by which home may start them.
+//!
+//! The signature covers the list of the items' digests. So a leader can leave any item out for 33
+//! bytes, and the signature still holds for the others.
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+
+use crate::{
+    CooperativeId, Digest, Directory, Domain, Malformed, Network, PublicKey, Request, SecretKey,
+    ShardId, Signature, SignatureBatch, SignedRequest, TagKeys, Tagger, Tags,
+};
+
+const ITEM: Domain = Domain::new("tallyport item");
+const FRAME: Domain = Domain::new("tallyport frame");
+
+/// One of a frame's requests.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+pub enum Item {
+    /// The request itself.
+    Whole(SignedRequest),
+    /// Only the item's digest.
+    LeftOut(Digest),
+}
+
+impl Item {
+    /// The request, unless it is left out.
+    pub fn whole(&self) -> Option<&SignedRequest> {
+        match self {
+            Self::Whole(signed) => Some(signed),
+            Self::LeftOut(_) => None,
+        }
+    }
+
+    /// What it takes of a frame and of a block, in legs.
+    pub fn weight(&self) -> u32 {
+        self.whole().map_or(1, |it| it.request.weight())
+    }
+}
+
+/// Requests of one cooperative under one signature and one deadline, which makes each an *attempt*.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+pub struct Frame {
+    /// Whose requests they are.
+    pub submitter: CooperativeId,
+    /// The shard that may start them.
+    pub home: ShardId,
+    /// Which of the submitter's keys signs.
+    pub key_number: u32,
+    /// No block starts them once home's clock has passed this. It is an elapsed time, and no date.
+    pub start_by_ms: u64,
+    /// From 1 to [`Self::MAX_ITEMS`], of at most [`Self::MAX_WEIGHT`] together.
+    pub items: Vec<Item>,
+    /// The submitter's, on the frame's [digest](Self::digest).
+    pub signature: Signature,
+    /// The submitter's tags on that digest, for home.
+    pub tags: Option<Tags>,
+}
+
+impl Frame {
+    /// The most items in a frame.
+    pub const MAX_ITEMS: usize = 256;
+
+    /// The most that they may weigh together, in legs.
+    pub const MAX_WEIGHT: u32 = 2_000;
+
+    /// How long a client gives home to start an attempt.
+    pub const START_WITHIN_MS: u64 = 3_000;
+
+    /// No block starts a frame whose deadline is further off than this.
+    pub const MAX_LEAD_MS: u64 = 10_000;
+
+    /// Signs requests of one cooperative, whose key this is, and tags them if there is a tagger.
+    ///
+    /// # Panics
+    ///
+    /// If there is no request, or the first one's submitter does not exist.
+    pub fn sign(
+        network: &Network,
+        key: &SecretKey,
+        tagger: Option<&Tagger>,
+        start_by_ms: u64,
+        requests: impl IntoIterator<Item = SignedRequest>,
+    ) -> Self {
+        let items = Vec::from_iter(requests.into_iter().map(Item::Whole));
+        let first = items.first().and_then(Item::whole).expect("a frame has a request");
+        let submitter = first.request.key.submitter;
+        let home = network.shard_of(submitter).expect("the submitter exists");
+        let (key_number, _) = present_key(network, submitter).expect("the submitter exists");
+        let signature = Signature([0; 64]);
+        let frame = Self { submitter, home, key_number, start_by_ms, items, signature, tags: None };
+        let digest = frame.digest(network);
+        Self { signature: key.sign(&digest), tags: tagger.map(|it| it.tag(&digest)), ..frame }
+    }
+
+    /// The requests that are not left out.
+    pub fn requests(&self) -> impl Iterator<Item = &SignedRequest> + Clone {
+        self.items.iter().filter_map(Item::whole)
+    }
+
+    /// What it takes of a block, in legs.
+    pub fn weight(&self) -> u32 {
+        self.items.iter().map(Item::weight).fold(0, u32::saturating_add)
+    }
+
+    /// What the submitter signs and tags. Leaving an item out does not change it.
+    pub fn digest(&self, network: &Network) -> Digest {
+        self.digest_over(network, &Self::item_digests(network, std::slice::from_ref(self)))
+    }
+
+    /// The same, given its items' digests.
+    pub fn digest_over(&self, network: &Network, items: &[Digest]) -> Digest {
+        FRAME.hash(&self.signed_part(network, items))
+    }
+
+    /// The digest of each frame.
+    pub fn digests(network: &Network, frames: &[Self]) -> Vec<Digest> {
+        let items = Self::item_digests(network, frames);
+        let mut rest = &items[..];
+        FRAME.hash_each(frames.iter().map(|frame| {
+            let own = rest.split_off(..frame.items.len()).expect("each item has a digest");
+            frame.signed_part(network, own)
+        }))
+    }
+
+    fn signed_part(&self, network: &Network, items: &[Digest]) -> impl BorshSerialize {
+        (network.id(), self.submitter, self.home, self.key_number, self.start_by_ms, items)
+    }
+
+    /// The digest of each item of these frames, in order.
+    pub fn item_digests(network: &Network, frames: &[Self]) -> Vec<Digest> {
+        let bodies = frames.iter().flat_map(Self::requests).map(|it| &it.request);
+        let mut bodies = Request::digests(network, bodies).into_iter();
+        let digest = |item: &Item| match item {
+            Item::LeftOut(digest) => *digest,
+            Item::Whole(SignedRequest { signatures, .. }) => {
+                let body = bodies.next().expect("each request has a digest");
+                if signatures.is_empty() { body } else { ITEM.hash(&(body, signatures)) }
+            }
+        };
+        frames.iter().flat_map(|frame| &frame.items).map(digest).collect()
+    }
+
+    /// Checks all but the signatures, for a block of `shard`.
+    pub fn check(&self, network: &Network, shard: ShardId) -> Result<(), Malformed> {
+        if self.home != shard || network.shard_of(self.submitter) != Some(shard) {
+            return Err(Malformed::Frame("its home is another shard"));
+        }
+        if !(1..=Self::MAX_ITEMS).contains(&self.items.len()) || self.weight() > Self::MAX_WEIGHT {
+            return Err(Malformed::Frame("it is empty or too large"));
+        }
+        if present_key(network, self.submitter).is_none_or(|(it, _)| it != self.key_number) {
+            return Err(Malformed::Frame("it names a key that is not the submitter's present one"));
+        }
+        self.requests().try_for_each(|SignedRequest { request, signatures, .. }| {
+            request.check(network)?;
+            if request.key.submitter != self.submitter {
+                return Err(Malformed::Frame("it has another cooperative's request"));
+            }
+            let is_complete = signatures.len() == request.cosigners(network).len();
+            if is_complete { Ok(()) } else { Err(Malformed::Signatures) }
+        })
+    }
+
+    /// Leaves the signature on `digest` to `batch`, unless a true tag for `keys` stands in for it.
+    /// The frame must have passed its [check](Self::check).
+    pub fn check_signature(
+        &self,
+        network: &Network,
+        digest: Digest,
+        keys: Option<&TagKeys>,
+        batch: &mut SignatureBatch,
+    ) {
+        let tagged = keys.zip(self.tags.as_ref());
+        if !tagged.is_some_and(|(keys, tags)| keys.is_by_cooperative(self.submitter, &digest, tags))
+        {
+            let (_, key) = present_key(network, self.submitter).expect("the frame is checked");
+            batch.push(key, digest, &self.signature);
+        }
+    }
+}
+
+/// The key with which a cooperative signs now, and its number. No key has been replaced, so that is 0.
+pub(crate) fn present_key(
+    directory: &Directory,
+    cooperative: CooperativeId,
+) -> Option<(u32, &PublicKey)> {
+    Some((0, &directory.cooperative(cooperative)?.key))
+}
