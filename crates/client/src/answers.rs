@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_protocol::{
-    Account, Backdated, BalanceProof, Decision, DecisionProof, Entry, Era, Few, Finality, Holds,
-    Outcome, Receipt, Request, ShardId, ShardProof, Signature, SignedRequest,
+    Account, Backdated, BalanceProof, Decision, DecisionProof, Entry, Era, Finality, Holds,
+    Outcome, Receipt, Request, ShardId, ShardProof,
 };
 
 /// A verified [`ShardProof`] that shares its headers with the block's other decisions.
@@ -43,12 +43,18 @@ impl Decided {
 
     /// How it ended.
     pub fn outcome(&self) -> Outcome {
-        self.evidence[0].proof.decision.outcome
+        self.decision().outcome
+    }
+
+    /// The outcome, and the digest of the body that used the id.
+    pub fn decision(&self) -> Decision {
+        self.evidence[0].proof.decision
     }
 
     /// The block that recorded the decision, on each shard that certified it.
     pub fn heights(&self) -> BTreeMap<ShardId, u64> {
-        heights(&self.evidence)
+        let headers = self.evidence.iter().map(|evidence| evidence.finality.header());
+        headers.map(|header| (header.shard, header.height)).collect()
     }
 
     /// The proof of all this, which anyone can check offline.
@@ -62,60 +68,6 @@ impl Decided {
     pub fn proof_bytes(&self) -> usize {
         self.evidence.iter().map(Evidence::bytes).sum()
     }
-}
-
-impl From<Found> for Decided {
-    fn from(Found { request, evidence, .. }: Found) -> Self {
-        Self { request, evidence }
-    }
-}
-
-/// The decision on an id, certified as a [`Decided`] is, with the request that used the id.
-#[derive(Clone, Debug)]
-pub struct Found {
-    pub(crate) request: Request,
-    pub(crate) signatures: Option<Few<Signature>>,
-    /// Never empty; ascending by shard.
-    pub(crate) evidence: Vec<Evidence>,
-}
-
-impl Found {
-    /// What was asked for.
-    pub fn request(&self) -> &Request {
-        &self.request
-    }
-
-    /// The same with its payers' signatures, which have been verified. There are none if a lying
-    /// leader spoiled them in the block, where [tags](tallyport_protocol::Tags) stood in for them.
-    pub fn signed_request(&self) -> Option<SignedRequest> {
-        let (request, signatures) = (self.request.clone(), self.signatures.clone()?);
-        Some(SignedRequest { request, signatures, tags: None })
-    }
-
-    /// The proof of all this, which anyone can check offline.
-    pub fn receipt(&self) -> Receipt {
-        Receipt { request: self.request.clone(), proofs: self.proofs() }
-    }
-
-    /// The outcome, and the digest of the body that used the id.
-    pub fn decision(&self) -> Decision {
-        self.evidence[0].proof.decision
-    }
-
-    /// The block that recorded the decision, on each shard that certified it.
-    pub fn heights(&self) -> BTreeMap<ShardId, u64> {
-        heights(&self.evidence)
-    }
-
-    /// Those shards' proofs, ascending.
-    pub fn proofs(&self) -> Vec<ShardProof> {
-        self.evidence.iter().map(Evidence::to_proof).collect()
-    }
-}
-
-fn heights(evidence: &[Evidence]) -> BTreeMap<ShardId, u64> {
-    let headers = evidence.iter().map(|evidence| evidence.finality.header());
-    headers.map(|header| (header.shard, header.height)).collect()
 }
 
 /// An account as of a final block.

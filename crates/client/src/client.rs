@@ -1,26 +1,25 @@
 //! The handle that applications hold.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{cell::LazyCell, collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use tallyport_net::{Credentials, Events, Links, Setbacks, tcp};
 use tallyport_protocol::{
     AccountId, Action, Certified, CooperativeId, Few, Malformed, Network, Receipt, ReplicaId,
-    Request, RequestKey, SecretKey, ShardId, Signature, SignedRequest, Tagger, wire::Status,
+    Request, RequestKey, SecretKey, ShardId, Signature, SignedRequest, wire::Status,
 };
-use tokio::{runtime::Handle, sync::mpsc};
+use tokio::{runtime::Handle, sync::{mpsc, oneshot}};
 
 use crate::{
-    Balance, Clock, Config, Decided, Error, Found, Heights, Holdback, Patience, TokioClock,
+    Balance, Clock, Config, Decided, Error, Heights, TokioClock,
     clock::Moment,
-    core::{Answer, Core, Path, Submission},
+    core::{Answer, Core, Submission},
     driver::{Driver, Shared},
     pulse::Takings,
 };
+
+/// The name of a refusal among the [setbacks](Client::setbacks).
+const WINDOW_FULL: &str = "window_full";
 
 /// A connection to a whole network, for some cooperatives, the auditor, or both. Clones share it.
 ///
@@ -35,8 +34,6 @@ pub struct Client {
     pub(crate) deadline: Duration,
     /// Where long computations go. Without one they run in place, which keeps them deterministic.
     pub(crate) runtime: Option<Handle>,
-    /// For each cooperative, made when it first signs.
-    taggers: Arc<BTreeMap<CooperativeId, OnceLock<Tagger>>>,
     lifetime_ms: u64,
     bell: mpsc::Sender<()>,
     coalescer: Option<tcp::Coalescer>,
@@ -93,8 +90,8 @@ impl Client {
         mut rng: R,
     ) -> (Self, impl Future<Output = ()> + Send + 'static + use<L, C, R>) {
         let (deadline, lifetime) = (config.deadline, config.lifetime);
-        let only_home = credentials.rights().only_home(&network);
-        let core = Core::new(network.clone(), only_home, config, StdRng::from_rng(&mut rng));
+        let credentials = Arc::new(credentials);
+        let core = Core::new(network.clone(), credentials.clone(), config, StdRng::from_rng(&mut rng));
         let shared = Shared::new(core, clock);
         let (bell, rung) = mpsc::channel(1);
         let setbacks = links.setbacks();
@@ -102,10 +99,7 @@ impl Client {
         let client = Self {
             setbacks,
             network,
-            taggers: Arc::new(
-                credentials.cooperatives.keys().map(|&c| (c, OnceLock::new())).collect(),
-            ),
-            credentials: Arc::new(credentials),
+            credentials,
             shared,
             takings: Arc::default(),
             deadline,
@@ -166,50 +160,28 @@ impl Client {
         self.start(|core, now| core.warm_up(now));
     }
 
-    /// Fails with [`Error::Refused`] if a request for this would be refused at once. Asking first spares
-    /// an overloaded client the signing.
+    /// Fails with [`Error::Refused`] if a new request for this would be refused.
     pub fn check_room(&self, action: &Action) -> Result<(), Error> {
-        let (path, now_ms) = (self.path(action)?, self.shared.clock.unix_ms());
-        self.shared.with_core(|core, now| core.check_room(now, now_ms, &path))
-    }
-
-    /// Waits until a request is within its cooperative's allowance, and keeps that room for a moment.
-    /// If it is submitted meanwhile, it is sent at once. After [`PATIENCE`](crate::PATIENCE) this fails
-    /// with [`Error::Refused`].
-    pub async fn reserve(&self, request: &Request) -> Result<(), Error> {
-        let (path, now_ms) = (self.path(&request.action)?, self.shared.clock.unix_ms());
-        let reserved =
-            self.shared.with_core(|core, now| core.reserve(now, now_ms, request.key, path));
-        let Some(granted) = reserved? else { return Ok(()) };
-        self.start(|_, _| ());
-        granted.await.map_err(|_| Error::Refused)
-    }
-
-    /// How many requests this client has deferred or refused, for each reason.
-    pub fn holdbacks(&self) -> BTreeMap<Holdback, u64> {
-        self.shared.with_core(|core, _| core.holdbacks())
-    }
-
-    /// What its links have dropped or deferred. Its user may count its own refusals there too.
-    pub fn setbacks(&self) -> &Setbacks {
-        &self.setbacks
-    }
-
-    fn path(&self, action: &Action) -> Result<Path, Malformed> {
         let submitter = first_account(action)?.cooperative;
-        let home =
-            self.network.shard_of(submitter).ok_or(Malformed::UnknownSubmitter(submitter))?;
+        let home = self.network.shard_of(submitter).ok_or(Malformed::UnknownSubmitter(submitter))?;
         let legs = match action {
             Action::Transfer(transfer) => Some(transfer.legs()),
             Action::Account(..) => None,
         };
-        let involved = legs.into_iter().flatten().map(|leg| leg.account.cooperative);
-        let shards = involved.filter_map(|each| self.network.shard_of(each)).chain([home]);
-        let shards = Vec::from_iter(BTreeSet::from_iter(shards));
-        Ok(Path { submitter, home, shards, weight: action.weight() })
+        let shards = legs.into_iter().flatten().filter_map(|leg| self.network.shard_of(leg.account.cooperative));
+        if self.shared.with_core(|core, _| core.has_room(submitter, shards.filter(|&it| it != home))) {
+            return Ok(());
+        }
+        self.setbacks.refused(WINDOW_FULL, 1);
+        Err(Error::Refused)
     }
 
-    /// Makes a request with a fresh id, checks it, and signs it for every payer. Sends nothing.
+    /// What it has refused, and what its links have dropped or deferred. Its user may count its own refusals there too.
+    pub fn setbacks(&self) -> &Setbacks {
+        &self.setbacks
+    }
+
+    /// Makes a request with a fresh id, checks it, and signs it for every co-payer. Sends nothing.
     pub fn sign(&self, action: Action) -> Result<SignedRequest, Error> {
         let own = first_account(&action)?;
         let now_ms = self.shared.clock.unix_ms();
@@ -218,30 +190,25 @@ impl Client {
         self.sign_request(request, &BTreeMap::new())
     }
 
-    /// Checks a request, and signs it for every payer whose signature is not among `consents`.
+    /// Checks a request, and signs it for every co-payer whose signature is not among `consents`.
+    /// The submitter signs only the frames in which it is sent.
     pub fn sign_request(
         &self,
         request: Request,
         consents: &BTreeMap<CooperativeId, Signature>,
     ) -> Result<SignedRequest, Error> {
-        let (home, digest) = (request.check(&self.network)?, request.digest(&self.network));
-        let (keys, submitter) = (&self.credentials.cooperatives, request.key.submitter);
+        request.check(&self.network)?;
+        let (keys, digest) = (&self.credentials.cooperatives, LazyCell::new(|| request.digest(&self.network)));
         let sign = |payer| {
             let own = || keys.get(&payer).map(|key| key.sign(&digest));
             consents.get(&payer).copied().or_else(own).ok_or(Error::NoKey(payer))
         };
-        let signatures = request.signers(&self.network).into_iter().map(sign);
+        let signatures = request.cosigners(&self.network).into_iter().map(sign);
         let signatures = signatures.collect::<Result<Few<_>, _>>()?;
-        let tags = keys.get(&submitter).filter(|_| signatures.len() == 1).map(|key| {
-            let agree = || Tagger::new(&self.network, key, home);
-            self.taggers[&submitter].get_or_init(agree).tag(&digest)
-        });
-        Ok(SignedRequest { request, signatures, tags })
+        Ok(SignedRequest { request, signatures })
     }
 
-    /// Sends a request, and waits for its certified outcome.
-    ///
-    /// While its cooperative has its whole allowance outstanding it is deferred, and after [`PATIENCE`](crate::PATIENCE) refused.
+    /// Sends a request, and waits for its certified outcome, or for the proof that it has [lapsed](Error::Lapsed).
     ///
     /// The same request may be submitted again at any time, even while it is outstanding, and has
     /// the same outcome. One that this client has sent before is never [`Error::Refused`].
@@ -249,17 +216,8 @@ impl Client {
         &self,
         request: SignedRequest,
     ) -> impl Future<Output = Result<Decided, Error>> + Send + 'static + use<> {
-        self.submit_with_patience(request, Patience::default())
-    }
-
-    /// Like [`Self::submit`], for a request that has waited elsewhere, or whose outcome has been promised.
-    pub fn submit_with_patience(
-        &self,
-        request: SignedRequest,
-        patience: Patience,
-    ) -> impl Future<Output = Result<Decided, Error>> + Send + 'static + use<> {
-        let key = request.request.key;
-        let started = Submission::new(&self.network, request, patience).map_err(Error::from);
+        let (key, (reply, answer)) = (request.request.key, oneshot::channel());
+        let started = Submission::new(&self.network, request, reply).map_err(Error::from);
         let started = started.and_then(|submission| {
             if !self.credentials.cooperatives.contains_key(&key.submitter) {
                 return Err(Error::NoKey(key.submitter));
@@ -267,14 +225,20 @@ impl Client {
             self.check_opened(key)?;
             let now_ms = self.shared.clock.unix_ms();
             // A request that joins others in the next frame needs no turn of its own.
-            let (answer, is_due) =
-                self.shared.give(|core, now| core.submit(now, now_ms, submission));
+            let ((), is_due) = self.shared.give(|core, now| core.submit(now, now_ms, submission));
             if is_due {
                 self.ring();
             }
-            answer
+            Ok(answer)
         });
-        async move { started?.await.unwrap_or(Err(Error::Unknown { key, too_old: false })) }
+        let setbacks = self.setbacks.clone();
+        async move {
+            let answer = decided(key, started).await;
+            if let Err(Error::Refused) = answer {
+                setbacks.refused(WINDOW_FULL, 1);
+            }
+            answer
+        }
     }
 
     /// Sends a request, and returns the receipt of its id. That is another body's, if one was first.
@@ -282,24 +246,22 @@ impl Client {
     pub async fn settle(
         &self,
         request: SignedRequest,
-        patience: Patience,
     ) -> Result<Receipt, Error> {
-        Ok(self.decide(request, patience).await?.receipt())
+        Ok(self.decide(request).await?.receipt())
     }
 
     /// The same, but the proofs are not copied into a receipt. Whoever keeps many should keep these.
     pub async fn decide(
         &self,
         request: SignedRequest,
-        patience: Patience,
     ) -> Result<Decided, Error> {
         let own = request.request.action.clone();
-        match self.submit_with_patience(request, patience).await {
+        match self.submit(request).await {
             Err(Error::IdReused(key)) => match self.lookup(key).await {
                 Err(Error::InFlight { action, .. }) if *action != own => {
                     Err(Error::Unknown { key, too_old: false })
                 }
-                found => Ok(found?.into()),
+                found => found,
             },
             answer => answer,
         }
@@ -312,7 +274,7 @@ impl Client {
     pub fn lookup(
         &self,
         key: RequestKey,
-    ) -> impl Future<Output = Result<Found, Error>> + Send + 'static + use<> {
+    ) -> impl Future<Output = Result<Decided, Error>> + Send + 'static + use<> {
         self.lookup_within(key, self.deadline)
     }
 
@@ -321,12 +283,10 @@ impl Client {
         &self,
         key: RequestKey,
         patience: Duration,
-    ) -> impl Future<Output = Result<Found, Error>> + Send + 'static + use<> {
+    ) -> impl Future<Output = Result<Decided, Error>> + Send + 'static + use<> {
         let home = self.check_opened(key).and(self.readable(key.submitter));
         let now_ms = self.shared.clock.unix_ms();
-        let started = home
-            .and_then(|home| self.start(|core, now| core.lookup(now, now_ms, home, key, patience)));
-        async move { started?.await.unwrap_or(Err(Error::Unknown { key, too_old: false })) }
+        decided(key, home.map(|home| self.start(|core, now| core.lookup(now, now_ms, home, key, patience))))
     }
 
     /// Collects the receipt of a request that was sent before, without sending it.
@@ -400,6 +360,10 @@ fn first_account(action: &Action) -> Result<AccountId, Malformed> {
         }
         Action::Account(account, _) => Ok(*account),
     }
+}
+
+async fn decided(key: RequestKey, asked: Result<Answer<Result<Decided, Error>>, Error>) -> Result<Decided, Error> {
+    asked?.await.unwrap_or(Err(Error::Unknown { key, too_old: false }))
 }
 
 async fn answered<T>(asked: Result<(ShardId, Answer<T>), Error>) -> Result<T, Error> {

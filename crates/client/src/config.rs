@@ -14,9 +14,9 @@ pub struct Config {
     /// How long after it is signed home may still start on a request. At most
     /// [`MAX_LIFETIME_MS`](tallyport_protocol::MAX_LIFETIME_MS).
     pub lifetime: Duration,
-    /// The most requests that one cooperative has sent or deferred; further ones are refused. It bounds
-    /// memory, and is usually far above the cooperative's allowance. It is capped at three quarters of the network's
-    /// `remembered_ids`.
+    /// The most requests that one cooperative has outstanding; further ones are refused. It bounds memory.
+    /// With more than the network's `remembered_ids`, an outage of minutes can end some as
+    /// [never decided](crate::Error::NeverDecided), which would otherwise be aborted as expired.
     pub window: usize,
     /// What an earlier client had seen: its [`Client::heights`](crate::Client::heights).
     pub heights: Heights,

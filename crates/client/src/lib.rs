@@ -38,8 +38,9 @@
 //!   when the read began. [`Config::heights`] carries that across restarts.
 //! - A [`Feed`] gives a cooperative's debits and credits certified, in order, with none left out.
 //!   So do [`Statements`], by account and by date.
-//! - A replica's bare word decides nothing. Only the client refuses, by never sending, at once or
-//!   within [`PATIENCE`]. What it has sent it retries until it holds a certificate or the deadline passes.
+//! - A replica's bare word decides nothing. Only the client refuses, at once and by never sending.
+//! - A request that is sent gets new attempts until home has had 5 s of making blocks in which to start it. The
+//!   client then gives up only with a quorum's proof that they have [lapsed](Error::Lapsed), or at the deadline.
 //! - No call hangs. Only a feed waits for ever, while its shard proves that there is nothing new.
 //!
 //! The logic is a state machine without I/O. [`Client::connect`] runs it on tokio over TCP, and
@@ -62,22 +63,19 @@ pub mod format_mark;
 pub mod health;
 mod heights;
 mod key;
-mod patience;
 mod pulse;
 mod statements;
 mod unused;
 mod wrong_clock;
 
-pub use answers::{Balance, Decided, Found, Statement};
+pub use answers::{Balance, Decided, Statement};
 pub use client::Client;
 pub use config::Config;
 pub use error::Error;
 pub use feed::Feed;
 pub use heights::Heights;
 pub use key::{IdempotencyKey, KeyError};
-pub use patience::{Holdback, Patience};
 pub use pulse::{PULSE_PATIENCE, Pulse, PulseWatch};
 pub use statements::{Copies, Page, Selection, Shelf, Statements};
 pub use tallyport_net::{Clock, Credentials, TokioClock, unix_ms};
-pub use tallyport_protocol::allowance::PATIENCE;
 pub use wrong_clock::WrongClock;

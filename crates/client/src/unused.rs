@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use tallyport_protocol::{QUORUM, RequestKey};
 
-use crate::{Client, Error, Found};
+use crate::{Client, Decided, Error};
 
 /// The pause before a replica that is behind is asked again.
 const LAG_PAUSE: Duration = Duration::from_millis(100);
@@ -23,13 +23,13 @@ struct Search<'a>(&'a Client, RequestKey);
 
 impl Drop for Search<'_> {
     fn drop(&mut self) {
-        self.0.shared.with_core(|core, now| core.end_dropped_lookups(now, self.1));
+        self.0.shared.with_core(|core, _| core.end_dropped_lookups(self.1));
     }
 }
 
 impl Client {
     /// The decision on an id, or `None` if a quorum of its home has not seen the id used.
-    pub async fn find(&self, key: RequestKey) -> Result<Option<Found>, Error> {
+    pub async fn find(&self, key: RequestKey) -> Result<Option<Decided>, Error> {
         let _search = Search(self, key);
         tokio::select! {
             biased;

@@ -8,20 +8,11 @@ use tallyport_protocol::{
 };
 use tokio::sync::oneshot;
 
-use super::{Answer, Core, hearing::Lie, questions::Question};
+use super::{Answer, Core, hearing::Lie, questions::{Question, Reading}};
 use crate::{Statement, clock::Moment};
 
 /// How long the answer to a sequel is awaited.
 const SEQUEL_PATIENCE: Duration = ENTRIES_WAIT.saturating_mul(2);
-
-/// One replica's answer to a question about entries.
-pub(crate) enum Reading {
-    /// The next entries, which are none only if the proved count says so, and the answer to the
-    /// question's [sequel](Excerpt::sequel).
-    Proved(Statement, Option<Answer<Reading>>),
-    /// Its word that it keeps only the entries after this later one.
-    Gone(u64),
-}
 
 impl Core {
     pub fn entries(

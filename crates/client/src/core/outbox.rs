@@ -1,19 +1,18 @@
-//! Gathers requests and lookups into frames.
+//! What waits to be given to the links.
 //!
-//! A packet costs more than the requests in it, so a replica is sent its batch at most once per
+//! A packet costs more than the lookups in it, so a replica is sent its batch of them at most once per
 //! [`SPACING`]. A link that has been quiet for that long adds no delay.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    mem,
+    iter, mem,
     time::Duration,
 };
 
-use borsh::BorshSerialize;
 use bytes::Bytes;
 use tallyport_net::MAX_CLIENT_FRAME_BYTES;
 use tallyport_protocol::{
-    ReplicaId, RequestKey, ShardId, SignedRequest, encode,
+    Frame, ReplicaId, RequestKey, encode,
     wire::{MAX_ITEMS, ToReplica},
 };
 
@@ -21,7 +20,7 @@ use crate::clock::Moment;
 
 const SPACING: Duration = Duration::from_millis(3);
 
-/// The room in a frame, after the message's kind and count.
+/// The room in a message, after its kind and count.
 const ROOM_BYTES: usize = MAX_CLIENT_FRAME_BYTES - 5;
 
 /// What the links must do.
@@ -41,12 +40,8 @@ pub struct Outbox {
 
 #[derive(Default)]
 struct Batch {
-    requests: Vec<SignedRequest>,
-    spares: Vec<SignedRequest>,
     keys: Vec<RequestKey>,
     not_before: Moment,
-    /// Its place in the schedule.
-    due: Option<Moment>,
 }
 
 impl Outbox {
@@ -56,8 +51,8 @@ impl Outbox {
 
     /// Closes a link, and drops the batch that would open it again.
     pub fn disconnect(&mut self, from: ReplicaId) {
-        if let Some(due) = self.batches.remove(&from).and_then(|batch| batch.due) {
-            self.schedule.remove(&(due, from));
+        if let Some(batch) = self.batches.remove(&from) {
+            self.schedule.remove(&(batch.not_before, from));
         }
         self.ready.push(Output::Disconnect(from));
     }
@@ -67,18 +62,29 @@ impl Outbox {
         self.ready.push(Output::Send(to, encode(message).into()));
     }
 
-    /// Sends a request by `due`, or as soon after as the spacing allows.
-    pub fn submit(&mut self, to: ReplicaId, request: &SignedRequest, due: Moment) {
-        self.batch(to, due).requests.push(request.clone());
-    }
-
-    /// Sends a copy that needs no answer.
-    pub fn spare(&mut self, to: ReplicaId, request: &SignedRequest) {
-        self.batch(to, Moment::ZERO).spares.push(request.clone());
+    /// Sends frames without delay, in as few messages as replicas accept.
+    pub fn send_frames(&mut self, to: ReplicaId, frames: Vec<Frame>, message: fn(Vec<Frame>) -> ToReplica) {
+        let mut frames = frames.into_iter().peekable();
+        while frames.peek().is_some() {
+            let (mut items, mut bytes) = (0, 0);
+            let fitting = Vec::from_iter(iter::from_fn(|| {
+                frames.next_if(|frame| {
+                    items += frame.items.len();
+                    bytes += borsh::object_length(frame).expect("a frame is small");
+                    items <= MAX_ITEMS && bytes <= ROOM_BYTES
+                })
+            }));
+            assert!(!fitting.is_empty(), "any frame fits a message");
+            self.send(to, &message(fitting));
+        }
     }
 
     pub fn lookup(&mut self, to: ReplicaId, key: RequestKey) {
-        self.batch(to, Moment::ZERO).keys.push(key);
+        let batch = self.batches.entry(to).or_default();
+        if batch.keys.is_empty() {
+            self.schedule.insert((batch.not_before, to));
+        }
+        batch.keys.push(key);
     }
 
     /// Whether anything waits only to be [flushed](Self::flush).
@@ -90,52 +96,16 @@ impl Outbox {
         self.schedule.first().map(|&(due, _)| due)
     }
 
-    /// Takes all that may go now. A shard may have a `spacing` of its own.
-    pub fn flush(
-        &mut self,
-        now: Moment,
-        spacing: impl Fn(ShardId) -> Option<Duration>,
-    ) -> Vec<Output> {
+    /// Takes all that may go now.
+    pub fn flush(&mut self, now: Moment) -> Vec<Output> {
         while self.next_due().is_some_and(|due| due <= now)
             && let Some((_, to)) = self.schedule.pop_first()
         {
-            let not_before = now + spacing(to.shard).unwrap_or(SPACING);
-            let next = Batch { not_before, ..Batch::default() };
-            let batch = self.batches.insert(to, next).unwrap_or_default();
-            self.send_all(to, batch.requests, ToReplica::Submit);
-            self.send_all(to, batch.spares, ToReplica::Spares);
-            self.send_all(to, batch.keys, ToReplica::Lookup);
+            let next = Batch { keys: Vec::new(), not_before: now + SPACING };
+            for keys in self.batches.insert(to, next).unwrap_or_default().keys.chunks(MAX_ITEMS) {
+                self.send(to, &ToReplica::Lookup(keys.to_vec()));
+            }
         }
         mem::take(&mut self.ready)
-    }
-
-    /// A replica's batch, which will go by `wanted` or as soon after as it may.
-    fn batch(&mut self, to: ReplicaId, wanted: Moment) -> &mut Batch {
-        let batch = self.batches.entry(to).or_default();
-        let due = wanted.max(batch.not_before);
-        if batch.due.is_none_or(|old| due < old) {
-            if let Some(old) = batch.due.replace(due) {
-                self.schedule.remove(&(old, to));
-            }
-            self.schedule.insert((due, to));
-        }
-        batch
-    }
-
-    fn send_all<T: BorshSerialize>(
-        &mut self,
-        to: ReplicaId,
-        mut items: Vec<T>,
-        message: fn(Vec<T>) -> ToReplica,
-    ) {
-        while !items.is_empty() {
-            let mut bytes = 0;
-            let fitting = items.iter().take(MAX_ITEMS).take_while(|item| {
-                bytes += borsh::object_length(item).expect("a checked request is small");
-                bytes <= ROOM_BYTES
-            });
-            let rest = items.split_off(fitting.count());
-            self.send(to, &message(mem::replace(&mut items, rest)));
-        }
     }
 }

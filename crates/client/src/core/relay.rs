@@ -15,11 +15,8 @@ use tallyport_protocol::{
     wire::{Serial, WARY_FOR},
 };
 
+use super::soundings;
 use crate::clock::Moment;
-
-/// The time between two surveys of home. The first two are closer, since the first includes the dials.
-const SURVEY_PERIOD: Duration = Duration::from_secs(5);
-const FIRST_PERIOD: Duration = Duration::from_secs(1);
 
 /// A new relay keeps its place this long, in which its predecessor's proofs are still arriving.
 const GRACE: Duration = Duration::from_millis(500);
@@ -37,15 +34,13 @@ pub struct Relay {
     holder: Option<(ReplicaId, Moment)>,
     /// How much sooner than the relay a replica must answer to be nearer. Zero in a network of one site.
     margin: Duration,
-    /// Absent if neither the choice of a relay nor the timing of frames needs one.
-    survey: Option<Survey>,
+    survey: Survey,
     records: [Record; REPLICAS],
 }
 
 #[derive(Default)]
 struct Survey {
     serial: Serial,
-    next: Moment,
     /// The first replica to answer that is not barred, and when.
     first: Option<(ReplicaId, Moment)>,
     /// Whether the relay has answered. Two liars could otherwise change places too often to be deposed.
@@ -73,8 +68,7 @@ pub enum Verdict {
 impl Relay {
     pub fn new(home: ShardId, timing: &Timing) -> Self {
         let margin = Duration::from_millis(timing.crossing_ms());
-        let survey = (!margin.is_zero() || timing.send_ahead_ms > 0).then(Survey::default);
-        Self { home, holder: None, margin, survey, records: Default::default() }
+        Self { home, holder: None, margin, survey: Survey::default(), records: Default::default() }
     }
 
     pub fn holder(&self) -> Option<ReplicaId> {
@@ -91,7 +85,7 @@ impl Relay {
             return false;
         };
         let record = &mut self.records[usize::from(replica.index)];
-        let is_relapse = now < record.barred_until + SURVEY_PERIOD * 4;
+        let is_relapse = now < record.barred_until + soundings::PERIOD * 4;
         let bar = if is_relapse { record.last_bar * 2 } else { Duration::ZERO };
         record.last_bar = bar.clamp(SHORTEST_BAR, LONGEST_BAR);
         record.barred_until = now + record.last_bar;
@@ -108,18 +102,15 @@ impl Relay {
         self.records[usize::from(replica.index)].warned = None;
     }
 
-    /// Begins a survey if one is due, and returns the serial of its pings.
-    pub fn survey(&mut self, now: Moment) -> Option<Serial> {
-        let survey = self.survey.as_mut().filter(|survey| survey.next <= now)?;
-        let period = if survey.serial == 0 { FIRST_PERIOD } else { SURVEY_PERIOD };
-        *survey = Survey { serial: survey.serial + 1, next: now + period, ..Survey::default() };
-        Some(survey.serial)
+    /// Begins a survey, whose pings have this serial.
+    pub fn survey(&mut self, serial: Serial) {
+        self.survey = Survey { serial, ..Survey::default() };
     }
 
     /// Takes the answer to a ping. Returns a replica that has proved to be nearer than the relay.
     pub fn pong(&mut self, now: Moment, from: ReplicaId, serial: Serial) -> Option<ReplicaId> {
-        let (holder, survey) = (self.holder(), self.survey.as_mut().filter(|it| !it.is_over)?);
-        if from.shard != self.home || serial != survey.serial || self.margin.is_zero() {
+        let (holder, survey) = (self.holder(), &mut self.survey);
+        if from.shard != self.home || serial != survey.serial || survey.is_over || self.margin.is_zero() {
             return None;
         }
         if holder == Some(from) {

@@ -18,13 +18,6 @@ impl ReplicaSet {
         new
     }
 
-    /// Returns whether the replica was in the set.
-    pub fn remove(&mut self, replica: ReplicaId) -> bool {
-        let had = self.contains(replica);
-        self.0 &= !(1 << replica.index);
-        had
-    }
-
     pub fn len(self) -> usize {
         self.0.count_ones() as usize
     }

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_protocol::{ReplicaId, ShardId, Timing};
 
-use super::{ReplicaSet, outbox::Outbox};
+use super::{outbox::Outbox, replica_set::ReplicaSet};
 use crate::clock::Moment;
 
 /// The most links that overdue proofs may take. With home's seven, 400 clients have 4,400.

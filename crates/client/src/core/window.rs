@@ -1,16 +1,13 @@
-//! The bound on the number of one cooperative's requests, sent or deferred, and which may be refused.
+//! The fixed bound on the number of one cooperative's outstanding requests, and which may be refused.
 //!
-//! It bounds memory, and keeps every outstanding id among those that home remembers. Overload is for the
-//! [allowances](super::allowances).
+//! It bounds the client's memory. It predicts nothing of a shard's speed: what home cannot start in time lapses.
 //!
 //! "Refused" promises that the request does not apply, so it cannot be said of one that may have
 //! been sent before. Such repeats go beyond the window, into room kept for them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyport_protocol::{RequestId, Rules, ShardId};
-
-use super::allowances::Path;
+use tallyport_protocol::{RequestId, ShardId};
 
 /// The requests that visit one other shard may hold this many places for each that is free. So they
 /// never take the last, however long they wait.
@@ -19,10 +16,11 @@ const SHARE: usize = 3;
 /// How many of the newest ids sent are remembered. Any older id may have been sent.
 const REMEMBERED_IDS: usize = 4_096;
 
+/// The room beyond the window, for repeats and withdrawals.
+const SPARE: usize = 4_096;
+
 pub struct Window {
     size: usize,
-    /// The bound on all requests, repeats included.
-    ceiling: usize,
     outstanding: usize,
     /// How many of them visit each other shard.
     visiting: BTreeMap<ShardId, usize>,
@@ -31,11 +29,9 @@ pub struct Window {
 }
 
 impl Window {
-    pub fn new(size: usize, rules: &Rules) -> Self {
-        let remembered = rules.remembered_ids as usize;
+    pub fn new(size: usize) -> Self {
         Self {
-            size: size.min(remembered * 3 / 4).max(1),
-            ceiling: remembered.saturating_sub(1).max(1),
+            size: size.max(1),
             outstanding: 0,
             visiting: BTreeMap::new(),
             sent: BTreeSet::new(),
@@ -47,32 +43,27 @@ impl Window {
         Some(id) <= self.newest_forgotten || self.sent.contains(&id)
     }
 
-    /// Notes that an id has left this client, and can no longer be refused.
-    pub fn note_sent(&mut self, id: RequestId) {
-        if Some(id) > self.newest_forgotten
-            && self.sent.insert(id)
-            && self.sent.len() > REMEMBERED_IDS
-        {
+    /// Whether there is room for a new request that visits these other shards.
+    pub fn has_room(&self, mut abroad: impl Iterator<Item = ShardId>) -> bool {
+        let share = self.size.saturating_sub(self.outstanding).saturating_mul(SHARE);
+        share > 0 && abroad.all(|shard| self.visiting.get(&shard) < Some(&share))
+    }
+
+    pub fn has_spare_room(&self) -> bool {
+        self.outstanding < self.size.saturating_add(SPARE)
+    }
+
+    /// Takes a request in. Its id can no longer be refused.
+    pub fn enter(&mut self, id: RequestId, abroad: &[ShardId]) {
+        self.outstanding += 1;
+        abroad.iter().for_each(|&shard| *self.visiting.entry(shard).or_default() += 1);
+        if Some(id) > self.newest_forgotten && self.sent.insert(id) && self.sent.len() > REMEMBERED_IDS {
             self.newest_forgotten = self.sent.pop_first();
         }
     }
 
-    pub fn has_room(&self, path: &Path) -> bool {
-        let share = self.size.saturating_sub(self.outstanding) * SHARE;
-        share > 0 && path.abroad().all(|shard| self.visiting.get(&shard) < Some(&share))
-    }
-
-    pub fn has_room_for_a_repeat(&self) -> bool {
-        self.outstanding < self.ceiling
-    }
-
-    pub fn enter(&mut self, path: &Path) {
-        self.outstanding += 1;
-        path.abroad().for_each(|shard| *self.visiting.entry(shard).or_default() += 1);
-    }
-
-    pub fn leave(&mut self, path: &Path) {
+    pub fn leave(&mut self, abroad: &[ShardId]) {
         self.outstanding -= 1;
-        path.abroad().for_each(|shard| *self.visiting.entry(shard).or_default() -= 1);
+        abroad.iter().for_each(|&shard| *self.visiting.entry(shard).or_default() -= 1);
     }
 }

@@ -5,33 +5,32 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tallyport_protocol::RequestKey;
+use tallyport_protocol::{Network, RequestKey};
 
-use super::wait::Wait;
+use super::proofs::Proofs;
 use crate::answers::Evidence;
 
 /// Some 6,000 usual proofs.
 const KEPT_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
-pub(super) struct Leftovers {
+pub struct Leftovers {
     proofs: BTreeMap<RequestKey, Vec<Evidence>>,
     oldest_first: VecDeque<RequestKey>,
     bytes: usize,
 }
 
 impl Leftovers {
-    /// Keeps the proofs of a wait that has been waiting for [relayed](super::relayed) ones.
-    pub fn keep(&mut self, wait: &Wait) {
-        let abroad = wait.parts.iter().filter(|part| part.shard != wait.path.home);
-        let proofs = Vec::from_iter(abroad.filter_map(|part| part.evidence.clone()));
-        if wait.dials_from.is_none() || proofs.is_empty() {
+    /// Keeps the other shards' proofs of a call whose deadline has passed.
+    pub fn keep(&mut self, key: RequestKey, gathered: &Proofs) {
+        let proofs = Vec::from_iter(gathered.abroad().cloned());
+        if proofs.is_empty() {
             return;
         }
         self.bytes += bytes(&proofs);
-        match self.proofs.insert(wait.key, proofs) {
+        match self.proofs.insert(key, proofs) {
             Some(earlier) => self.bytes -= bytes(&earlier),
-            None => self.oldest_first.push_back(wait.key),
+            None => self.oldest_first.push_back(key),
         }
         while self.bytes > KEPT_BYTES
             && let Some(oldest) = self.oldest_first.pop_front()
@@ -40,12 +39,11 @@ impl Leftovers {
         }
     }
 
-    /// Gives a wait those that it lacks.
-    pub fn give_to(&self, wait: &mut Wait) {
-        for evidence in self.proofs.get(&wait.key).into_iter().flatten() {
-            let shard = evidence.finality.header().shard;
-            if wait.wants(shard, &evidence.proof.decision) {
-                wait.involve(shard).evidence = Some(evidence.clone());
+    /// Gives a call those that it lacks.
+    pub fn give_to(&self, network: &Network, key: RequestKey, gathered: &mut Proofs) {
+        for evidence in self.proofs.get(&key).into_iter().flatten() {
+            if gathered.wants(evidence.finality.header().shard, &evidence.proof.decision) {
+                gathered.add(network, evidence.clone());
             }
         }
     }

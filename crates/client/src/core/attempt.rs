@@ -1,0 +1,108 @@
+//! Some calls of one cooperative that share a frame, from their first attempt to their last.
+
+use std::{mem, slice, time::Duration};
+
+use tallyport_protocol::{Frame, Item, Network, SignedRequest};
+
+use super::{progress::Place, signer::Signer, wait::WaitId};
+use crate::clock::Moment;
+
+/// For how long a request is given new attempts, in its home's [running time](super::progress::Progress::running_time).
+/// That leaves half of the promised 10 s for the votes and credits of one that starts at the last moment.
+pub const PATIENCE: Duration = Duration::from_secs(5);
+
+/// A new attempt takes new room in the replicas' queues, so it must move the deadline by this much.
+pub const LEAST_RENEWAL_MS: u64 = 1_500;
+
+/// A request that has yet to be put in a frame.
+pub struct Entrant {
+    pub id: WaitId,
+    /// Its place at home, unless it is a repeat.
+    pub place: Option<Place>,
+    pub signed: SignedRequest,
+}
+
+pub struct Attempt {
+    pub frame: Frame,
+    /// One for each of the frame's items.
+    calls: Vec<WaitId>,
+    /// The last of their places, unless they are repeats.
+    pub place: Option<Place>,
+    pub are_withdrawals: bool,
+    pub signed_at: Moment,
+    /// The latest deadline that these calls have had.
+    pub until_ms: u64,
+    /// Home's running time at which their patience ends.
+    pub ends: Duration,
+}
+
+impl Attempt {
+    /// The first attempts of these requests, in as few frames as can be. Home has this elapsed and this running time.
+    pub fn first(
+        now: Moment,
+        (elapsed_ms, running): (u64, Duration),
+        mut entrants: Vec<Entrant>,
+        network: &Network,
+        signer: &mut Signer,
+    ) -> Vec<Self> {
+        let kind = |it: &Entrant| (it.id.0.submitter, it.signed.request.is_withdrawal(), it.place.is_some());
+        entrants.sort_by_cached_key(kind);
+        let (mut entrants, mut attempts) = (entrants.into_iter().peekable(), Vec::new());
+        while let Some(first @ (_, are_withdrawals, _)) = entrants.peek().map(kind) {
+            let (mut calls, mut requests, mut place, mut weight) = (Vec::new(), Vec::new(), None, 0);
+            while let Some(next) = entrants.next_if(|it| {
+                weight += it.signed.request.weight();
+                kind(it) == first && calls.len() < Frame::MAX_ITEMS && weight <= Frame::MAX_WEIGHT
+            }) {
+                calls.push(next.id);
+                requests.push(next.signed);
+                place = next.place;
+            }
+            let until_ms = elapsed_ms + Frame::START_WITHIN_MS;
+            let (frame, ends) = (signer.sign(network, until_ms, requests), running + PATIENCE);
+            attempts.push(Self { frame, calls, place, are_withdrawals, signed_at: now, until_ms, ends });
+        }
+        attempts
+    }
+
+    /// The calls whose requests are still in the frame.
+    pub fn calls(&self) -> impl Iterator<Item = WaitId> {
+        self.calls.iter().zip(&self.frame.items).filter_map(|(&id, item)| item.whole().map(|_| id))
+    }
+
+    /// Leaves out the requests that need no proposer any more. The signature still holds.
+    pub fn keep_only(&mut self, network: &Network, is_open: impl Fn(WaitId) -> bool) {
+        if self.calls().all(&is_open) {
+            return;
+        }
+        let digests = Frame::item_digests(network, slice::from_ref(&self.frame));
+        for ((item, &id), digest) in self.frame.items.iter_mut().zip(&self.calls).zip(digests) {
+            if !is_open(id) {
+                *item = Item::LeftOut(digest);
+            }
+        }
+    }
+
+    /// Makes a new attempt of the requests that are left, if that is worth it. Returns whether it was.
+    pub fn renew(
+        &mut self,
+        now: Moment,
+        (elapsed_ms, running): (u64, Duration),
+        network: &Network,
+        signer: &mut Signer,
+    ) -> bool {
+        let left_ms = self.ends.saturating_sub(running).as_millis() as u64;
+        let start_by_ms = elapsed_ms + left_ms.min(Frame::START_WITHIN_MS);
+        if start_by_ms.abs_diff(self.frame.start_by_ms) < LEAST_RENEWAL_MS {
+            return false;
+        }
+        self.calls = self.calls().collect();
+        let requests = mem::take(&mut self.frame.items).into_iter().filter_map(|item| match item {
+            Item::Whole(signed) => Some(signed),
+            Item::LeftOut(_) => None,
+        });
+        self.frame = signer.sign(network, start_by_ms, requests.collect());
+        (self.signed_at, self.until_ms) = (now, self.until_ms.max(start_by_ms));
+        true
+    }
+}

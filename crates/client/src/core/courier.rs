@@ -1,0 +1,275 @@
+//! Gets requests to the leaders of one home, until home decides them or their patience ends.
+//!
+//! A packet and a signature cost more than the requests that share them. So requests gather for a *departure*:
+//! one packet for the next proposer, with one frame for each cooperative. Where frames are
+//! [timed](super::timetable), one leaves just in time for each block. Elsewhere they leave a [`spacing`] apart.
+//!
+//! | An [attempt](Attempt) that | Goes |
+//! |---|---|
+//! | Is new | With the next departure. That is at once if nothing else is under way, or if it has co-payers |
+//! | Has reached up to f proposers | With any departure to another one, and with one of its own once it is late |
+//! | Has reached f + 1, of which one is correct | To one more replica at doubling intervals, as far as home's [progress](super::progress) allows |
+//! | Would go again, and is half way to its deadline | As a new attempt |
+//! | Was made before a stall of home ended, or its clock leapt | Again at once |
+//! | Has used up its [patience](super::attempt::PATIENCE) | To [`Lapses`] |
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
+
+use tallyport_protocol::{FAULTS, Network, ReplicaId, ShardId, Timing, wire::ToReplica};
+
+use super::{
+    attempt::{Attempt, Entrant},
+    lapses::Lapses,
+    replica_set::ReplicaSet,
+    routes::Routes,
+    signer::Signer,
+    waits::Waits,
+};
+use crate::clock::{Moment, on_tick};
+
+/// The longest interval between two copies of a frame.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+/// How soon a frame that could not go, or was not allowed to, is looked at again.
+const RECHECK: Duration = Duration::from_millis(100);
+
+/// Two forecasts that are this close are of one block.
+const SAME_SLOT_MS: u64 = 10;
+
+/// The least time between two departures that are not timed. A request waits half of it on average.
+fn spacing(timing: &Timing) -> Duration {
+    Duration::from_millis((timing.block_interval_ms / 6).max(3).into())
+}
+
+/// What a courier uses of the core.
+pub struct Depot<'a> {
+    pub network: &'a Network,
+    pub waits: &'a Waits,
+    pub routes: &'a mut Routes,
+    pub signer: &'a mut Signer,
+    pub lapses: &'a mut Lapses,
+}
+
+pub struct Courier {
+    home: ShardId,
+    entrants: VecDeque<Entrant>,
+    /// Whether one of them has co-payers. Home tells their shards as soon as it has the request, and they too need blocks.
+    is_urgent: bool,
+    /// The frames that have copies to come.
+    riding: Vec<Trip>,
+    /// The others, by when each is looked at again.
+    resting: BTreeMap<Moment, Vec<Trip>>,
+    /// When new requests last left, and the slot of the last block that had its departure.
+    left_at: Option<Moment>,
+    served_ms: u64,
+    next_departure: Option<Moment>,
+}
+
+struct Trip {
+    attempt: Attempt,
+    /// Who has been sent these requests, since all were.
+    sent: ReplicaSet,
+    /// From when each copy to come is worth a packet of its own, the next one last.
+    copies: Vec<Moment>,
+    /// Whether the attempt has yet to leave.
+    is_new: bool,
+    /// How long it rests after its next copy.
+    pause: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Departure {
+    to: ReplicaId,
+    at: Moment,
+    /// When a frame that first leaves now is late for its second proposer, and so on.
+    late: [Moment; FAULTS],
+    /// The slot that it serves, if it is timed.
+    due_ms: Option<u64>,
+}
+
+impl Courier {
+    pub fn new(home: ShardId) -> Self {
+        let (entrants, is_urgent, riding, resting, left_at, served_ms, next_departure) = Default::default();
+        Self { home, entrants, is_urgent, riding, resting, left_at, served_ms, next_departure }
+    }
+
+    pub fn take(&mut self, now: Moment, entrant: Entrant) {
+        self.is_urgent |= !entrant.signed.signatures.is_empty();
+        if self.entrants.is_empty() || self.is_urgent {
+            self.next_departure = Some(now);
+        }
+        self.entrants.push_back(entrant);
+    }
+
+    /// Sends everything again, because home may have lost it all, or its deadlines were wrong.
+    pub fn start_over(&mut self, now: Moment, timing: &Timing) {
+        for mut trip in mem::take(&mut self.resting).into_values().flatten() {
+            (trip.copies, trip.is_new, trip.pause) = (vec![now], true, first_pause(timing));
+            self.riding.push(trip);
+        }
+        if !self.entrants.is_empty() || !self.riding.is_empty() {
+            self.next_departure = Some(now);
+        }
+    }
+
+    pub fn next_due(&self) -> Option<Moment> {
+        self.resting.keys().next().copied().into_iter().chain(self.next_departure).min()
+    }
+
+    /// When the next timed departure would leave.
+    pub fn next_slot(&self, now: Moment, routes: &Routes) -> Option<Moment> {
+        self.timed(now, routes).next().map(|it| it.at)
+    }
+
+    pub fn tick(&mut self, now: Moment, depot: &mut Depot<'_>) {
+        while let Some(entry) = self.resting.first_entry().filter(|it| *it.key() <= now) {
+            entry.remove().into_iter().for_each(|trip| self.review(now, trip, depot));
+        }
+        while self.next_departure.take_if(|at| *at <= now).is_some() {
+            let is_open = |id| depot.waits.needs_home(id);
+            while self.entrants.pop_front_if(|it| !is_open(it.id)).is_some() {}
+            self.riding.retain(|trip| trip.attempt.calls().any(is_open));
+            if self.entrants.is_empty() && self.riding.is_empty() {
+                return;
+            }
+            match (self.plan(now, depot.routes), depot.routes.times(now, self.home)) {
+                (Some(next), Some(_)) if now < next.at => self.next_departure = Some(next.at),
+                (Some(next), Some(times)) => {
+                    self.depart(now, next, times, depot);
+                    self.next_departure = Some(now);
+                }
+                _ => {
+                    depot.routes.worry(now, self.home);
+                    let later = on_tick(now + RECHECK);
+                    mem::take(&mut self.riding).into_iter().for_each(|trip| self.rest(later, trip));
+                    self.next_departure = (!self.entrants.is_empty()).then_some(later);
+                }
+            }
+        }
+    }
+
+    /// Ends a frame's rest: it is dropped, given up on, sent again, or rests on.
+    fn review(&mut self, now: Moment, mut trip: Trip, depot: &mut Depot<'_>) {
+        let Attempt { place, signed_at, until_ms, ends, .. } = trip.attempt;
+        if !trip.attempt.calls().any(|id| depot.waits.needs_home(id)) {
+            return;
+        }
+        depot.routes.worry(now, self.home);
+        let progress = depot.routes.progress(self.home);
+        if ends <= progress.running_time(now) {
+            let open = trip.attempt.calls().filter(|&id| depot.waits.needs_home(id));
+            open.for_each(|id| depot.lapses.add(now, self.home, id, until_ms));
+        } else if progress.allows_retry(now, place, trip.attempt.calls().count(), now - signed_at) {
+            trip.copies = vec![now];
+            self.riding.push(trip);
+            self.next_departure = Some(now);
+        } else {
+            self.rest(on_tick(now + RECHECK), trip);
+        }
+    }
+
+    fn rest(&mut self, until: Moment, trip: Trip) {
+        self.resting.entry(until).or_default().push(trip);
+    }
+
+    /// The departures for the blocks after the last that has had one.
+    fn timed(&self, now: Moment, routes: &Routes) -> impl Iterator<Item = Departure> + use<> {
+        let interval = Duration::from_millis(routes.timing().block_interval_ms.into());
+        let (slots, served_ms) = (routes.slots(now, self.home).into_iter(), self.served_ms);
+        slots.filter(move |it| it.due_ms.abs_diff(served_ms) > SAME_SLOT_MS).map(move |it| Departure {
+            to: it.leader,
+            at: it.leave_at,
+            late: [it.decided_by, it.decided_by + interval],
+            due_ms: Some(it.due_ms),
+        })
+    }
+
+    /// The first departure that a frame has need of. There is none while all of home is being avoided.
+    fn plan(&mut self, now: Moment, routes: &Routes) -> Option<Departure> {
+        let (timing, proposers) = (routes.timing(), routes.proposers(now, self.home));
+        for trip in &mut self.riding {
+            if proposers.iter().all(|&it| trip.sent.contains(it)) {
+                trip.sent = ReplicaSet::default();
+            }
+        }
+        let has_entrants = !self.entrants.is_empty();
+        let wanted_from = |to| {
+            let riders = self.riding.iter().filter(|trip| !trip.sent.contains(to));
+            riders.filter_map(|trip| trip.copies.last().copied()).min()
+        };
+        let is_wanted =
+            |it: &Departure| has_entrants || wanted_from(it.to).is_some_and(|from| from <= it.at.max(now));
+        if let Some(timed) = self.timed(now, routes).find(is_wanted) {
+            let is_early = now < timed.at && has_entrants && (self.is_urgent || self.riding.is_empty());
+            return Some(if is_early { Departure { at: now, due_ms: None, ..timed } } else { timed });
+        }
+        let spaced = self.left_at.filter(|_| !self.is_urgent).map_or(now, |at| at + spacing(timing));
+        // The second proposer has a whole block to wait, so its copies can share fewer packets.
+        let late = [Duration::from_millis(timing.block_interval_ms.into()) / 2, first_pause(timing)];
+        let untimed = proposers.iter().enumerate().filter_map(|(rank, &to)| {
+            let entering = (has_entrants && rank == 0).then_some(spaced);
+            let at = wanted_from(to).into_iter().chain(entering).min()?.max(now);
+            Some(Departure { to, at, late: late.map(|it| at + it), due_ms: None })
+        });
+        untimed.min_by_key(|it| it.at)
+    }
+
+    /// Sends a proposer every frame that has a copy to come, and that it has not had.
+    fn depart(&mut self, now: Moment, departure: Departure, times: (u64, Duration), depot: &mut Depot<'_>) {
+        let Depot { network, waits, routes, signer, .. } = depot;
+        let Departure { to, at, late, due_ms } = departure;
+        // New requests go to the very next proposer, and not with a copy for the one after.
+        let is_next = self.next_slot(now, routes).is_some() || routes.proposers(now, self.home)[0] == to;
+        self.served_ms = due_ms.unwrap_or(self.served_ms);
+        if is_next && !self.entrants.is_empty() {
+            (self.left_at, self.is_urgent) = (Some(now), false);
+            let entrants = self.entrants.drain(..).filter(|it| waits.needs_home(it.id)).collect();
+            let (sent, pause) = (ReplicaSet::default(), first_pause(routes.timing()));
+            let trip = |attempt| Trip { attempt, sent, copies: vec![at], is_new: true, pause };
+            self.riding.extend(Attempt::first(now, times, entrants, network, signer).into_iter().map(trip));
+        }
+
+        let [mut wanted, mut spares, mut withdrawals, mut co_paid] = Default::default();
+        for mut trip in Vec::from_iter(self.riding.extract_if(.., |trip| trip.sent.insert(to))) {
+            let Trip { attempt, copies, .. } = &mut trip;
+            attempt.keep_only(network, |id| waits.needs_home(id));
+            let is_spare = copies.pop().is_some_and(|from| at.max(now) < from) && attempt.place.is_some();
+            if attempt.renew(now, times, network, signer) | mem::take(&mut trip.is_new) {
+                *copies = late.into_iter().rev().collect();
+                if attempt.frame.requests().any(|it| !it.signatures.is_empty()) {
+                    Vec::push(&mut co_paid, attempt.frame.clone());
+                }
+            }
+            let frames = match (attempt.are_withdrawals, is_spare) {
+                (true, _) => &mut withdrawals,
+                (false, true) => &mut spares,
+                (false, false) => &mut wanted,
+            };
+            frames.push(attempt.frame.clone());
+            if copies.is_empty() {
+                let until = on_tick(now + trip.pause.min(attempt.ends.saturating_sub(times.1)));
+                trip.pause = (trip.pause * 2).min(LONGEST_PAUSE);
+                self.rest(until, trip);
+            } else {
+                self.riding.push(trip);
+            }
+        }
+        routes.outbox.send_frames(to, spares, ToReplica::SpareFrames);
+        routes.outbox.send_frames(to, wanted, ToReplica::Frames);
+        routes.outbox.send_frames(to, withdrawals, ToReplica::Withdrawals);
+        if !co_paid.is_empty()
+            && let Some(awake) = routes.awake(now, self.home)
+        {
+            routes.outbox.send_frames(awake, co_paid, ToReplica::SpareFrames);
+        }
+    }
+}
+
+/// By then two blocks could have decided a request.
+fn first_pause(timing: &Timing) -> Duration {
+    Duration::from_millis(timing.decision_delay_ms()).min(LONGEST_PAUSE)
+}

@@ -1,0 +1,113 @@
+//! What pings have shown of one shard's clocks. The client's own date plays no part.
+//!
+//! | Figure | For | Why no liar can spoil it |
+//! |---|---|---|
+//! | The date on a replica's clock when a message reaches it | [Timing](super::timetable) a frame | It counts only near the median |
+//! | The shard's elapsed time | A frame's deadline | It is what a certified header proves, or more than f replicas say |
+
+use std::time::Duration;
+
+use tallyport_protocol::{FAULTS, QUORUM, REPLICAS, wire::Serial};
+
+use crate::clock::Moment;
+
+/// The time between two pings of a shard in use. The first two are closer, since the first includes the dials.
+pub const PERIOD: Duration = Duration::from_secs(5);
+const FIRST_PERIOD: Duration = Duration::from_secs(1);
+
+/// The same for a shard that decides nothing.
+pub const SHORT_PERIOD: Duration = Duration::from_millis(400);
+
+/// The elapsed time is not run on for longer than this, or drifting clocks could give an attempt a far deadline.
+const GOOD_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Soundings {
+    /// The latest ping.
+    serial: Serial,
+    pinged_at: Moment,
+    /// When the next regular one is due.
+    next: Moment,
+    answers: [Option<Sounding>; REPLICAS],
+}
+
+/// One replica's latest answer. Each figure is less the client's [`Moment`], so it stays true as time passes.
+#[derive(Clone, Copy)]
+struct Sounding {
+    serial: Serial,
+    at: Moment,
+    /// By this ping and the one before. A slow answer gives too much, so the lesser counts.
+    dates_ms: [i64; 2],
+    /// The elapsed time of its certified header, and the present one by its word.
+    elapsed_ms: Option<(i64, i64)>,
+}
+
+/// The times of a certified header.
+#[derive(Clone, Copy)]
+pub struct Times {
+    pub date_ms: u64,
+    pub elapsed_ms: u64,
+}
+
+impl Soundings {
+    /// Begins a regular ping if one is due, and returns its serial.
+    pub fn regular_ping(&mut self, now: Moment) -> Option<Serial> {
+        (self.next <= now).then(|| {
+            self.next = now + if self.serial == 0 { FIRST_PERIOD } else { PERIOD };
+            self.ping(now)
+        })
+    }
+
+    /// The same for a shard that decides nothing.
+    pub fn extra_ping(&mut self, now: Moment) -> Option<Serial> {
+        (self.pinged_at + SHORT_PERIOD <= now).then(|| self.ping(now))
+    }
+
+    fn ping(&mut self, now: Moment) -> Serial {
+        (self.serial, self.pinged_at) = (self.serial + 1, now);
+        self.serial
+    }
+
+    /// Whether this replica has yet to answer that ping.
+    pub fn awaits(&self, index: u8, serial: Serial) -> bool {
+        let answered = self.answers[usize::from(index)].map_or(0, |it| it.serial);
+        answered < serial && serial <= self.serial
+    }
+
+    /// Takes an answer that is [awaited](Self::awaits), with the replica's date and its verified tip.
+    pub fn answered(&mut self, now: Moment, index: u8, serial: Serial, date_ms: u64, tip: Option<Times>) {
+        let less = |time_ms: u64, at: Moment| time_ms.min(1 << 60) as i64 - at.as_millis() as i64;
+        let elapsed_ms = tip.map(|tip| {
+            let present_ms = tip.elapsed_ms.saturating_add(date_ms.saturating_sub(tip.date_ms));
+            (less(tip.elapsed_ms, now), less(present_ms, now))
+        });
+        let date_ms = less(date_ms, if serial == self.serial { self.pinged_at } else { now });
+        let answer = &mut self.answers[usize::from(index)];
+        let dates_ms = [date_ms, answer.map_or(date_ms, |it| it.dates_ms[0])];
+        *answer = Some(Sounding { serial, at: now, dates_ms, elapsed_ms });
+    }
+
+    /// What a replica's clock shows when a message reaches it, less the moment at which that left.
+    pub fn date_offset_ms(&self, index: u8) -> Option<i64> {
+        self.answers[usize::from(index)].map(|it| it.dates_ms[0].min(it.dates_ms[1]))
+    }
+
+    /// With a quorum of answers, it lies between those of two correct replicas.
+    pub fn median_date_offset_ms(&self) -> Option<i64> {
+        let mut known = Vec::from_iter((0..REPLICAS as u8).filter_map(|it| self.date_offset_ms(it)));
+        let count = known.len();
+        (count >= QUORUM).then(|| *known.select_nth_unstable(count / 2).1)
+    }
+
+    /// The elapsed time that a block would have now, by the answers to the last two pings that had any.
+    pub fn elapsed_ms(&self, now: Moment) -> Option<u64> {
+        let answers = self.answers.iter().flatten().filter(|it| now < it.at + GOOD_FOR);
+        let latest = answers.clone().map(|it| it.serial).max()?;
+        let recent = answers.filter(|it| it.serial + 1 >= latest).filter_map(|it| it.elapsed_ms);
+        let (proved, mut said): (Vec<_>, Vec<_>) = recent.unzip();
+        said.sort_unstable_by(|a, b| b.cmp(a));
+        let seconded = said.get(FAULTS.max(said.len() / 2));
+        let offset_ms = *proved.iter().chain(seconded).max()?;
+        Some((now.as_millis() as u64).saturating_add_signed(offset_ms))
+    }
+}

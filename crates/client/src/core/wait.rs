@@ -1,0 +1,412 @@
+//! One call's wait for its [proofs](super::proofs): whom it asks for those that are overdue, and when.
+//!
+//! Decisions come unasked, from the followed replicas of each shard or from the [relay](super::relay). Until
+//! home has decided a submission, the [courier](super::courier) does the asking. Otherwise one more replica
+//! is asked, then f at a time at growing intervals, as far as the shard's [progress](super::progress) allows.
+//! The other shards' turn comes after home's, since until home commits they have nothing to say.
+//!
+//! | A client talks only to its home, and the commit is | For the other shards' proofs, it |
+//! |---|---|
+//! | Recent | Waits for its relay |
+//! | Recent, and a proof is overdue | Asks other replicas of home, which then fetch the proofs |
+//! | Overdue for [`DIAL_AFTER`], or overdue and older than its call | Also asks the other shard itself, when it has a [link](super::visits) to spare |
+//! | Older than its call, and over [`RECENT`] old | Asks only the other shards, all at once |
+//! | Across more shards than there are links, and overdue for [`RECENT`] | Also asks the other shards, all at once |
+//!
+//! Replicas relay only from memory, and a commit leaves that when its segment ends, however young it is.
+//! So a lookup or a repeat of an old commit is a read of history, and does not wait for a spare link.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tallyport_protocol::{FAULTS, Few, QUORUM, ReplicaId, RequestKey, ShardId, Timing};
+use tokio::sync::oneshot::Sender;
+
+use super::{
+    long_proofs::{Merit, Offers},
+    progress::Place,
+    proofs::Proofs,
+    replica_set::ReplicaSet,
+    routes::Routes,
+    visits::LINKS,
+};
+use crate::{
+    Decided, Error,
+    clock::{Moment, on_tick},
+};
+
+/// How late a decision may be, beyond two blocks, before it is overdue.
+const SLACK: Duration = Duration::from_millis(200);
+
+/// The interval between retries grows by this, up to [`LONGEST_INTERVAL`].
+const INTERVAL_STEP: Duration = Duration::from_millis(250);
+const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
+
+/// By then a submission has usually lapsed, or else has started, and its decision may have been missed.
+const LOOK_UP_AFTER: Duration = Duration::from_millis(6_500);
+
+/// How long after home's decision a lookup asks for the request, if that has not come.
+const BODY_PATIENCE: Duration = Duration::from_millis(40);
+
+/// How long after home's proof another shard's may be fetched through home alone.
+const DIAL_AFTER: Duration = Duration::from_millis(1_500);
+
+/// Replicas are unlikely to have in memory a commit that is older than this.
+const RECENT: Duration = Duration::from_secs(3);
+
+/// By this long after it was first sent, every shard has heard of a request that committed.
+const DELIVERY: Duration = Duration::from_secs(7);
+
+/// The id awaited, and the number of the call.
+pub type WaitId = (RequestKey, u64);
+
+pub type Reply = Sender<Result<Decided, Error>>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Call {
+    New,
+    /// A submission whose decision may be older than the call, so that no followed replica will send it.
+    Repeat,
+    Lookup,
+}
+
+pub struct Wait {
+    pub key: RequestKey,
+    pub home: ShardId,
+    /// The other shards that were known at the start to be involved.
+    pub abroad: Few<ShardId>,
+    pub proofs: Proofs,
+    pub due: Moment,
+    pub deadline: Moment,
+    call: Call,
+    reply: Reply,
+    began: Moment,
+    /// Its place at each shard whose turn it is. Only a new request has any.
+    places: Few<(ShardId, Place)>,
+    /// When it last asked, and how often it has since the turn passed to these shards.
+    asked_at: Moment,
+    retries: u32,
+    /// For each shard that has been asked, or has said anything but its proof.
+    talks: BTreeMap<ShardId, Talk>,
+    /// Once it awaits relayed proofs.
+    relayed: Option<Relayed>,
+}
+
+#[derive(Default)]
+struct Talk {
+    asked: ReplicaSet,
+    said_never: ReplicaSet,
+    said_too_old: ReplicaSet,
+    /// Who has said "too old" since the last retry, when that could not be believed.
+    doubted: ReplicaSet,
+    offers: Option<Box<Offers>>,
+}
+
+#[derive(Clone, Copy)]
+struct Relayed {
+    /// From when the wait may dial the other shards.
+    dials_from: Moment,
+    /// From when it need not queue for a link to do so, if ever.
+    unrationed_from: Option<Moment>,
+    /// Whether the commit is too old to be relayed.
+    is_old: bool,
+}
+
+impl Wait {
+    /// Begins a wait, and follows the shards that it needs. A lookup is sent at once.
+    pub fn begin(
+        now: Moment,
+        (call, key, home): (Call, RequestKey, ShardId),
+        proofs: Proofs,
+        reply: Reply,
+        patience: Duration,
+        routes: &mut Routes,
+    ) -> Box<Self> {
+        proofs.lacking().for_each(|shard| routes.follow(now, shard));
+        let place = (call == Call::New).then(|| (home, routes.progress(home).expect()));
+        let mut wait = Box::new(Self {
+            key,
+            home,
+            abroad: proofs.lacking().filter(|&it| it != home).collect(),
+            proofs,
+            due: now,
+            deadline: now.saturating_add(patience),
+            call,
+            reply,
+            began: now,
+            places: place.into_iter().collect(),
+            asked_at: now,
+            retries: 0,
+            talks: BTreeMap::new(),
+            relayed: None,
+        });
+        if call == Call::Lookup {
+            for replica in routes.followed(home).into_iter().flatten() {
+                wait.talk(home).asked.insert(replica);
+                routes.outbox.lookup(replica, key);
+            }
+            wait.sleep_until(now + overdue_after(routes.timing()));
+        } else if routes.stays_home() {
+            let late = now + Duration::from_millis(routes.timing().decision_delay_ms());
+            wait.due = late.min(wait.deadline);
+        } else {
+            wait.sleep_until(now + LOOK_UP_AFTER);
+        }
+        wait
+    }
+
+    pub fn is_lookup(&self) -> bool {
+        self.call == Call::Lookup
+    }
+
+    pub fn is_dropped_lookup(&self) -> bool {
+        self.is_lookup() && self.reply.is_closed() && self.proofs.lacks(self.home)
+    }
+
+    pub fn is_overdue_abroad(&self) -> bool {
+        self.relayed.is_some() && self.retries > 0
+    }
+
+    pub fn place(&self, shard: ShardId) -> Option<Place> {
+        self.places.iter().find(|it| it.0 == shard).map(|it| it.1)
+    }
+
+    /// How long it has waited, if followed replicas should send its decisions unasked.
+    pub fn awaited_for(&self, now: Moment) -> Option<Duration> {
+        (self.call == Call::New).then(|| now - self.began)
+    }
+
+    /// Moves on, now that it has this shard's proof.
+    pub fn answered(&mut self, now: Moment, shard: ShardId, routes: &mut Routes) {
+        routes.progress(shard).answered(now, self.place(shard));
+        if self.proofs.lacks_body() {
+            // A decision that was asked for has its request just behind it. One that was not has none.
+            self.due = self.due.min(on_tick(now + BODY_PATIENCE));
+        } else if shard == self.home {
+            self.turn_abroad(now, routes);
+        }
+    }
+
+    /// Starts the wait for the other shards, if there are any, when home's decision and its request are known.
+    pub fn turn_abroad(&mut self, now: Moment, routes: &mut Routes) {
+        let Some(commit) = self.proofs.of_home().filter(|_| !self.proofs.is_settled()) else { return };
+        let is_new = self.call == Call::New;
+        let turns = self.proofs.lacking().filter(|_| is_new);
+        self.places = turns.map(|shard| (shard, routes.progress(shard).expect())).collect();
+        (self.asked_at, self.retries) = (now, 0);
+        if !routes.stays_home() {
+            self.sleep_until(now + overdue_after(routes.timing()));
+            if !is_new {
+                self.chase(now, &Vec::from_iter(self.proofs.lacking()), routes);
+            }
+            return;
+        }
+
+        let age_ms = routes.date_ms(now).saturating_sub(commit.finality.header().time_ms);
+        let age = Duration::from_millis(if is_new { 0 } else { age_ms });
+        let (is_old, is_wide) = (age > RECENT, usize::from(commit.proof.decision.shards) > 1 + LINKS);
+        self.relayed = Some(Relayed {
+            dials_from: if age.is_zero() { now + DIAL_AFTER } else { now },
+            unrationed_from: (!age.is_zero() || is_wide).then(|| now + RECENT.saturating_sub(age)),
+            is_old,
+        });
+        self.talks.remove(&self.home);
+        // The relay asks other replicas when a proof is late, and is given the time for that too.
+        let timing = routes.timing();
+        let mut patience = Duration::from_millis(timing.proof_delay_ms() * 5 / 4 + 4 * timing.crossing_ms());
+        if is_old {
+            patience = patience.max(routes.visits.dial_time() + INTERVAL_STEP);
+            self.chase_relayed(now, routes);
+        }
+        self.sleep_until(now + patience);
+    }
+
+    /// Asks again for what is overdue, and sets when it is next due. Returns the shards to which it needs a link.
+    pub fn wake(&mut self, now: Moment, routes: &mut Routes) -> Vec<ShardId> {
+        let lacks_home = self.proofs.lacks(self.home);
+        if lacks_home && !self.is_lookup() && now < self.began + LOOK_UP_AFTER {
+            // The relay may have failed. But if home has decided a later request, this one may await another shard's vote.
+            let is_overtaken = self.place(self.home).is_some_and(|it| routes.progress(self.home).is_overtaken(it));
+            if self.abroad.is_empty() || !is_overtaken {
+                routes.alert(now);
+            }
+            self.sleep_until(self.began + LOOK_UP_AFTER);
+            return Vec::new();
+        }
+        let mut turns = match lacks_home || self.proofs.lacks_body() {
+            true => vec![self.home],
+            false => Vec::from_iter(self.proofs.lacking()),
+        };
+        let unasked_for = now - self.asked_at;
+        turns.retain(|&it| routes.progress(it).allows_retry(now, self.place(it), 1, unasked_for));
+        if turns.is_empty() {
+            self.sleep_until(now + INTERVAL_STEP);
+            return Vec::new();
+        }
+        self.talks.values_mut().for_each(|talk| talk.doubted = ReplicaSet::default());
+        let unlinked = self.chase_relayed(now, routes).unwrap_or_else(|| {
+            self.chase(now, &turns, routes);
+            Vec::new()
+        });
+        (self.asked_at, self.retries) = (now, self.retries + 1);
+        // Asking again before a dial can have brought anything would only open more links.
+        let dial_time = self.is_unrationed(now).then(|| routes.visits.dial_time());
+        let interval = (INTERVAL_STEP * self.retries).min(LONGEST_INTERVAL);
+        self.sleep_until(now + interval + dial_time.unwrap_or_default());
+        unlinked
+    }
+
+    /// Asks further replicas of these shards.
+    fn chase(&mut self, now: Moment, shards: &[ShardId], routes: &mut Routes) {
+        for &shard in shards {
+            routes.follow(now, shard);
+            // One at a time, two liars would cost two of the long intervals.
+            for _ in 0..if self.retries == 0 { 1 } else { FAULTS } {
+                self.ask_next(now, shard, routes);
+            }
+        }
+    }
+
+    /// Asks again for relayed proofs, if it awaits any. Returns the shards to which it needs a link.
+    fn chase_relayed(&mut self, now: Moment, routes: &mut Routes) -> Option<Vec<ShardId>> {
+        let Relayed { dials_from, is_old, .. } = self.relayed?;
+        let (key, home, mut unlinked) = (self.key, self.home, Vec::new());
+        let (is_first, is_unrationed) = (self.retries == 0, self.is_unrationed(now));
+        routes.follow(now, home);
+        let dialled = self.proofs.lacking().filter(|_| dials_from <= now);
+        for shard in (!is_old).then_some(home).into_iter().chain(dialled) {
+            let asked = &mut self.talks.entry(shard).or_default().asked;
+            if shard == home || is_unrationed {
+                // Of the first replica and the next f, one is correct.
+                let count = if is_first && asked.len() == 0 { 1 } else { FAULTS };
+                if let Some(relay) = routes.relay().filter(|_| is_first && shard == home) {
+                    asked.insert(relay);
+                }
+                for _ in 0..count {
+                    let Some(replica) = routes.nearest_unasked(now, shard, asked) else { break };
+                    routes.look_up(now, replica, key);
+                    routes.visits.exempt(replica);
+                }
+            } else if let Some(replica) = routes.visits.open_to(shard, *asked) {
+                asked.insert(replica);
+                routes.look_up(now, replica, key);
+            } else {
+                unlinked.push(shard);
+            }
+        }
+        Some(unlinked)
+    }
+
+    /// Asks a shard that has been given a link. The first wait to do so chooses the `host`.
+    pub fn visit(&mut self, now: Moment, shard: ShardId, host: &mut Option<ReplicaId>, routes: &mut Routes) {
+        if self.proofs.lacks(shard) && !self.is_unrationed(now) {
+            let asked = &mut self.talk(shard).asked;
+            *host = host.or_else(|| routes.rotate(now, shard, asked));
+            let Some(replica) = *host else { return };
+            asked.insert(replica);
+            routes.visits.make_room(replica, &mut routes.outbox);
+            routes.look_up(now, replica, self.key);
+        }
+    }
+
+    /// Notes a [long proof](super::long_proofs), and returns why to take it. Without a reason, it asks the next replica at once.
+    pub fn offered(&mut self, now: Moment, from: ReplicaId, ancestors: usize, routes: &mut Routes) -> Option<Merit> {
+        let offers = self.hear(from)?.offers.get_or_insert_with(|| Offers::new(now).into());
+        let (is_news, merit) = (offers.note(from, ancestors), offers.merit(now, ancestors));
+        if is_news && merit.is_none() {
+            self.ask_next(now, from.shard, routes);
+        }
+        merit
+    }
+
+    /// A quorum of home's word that the id was never decided ends the wait. Until then it asks the next replica at once.
+    pub fn never(&mut self, now: Moment, from: ReplicaId, routes: &mut Routes) {
+        if from.shard == self.home
+            && self.hear(from).is_some_and(|talk| talk.said_never.insert(from))
+            && !self.is_over()
+        {
+            self.ask_next(now, from.shard, routes);
+        }
+    }
+
+    /// The word of more than f replicas that the id is too old ends the wait. Until then it asks the next at once.
+    ///
+    /// A shard cannot tell an id that it has pruned from one whose credit it has yet to take. So its word counts only
+    /// once it has certified that it took all that home had sent by its commit. Returns whether that must be found out.
+    pub fn too_old(&mut self, now: Moment, from: ReplicaId, routes: &mut Routes) -> bool {
+        if from.shard != self.home {
+            let is_old = self.call != Call::New || self.began + DELIVERY <= now;
+            let Some(commit) = self.proofs.of_home().filter(|_| is_old) else { return false };
+            if !routes.deliveries.has_arrived(commit.finality.header(), from.shard) {
+                return self.hear(from).is_some_and(|talk| talk.doubted.insert(from));
+            }
+        }
+        if self.hear(from).is_some_and(|talk| talk.said_too_old.insert(from)) && !self.is_over() {
+            self.ask_next(now, from.shard, routes);
+        }
+        false
+    }
+
+    /// Whether it has its outcome, or never will.
+    pub fn is_over(&self) -> bool {
+        self.proofs.is_settled() || self.is_never() || self.is_pruned()
+    }
+
+    /// Tells the caller the outcome, or why there is none.
+    pub fn end(self) {
+        let (key, too_old) = (self.key, self.is_pruned());
+        let answer = if self.proofs.is_settled() {
+            self.proofs.conclude()
+        } else if self.is_never() {
+            Err(Error::NeverDecided(key))
+        } else if let Some((request, shards)) = self.proofs.in_flight().filter(|_| !too_old) {
+            Err(Error::InFlight { key, action: request.action.clone().into(), shards })
+        } else {
+            Err(Error::Unknown { key, too_old })
+        };
+        let _ = self.reply.send(answer);
+    }
+
+    pub fn fail(self, error: Error) {
+        let _ = self.reply.send(Err(error));
+    }
+
+    fn is_never(&self) -> bool {
+        self.talks.iter().any(|(&shard, talk)| talk.said_never.len() >= QUORUM && self.proofs.lacks(shard))
+    }
+
+    fn is_pruned(&self) -> bool {
+        self.talks.iter().any(|(&shard, talk)| talk.said_too_old.len() > FAULTS && self.proofs.lacks(shard))
+    }
+
+    fn is_unrationed(&self, now: Moment) -> bool {
+        self.relayed.and_then(|it| it.unrationed_from).is_some_and(|from| from <= now)
+    }
+
+    fn talk(&mut self, shard: ShardId) -> &mut Talk {
+        self.talks.entry(shard).or_default()
+    }
+
+    /// The talk with a replica that has spoken, if its shard's proof is lacking.
+    fn hear(&mut self, from: ReplicaId) -> Option<&mut Talk> {
+        let talk = self.proofs.lacks(from.shard).then(|| self.talks.entry(from.shard).or_default())?;
+        talk.asked.insert(from);
+        Some(talk)
+    }
+
+    fn ask_next(&mut self, now: Moment, shard: ShardId, routes: &mut Routes) {
+        if let Some(next) = routes.rotate(now, shard, &mut self.talk(shard).asked) {
+            routes.look_up(now, next, self.key);
+            if self.is_unrationed(now) {
+                routes.visits.exempt(next);
+            }
+        }
+    }
+
+    fn sleep_until(&mut self, due: Moment) {
+        self.due = on_tick(due).min(self.deadline);
+    }
+}
+
+fn overdue_after(timing: &Timing) -> Duration {
+    Duration::from_millis(2 * (u64::from(timing.block_interval_ms) + timing.news_delay_ms())) + SLACK
+}

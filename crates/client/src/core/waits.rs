@@ -1,0 +1,285 @@
+//! The decisions that are awaited.
+//!
+//! Each call has a [wait](super::wait) of its own, so repeats need no special care. This is their table: it
+//! gives each what replicas say of its id, wakes it when it is due, and answers its caller at the end.
+//! Every step goes by an index, so none takes longer for the waits that it does not concern.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+    time::Duration,
+};
+
+use tallyport_protocol::{
+    CooperativeId, Decision, Few, Lapse, Network, ReplicaId, Request, RequestKey, ShardId,
+};
+
+use super::{
+    leftovers::Leftovers,
+    long_proofs::Merit,
+    routes::Routes,
+    wait::{Wait, WaitId},
+    window::Window,
+};
+use crate::{Error, answers::Evidence, clock::Moment};
+
+/// The most lookups by id at one time.
+const MAX_LOOKUPS: usize = 65_536;
+
+pub struct Waits {
+    network: Arc<Network>,
+    waits: BTreeMap<WaitId, Box<Wait>>,
+    schedule: BTreeSet<(Moment, WaitId)>,
+    /// For each shard that is followed.
+    involved: BTreeMap<ShardId, Roll>,
+    /// The shards that wait for a [link](super::visits), the next one first, each with the waits that need it.
+    visit_queue: Vec<(ShardId, BTreeSet<WaitId>)>,
+    leftovers: Leftovers,
+    windows: BTreeMap<CooperativeId, Window>,
+    window_size: usize,
+    calls: u64,
+    lookups: usize,
+}
+
+/// The waits that involve one shard. Those that have ended are cleared out whenever it has doubled.
+#[derive(Default)]
+struct Roll {
+    ids: Vec<WaitId>,
+    clear_at: usize,
+}
+
+impl Waits {
+    pub fn new(network: Arc<Network>, window_size: usize) -> Self {
+        let (waits, schedule, involved, visit_queue, leftovers, windows, calls, lookups) = Default::default();
+        Self { network, waits, schedule, involved, visit_queue, leftovers, windows, window_size, calls, lookups }
+    }
+
+    pub fn window(&mut self, submitter: CooperativeId) -> &mut Window {
+        self.windows.entry(submitter).or_insert_with(|| Window::new(self.window_size))
+    }
+
+    pub fn has_room_for_a_lookup(&self) -> bool {
+        self.lookups < MAX_LOOKUPS
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waits.is_empty()
+    }
+
+    /// Takes a wait that has begun.
+    pub fn add(&mut self, wait: Box<Wait>, routes: &Routes) -> WaitId {
+        self.calls += 1;
+        let id = (wait.key, self.calls);
+        if wait.is_lookup() {
+            self.lookups += 1;
+        } else {
+            self.window(wait.key.submitter).enter(wait.key.id, &wait.abroad);
+        }
+        for &shard in wait.abroad.iter().chain([&wait.home]).filter(|&&it| !routes.is_abroad(it)) {
+            let Roll { ids, clear_at } = self.involved.entry(shard).or_default();
+            if ids.len() >= *clear_at {
+                ids.retain(|id| self.waits.contains_key(id));
+                *clear_at = 2 * ids.len() + 64;
+            }
+            ids.push(id);
+        }
+        self.schedule.insert((wait.due, id));
+        self.waits.insert(id, wait);
+        id
+    }
+
+    /// Whether this call still waits for home's decision.
+    pub fn needs_home(&self, id: WaitId) -> bool {
+        self.waits.get(&id).is_some_and(|wait| wait.proofs.lacks(wait.home))
+    }
+
+    /// Whether any wait needs this decision from `shard`.
+    pub fn wants(&self, shard: ShardId, decision: &Decision) -> bool {
+        self.on(decision.key).any(|wait| wait.proofs.wants(shard, decision))
+    }
+
+    /// Whether a wait for this id has had to ask again for relayed proofs.
+    pub fn is_overdue(&self, key: RequestKey) -> bool {
+        self.on(key).any(Wait::is_overdue_abroad)
+    }
+
+    /// The shards for which some wait on this id still waits, if it has home's commit of this body.
+    pub fn in_flight_to(&self, request: &Request) -> Option<Vec<ShardId>> {
+        let mut flights = self.on(request.key).filter_map(|wait| wait.proofs.in_flight());
+        flights.find(|(it, _)| it.action == request.action).map(|(_, shards)| shards)
+    }
+
+    /// Gives a verified decision of `shard` to every wait that needs it. If it is one that the
+    /// followed replicas should send unasked, returns how long it was awaited.
+    pub fn record(
+        &mut self,
+        now: Moment,
+        shard: ShardId,
+        evidence: Evidence,
+        routes: &mut Routes,
+    ) -> Option<Duration> {
+        let (decision, mut news) = (evidence.proof.decision, None);
+        self.update_all(decision.key, |wait, network, leftovers| {
+            if wait.proofs.wants(shard, &decision) {
+                news = news.or(wait.awaited_for(now));
+                wait.proofs.add(network, evidence.clone());
+                if shard == wait.home {
+                    leftovers.give_to(network, decision.key, &mut wait.proofs);
+                }
+                wait.answered(now, shard, routes);
+            }
+        });
+        news
+    }
+
+    /// Notes that a replica has sent a [long proof](super::long_proofs) of its shard's decisions on these
+    /// ids. Returns the best reason to take it.
+    pub fn offered(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        keys: impl Iterator<Item = RequestKey>,
+        ancestors: usize,
+        routes: &mut Routes,
+    ) -> Option<Merit> {
+        let mut best = None;
+        for key in keys {
+            self.update_all(key, |wait, _, _| best = best.max(wait.offered(now, from, ancestors, routes)));
+        }
+        best
+    }
+
+    /// Gives a request to the lookups that have home's decision on it.
+    pub fn body(&mut self, now: Moment, request: &Request, routes: &mut Routes) {
+        self.update_all(request.key, |wait, network, leftovers| {
+            if wait.proofs.take_body(network, request) {
+                leftovers.give_to(network, request.key, &mut wait.proofs);
+                wait.turn_abroad(now, routes);
+            }
+        });
+    }
+
+    /// Notes a replica's word that an id was never decided.
+    pub fn never(&mut self, now: Moment, from: ReplicaId, key: RequestKey, routes: &mut Routes) {
+        self.update_all(key, |wait, _, _| wait.never(now, from, routes));
+    }
+
+    /// Notes a replica's word that an id is too old. Returns whether that word cannot count until more is
+    /// known of the stream from home to its shard.
+    pub fn too_old(&mut self, now: Moment, from: ReplicaId, key: RequestKey, routes: &mut Routes) -> bool {
+        let mut is_doubted = false;
+        self.update_all(key, |wait, _, _| is_doubted |= wait.too_old(now, from, routes));
+        is_doubted
+    }
+
+    /// Ends a call whose attempts have lapsed, unless home has decided another attempt meanwhile.
+    pub fn lapse(&mut self, id: WaitId, proof: Arc<Lapse>) {
+        if self.needs_home(id) {
+            self.remove(id).fail(Error::Lapsed { key: id.0, proof });
+        }
+    }
+
+    /// Ends the lookups of an id that nobody awaits, and that have nothing from home.
+    pub fn end_dropped_lookups(&mut self, key: RequestKey) {
+        let dropped = self.waits.range(all_on(key)).filter(|(_, wait)| wait.is_dropped_lookup());
+        for id in Vec::from_iter(dropped.map(|(&id, _)| id)) {
+            self.remove(id);
+        }
+    }
+
+    pub fn tick(&mut self, now: Moment, routes: &mut Routes) {
+        while let Some(&(due, id)) = self.schedule.first()
+            && due <= now
+        {
+            let wait = self.waits.get_mut(&id).expect("only waits are scheduled");
+            if wait.deadline <= now {
+                if routes.stays_home() {
+                    self.leftovers.keep(id.0, &wait.proofs);
+                }
+                self.remove(id).end();
+                continue;
+            }
+            let unlinked = wait.wake(now, routes);
+            assert!(now < wait.due, "a wait that is woken moves on");
+            self.schedule.pop_first();
+            self.schedule.insert((wait.due, id));
+            for shard in unlinked {
+                match self.visit_queue.iter_mut().find(|(queued, _)| *queued == shard) {
+                    Some((_, waits)) => _ = waits.insert(id),
+                    None => self.visit_queue.push((shard, [id].into())),
+                }
+            }
+        }
+        self.ask_replacements(routes);
+        self.pay_visits(now, routes);
+    }
+
+    pub fn next_due(&self, routes: &Routes) -> Option<Moment> {
+        let visit = (!self.visit_queue.is_empty()).then(|| routes.visits.room_at());
+        self.schedule.first().map(|&(due, _)| due).into_iter().chain(visit).min()
+    }
+
+    /// Drops every wait.
+    pub fn abandon(&mut self) {
+        *self = Self::new(self.network.clone(), self.window_size);
+    }
+
+    /// Asks newly followed replicas for what their predecessors may have failed to send.
+    fn ask_replacements(&self, routes: &mut Routes) {
+        for (shard, replicas) in routes.take_replacements() {
+            let (ids, relay) = (self.involved.get(&shard).into_iter(), routes.relay());
+            for wait in ids.flat_map(|roll| &roll.ids).filter_map(|id| self.waits.get(id)) {
+                let able = replicas.iter().filter(|&&it| wait.proofs.lacks(shard) || Some(it) == relay);
+                able.for_each(|&replica| routes.outbox.lookup(replica, wait.key));
+            }
+        }
+    }
+
+    /// Dials the shards at the head of the queue, for as long as there are links to spare.
+    fn pay_visits(&mut self, now: Moment, routes: &mut Routes) {
+        routes.visits.close_idle(now, &mut routes.outbox);
+        while !self.visit_queue.is_empty() && routes.visits.room_at() <= now {
+            let ((shard, ids), mut host) = (self.visit_queue.remove(0), None);
+            for id in ids {
+                self.waits.entry(id).and_modify(|wait| wait.visit(now, shard, &mut host, routes));
+            }
+        }
+    }
+
+    fn on(&self, key: RequestKey) -> impl Iterator<Item = &Wait> {
+        self.waits.range(all_on(key)).map(|(_, wait)| &**wait)
+    }
+
+    /// Changes every wait on an id, keeps the schedule true, and ends those that are then over.
+    fn update_all(&mut self, key: RequestKey, mut change: impl FnMut(&mut Wait, &Network, &Leftovers)) {
+        let mut over = Few::default();
+        for (&id, wait) in self.waits.range_mut(all_on(key)) {
+            let due = wait.due;
+            change(wait, &self.network, &self.leftovers);
+            if wait.due != due {
+                self.schedule.remove(&(due, id));
+                self.schedule.insert((wait.due, id));
+            }
+            if wait.is_over() {
+                over.push(id);
+            }
+        }
+        over.iter().for_each(|&id| self.remove(id).end());
+    }
+
+    fn remove(&mut self, id: WaitId) -> Box<Wait> {
+        let wait = self.waits.remove(&id).expect("a wait ends once");
+        self.schedule.remove(&(wait.due, id));
+        if wait.is_lookup() {
+            self.lookups -= 1;
+        } else {
+            self.window(id.0.submitter).leave(&wait.abroad);
+        }
+        wait
+    }
+}
+
+fn all_on(key: RequestKey) -> RangeInclusive<WaitId> {
+    (key, 0)..=(key, u64::MAX)
+}
