@@ -19,7 +19,7 @@ const UNSEEN = "no new block, so not all that is waiting is known";
 const HINDRANCES = {
   blocks_full: "Its requests wait their turn, since the shard's blocks are full.",
   over_share: "It has had its share of the replicas' time, so its messages wait.",
-  queue_full: "It sends more than its allowance, and the excess is refused.",
+  queue_full: "It sends more than its queue holds, and the excess lapses.",
 };
 
 /** The shard that was clicked. Until there is one, the sickest is shown. */
@@ -28,7 +28,6 @@ let shown = null;
 
 const stateOf = (replica) => (replica.caught_in == null ? replica.state : "caught");
 const isMistimed = ({ clock }) => clock?.is_wrong;
-const isFull = ({ block }) => block?.spare_percent === 0;
 const severity = (shard) => WORST_FIRST.indexOf(shard.condition);
 const sickest = (shards) => shards.reduce((a, b) => (severity(b) < severity(a) ? b : a));
 
@@ -49,7 +48,6 @@ export function drawVerdict({ shards }, audit, heldBack) {
     ofReplicas("caught", "was caught lying", "were caught lying"),
     ofReplicas("down", "is down", "are down"),
     ofReplicas("behind", "is behind", "are behind"),
-    sentence("Shard", shards.filter(isFull).map((s) => s.shard), "is full, and holds its cooperatives back", "are full, and hold their cooperatives back"),
     sentence("Cooperative", heldBack.map((held) => held.cooperative), "is being held back", "are being held back"),
     sentence("Shard", shards.filter(isMistimed).map((s) => s.shard), `dates its blocks ${BY_ANOTHER_CLOCK}`, `date their blocks ${BY_ANOTHER_CLOCK}`),
     sentence("Replica", replicas.filter(isMistimed).map((r) => r.id), `goes ${BY_ANOTHER_CLOCK}`, `go ${BY_ANOTHER_CLOCK}`),
@@ -126,10 +124,8 @@ function details({ shard, condition, block, rates, replicas }) {
   };
   const facts = block ? `Its latest block is ${number(block.height)}, ${duration(block.age_ms)} old.` : "No block of it has been seen.";
   const speed = rates?.p99_ms && ` It starts ${count(Math.round(rates.per_s), "transfer")} a second, with p99 ${duration(rates.p99_ms)}.`;
-  const room = block && ` It has ${block.spare_percent}% spare.`;
-  const slowed = block?.behind.length > 0 && ` It holds back transfers to ${block.behind.length === 1 ? "shard" : "shards"} ${list(block.behind)}.`;
   return [
-    html("h3", `Shard ${shard} ${condition === "doubtful" ? "may be stalled" : `is ${condition}`}. `, html("span.quiet", facts, speed, room, slowed)),
+    html("h3", `Shard ${shard} ${condition === "doubtful" ? "may be stalled" : `is ${condition}`}. `, html("span.quiet", facts, speed)),
     table(`The replicas of shard ${shard}`, ["Replica", "State", "Block", "Lag", "View", "Where", ""], replicas.map(row)),
   ];
 }

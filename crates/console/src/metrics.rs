@@ -54,9 +54,6 @@ impl Gauges {
         });
         add("shard_height", "Its latest certified block", &|s| Some(s.block.as_ref()?.height));
         add("shard_decided", "Decisions up to that block", &|s| Some(s.block.as_ref()?.decided));
-        add("shard_spare_percent", "The room in blocks that it grants as spare", &|shard| {
-            Some(shard.block.as_ref()?.spare_percent.into())
-        });
         add("shard_held_back", "Cooperatives that three replicas say they hold back", &|shard| {
             Some(shard.held_back.len() as u64)
         });

@@ -112,7 +112,7 @@ struct Walk<'a> {
 pub async fn trace(client: &Client, key: RequestKey) -> Result<Path, Error> {
     let (found, network) = (client.lookup(key).await?, client.network());
     let home = network.shard_of(key.submitter).ok_or(Error::NoSuchCooperative(key.submitter))?;
-    let proofs = found.proofs();
+    let proofs = found.receipt().proofs;
     let mut others = Vec::from_iter(proofs.iter().map(|proof| Walk::new(client, proof)));
     let at_home = others.iter().position(|walk| walk.shard == home);
     let mut at_home = others.remove(at_home.expect("home records every decision"));

@@ -78,10 +78,6 @@ pub struct LatestBlock {
     pub height: u64,
     pub age_ms: u64,
     pub decided: u64,
-    /// What its grant calls spare. With none, its cooperatives can send no faster than it decides.
-    pub spare_percent: u8,
-    /// The shards that its grant calls behind, for which the same holds.
-    behind: Vec<ShardId>,
     leader: u8,
 }
 
@@ -179,8 +175,6 @@ impl Shard {
             height: header.height,
             age_ms: now.time_ms.saturating_sub(header.time_ms),
             decided: header.decided,
-            spare_percent: header.grant().spare_percent,
-            behind: network.shards().filter(|&other| header.grant().is_behind(other)).collect(),
             leader: leaders::leader(header.shard, header.view),
         });
         let clock = pulse.map(|pulse| pulse.ahead_ms);

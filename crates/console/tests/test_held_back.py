@@ -40,7 +40,7 @@ def test_a_flooder_is_shown_held_back_but_not_to_strangers(
     load = ["--workload", "uniform", "--rate", "5", "--seconds", "40", "--flood", "60000"]
     lab = BINARY.with_name("tallyport-lab")
     with running("run", "--dir", network.folder, "--out", tmp_path, *load, binary=lab):
-        row = page.locator("#held-back tbody tr").filter(has_text="more than its allowance")
+        row = page.locator("#held-back tbody tr").filter(has_text="more than its queue")
         flooder = row.locator("b").inner_text()
         expect(page.locator("#verdict")).to_contain_text(f"Cooperative {flooder} is being held")
         assert "queue_full" not in ask(network.url, "/api/network")[1]

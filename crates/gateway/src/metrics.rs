@@ -90,6 +90,7 @@ impl Metrics {
             (Some(_), _) if record.is_unsigned() => "unsigned".to_owned(),
             (Some(Outcome::Aborted { reason, .. }), _) => reason.to_string(),
             (None, Stage::TooLate) => "too_late".to_owned(),
+            (None, Stage::Lapsed(_)) => "lapsed".to_owned(),
             (None, _) => "unknown".to_owned(),
         };
         self.outcomes.get_or_create(&[("outcome", outcome)]).inc();
@@ -97,11 +98,7 @@ impl Metrics {
 
     /// The text to scrape, with what `client` has counted.
     pub(crate) fn to_text(&self, client: &Client) -> String {
-        let holdbacks = client.holdbacks().into_iter().map(|(holdback, count)| {
-            let fate = if holdback.is_refusal() { "refused" } else { "deferred" };
-            ([("fate", fate), ("reason", holdback.name())], count)
-        });
-        for (labels, count) in holdbacks.chain(client.setbacks().counts()) {
+        for (labels, count) in client.setbacks().counts() {
             self.setbacks.get_or_create(&labels).inner().fetch_max(count, Relaxed);
         }
         let mut text = String::new();

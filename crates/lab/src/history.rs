@@ -10,6 +10,7 @@
 //! `unknown_account`. One that no shard could answer, because the account can have no place on any,
 //! is `refused` for that reason. One that got no proof in time is `unknown`.
 //!
+//! A certified lapse is `refused` as `overloaded`, with `"lapsed":true`: it was sent, and only a retry can commit.
 //! A transfer that is `refused` as `expired` has its gateway's word that it never paid, and never will.
 
 use std::{
@@ -30,7 +31,7 @@ pub enum Outcome {
     Committed,
     /// Home certified the abort.
     Aborted,
-    /// The client never sent it.
+    /// The client never sent it, or its attempts lapsed.
     Refused,
     /// It was sent, and no certified answer came.
     Unknown,
@@ -56,7 +57,7 @@ pub enum Reason {
     Expired,
     /// Another shard did not vote in time.
     ShardUnavailable,
-    /// The client's window was full.
+    /// The client's window was full, or home had no room to start it in time.
     Overloaded,
     /// The transfer could never be valid.
     Malformed,
@@ -122,14 +123,17 @@ pub struct Record {
     /// Whether it was part of a flood, and so went round its cooperative's client.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub flood: bool,
+    /// Whether it is refused because home certified that its attempts had lapsed.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub lapsed: bool,
 }
 
 impl Record {
     /// A record with nothing but its times and outcome.
     pub fn new(op: Op, sent_us: u64, done_us: u64, outcome: Outcome) -> Self {
         let heights = Vec::new();
-        let (reason, leg, balance, held, away_us, flood) = (None, None, None, None, None, false);
-        Self { op, sent_us, done_us, outcome, reason, leg, heights, balance, held, away_us, flood }
+        let (reason, leg, balance, held, away_us, flood, lapsed) = Default::default();
+        Self { op, sent_us, done_us, outcome, reason, leg, heights, balance, held, away_us, flood, lapsed }
     }
 
     /// Whether it has a gateway's word that the transfer never paid, and never will.
@@ -146,6 +150,16 @@ impl Record {
     pub fn is_answered(&self) -> bool {
         matches!(self.outcome, Outcome::Committed | Outcome::Read)
             || self.reason.is_some_and(Reason::is_decline)
+    }
+
+    /// Whether it may have reached the network.
+    pub fn was_sent(&self) -> bool {
+        self.outcome != Outcome::Refused || self.lapsed
+    }
+
+    /// Whether it is a certified commit, abort or lapse.
+    pub fn is_certified(&self) -> bool {
+        self.is_decision() || self.lapsed
     }
 
     /// Whether it is a certified commit or abort.

@@ -118,17 +118,18 @@ pub fn with_balance(record: Record, answer: Result<client::Balance, Error>) -> R
     }
 }
 
-/// The outcome stays unknown unless the error says that nothing was sent.
+/// The outcome stays unknown unless the error says that nothing was sent, or that all of it lapsed.
 fn with_error(record: Record, error: &Error) -> Record {
     let reason = match error {
-        Error::Refused => Reason::Overloaded,
+        Error::Refused | Error::Lapsed { .. } => Reason::Overloaded,
         Error::Malformed(Malformed::UnknownSubmitter(_))
         | Error::NoSuchCooperative(_)
         | Error::MemberLimit(_) => Reason::UnknownAccount,
         Error::Malformed(_) => Reason::Malformed,
         _ => return record,
     };
-    Record { outcome: Outcome::Refused, reason: Some(reason), ..record }
+    let lapsed = matches!(error, Error::Lapsed { .. });
+    Record { outcome: Outcome::Refused, reason: Some(reason), lapsed, ..record }
 }
 
 /// A reason that no transfer can have gets no name, and the checker reports the abort.

@@ -8,6 +8,7 @@ from .books import Account, Entry, Progress
 from .client import Client
 from .errors import InvalidManifest, InvalidReceipt, Refused, TallyportError, Unavailable
 from .keys import dated_key, new_key
+from .lapse import Lapse, verify_lapse
 from .network import Network
 from .outcomes import Aborted, AwaitingSignatures, Committed, Consent, Outcome, Proposal, Unknown
 from .receipt import Receipt, verify_receipt
@@ -26,6 +27,7 @@ __all__ = [
     "Entry",
     "InvalidManifest",
     "InvalidReceipt",
+    "Lapse",
     "Network",
     "Outcome",
     "Progress",
@@ -40,5 +42,6 @@ __all__ = [
     "dated_key",
     "new_key",
     "verify_absence",
+    "verify_lapse",
     "verify_receipt",
 ]

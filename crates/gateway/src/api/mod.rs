@@ -84,6 +84,7 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(requests::change_account))
         .routes(routes!(requests::get_account_change))
         .routes(routes!(requests::get_receipt))
+        .routes(routes!(requests::get_lapse))
         .routes(routes!(signatures::sign_proposal))
         .routes(routes!(signatures::add_signature))
         .routes(routes!(accounts::get_account))

@@ -191,7 +191,7 @@ impl Request {
                 ..pending
             },
             Stage::Sending => pending,
-            Stage::Forgotten => Self {
+            Stage::Forgotten | Stage::Lapsed(_) => Self {
                 status: Status::Unknown,
                 network_opened_ms: network
                     .manifest()

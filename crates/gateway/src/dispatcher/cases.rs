@@ -5,13 +5,13 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    sync::{Arc, atomic::AtomicUsize},
+    sync::{Arc, atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst}},
 };
 
 use tallyport_client::Decided;
-use tallyport_protocol::RequestId;
+use tallyport_protocol::{Lapse, RequestId};
 
-use super::{Record, watched::Watched};
+use super::{Record, Stage, watched::Watched};
 
 /// How many legs of decided requests are kept. A receipt is usually fetched within a second.
 const KEPT_WEIGHT: u32 = 4_096;
@@ -19,16 +19,32 @@ const KEPT_WEIGHT: u32 = 4_096;
 /// How much their proofs may take. Usual ones take a third of this.
 const KEPT_BYTES: usize = 16 << 20;
 
+/// How many proofs of lapses are kept. Each has at most 4.6 KB, and covers up to 256 ids.
+const KEPT_LAPSES: usize = 1_024;
+
 /// One id's record, shared by its pursuit and by the callers who wait for it.
 pub struct Case {
     pub record: Watched<Arc<Record>>,
     /// How many signatures are in the request store, the cooperative's own included. Zero if it is not there.
     pub filed: AtomicUsize,
+    /// Whether a caller may have been told that it will go on.
+    pub is_promised: AtomicBool,
 }
 
 impl Case {
     pub fn new(record: Record) -> Arc<Self> {
-        Arc::new(Self { record: Watched::new(record.into()), filed: AtomicUsize::new(0) })
+        Arc::new(Self { record: Watched::new(record.into()), filed: 0.into(), is_promised: false.into() })
+    }
+
+    /// Ends the record because its attempts have lapsed, unless it must go on. Returns whether it did.
+    pub fn lapse(&self, proof: Arc<Lapse>) -> bool {
+        // Whoever promises reads the record afterwards, so one of the two sees the other.
+        self.record.update(|record| {
+            if !self.is_promised.load(SeqCst) && self.filed.load(SeqCst) == 0 {
+                Arc::make_mut(record).stage = Stage::Lapsed(proof);
+            }
+        });
+        !self.record.get().is_open()
     }
 }
 
@@ -39,11 +55,18 @@ pub struct Cases {
     decided: VecDeque<(RequestId, u32, usize)>,
     decided_weight: u32,
     decided_bytes: usize,
+    /// Newest first.
+    lapses: VecDeque<Arc<Lapse>>,
 }
 
 impl Cases {
     pub fn get(&self, id: RequestId) -> Option<Arc<Case>> {
         self.by_id.get(&id).cloned()
+    }
+
+    /// The proofs of the latest lapses, newest first.
+    pub fn lapses(&self) -> VecDeque<Arc<Lapse>> {
+        self.lapses.clone()
     }
 
     pub fn open_count(&self) -> usize {
@@ -60,8 +83,15 @@ impl Cases {
         (case.clone(), is_new)
     }
 
-    /// Notes how an open case has ended. Only a receipt is worth keeping.
+    /// Notes how an open case has ended. Only a proof is worth keeping.
     pub fn close(&mut self, ended: &Record) {
+        // The cases that share a proof end together.
+        if let Stage::Lapsed(proof) = &ended.stage
+            && !self.lapses.iter().any(|kept| Arc::ptr_eq(kept, proof))
+        {
+            self.lapses.push_front(proof.clone());
+            self.lapses.truncate(KEPT_LAPSES);
+        }
         match ended.decision().map(Decided::proof_bytes) {
             Some(bytes) => self.keep(ended.id(), ended.request.weight(), bytes),
             None => _ = self.by_id.remove(&ended.id()),
@@ -88,7 +118,6 @@ mod tests {
     use tallyport_protocol::{AccountChange, AccountId, Action, CooperativeId};
 
     use super::*;
-    use crate::dispatcher::Stage;
 
     #[test]
     fn long_proofs_push_the_oldest_out_and_leave_open_cases_alone() {

@@ -57,7 +57,7 @@ use tallyport_client::{self as client, Client, Clock, IdempotencyKey, WrongClock
 use tallyport_protocol::{
     Absence, AccountId, Action, CooperativeId, Network, Request, RequestId, RequestKey, ShardId,
     Signature,
-    allowance::{PATIENCE, PROMISE},
+    PROMISE, Lapse,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -197,6 +197,8 @@ pub enum Refusal {
     Unreached(ShardId, u64),
     #[error("too many requests are outstanding")]
     Overloaded,
+    #[error("the network had no room to start this attempt in time, as /v1/lapses/{0} proves")]
+    Lapsed(RequestId),
     #[error("the gateway is short of CPU")]
     Behind,
     #[error("the gateway has used all the disk that it may")]
@@ -300,6 +302,8 @@ impl Dispatcher {
             ended.ok_or(Refusal::KeyContested(key.id()))?
         };
         match record.stage {
+            // It was another body that lapsed, so the id is still free.
+            Stage::Lapsed(_) => return Err(Refusal::KeyContested(key.id())),
             // The id was never used, or nobody can say by which body.
             Stage::TooLate | Stage::Forgotten => Arc::make_mut(&mut record).request = request,
             _ if record.request.action == request.action => {}
@@ -335,7 +339,7 @@ impl Dispatcher {
             && let Some(Ok(Some(found))) =
                 self.within(COMPLETION_PATIENCE, self.client.find(self.key_of(id))).await
         {
-            return Ok(Some(Record::decided(record.key.clone(), found.into()).into()));
+            return Ok(Some(Record::decided(record.key.clone(), found).into()));
         }
         Ok(Some(record))
     }
@@ -344,6 +348,12 @@ impl Dispatcher {
     pub async fn absence(&self, id: RequestId) -> Result<Absence, Refusal> {
         let absence = self.within(HISTORY_PATIENCE, self.client.absence(self.key_of(id))).await;
         Ok(absence.ok_or(client::Error::Unavailable(self.shard))??)
+    }
+
+    /// The latest proof that attempts on this id have lapsed, if it is still in memory.
+    pub fn lapse(&self, id: RequestId) -> Option<Arc<Lapse>> {
+        let lapses = self.cases.lock().lapses();
+        lapses.into_iter().find(|it| it.question.ids.contains(&id) && it.lapsed().any(|key| key.id == id))
     }
 
     /// Adds a co-payer's signature to the request with this id. The last one sends it.
@@ -484,14 +494,14 @@ impl Dispatcher {
                 }
             }
         }
-        if let Err(refusal) = self.make_room(request, now).await {
+        if let Err(refusal) = self.check_room(request, now) {
             // A repeat needs no room if its id has been decided, at another gateway or with another disk.
             // Nothing in a key shows that it is not a repeat.
             let has_paid = self.paid_keys.has(key.id());
-            let patience = if has_paid { HISTORY_PATIENCE - PATIENCE } else { REPEAT_PATIENCE };
+            let patience = if has_paid { HISTORY_PATIENCE } else { REPEAT_PATIENCE };
             match self.client.lookup_within(request.key, patience).await {
                 Ok(found) => {
-                    return Ok((Case::new(Record::decided(key.clone(), found.into())), false));
+                    return Ok((Case::new(Record::decided(key.clone(), found)), false));
                 }
                 // Home's commit is enough, while another shard's proof is still to come.
                 Err(client::Error::InFlight { action, .. }) if *action == request.action => {}
@@ -503,14 +513,14 @@ impl Dispatcher {
         Ok(self.take_up(record, Some(now.local_ms)))
     }
 
-    /// Waits until a request is within the allowance, unless the gateway itself has no room for it.
-    async fn make_room(&self, request: &Request, now: Now) -> Result<(), Refusal> {
+    /// Fails if the gateway has no room for a request.
+    fn check_room(&self, request: &Request, now: Now) -> Result<(), Refusal> {
         if !Self::is_question(request, now) {
             if self.is_full.load(SeqCst) {
                 self.client.setbacks().refused("disk_full", 1);
                 return Err(Refusal::Full);
             }
-            self.client.reserve(request).await.map_err(|_| Refusal::Overloaded)?;
+            self.client.check_room(&request.action).map_err(|_| Refusal::Overloaded)?;
         }
         if self.cases.lock().open_count() >= MAX_OPEN {
             self.client.setbacks().refused("too_many_open", 1);
@@ -593,7 +603,7 @@ impl Dispatcher {
             return Ok(Some(case));
         }
         match self.client.find(self.key_of(id)).await {
-            Ok(found) => Ok(found.map(|it| Case::new(Record::decided(id.into(), it.into())))),
+            Ok(found) => Ok(found.map(|it| Case::new(Record::decided(id.into(), it)))),
             Err(client::Error::NeverDecided(_)) => Err(Refusal::NeverDecided(id)),
             Err(error) => Err(error.into()),
         }
@@ -608,7 +618,11 @@ impl Dispatcher {
     ) -> Result<Arc<Record>, Refusal> {
         self.confirm_collecting(case, seen.unwrap_or(0)).await?;
         self.within(wait, case.record.once(|record| !record.is_pending())).await;
+        case.is_promised.store(true, SeqCst);
         let record = case.record.get();
+        if let Stage::Lapsed(_) = record.stage {
+            return Err(Refusal::Lapsed(record.id()));
+        }
         let signatures = 1 + record.consents.len();
         if !record.is_open() || case.filed.load(SeqCst) >= signatures {
             return Ok(record);

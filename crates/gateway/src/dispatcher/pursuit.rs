@@ -10,7 +10,7 @@ use futures::{
     FutureExt,
     future::{Fuse, FusedFuture, OptionFuture},
 };
-use tallyport_client::{self as client, Decided, Found, Patience};
+use tallyport_client::{self as client, Decided};
 
 use super::{Dispatcher, Record, Stage, cases::Case, record::Consents};
 
@@ -34,7 +34,7 @@ impl Dispatcher {
             };
             let answer = tokio::select! {
                 biased;
-                found = &mut lookup => Result::map(found, |found: Found| found.into()),
+                found = &mut lookup => found,
                 answer = attempt => answer,
                 () = &mut misdated => continue,
             };
@@ -43,6 +43,11 @@ impl Dispatcher {
                 Ok(decided) => break Record::decided(record.key.clone(), decided),
                 Err(client::Error::NeverDecided(_)) => Stage::TooLate,
                 Err(client::Error::Unknown { too_old: true, .. }) => Stage::Forgotten,
+                // A request that was shown as open gets new attempts, until it expires and is withdrawn.
+                Err(client::Error::Lapsed { proof, .. }) => match case.lapse(proof.clone()) {
+                    true => Stage::Lapsed(proof),
+                    false => continue,
+                },
                 // Even a refusal ends nothing: another gateway may have sent the request.
                 Err(error) => {
                     // An id that has been decided needs no room, and must not wait behind those that do.
@@ -76,10 +81,10 @@ impl Dispatcher {
                     case.record.update(|record| Arc::make_mut(record).stop_collecting());
                 }
                 // Another gateway may have been given the signatures.
-                found = self.client.lookup(record.request.key) => return Ok(found?.into()),
+                found = self.client.lookup(record.request.key) => return found,
             }
         }
-        // Home would call a request that is dated too far ahead busy, which slows all the others.
+        // A request that is dated too far ahead would only lapse.
         let lead_ms = self.network().rules().id_lead_ms.into();
         let due_ms = record.id().time_ms().saturating_sub(lead_ms);
         if self.now().await.shard_ms < due_ms {
@@ -87,7 +92,7 @@ impl Dispatcher {
                 biased;
                 () = self.until(due_ms) => {}
                 // It may have been decided while the shard's date was ahead.
-                found = self.client.lookup(record.request.key) => return Ok(found?.into()),
+                found = self.client.lookup(record.request.key) => return found,
             }
         }
         self.send(&case.record.get()).await
@@ -105,7 +110,7 @@ impl Dispatcher {
             Some(_) => record.request.clone().withdrawal(),
         };
         let signed = self.client.sign_request(request, &record.consents)?;
-        self.client.decide(signed, Patience::Promised).await
+        self.client.decide(signed).await
     }
 
     /// Ends a request that the clocks have been put back from. It would otherwise wait for as long as they were ahead.
@@ -113,7 +118,7 @@ impl Dispatcher {
         case.record.update(|record| Arc::make_mut(record).stop_collecting());
         let request = case.record.get().request.clone().withdrawal();
         let signed = self.client.sign_request(request, &Consents::new())?;
-        self.client.decide(signed, Patience::Promised).await
+        self.client.decide(signed).await
     }
 
     /// Resolves once the shard's date has reached `time_ms`.

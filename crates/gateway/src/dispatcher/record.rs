@@ -1,7 +1,7 @@
 //! What a gateway knows of one id, and the steps by which that changes.
 //!
 //! ```text
-//! Collecting ──▶ Sending ──▶ Decided, TooLate or Forgotten
+//! Collecting ──▶ Sending ──▶ Decided, TooLate, Forgotten or Lapsed
 //!      └───────────────────▶ the same, if another gateway was first
 //! ```
 //!
@@ -9,10 +9,10 @@
 //! is not dropped: its [withdrawal](Request::withdrawal) is sent, and home decides between that and
 //! any complete copy that another gateway has sent.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_client::{Decided, IdempotencyKey};
-use tallyport_protocol::{CooperativeId, Network, Outcome, Request, RequestId, Signature};
+use tallyport_protocol::{CooperativeId, Lapse, Network, Outcome, Request, RequestId, Signature};
 
 /// Co-payers' signatures, which have been verified.
 pub type Consents = BTreeMap<CooperativeId, Signature>;
@@ -43,6 +43,8 @@ pub enum Stage {
     TooLate,
     /// The id is older than the network's opening, or than its retention.
     Forgotten,
+    /// The attempts from here will never start. That is no outcome: the next call with its key begins a new record.
+    Lapsed(Arc<Lapse>),
 }
 
 impl Record {

@@ -1,4 +1,4 @@
-//! Once every shard involved has a quorum, a transfer reaches a certified outcome within 10 s.
+//! Once every shard involved has a quorum, a transfer reaches a certified outcome or lapse within 10 s.
 //!
 //! The 10 s start when it is sent, and start again whenever one of those quorums comes back, or its
 //! gateway does. A replica that was killed is back as soon as it is started with its disk intact. A
@@ -62,7 +62,7 @@ pub fn check(case: &Case, quorums: &Quorums, has_room: bool, verdict: &mut Verdi
         {
             let detail = format!("op {} was called never paid while its key was new", record.op);
             verdict.add(Kind::Late, detail);
-        } else if (unknown || (record.is_decision() || record.is_void()) && waited_us > PROMISE_US)
+        } else if (unknown || (record.is_certified() || record.is_void()) && waited_us > PROMISE_US)
             && let Some((_, transfer)) = case.trace.transfer(record.op)
         {
             let from = |from_us| quorums.deadline_us(&transfer.shards(case.size), from_us);
@@ -76,7 +76,7 @@ pub fn check(case: &Case, quorums: &Quorums, has_room: bool, verdict: &mut Verdi
             if !is_flooded && deadline_us < if unknown { u64::MAX } else { record.done_us } {
                 let how = match record.outcome {
                     Outcome::Unknown => "was still unknown",
-                    Outcome::Refused => "was called never paid",
+                    Outcome::Refused if !record.lapsed => "was called never paid",
                     _ => "was certified only",
                 };
                 let (op, start_ms, waited_ms) = (record.op, start_us / 1000, waited_us / 1000);

@@ -60,7 +60,7 @@ impl Outage {
             record.done_us.min(out_us.end).checked_sub(record.sent_us.max(out_us.start))
         };
         let caught = transfers(trace, history, |record, transfer| {
-            record.outcome != Outcome::Refused && overlap_us(record).is_some() && needs_it(transfer)
+            record.was_sent() && overlap_us(record).is_some() && needs_it(transfer)
         });
         let stuck = caught.iter().copied().filter(|record| overlap_us(record) >= Some(STUCK_US));
         let stuck_us = by_account(trace, stuck.clone());
@@ -84,7 +84,7 @@ impl Outage {
             let (_, seen_us) = seen.get(seen.partition_point(|sighting| sighting.0 < height))?;
             Some(seen_us.saturating_sub(record.sent_us))
         };
-        let late_us = |r: &&Record| r.is_decision().then(|| r.done_us.saturating_sub(out_us.end));
+        let late_us = |r: &&Record| r.is_certified().then(|| r.done_us.saturating_sub(out_us.end));
         let avoiding = transfers(trace, history, |_, transfer| !needs_it(transfer));
         Some(Self {
             shard,

@@ -45,7 +45,7 @@ impl Surge {
         let all = transfers(trace, history, |_, _| true);
         let all = all.iter().copied();
         let due_us = |record: &Record| trace.due_us(record.op);
-        let is_sent = |record: &&Record| record.outcome != Outcome::Refused;
+        let is_sent = |record: &&Record| record.was_sent();
         let (during, sent) =
             (all.clone().filter(|r| surge_us.contains(&due_us(r))), all.clone().filter(is_sent));
         let commits = all.clone().filter(|record| record.outcome == Outcome::Committed);
@@ -53,7 +53,7 @@ impl Surge {
         let length_us = surge_us.end - surge_us.start;
         let mut commits_by_second = by_second(commits.clone(), surge_us.start, |r| r.done_us);
         commits_by_second.resize((length_us / SECOND_US) as usize, Vec::new());
-        let wait_us = |r: &Record| r.is_decision().then(|| r.done_us.saturating_sub(due_us(r)));
+        let wait_us = |r: &Record| r.is_certified().then(|| r.done_us.saturating_sub(due_us(r)));
 
         let before = Latency::of(trace, all.clone().filter(|r| due_us(r) < surge_us.start));
         let normal_p99_ms = before.p99.map(|p99| p99 * NORMAL_TIMES);

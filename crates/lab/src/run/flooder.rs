@@ -15,7 +15,7 @@ use tallyport::folder::NetworkFolder;
 use tallyport_net::{Credentials, Event, Links, Peer, tcp, unix_ms};
 use tallyport_protocol::{
     CooperativeId, Network, Request, RequestId, RequestKey, ShardId, SignedRequest, decode, encode,
-    wire::{MAX_ITEMS, ToClient, ToReplica},
+    wire::{ToClient, ToReplica},
 };
 use tokio::{
     runtime,
@@ -30,6 +30,7 @@ use crate::{
     size::{Account, Size},
     trace::{Action, Operation, Transfer},
     translate::{account_id, action},
+    volleys,
 };
 
 const VOLLEYS_PER_S: u32 = 40;
@@ -44,8 +45,6 @@ pub struct Toll {
     pub decided: usize,
     /// How many committed.
     pub committed: usize,
-    /// How often a replica said that it had no room for one.
-    pub busy: usize,
     /// How many balances it was sent.
     pub balances: usize,
 }
@@ -61,12 +60,11 @@ pub struct Aftermath {
 impl Sum for Aftermath {
     fn sum<I: Iterator<Item = Self>>(floods: I) -> Self {
         let mut all = Self::default();
-        for Self { toll: Toll { sent, decided, committed, busy, balances }, decided: own } in floods
+        for Self { toll: Toll { sent, decided, committed, balances }, decided: own } in floods
         {
             all.toll.sent += sent;
             all.toll.decided += decided;
             all.toll.committed += committed;
-            all.toll.busy += busy;
             all.toll.balances += balances;
             all.decided.extend(own);
         }
@@ -112,6 +110,8 @@ impl Flooder {
             home.replicas().for_each(|replica| links.send(Peer::Replica(replica), frame.clone()));
         };
         send(ToReplica::Follow(true));
+        let offset_ms = volleys::clock_offset_ms(&links, &mut events, home).await.unwrap_or(0);
+        let key = &self.keys.cooperatives[&CooperativeId(self.flood.cooperative)];
         sleep_until(clock.instant(self.flood.from_us)).await;
 
         let (mut toll, mut sent, mut last_volley) = (Toll::default(), Vec::new(), Vec::new());
@@ -124,18 +124,17 @@ impl Flooder {
                 () = &mut end => return (Toll { sent: sent.len(), ..toll }, sent),
                 _ = beat.tick() => {
                     let volley = self.volley(clock.now_us(), &mut sent);
-                    for requests in volley.chunks(MAX_ITEMS).chain(last_volley.chunks(MAX_ITEMS)) {
-                        send(ToReplica::Submit(requests.to_vec()));
+                    let elapsed_ms = unix_ms().saturating_add_signed(offset_ms);
+                    for requests in [&volley, &last_volley] {
+                        volleys::messages(&self.network, key, elapsed_ms, requests).into_iter().for_each(send);
                     }
                     (0..volley.len() as u64).for_each(|serial| send(self.read(serial)));
                     last_volley = volley;
                     tokio::task::yield_now().await;
                 }
-                Some(Event::Frame(_, frame)) = events.recv() => match decode(&frame) {
-                    Ok(ToClient::Busy(keys)) => toll.busy += keys.len(),
-                    Ok(ToClient::Balance(..)) => toll.balances += 1,
-                    _ => {}
-                },
+                Some(Event::Frame(_, frame)) = events.recv() => {
+                    toll.balances += usize::from(matches!(decode(&frame), Ok(ToClient::Balance(..))));
+                }
             }
         }
     }

@@ -1,5 +1,4 @@
-//! Plays one client's share of a trace. A player that cannot keep up refuses what has grown stale, as
-//! its client would.
+//! Plays one client's share of a trace. A player that cannot keep up refuses what has grown stale.
 
 use std::{
     collections::{HashMap, hash_map::Entry},
@@ -12,7 +11,7 @@ use futures::{
     FutureExt,
     future::{Either, join_all},
 };
-use tallyport_client::{Client, Config, Credentials, Error, PATIENCE, Patience};
+use tallyport_client::{Client, Config, Credentials, Error};
 use tallyport_protocol::{Network, ShardId, SignedRequest};
 
 use super::{
@@ -24,6 +23,9 @@ use crate::{
     trace::{Action, Op},
     translate::{account_id, action, with_balance, with_decision},
 };
+
+/// A transfer that has queued for this long for the player's own thread is refused.
+const STALE_AFTER: Duration = Duration::from_secs(2);
 
 pub struct Player {
     client: Client,
@@ -77,25 +79,19 @@ impl Player {
             let answer = self.client.balance(account_id(account));
             return Either::Left(answer.map(move |answer| with_balance(record(sent_us), answer)));
         }
-        // What has queued for the player's own thread has used up that much of its patience.
         let overdue = Duration::from_micros(clock.now_us().saturating_sub(cue.at_us));
-        let patience = Patience::Limited(PATIENCE.saturating_sub(overdue));
-        let signed = self.signed(&cue, patience);
+        let signed = self.signed(&cue, overdue >= STALE_AFTER);
         let sent_us = clock.now_us();
-        let submitted = signed.map(|request| self.client.submit_with_patience(request, patience));
+        let submitted = signed.map(|request| self.client.submit(request));
         let answer = async { submitted?.await };
         Either::Right(answer.map(move |answer| with_decision(record(sent_us), answer)))
     }
 
-    fn signed(&mut self, cue: &Cue, patience: Patience) -> Result<SignedRequest, Error> {
+    fn signed(&mut self, cue: &Cue, is_stale: bool) -> Result<SignedRequest, Error> {
         let Action::Transfer(transfer) = &cue.action else { unreachable!("retries are resolved") };
         match cue.repeats.map(|first| self.kept.entry(first)) {
-            None if patience == Patience::Limited(Duration::ZERO) => Err(Error::Refused),
-            None => {
-                let action = action(transfer);
-                self.client.check_room(&action)?;
-                self.signer.sign(action)
-            }
+            None if is_stale => Err(Error::Refused),
+            None => self.signer.sign(action(transfer)),
             Some(Entry::Occupied(kept)) => Ok(kept.get().clone()),
             Some(Entry::Vacant(slot)) => {
                 Ok(slot.insert(self.signer.sign(action(transfer))?).clone())

@@ -1,6 +1,6 @@
 //! The cooperatives, each with a real client, and the record of what they were told.
 //!
-//! A cooperative does not give up on a request. If its client dies, the next one sends it again.
+//! A cooperative gives up on a request only if it is refused or lapses at its first client. If its client dies, the next one sends it again.
 
 use std::{
     cell::{Cell, RefCell},
@@ -13,7 +13,7 @@ use rand::RngExt;
 use tallyport_client::{Client, Config, Credentials, Decided, Error, Heights};
 use tallyport_protocol::{
     AccountChange, Action, CooperativeId, MAX_LIFETIME_MS, Outcome as Verdict, Reason, Request,
-    RequestId, SignedRequest, Tagger, Tags,
+    RequestId, SignedRequest,
 };
 
 use super::{
@@ -138,7 +138,7 @@ impl<'a> Cooperative<'a> {
             return false;
         };
         self.world.time.sleep(self.until_admissible(signed.request.key.id)).await;
-        while let Err(Error::Refused) = self.send(&signed).await {
+        while let Err(Error::Refused | Error::Lapsed { .. }) = self.send(&signed).await {
             self.world.time.sleep(PAUSE).await;
         }
         true
@@ -189,7 +189,7 @@ impl<'a> Cooperative<'a> {
 
         let is_timely = !is_forgotten || self.must_be_kept(key.id);
         let answer = self.pursue(signed, sent + wait).await;
-        if is_timely && !matches!(answer, Err(Error::Refused)) {
+        if is_timely && !matches!(answer, Err(Error::Refused | Error::Lapsed { .. })) {
             self.timely.borrow_mut().insert(key.id);
         }
         if !is_decided {
@@ -206,7 +206,7 @@ impl<'a> Cooperative<'a> {
                 ];
                 paths.iter().filter(|path| path.0).for_each(|path| findings.reached(path.1));
             }
-            Err(Error::Refused) => {}
+            Err(Error::Refused | Error::Lapsed { .. }) => {}
             Err(Error::NeverDecided(_)) if self.may_be_forgotten_unseen(signed) => {
                 findings.reached(RarePath::NeverDecided);
             }
@@ -223,9 +223,10 @@ impl<'a> Cooperative<'a> {
         answer: &Result<Decided, Error>,
     ) {
         let World { scenario, time, quorums, findings, .. } = self.world;
+        let excused = if scenario.strict { Duration::ZERO } else { RECOVERY };
         let (how, recovery) = match answer.as_ref().map(Decided::outcome) {
-            Err(Error::Refused) if scenario.strict => ("refused", Duration::ZERO),
-            Err(Error::Refused) => ("refused", RECOVERY),
+            Err(Error::Refused) => ("refused", excused),
+            Err(Error::Lapsed { .. }) => ("left to lapse", excused),
             Ok(Verdict::Aborted { reason: Reason::ShardUnavailable, .. }) => {
                 ("aborted as unavailable", RECOVERY)
             }
@@ -295,7 +296,7 @@ impl<'a> Cooperative<'a> {
         let mut is_first_try = true;
         loop {
             let client = self.next_client().await;
-            let from = sent.max(self.started.get());
+            let (asked, from) = (time.now(), sent.max(self.started.get()));
             let [deadline, if_old] =
                 [Age::New, Age::Old].map(|age| quorums.deadline(self.host, &shards, age, from));
             if deadline < scenario.calm {
@@ -308,7 +309,12 @@ impl<'a> Cooperative<'a> {
             if answer.is_none() {
                 answer = time.by(deadline, submitting).await;
             }
+            if let Some(Err(Error::Lapsed { proof, .. })) = &answer {
+                self.world.hold_to(key, proof);
+            }
             match answer {
+                // An earlier client's attempt may be alive, or the id may not have been admissible.
+                Some(Err(Error::Lapsed { .. })) if !is_first_try || asked < sent => {}
                 None => return Err(Error::Unknown { key, too_old: false }),
                 Some(Err(Error::Refused)) if is_first_try => return Err(Error::Refused),
                 Some(Err(Error::Refused | Error::Unknown { too_old: false, .. })) => {}
@@ -379,16 +385,7 @@ impl<'a> Cooperative<'a> {
         }
         let request = Request::new(self.id, id, lifetime_ms, action);
         let key_of = |payer: CooperativeId| scenario.keys.cooperatives.get(payer.0 as usize);
-        let signed = request.sign(&scenario.network, key_of).expect("every key is at hand");
-        let tags = self.world.rng().random_ratio(3, 4).then(|| self.tags(&signed.request));
-        SignedRequest { tags, ..signed }
-    }
-
-    fn tags(&self, request: &Request) -> Tags {
-        let Scenario { network, keys, .. } = &self.world.scenario;
-        let home = network.shard_of(self.id).expect("the cooperative exists");
-        Tagger::new(network, &keys.cooperatives[self.id.0 as usize], home)
-            .tag(&request.digest(network))
+        request.sign(&scenario.network, key_of).expect("every key is at hand")
     }
 
     fn present_client(&self) -> Option<Client> {

@@ -417,6 +417,10 @@ impl<'a> Gateway<'a> {
             answer = ask(&dispatcher) => answer,
         };
         self.shown.set(self.shown.get().max(dispatcher.seen()));
+        if let Err(Refusal::Lapsed(id)) = answer {
+            let proof = dispatcher.lapse(id).expect("a gateway keeps its latest lapses");
+            self.world.hold_to(RequestKey { submitter: COOPERATIVE, id }, &proof);
+        }
         Some(answer)
     }
 }
@@ -484,7 +488,7 @@ impl Errand<'_, '_> {
                         record.id()
                     ));
                 }
-                Some(Err(Refusal::Overloaded | Refusal::Behind)) => self.judge_refusal(asked),
+                Some(Err(Refusal::Overloaded | Refusal::Lapsed(_) | Refusal::Behind)) => self.judge_refusal(asked),
                 Some(Err(Refusal::WrongClock(_))) => findings.reached(RarePath::WrongClockRefused),
                 Some(Err(refusal @ (Refusal::KeyReused(_) | Refusal::FalseSignature(_)))) => {
                     findings.violation(refusal);

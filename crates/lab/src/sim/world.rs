@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tallyport_archive::MemoryStore;
-use tallyport_protocol::{Request, RequestKey, ShardId};
+use tallyport_protocol::{Lapse, Request, RequestKey, ShardId};
 use tokio::sync::mpsc;
 use tracing::{Instrument, Span};
 
@@ -43,6 +43,15 @@ pub struct Process {
 }
 
 impl World {
+    /// Checks the proof that attempts on an id have lapsed as a stranger would, and holds the shard to it.
+    pub fn hold_to(&self, key: RequestKey, lapse: &Lapse) {
+        let proved = lapse.verify(&self.scenario.network, &mut self.rng());
+        if proved.is_err() || lapse.lapsed().all(|it| it != key) {
+            self.findings.violation(format_args!("{} is said to have lapsed, without proof", key.id));
+        }
+        self.watch.lock().chains.lapsed(key, lapse.question.until_ms);
+    }
+
     pub fn new(
         scenario: Scenario,
         quorums: Quorums,

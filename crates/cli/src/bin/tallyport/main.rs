@@ -12,6 +12,7 @@ mod deploy;
 mod dev;
 mod ending;
 mod equivocation;
+mod filed;
 mod fork;
 mod gateway;
 mod interrupt;

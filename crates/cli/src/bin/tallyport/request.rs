@@ -7,7 +7,7 @@ use clap::{
     ValueEnum,
     error::{ContextKind, ErrorKind},
 };
-use tallyport_client::{Client, Error, IdempotencyKey, KeyError, Patience, unix_ms};
+use tallyport_client::{Client, Error, IdempotencyKey, KeyError, unix_ms};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Leg, Receipt, RequestName, SignedRequest, Transfer,
 };
@@ -306,13 +306,23 @@ async fn send(
     let (request, withdrawal) = (signed.request.clone(), signed.request.clone().withdrawal());
     let withdrawn = async {
         client.until_misdated(withdrawal.key, taken_ms).await;
-        client.settle(client.sign_request(withdrawal, &BTreeMap::new())?, Patience::default()).await
+        client.settle(client.sign_request(withdrawal, &BTreeMap::new())?).await
+    };
+    let sent = async {
+        loop {
+            // Home takes no request before its key's time, so a lapse until then is no sign of overload.
+            let is_early = unix_ms() < request.key.id.time_ms();
+            match client.settle(signed.clone()).await {
+                Err(Error::Lapsed { .. }) if is_early => {}
+                settled => return settled,
+            }
+        }
     };
     let settled = async {
         tokio::select! {
             biased;
             Ok(receipt) = withdrawn => Ok(receipt),
-            settled = client.settle(signed, Patience::default()) => settled,
+            settled = sent => settled,
         }
     };
     let decided = interrupt.unless_raised(ending.session.deadline.unless_passed(settled)).await;

@@ -1,4 +1,4 @@
-//! `tallyport verify`: what a receipt, or a proof of equivocation or of a fork, proves, by the manifest alone.
+//! `tallyport verify`: what a receipt, or a proof of a lapse, of equivocation or of a fork, proves, by the manifest alone.
 
 use std::{
     fmt::Display,
@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tallyport::folder::read_manifest;
 use tallyport_protocol::{
-    Absence, Equivocation, EquivocationError, Fork, ForkError, Network, Outcome, Receipt,
+    Absence, Equivocation, EquivocationError, Fork, ForkError, Lapse, Network, Outcome, Receipt,
     ReceiptError, format,
 };
 
@@ -36,7 +36,7 @@ pub fn run(args: &Args) -> Result<Answer> {
     let network = read_manifest(&args.network)?;
     let file = args.file.display();
     let bytes = read(&args.file).with_context(|| format!("cannot read {file}"))?;
-    for kind in ["receipt", "absence", "equivocation", "fork"] {
+    for kind in ["receipt", "absence", "lapse", "equivocation", "fork"] {
         format::check_first_line(kind, &bytes).with_context(|| file.to_string())?;
     }
     let proved = match Equivocation::from_file(&bytes) {
@@ -70,11 +70,26 @@ fn receipt(network: &Network, bytes: &[u8], file: &impl Display) -> Result<Answe
 }
 
 fn absence(network: &Network, bytes: &[u8], file: &impl Display) -> Result<Answer> {
-    let absence = Absence::from_file(bytes)?;
+    let absence = match Absence::from_file(bytes) {
+        Err(ReceiptError::NotAReceipt) => return lapse(network, bytes, file),
+        absence => absence?,
+    };
     absence.verify(network, &mut rand::rng())?;
     let preface =
         format!("{file} is a valid certificate of absence, so it is no proof of payment:");
     Ok(outcome::too_late(absence.key).preface(preface))
+}
+
+/// A lapse is no outcome, so its exit code is that of an unknown one.
+fn lapse(network: &Network, bytes: &[u8], file: &impl Display) -> Result<Answer> {
+    let lapse = Lapse::from_file(bytes)?;
+    lapse.verify(network, &mut rand::rng())?;
+    let names = Vec::from_iter(lapse.lapsed().map(|key| key.name().to_string()));
+    let json = json!({ "outcome": "unknown", "lapsed": names, "until_ms": lapse.question.until_ms });
+    let headline = format!("{}  {}", keyword(Verdict::Unknown, "Lapsed"), names.join("\n        "));
+    Ok(Answer::new(Verdict::Unknown, headline, json)
+        .preface(format!("{file} is a valid proof of a lapse, so it is no proof of payment:"))
+        .paragraph("  The attempts until then never started. A later one may apply, so do not make a new request."))
 }
 
 fn equivocation(

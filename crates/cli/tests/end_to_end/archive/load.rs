@@ -100,12 +100,12 @@ impl Load {
         eventually("commits carry on", || self.commits() >= wanted);
     }
 
-    /// A new client gets every receipt and signed request, and exactly the entries of the commits.
+    /// A new client gets every receipt and request, and exactly the entries of the commits.
     pub fn assert_nothing_is_lost(&self) {
         let (client, decided) = (self.client(), self.shared.decided.lock().unwrap().clone());
         let lookups = stream::iter(&decided).for_each_concurrent(256, async |(signed, outcome)| {
             let found = client.lookup(signed.request.key).await.unwrap();
-            assert_eq!(found.signed_request(), Some(signed.without_tags()));
+            assert_eq!(found.request(), &signed.request);
             assert_eq!(
                 found.receipt().verify(client.network(), &mut rand::rng()).unwrap(),
                 *outcome

@@ -49,13 +49,14 @@ pub struct Ending {
     pub heights: BTreeMap<u16, u64>,
     pub balance: Option<u64>,
     pub held: Option<u64>,
+    pub lapsed: bool,
 }
 
 impl Ending {
     pub const UNKNOWN: Self = Self::new(Outcome::Unknown, None);
 
     const fn new(outcome: Outcome, reason: Option<Reason>) -> Self {
-        Self { outcome, reason, leg: None, heights: BTreeMap::new(), balance: None, held: None }
+        Self { outcome, reason, leg: None, heights: BTreeMap::new(), balance: None, held: None, lapsed: false }
     }
 
     pub const fn refused(reason: Reason) -> Self {
@@ -64,9 +65,9 @@ impl Ending {
 
     /// Completes a record.
     pub fn of(self, record: Record) -> Record {
-        let Self { outcome, reason, leg, heights, balance, held } = self;
+        let Self { outcome, reason, leg, heights, balance, held, lapsed } = self;
         let heights = heights.into_iter().collect();
-        Record { outcome, reason, leg, heights, balance, held, ..record }
+        Record { outcome, reason, leg, heights, balance, held, lapsed, ..record }
     }
 }
 
@@ -79,8 +80,8 @@ pub enum Answer {
     Void(Reason),
     /// Co-payers have yet to sign.
     Unsigned(Proposal),
-    /// This call was turned away, for lack of room.
-    Overloaded,
+    /// This call was turned away, or its attempts lapsed, for lack of room.
+    Overloaded { lapsed: bool },
     /// There is no outcome for now.
     Open,
 }
@@ -135,6 +136,8 @@ enum Status {
 #[derive(Deserialize)]
 struct Problem {
     code: String,
+    #[serde(default)]
+    detail: String,
     request: Option<Shown>,
 }
 
@@ -156,7 +159,10 @@ impl Answer {
                 return Some(Self::Void(Reason::Malformed));
             }
             402 => problem()?.request?,
-            429 => return Some(Self::Overloaded),
+            429 => {
+ let lapsed = problem().is_some_and(|it| it.detail.contains("/v1/lapses/"));
+ return Some(Self::Overloaded { lapsed });
+}
             _ => return is_transient(reply.status()).then_some(Self::Open),
         };
         let Shown { id, status, reason, account_at_fault, heights, .. } = shown;

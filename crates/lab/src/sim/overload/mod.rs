@@ -77,7 +77,7 @@ pub struct Scenario {
     /// From the start of the episode each shard in turn stops for this long, with 2 s between them
     #[arg(long, value_name = "MS", default_value_t = 0)]
     pub stall_ms: u64,
-    /// In the episode so many cooperatives of shard 0 flood it, and ignore their allowances
+    /// In the episode so many cooperatives of shard 0 flood it, past their clients
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub flooders: usize,
     /// Transfers a second of each flooder

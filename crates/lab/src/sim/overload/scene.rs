@@ -22,7 +22,7 @@ use super::{
     mesh::{Mesh, Party},
     processor::{Machine, Processor},
 };
-use crate::{
+use crate::{volleys,
     history::{Outcome, Record},
     sim::time::Time,
     size::{Account, Size},
@@ -155,22 +155,30 @@ impl Scene {
         client
     }
 
-    /// Sends every replica of home new transfers, and listens to nothing.
+    /// Sends every replica of home new transfers, and listens to nothing but the time.
     async fn flood(mut self, cooperative: u32) {
         let name = Peer::Client(ClientId(u64::MAX - u64::from(cooperative)));
-        let (links, _) =
+        let (links, mut events) =
             self.mesh.plug(name, Party::Client(self.credentials(cooperative).rights()));
         let (episode, members) = (self.scenario.episode(), self.size.accounts_per_cooperative);
+        self.until(Duration::ZERO).await;
+        let offset_ms = volleys::clock_offset_ms(&links, &mut events, ShardId(0)).await.unwrap_or(0);
+        drop(events);
+        let key = &self.credentials(cooperative).cooperatives[&CooperativeId(cooperative)];
         self.until(episode.start).await;
         while self.time.now() < WARMING + episode.end {
+            let elapsed_ms = self.time.date_ms(0).saturating_add_signed(offset_ms);
             let volley = (0..self.scenario.flood_rate / VOLLEYS_PER_S).map(|_| {
                 let first = self.rng.random_range(0..members);
                 let [debits, credits] = [first, (first + 1) % members]
                     .map(|member| [(Account { cooperative, member }, 1)].into());
                 self.sign(&Transfer { debits, credits })
             });
-            let frame = Bytes::from(encode(&ToReplica::Submit(volley.collect())));
-            ShardId(0).replicas().for_each(|to| links.send(Peer::Replica(to), frame.clone()));
+            let volley = Vec::from_iter(volley);
+            for message in volleys::messages(&self.network, key, elapsed_ms, &volley) {
+                let bytes = Bytes::from(encode(&message));
+                ShardId(0).replicas().for_each(|to| links.send(Peer::Replica(to), bytes.clone()));
+            }
             self.time.sleep(SECOND / VOLLEYS_PER_S).await;
         }
     }

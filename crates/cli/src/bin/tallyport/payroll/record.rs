@@ -24,7 +24,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport::durable;
 use tallyport_client::format_mark;
 use tallyport_protocol::{
-    Digest, Domain, Outcome, Receipt, Request, RequestId, SignedRequest, Transfer, decode, encode,
+    Digest, Domain, Outcome, Receipt, Request, RequestId, Transfer, decode, encode,
 };
 
 use super::{
@@ -33,7 +33,7 @@ use super::{
     plan::Plan,
     stop::{DUE_AGAIN, Refusal, Stop},
 };
-use crate::{layout::quoted, memory::read_if_there};
+use crate::{filed::Filed, layout::quoted, memory::read_if_there};
 
 /// How many transfers are put on record together, and then under way together.
 pub const WAVE: usize = 256;
@@ -46,7 +46,7 @@ pub enum Progress {
     /// No attempt before this one can pay, and this one has not been sent from here.
     Unsent(Attempt),
     /// This request may have been sent, and so may apply.
-    InDoubt(Box<SignedRequest>),
+    InDoubt(Box<Filed>),
     /// The verified outcome of its latest request. Any earlier ones were aborted.
     Decided(Box<Receipt>),
 }

@@ -3,7 +3,7 @@
 use std::{cell::Cell, future::pending, time::Duration};
 
 use tallyport_client::{
-    Client, Error, Page, Patience, Selection, Statement, health::survey_shard, unix_ms,
+    Client, Error, Page, Selection, Statement, health::survey_shard, unix_ms,
 };
 use tallyport_protocol::{
     Action, CooperativeId, Network, Receipt, Request, RequestKey, ShardId, SignedRequest, Transfer,
@@ -161,8 +161,9 @@ impl Shards for Remote<'_> {
 
     async fn settle(&self, signed: &SignedRequest) -> Result<Receipt, Error> {
         loop {
-            match self.client.settle(signed.clone(), Patience::default()).await {
-                Err(Error::Refused) => sleep(BACK_OFF).await,
+            match self.client.settle(signed.clone()).await {
+                // A lapse ends no id, and another machine may be sending this one. So the very same request goes again.
+                Err(Error::Refused | Error::Lapsed { .. }) => sleep(BACK_OFF).await,
                 answer => return answer.inspect(|_| self.note_progress()),
             }
         }
