@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 use tallyport_protocol::{
     Account, AccountId, BalanceProof, BlockDecisions, BlockEntries, BookRoots, Certificate,
-    Certified, CooperativeId, CountProof, Decision, Digest, Finality, Header, Message, Network,
+    Certified, ClockProof, CooperativeId, CountProof, Decision, Digest, Finality, Header, Message, Network,
     OpeningBalances, Rest, ShardId, SignedRequest, Slice, StreamHead,
     catalog::{Catalog, Filing},
     merkle::Tree,
@@ -220,6 +220,11 @@ impl Ledger {
         let rest =
             Rest { working, signatures: Digest::ZERO, catalog: Digest::ZERO, ..self.roots.rest };
         BookRoots { rest, ..self.roots }
+    }
+
+    /// The proof of the ledger's clock, given the latest block's certificate.
+    pub fn prove_clock(&self, certificate: &Certificate) -> ClockProof {
+        ClockProof { certified: self.certified(certificate), roots: self.roots }
     }
 
     /// Where history has what, up to the latest final block.

@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{Digest, Domain};
+use crate::{Certified, Digest, Domain, ProofError};
 
 const BOOKS: Domain = Domain::new("tallyport books 2");
 const REST: Domain = Domain::new("tallyport rest");
@@ -46,5 +46,23 @@ impl Rest {
     /// What [`BookRoots::digest`] covers.
     pub fn digest(&self) -> Digest {
         REST.hash(self)
+    }
+}
+
+/// A certified header with what is under its `books`, which shows the ledger's clock.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct ClockProof {
+    /// The header, which the reader must verify.
+    pub certified: Certified,
+    /// What is under it.
+    pub roots: BookRoots,
+}
+
+impl ClockProof {
+    /// What turns a date into the shard's elapsed time, until the date steps back.
+    pub fn offset_ms(&self) -> Result<i64, ProofError> {
+        let header = &self.certified.header;
+        let offset_ms = self.roots.rest.elapsed_ms.wrapping_sub(header.time_ms) as i64;
+        if self.roots.digest() == header.books { Ok(offset_ms) } else { Err(ProofError::Path) }
     }
 }

@@ -51,7 +51,7 @@ mod work;
 pub use absence::Absence;
 pub use account::{Account, AccountStatus, BalanceProof, EntryLink, PAGE_ACCOUNTS, Page};
 pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
-pub use books::{BookRoots, Rest};
+pub use books::{BookRoots, ClockProof, Rest};
 pub use decision::{BlockDecisions, Decision, DecisionProof, Outcome, Reason};
 pub use directory::Directory;
 pub use encoding::{

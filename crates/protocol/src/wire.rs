@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
-    AccountId, BalanceProof, Block, Certified, CooperativeId, CountProof, DecisionProof,
+    AccountId, BalanceProof, Block, Certified, ClockProof, CooperativeId, CountProof, DecisionProof,
     DecodeError, Digest, Equivocation, ExtractProof, Finality, Fork, Frame, LapseAnswer,
     LapseQuestion, Network, ProofError, RequestKey, Signature, SignedRequest, StreamHead, Work,
     allowance::Advice, decode_within, merkle::Tree,
@@ -153,8 +153,9 @@ pub enum ToClient {
     /// No block up to this height has used the id that was [asked about](ToReplica::IsUnused), and a
     /// later one could.
     Unused(Serial, u64),
-    /// The answer to a ping, with the date by which this replica would time a block.
-    Pong(Serial, u64),
+    /// The answer to a ping, with the date by which this replica would time a block, and its latest
+    /// final block unless that is genesis.
+    Pong(Serial, u64, Option<Box<ClockProof>>),
     /// This replica's part of the [certificate](crate::Absence) that was [asked for](ToReplica::AttestAbsence).
     Absent(Serial, Signature),
     /// How much the client should hold back. It stands until the next, or until the link closes.

@@ -24,7 +24,9 @@ impl Node {
             ToReplica::Relay(false) => self.relay.release(client),
             ToReplica::Distrust => self.relay.distrust(client, now),
             ToReplica::Ping(serial) => {
-                self.post.to_client(client, &ToClient::Pong(serial, self.schedule().date_ms()))
+                let tip = self.chain.certificate().map(|it| self.chain.ledger().prove_clock(it));
+                let pong = ToClient::Pong(serial, self.schedule().date_ms(), tip.map(Box::new));
+                self.post.to_client(client, &pong);
             }
             ToReplica::Submit(requests) => {
                 let old = self.submit(client, requests);
