@@ -1,20 +1,10 @@
 //! Only the client refuses, and only what it has never sent.
 
-use std::time::Duration;
-
 use futures::FutureExt;
-use tallyport_client::{Config, Error, Patience};
-use tallyport_protocol::{
-    Outcome, Request, RequestId, ShardId, SignedRequest,
-    allowance::Grant,
-    wire::{Status, ToClient, ToReplica},
-};
-use tokio::time::Instant;
+use tallyport_client::{Config, Error};
+use tallyport_protocol::{Outcome, SignedRequest, wire::ToReplica};
 
-use crate::{
-    shards::{Block, Shards},
-    stage::{HOME, Stage, pass, payment},
-};
+use crate::stage::{HOME, Stage, pass, payment, requests_in};
 
 fn stage_with_window(window: usize) -> Stage {
     Stage::with(Config { window, ..Config::default() })
@@ -72,43 +62,6 @@ async fn requests_that_wait_for_a_stalled_shard_hold_up_none_that_avoid_it() {
     }
 }
 
-/// The client has no feed and no other traffic, so it sees no header that it does not ask for.
-/// A light transfer may follow the payroll without one. A transfer of the payroll's weight may not.
-#[tokio::test(start_paused = true)]
-async fn a_payroll_that_waits_for_a_stalled_shard_has_no_transfer_to_its_other_shard_refused() {
-    let cases = [(1, true), (1, false), (998, true), (998, false)];
-    for ((payees, is_in_flight), first_liar) in
-        cases.into_iter().flat_map(|it| (0..7).map(move |n| (it, n)))
-    {
-        let stage = Stage::on(Shards::new(16).assumed_to_do(500), Config::default(), 0);
-        let payroll = stage.transfer(&[1, 2].repeat(499));
-        let (shards, start) = (stage.shards.clone(), Instant::now());
-        stage.script(move |replica, message| {
-            let (&ToReplica::Status(serial), HOME) = (message, replica.shard) else { return None };
-            // Two liars show headers that are true, and a second old.
-            let lag_ms = if (replica.index + 7 - first_liar) % 7 < 2 { 1_000 } else { 0 };
-            let ms = (start.elapsed().as_millis() as u64).saturating_sub(lag_ms);
-            let grant = Grant::new([0; _], (ms > 1_200).then_some(ShardId(1)));
-            let tip = Some(shards.granting(grant, HOME, 2 + ms, &[]).finality.certified);
-            Some(ToClient::Status(serial, Box::new(Status { tip, ..Status::default() })))
-        });
-        drop(stage.client.submit(payroll.clone()));
-        pass(50).await;
-        for shard in [HOME, ShardId(2)].into_iter().filter(|_| is_in_flight) {
-            stage.say(shard.replica(6), stage.shards.commit(shard, 1, &payroll));
-        }
-        pass(50).await;
-        let request = stage.transfer(&[2].repeat(payees));
-        drop(stage.client.submit(request.clone()));
-        let sent = stage.heard_after(2_000).await.submitted(&request);
-        assert_ne!(
-            sent,
-            [],
-            "{payees} payees, in flight: {is_in_flight}, first liar: {first_liar}"
-        );
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn each_cooperative_has_its_own_window() {
     let stage = stage_with_window(10);
@@ -136,74 +89,12 @@ async fn fewer_requests_are_outstanding_than_home_remembers_whatever_the_window(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_request_that_every_replica_calls_busy_can_still_commit() {
-    let stage = Stage::new();
-    let request = stage.transfer(&[0]);
-    let call = stage.client.submit(request.clone());
-    stage.heard_after(1).await;
-    HOME.replicas().for_each(|from| stage.say(from, ToClient::Busy(vec![request.request.key])));
-    assert!(!stage.heard_after(2_000).await.submitted(&request).is_empty());
-    decide(&stage, 1, &[request]).await;
-    assert_eq!(call.await.unwrap().outcome(), Outcome::Committed);
-}
-
-#[tokio::test(start_paused = true)]
-async fn only_the_newest_certified_grant_sets_the_allowance_and_it_grows_back() {
-    let stage = Stage::on(Shards::new(16).assumed_to_do(320), Config::default(), 0);
-    // How much of a burst is sent at once, when nothing is outstanding or has been earned lately.
-    let allowed = async |grant, height, spoil: fn(&mut Block)| {
-        pass(20_000).await;
-        let requests = Vec::from_iter((0..100).map(|_| stage.transfer(&[0])));
-        let hasty = Patience::Limited(Duration::from_millis(1));
-        requests.iter().for_each(|it| drop(stage.client.submit_with_patience(it.clone(), hasty)));
-        let heard = stage.heard_after(50).await;
-        let sent = requests.iter().filter(|it| !heard.submitted(it).is_empty());
-        let sent = Vec::from_iter(sent.map(|it| stage.shards.decision(it, Outcome::Committed)));
-        let keys = Vec::from_iter(sent.iter().map(|decision| decision.key));
-        HOME.replicas().for_each(|from| stage.say(from, ToClient::Busy(keys.clone())));
-        let mut block = stage.shards.granting(grant, HOME, height, &sent);
-        spoil(&mut block);
-        stage.say(HOME.replica(6), block);
-        sent.len()
-    };
-    let (idle, full) = (Grant::default(), Grant { spare_percent: 0, behind: 0 });
-    let forged = |block: &mut Block| {
-        let header = &mut block.finality.certified.header;
-        header.stamp =
-            Grant { spare_percent: header.grant().spare_percent ^ 100, behind: 0 }.stamp(0);
-    };
-    assert_eq!(allowed(idle, 1, forged).await, 80, "a new client has its share of the burst");
-    assert_eq!(allowed(full, 5, |_| ()).await, 80, "neither a forgery nor a busy answer cut it");
-    assert_eq!(allowed(idle, 4, |_| ()).await, 10, "a full shard grants only the reserve");
-    assert_eq!(allowed(full, 6, forged).await, 10, "an older header did not raise it");
-    assert_eq!(allowed(idle, 7, |_| ()).await, 10, "nor did a forgery");
-    assert_eq!(allowed(idle, 8, |_| ()).await, 80);
-}
-
-#[tokio::test(start_paused = true)]
-async fn requests_that_a_wrong_clock_dated_ahead_do_not_keep_the_window_full() {
+async fn a_withdrawal_goes_beyond_a_full_window_in_a_frame_of_its_own() {
     let stage = stage_with_window(10);
-    submit_misdated(&stage);
-    assert!(!is_refused(&stage, &stage.transfer(&[0])));
-}
-
-#[tokio::test(start_paused = true)]
-async fn nor_do_they_keep_the_window_or_the_allowance_from_one_who_asks_first() {
-    let tight = || Stage::on(Shards::new(16).assumed_to_do(40), Config::default(), 0);
-    for stage in [stage_with_window(10), tight()] {
-        submit_misdated(&stage);
-        let request = stage.transfer(&[0]).request;
-        stage.client.check_room(&request.action).unwrap();
-        assert!(matches!(stage.client.reserve(&request).now_or_never(), Some(Ok(()))));
-    }
-}
-
-fn submit_misdated(stage: &Stage) {
-    for _ in 0..10 {
-        let mut misdated = stage.transfer(&[0]);
-        let Request { key, expires_ms, .. } = &mut misdated.request;
-        key.id = RequestId::new(key.id.time_ms() + 3_600_000, &mut rand::rng());
-        *expires_ms += 3_600_000;
-        assert!(stage.client.submit(misdated).now_or_never().is_none());
-    }
+    fill(&stage);
+    let withdrawal = SignedRequest::from(stage.transfer(&[0]).request.withdrawal());
+    assert!(!is_refused(&stage, &withdrawal));
+    let heard = stage.heard_after(1).await.0;
+    let sent = heard.iter().find(|(_, it)| matches!(it, ToReplica::Withdrawals(_))).unwrap();
+    assert_eq!(requests_in(&sent.1), [withdrawal]);
 }

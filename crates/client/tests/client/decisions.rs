@@ -6,14 +6,14 @@ use tallyport_client::{Config, Error};
 use tallyport_protocol::{
     CooperativeId, Decision, Digest, FAULTS, Header, Outcome, QUORUM, Reason, Request, ShardId,
     SignedRequest,
-    allowance::Grant,
+    StreamHead, merkle::Tree,
     wire::{Status, ToClient, ToReplica},
 };
 use tokio::{spawn, time::Instant};
 
 use crate::{
     shards::Block,
-    stage::{HOME, Stage, pass, payment, still_waits},
+    stage::{is_a_question, HOME, Stage, pass, payment, still_waits},
 };
 
 const DECLINED: Outcome = Outcome::Aborted { reason: Reason::InsufficientFunds, leg: 0 };
@@ -194,22 +194,30 @@ async fn too_old_ends_a_wait_only_when_more_than_f_replicas_of_the_shard_say_it(
     assert!(matches!(call.await.unwrap(), Err(Error::Unknown { too_old: true, .. })));
 }
 
-/// Home's status an hour after its commits, when these shards are behind with their acknowledgements.
-fn an_hour_later(stage: &Stage, behind: &[ShardId]) -> Box<Status> {
-    let grant = Grant::new([0; _], behind.iter().copied());
-    let header = stage.shards.granting(grant, HOME, 99, &[]).finality.certified.header;
-    let tip = Some(stage.shards.certify(Header { time_ms: 3_600_000, ..header }));
-    Box::new(Status { tip, ..Status::default() })
+/// A shard's status long after home's commits, which were in its 7th batch. These shards have taken only six.
+fn an_hour_later(stage: &Stage, shard: ShardId, behind: &[ShardId]) -> Box<Status> {
+    let received = 7 - u64::from(behind.contains(&shard));
+    let streams = vec![StreamHead { sent: 7, received, ..StreamHead::default() }; 3];
+    let mut header = stage.shards.block(shard, 99, &[]).finality.certified.header;
+    header.streams = Tree::new(StreamHead::leaves(streams.iter().copied())).root();
+    Box::new(Status { tip: Some(stage.shards.certify(header)), streams, ..Status::default() })
 }
 
-/// Shows the client that no commit of home's is still on its way.
-async fn all_is_acknowledged(stage: &Stage) {
-    let status = an_hour_later(stage, &[]);
-    stage.script(move |_, message| match *message {
-        ToReplica::Status(serial) => Some(ToClient::Status(serial, status.clone())),
+/// Lets the client find out that no commit of home's is still on its way.
+fn all_is_acknowledged(stage: &Stage) {
+    let statuses = [0, 1, 2].map(|shard| an_hour_later(stage, ShardId(shard), &[]));
+    stage.script(move |replica, message| match *message {
+        ToReplica::Status(serial) => Some(ToClient::Status(serial, statuses[replica.shard.index()].clone())),
         _ => None,
     });
-    stage.client.status(HOME.replica(0)).await.unwrap();
+}
+
+/// A shard says that an id is too old, and says so again when the client has had the time to check its stream.
+async fn call_too_old(stage: &Stage, shard: ShardId, request: &SignedRequest) {
+    for _ in 0..2 {
+        shard.replicas().for_each(|from| stage.say(from, ToClient::TooOld(vec![request.request.key])));
+        pass(1).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -218,11 +226,12 @@ async fn a_credit_that_is_held_up_beyond_the_retention_is_in_flight_and_not_too_
         let (stage, giver) = (Stage::new(), ShardId(1));
         let request = stage.transfer(&[1]);
         let (key, commit) = (request.request.key, stage.shards.commit(HOME, 9, &request));
-        let status = an_hour_later(&stage, &Vec::from_iter(is_held_up.then_some(giver)));
+        let behind = Vec::from_iter(is_held_up.then_some(giver));
+ let statuses = [HOME, giver].map(|shard| an_hour_later(&stage, shard, &behind));
         stage.script(move |replica, message| match *message {
             // Two of home's replicas hide what they know.
             ToReplica::Status(serial) if usize::from(replica.index) >= FAULTS => {
-                Some(ToClient::Status(serial, status.clone()))
+                Some(ToClient::Status(serial, statuses[replica.shard.index()].clone()))
             }
             ToReplica::Lookup(_) if replica.shard == giver => Some(ToClient::TooOld(vec![key])),
             _ => None,
@@ -242,25 +251,24 @@ async fn a_credit_that_is_held_up_beyond_the_retention_is_in_flight_and_not_too_
 async fn another_shards_too_old_counts_only_once_homes_commit_must_have_reached_it() {
     for home_commits_first in [true, false] {
         let stage = Stage::new();
-        all_is_acknowledged(&stage).await;
+        all_is_acknowledged(&stage);
         let request = stage.transfer(&[1]);
-        let too_old = ToClient::TooOld(vec![request.request.key]);
-        let refuse = || ShardId(1).replicas().for_each(|from| stage.say(from, too_old.clone()));
+        let refuse = || call_too_old(&stage, ShardId(1), &request);
         let commit = || stage.say(HOME.replica(0), stage.shards.commit(HOME, 5, &request));
         let call = spawn(stage.client.submit(request.clone()));
-        refuse();
+        refuse().await;
         // Either the request is too young, or home has not committed.
         if home_commits_first {
             commit();
         }
         tokio::time::sleep(Duration::from_millis(if home_commits_first { 6_900 } else { 7_100 }))
             .await;
-        refuse();
+        refuse().await;
         assert!(still_waits(&call).await);
         commit();
         tokio::time::sleep(Duration::from_millis(200)).await;
         assert!(still_waits(&call).await);
-        refuse();
+        refuse().await;
         assert!(matches!(call.await.unwrap(), Err(Error::Unknown { too_old: true, .. })));
     }
 }
@@ -304,15 +312,14 @@ async fn a_lookup_reports_a_commit_only_when_every_shard_involved_has_certified_
 #[tokio::test(start_paused = true)]
 async fn a_lookup_is_too_old_only_when_too_few_shards_are_left_to_ask() {
     let stage = Stage::new();
-    all_is_acknowledged(&stage).await;
+    all_is_acknowledged(&stage);
     let request = stage.transfer(&[2]);
     let call = spawn(stage.client.lookup(request.request.key));
     stage.say(HOME.replica(0), stage.shards.commit(HOME, 9, &request));
     stage.say(HOME.replica(0), body(&request));
     for shard in [ShardId(1), ShardId(2)] {
         assert!(still_waits(&call).await);
-        let too_old = || ToClient::TooOld(vec![request.request.key]);
-        shard.replicas().for_each(|from| stage.say(from, too_old()));
+        call_too_old(&stage, shard, &request).await;
     }
     assert!(matches!(call.await.unwrap(), Err(Error::Unknown { too_old: true, .. })));
 }
@@ -342,7 +349,7 @@ async fn a_request_may_be_submitted_again_while_outstanding_and_long_after() {
     pass(10).await;
     let (shards, asked) = (stage.shards.clone(), request.clone());
     stage.script(move |replica, message| {
-        let asks = matches!(message, ToReplica::Submit(_) | ToReplica::Lookup(_));
+        let asks = is_a_question(message);
         asks.then(|| shards.commit(replica.shard, 5, &asked).into())
     });
     let second = spawn(stage.client.submit(request.clone()));
@@ -374,29 +381,23 @@ async fn the_driver_outlives_the_last_handle_only_while_something_is_outstanding
 }
 
 fn body(signed: &SignedRequest) -> ToClient {
-    ToClient::Requests(vec![signed.without_tags()])
+    ToClient::Requests(vec![signed.clone()])
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lookup_takes_only_the_decided_body_and_only_true_signatures() {
-    for spoilers in [FAULTS, FAULTS + 1] {
-        let stage = Stage::new();
-        let signed = stage.transfer(&[0]).without_tags();
-        let call = spawn(stage.client.lookup(signed.request.key));
-        stage.say(HOME.replica(0), stage.shards.commit(HOME, 9, &signed));
-        let (mut other, mut spoiled) = (signed.clone(), signed.clone());
-        other.request.expires_ms -= 1;
-        spoiled.signatures[0].0[0] ^= 1;
-        HOME.replicas().for_each(|from| stage.say(from, body(&other)));
-        for from in HOME.replicas().take(spoilers) {
-            assert!(still_waits(&call).await);
-            (0..2).for_each(|_| stage.say(from, body(&spoiled)));
-        }
-        stage.say(HOME.replica(6), body(&signed));
-        let found = call.await.unwrap().unwrap();
-        found.receipt().verify(&stage.shards.network, &mut rand::rng()).unwrap();
-        assert_eq!(found.signed_request(), (spoilers == FAULTS).then_some(signed));
-    }
+async fn a_lookup_takes_only_the_decided_body() {
+    let stage = Stage::new();
+    let signed = stage.transfer(&[0]);
+    let call = spawn(stage.client.lookup(signed.request.key));
+    stage.say(HOME.replica(0), stage.shards.commit(HOME, 9, &signed));
+    let mut other = signed.clone();
+    other.request.expires_ms -= 1;
+    HOME.replicas().for_each(|from| stage.say(from, body(&other)));
+    assert!(still_waits(&call).await);
+    stage.say(HOME.replica(6), body(&signed));
+    let found = call.await.unwrap().unwrap();
+    found.receipt().verify(&stage.shards.network, &mut rand::rng()).unwrap();
+    assert_eq!(found.request(), &signed.request);
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,7 +12,7 @@ use tokio::{spawn, time::Instant};
 use crate::{
     relays::gateway,
     shards::{Block, Shards},
-    stage::{HOME, Stage, pass, still_waits},
+    stage::{is_a_question, HOME, Stage, pass, still_waits},
 };
 
 /// The same block, proved through so many headers.
@@ -46,7 +46,7 @@ async fn receipt_among(lengths: [Option<usize>; 7]) -> (usize, Duration) {
     }
     stage.script(move |replica, message| {
         let proof = &proofs[order.iter().position(|&it| it == replica)?];
-        proof.clone().filter(|_| matches!(message, ToReplica::Submit(_) | ToReplica::Lookup(_)))
+        proof.clone().filter(|_| is_a_question(message))
     });
     let decided = call.await.unwrap();
     decided.receipt().verify(&stage.shards.network, &mut rand::rng()).unwrap();

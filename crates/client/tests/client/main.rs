@@ -1,14 +1,16 @@
 //! The client against scripted replicas that hold the network's real keys. Except in [`tcp`], the
 //! links are in memory, and time moves only when everything is waiting for it.
 
+mod attempts;
 mod audit;
 mod back_pressure;
 mod decisions;
-mod deferring;
 mod early_proofs;
 mod feeds;
+mod home;
 mod inspection;
 mod keys;
+mod lapses;
 mod long_proofs;
 mod pulse;
 mod reads;

@@ -17,10 +17,14 @@ use crate::{
 const ABROAD: ShardId = ShardId(1);
 
 /// A client of cooperative 0 alone, with its relay and the other replica that it follows.
+/// Over a distance, the test says who answers pings first.
 pub async fn gateway(shards: Shards) -> (Stage, ReplicaId, ReplicaId) {
     let cooperatives = [(CooperativeId(0), shards.keyring.cooperatives[0].clone())].into();
     let credentials = Credentials { cooperatives, auditor: None };
     let stage = Stage::acting_for(credentials, shards, Config::default(), 0);
+    if stage.shards.network.timing().round_trip_ms > 0 {
+        stage.stop_telling_the_time();
+    }
     stage.client.warm_up();
     let heard = stage.heard_after(600).await;
     let [relay, standby] = heard.followed(HOME).try_into().unwrap();
@@ -154,9 +158,9 @@ async fn the_nearest_replica_becomes_the_relay_unless_it_has_just_been_outdone()
     let (stage, relay, standby) = gateway(Shards::new(16).apart(20)).await;
     let near = HOME.replicas().find(|it| ![relay, standby].contains(it)).unwrap();
     let survey = async |serial, lead_ms| {
-        stage.say(near, ToClient::Pong(serial, 0));
+        stage.say(near, ToClient::Pong(serial, 0, None));
         pass(lead_ms).await;
-        [relay, standby].into_iter().for_each(|far| stage.say(far, ToClient::Pong(serial, 0)));
+        [relay, standby].into_iter().for_each(|far| stage.say(far, ToClient::Pong(serial, 0, None)));
         appointed(&stage.heard_after(1).await)
     };
     assert_eq!(survey(1, 5).await, []);
@@ -185,7 +189,7 @@ async fn two_liars_cannot_hand_the_relays_place_to_and_fro_by_answering_one_ping
     let (stage, relay, standby) = gateway(Shards::new(16).apart(20)).await;
     let accomplice = HOME.replicas().find(|it| ![relay, standby].contains(it)).unwrap();
     for liar in [accomplice, relay].repeat(5) {
-        stage.say(liar, ToClient::Pong(1, 0));
+        stage.say(liar, ToClient::Pong(1, 0, None));
         pass(20).await;
     }
     assert_eq!(appointed(&stage.heard_after(1).await), [accomplice]);
@@ -271,7 +275,7 @@ async fn a_lookup_dials_at_once_only_for_a_commit_that_is_too_old_to_be_relayed(
             false => recent_commit(&stage, shard, 10, &request),
         };
         stage.say(relay, commit(HOME));
-        stage.say(relay, ToClient::Requests(vec![request.without_tags()]));
+        stage.say(relay, ToClient::Requests(vec![request.clone()]));
         let dialled = abroad(&stage.heard_after(10).await);
         assert_eq!(dialled.len(), usize::from(is_old));
         stage.say(dialled.first().copied().unwrap_or(relay), commit(ABROAD));

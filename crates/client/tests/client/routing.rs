@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::{
     shards::Shards,
-    stage::{HOME, Stage, pass},
+    stage::{frames_in, requests_in, is_a_question, HOME, Stage, pass},
 };
 
 /// Commits one transfer at `height`, delivered by these replicas of home.
@@ -42,7 +42,7 @@ async fn two_replicas_of_each_shard_involved_are_followed_before_the_request_is_
     let heard = stage.heard_after(1).await;
     assert_eq!([0, 1, 2].map(|shard| heard.followed(ShardId(shard)).len()), [2, 0, 2]);
     assert!(heard.0[..4].iter().all(|(_, message)| *message == ToReplica::Follow(true)));
-    assert_eq!(sorted(heard.submitted(&request)), sorted(heard.followed(HOME)));
+    assert_eq!(heard.submitted(&request), [leader(1)]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -64,7 +64,7 @@ async fn copies_sent(stage: &Stage, ms: u64) -> Vec<(ReplicaId, u64)> {
     let (copies, sent) = mpsc::channel();
     drop(stage.client.submit(request.clone()));
     stage.script(move |replica, message| {
-        if matches!(message, ToReplica::Submit(all) if all.contains(&request)) {
+        if requests_in(message).contains(&request) {
             copies.send((replica, start.elapsed().as_millis() as u64)).unwrap();
         }
         None
@@ -124,22 +124,20 @@ async fn a_steady_flow_of_requests_shares_frames() {
         pass(1).await;
     }
     let heard = stage.heard_after(5).await;
-    let to = heard.followed(HOME)[0];
-    let sizes = Vec::from_iter(heard.0.iter().filter_map(|sent| match sent {
-        (replica, ToReplica::Submit(requests)) if *replica == to => Some(requests.len()),
-        _ => None,
-    }));
+    let mut signatures = BTreeSet::new();
+    let frames = heard.0.iter().flat_map(|(_, message)| frames_in(message));
+    let sizes = Vec::from_iter(frames.filter(|it| signatures.insert(it.signature.0)).map(|it| it.items.len()));
     assert_eq!((sizes[0], sizes.iter().sum()), (1, 30), "the first goes alone, at once");
     assert!(sizes.len() <= 11, "{sizes:?}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_burst_is_cut_into_frames_that_replicas_accept() {
-    let stage = Stage::roomy();
+    let stage = Stage::new();
     let payrolls = (0..100).map(|_| stage.transfer(&[3; 999]));
     let small = (0..2_500).map(|_| stage.transfer(&[0]));
     payrolls.chain(small).for_each(|request| drop(stage.client.submit(request)));
-    let sizes = stage.heard_after(5).await.batch_sizes();
+    let sizes = stage.heard_after(10).await.batch_sizes();
     assert_eq!(sizes.iter().sum::<usize>(), 2 * 2_600);
     assert!(sizes.iter().all(|&size| size <= MAX_ITEMS));
 }
@@ -151,7 +149,7 @@ async fn one_correct_replica_in_each_shard_is_enough_whichever_it_is() {
         let request = stage.transfer(&[1]);
         let (shards, asked) = (stage.shards.clone(), request.clone());
         stage.script(move |replica, message| {
-            let asks = matches!(message, ToReplica::Submit(_) | ToReplica::Lookup(_));
+            let asks = is_a_question(message);
             let answer = || shards.commit(replica.shard, 5, &asked).into();
             (asks && replica.index == correct).then(answer)
         });
@@ -252,7 +250,7 @@ async fn a_dead_shard_draws_few_frames_and_is_used_again_when_it_returns() {
     stage.revive_all();
     let block = stage.shards.commit(HOME, 5, &request);
     stage.script(move |_, message| {
-        matches!(message, ToReplica::Submit(all) if all.contains(&request))
+        requests_in(message).contains(&request)
             .then(|| block.clone().into())
     });
     call.await.unwrap();
@@ -260,7 +258,7 @@ async fn a_dead_shard_draws_few_frames_and_is_used_again_when_it_returns() {
 
 #[tokio::test(start_paused = true)]
 async fn a_stalled_shard_is_only_probed_and_gets_its_whole_backlog_when_it_returns() {
-    let stage = Stage::roomy();
+    let stage = Stage::new();
     let backlog = (0..5_000).map(|_| stage.client.submit(stage.transfer(&[0])));
     let backlog = Vec::from_iter(backlog);
     stage.heard_after(2_000).await;
@@ -269,7 +267,7 @@ async fn a_stalled_shard_is_only_probed_and_gets_its_whole_backlog_when_it_retur
 
     let (shards, mut heights, start) = (stage.shards.clone(), 1.., Instant::now());
     stage.script(move |_, message| {
-        let ToReplica::Submit(requests) = message else { return None };
+        let requests = Some(requests_in(message)).filter(|it| !it.is_empty())?;
         let commits = requests.iter().map(|it| shards.decision(it, Outcome::Committed));
         Some(shards.block(HOME, heights.next()?, &Vec::from_iter(commits)).into())
     });
@@ -279,7 +277,7 @@ async fn a_stalled_shard_is_only_probed_and_gets_its_whole_backlog_when_it_retur
 
 #[tokio::test(start_paused = true)]
 async fn what_an_outage_held_up_is_sent_again_as_soon_as_it_ends() {
-    let stage = Stage::roomy();
+    let stage = Stage::new();
     let mut held_up = Vec::new();
     for _ in 0..40 {
         let request = stage.transfer(&[0]);

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, Amount, BalanceProof, Certificate, Certified, Decision, DecisionProof, Finality,
+    AccountId, Amount, BalanceProof, Certificate, BookRoots, Certified, ClockProof, LapseAnswer, LapseQuestion, ReplicaId, RequestKey, Decision, DecisionProof, Finality,
     Header, Inputs, Keyring, Manifest, Network, Opening, Outcome, QUORUM, REPLICAS, Rules, ShardId,
-    SignedRequest, Timing, Verified, allowance::Grant, wire::ToClient,
+    SignedRequest, Timing, Verified, wire::ToClient,
 };
 
 pub const OPENING_BALANCE: Amount = Amount(1_000);
@@ -42,13 +42,6 @@ impl Shards {
         Self { network: Arc::new(Network::new(manifest).unwrap()), ..self }
     }
 
-    /// The same shards, which the manifest assumes to do so much.
-    pub fn assumed_to_do(self, least_legs_per_s: u32) -> Self {
-        let timing = Timing { least_legs_per_s, ..self.network.timing().clone() };
-        let manifest = Manifest { timing, ..self.network.manifest().clone() };
-        Self { network: Arc::new(Network::new(manifest).unwrap()), ..self }
-    }
-
     pub fn decision(&self, signed: &SignedRequest, outcome: Outcome) -> Decision {
         let (key, request) = (signed.request.key, signed.request.digest(&self.network));
         let shards = match outcome {
@@ -67,17 +60,6 @@ impl Shards {
 
     /// A block that recorded these decisions, in the view that has its height's number.
     pub fn block(&self, shard: ShardId, height: u64, decisions: &[Decision]) -> Block {
-        self.granting(Grant::default(), shard, height, decisions)
-    }
-
-    /// The same, with this grant.
-    pub fn granting(
-        &self,
-        grant: Grant,
-        shard: ShardId,
-        height: u64,
-        decisions: &[Decision],
-    ) -> Block {
         let tree = Decision::tree(decisions);
         let genesis = self.ledger(shard, 0).header().clone();
         let header = Header {
@@ -94,6 +76,20 @@ impl Shards {
 
     pub fn commit(&self, shard: ShardId, height: u64, signed: &SignedRequest) -> Block {
         self.block(shard, height, &[self.decision(signed, Outcome::Committed)])
+    }
+
+    /// The clock of a block whose date and elapsed time are both `time_ms`.
+    pub fn clock(&self, shard: ShardId, height: u64, time_ms: u64) -> Option<Box<ClockProof>> {
+        let (mut roots, genesis) = (BookRoots::default(), self.ledger(shard, 0).header().clone());
+        roots.rest.elapsed_ms = time_ms;
+        let header = Header { height, view: height, time_ms, books: roots.digest(), ..genesis };
+        Some(ClockProof { certified: self.certify(header), roots }.into())
+    }
+
+    pub fn lapse_answer(&self, from: ReplicaId, question: &LapseQuestion, is_unused: impl Fn(RequestKey) -> bool) -> LapseAnswer {
+        let unused = question.keys().enumerate().filter(|it| is_unused(it.1)).map(|it| it.0).collect();
+        let key = &self.keyring.replicas[from.shard.index() * REPLICAS + usize::from(from.index)];
+        LapseAnswer { unused, signature: key.sign(&question.digest(&self.network, &unused)) }
     }
 
     /// A shard's state after `height` empty blocks.

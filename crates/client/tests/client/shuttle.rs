@@ -40,15 +40,16 @@ async fn gateway(skews_ms: [i64; REPLICAS], beat_ms: u16) -> (Stage, Receiver<Fr
     let credentials = Credentials { cooperatives, auditor: None };
     let stage = Stage::acting_for(credentials, shards, Config::default(), 0);
     let (start, (frames, received)) = (Instant::now(), mpsc::channel());
+    let clock = stage.shards.clock(HOME, 0, START_MS);
     stage.script(move |replica, message| {
         let (to, elapsed_ms) = (replica.index, start.elapsed().as_millis() as u64);
         let date_ms = (START_MS + elapsed_ms).saturating_add_signed(skews_ms[usize::from(to)]);
-        match message.clone() {
-            ToReplica::Ping(serial) => return Some(ToClient::Pong(serial, date_ms)),
-            ToReplica::Submit(requests) | ToReplica::Spares(requests) => {
-                frames.send(Frame { to, date_ms, requests }).unwrap()
-            }
-            _ => {}
+        if let &ToReplica::Ping(serial) = message {
+            return Some(ToClient::Pong(serial, date_ms, clock.clone()));
+        }
+        let requests = requests_in(message);
+        if !requests.is_empty() {
+            frames.send(Frame { to, date_ms, requests }).unwrap();
         }
         None
     });

@@ -2,7 +2,7 @@
 
 use tallyport_client::{Client, Config, Credentials, Error};
 use tallyport_protocol::{
-    AccountId, Action, Amount, CooperativeId, Leg, Malformed, ShardId, SignatureBatch, Transfer,
+    AccountId, Action, Amount, CooperativeId, Leg, Malformed, Transfer,
 };
 
 use crate::{
@@ -22,13 +22,12 @@ fn transfer(payers: &[u32], credited: u64) -> Action {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_request_is_signed_by_every_payer_under_a_fresh_id() {
+async fn a_request_is_signed_by_every_co_payer_under_a_fresh_id() {
     let stage = Stage::new();
     let [first, second] = [(); 2].map(|()| stage.client.sign(transfer(&[2, 0], 2)).unwrap());
     assert_ne!(first.request.key, second.request.key);
-    let mut batch = SignatureBatch::default();
-    assert_eq!(first.check(&stage.shards.network, &mut batch), Ok(ShardId(2)));
-    assert!(batch.verify(&mut rand::rng()));
+    let (network, [signature]) = (&stage.shards.network, &first.signatures[..]) else { panic!("it has one co-payer") };
+    assert!(network.cooperative(CooperativeId(0)).unwrap().key.signed(&first.request.digest(network), signature));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,7 +1,7 @@
 //! A client, and the replicas' end of its links.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     mem,
     sync::{Arc, Mutex},
     time::Duration,
@@ -12,11 +12,11 @@ use rand::{SeedableRng, rngs::StdRng};
 use tallyport_client::{Client, Config, Credentials, TokioClock};
 use tallyport_net::{Event, Links, MAX_CLIENT_FRAME_BYTES, Peer};
 use tallyport_protocol::{
-    AccountId, Action, Amount, CooperativeId, Leg, ReplicaId, ShardId, SignedRequest, Transfer,
+    AccountId, Action, Amount, ClockProof, CooperativeId, Frame, Leg, ReplicaId, ShardId, SignedRequest, Transfer,
     decode, encode,
     wire::{ToClient, ToReplica},
 };
-use tokio::{sync::mpsc, task::JoinHandle};
+use tokio::{sync::mpsc, task::JoinHandle, time::Instant};
 
 use crate::shards::Shards;
 
@@ -32,6 +32,28 @@ struct Replicas {
     killed: Vec<ReplicaId>,
     /// Whom the client has sent to and not hung up on, and the most that there have been.
     links: (BTreeSet<ReplicaId>, usize),
+    /// It answers the pings that the script does not.
+    clock: Option<Clock>,
+}
+
+/// Every shard's date and elapsed time, which begin at 0.
+struct Clock {
+    shards: Shards,
+    began: Instant,
+    leapt_ms: u64,
+    tips: BTreeMap<ShardId, Option<Box<ClockProof>>>,
+}
+
+impl Clock {
+    fn now_ms(&self) -> u64 {
+        self.began.elapsed().as_millis() as u64 + self.leapt_ms
+    }
+
+    fn answer(&mut self, shard: ShardId, message: &ToReplica) -> Option<ToClient> {
+        let &ToReplica::Ping(serial) = message else { return None };
+        let tip = self.tips.entry(shard).or_insert_with(|| self.shards.clock(shard, 0, 0)).clone();
+        Some(ToClient::Pong(serial, self.now_ms(), tip))
+    }
 }
 
 #[derive(Clone)]
@@ -48,7 +70,7 @@ impl Links for Wires {
         let replicas = &mut *self.replicas.lock().unwrap();
         if replicas.killed.contains(&replica) {
             self.events.try_send(Event::Left(to)).unwrap();
-        } else if let Some(answer) = replicas.script.as_mut().and_then(|it| it(replica, &message)) {
+        } else if let Some(answer) = replicas.script.as_mut().and_then(|it| it(replica, &message)).or_else(|| replicas.clock.as_mut()?.answer(replica.shard, &message)) {
             self.events.try_send(Event::Frame(to, encode(&answer).into())).unwrap();
         }
         replicas.heard.push((replica, message));
@@ -64,7 +86,7 @@ impl Links for Wires {
     }
 }
 
-/// Replicas say nothing unless they are told to or given a script.
+/// Replicas tell the time, and say nothing else unless they are told to or given a script.
 pub struct Stage {
     pub client: Client,
     pub shards: Shards,
@@ -75,11 +97,6 @@ pub struct Stage {
 impl Stage {
     pub fn new() -> Self {
         Self::with(Config::default())
-    }
-
-    /// One whose shards allow any burst.
-    pub fn roomy() -> Self {
-        Self::on(Shards::new(16).assumed_to_do(1_000_000), Config::default(), 0)
     }
 
     pub fn with(config: Config) -> Self {
@@ -98,19 +115,11 @@ impl Stage {
         Self::acting_for(credentials, shards, config, seed)
     }
 
-    /// The client knows from the start that it is alone.
     pub fn acting_for(credentials: Credentials, shards: Shards, config: Config, seed: u64) -> Self {
-        let stage = Self::unadvised(credentials, shards, config, seed);
-        let homes = (0..3).filter_map(|it| stage.shards.network.shard_of(CooperativeId(it)));
-        for replica in homes.flat_map(ShardId::replicas) {
-            stage.say(replica, ToClient::Advice(Default::default()));
-        }
-        stage
-    }
-
-    pub fn unadvised(credentials: Credentials, shards: Shards, config: Config, seed: u64) -> Self {
         let (sender, events) = mpsc::channel(4_096);
-        let wires = Wires { replicas: Arc::default(), events: sender };
+        let clock = Clock { shards: shards.clone(), began: Instant::now(), leapt_ms: 0, tips: [].into() };
+        let replicas = Replicas { clock: Some(clock), ..Replicas::default() };
+        let wires = Wires { replicas: Mutex::new(replicas).into(), events: sender };
         let (network, rng) = (shards.network.clone(), StdRng::seed_from_u64(seed));
         let clock = TokioClock::default();
         let (client, driver) =
@@ -128,6 +137,28 @@ impl Stage {
         it: impl FnMut(ReplicaId, &ToReplica) -> Option<ToClient> + Send + 'static,
     ) {
         self.wires.replicas.lock().unwrap().script = Some(Box::new(it));
+    }
+
+    /// Leaves pings to the test.
+    pub fn stop_telling_the_time(&self) {
+        self.wires.replicas.lock().unwrap().clock = None;
+    }
+
+    pub fn elapsed_ms(&self) -> u64 {
+        self.with_clock(|clock| clock.now_ms())
+    }
+
+    pub fn leap(&self, ms: u64) {
+        self.with_clock(|clock| clock.leapt_ms += ms);
+    }
+
+    /// From now on, home answers pings with a block of this height and of the present time.
+    pub fn set_tip(&self, height: u64) {
+        self.with_clock(|clock| clock.tips.insert(HOME, self.shards.clock(HOME, height, clock.now_ms())));
+    }
+
+    fn with_clock<T>(&self, act: impl FnOnce(&mut Clock) -> T) -> T {
+        act(self.wires.replicas.lock().unwrap().clock.as_mut().unwrap())
     }
 
     pub fn say(&self, from: ReplicaId, message: impl Into<ToClient>) {
@@ -177,22 +208,34 @@ impl Heard {
     }
 
     pub fn submitted(&self, request: &SignedRequest) -> Vec<ReplicaId> {
-        self.by(|message| matches!(message, ToReplica::Submit(all) if all.contains(request)))
+        self.by(|message| requests_in(message).contains(request))
     }
 
-    /// How many requests each `Submit` carried.
+    /// How many requests each message of frames carried.
     pub fn batch_sizes(&self) -> Vec<usize> {
-        let sizes = self.0.iter().filter_map(|(_, message)| match message {
-            ToReplica::Submit(requests) => Some(requests.len()),
-            _ => None,
-        });
-        sizes.collect()
+        self.0.iter().map(|(_, message)| requests_in(message).len()).filter(|&it| it > 0).collect()
     }
 
     pub fn looked_up(&self, request: &SignedRequest) -> Vec<ReplicaId> {
         let key = &request.request.key;
         self.by(|message| matches!(message, ToReplica::Lookup(all) if all.contains(key)))
     }
+}
+
+pub fn frames_in(message: &ToReplica) -> &[Frame] {
+    match message {
+        ToReplica::Frames(all) | ToReplica::SpareFrames(all) | ToReplica::Withdrawals(all) => all,
+        _ => &[],
+    }
+}
+
+pub fn requests_in(message: &ToReplica) -> Vec<SignedRequest> {
+    frames_in(message).iter().flat_map(Frame::requests).cloned().collect()
+}
+
+/// Whether a replica that has the decision would answer this with it.
+pub fn is_a_question(message: &ToReplica) -> bool {
+    matches!(message, ToReplica::Frames(_) | ToReplica::Withdrawals(_) | ToReplica::Lookup(_))
 }
 
 /// One unit from member 0 of `payer` to a member of each of `payees`.

@@ -11,7 +11,7 @@ use tallyport_protocol::{
 
 use crate::{
     shards::Shards,
-    stage::{HOME, payment},
+    stage::{HOME, payment, requests_in},
 };
 
 #[tokio::test]
@@ -28,12 +28,14 @@ async fn a_client_finds_the_one_replica_that_listens() {
     let cooperatives = [(CooperativeId(0), shards.keyring.cooperatives[0].clone())].into();
     tokio::spawn(async move {
         while let Some(event) = events.recv().await {
-            if let Event::Frame(client, frame) = event
-                && let ToReplica::Submit(requests) = decode(&frame).unwrap()
-            {
-                let decisions = ToClient::from(shards.commit(HOME, 1, &requests[0]));
-                links.send(client, encode(&decisions).into());
-            }
+            let Event::Frame(client, bytes) = event else { continue };
+            let message = decode(&bytes).unwrap();
+            let answer = match (&message, requests_in(&message).first()) {
+                (&ToReplica::Ping(serial), _) => ToClient::Pong(serial, 0, shards.clock(HOME, 0, 0)),
+                (_, Some(request)) => shards.commit(HOME, 1, request).into(),
+                _ => continue,
+            };
+            links.send(client, encode(&answer).into());
         }
     });
 

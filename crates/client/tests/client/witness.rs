@@ -19,7 +19,7 @@ fn header(shards: &Shards, shard: ShardId, height: u64) -> Certified {
 fn gateway(shards: Shards, kept: Certified) -> Stage {
     let cooperatives = [(CooperativeId(0), shards.keyring.cooperatives[0].clone())].into();
     let config = Config { headers: vec![kept], stands_witness: true, ..Config::default() };
-    Stage::unadvised(Credentials { cooperatives, auditor: None }, shards, config, 0)
+    Stage::acting_for(Credentials { cooperatives, auditor: None }, shards, config, 0)
 }
 
 /// Has replicas say that they vote, and give this status.

@@ -290,7 +290,7 @@ impl<'a> Cooperative<'a> {
 
     /// Sends a request until it is answered, or until the network has had its ten seconds with
     /// quorums and a client to answer.
-    async fn pursue(&self, signed: &SignedRequest, sent: Duration) -> Result<Decided, Error> {
+    async fn pursue(&self, signed: &SignedRequest, mut sent: Duration) -> Result<Decided, Error> {
         let World { time, scenario, quorums, watch, findings, .. } = self.world;
         let (key, shards) = (signed.request.key, signed.request.shards(&scenario.network));
         let mut is_first_try = true;
@@ -314,7 +314,7 @@ impl<'a> Cooperative<'a> {
             }
             match answer {
                 // An earlier client's attempt may be alive, or the id may not have been admissible.
-                Some(Err(Error::Lapsed { .. })) if !is_first_try || asked < sent => {}
+                Some(Err(Error::Lapsed { .. })) if !is_first_try || asked < sent => sent = sent.max(time.now()),
                 None => return Err(Error::Unknown { key, too_old: false }),
                 Some(Err(Error::Refused)) if is_first_try => return Err(Error::Refused),
                 Some(Err(Error::Refused | Error::Unknown { too_old: false, .. })) => {}
