@@ -6,13 +6,13 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
     Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, MAX_LIFETIME_MS, Network,
-    Posting, REPLICAS, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket, allowance::Grant,
+    Posting, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket,
     catalog::Catalog, merkle::Tree,
 };
 
 use crate::{
     accounts::Table,
-    commit::{Closing, HomeLegs, Promise, Standing, Undecided},
+    commit::{Closing, Promise, Standing, Turns, Undecided, Waiting},
     ids::{self, Tally},
     roster::Roster,
     stream::Stream,
@@ -27,8 +27,10 @@ pub(crate) struct Books {
     tickets_issued: u64,
     /// Transfers whose home is here.
     pub undecided: Roster<Ticket, Undecided>,
-    /// How many legs they have here.
-    pub home_legs: HomeLegs,
+    /// How many legs they have.
+    pub waiting: Waiting,
+    /// Who is next for the last of a stream's room.
+    pub turns: Turns,
     /// Yes votes given to other homes.
     pub promises: Roster<(ShardId, Ticket), Promise>,
     /// Yes votes with a hold, given before their homes asked, by the request's digest.
@@ -42,8 +44,6 @@ pub(crate) struct Books {
     /// By [slot](ids::slots).
     pub ids: Vec<Tally>,
     pub timers: Timers,
-    /// How full each replica found the last block that it led.
-    pub fullness_percent: [u8; REPLICAS],
     /// How many entries each cooperative has had, by its slot.
     pub entry_counts: Vec<u64>,
     /// How many it had had when block time last stepped back.
@@ -74,7 +74,8 @@ impl Books {
         Self {
             tickets_issued: 0,
             undecided: Roster::new(),
-            home_legs: HomeLegs::default(),
+            waiting: Waiting::default(),
+ turns: Turns::default(),
             promises: Roster::new(),
             pledges: Roster::new(),
             standing: Standing::new(network, shard, accounts),
@@ -82,7 +83,6 @@ impl Books {
             streams: vec![Stream::default(); network.shards().len()],
             ids: vec![Tally::default(); ids::slots(network, shard)],
             timers: Timers::default(),
-            fullness_percent: [0; REPLICAS],
             entry_counts: vec![0; network.residents(shard).len()],
             eras: vec![0; network.residents(shard).len()],
             era: Era::default(),
@@ -124,14 +124,6 @@ impl Books {
     /// The promises and the pledges.
     pub fn yeses(&self) -> impl Iterator<Item = &Promise> {
         self.promises.values().chain(self.pledges.values())
-    }
-
-    /// [`tallyport_protocol::Header::grant`].
-    pub fn grant(&self, rules: &Rules) -> Grant {
-        let shards = (0..).map(ShardId).zip(&self.streams);
-        let behind = shards
-            .filter(|&(shard, stream)| stream.is_behind(rules) || self.is_short_of_window(shard));
-        Grant::new(self.fullness_percent, behind.map(|(shard, _)| shard))
     }
 
     /// The tree under [`tallyport_protocol::Header::streams`].
@@ -177,7 +169,7 @@ impl Books {
 
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
-        let others = (self.fullness_percent, self.standing.leases());
+        let others = (self.standing.leases());
         let rest = Rest {
             clock_ms: self.timers.witnessed_ms(),
             elapsed_ms: self.timers.elapsed_ms(),
@@ -203,7 +195,7 @@ impl Books {
         let standing = (self.standing.summary(), &self.closings);
         BOOKS.hash(&(
             tickets_issued,
-            (undecided, &self.home_legs),
+            (undecided, &self.waiting, &self.turns),
             (promises, &self.pledges),
             standing,
             streams,

@@ -6,7 +6,7 @@ use tallyport_protocol::{
 };
 
 use crate::{
-    Admission, Decisions, Draft, Ledger, ShelfLife,
+    Admission, Decisions, Draft, Forecast, Ledger, ShelfLife,
     accounts::Workspace,
     books::Books,
     commit::{Claim, Closes, Closing, Execution},
@@ -64,14 +64,34 @@ impl<'a> Branch<'a> {
     pub fn wants_preview(&self, signed: &SignedRequest, time_ms: u64) -> bool {
         let network = &self.ledger.network;
         Claim::new(network, self.header.shard, signed).is_some_and(|claim| {
-            let admission = |seen| self.admission_at(claim.slot, claim.mark(seen), time_ms);
-            self.books.wants_preview(network, &claim, time_ms, admission)
+            let is_unseen = |seen| {
+                let mark = claim.mark(seen);
+                claim.slots.iter().all(|&it| self.admission_at(it, mark, time_ms) == Admission::Fresh)
+            };
+            self.books.wants_preview(network, &claim, time_ms, is_unseen)
         })
     }
 
-    /// Whether a block at `time_ms` would leave a fresh request to wait for room at another shard.
-    pub fn defers(&self, request: &Request, time_ms: u64) -> bool {
-        self.books.defers(&self.ledger.network, request, self.header.time_ms, time_ms)
+    /// Whether this is an id's home, no block so far has used it, and a later one could.
+    pub fn is_unused(&self, key: RequestKey) -> bool {
+        matches!(self.admission(key, 0), Some(Admission::Fresh | Admission::Premature))
+    }
+
+    /// The ledger's clock. No later block starts a frame with an earlier deadline.
+    pub fn clock_ms(&self) -> u64 {
+        self.books.timers.witnessed_ms()
+    }
+
+    /// The elapsed time that a block at this date would have.
+    pub fn elapsed_ms(&self, date_ms: u64) -> u64 {
+        let mut timers = self.books.timers;
+        timers.step(self.header.time_ms, date_ms, self.ledger.network.rules());
+        timers.elapsed_ms()
+    }
+
+    /// What the next block could start, given its view, its date, and its inputs but for the frames.
+    pub fn forecast(&self, view: u64, time_ms: u64, inputs: &Inputs) -> Forecast<'a> {
+        Forecast::new(&self.ledger.network, (self.header, self.books), (view, time_ms), inputs)
     }
 
     /// The ids that this shard has voted for, and whose decision it has yet to record.
@@ -123,9 +143,8 @@ impl<'a> Branch<'a> {
             ids: ids::Workspace::new(&ledger.ids, turnovers),
             books: self.books.clone(),
             decisions: Vec::new(),
-            requests: Vec::with_capacity(inputs.requests.len()),
+            requests: Vec::with_capacity(inputs.requests().count()),
             daybook: Daybook::new(ledger.network.residents(parent.shard)),
-            shares: None,
             closes: Closes::default(),
             shelf_life: ShelfLife { until_ms: u64::MAX, lease_view: u64::MAX },
         };
@@ -134,7 +153,6 @@ impl<'a> Branch<'a> {
 
         let shelf_life = execution.shelf_life;
         let Execution { accounts, ids, mut books, decisions, requests, daybook, .. } = execution;
-        books.fullness_percent[usize::from(leader)] = inputs.fullness_percent;
         books.salt = inputs.salt.or(books.salt);
         let (accounts, ids, heads) = (accounts.seal(books.salt), ids.seal(), books.heads());
         let mut entries = daybook.close(&mut books, &decisions);

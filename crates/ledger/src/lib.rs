@@ -16,6 +16,7 @@ mod books;
 mod branch;
 pub mod commit;
 mod entries;
+mod forecast;
 mod ids;
 mod roster;
 mod snapshot;
@@ -32,7 +33,7 @@ use tallyport_protocol::{
     merkle::Tree,
 };
 
-pub use crate::{accounts::GenesisError, branch::Branch, ids::Admission, snapshot::SnapshotError};
+pub use crate::{accounts::GenesisError, branch::Branch, forecast::Forecast, ids::Admission, snapshot::SnapshotError};
 use crate::{
     accounts::{Changes, Table},
     books::Books,

@@ -3,20 +3,20 @@
 //! Incoming batches are taken in order and once. Outgoing batches are kept until the other shard
 //! has certified that it took them.
 //!
-//! Only new transfers are ever turned away, and that bounds the rest: each prepare causes one vote and
-//! one decision. If those could be turned away too, two full streams would wait for each other.
+//! Only new transfers ever have to wait, and that bounds the rest: each prepare causes one vote and
+//! one decision. If those had to wait too, two full streams would wait for each other.
 
 use std::{mem, ops::Range, slice, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Batch, Certified, Delivery, Digest, Message, Network, QUORUM, Rules, Slice, SliceProof,
+    Batch, Certified, Delivery, Digest, Message, Network, Rules, Slice, SliceProof,
     StreamHead, merkle::Path,
 };
 
 use crate::{
     batch_queue::BatchQueue,
-    commit::{Asked, Outstanding},
+    commit::Window,
     timers::Timers,
 };
 
@@ -28,10 +28,8 @@ const MAX_SILENCE_STEP_MS: u64 = 1_000;
 pub(crate) struct Stream {
     counts: Counts,
     unacknowledged: BatchQueue,
-    /// The credits among the unacknowledged batches and the one being filled.
-    outstanding: Outstanding,
-    /// The prepares and draws among them.
-    asked: Asked,
+    /// The transfers in the unacknowledged batches and the one being filled.
+    window: Window,
     /// The batch being filled, and its weight. Empty between blocks.
     #[borsh(skip)]
     open: (Vec<Message>, u32),
@@ -45,16 +43,10 @@ struct Counts {
     received: u64,
     /// The view of its latest block whose proof has moved either of those.
     seen_view: u64,
-    /// The weight of unacknowledged messages, plus that of undecided prepares, and again of those not sent yet.
+    /// The weight of unacknowledged messages, plus that of the pledges that stand.
     load: u64,
     /// For how long it has owed an acknowledgement and given none, or too few to keep up.
     silence_ms: u64,
-    /// The same by the witnessed time, which liars can neither hasten nor hide for long.
-    witnessed_silence_ms: u64,
-    /// The time up to which that has been counted, or from which it will be.
-    counted_ms: u64,
-    /// The leaders that have had their say since the sending, while its time is not yet witnessed.
-    leaders_since: u8,
     /// The net amount that our commits add to its accounts.
     paid: i128,
     /// The part of that which it has acknowledged.
@@ -96,18 +88,10 @@ impl Stream {
             self.counts.acknowledged += 1;
             self.counts.landed = link.batch.paid;
             let (owed, is_light) = (self.batches().len(), self.counts.load < light_load);
-            let Counts { silence_ms, witnessed_silence_ms, counted_ms, .. } = &mut self.counts;
-            for silence_ms in [silence_ms, witnessed_silence_ms] {
-                *silence_ms = remaining_ms(*silence_ms, owed, is_light);
-            }
-            // It makes up as much for the silence that has yet to be witnessed.
-            let uncounted_ms = timers.claimed_ms().saturating_sub(*counted_ms);
-            *counted_ms += uncounted_ms - remaining_ms(uncounted_ms, owed, is_light);
+            self.counts.silence_ms = remaining_ms(self.counts.silence_ms, owed, is_light);
             self.counts.load -= u64::from(link.weight);
-            link.batch.credits().for_each(|credit| self.outstanding.remove(credit));
-            link.batch.messages.iter().for_each(|message| self.asked.remove(message));
+            self.window.acknowledge(&link.batch, timers.witnessed_ms());
         }
-        self.rest(timers);
         let seen = self.counts.received.checked_sub(delivery.first);
         let fresh = seen.and_then(|seen| delivery.batches.get(seen as usize..)).unwrap_or_default();
         self.counts.received += fresh.len() as u64;
@@ -138,10 +122,7 @@ impl Stream {
             Self::flush(slice::from_mut(self));
         }
         self.counts.load += u64::from(weight);
-        if let Message::Credit(credit) = &message {
-            self.outstanding.add(credit);
-        }
-        self.asked.add(&message);
+        self.window.add(&message);
         self.open.0.push(message);
         self.open.1 += weight;
         self.counts.paid += net;
@@ -152,12 +133,12 @@ impl Stream {
         !self.open.0.is_empty()
     }
 
-    pub fn outstanding(&self) -> &Outstanding {
-        &self.outstanding
+    pub fn window(&self) -> &Window {
+        &self.window
     }
 
-    pub fn asked(&self) -> &Asked {
-        &self.asked
+    pub fn window_mut(&mut self) -> &mut Window {
+        &mut self.window
     }
 
     /// Ends a block by closing every batch that is being filled. They are hashed together.
@@ -175,65 +156,31 @@ impl Stream {
         (!messages.is_empty()).then_some(Batch { messages, paid: self.counts.paid })
     }
 
-    /// Whether the other shard owes nothing. Any silence will then count from now.
-    fn rest(&mut self, timers: &Timers) -> bool {
-        let is_idle = self.unacknowledged().is_empty();
-        if is_idle {
-            (self.counts.counted_ms, self.counts.leaders_since) = (timers.elapsed_ms(), 0);
-        }
-        is_idle
-    }
-
-    /// Notes that block time has moved on by `step_ms`, in a block of this leader's.
-    pub fn wait(&mut self, step_ms: u64, timers: &Timers, leader: u8) {
-        if self.rest(timers) {
-            return;
-        }
-        let (counts, witnessed_ms) = (&mut self.counts, timers.witnessed_ms());
-        counts.silence_ms += step_ms.min(MAX_SILENCE_STEP_MS);
-        counts.witnessed_silence_ms +=
-            witnessed_ms.saturating_sub(counts.counted_ms).min(MAX_SILENCE_STEP_MS);
-        // A liar may have dated the sending ahead. Once a quorum has led since, its true time has been witnessed.
-        counts.leaders_since |= 1 << leader;
-        if counts.counted_ms <= witnessed_ms || counts.leaders_since.count_ones() >= QUORUM as u32 {
-            (counts.counted_ms, counts.leaders_since) = (witnessed_ms, 0);
+    /// Notes that block time has moved on by `step_ms`.
+    pub fn wait(&mut self, step_ms: u64) {
+        if !self.unacknowledged().is_empty() {
+            self.counts.silence_ms += step_ms.min(MAX_SILENCE_STEP_MS);
         }
     }
 
-    /// Whether the other shard keeps up well enough to be sent a new prepare.
+    /// Whether the other shard keeps up well enough to be sent a new transfer.
     pub fn keeps_up(&self, rules: &Rules) -> bool {
         self.counts.silence_ms < rules.silence_limit_ms.into()
     }
 
-    /// Whether it has no room for a new prepare, but for the cooperatives' reserves.
-    pub fn is_full(&self, rules: &Rules) -> bool {
-        self.counts.load >= rules.stream_weight.into()
+    /// Whether it has been silent for so much longer that a new transfer is aborted, and not left to wait.
+    pub fn is_gone(&self, rules: &Rules) -> bool {
+        let overdue_ms = self.counts.silence_ms.checked_sub(rules.silence_limit_ms.into());
+        overdue_ms >= Some((rules.vote_deadline_ms / 2).into())
     }
 
-    /// By how much its silence has passed the limit, if it has.
-    pub fn overdue_ms(&self, rules: &Rules) -> Option<u64> {
-        self.counts.silence_ms.checked_sub(rules.silence_limit_ms.into())
-    }
-
-    /// Whether it is at least half way to being unavailable, by either measure. Only silence
-    /// that has been witnessed counts.
+    /// Whether it is at least half way to its limit of weight or of silence.
     pub fn is_crowded(&self, rules: &Rules) -> bool {
         self.counts.load >= (rules.stream_weight / 2).into()
-            || self.counts.witnessed_silence_ms >= (rules.silence_limit_ms / 2).into()
+            || self.counts.silence_ms >= (rules.silence_limit_ms / 2).into()
     }
 
-    /// The same, if one leader's word for the time will do.
-    pub fn may_be_crowded(&self, rules: &Rules) -> bool {
-        self.is_crowded(rules) || self.counts.silence_ms >= (rules.silence_limit_ms / 2).into()
-    }
-
-    /// Whether clients should send it no more than it is taking, so that it stays available.
-    pub fn is_behind(&self, rules: &Rules) -> bool {
-        self.counts.load >= (rules.stream_weight / 2).into()
-            || self.counts.silence_ms >= (rules.silence_limit_ms / 3).into()
-    }
-
-    /// Counts a prepare against the stream until it is decided, even once it is acknowledged.
+    /// Counts a pledge against the stream until it has ended, even once it is acknowledged.
     pub fn reserve(&mut self, weight: u32) {
         self.counts.load += u64::from(weight);
     }
@@ -289,7 +236,7 @@ impl Stream {
     /// Commits to all of it.
     pub fn summary(&self) -> impl BorshSerialize {
         let chain = (self.unacknowledged.base(), self.unacknowledged.head());
-        (self.counts, &self.outstanding, &self.asked, chain)
+        (self.counts, &self.window, chain)
     }
 }
 
@@ -305,7 +252,7 @@ mod tests {
         let (mut stream, rules) = (Stream::default(), Rules::new(2, 1));
         let timers = Timers::default();
         (0..100_u64).all(|block| {
-            stream.wait(500, &timers, 0);
+            stream.wait(500);
             let (source, acknowledged) = (ShardId(1), (block + 1).saturating_sub(lag));
             stream.receive(
                 &Delivery { source, first: 0, batches: vec![], acknowledged, sent: 0, view: 0 },
@@ -314,7 +261,7 @@ mod tests {
             );
             (0..weight).for_each(|_| stream.send(Message::Heartbeat, 0));
             Stream::flush(slice::from_mut(&mut stream));
-            stream.keeps_up(&rules) && !stream.is_full(&rules)
+            stream.keeps_up(&rules)
         })
     }
 

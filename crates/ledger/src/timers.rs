@@ -9,7 +9,7 @@
 //! they make most correct leaders lose their turns.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{FAULTS, Header, REPLICAS, Rules};
+use tallyport_protocol::{FAULTS, Frame, Header, REPLICAS, Rules};
 
 /// A longer step between two blocks is an outage, or a change of the clocks: a shard with a quorum
 /// answers within this.
@@ -62,9 +62,9 @@ impl Timers {
         *claims_ms.select_nth_unstable(REPLICAS - 1 - FAULTS).1
     }
 
-    /// The same as a date, given that of the block which these timers are of.
-    pub fn witnessed_date_ms(&self, date_ms: u64) -> u64 {
-        date_ms.saturating_sub(self.elapsed_ms - self.witnessed_ms())
+    /// Whether a frame with this deadline may start.
+    pub fn allow_start(&self, start_by_ms: u64) -> bool {
+        (self.witnessed_ms()..=self.elapsed_ms + Frame::MAX_LEAD_MS).contains(&start_by_ms)
     }
 
     pub fn elapsed_ms(&self) -> u64 {

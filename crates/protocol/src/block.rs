@@ -6,7 +6,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
 use crate::{
-    Delivery, Digest, Domain, Header, Malformed, Network, ProofError, REPLICAS, Request, Salt,
+    Delivery, Digest, Domain, Frame, Header, Malformed, Network, ProofError, REPLICAS, Salt,
     ShardId, SignatureBatch, SignedRequest, SliceProof, TagKeys,
 };
 
@@ -21,16 +21,13 @@ pub type Nonce = [u8; 16];
 pub struct Inputs {
     /// At most one from each other shard, ascending by source.
     pub deliveries: Vec<Delivery>,
-    /// Requests whose home is this shard.
-    pub requests: Vec<SignedRequest>,
+    /// Frames whose home is this shard. Any will do, in any order and however often.
+    pub frames: Vec<Frame>,
     /// Requests that debit this shard from another home. Any will do, up to [`Self::preview_limit`]:
     /// the state machine checks their signatures.
     pub previews: Vec<SignedRequest>,
     /// The nonces of replicas that wait to rejoin. The state machine ignores them.
     pub nonces: Vec<Nonce>,
-    /// How full the leader finds this block, by its own measure of what it could execute in time. Any
-    /// figure will do: see [`Grant::new`](crate::allowance::Grant::new).
-    pub fullness_percent: u8,
     /// How far the block's time is [ahead](Header::ahead_of_ms) of its leader's date. Any figure
     /// will do, and the ledger takes no more of it than could be true. It only keeps a liar's date from lengthening a standing vote's lease.
     pub ahead_ms: u16,
@@ -60,8 +57,6 @@ pub enum InvalidInputs {
     TooLarge,
     #[error("its deliveries are not one from each source, in order, each with a proof")]
     Deliveries,
-    #[error("a request's home is another shard")]
-    OtherHome,
     #[error(transparent)]
     Malformed(#[from] Malformed),
     #[error(transparent)]
@@ -94,13 +89,18 @@ impl Inputs {
         INPUTS.hash(self)
     }
 
-    /// The weight of its requests and deliveries.
-    pub fn weight(&self) -> u32 {
-        self.request_weight().saturating_add(self.delivery_weight())
+    /// The requests in its frames, whether or not they start.
+    pub fn requests(&self) -> impl Iterator<Item = &SignedRequest> + Clone {
+        self.frames.iter().flat_map(Frame::requests)
     }
 
-    fn request_weight(&self) -> u32 {
-        self.requests.iter().map(|signed| signed.request.weight()).fold(0, u32::saturating_add)
+    /// The weight of its frames and deliveries.
+    pub fn weight(&self) -> u32 {
+        self.frame_weight().saturating_add(self.delivery_weight())
+    }
+
+    fn frame_weight(&self) -> u32 {
+        self.frames.iter().map(Frame::weight).fold(0, u32::saturating_add)
     }
 
     /// The weight of its deliveries.
@@ -142,7 +142,7 @@ impl Inputs {
         self.verify_with(network, shard, proofs, [keys, keys], rng)
     }
 
-    /// The same, but tags stand in only for the slices' certificates. History keeps the requests'
+    /// The same, but tags stand in only for the slices' certificates. History keeps the frames'
     /// signatures, so a leader checks those.
     pub fn verify_as_leader(
         &self,
@@ -160,12 +160,12 @@ impl Inputs {
         network: &Network,
         shard: ShardId,
         proofs: &[SliceProof],
-        [for_slices, for_requests]: [Option<&TagKeys>; 2],
+        [for_slices, for_frames]: [Option<&TagKeys>; 2],
         rng: &mut impl CryptoRng,
     ) -> Result<Verified<&Self>, InvalidInputs> {
-        let Self { deliveries, requests, previews, nonces, .. } = self;
+        let Self { deliveries, frames, previews, nonces, .. } = self;
         let limit = network.rules().block_weight;
-        if self.request_weight() > limit
+        if self.frame_weight() > limit
             || self.delivery_weight() > limit
             || previews.iter().map(Self::preview_cost).fold(0, u32::saturating_add)
                 > Self::preview_limit(network)
@@ -181,11 +181,9 @@ impl Inputs {
         }
         let mut batch = SignatureBatch::default();
         SliceProof::check_each(network, shard, deliveries, proofs, for_slices, &mut batch)?;
-        let digests = Request::digests(network, requests.iter().map(|signed| &signed.request));
-        for (request, digest) in requests.iter().zip(digests) {
-            if request.check_tagged(network, digest, for_requests, &mut batch)? != shard {
-                return Err(InvalidInputs::OtherHome);
-            }
+        frames.iter().try_for_each(|frame| frame.check(network, shard))?;
+        for (frame, digest) in frames.iter().zip(Frame::digests(network, frames)) {
+            frame.check_signature(network, digest, for_frames, &mut batch);
         }
         if batch.verify(rng) { Ok(Verified(self)) } else { Err(ProofError::Signature.into()) }
     }

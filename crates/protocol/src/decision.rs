@@ -16,6 +16,7 @@ const DECISION: Domain = Domain::new("tallyport decision");
 /// Why a request was aborted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
+#[borsh(use_discriminant = true)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
     /// The balance is below the debit.
@@ -36,6 +37,8 @@ pub enum Reason {
     Expired,
     /// Another shard did not answer in time, or is too far behind to be asked.
     ShardUnavailable,
+    /// A co-payer's signature is false.
+    NotSigned = 13,
 }
 
 impl fmt::Display for Reason {

@@ -3,10 +3,12 @@
 //! The signature covers the list of the items' digests. So a leader can leave any item out for 33
 //! bytes, and the signature still holds for the others.
 
+use std::{cell::LazyCell, slice};
+
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
-    CooperativeId, Digest, Directory, Domain, Malformed, Network, PublicKey, Request, SecretKey,
+    CooperativeId, Digest, Directory, Domain, Keyring, Malformed, Network, PublicKey, Request, SecretKey,
     ShardId, Signature, SignatureBatch, SignedRequest, TagKeys, Tagger, Tags,
 };
 
@@ -92,6 +94,28 @@ impl Frame {
         Self { signature: key.sign(&digest), tags: tagger.map(|it| it.tag(&digest)), ..frame }
     }
 
+    /// Divides requests, in their order, into as few lots as can each be [signed](Self::sign) as one frame.
+    pub fn lots(requests: impl IntoIterator<Item = SignedRequest>) -> Vec<Vec<SignedRequest>> {
+        let (mut lots, mut weight) = (Vec::<Vec<SignedRequest>>::new(), 0);
+        for signed in requests {
+            weight += signed.request.weight();
+            match lots.last_mut() {
+                Some(lot)
+                    if lot[0].request.key.submitter == signed.request.key.submitter
+                        && lot.len() < Self::MAX_ITEMS
+                        && weight <= Self::MAX_WEIGHT =>
+                {
+                    lot.push(signed)
+                }
+                _ => {
+                    weight = signed.request.weight();
+                    lots.push(vec![signed]);
+                }
+            }
+        }
+        lots
+    }
+
     /// The requests that are not left out.
     pub fn requests(&self) -> impl Iterator<Item = &SignedRequest> + Clone {
         self.items.iter().filter_map(Item::whole)
@@ -102,14 +126,23 @@ impl Frame {
         self.items.iter().map(Item::weight).fold(0, u32::saturating_add)
     }
 
-    /// What the submitter signs and tags. Leaving an item out does not change it.
-    pub fn digest(&self, network: &Network) -> Digest {
-        self.digest_over(network, &Self::item_digests(network, std::slice::from_ref(self)))
+    /// The same frame, with every request left out but those that `keeps` picks by its place and itself.
+    pub fn only(
+        &self,
+        network: &Network,
+        mut keeps: impl FnMut(usize, &SignedRequest) -> bool,
+    ) -> Self {
+        let digests = LazyCell::new(|| Self::item_digests(network, slice::from_ref(self)));
+        let cut = |(place, item): (usize, &Item)| match item {
+            Item::Whole(signed) if !keeps(place, signed) => Item::LeftOut(digests[place]),
+            _ => item.clone(),
+        };
+        Self { items: self.items.iter().enumerate().map(cut).collect(), ..*self }
     }
 
-    /// The same, given its items' digests.
-    pub fn digest_over(&self, network: &Network, items: &[Digest]) -> Digest {
-        FRAME.hash(&self.signed_part(network, items))
+    /// What the submitter signs and tags. Leaving an item out does not change it.
+    pub fn digest(&self, network: &Network) -> Digest {
+        FRAME.hash(&self.signed_part(network, &Self::item_digests(network, slice::from_ref(self))))
     }
 
     /// The digest of each frame.
@@ -151,7 +184,7 @@ impl Frame {
         if present_key(network, self.submitter).is_none_or(|(it, _)| it != self.key_number) {
             return Err(Malformed::Frame("it names a key that is not the submitter's present one"));
         }
-        self.requests().try_for_each(|SignedRequest { request, signatures, .. }| {
+        self.requests().try_for_each(|SignedRequest { request, signatures }| {
             request.check(network)?;
             if request.key.submitter != self.submitter {
                 return Err(Malformed::Frame("it has another cooperative's request"));
@@ -176,6 +209,22 @@ impl Frame {
             let (_, key) = present_key(network, self.submitter).expect("the frame is checked");
             batch.push(key, digest, &self.signature);
         }
+    }
+}
+
+impl Keyring {
+    /// Signs requests in frames of their submitters, in their order and with no tags.
+    pub fn frames(
+        &self,
+        network: &Network,
+        start_by_ms: u64,
+        requests: impl IntoIterator<Item = SignedRequest>,
+    ) -> Vec<Frame> {
+        let sign = |lot: Vec<SignedRequest>| {
+            let key = &self.cooperatives[lot[0].request.key.submitter.0 as usize];
+            Frame::sign(network, key, None, start_by_ms, lot)
+        };
+        Frame::lots(requests).into_iter().map(sign).collect()
     }
 }
 

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::{
     AccountId, Amount, CooperativeId, Digest, Domain, Few, Network, Posting, RequestId, RequestKey,
-    Salt, SecretKey, ShardId, Side, Signature, SignatureBatch, TagKeys, Tags, VERSION,
+    Salt, SecretKey, ShardId, Side, Signature, VERSION, frame::present_key,
 };
 
 const REQUEST: Domain = Domain::new("tallyport request");
@@ -151,7 +151,7 @@ pub enum Malformed {
     Overflow,
     #[error("the transfer does not balance: {debits} is debited and {credits} credited")]
     Unbalanced { debits: Amount, credits: Amount },
-    #[error("it needs exactly one signature from each payer's cooperative")]
+    #[error("it needs exactly one signature from each co-payer's cooperative")]
     Signatures,
     #[error("the frame is malformed: {0}")]
     Frame(&'static str),
@@ -305,7 +305,7 @@ impl Request {
         let signers = self.cosigners(network).into_iter();
         let signatures = signers.map(|signer| Ok(key_of(signer).ok_or(signer)?.sign(&digest)));
         let signatures = signatures.collect::<Result<_, _>>()?;
-        Ok(SignedRequest { request: self, signatures, tags: None })
+        Ok(SignedRequest { request: self, signatures })
     }
 }
 
@@ -323,81 +323,40 @@ pub struct SignedRequest {
     pub request: Request,
     /// One for each of [`Request::cosigners`], in that order.
     pub signatures: Few<Signature>,
-    /// The submitter's tags on the digest, for home. They count only if it is the one signer.
-    pub tags: Option<Tags>,
 }
 
 /// A request that needs no co-signature.
 impl From<Request> for SignedRequest {
     fn from(request: Request) -> Self {
-        Self { request, signatures: Few::default(), tags: None }
+        Self { request, signatures: Few::default() }
     }
 }
 
 impl SignedRequest {
-    /// The request as history keeps it. Tags convince only the replicas that first receive them.
-    pub fn without_tags(&self) -> Self {
-        Self { request: self.request.clone(), signatures: self.signatures.clone(), tags: None }
-    }
-
     /// What it costs to carry to another shard, in legs.
     pub fn weight(&self) -> u32 {
         self.request.weight().saturating_add(self.signatures.len() as u32)
     }
 
-    /// Whether each of its signers on `shard` has signed `digest`, which must be the body's.
-    pub fn is_signed_on(&self, network: &Network, shard: ShardId, digest: &Digest) -> bool {
-        let signers = self.request.signers(network);
-        signers.len() == self.signatures.len()
-            && signers.into_iter().zip(&self.signatures).all(|(signer, signature)| {
-                network.shard_of(signer) != Some(shard)
-                    || network
-                        .cooperative(signer)
-                        .is_some_and(|it| it.key.signed(digest, signature))
-            })
+    /// The first debit on `shard` whose co-payer has not signed `digest`, which must be the body's. Only a
+    /// cooperative's own shard checks its signature, since only that knows its present key.
+    pub fn unsigned_leg(&self, network: &Network, shard: ShardId, digest: &Digest) -> Option<u16> {
+        let signers = self.request.cosigners(network);
+        let has_signed = |at: usize| {
+            signers.len() == self.signatures.len()
+                && present_key(network, signers[at])
+                    .is_some_and(|(_, key)| key.signed(digest, &self.signatures[at]))
+        };
+        let is_here = |&at: &usize| network.shard_of(signers[at]) == Some(shard);
+        let payer = signers[(0..signers.len()).filter(is_here).find(|&at| !has_signed(at))?];
+        let mut debits = (0..).zip(&self.request.transfer()?.debits);
+        debits.find(|(_, leg)| leg.account.cooperative == payer).map(|(number, _)| number)
     }
 
-    /// What fixes the signatures that history keeps. They may be spoiled, where a tag stood in for
-    /// them, so checking them cannot tell whether they are those that a block had.
+    /// What fixes the signatures that history keeps.
     ///
     /// Cooperatives see it, so it has the block's salt.
     pub fn digest_of_signatures(requests: &[Self], salt: Salt) -> Digest {
         SIGNATURES.hash(&(salt, Vec::from_iter(requests.iter().map(|signed| &signed.signatures))))
-    }
-
-    /// Checks the body, leaves the signatures to `batch`, and returns the home shard.
-    pub fn check(
-        &self,
-        network: &Network,
-        batch: &mut SignatureBatch,
-    ) -> Result<ShardId, Malformed> {
-        self.check_tagged(network, self.request.digest(network), None, batch)
-    }
-
-    /// The same, given the body's digest. It takes a true tag in place of the signature.
-    pub(crate) fn check_tagged(
-        &self,
-        network: &Network,
-        digest: Digest,
-        keys: Option<&TagKeys>,
-        batch: &mut SignatureBatch,
-    ) -> Result<ShardId, Malformed> {
-        let home = self.request.check(network)?;
-        let submitter = self.request.key.submitter;
-        if let (Some(keys), Some(tags), [_]) = (keys, &self.tags, &self.signatures[..])
-            && self.request.payers(network).all(|payer| payer == submitter)
-            && keys.is_by_cooperative(submitter, &digest, tags)
-        {
-            return Ok(home);
-        }
-        let signers = self.request.signers(network);
-        if signers.len() != self.signatures.len() {
-            return Err(Malformed::Signatures);
-        }
-        for (signer, signature) in signers.into_iter().zip(&self.signatures) {
-            let cooperative = network.cooperative(signer).ok_or(Malformed::Signatures)?;
-            batch.push(&cooperative.key, digest, signature);
-        }
-        Ok(home)
     }
 }

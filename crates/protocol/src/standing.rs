@@ -12,8 +12,6 @@ use crate::{CooperativeId, Digest, Few, Posting, RequestKey};
 pub struct StandingVote {
     /// The giver's count of its standing votes to this home, which home repeats in its answer.
     pub number: u64,
-    /// Home starts no transfer to the giver while this many legs of its credits are unacknowledged.
-    pub window: u32,
     /// The accounts.
     pub cover: Arc<Cover>,
 }

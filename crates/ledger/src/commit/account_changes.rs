@@ -70,6 +70,7 @@ impl Execution<'_> {
         request: Digest,
         account: AccountId,
         change: AccountChange,
+        deadline_ms: u64,
     ) -> Result<Started, Refusal> {
         let status = self.status_after(account, change)?;
         if status != AccountStatus::Open {
@@ -78,8 +79,7 @@ impl Execution<'_> {
         if status == AccountStatus::Closed
             && let Some(awaited) = self.books.standing.bound_to(account, ShardId(0))
         {
-            let deadline_ms = self.deadline_ms(signed.request.key);
-            let signed = Arc::new(signed.without_tags());
+            let signed = Arc::new(signed.clone());
             self.keep_waiting(Closing { account, awaited, deadline_ms, request, signed });
             return Ok(Started::Waiting);
         }

@@ -1,16 +1,18 @@
 //! A shard debits its accounts only on their owners' signatures, and only once for each.
 //!
-//! Home has checked those signatures too, but a shard does not take home's word for its own money. So
+//! Only a cooperative's own shard checks its signatures, and takes nobody's word for them. So
 //! even five liars in another shard cannot spend it, nor make it pay a signed request twice or late.
 //!
 //! The shard remembers each request that it has seen as a *mark*: the time of its id, and a hash of
 //! its digest. Marks are kept and forgotten exactly as ids are (`../ids/`), in a second queue for each
-//! cooperative. Only that cooperative's signature can add to its queue. A mark that is too old to
+//! of its payers here. Only that cooperative's signature can add to its queue. A mark that is too old to
 //! be remembered is refused for ever.
 //!
 //! An id that is bound to an era names home's, and this shard's date may step back by itself. So for such
 //! an id the payer must also give a *permit*: it uses up the same id, bound to this shard's era. The
 //! next step back ends every permit, and so a debit that the date had ruled out stays ruled out.
+
+use std::collections::BTreeSet;
 
 use tallyport_protocol::{Domain, Few, Network, Posting, RequestId, ShardId, Side, SignedRequest};
 
@@ -31,9 +33,9 @@ pub(crate) struct Claim<'a> {
     pub signed: &'a SignedRequest,
     pub home: ShardId,
     pub promise: Promise,
-    /// Where the first of its payers on that shard keeps its marks.
-    pub slot: usize,
-    /// Where it keeps its own ids.
+    /// Where each of its payers on that shard keeps its marks.
+    pub slots: BTreeSet<usize>,
+    /// Where the first of them keeps its own ids.
     own_slot: usize,
 }
 
@@ -46,6 +48,9 @@ impl<'a> Claim<'a> {
         let is_here = |it: &Posting| network.shard_of(it.account.cooperative) == Some(shard);
         let postings = Few::from_iter(transfer.postings().filter(is_here));
         let payer = postings.first().filter(|first| first.side == Side::Debit)?.account.cooperative;
+        let debits = postings.iter().filter(|posting| posting.side == Side::Debit);
+        let slots = debits.map(|debit| ids::slot_of_marks(network, shard, debit.account.cooperative));
+        let slots = slots.collect::<Option<_>>()?;
         let promise = Promise {
             key: request.key,
             request: request.digest(network),
@@ -53,9 +58,7 @@ impl<'a> Claim<'a> {
             postings,
             reference: transfer.reference.clone(),
         };
-        let (slot, own_slot) =
-            (ids::slot_of_marks(network, shard, payer)?, network.slot(shard, payer)?);
-        Some(Self { signed, home, promise, slot, own_slot })
+        Some(Self { signed, home, promise, slots, own_slot: network.slot(shard, payer)? })
     }
 
     pub fn mark(&self, seen: Seen) -> RequestId {
@@ -65,14 +68,18 @@ impl<'a> Claim<'a> {
 }
 
 impl Execution<'_> {
-    /// Whether this shard's payers have signed a draw's request, which it has not been drawn for before.
+    /// Whether a draw is in time and permitted, and this shard has not been drawn on for its request before.
     /// Home starts a transfer by its expiry, and waits no longer than the vote deadline.
-    pub(super) fn has_consent(&self, claim: &Claim<'_>) -> bool {
+    pub(super) fn is_new_draw(&self, claim: &Claim<'_>) -> bool {
         let started_ms = self.now_ms.saturating_sub(self.network.rules().vote_deadline_ms.into());
-        self.admission(claim, Seen::Drawn) == Admission::Fresh
+        self.is_unseen(claim, Seen::Drawn)
             && !claim.signed.request.has_expired(started_ms)
             && self.is_permitted(claim)
-            && claim.signed.is_signed_on(self.network, self.shard, &claim.promise.request)
+    }
+
+    /// The first debit here whose payer has not signed.
+    pub(super) fn unsigned_leg(&self, claim: &Claim<'_>) -> Option<u16> {
+        claim.signed.unsigned_leg(self.network, self.shard, &claim.promise.request)
     }
 
     /// Whether the request has its payer's permit for this era, or needs none.
@@ -84,12 +91,16 @@ impl Execution<'_> {
             || (!self.is_ambiguous(id) && admission(self.books.era.bind(id)) == Admission::Used)
     }
 
-    pub(super) fn admission(&self, claim: &Claim<'_>, seen: Seen) -> Admission {
-        let (tally, rules) = (&self.books.ids[claim.slot], self.network.rules());
-        self.ids.of(claim.slot).admission(tally, claim.mark(seen), self.now_ms, rules)
+    /// Whether the request's mark is fresh for every one of its payers here.
+    pub(super) fn is_unseen(&self, claim: &Claim<'_>, seen: Seen) -> bool {
+        let (mark, rules) = (claim.mark(seen), self.network.rules());
+        claim.slots.iter().all(|&slot| {
+            self.ids.of(slot).admission(&self.books.ids[slot], mark, self.now_ms, rules) == Admission::Fresh
+        })
     }
 
     pub(super) fn remember(&mut self, claim: &Claim<'_>, seen: Seen) {
-        self.ids.remember(claim.slot, &mut self.books.ids[claim.slot], claim.mark(seen));
+        let mark = claim.mark(seen);
+        claim.slots.iter().for_each(|&slot| self.ids.remember(slot, &mut self.books.ids[slot], mark));
     }
 }

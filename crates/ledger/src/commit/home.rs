@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Credit, Decision, Digest, Few, Message, Posting, Reason, Refusal, RequestKey, ShardId, Side,
+    Credit, Decision, Digest, Few, Frame, Message, Posting, Reason, Refusal, RequestKey, ShardId, Side,
     SignedRequest, Ticket, Transfer,
 };
 
@@ -29,8 +29,6 @@ struct Participant {
     shard: ShardId,
     /// Its legs, of which the first is blamed if it is silent.
     postings: Few<Posting>,
-    /// The weight of its prepare, which has room in the stream even if it is never sent.
-    weight: u32,
     vote: Vote,
 }
 
@@ -43,11 +41,6 @@ enum Vote {
 }
 
 impl Undecided {
-    /// The weight of its prepare to each shard.
-    pub(super) fn prepares(&self) -> impl Iterator<Item = (ShardId, u32)> {
-        self.participants.iter().map(|participant| (participant.shard, participant.weight))
-    }
-
     /// The shards that have been asked, and have not answered.
     pub(super) fn awaited(&self) -> impl Iterator<Item = ShardId> {
         self.participants.iter().filter(|each| each.vote == Vote::Awaited).map(|each| each.shard)
@@ -85,25 +78,19 @@ impl Execution<'_> {
         signed: &SignedRequest,
         request: Digest,
         transfer: &Transfer,
+        deadline_ms: u64,
     ) -> Result<Started, Refusal> {
         let key = signed.request.key;
         let (postings, elsewhere) = self.split(transfer)?;
         self.accounts.check(&postings)?;
         for (shard, postings) in &elsewhere {
-            let weight = prepare_weight(signed, postings);
-            if !self.has_room(key.submitter, postings.len(), weight, *shard) {
+            if self.books.streams[shard.index()].is_gone(self.network.rules()) {
                 return Err(Refusal { reason: Reason::ShardUnavailable, leg: postings[0].leg });
             }
         }
         let is_covered = elsewhere
             .iter()
             .all(|(&it, legs)| !transfer.full_vote && self.can_rely_on(key, it, legs));
-        if !is_covered
-            && !self.books.home_legs.has_room(key.submitter, postings.len(), self.network.rules())
-        {
-            let leg = elsewhere.values().next().expect("some shard must be asked")[0].leg;
-            return Err(Refusal { reason: Reason::ShardUnavailable, leg });
-        }
         self.accounts.hold(&postings);
         let shards = 1 + elsewhere.len() as u16;
         elsewhere.keys().for_each(|&shard| self.keep_warm(shard));
@@ -117,15 +104,10 @@ impl Execution<'_> {
         }
 
         self.closes.note_vote(&postings);
-        self.books.home_legs.add(key.submitter, postings.len());
-        let (ticket, signed) = (self.books.next_ticket(), Arc::new(signed.without_tags()));
-        let enlist = |(shard, postings): (ShardId, Few<Posting>)| {
-            let weight = prepare_weight(&signed, &postings);
-            self.take_room(key.submitter, shard, weight);
-            Participant { shard, postings, weight, vote: Vote::Unasked }
-        };
+        self.books.waiting.add(signed);
+        let (ticket, signed) = (self.books.next_ticket(), Arc::new(signed.clone()));
+        let enlist = |(shard, postings)| Participant { shard, postings, vote: Vote::Unasked };
         let participants = elsewhere.into_iter().map(enlist).collect();
-        let deadline_ms = self.deadline_ms(key);
         let undecided = Undecided { key, request, deadline_ms, postings, signed, participants };
         self.books.undecided.insert(ticket, undecided);
         self.ask(ticket);
@@ -149,21 +131,20 @@ impl Execution<'_> {
         for (at, prepare) in prepares {
             let participant = &mut undecided.participants[at];
             participant.vote = Vote::Awaited;
-            let stream = &mut self.books.streams[participant.shard.index()];
-            stream.unreserve(participant.weight);
-            stream.send(prepare, 0);
+            self.books.streams[participant.shard.index()].send(prepare, 0);
         }
         any
     }
 
-    /// When the votes on a transfer that starts now will be late.
+    /// When the votes will be late on a transfer that starts now, in a frame with this deadline.
     ///
-    /// A commit must still reach its participants, and all within the 10 s that are promised. So
-    /// the time since the id was made comes off the wait, though never more than half of it.
-    pub(super) fn deadline_ms(&self, key: RequestKey) -> u64 {
+    /// A commit must still reach its participants, and all within the 10 s that are promised. So the
+    /// wait counts from the making of the frame. After a stall, two fifths of it are still left.
+    pub(super) fn deadline_ms(&self, start_by_ms: u64) -> u64 {
         let wait_ms = u64::from(self.network.rules().vote_deadline_ms);
-        let age_ms = self.now_ms.saturating_sub(key.id.time_ms());
-        self.books.timers.elapsed_ms() + wait_ms - age_ms.min(wait_ms / 2)
+        let made_ms = start_by_ms.saturating_sub(Frame::START_WITHIN_MS);
+        let now_ms = self.books.timers.elapsed_ms();
+        (made_ms + wait_ms).clamp(now_ms + wait_ms * 2 / 5, now_ms + wait_ms)
     }
 
     /// Counts a vote. One that comes after the decision changes nothing: the abort that will
@@ -208,15 +189,14 @@ impl Execution<'_> {
     fn decide(&mut self, ticket: Ticket, verdict: Result<(), Refusal>) {
         let undecided = self.books.undecided.remove(&ticket).expect("a ticket is decided once");
         let (key, request, transfer) = (undecided.key, undecided.request, undecided.transfer());
-        self.books.home_legs.remove(key.submitter, undecided.postings.len());
+        self.books.waiting.remove(&undecided.signed);
         let shards = if verdict.is_ok() { undecided.shards() } else { 1 };
         match verdict {
             Ok(()) => self.post(&undecided.postings, &transfer.reference),
             Err(_) => self.accounts.release(&undecided.postings),
         }
-        for Participant { shard, postings, weight, vote } in &undecided.participants {
+        for Participant { shard, postings, vote } in &undecided.participants {
             let stream = &mut self.books.streams[shard.index()];
-            stream.unreserve(if *vote == Vote::Unasked { 2 * weight } else { *weight });
             match (verdict, vote) {
                 (Ok(()), Vote::Unasked) => {
                     let (postings, reference) = (postings.clone(), transfer.reference.clone());
@@ -250,11 +230,6 @@ type ByShard = BTreeMap<ShardId, Few<Posting>>;
 /// Debits come first among a shard's legs.
 fn is_debited(postings: &[Posting]) -> bool {
     postings[0].side == Side::Debit
-}
-
-/// The weight of what asks for a vote on these legs. A draw carries the whole transfer.
-fn prepare_weight(signed: &SignedRequest, postings: &[Posting]) -> u32 {
-    1 + if is_debited(postings) { signed.weight() } else { postings.len() as u32 }
 }
 
 fn net(posting: &Posting) -> i128 {

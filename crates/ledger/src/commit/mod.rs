@@ -35,6 +35,7 @@
 //! # Invariants
 //!
 //! - **One outcome.** An id starts at most once, and a started id is decided exactly once.
+//! - **Lapsed.** No attempt starts once the ledger's clock has passed its frame's deadline.
 //! - **One era.** An id that is bound to an era commits in that era or never. Another shard
 //!   holds a debit for it only in an era of its own that the payer has named.
 //! - **Backed.** An account's `held` is the sum of its undecided debits, and at most its balance.
@@ -57,7 +58,7 @@ mod room;
 mod standing;
 
 use tallyport_protocol::{
-    Action, Decision, Delivery, Digest, Header, Inputs, Message, Network, Outcome, Posting, Reason,
+    Action, Decision, Delivery, Digest, Frame, Header, Inputs, Message, Network, Outcome, Posting, Reason,
     Refusal, Request, RequestId, RequestKey, ShardId, SignedRequest,
 };
 
@@ -66,8 +67,8 @@ pub(crate) use self::{
     consent::Claim,
     home::Undecided,
     participant::Promise,
-    room::{Asked, HomeLegs},
-    standing::{Outstanding, Standing},
+    room::{Room, Turns, Waiting, Window, demands},
+    standing::Standing,
 };
 use self::{home::Started, pledge::Uncounted};
 use crate::{
@@ -101,8 +102,6 @@ pub(crate) struct Execution<'a> {
     pub requests: Vec<SignedRequest>,
     /// The entries that it has made so far.
     pub daybook: Daybook<'a>,
-    /// Counted only once a request needs them. By then the block's votes are all in.
-    pub shares: Option<room::Shares>,
     /// What its closes would otherwise each search the books for.
     pub closes: Closes,
     /// How soon voters must have it.
@@ -116,7 +115,7 @@ impl Execution<'_> {
         let (rules, parent_ms) = (self.network.rules(), parent.time_ms);
         let step_ms = self.books.timers.step(parent_ms, self.now_ms, rules);
         self.books.timers.witness(leader, inputs.ahead_ms, self.now_ms != parent_ms);
-        self.books.streams.iter_mut().for_each(|it| it.wait(step_ms, &self.books.timers, leader));
+        self.books.streams.iter_mut().for_each(|it| it.wait(step_ms));
         if parent.height == 0 {
             self.begin_leases();
         }
@@ -134,9 +133,9 @@ impl Execution<'_> {
         self.resume_closings();
 
         // A pledge also counts for a transfer that starts in this same block.
-        let requests = inputs.requests.iter().map(|signed| &signed.request);
-        let digests = Request::digests(self.network, requests);
-        inputs.requests.iter().zip(digests).for_each(|(signed, digest)| self.admit(signed, digest));
+        let digests = Request::digests(self.network, inputs.requests().map(|it| &it.request));
+        let mut digests = digests.into_iter();
+        inputs.frames.iter().for_each(|frame| self.take_frame(frame, &mut digests));
         self.count_pledges(&mut pledges);
         self.release_pledges(pledges);
         inputs.previews.iter().for_each(|signed| self.pledge(signed));
@@ -188,11 +187,22 @@ impl Execution<'_> {
         }
     }
 
-    /// Uses up the request's id, and starts on it. Any other id has no effect and gets no decision:
-    /// it may have committed long ago, and only history can say.
-    fn admit(&mut self, signed: &SignedRequest, digest: Digest) {
+    /// Starts those of a frame's requests that can start, and takes their digests from `digests`.
+    fn take_frame(&mut self, frame: &Frame, digests: &mut impl Iterator<Item = Digest>) {
+        let is_in_time = self.books.timers.allow_start(frame.start_by_ms);
+        for (signed, digest) in frame.requests().zip(digests) {
+            if is_in_time {
+                self.admit(signed, digest, frame.start_by_ms);
+            }
+        }
+    }
+
+    /// Uses up the request's id and starts on it, if it is fresh and has room. Any other id has no effect
+    /// and gets no decision: it may have committed long ago, and only history can say.
+    fn admit(&mut self, signed: &SignedRequest, digest: Digest, start_by_ms: u64) {
         let Request { key, action, .. } = &signed.request;
-        if self.books.defers(self.network, &signed.request, self.now_ms, self.now_ms) {
+        let taken = (&self.books.streams[..], &self.books.waiting);
+        if Room::find(self.network, self.shard, taken, signed) > Room::InTurn {
             return;
         }
         let slot = self.network.slot(self.shard, key.submitter).expect("inputs are verified");
@@ -205,14 +215,19 @@ impl Execution<'_> {
         self.ids.remember(slot, tally, key.id);
         tally.note_if_early(key.id, self.now_ms, rules);
 
-        let started = match action {
-            _ if signed.request.has_expired(self.now_ms) || self.is_of_another_era(*key) => {
-                Err(Refusal { reason: Reason::Expired, leg: 0 })
+        let deadline_ms = self.deadline_ms(start_by_ms);
+        let started = if signed.request.has_expired(self.now_ms) || self.is_of_another_era(*key) {
+            Err(Refusal { reason: Reason::Expired, leg: 0 })
+        } else if let Some(leg) = signed.unsigned_leg(self.network, self.shard, &digest) {
+            Err(Refusal { reason: Reason::NotSigned, leg })
+        } else {
+            match *action {
+                Action::Account(id, change) => self.change(signed, digest, id, change, deadline_ms),
+                Action::Transfer(ref transfer) => self.start(signed, digest, transfer, deadline_ms),
             }
-            Action::Account(account, change) => self.change(signed, digest, *account, *change),
-            Action::Transfer(transfer) => self.start(signed, digest, transfer),
         };
         if started.is_ok() {
+            self.end_turn(signed);
             self.shelf_life.until_ms = self.shelf_life.until_ms.min(signed.request.expires_ms);
         }
         let (outcome, shards) = match started {
@@ -221,7 +236,7 @@ impl Execution<'_> {
             Err(refusal) => (outcome_of(Err(refusal)), 1),
         };
         self.decisions.push(Decision { key: *key, request: digest, outcome, shards });
-        self.requests.push(signed.without_tags());
+        self.requests.push(signed.clone());
     }
 
     fn is_of_another_era(&self, key: RequestKey) -> bool {

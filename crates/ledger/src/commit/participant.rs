@@ -50,11 +50,13 @@ impl Execution<'_> {
             self.remember(&claim, Seen::Drawn);
             return self.books.promises.insert((home, ticket), promise);
         }
-        let refusal = if self.has_consent(&claim) {
+        let refusal = if !self.is_new_draw(&claim) {
+            no_consent(claim.promise.postings[0].leg)
+        } else if let Some(leg) = self.unsigned_leg(&claim) {
+            Some(Refusal { reason: Reason::NotSigned, leg })
+        } else {
             self.remember(&claim, Seen::Drawn);
             self.accounts.check(&claim.promise.postings).err()
-        } else {
-            no_consent(claim.promise.postings[0].leg)
         };
         if refusal.is_none() {
             self.accounts.hold(&claim.promise.postings);

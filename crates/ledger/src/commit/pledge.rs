@@ -28,13 +28,13 @@ use super::{
     Execution, Promise,
     consent::{Claim, Seen},
 };
-use crate::{Admission, books::Books};
+use crate::books::Books;
 
 /// The pledges that one block has taken from other shards, and has not counted.
 pub(super) type Uncounted = BTreeSet<(Digest, ShardId)>;
 
 impl Books {
-    /// Whether a preview is new and in time, given what the shard makes of its marks.
+    /// Whether a preview is new and in time, given which of its marks are fresh.
     ///
     /// A pledge takes room in the stream to its home, as a prepare would. None is given once half of
     /// that room is taken, or once home has begun to fall silent. An idle stream has no silence, so
@@ -44,13 +44,13 @@ impl Books {
         network: &Network,
         claim: &Claim<'_>,
         date_ms: u64,
-        admission: impl Fn(Seen) -> Admission,
+        is_unseen: impl Fn(Seen) -> bool,
     ) -> bool {
-        !self.streams[claim.home.index()].may_be_crowded(network.rules())
+        !self.streams[claim.home.index()].is_crowded(network.rules())
             && self.was_up(claim.home)
             && !claim.signed.request.has_expired(date_ms)
-            && admission(Seen::Previewed) == Admission::Fresh
-            && admission(Seen::Drawn) == Admission::Fresh
+            && is_unseen(Seen::Previewed)
+            && is_unseen(Seen::Drawn)
     }
 }
 
@@ -58,11 +58,11 @@ impl Execution<'_> {
     /// Holds and votes yes on a preview, or says nothing. A no can wait for the draw.
     pub(super) fn pledge(&mut self, signed: &SignedRequest) {
         let Some(claim) = Claim::new(self.network, self.shard, signed) else { return };
-        let admission = |seen| self.admission(&claim, seen);
-        if !self.books.wants_preview(self.network, &claim, self.now_ms, admission)
+        let is_unseen = |seen| self.is_unseen(&claim, seen);
+        if !self.books.wants_preview(self.network, &claim, self.now_ms, is_unseen)
             || !self.is_up(claim.promise.key, claim.home)
             || !self.is_permitted(&claim)
-            || !signed.is_signed_on(self.network, self.shard, &claim.promise.request)
+            || self.unsigned_leg(&claim).is_some()
         {
             return;
         }

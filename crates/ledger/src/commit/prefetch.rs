@@ -8,7 +8,7 @@ use super::Execution;
 
 impl Execution<'_> {
     pub(super) fn prefetch(&self, inputs: &Inputs) {
-        let transfers = inputs.requests.iter().filter_map(|signed| signed.request.transfer());
+        let transfers = inputs.requests().filter_map(|signed| signed.request.transfer());
         let postings = inputs.deliveries.iter().flat_map(|delivery| {
             let messages = delivery.batches.iter().flat_map(|batch| &batch.messages);
             messages.filter_map(|message| self.postings(delivery.source, message)).flatten()

@@ -1,167 +1,234 @@
 //! Whether home has room to start another transfer to a shard.
 //!
-//! This is back-pressure, and no part of why a commit is atomic: a transfer that finds no room is
-//! aborted before anything is held or sent. If room is likely to come soon, it first waits unstarted.
+//! This is back-pressure, and no part of why a commit is atomic. A transfer that finds no room has no
+//! effect: it may come again, or lapse.
 //!
-//! A prepare takes room in its stream until its transfer is decided and it is acknowledged, and a credit until it is
-//! acknowledged. The second half of that room is only for cooperatives that have little in it, so that no flood can fill it against the others.
-//! Several cooperatives can fill it together, so each also has a small **reserve** beyond it, which nobody else can take.
+//! What has started cannot lapse, so each stream has a [`Window`]: the weight of credits, prepares and draws that may
+//! be unacknowledged. That is a fixed base, plus what the other shard has acknowledged in about the last second. So the
+//! windows of all homes add up to about a second of that shard's real speed, and each doubles in a round trip while it keeps up.
 //!
-//! Home's own legs are in no stream, but every block copies those that wait, and one block may apply
-//! them all. So each cooperative has a limit for them too, and a transfer waits for that room as for a window.
+//! | A stream has room | For |
+//! |---|---|
+//! | Within its window | Any transfer. The last may overfill it |
+//! | Within a cooperative's *reserve*, which is its equal part of a quarter more | That cooperative's small transfers |
+//! | For one transfer more, of any weight | The cooperative whose [turn](Turns) it is |
+//!
+//! Home's own legs are in no stream, nor are those of a shard that has not been asked yet. Every block copies the
+//! transfers that wait for votes, so each cooperative has a [limit](Waiting) for them too.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{CooperativeId, MAX_LEGS, Message, Network, Request, Rules, ShardId};
+use tallyport_protocol::{
+    Batch, CooperativeId, Few, MAX_LEGS, Message, Network, Rules, ShardId, SignedRequest, Transfer,
+};
 
-use super::{Execution, Undecided};
-use crate::books::Books;
+use super::Execution;
+use crate::{books::Books, stream::Stream};
 
-/// The weight of each cooperative's undecided prepares to each shard.
-pub(crate) type Shares = BTreeMap<(CooperativeId, ShardId), u64>;
+/// What has been acknowledged counts for about this long.
+const HORIZON_MS: u64 = 1_000;
 
-/// The weight of each cooperative's prepares and draws that one shard has not acknowledged.
+/// Or for this many acknowledgements, if they take longer. Slow blocks are no queue, and a round trip takes up to four.
+const HORIZON_ACKNOWLEDGEMENTS: u64 = 4;
+
+/// The room that a transfer finds, from the most to the least.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Room {
+    /// It can start, or be aborted at once.
+    Enough,
+    /// It can start, but a correct leader proposes it only in its cooperative's turn.
+    InTurn,
+    /// It must wait for another cooperative's turn to end.
+    Taken,
+    /// It must wait for a shard that is late, or for its own cooperative's transfers.
+    None,
+}
+
+impl Room {
+    /// The room at `home` for a request, given home's streams and the transfers that wait there.
+    pub fn find(
+        network: &Network,
+        home: ShardId,
+        (streams, waiting): (&[Stream], &Waiting),
+        signed: &SignedRequest,
+    ) -> Self {
+        let (submitter, rules) = (signed.request.key.submitter, network.rules());
+        let mut room = Self::Enough;
+        for &(shard, weight) in &demands(network, home, signed) {
+            let stream = &streams[shard.index()];
+            if stream.is_gone(rules) {
+                return Self::Enough;
+            }
+            room = if stream.keeps_up(rules) && waiting.has_room(signed, rules) {
+                room.max(stream.window().room(network, home, submitter, weight))
+            } else {
+                Self::None
+            };
+        }
+        room
+    }
+}
+
+/// Each shard other than `home` that a request involves, with the weight of the message that tells it.
+pub(crate) fn demands(
+    network: &Network,
+    home: ShardId,
+    signed: &SignedRequest,
+) -> Few<(ShardId, u32)> {
+    let mut demands = Few::<(ShardId, u32)>::default();
+    let transfer = signed.request.transfer().filter(|_| !signed.request.is_withdrawal());
+    let Some(Transfer { debits, credits, .. }) = transfer else { return demands };
+    let [debited, credited] = [debits, credits].map(|legs| {
+        let shards = legs.iter().filter_map(|leg| network.shard_of(leg.account.cooperative));
+        shards.filter(|&shard| shard != home)
+    });
+    for shard in debited {
+        if demands.iter().all(|&(other, _)| other != shard) {
+            // A draw carries the whole request.
+            demands.push((shard, 1 + signed.weight()));
+        }
+    }
+    let draws = demands.len();
+    for shard in credited {
+        match demands.iter().position(|&(other, _)| other == shard) {
+            Some(at) => demands[at].1 += u32::from(at >= draws),
+            None => demands.push((shard, 2)),
+        }
+    }
+    demands
+}
+
+/// The transfers that one shard has been told of and has not acknowledged, and how fast it takes them.
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
-pub(crate) struct Asked(BTreeMap<CooperativeId, u32>);
+pub(crate) struct Window {
+    used: u32,
+    by_submitter: Weights,
+    /// The weight that it has acknowledged, fading.
+    earned: u32,
+    /// The clock at its last acknowledgement.
+    earned_ms: u64,
+}
 
-impl Asked {
+impl Window {
+    /// Counts a message that is sent.
     pub fn add(&mut self, message: &Message) {
-        if let Some(submitter) = asker(message) {
-            *self.0.entry(submitter).or_default() += message.weight();
+        submitter(message).into_iter().for_each(|it| self.take(it, message.weight()));
+    }
+
+    pub fn take(&mut self, submitter: CooperativeId, weight: u32) {
+        self.used += weight;
+        self.by_submitter.add(submitter, weight);
+    }
+
+    /// Frees the room of a batch that has been acknowledged, given the ledger's clock.
+    pub fn acknowledge(&mut self, batch: &Batch, clock_ms: u64) {
+        let since_ms = (clock_ms - self.earned_ms).min(HORIZON_MS / HORIZON_ACKNOWLEDGEMENTS);
+        self.earned = (u64::from(self.earned) * HORIZON_MS / (HORIZON_MS + since_ms)) as u32;
+        self.earned_ms = clock_ms;
+        for message in &batch.messages {
+            let (Some(submitter), weight) = (submitter(message), message.weight()) else { continue };
+            self.used -= weight;
+            self.by_submitter.remove(submitter, weight);
+            self.earned = self.earned.saturating_add(weight);
         }
     }
 
-    pub fn remove(&mut self, message: &Message) {
-        if let Some(submitter) = asker(message)
-            && let Some(own) = self.0.remove(&submitter).filter(|&own| own > message.weight())
-        {
-            self.0.insert(submitter, own - message.weight());
+    fn room(&self, network: &Network, home: ShardId, submitter: CooperativeId, weight: u32) -> Room {
+        let (rules, homes) = (network.rules(), network.shards().len() as u32 - 1);
+        let base = (rules.block_weight / 2).div_ceil(homes);
+        let size = base.saturating_add(self.earned).min(rules.stream_weight / 2);
+        if self.used < size {
+            return Room::Enough;
         }
-    }
-
-    fn of(&self, submitter: CooperativeId) -> u64 {
-        self.0.get(&submitter).map_or(0, |&weight| weight.into())
+        let reserves = size / 4;
+        if self.by_submitter.of(submitter) + weight <= reserves / network.residents(home).len() as u32 {
+            return Room::Enough;
+        }
+        // Without a turn, neither the transfer that overfills the window nor the reserves reach this.
+        let top = (size + reserves + Batch::MAX_WEIGHT).min(rules.stream_weight);
+        if self.used < top { Room::InTurn } else { Room::Taken }
     }
 }
 
-/// Each cooperative's legs that wait at home for votes, but for the first of each transfer, which the streams bound.
-#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
-pub(crate) struct HomeLegs(BTreeMap<CooperativeId, u32>);
-
-impl HomeLegs {
-    /// The last transfer may overfill the room.
-    pub(super) fn has_room(&self, submitter: CooperativeId, legs: usize, rules: &Rules) -> bool {
-        let limit = (rules.block_weight / 2).max(2 * MAX_LEGS as u32);
-        legs <= 1 || self.0.get(&submitter).is_none_or(|&own| own < limit)
-    }
-
-    pub(super) fn add(&mut self, submitter: CooperativeId, legs: usize) {
-        if legs > 1 {
-            *self.0.entry(submitter).or_default() += legs as u32 - 1;
-        }
-    }
-
-    pub(super) fn remove(&mut self, submitter: CooperativeId, legs: usize) {
-        if legs > 1
-            && let Some(own) = self.0.remove(&submitter).filter(|&own| own >= legs as u32)
-        {
-            self.0.insert(submitter, own - (legs as u32 - 1));
-        }
-    }
-}
-
-fn asker(message: &Message) -> Option<CooperativeId> {
+/// Whose transfer a message is the first news of, if of any.
+fn submitter(message: &Message) -> Option<CooperativeId> {
     match message {
+        Message::Credit(credit) => Some(credit.key.submitter),
         Message::Prepare { key, .. } => Some(key.submitter),
         Message::Draw { signed, .. } => Some(signed.request.key.submitter),
         _ => None,
     }
 }
 
-impl Books {
-    /// Whether a block at this date leaves a request's id unused, to wait for room at a shard that is
-    /// busy, or that may only have stalled. The wait ends in time for an outcome within the promised 10 s.
-    ///
-    /// The end of the wait aborts the request, so it takes a witnessed date.
-    /// `own_ms` is the date of these books.
-    pub fn defers(&self, network: &Network, request: &Request, own_ms: u64, date_ms: u64) -> bool {
-        let Some(transfer) = request.transfer() else { return false };
-        let rules = network.rules();
-        let (wait_ms, made_ms) = (u64::from(rules.vote_deadline_ms / 2), request.key.id.time_ms());
-        let is_young = self.timers.witnessed_date_ms(own_ms) < made_ms + wait_ms;
-        let may_make_room = |shard: ShardId| {
-            let overdue_ms = self.streams[shard.index()].overdue_ms(rules);
-            overdue_ms.is_some_and(|it| it < wait_ms) || self.awaits_window(request, shard, own_ms)
-        };
-        let mut shards =
-            transfer.legs().filter_map(|leg| network.shard_of(leg.account.cooperative));
-        made_ms.saturating_sub(date_ms) < wait_ms
-            && is_young
-            && (shards.any(may_make_room) || self.lacks_room_at_home(network, request))
-    }
+/// The cooperatives whose transfers have taken the last of a stream's room, the most recent last.
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) struct Turns(Vec<CooperativeId>);
 
-    /// Whether a transfer involves another shard, and its own legs would have no room to wait for votes.
-    fn lacks_room_at_home(&self, network: &Network, request: &Request) -> bool {
-        let (submitter, rules) = (request.key.submitter, network.rules());
-        let legs = || request.transfer().into_iter().flat_map(|transfer| transfer.legs());
-        let own = || {
-            let home = network.shard_of(submitter);
-            legs().filter(|leg| network.shard_of(leg.account.cooperative) == home).count()
-        };
-        !self.home_legs.has_room(submitter, MAX_LEGS, rules) && (2..legs().count()).contains(&own())
+impl Turns {
+    /// A cooperative's place in line. Those that have never had a turn share place 0.
+    pub fn place(&self, cooperative: CooperativeId) -> usize {
+        self.0.iter().position(|&other| other == cooperative).map_or(0, |at| at + 1)
     }
 }
 
 impl Execution<'_> {
-    /// Whether a transfer may start that has so many legs on a shard, and a prepare of this weight.
-    pub(super) fn has_room(
-        &mut self,
-        submitter: CooperativeId,
-        legs: usize,
-        weight: u32,
-        shard: ShardId,
-    ) -> bool {
-        let (stream, rules) = (&self.books.streams[shard.index()], self.network.rules());
-        if !self.books.has_window(submitter, legs, shard) || !stream.keeps_up(rules) {
-            return false;
+    /// Sends the submitter of a transfer that has started to the back of the line, if there is no room for another.
+    pub(super) fn end_turn(&mut self, signed: &SignedRequest) {
+        let (submitter, Books { streams, turns, .. }) = (signed.request.key.submitter, &mut self.books);
+        let is_taken = |&(shard, _): &(ShardId, u32)| {
+            streams[shard.index()].window().room(self.network, self.shard, submitter, 0) == Room::Taken
+        };
+        if demands(self.network, self.shard, signed).iter().any(is_taken) {
+            turns.0.retain(|&other| other != submitter);
+            turns.0.push(submitter);
         }
-        if !stream.is_crowded(rules) {
-            return true;
-        }
-        let is_full = stream.is_full(rules);
-        let (asked, credited) = (stream.asked().of(submitter), stream.outstanding().of(submitter));
-        // Most prepares are both undecided and unacknowledged, and count once.
-        let share = self.share(submitter, shard).max(asked) + u64::from(credited);
-        let eighth = u64::from(rules.stream_weight / 8);
-        if is_full {
-            // A prepare takes its room twice, beside aborted ones, so the reserves add under half to a stream.
-            return share + u64::from(weight) <= eighth / self.books.entry_counts.len() as u64;
-        }
-        share < eighth.max(2 * MAX_LEGS as u64)
-    }
-
-    /// Counts a prepare against its stream, and against its submitter's share. The stream also keeps
-    /// room for the message itself, which may be sent much later and cannot be refused then.
-    pub(super) fn take_room(&mut self, submitter: CooperativeId, shard: ShardId, weight: u32) {
-        self.books.streams[shard.index()].reserve(2 * weight);
-        if let Some(shares) = &mut self.shares {
-            *shares.entry((submitter, shard)).or_default() += u64::from(weight);
-        }
-    }
-
-    fn share(&mut self, submitter: CooperativeId, shard: ShardId) -> u64 {
-        let count = || shares(self.books.undecided.values());
-        self.shares.get_or_insert_with(count).get(&(submitter, shard)).copied().unwrap_or(0)
     }
 }
 
-fn shares<'a>(transfers: impl Iterator<Item = &'a Undecided>) -> Shares {
-    let mut shares = Shares::new();
-    for undecided in transfers {
-        for (shard, weight) in undecided.prepares() {
-            *shares.entry((undecided.key.submitter, shard)).or_default() += u64::from(weight);
+/// Each cooperative's legs that wait at home for votes, but for two of each transfer, which the windows bound.
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) struct Waiting(Weights);
+
+impl Waiting {
+    /// The last transfer may overfill the room.
+    fn has_room(&self, signed: &SignedRequest, rules: &Rules) -> bool {
+        let limit = (rules.block_weight / 2).max(2 * MAX_LEGS as u32);
+        Self::legs(signed) == 0 || self.0.of(signed.request.key.submitter) < limit
+    }
+
+    pub fn add(&mut self, signed: &SignedRequest) {
+        self.0.add(signed.request.key.submitter, Self::legs(signed));
+    }
+
+    pub(super) fn remove(&mut self, signed: &SignedRequest) {
+        self.0.remove(signed.request.key.submitter, Self::legs(signed));
+    }
+
+    fn legs(signed: &SignedRequest) -> u32 {
+        signed.request.weight().saturating_sub(2)
+    }
+}
+
+/// A weight for each cooperative that has any.
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
+struct Weights(BTreeMap<CooperativeId, u32>);
+
+impl Weights {
+    fn of(&self, cooperative: CooperativeId) -> u32 {
+        self.0.get(&cooperative).copied().unwrap_or(0)
+    }
+
+    fn add(&mut self, cooperative: CooperativeId, weight: u32) {
+        if weight > 0 {
+            *self.0.entry(cooperative).or_default() += weight;
         }
     }
-    shares
+
+    fn remove(&mut self, cooperative: CooperativeId, weight: u32) {
+        match self.0.get_mut(&cooperative) {
+            Some(own) if *own > weight => *own -= weight,
+            _ => _ = self.0.remove(&cooperative),
+        }
+    }
 }

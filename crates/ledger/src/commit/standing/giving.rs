@@ -14,16 +14,12 @@ use std::{collections::BTreeSet, mem};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    AccountId, CooperativeId, Cover, Credit, Decision, Message, Network, Outcome, Posting, ShardId,
+    AccountId, CooperativeId, Cover, Credit, Decision, Message, Outcome, Posting, ShardId,
     Side, StandingVote,
 };
 
 use super::{Covers, Standing};
 use crate::commit::Execution;
-
-/// The windows that a shard gives add up to as many legs as this many blocks have weight. A shard applies
-/// them within the promised 10 s only if it is well above the floor of speed, which is known issue T2.
-const WINDOW_BLOCKS: u32 = 4;
 
 /// The number of a vote that only suspends another. No handshake has it, so its answer ends none.
 const SUSPENSION: u64 = 0;
@@ -114,8 +110,7 @@ impl Execution<'_> {
             for cover in changed.chain(suspended.iter().filter_map(|&it| offer.of(it))).cloned() {
                 given.number += 1;
                 given.unheeded = Some(offer.clone());
-                let (number, window) = (given.number, window(self.network));
-                stream.send(Message::Standing(StandingVote { number, window, cover }), 0);
+stream.send(Message::Standing(StandingVote { number: given.number, cover }), 0);
             }
         }
     }
@@ -125,8 +120,8 @@ impl Execution<'_> {
         let given = &mut self.books.standing.given[home.index()];
         for &cooperative in &given.outdated {
             if given.suspended.insert(cooperative) {
-                let (window, cover) = (window(self.network), Cover::new(cooperative, []).into());
-                let vote = StandingVote { number: SUSPENSION, window, cover };
+                let cover = Cover::new(cooperative, []).into();
+                let vote = StandingVote { number: SUSPENSION, cover };
                 self.books.streams[home.index()].send(Message::Standing(vote), 0);
             }
         }
@@ -144,11 +139,4 @@ impl Execution<'_> {
             self.decisions.push(Decision { key, request, outcome: Outcome::Committed, shards });
         }
     }
-}
-
-/// An equal share for each home, of a network that has more than one shard. In a small network
-/// that would be more than a stream has room for, and a flood would keep out everyone else.
-fn window(network: &Network) -> u32 {
-    let (rules, homes) = (network.rules(), network.shards().len() as u32 - 1);
-    (WINDOW_BLOCKS * rules.block_weight / homes).min(rules.stream_weight / 2)
 }

@@ -17,7 +17,7 @@
 //! | A vote counts only in the block that decides | It may be withdrawn in the next | `relying.rs` |
 //! | It binds its giver until home has heeded the next | Credits may be on their way | `giving.rs` |
 //! | It counts only while its giver is known to be up | A commit cannot be taken back | `lease.rs` |
-//! | It has a window | Nor can a giver turn credits away | `relying.rs` |
+//! | Its stream has a window | Nor can a giver turn credits away | `../room.rs` |
 //!
 //! The first two keep the invariant *Covered*. The others only limit how long money is in flight.
 
@@ -29,7 +29,6 @@ mod relying;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{AccountId, AccountStatus, Cover, Network, ShardId};
 
-pub(crate) use self::relying::Outstanding;
 use self::{covers::Covers, giving::Given, relying::Held};
 use crate::accounts::Table;
 

@@ -1,16 +1,8 @@
 //! Home's part: keep the votes, and commit on them.
-//!
-//! A giver cannot turn a credit away, so it gives each home a **window**: the legs that may be
-//! committed and unacknowledged. Beyond it a transfer is put off, and then refused. It is not sent to
-//! the full vote, which would triple the load on a shard that is behind. As with a stream's room,
-//! the second half of a window is only for cooperatives that have little in it. A few of them
-//! could still fill it, so each cooperative also has a small **reserve** that nobody else can take.
-
-use std::collections::BTreeMap;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    CooperativeId, Credit, Message, Posting, Request, RequestKey, ShardId, Side, StandingVote,
+    Credit, Message, Posting, RequestKey, ShardId, Side, StandingVote,
 };
 
 use super::{Covers, lease::Lease};
@@ -20,13 +12,12 @@ use crate::{books::Books, commit::Execution};
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
 pub(super) struct Held {
     covers: Covers,
-    window: u32,
     lease: Lease,
 }
 
 impl Held {
     pub fn summary(&self) -> impl BorshSerialize {
-        (self.covers.digest(), self.window)
+        self.covers.digest()
     }
 
     pub fn lease(&self) -> &Lease {
@@ -34,64 +25,7 @@ impl Held {
     }
 }
 
-/// The legs of the credits that one giver has not acknowledged.
-#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
-pub(crate) struct Outstanding {
-    legs: u32,
-    by_submitter: BTreeMap<CooperativeId, u32>,
-}
-
-impl Outstanding {
-    pub fn add(&mut self, credit: &Credit) {
-        self.legs += credit.postings.len() as u32;
-        *self.by_submitter.entry(credit.key.submitter).or_default() += credit.postings.len() as u32;
-    }
-
-    pub fn remove(&mut self, credit: &Credit) {
-        let (submitter, legs) = (credit.key.submitter, credit.postings.len() as u32);
-        self.legs -= legs;
-        if let Some(left) = self.by_submitter.remove(&submitter).filter(|&own| own > legs) {
-            self.by_submitter.insert(submitter, left - legs);
-        }
-    }
-
-    /// One cooperative's part of them.
-    pub fn of(&self, submitter: CooperativeId) -> u32 {
-        self.by_submitter.get(&submitter).copied().unwrap_or(0)
-    }
-
-    /// The last transfer may overfill the window, or a payroll would never find room in a small one.
-    fn has_room(&self, submitter: CooperativeId, window: u32) -> bool {
-        let is_modest = || self.of(submitter) <= window / 8;
-        self.legs <= window / 2 || (self.legs < window && is_modest())
-    }
-}
-
 impl Books {
-    /// Whether a shard's window has room for this cooperative's transfer with so many legs.
-    /// The reserves add up to a quarter of a window.
-    pub fn has_window(&self, submitter: CooperativeId, legs: usize, shard: ShardId) -> bool {
-        let window = self.standing.held[shard.index()].window;
-        let outstanding = self.streams[shard.index()].outstanding();
-        let reserve = window as usize / 4 / self.entry_counts.len();
-        outstanding.has_room(submitter, window)
-            || outstanding.of(submitter) as usize + legs <= reserve
-    }
-
-    /// Whether only cooperatives that have little in a shard's window can still use it.
-    pub fn is_short_of_window(&self, shard: ShardId) -> bool {
-        self.streams[shard.index()].outstanding().legs
-            > self.standing.held[shard.index()].window / 2
-    }
-
-    /// Whether a shard that is known to be up has no room in its window for this request. A
-    /// lapse aborts the request, so one leader's word for the time is not enough. `own_ms` is the date of these books.
-    pub fn awaits_window(&self, request: &Request, shard: ShardId, own_ms: u64) -> bool {
-        let now_ms = self.timers.witnessed_ms().max(self.made_ms(request.key, own_ms));
-        !self.has_window(request.key.submitter, request.weight() as usize, shard)
-            && self.standing.held[shard.index()].lease.is_answering(now_ms)
-    }
-
     /// Whether a shard's lease was fresh as of these books.
     pub fn was_up(&self, shard: ShardId) -> bool {
         self.standing.held[shard.index()].lease.is_fresh(self.timers.claimed_ms())
@@ -108,7 +42,6 @@ impl Execution<'_> {
     pub(in crate::commit) fn heed(&mut self, giver: ShardId, vote: &StandingVote) {
         let held = &mut self.books.standing.held[giver.index()];
         held.covers.replace(vote.cover.clone());
-        held.window = vote.window;
         self.send(giver, Message::Heeded(vote.number));
     }
 
@@ -137,7 +70,6 @@ impl Execution<'_> {
     ) -> bool {
         let covers = &self.books.standing.held[giver.index()].covers;
         self.is_up(key, giver)
-            && self.books.has_window(key.submitter, postings.len(), giver)
             && postings.iter().all(|it| it.side == Side::Credit && covers.contains(it.account))
     }
 
