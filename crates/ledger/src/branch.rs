@@ -1,7 +1,7 @@
 //! The state after blocks that are not final yet, and executing one more on top of them.
 
 use tallyport_protocol::{
-    Decision, Digest, Header, Inputs, Request, RequestId, RequestKey, ShardId, SignedRequest,
+    Decision, Digest, Header, Inputs, Request, RequestId, RequestKey, ShardId, SignedRequest, Stamp,
     Verified, leaders,
 };
 
@@ -173,7 +173,7 @@ impl<'a> Branch<'a> {
             absent: leaders::absent(parent, view),
             beat_ms: leaders::beat_ms(parent, view, time_ms),
             decided: parent.decided + decisions.list.len() as u64,
-            stamp: books.grant(network.rules()).stamp(parent.epoch()),
+            stamp: Stamp::new(parent.epoch()),
             parent: parent.digest(),
             inputs: inputs.digest(),
             residents: accounts.root(),

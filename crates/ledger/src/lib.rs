@@ -28,7 +28,7 @@ use std::sync::Arc;
 use tallyport_protocol::{
     Account, AccountId, BalanceProof, BlockDecisions, BlockEntries, BookRoots, Certificate,
     Certified, ClockProof, CooperativeId, CountProof, Decision, Digest, Finality, Header, Message, Network,
-    OpeningBalances, Rest, ShardId, SignedRequest, Slice, StreamHead,
+    OpeningBalances, Rest, ShardId, SignedRequest, Slice, Stamp, StreamHead,
     catalog::{Catalog, Filing},
     merkle::Tree,
 };
@@ -139,7 +139,7 @@ impl Ledger {
             absent: 0,
             beat_ms: 0,
             decided: 0,
-            stamp: books.grant(network.rules()).stamp(0),
+            stamp: Stamp::new(0),
             parent: network.id(),
             inputs: Digest::ZERO,
             residents: accounts.root(),

@@ -181,10 +181,7 @@ impl Inputs {
         }
         let mut batch = SignatureBatch::default();
         SliceProof::check_each(network, shard, deliveries, proofs, for_slices, &mut batch)?;
-        frames.iter().try_for_each(|frame| frame.check(network, shard))?;
-        for (frame, digest) in frames.iter().zip(Frame::digests(network, frames)) {
-            frame.check_signature(network, digest, for_frames, &mut batch);
-        }
+        Frame::check_each(frames, network, shard, for_frames, &mut batch)?;
         if batch.verify(rng) { Ok(Verified(self)) } else { Err(ProofError::Signature.into()) }
     }
 }

@@ -146,7 +146,7 @@ impl Frame {
     }
 
     /// The digest of each frame.
-    pub fn digests(network: &Network, frames: &[Self]) -> Vec<Digest> {
+    fn digests(network: &Network, frames: &[Self]) -> Vec<Digest> {
         let items = Self::item_digests(network, frames);
         let mut rest = &items[..];
         FRAME.hash_each(frames.iter().map(|frame| {
@@ -194,21 +194,23 @@ impl Frame {
         })
     }
 
-    /// Leaves the signature on `digest` to `batch`, unless a true tag for `keys` stands in for it.
-    /// The frame must have passed its [check](Self::check).
-    pub fn check_signature(
-        &self,
+    /// [Checks](Self::check) each frame, and leaves its signature to `batch` unless a true tag for `keys` stands in for it.
+    pub fn check_each(
+        frames: &[Self],
         network: &Network,
-        digest: Digest,
+        shard: ShardId,
         keys: Option<&TagKeys>,
         batch: &mut SignatureBatch,
-    ) {
-        let tagged = keys.zip(self.tags.as_ref());
-        if !tagged.is_some_and(|(keys, tags)| keys.is_by_cooperative(self.submitter, &digest, tags))
-        {
-            let (_, key) = present_key(network, self.submitter).expect("the frame is checked");
-            batch.push(key, digest, &self.signature);
+    ) -> Result<(), Malformed> {
+        frames.iter().try_for_each(|frame| frame.check(network, shard))?;
+        for (frame, digest) in frames.iter().zip(Self::digests(network, frames)) {
+            let (_, key) = present_key(network, frame.submitter).expect("the frame is checked");
+            let is_true = |(keys, tags): (&TagKeys, _)| keys.is_by_cooperative(frame.submitter, &digest, tags);
+            if !keys.zip(frame.tags.as_ref()).is_some_and(is_true) {
+                batch.push(key, digest, &frame.signature);
+            }
         }
+        Ok(())
     }
 }
 

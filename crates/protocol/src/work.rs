@@ -7,7 +7,7 @@ use crate::Decision;
 /// Counts over the final blocks that a replica has followed since it caught up.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Work {
-    /// Their requests. Only home's block has a request, so shards' counts add up.
+    /// The requests that they decided as their home, so that shards' counts add up.
     pub requests: u64,
     /// Their decisions, by the time from the making of the id to the block's being final here: one
     /// count for each of [`Self::WAIT_BOUNDS_MS`], and one for longer waits.

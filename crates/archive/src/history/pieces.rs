@@ -141,8 +141,7 @@ impl Gathering {
 
         let digests = Request::digests(network, piece.requests.iter().map(|it| &it.request));
         for (signed, digest) in piece.requests.into_iter().zip(digests) {
-            let is_bare = signed.tags.is_none()
-                && signed.signatures.len() <= signed.request.weight() as usize;
+            let is_bare = signed.signatures.len() <= signed.request.weight() as usize;
             (is_bare && self.awaited.pop() == Some(digest)).then_some(())?;
             requests.push(signed);
         }

@@ -144,7 +144,7 @@ fn read_request(key: RequestKey, from: &mut Reader<'_>) -> Result<SignedRequest,
         Action::Account(read_account(from)?, from.value()?)
     };
     let request = Request { version, key, expires_ms, action };
-    Ok(SignedRequest { request, signatures: from.list(Reader::value)?, tags: None })
+    Ok(SignedRequest { request, signatures: from.list(Reader::value)? })
 }
 
 fn write_account(out: &mut Writer, account: AccountId) {

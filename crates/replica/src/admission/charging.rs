@@ -10,10 +10,9 @@ use std::{collections::BTreeMap, future::poll_fn, mem, pin::pin, sync::Arc, time
 use bytes::Bytes;
 use tallyport_archive::history::Reach;
 use tallyport_net::{ClientId, Clock, Event, Peer, Rights};
-use tallyport_protocol::{CooperativeId, ReplicaId, wire::Hindrance};
+use tallyport_protocol::{CooperativeId, ReplicaId};
 
 use super::{
-    held_back::HeldBack,
     scheduler::{Account, SAVINGS, Scheduler, Usage},
 };
 use crate::{
@@ -64,7 +63,7 @@ impl Account {
             | Some(Engine | Plan | Proposal | Tags | Rejoin | Tip | Clock | FastClock | Pressure) => {
                 Self::Voter(sender.index)
             }
-            Some(Requests | SecondHand | Previews) => Self::Forwarder(sender.index),
+            Some(Frames | Previews) => Self::Forwarder(sender.index),
             Some(_) => Self::Peer(sender.index),
         }
     }
@@ -120,7 +119,6 @@ pub(crate) struct AdmissionControl {
     is_charging: bool,
     /// How many answers wait for the disk, and for the archive.
     unfinished: BTreeMap<Account, [usize; 2]>,
-    held_back: HeldBack,
 }
 
 impl Traffic {
@@ -131,8 +129,7 @@ impl Traffic {
 
 impl AdmissionControl {
     pub fn new() -> Self {
-        let (unfinished, held_back) = Default::default();
-        Self { scheduler: Scheduler::new(), is_charging: false, unfinished, held_back }
+        Self { scheduler: Scheduler::new(), is_charging: false, unfinished: BTreeMap::new() }
     }
 
     /// When there may next be an event to handle.
@@ -151,14 +148,12 @@ impl AdmissionControl {
         usage.map(|(it, usage)| (it, usage, self.scheduler.is_resting(it, now))).collect()
     }
 
-    /// Notes that a cooperative has had to wait, and why.
-    pub fn hold_back(&mut self, cooperative: CooperativeId, hindrance: Hindrance, now: Duration) {
-        self.held_back.note(cooperative, hindrance, now);
-    }
-
-    /// See [`HeldBack::shown_to`].
-    pub fn held_back(&self, asker: &Rights, now: Duration) -> Vec<(CooperativeId, Hindrance)> {
-        self.held_back.shown_to(asker, now)
+    /// The cooperatives that have had their share of the replica's time.
+    pub fn resting(&self, now: Duration) -> impl Iterator<Item = CooperativeId> {
+        self.usage(now).into_iter().filter_map(|(account, _, is_resting)| match account {
+            Account::Cooperative(cooperative) if is_resting => Some(cooperative),
+            _ => None,
+        })
     }
 
     /// Whether the account may have one more answer wait for something so far away.
@@ -180,11 +175,6 @@ impl AdmissionControl {
         now: Duration,
     ) -> bool {
         let ((account, part), bytes) = (Account::session(rights), frame.len());
-        if let Account::Cooperative(cooperative) = account
-            && self.scheduler.is_resting(account, now)
-        {
-            self.held_back.note(cooperative, Hindrance::OverShare, now);
-        }
         self.scheduler.push(account, (Event::Frame(Peer::Client(client), frame), part), bytes, now)
     }
 

@@ -4,7 +4,6 @@
 //! [`AdmissionControl`] does none of the work itself: it says whose turn it is, and is told when that has ended.
 
 mod charging;
-mod held_back;
 mod scheduler;
 mod throttle;
 

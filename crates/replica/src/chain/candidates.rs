@@ -245,7 +245,7 @@ impl Candidate {
     pub fn sighting(&self) -> Sighting {
         let Block { header, inputs } = &*self.block;
         let has_batches = || inputs.deliveries.iter().any(|delivery| !delivery.batches.is_empty());
-        let is_busy = !inputs.requests.is_empty() || !inputs.previews.is_empty() || has_batches();
+        let is_busy = !inputs.frames.is_empty() || !inputs.previews.is_empty() || has_batches();
         Sighting {
             arrived: self.arrived,
             view: header.view,

@@ -181,5 +181,5 @@ pub(crate) fn needs_finality(inputs: &Inputs) -> bool {
 }
 
 fn has_work(inputs: &Inputs) -> bool {
-    !(inputs.requests.is_empty() && inputs.deliveries.is_empty() && inputs.previews.is_empty())
+    !(inputs.frames.is_empty() && inputs.deliveries.is_empty() && inputs.previews.is_empty())
 }

@@ -41,7 +41,6 @@ use self::{
 };
 use crate::{
     Proposer, Signer,
-    admission::AdmissionControl,
     chain::{Chain, Gap},
     host::Host,
     mempool::Mempool,
@@ -84,7 +83,6 @@ pub(crate) struct Context<'a> {
     pub mempool: &'a mut Mempool,
     pub pacemaker: &'a mut Pacemaker,
     pub relay: &'a mut Relay,
-    pub admission: &'a mut AdmissionControl,
     pub rng: &'a mut ChaCha20Rng,
 }
 

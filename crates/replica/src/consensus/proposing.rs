@@ -2,12 +2,10 @@
 
 use std::sync::Arc;
 
-use itertools::{Either, Itertools};
 use rand::RngExt;
 use tallyport_ledger::{Branch, Draft};
 use tallyport_protocol::{
-    Block, Digest, Inputs, Salt, leaders,
-    wire::{Hindrance, MAX_ITEMS},
+    Block, Digest, Frame, Inputs, Request, Salt, leaders, wire::MAX_ITEMS,
 };
 
 use super::{Consensus, Context, engine::Reply};
@@ -16,7 +14,7 @@ use crate::{
     admission::Throttle,
     chain::WORKING_DEPTH,
     host::{Host, chores::yield_now},
-    mempool::{Filling, Selection, Via},
+    mempool::Filling,
     messages::PeerMessage,
 };
 
@@ -99,8 +97,8 @@ impl Consensus {
         match (reply, built) {
             (None, built) => self.ahead = (view, built),
             (Some(reply), Some(Built { block, weight, draft, unsent, kept })) => {
-                let (requests, room) = (block.inputs.requests.len(), cx.pacemaker.room());
-                tracing::debug!(view, beat_ms = block.header.beat_ms, weight, requests, room, spare = block.header.grant().spare_percent, pace = ?cx.pacemaker.pace(), "proposing");
+                let (frames, room) = (block.inputs.frames.len(), cx.pacemaker.room());
+                tracing::debug!(view, beat_ms = block.header.beat_ms, weight, frames, room, pace = ?cx.pacemaker.pace(), "proposing");
                 let header = PeerMessage::Proposal(Box::new(block.header.clone()));
                 self.resending.keep(kept.map(|plan| (plan, block.header.clone())));
                 match unsent.map(PeerMessage::Plan) {
@@ -131,7 +129,7 @@ impl Consensus {
         let stale_view = cx.pacemaker.stale_view(view, now);
         let salt = Salt(cx.rng.random());
         let inputs =
-            Inputs { nonces, stale_view, salt, fullness_percent: 100, ..Inputs::default() };
+            Inputs { nonces, stale_view, salt, ..Inputs::default() };
         let mut plan = Plan { view, parent, time_ms, inputs, proofs: Vec::new() };
         let left_out = cx.chain.on_speculative_branch(parent, |parent| {
             plan.inputs.ahead_ms = parent.header().ahead_of_ms(time_ms);
@@ -143,14 +141,9 @@ impl Consensus {
             if cx.chain.is_pile_half_full(view) || throttle.is_shut() {
                 return Vec::new();
             }
-            let filling = Filling { room, throttle, is_wary, now };
-            let left_out = cx.mempool.fill(cx.host, parent, &mut plan, filling, cx.rng);
-            // These wait for a quicker block, or for one that can abort them.
-            let requests = &mut plan.inputs.requests;
-            requests.retain(|it| {
-                !cx.pacemaker.risks_being_overdue(&it.request, view, parent_ms, time_ms)
-            });
-            left_out
+            let is_risky = &|it: &Request| cx.pacemaker.risks_being_overdue(it, view, parent_ms, time_ms);
+            let filling = Filling { room, throttle, is_wary, is_risky, now };
+            cx.mempool.fill(cx.host, parent, &mut plan, filling, cx.rng)
         })?;
         hand_over(cx, view, left_out);
         self.proposer.amend(&mut plan);
@@ -176,7 +169,7 @@ impl Consensus {
         let inputs = inputs.ok()?;
         let execute = |parent: Branch<'_>| parent.execute(plan.view, plan.time_ms, inputs);
         let draft = cx.chain.on_speculative_branch(plan.parent, execute)?;
-        clock.worked(weight, plan.inputs.requests.len());
+        clock.worked(weight, plan.inputs.frames.len());
         cx.relay.overhear(&plan.proofs);
         let (header, Plan { view, inputs, proofs, .. }) =
             (draft.header().clone(), Arc::unwrap_or_clone(plan));
@@ -187,19 +180,17 @@ impl Consensus {
     }
 }
 
-/// Gives the next leader up to a block of the requests that ours had no room for. Each is with only
-/// two replicas, so it could otherwise wait a whole round while other leaders had nothing to propose.
-fn hand_over(cx: &mut Context<'_>, view: u64, left_out: Selection) {
-    let now = cx.host.clock.elapsed();
-    cx.host.setbacks.deferred("block_full", left_out.len());
-    for ((submitter, _), _) in &left_out {
-        cx.admission.hold_back(*submitter, Hindrance::BlocksFull, now);
-    }
+/// Gives the next leader the frames that are next in line. Each is with only two replicas, so it could
+/// otherwise wait a whole round while other leaders had nothing to propose.
+fn hand_over(cx: &Context<'_>, view: u64, frames: Vec<Frame>) {
     let next = leaders::upcoming(cx.host.me.shard, view + 1, cx.chain.tip().absent).next();
-    let (own, copies): (Vec<_>, Vec<_>) = left_out.into_iter().partition_map(|((_, via), it)| {
-        if via == Via::Client { Either::Left(it) } else { Either::Right(it) }
-    });
-    let own = own.chunks(MAX_ITEMS).map(|it| PeerMessage::Requests(it.to_vec()));
-    let copies = copies.chunks(MAX_ITEMS).map(|it| PeerMessage::SecondHand(it.to_vec()));
-    copies.chain(own).for_each(|message| cx.post.to_peers(next, &message));
+    let mut frames = frames.into_iter().peekable();
+    while frames.peek().is_some() {
+        let (mut lot, mut room) = (Vec::new(), MAX_ITEMS);
+        while let Some(frame) = frames.next_if(|frame| frame.items.len() <= room) {
+            room -= frame.items.len();
+            lot.push(frame);
+        }
+        cx.post.to_peers(next, &PeerMessage::Frames(lot));
+    }
 }

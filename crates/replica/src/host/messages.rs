@@ -9,7 +9,7 @@ use strum::{EnumDiscriminants, FromRepr};
 use tallyport_archive::history::{Custody, Piece, Progress};
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
-    Block, BlockDecisions, Certificate, CooperativeId, DecisionProof, Digest, Finality, Header,
+    Block, BlockDecisions, Certificate, CooperativeId, DecisionProof, Digest, Finality, Frame, Header,
     Nonce, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest, SignedVote, Slice, SliceProof,
     Tags,
     catalog::Index,
@@ -63,8 +63,8 @@ pub enum PeerMessage {
     Proposal(Box<Header>),
     /// Part of a stream, from its source or passed on within the receiving shard.
     Slice(Box<Slice>),
-    /// Requests, passed on to a replica that will propose soon.
-    Requests(Vec<SignedRequest>),
+    /// Frames, passed on unchecked to a replica that will propose soon.
+    Frames(Vec<Frame>),
     /// The sender has started, and will vote once this nonce is in a final block.
     Rejoin(Nonce),
     /// The answer to that: the view of the sender's latest final block.
@@ -112,8 +112,6 @@ pub enum PeerMessage {
     Subscribe(Subscription),
     /// Some of those proofs.
     Proofs(Vec<Proofs>),
-    /// Requests that a full block has left out, and that its leader had from peers.
-    SecondHand(Vec<SignedRequest>),
     /// Asks how much of this stretch of history the receiver holds. `Custody` is the answer.
     WantCustody(Custody),
     /// Asks for more of the long block whose first decision has this number.

@@ -170,13 +170,6 @@ impl Collector for Vitals {
         out.gauge("block_age_seconds", "That block's age, by its clock", block_age)?;
         out.gauge("clock_seconds", "What its clock shows", seconds(self.clock_ms))?;
         out.gauge("block_interval_seconds", "The beat of blocks", seconds(tip.beat_ms.into()))?;
-        let spare = f64::from(tip.grant().spare_percent) / 100.0;
-        out.gauge("spare_ratio", "The room in blocks that its shard grants as spare", spare)?;
-        out.gauge(
-            "shards_behind",
-            "Shards that its grant calls behind",
-            tip.grant().behind.count_ones(),
-        )?;
         out.gauge("view", "The view that it is in", self.view)?;
         out.gauge("absent_leaders", "Replicas that missed their turn", tip.absent.count_ones())?;
         out.gauge("undecided", "Transfers voted for and not decided", self.undecided as u64)?;

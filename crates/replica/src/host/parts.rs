@@ -9,7 +9,7 @@ use tallyport_archive::Store;
 use tallyport_ledger::GenesisError;
 use tallyport_net::{Clock, Events, tcp::ListenError};
 use tallyport_protocol::{
-    Absence, Digest, Inputs, Network, OpeningBalances, ReplicaId, RequestKey, SecretKey, Signature,
+    Absence, Digest, Inputs, LapseQuestion, Places, Network, OpeningBalances, ReplicaId, RequestKey, SecretKey, Signature,
     SliceProof, TagKeys, Vote,
 };
 use tallyport_store::{Disk, StoreError};
@@ -144,6 +144,9 @@ pub trait Signer: Send + Sync + 'static {
 
     /// Signs that an id was never decided, and never will be.
     fn sign_absence(&self, network: &Network, key: RequestKey) -> Signature;
+
+    /// Signs that these of a question's ids are unused, in a final block that is past its time.
+    fn sign_lapse(&self, network: &Network, question: &LapseQuestion, unused: &Places) -> Signature;
 }
 
 impl Signer for SecretKey {
@@ -153,6 +156,10 @@ impl Signer for SecretKey {
 
     fn sign_absence(&self, network: &Network, key: RequestKey) -> Signature {
         self.sign(&Absence::digest(network, key))
+    }
+
+    fn sign_lapse(&self, network: &Network, question: &LapseQuestion, unused: &Places) -> Signature {
+        self.sign(&question.digest(network, unused))
     }
 }
 
@@ -203,7 +210,7 @@ pub struct Limits {
     pub unarchived_bytes: u64,
     /// How fast it reads its archive to find damage.
     pub scrub_bytes_per_s: u64,
-    /// The weight of one cooperative's requests that may wait here, from each sender.
+    /// The weight of one cooperative's frames that may wait here, from its clients and from each peer.
     pub queue_weight: u32,
     /// The weight of deliveries and requests that this replica puts in a block.
     pub proposal_weight: u32,

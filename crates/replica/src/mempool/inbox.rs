@@ -274,7 +274,7 @@ mod tests {
     use tallyport_ledger::Ledger;
     use tallyport_protocol::{
         AccountId, Action, Amount, Certificate, CooperativeId, Digest, Inputs, Leg, Manifest,
-        Message, Opening, Request, RequestId, Rules, SignedRequest, Transfer, Verified,
+        Message, Opening, Request, RequestId, Rules, Frame, Item, Signature, Transfer, Verified,
     };
 
     use super::*;
@@ -291,7 +291,7 @@ mod tests {
     }
 
     /// An unsigned payment from one of the two cooperatives to the other.
-    fn payment(payer: u32) -> SignedRequest {
+    fn payment(payer: u32) -> Frame {
         let leg = |of| vec![Leg { account: AccountId::new(of, 0), amount: Amount(1) }].into();
         let (debits, credits) = (leg(payer), leg(1 - payer));
         let transfer = Transfer { debits, credits, reference: String::new(), full_vote: false };
@@ -301,7 +301,9 @@ mod tests {
             1_000,
             Action::Transfer(transfer),
         );
-        SignedRequest { request, signatures: Default::default(), tags: None }
+        let (submitter, home) = (CooperativeId(payer), ShardId(payer as u16));
+        let (items, signature) = (vec![Item::Whole(request.into())], Signature([0; 64]));
+        Frame { submitter, home, key_number: 0, start_by_ms: 1_000, items, signature, tags: None }
     }
 
     #[test]
@@ -314,7 +316,7 @@ mod tests {
             for ((me, ledger), slice) in (0..).zip(&mut ledgers).zip(slices) {
                 let mut inputs = Inputs::default();
                 match view {
-                    1 => inputs.requests.push(payment(me)),
+                    1 => inputs.frames.push(payment(me)),
                     _ => inputs.deliveries.push(slice.delivery),
                 }
                 ledger.finalize(ledger.settled().execute(

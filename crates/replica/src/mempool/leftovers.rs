@@ -10,8 +10,9 @@ use std::{mem, time::Duration};
 
 use rand::CryptoRng;
 use tallyport_ledger::Branch;
+use tallyport_protocol::{Inputs, Request};
 
-use super::Mempool;
+use super::{Mempool, Serving, Via, is_fresh};
 use crate::{
     host::Host,
     messages::{Envelope, PeerMessage},
@@ -43,13 +44,16 @@ impl Mempool {
         if proposers.is_empty() || schedule.is_short() {
             return Vec::new();
         }
-        let (times, turn) = ((schedule.date_ms(), host.clock.elapsed()), self.open_view.0);
-        let waiting = self.requests.select(parent, times, HANDFUL, turn);
-        let own = waiting.iter().filter_map(|(_, it)| self.requests.get(it.request.key));
-        let requests = Some(Vec::from_iter(own.cloned())).filter(|it| !it.is_empty());
+        let (date_ms, view) = (schedule.date_ms(), self.open_view.0);
+        let forecast = parent.forecast(view, date_ms, &Inputs::default());
+        let is_wanted = |request: &Request| is_fresh(parent, request, date_ms);
+        let lines = self.queues.lines(host.clock.elapsed());
+        let picks = Serving::new(lines, (forecast, &is_wanted), view, [HANDFUL, u32::MAX]).picks;
+        let own = picks.iter().filter(|pick| pick.via == Via::Client).map(|pick| pick.frame.clone());
+        let frames = Some(Vec::from_iter(own)).filter(|it| !it.is_empty());
         let slices = self.inbox.leftovers(host, parent, HANDFUL, rng);
         let slices = slices.into_iter().map(|slice| PeerMessage::Slice(Box::new(slice)));
-        let messages = requests.map(PeerMessage::Requests).into_iter().chain(slices);
+        let messages = frames.map(PeerMessage::Frames).into_iter().chain(slices);
         messages.map(|message| Envelope::Peers(proposers.clone(), message)).collect()
     }
 }

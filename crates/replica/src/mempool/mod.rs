@@ -5,8 +5,9 @@
 //!
 //! | File | Is about |
 //! |---|---|
-//! | `submissions` | Which requests are taken in |
-//! | `requests` | Their queues, one for each cooperative |
+//! | `submissions` | Which frames are taken in |
+//! | `queues` | Their queues, one for each cooperative |
+//! | `serving` | Which of them go into a block |
 //! | `inbox` | Slices of other shards' streams |
 //! | `previews` | Copies of requests that will debit another shard, or this one |
 //! | `leftovers` | Handing on what a slow view has passed by |
@@ -14,25 +15,32 @@
 mod inbox;
 mod leftovers;
 mod previews;
-mod requests;
+mod queues;
+mod serving;
 mod submissions;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, ptr, time::Duration};
 
 use rand::CryptoRng;
 use tallyport_ledger::{Admission, Branch};
-use tallyport_protocol::{Inputs, MAX_LEGS, Nonce, REPLICAS};
-
-pub(crate) use self::{
-    inbox::Arrived,
-    requests::{Selection, Via},
-    submissions::Submitted,
+use tallyport_protocol::{
+    CooperativeId, Frame, Inputs, Nonce, REPLICAS, Request, SignatureBatch, wire::Hindrance,
 };
-use self::{inbox::Inbox, requests::RequestQueues};
-use crate::{Plan, admission::Throttle, host::Host, pacemaker::fullness_percent};
+
+pub(crate) use self::{inbox::Arrived, submissions::Submitted};
+use self::{
+    inbox::Inbox,
+    queues::{Queues, Via},
+    serving::{Pick, Serving},
+};
+use crate::{Plan, admission::Throttle, host::Host};
+
+/// Deliveries may fill a block, and frames then have one part in so many more. With none, other shards'
+/// cooperatives could shut out this one's.
+const LEAST_FRAME_PARTS: u32 = 8;
 
 pub(crate) struct Mempool {
-    requests: RequestQueues,
+    queues: Queues,
     inbox: Inbox,
     previews: previews::Incoming,
     outgoing_previews: previews::Outgoing,
@@ -40,31 +48,32 @@ pub(crate) struct Mempool {
     nonces: [Option<Nonce>; REPLICAS],
     /// The first view whose inputs are not known to be chosen, and since when that is so.
     open_view: (u64, Duration),
+    /// The earliest time that a question about a lapse waits for the ledger's clock to pass.
+    awaited_clock_ms: Option<u64>,
 }
 
 /// How a leader wants its plan filled.
-pub(crate) struct Filling {
-    /// The weight of requests and deliveries that the block may have.
+pub(crate) struct Filling<'a> {
+    /// The weight of frames and deliveries that the block may have.
     pub room: u32,
     pub throttle: Throttle,
     /// Whether each source of inputs is to be checked by itself.
     pub is_wary: bool,
+    /// Whether a request must wait for a quicker block, or for one that can abort it.
+    pub is_risky: &'a dyn Fn(&Request) -> bool,
     pub now: Duration,
 }
 
 impl Mempool {
     pub fn new(host: &Host) -> Self {
         Self {
-            requests: RequestQueues::new(
-                host.network.clone(),
-                host.me.shard,
-                host.limits.queue_weight,
-            ),
+            queues: Queues::new(host.limits.queue_weight),
             inbox: Inbox::default(),
             previews: Default::default(),
             outgoing_previews: Default::default(),
             nonces: [None; REPLICAS],
             open_view: Default::default(),
+ awaited_clock_ms: None,
         }
     }
 
@@ -77,80 +86,119 @@ impl Mempool {
         self.nonces.iter().flatten().copied()
     }
 
-    /// Whether a child of `parent` would have anything in it.
-    pub fn has_work(&self, parent: Branch<'_>, (time_ms, now): (u64, Duration)) -> bool {
-        let sample = self.requests.select(parent, (time_ms, now), MAX_LEGS as u32, 0);
-        !sample.is_empty() || self.inbox.has_batches(parent) || self.previews.any(now)
+    /// Notes the earliest time that a question about a lapse waits for. Only blocks move the ledger's clock.
+    pub fn await_clock(&mut self, until_ms: Option<u64>) {
+        self.awaited_clock_ms = until_ms;
     }
 
-    /// Chooses the inputs of a child of `parent`. If that is full, returns up to a block of the
-    /// requests that it had no room for.
+    /// See [`Queues::overloaded`].
+    pub fn overloaded(&self, now: Duration) -> impl Iterator<Item = (CooperativeId, Hindrance)> {
+        self.queues.overloaded(now)
+    }
+
+    /// Whether anything waits for a child of `parent`. A request that has no room in a stream
+    /// does, since a block must take the acknowledgement that makes some.
+    pub fn has_work(&self, parent: Branch<'_>, (time_ms, now): (u64, Duration)) -> bool {
+        let is_alive = |(_, frame): (Via, &Frame)| {
+            frame.start_by_ms >= parent.clock_ms()
+                && frame.requests().any(|signed| is_fresh(parent, &signed.request, time_ms))
+        };
+        let has_come = |until_ms| (parent.clock_ms()..parent.elapsed_ms(time_ms)).contains(&until_ms);
+        self.queues.lines(now).into_iter().flatten().any(is_alive)
+            || self.inbox.has_batches(parent)
+            || self.previews.any(now)
+            || self.awaited_clock_ms.is_some_and(has_come)
+    }
+
+    /// Chooses the inputs of a child of `parent`. Returns the frames that are next in line: up to a block of
+    /// those that it had no room for, and those that wait for a turn in a stream.
     pub fn fill(
         &mut self,
         host: &Host,
         parent: Branch<'_>,
         plan: &mut Plan,
-        Filling { room, throttle, is_wary, now }: Filling,
+        Filling { room, throttle, is_wary, is_risky, now }: Filling<'_>,
         rng: &mut impl CryptoRng,
-    ) -> Selection {
-        let Self { requests, inbox, previews, .. } = self;
+    ) -> Vec<Frame> {
+        let Self { queues, inbox, previews, .. } = self;
         let (network, view, time_ms) = (&host.network, plan.view, plan.time_ms);
         if is_wary {
             inbox.purge(network, host.me.shard, now, rng);
         }
-        // Deliveries and requests each have half of the room, and whatever the other leaves.
-        let mut slices = inbox.select(parent, room, view);
-        if slices.iter().map(|slice| slice.delivery.weight()).sum::<u32>() > room / 2 {
-            let waiting = requests.select(parent, (time_ms, now), room / 2, view);
-            let weight = waiting.iter().map(|(_, signed)| signed.request.weight()).sum();
-            slices = inbox.select(parent, room.saturating_sub(weight), view);
+        // What other shards have started cannot lapse, so it goes first.
+        let slices = inbox.select(parent, room, view).into_iter();
+        (plan.inputs.deliveries, plan.proofs) = slices.map(|it| (it.delivery, it.proof)).unzip();
+        let left = room.saturating_sub(plan.inputs.delivery_weight());
+        let left = throttle.of(left.max(room / LEAST_FRAME_PARTS));
+
+        let is_wanted = |request: &Request| is_fresh(parent, request, time_ms) && !is_risky(request);
+        let serve = |blocks: u32| {
+            let forecast = parent.forecast(view, time_ms, &plan.inputs);
+            let weights = [left, network.rules().block_weight].map(|weight| weight * blocks);
+            Serving::new(queues.lines(now), (forecast, &is_wanted), view, weights)
+        };
+        let Serving { picks, mut unserved, is_full, .. } = serve(1);
+        host.setbacks.deferred("window_full", unserved.len());
+        if is_full {
+            let taken = BTreeMap::from_iter(picks.iter().map(|it| (ptr::from_ref(it.frame), it.places)));
+            let is_left_out = |it: &Pick<'_>| taken.get(&ptr::from_ref(it.frame)) != Some(&it.places);
+            let left_out = Vec::from_iter(serve(2).picks.into_iter().filter(is_left_out));
+            host.setbacks.deferred("block_full", left_out.iter().flat_map(|it| it.frame.requests()).count());
+            unserved.extend(left_out);
         }
-        (plan.inputs.deliveries, plan.proofs) =
-            slices.into_iter().map(|slice| (slice.delivery, slice.proof)).unzip();
-        let delivered = plan.inputs.delivery_weight();
-        let left = throttle.of(room.saturating_sub(delivered).max(room / 2));
-        let mut selection = requests.select(parent, (time_ms, now), left, view);
-        let selected = selection.len();
-        requests.screen(&mut selection, network, now, rng);
+        let next = Vec::from_iter(unserved.iter().map(|pick| pick.frame.clone()));
+        let mut frames = Vec::from_iter(picks.iter().map(|pick| (pick.via, pick.to_frame(network))));
         if is_wary {
-            requests.blame(&mut selection, network, now, rng);
+            drop_forgeries(host, queues, &mut frames, rng);
         }
-        host.setbacks.dropped("bad_signature", selected - selection.len());
-        plan.inputs.requests = selection.into_iter().map(|(_, signed)| signed).collect();
-        let weight = plan.inputs.weight();
-        plan.inputs.fullness_percent =
-            fullness_percent(weight, room).max(fullness_percent(weight - delivered, left));
-        let mut left_out = Vec::new();
-        if plan.inputs.fullness_percent == 100 {
-            left_out = requests.select(parent, (time_ms, now), 2 * left, view);
-            let taken = BTreeSet::from_iter(plan.inputs.requests.iter().map(|it| it.request.key));
-            left_out.retain(|(_, signed)| !taken.contains(&signed.request.key));
-        }
+        plan.inputs.frames = frames.into_iter().map(|(_, frame)| frame).collect();
         previews.select(network, parent, now, plan);
-        left_out
+        next
     }
 
-    /// Forgets the inputs of a final block. A request that it deferred is still fresh, and waits for another.
+    /// Forgets the inputs of a final block. A request that it did not start waits for another.
     pub fn finalized(&mut self, host: &Host, settled: Branch<'_>, inputs: &Inputs) {
-        let (time_ms, now) = (settled.header().time_ms, host.clock.elapsed());
-        for request in inputs.requests.iter().map(|signed| &signed.request) {
-            match settled.admission_of(request, time_ms) {
-                Some(Admission::Fresh) => host.setbacks.deferred("window_full", 1),
-                _ => self.requests.remove(request, now),
-            }
-        }
+        inputs.frames.iter().for_each(|frame| self.queues.settle(&host.network, settled, frame));
         self.nonces.iter_mut().for_each(|nonce| _ = nonce.take_if(|n| inputs.nonces.contains(n)));
     }
 
-    /// Drops whatever else the final state has no use for, and requests that are dated too far ahead.
-    pub fn sweep(&mut self, host: &Host, settled: Branch<'_>, date_ms: u64) {
-        self.requests.sweep(settled, date_ms, host.clock.elapsed());
+    /// Drops whatever else the final state has no use for.
+    pub fn sweep(&mut self, host: &Host, settled: Branch<'_>) {
+        host.setbacks.dropped("lapsed", self.queues.sweep(settled, host.clock.elapsed()));
         self.inbox.sweep(settled);
     }
 
     pub fn tick(&mut self, now: Duration) {
         self.previews.expire(now);
     }
+}
+
+fn is_fresh(parent: Branch<'_>, request: &Request, time_ms: u64) -> bool {
+    parent.admission_of(request, time_ms) == Some(Admission::Fresh)
+}
+
+/// Checks the frames of each cooperative and way by themselves, and blames those that have a false one.
+fn drop_forgeries(
+    host: &Host,
+    queues: &mut Queues,
+    frames: &mut Vec<(Via, Frame)>,
+    rng: &mut impl CryptoRng,
+) {
+    let mut guilty = BTreeMap::<_, Vec<_>>::new();
+    frames.iter().for_each(|(via, it)| guilty.entry((it.submitter, *via)).or_default().push(it.clone()));
+    guilty.retain(|_, given| !are_signed(host, given, rng));
+    frames.retain(|(via, frame)| !guilty.contains_key(&(frame.submitter, *via)));
+    for ((submitter, via), given) in guilty {
+        host.setbacks.dropped("bad_signature", given.iter().flat_map(Frame::requests).count());
+        queues.blame(submitter, via, host.clock.elapsed());
+    }
+}
+
+/// Whether a block could hold all of these frames.
+fn are_signed(host: &Host, frames: &[Frame], rng: &mut impl CryptoRng) -> bool {
+    let mut batch = SignatureBatch::default();
+    host.clock.worked(0, frames.len());
+    Frame::check_each(frames, &host.network, host.me.shard, None, &mut batch).is_ok() && batch.verify(rng)
 }
 
 /// Which of so many senders goes first in this view, and so may overfill a small block. If their number is a multiple of
@@ -163,6 +211,8 @@ fn opener(view: u64, senders: usize) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     #[test]

@@ -162,9 +162,9 @@ impl Incoming {
             {
                 continue;
             }
-            if preview.is_signed_on(network, parent.header().shard, &digest) {
+            if preview.unsigned_leg(network, parent.header().shard, &digest).is_none() {
                 chosen.insert(digest);
-                plan.inputs.previews.push(preview.without_tags());
+                plan.inputs.previews.push(preview.clone());
             } else {
                 self.closed.insert(queue, now + CLOSURE);
             }
@@ -191,11 +191,9 @@ fn take(room: &mut u32, weight: u32) -> bool {
 impl Mempool {
     /// Previews a request that a client has just submitted here, if it has payers on other shards.
     pub(super) fn preview(&mut self, host: &Host, signed: &SignedRequest) {
-        if signed.signatures.len() > 1 {
-            for shard in signed.request.co_paying_shards(&host.network) {
-                let fits = self.outgoing_previews.push(shard, signed.without_tags());
-                host.setbacks.dropped("too_many_previews", (!fits).into());
-            }
+        for shard in signed.request.co_paying_shards(&host.network) {
+            let fits = self.outgoing_previews.push(shard, signed.clone());
+            host.setbacks.dropped("too_many_previews", (!fits).into());
         }
     }
 
@@ -276,7 +274,7 @@ mod tests {
             request.sign(network, |payer| keyring.cooperatives.get(payer.0 as usize)).unwrap()
         });
         let mut forgery = first.clone();
-        forgery.signatures.reverse();
+        forgery.signatures[0].0[0] ^= 1;
 
         let mut incoming = Incoming::default();
         for (sender, signed) in [(0, &forgery), (0, &second), (1, &first), (2, &first)] {

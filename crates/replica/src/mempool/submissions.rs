@@ -1,121 +1,135 @@
-//! Taking requests in, from clients and from peers.
+//! Taking frames in, from clients and from peers.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
-use tallyport_ledger::{Admission, Branch};
-use tallyport_protocol::{CooperativeId, RequestKey, SignedRequest, wire::MAX_ITEMS};
+use rand::CryptoRng;
+use tallyport_ledger::Branch;
+use tallyport_protocol::{CooperativeId, Frame, RequestKey, wire::MAX_ITEMS};
 
-use super::{Mempool, Via, requests::Arrival};
+use super::{
+    Mempool, Via, are_signed,
+    queues::{Arrival, has_unused},
+};
 use crate::{
     host::Host,
     messages::{Envelope, PeerMessage},
     pacemaker::Schedule,
 };
 
-/// What became of one frame of a client's requests.
+/// A queue with more than this is backlogged, however large blocks are. It is 500 simple transfers.
+const BACKLOG: u32 = 1_000;
+
+/// What became of one message of a client's frames.
 #[derive(Default)]
 pub(crate) struct Submitted {
     /// Copies for the replicas that propose next.
     pub passed_on: Option<Envelope>,
     /// The ids that have been used already.
     pub old: Vec<RequestKey>,
-    /// Those that the client must send again later.
-    pub busy: Vec<RequestKey>,
-    /// The cooperatives whose queues had no room.
-    pub full: BTreeSet<CooperativeId>,
-    /// How many requests were not new.
+    /// How many requests were malformed or not new.
     pub wasted: usize,
 }
 
 impl Mempool {
-    /// Takes the requests of a client that acts for these `cooperatives`.
+    /// Whether all frames of these cooperatives' clients would be dropped, but for withdrawals.
+    pub fn is_full_for(&self, cooperatives: &BTreeSet<CooperativeId>) -> bool {
+        !cooperatives.is_empty() && cooperatives.iter().all(|&it| self.queues.is_full(it))
+    }
+
+    /// Takes the frames of a client that acts for these `cooperatives`.
     pub fn submit(
         &mut self,
         host: &Host,
         schedule: Schedule<'_>,
         settled: Branch<'_>,
-        cooperatives: &BTreeSet<CooperativeId>,
-        mut requests: Vec<SignedRequest>,
+        (cooperatives, mut frames): (&BTreeSet<CooperativeId>, Vec<Frame>),
+        rng: &mut impl CryptoRng,
     ) -> Submitted {
-        requests.truncate(MAX_ITEMS);
-        requests.retain(|signed| cooperatives.contains(&signed.request.key.submitter));
+        let sent = items(&frames);
+        frames.retain(|frame| cooperatives.contains(&frame.submitter));
+        self.screen(host, Via::Client, &mut frames, rng);
+        let mut submitted = Submitted { wasted: sent - items(&frames), ..Submitted::default() };
         let (proposers, now) = (schedule.better_proposers(), host.clock.elapsed());
-        let (turn, mut copies) = (schedule.turn_weight(), Vec::new());
+        let (turn, mut copies) = (schedule.turn_weight().min(BACKLOG), Vec::new());
         let is_lagging = !schedule.pace().leeway().is_zero();
-        let mut submitted = Submitted { wasted: requests.len(), ..Submitted::default() };
-        for signed in requests {
-            let key = signed.request.key;
+        for frame in frames {
+            let (count, before) = (frame.requests().count(), submitted.old.len());
+            let keys = frame.requests().map(|signed| signed.request.key);
+            submitted.old.extend(keys.filter(|&key| !settled.is_unused(key)));
+            let unused = count - (submitted.old.len() - before);
+            if unused == 0 || !is_in_time(host, settled, schedule.date_ms(), &frame) {
+                continue;
+            }
             // What must queue gains nothing by being with the next proposer too, unless views
             // are so slow that it could wait many seconds for our own turn.
-            let is_urgent = is_lagging || !self.requests.must_queue(key, turn);
-            let copy = (proposers.is_some() && is_urgent).then(|| signed.clone());
-            match admission(host, settled, &signed) {
-                Some(Admission::Fresh) => match self.enqueue(host, signed, is_urgent, now) {
-                    Arrival::New => {
-                        submitted.wasted -= 1;
-                        copies.extend(copy);
-                    }
-                    Arrival::Repeated => copies.extend(copy),
-                    Arrival::RepeatedAgain => {}
-                    Arrival::Refused => {
-                        host.setbacks.refused("queue_full", 1);
-                        submitted.full.insert(key.submitter);
-                        submitted.busy.push(key);
-                    }
-                },
-                Some(Admission::Premature) => {
-                    host.setbacks.refused("premature", 1);
-                    submitted.busy.push(key);
-                }
-                Some(Admission::Used | Admission::Forgotten) => submitted.old.push(key),
-                None => host.setbacks.dropped("malformed", 1),
+            let is_urgent = is_lagging || self.queues.backlog(frame.submitter) <= turn;
+            let copy = (proposers.is_some() && is_urgent).then(|| frame.clone());
+            let co_paid = frame.requests().filter(|it| is_urgent && !it.signatures.is_empty());
+            let co_paid = Vec::from_iter(co_paid.cloned());
+            let arrival = self.queues.insert(Via::Client, frame, now);
+            match arrival {
+                Arrival::New => co_paid.iter().for_each(|signed| self.preview(host, signed)),
+                Arrival::Repeated | Arrival::RepeatedAgain => submitted.wasted += unused,
+                Arrival::Dropped => host.setbacks.dropped("queue_full", unused),
             }
+            copies.extend(copy.filter(|_| matches!(arrival, Arrival::New | Arrival::Repeated)));
         }
-        if let Some(proposers) = proposers.filter(|_| !copies.is_empty()) {
-            submitted.passed_on =
-                Some(Envelope::Peers(proposers.into(), PeerMessage::Requests(copies)));
-        }
+        submitted.wasted += submitted.old.len();
+        let proposers = proposers.filter(|_| !copies.is_empty());
+        submitted.passed_on = proposers.map(|it| Envelope::Peers(it.into(), PeerMessage::Frames(copies)));
         submitted
     }
 
-    /// Queues a client's request. It is previewed if it is new and need not wait.
-    fn enqueue(
+    /// Takes frames that a peer has passed on.
+    pub fn take_frames(
         &mut self,
         host: &Host,
-        signed: SignedRequest,
-        is_urgent: bool,
-        now: Duration,
-    ) -> Arrival {
-        if is_urgent && !self.requests.has(signed.request.key) {
-            self.preview(host, &signed);
+        (settled, date_ms): (Branch<'_>, u64),
+        peer: u8,
+        mut frames: Vec<Frame>,
+        rng: &mut impl CryptoRng,
+    ) {
+        frames.retain(|it| has_unused(settled, it) && is_in_time(host, settled, date_ms, it));
+        self.screen(host, Via::Peer(peer), &mut frames, rng);
+        let now = host.clock.elapsed();
+        for frame in frames {
+            let count = frame.requests().count();
+            if self.queues.insert(Via::Peer(peer), frame, now) == Arrival::Dropped {
+                host.setbacks.dropped("peers_queue_full", count);
+            }
         }
-        self.requests.insert(Via::Client, signed, now)
     }
 
-    /// Takes requests that a peer has passed on.
-    pub fn take_requests(
-        &mut self,
-        host: &Host,
-        settled: Branch<'_>,
-        via: Via,
-        requests: Vec<SignedRequest>,
-    ) {
-        let now = host.clock.elapsed();
-        for signed in requests.into_iter().take(MAX_ITEMS) {
-            if admission(host, settled, &signed) == Some(Admission::Fresh)
-                && let Arrival::Refused = self.requests.insert(via, signed, now)
-            {
-                host.setbacks.dropped("peers_queue_full", 1);
+    /// Drops the frames of one message that no block could hold, and all of a suspect's if any is false.
+    fn screen(&self, host: &Host, via: Via, frames: &mut Vec<Frame>, rng: &mut impl CryptoRng) {
+        let (sent, now, mut count) = (items(frames), host.clock.elapsed(), 0);
+        frames.retain(|frame| {
+            count += frame.items.len();
+            count <= MAX_ITEMS && frame.check(&host.network, host.me.shard).is_ok()
+        });
+        host.setbacks.dropped("malformed", sent - items(frames));
+        let submitters = frames.iter().map(|frame| frame.submitter);
+        for suspect in BTreeSet::from_iter(submitters.filter(|&it| self.queues.suspects(it, via, now))) {
+            let own = Vec::from_iter(frames.extract_if(.., |frame| frame.submitter == suspect));
+            if are_signed(host, &own, rng) {
+                frames.extend(own);
+            } else {
+                host.setbacks.dropped("bad_signature", items(&own));
             }
         }
     }
 }
 
-/// What the final state makes of a request. `None` if no block here could ever hold it.
-fn admission(host: &Host, settled: Branch<'_>, signed: &SignedRequest) -> Option<Admission> {
-    signed.request.check(&host.network).ok()?;
-    if signed.signatures.len() > signed.request.weight() as usize {
-        return None;
+/// Whether a frame's deadline is neither past by the final state, nor too far off for a block at this date.
+fn is_in_time(host: &Host, settled: Branch<'_>, date_ms: u64, frame: &Frame) -> bool {
+    let latest_ms = settled.elapsed_ms(date_ms) + Frame::MAX_LEAD_MS;
+    let is_in_time = (settled.clock_ms()..=latest_ms).contains(&frame.start_by_ms);
+    if !is_in_time {
+        host.setbacks.dropped("untimely", frame.requests().count());
     }
-    settled.admission_of(&signed.request, host.clock.unix_ms())
+    is_in_time
+}
+
+fn items(frames: &[Frame]) -> usize {
+    frames.iter().map(|frame| frame.items.len()).sum()
 }

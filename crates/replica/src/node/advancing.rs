@@ -165,12 +165,6 @@ impl Node {
             self.chores.start_in_background(found.map(move |it| Ok(Done::Looked(look, it.into()))));
         }
         self.post.deliver(self.pacemaker.retell_clock(&*self.host.clock, now));
-        self.service.advise(
-            &self.host,
-            &self.post,
-            self.chain.tip().grant(),
-            self.pacemaker.pace(),
-        );
         self.admission.allow_for_waits(self.pacemaker.pace().wait_for_core());
         self.relay.allow_for_lag(self.pacemaker.pace().leeway());
         self.with_service(|service, cx| {
@@ -227,7 +221,6 @@ impl Node {
                 post.deliver(self.relay.publish(host, decided));
                 self.relay.decided(host, decisions, &mut self.rng);
             }
-            self.service.count_earnings(block.inputs.weight(), host.clock.elapsed());
             self.inspection.count_work(&finalized, host.clock.unix_ms());
             self.pacemaker.score(&block.header, block.inputs.weight(), host.clock.elapsed());
         }
@@ -246,7 +239,7 @@ impl Node {
             post.deliver(relay.slices(host, chain, schedule, turnout, rng));
         }
         self.with_service(|service, cx| service.answer_waiting(cx));
-        let date_ms = self.schedule().date_ms();
-        self.mempool.sweep(&self.host, self.chain.ledger().settled(), date_ms);
+        self.mempool.await_clock(self.service.awaited_clock_ms());
+        self.mempool.sweep(&self.host, self.chain.ledger().settled());
     }
 }

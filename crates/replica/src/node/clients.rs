@@ -1,11 +1,10 @@
 //! Which part each message from a client is for, and who may send it.
 
 use futures::TryFutureExt;
-use tallyport_ledger::Admission;
 use tallyport_net::{ClientId, Peer};
 use tallyport_protocol::{
-    RequestKey, SignedRequest,
-    wire::{Hindrance, MAX_ITEMS, Serial, ToClient, ToReplica},
+    Frame, RequestKey,
+    wire::{MAX_ITEMS, Serial, ToClient, ToReplica},
 };
 
 use super::{Done, Node};
@@ -28,19 +27,17 @@ impl Node {
                 let pong = ToClient::Pong(serial, self.schedule().date_ms(), tip.map(Box::new));
                 self.post.to_client(client, &pong);
             }
-            ToReplica::Submit(requests) => {
-                let old = self.submit(client, requests);
+            ToReplica::Frames(frames) | ToReplica::Withdrawals(frames) => {
+                let old = self.submit(client, frames);
                 self.with_service(|it, cx| it.look_up(cx, client, old, Bodies::Known));
             }
-            ToReplica::Spares(requests) => _ = self.submit(client, requests),
-            ToReplica::WantTurn { key, weight, abroad, asked_ms } => {
-                self.service.want_turn(&self.host, client, (key, weight, abroad), asked_ms);
+            ToReplica::SpareFrames(frames) => _ = self.submit(client, frames),
+            ToReplica::Submit(_) | ToReplica::Spares(_) | ToReplica::WantTurn { .. } | ToReplica::EndTurn(_) => {}
+            ToReplica::AskLapse(serial, question) if is_voting => {
+                let date_ms = self.schedule().date_ms();
+                self.with_service(|it, cx| it.ask_lapse(cx, (client, serial), question, date_ms));
+                self.mempool.await_clock(self.service.awaited_clock_ms());
             }
-            ToReplica::Frames(_)
-            | ToReplica::SpareFrames(_)
-            | ToReplica::Withdrawals(_)
-            | ToReplica::AskLapse(..) => {}
-            ToReplica::EndTurn(key) => self.service.end_turn(client, key),
             ToReplica::Witness(certified) => self.on_witness(client, certified),
             ToReplica::Lookup(mut keys) => {
                 keys.truncate(MAX_ITEMS);
@@ -59,10 +56,7 @@ impl Node {
             ToReplica::IsUnused(serial, key)
                 if is_voting
                     && rights.may_read(key.submitter)
-                    && matches!(
-                        self.chain.ledger().settled().admission(key, 0),
-                        Some(Admission::Fresh | Admission::Premature)
-                    ) =>
+&& self.chain.ledger().settled().is_unused(key) =>
             {
                 self.post.to_client(client, &ToClient::Unused(serial, self.chain.tip().height));
             }
@@ -85,6 +79,7 @@ impl Node {
                 self.with_service(|it, cx| it.on_entries(cx, client, serial, request));
             }
             ToReplica::Read { serial, .. }
+            | ToReplica::AskLapse(serial, _)
             | ToReplica::Snapshot(serial, _)
             | ToReplica::Entries(serial, _)
             | ToReplica::Block(serial, _) => {
@@ -102,24 +97,13 @@ impl Node {
     }
 
     /// Returns the ids that have been used already.
-    fn submit(&mut self, client: ClientId, requests: Vec<SignedRequest>) -> Vec<RequestKey> {
-        let Self { host, post, chain, mempool, service, .. } = self;
+    fn submit(&mut self, client: ClientId, frames: Vec<Frame>) -> Vec<RequestKey> {
+        let Self { host, post, chain, mempool, service, rng, .. } = self;
         let Some(rights) = service.rights(client) else { return Vec::new() };
         let schedule = self.pacemaker.schedule(chain, &*host.clock, self.consensus.progress());
-        let Submitted { passed_on, old, busy, full, wasted } = mempool.submit(
-            host,
-            schedule,
-            chain.ledger().settled(),
-            &rights.cooperatives,
-            requests,
-        );
-        for cooperative in full {
-            self.admission.hold_back(cooperative, Hindrance::QueueFull, host.clock.elapsed());
-        }
+        let (settled, sent) = (chain.ledger().settled(), (&rights.cooperatives, frames));
+        let Submitted { passed_on, old, wasted } = mempool.submit(host, schedule, settled, sent, rng);
         post.deliver(passed_on);
-        if !busy.is_empty() {
-            post.to_client(client, &ToClient::Busy(busy));
-        }
         service.charge_for_waste(post, client, wasted);
         old
     }

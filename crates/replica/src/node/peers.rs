@@ -3,12 +3,12 @@
 use futures::FutureExt;
 use tallyport_archive::history::{Custody, Offer, Reach, Want};
 use tallyport_net::Peer;
-use tallyport_protocol::{Digest, ReplicaId, SignedRequest, Slice, decode, wire::Chunk};
+use tallyport_protocol::{Digest, Frame, ReplicaId, SignedRequest, Slice, decode, wire::Chunk};
 
 use super::{Done, Node, forks};
 use crate::{
     admission::Account,
-    mempool::{Arrived, Via},
+    mempool::Arrived,
     messages::{Envelope, PeerMessage, SLICE_BYTES},
     relay,
     sync::{self, Sequel},
@@ -75,8 +75,7 @@ impl Node {
                 pacemaker.heard_clock(peer, unix_ms, reached_ms, &*host.clock)
             }
 
-            Requests(requests) => self.on_requests(Via::Peer(peer), requests),
-            SecondHand(requests) => self.on_requests(Via::SecondHand(peer), requests),
+            Frames(frames) => self.on_frames(peer, frames),
             Previews(previews) => self.on_previews(sender, previews),
             Slice(slice) => self.on_slice(sender, slice, frame_bytes),
             Tags(view, tags) => self.relay.keep_tags(peer, view, tags),
@@ -144,8 +143,9 @@ impl Node {
         )]);
     }
 
-    fn on_requests(&mut self, via: Via, requests: Vec<SignedRequest>) {
-        self.mempool.take_requests(&self.host, self.chain.ledger().settled(), via, requests);
+    fn on_frames(&mut self, peer: u8, frames: Vec<Frame>) {
+        let now = (self.chain.ledger().settled(), self.schedule().date_ms());
+        self.mempool.take_frames(&self.host, now, peer, frames, &mut self.rng);
     }
 
     fn on_previews(&mut self, sender: ReplicaId, previews: Vec<SignedRequest>) {

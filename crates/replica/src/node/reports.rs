@@ -1,7 +1,7 @@
 //! What the parts say of themselves, put together.
 
 use tallyport_net::Rights;
-use tallyport_protocol::wire::Status;
+use tallyport_protocol::wire::{Hindrance, Status};
 
 use super::Node;
 use crate::host::inspection::Vitals;
@@ -9,6 +9,8 @@ use crate::host::inspection::Vitals;
 impl Node {
     pub(super) fn status(&self, asker: &Rights) -> Box<Status> {
         let (tip, clock) = (self.chain.certified(), &self.host.clock);
+        let resting = self.admission.resting(clock.elapsed()).map(|it| (it, Hindrance::OverShare));
+        let held_back = self.mempool.overloaded(clock.elapsed()).chain(resting);
         Box::new(Status {
             streams: Vec::from_iter(self.chain.ledger().stream_heads().filter(|_| tip.is_some())),
             tip,
@@ -17,7 +19,7 @@ impl Node {
             clock_ms: clock.unix_ms(),
             equivocations: self.consensus.caught(),
             work: self.inspection.work().clone(),
-            held_back: self.admission.held_back(asker, clock.elapsed()),
+            held_back: held_back.filter(|&(who, _)| asker.may_read(who)).collect(),
             resumes: self.host.network.resumes_digest(),
             fork: self.halt.fork.clone(),
         })

@@ -150,8 +150,7 @@ impl Schedule<'_> {
 
     /// Whether the shard is short of room or of CPU.
     pub fn is_short(&self) -> bool {
-        // A shortage shows in this replica's own lag long before it does in a header.
-        self.chain.tip().grant().spare_percent == 0 || !self.pace().leeway().is_zero()
+        self.pacemaker.is_full(self.chain.newest_before(self.progress.view).weight) || !self.pace().leeway().is_zero()
     }
 
     /// The weight that each cooperative can count on in a block. While blocks have room, that is all of it.

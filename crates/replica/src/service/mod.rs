@@ -6,17 +6,15 @@
 //! | File | Answers |
 //! |---|---|
 //! | This one | Reads of balances and of blocks, and those who follow decisions |
-//! | `advising` | Nothing. It tells each client how much to hold back |
-//! | `turns` | Whether a heavy request may overdraw its allowance |
 //! | `lookups` | Questions about a request's id |
+//! | `lapses` | Whether attempts have lapsed |
 //! | `statements` | Questions about entries |
 //! | `pulse` | Whether the shard would decide a request |
 
-mod advising;
+mod lapses;
 mod lookups;
 mod pulse;
 mod statements;
-mod turns;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -29,8 +27,7 @@ use tallyport_archive::history::{Entries, History, Lookup, Reach};
 use tallyport_ledger::Decisions;
 use tallyport_net::{ClientId, Rights, Setbacks};
 use tallyport_protocol::{
-    AccountId, Certified, DecisionProof, Finality, RequestKey,
-    allowance::Advice,
+    AccountId, Certified, DecisionProof, Finality, LapseQuestion, RequestKey,
     decode,
     wire::{MAX_ITEMS, Serial, ToClient},
 };
@@ -38,7 +35,6 @@ use tallyport_store::Log;
 
 pub(crate) use self::lookups::Bodies;
 use self::{
-    advising::Adviser,
     lookups::{LOOKUPS, Search, Waiting},
     pulse::Pulse,
     statements::{Readers, Reading},
@@ -70,8 +66,6 @@ pub(crate) struct Service {
     sessions: BTreeMap<ClientId, Session>,
     pulse: Pulse,
     signer: Arc<dyn Signer>,
-    adviser: Adviser,
-    turns: turns::Turns,
 }
 
 /// All that the service works on besides its own state. The loop lends it for one call.
@@ -103,8 +97,8 @@ struct Session {
     attestations: VecDeque<(RequestKey, Serial)>,
     reads: Vec<Read>,
     readers: Readers,
-    /// What it was last told, if anything.
-    advice: Option<Advice>,
+    /// Its questions that wait for the ledger's clock.
+    lapses: BTreeMap<Serial, LapseQuestion>,
 }
 
 struct Read {
@@ -120,13 +114,11 @@ impl Service {
             sessions: BTreeMap::new(),
             pulse: Pulse::new(index),
             signer,
-            adviser: Adviser::default(),
-            turns: Default::default(),
         }
     }
 
     pub fn joined(&mut self, client: ClientId, rights: Rights) {
-        let (waiting, attestations, reads, readers, advice) = Default::default();
+        let (waiting, attestations, reads, readers, lapses) = Default::default();
         let session = Session {
             rights,
             follows: false,
@@ -135,17 +127,14 @@ impl Service {
             attestations,
             reads,
             readers,
-            advice,
+            lapses,
         };
         self.sessions.insert(client, session);
-        self.adviser.sessions_changed();
     }
 
     pub fn left(&mut self, client: ClientId) {
         self.sessions.remove(&client);
         self.pulse.left(client);
-        self.turns.left(client);
-        self.adviser.sessions_changed();
     }
 
     /// What a client may do, while it is connected.
@@ -196,6 +185,7 @@ impl Service {
             });
         }
         self.answer_waiting_readers(cx);
+        self.answer_waiting_lapses(cx);
     }
 
     /// Whether the client may have one more read with the disk.

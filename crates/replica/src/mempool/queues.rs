@@ -1,0 +1,226 @@
+//! The frames that wait for a block.
+//!
+//! Each cooperative has one queue, whatever the number of its clients. A frame that finds no room there is
+//! dropped, and one that no block takes is dropped at its deadline. Either way its attempts lapse.
+//!
+//! A queue has *lanes* that are bounded apart: one for each way that a frame can come, and as many again for
+//! withdrawals. So no lying peer crowds out a cooperative's own frames, and no flood its withdrawals.
+//!
+//! Signatures are checked by the leader, all at once. Whoever has spoiled such a batch is a *suspect* for a
+//! while, and its frames are checked as they arrive, at its own expense.
+
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    time::Duration,
+};
+
+use itertools::kmerge_by;
+use tallyport_ledger::Branch;
+use tallyport_protocol::{CooperativeId, Frame, Item, Network, wire::Hindrance};
+
+/// For how long a sender of a false signature is a suspect.
+const SUSPICION: Duration = Duration::from_secs(60);
+
+/// For how long a queue counts as overloaded after it has been full, or has let a frame lapse.
+const OVERLOAD: Duration = Duration::from_secs(2);
+
+/// A correct client repeats a frame to one replica no more often than this.
+const ECHO: Duration = Duration::from_secs(1);
+
+/// The way by which a frame has come.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Via {
+    Client,
+    /// From the peer with this index.
+    Peer(u8),
+}
+
+pub(super) struct Queues {
+    queues: BTreeMap<CooperativeId, Queue>,
+    /// The weight at which a lane is full.
+    bound: u32,
+    /// Until when each peer is a suspect.
+    suspects: BTreeMap<Via, Duration>,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// By the way, and whether it is for withdrawals.
+    lanes: BTreeMap<(Via, bool), Lane>,
+    suspect_until: Duration,
+    /// Until when it counts as overloaded, for each of the two reasons.
+    overloaded: BTreeMap<Hindrance, Duration>,
+}
+
+#[derive(Default)]
+struct Lane {
+    /// Each with the time from which a repeat of it counts.
+    frames: BTreeMap<Name, (Frame, Duration)>,
+    weight: u32,
+}
+
+/// A frame's deadline and the start of its signature. No item that is left out changes it.
+type Name = (u64, [u8; 16]);
+
+fn name(frame: &Frame) -> Name {
+    (frame.start_by_ms, *frame.signature.0.first_chunk().expect("a signature is longer"))
+}
+
+fn withdraws(frame: &Frame) -> bool {
+    frame.requests().all(|signed| signed.request.is_withdrawal())
+}
+
+/// What a queue made of a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Arrival {
+    New,
+    Repeated,
+    /// Within [`ECHO`] of the last time. Passing such copies on could fill the links that votes need.
+    RepeatedAgain,
+    Dropped,
+}
+
+impl Queues {
+    pub fn new(bound: u32) -> Self {
+        Self { queues: BTreeMap::new(), bound, suspects: BTreeMap::new() }
+    }
+
+    /// The weight of the frames that a cooperative's clients have left here, but for withdrawals.
+    pub fn backlog(&self, cooperative: CooperativeId) -> u32 {
+        let lane = self.queues.get(&cooperative).and_then(|it| it.lanes.get(&(Via::Client, false)));
+        lane.map_or(0, |lane| lane.weight)
+    }
+
+    /// Whether any more of those would be dropped.
+    pub fn is_full(&self, cooperative: CooperativeId) -> bool {
+        self.backlog(cooperative) >= self.bound
+    }
+
+    /// Adds a frame that has passed its check, unless its lane is full. The last may overfill it, or a heavy
+    /// frame would never find room in a lane that is small, or that light ones keep nearly full.
+    pub fn insert(&mut self, via: Via, frame: Frame, now: Duration) -> Arrival {
+        let queue = self.queues.entry(frame.submitter).or_default();
+        let lane = queue.lanes.entry((via, withdraws(&frame))).or_default();
+        if lane.weight >= self.bound {
+            return Arrival::Dropped;
+        }
+        if lane.weight + frame.weight() >= self.bound {
+            queue.overloaded.insert(Hindrance::QueueFull, now + OVERLOAD);
+        }
+        match lane.frames.entry(name(&frame)) {
+            Entry::Vacant(place) => {
+                lane.weight += frame.weight();
+                place.insert((frame, now));
+                Arrival::New
+            }
+            Entry::Occupied(place) => {
+                let (old, counts_from) = place.into_mut();
+                lane.weight -= old.weight();
+                // The two copies may leave out different items.
+                for (old, new) in old.items.iter_mut().zip(frame.items) {
+                    if matches!(old, Item::LeftOut(_)) {
+                        *old = new;
+                    }
+                }
+                lane.weight += old.weight();
+                if now < *counts_from {
+                    return Arrival::RepeatedAgain;
+                }
+                *counts_from = now + ECHO;
+                Arrival::Repeated
+            }
+        }
+    }
+
+    /// Each cooperative's frames, in the order in which they are served. Withdrawals go first, and then the oldest.
+    ///
+    /// A queue that has let a frame lapse *stands*: it gets more than blocks take. Its newest then go first,
+    /// or every frame would wait until its deadline.
+    pub fn lines(&self, now: Duration) -> Vec<impl Iterator<Item = (Via, &Frame)>> {
+        let busy = self.queues.values().filter(|queue| !queue.lanes.is_empty());
+        busy.map(|queue| queue.line(now)).collect()
+    }
+
+    /// Leaves the requests that a final block has started out of every copy of one of its frames.
+    pub fn settle(&mut self, network: &Network, settled: Branch<'_>, frame: &Frame) {
+        let Some(queue) = self.queues.get_mut(&frame.submitter) else { return };
+        for lane in queue.lanes.values_mut() {
+            let Some((copy, counts_from)) = lane.frames.remove(&name(frame)) else { continue };
+            lane.weight -= copy.weight();
+            if has_unused(settled, &copy) {
+                let rest = copy.only(network, |_, signed| settled.is_unused(signed.request.key));
+                lane.weight += rest.weight();
+                lane.frames.insert(name(frame), (rest, counts_from));
+            }
+        }
+    }
+
+    /// Drops the frames whose deadlines a final state has passed. Returns how many of their requests never started.
+    pub fn sweep(&mut self, settled: Branch<'_>, now: Duration) -> usize {
+        let (first_alive, mut count) = ((settled.clock_ms(), [0; 16]), 0);
+        for Queue { lanes, overloaded, .. } in self.queues.values_mut() {
+            lanes.retain(|_, Lane { frames, weight }| {
+                for (_, (frame, _)) in frames.extract_if(..first_alive, |_, _| true) {
+                    *weight -= frame.weight();
+                    if has_unused(settled, &frame) {
+                        count += frame.requests().count();
+                        overloaded.insert(Hindrance::BlocksFull, now + OVERLOAD);
+                    }
+                }
+                !frames.is_empty()
+            });
+        }
+        count
+    }
+
+    /// The cooperatives whose frames have lately been dropped, each with the reasons.
+    pub fn overloaded(&self, now: Duration) -> impl Iterator<Item = (CooperativeId, Hindrance)> {
+        self.queues.iter().flat_map(move |(&cooperative, queue)| {
+            let lately = queue.overloaded.iter().filter(move |&(_, &until)| now < until);
+            lately.map(move |(&why, _)| (cooperative, why))
+        })
+    }
+
+    /// Whether a cooperative's frames must be checked as they arrive by this way.
+    pub fn suspects(&self, submitter: CooperativeId, via: Via, now: Duration) -> bool {
+        self.queues.get(&submitter).is_some_and(|queue| now < queue.suspect_until)
+            || self.suspects.get(&via).is_some_and(|&until| now < until)
+    }
+
+    /// Drops all of a cooperative's frames that came by the way of a false one. If that is a peer, either may be
+    /// the forger, so all of that peer's copies go too. Their originals are with the replicas that clients chose.
+    pub fn blame(&mut self, submitter: CooperativeId, via: Via, now: Duration) {
+        if via != Via::Client {
+            self.suspects.insert(via, now + SUSPICION);
+        }
+        for (&cooperative, queue) in &mut self.queues {
+            if cooperative == submitter {
+                queue.suspect_until = now + SUSPICION;
+            }
+            if cooperative == submitter || via != Via::Client {
+                queue.lanes.retain(|&(its, _), _| its != via);
+            }
+        }
+    }
+}
+
+impl Queue {
+    fn line(&self, now: Duration) -> impl Iterator<Item = (Via, &Frame)> {
+        let stands = self.overloaded.get(&Hindrance::BlocksFull).is_some_and(|&until| now < until);
+        let lanes = self.lanes.iter().map(move |(&(via, withdraws), lane)| {
+            let mut frames = lane.frames.values();
+            let next = move || if stands { frames.next_back() } else { frames.next() };
+            std::iter::from_fn(next).map(move |(frame, _)| {
+                let rank = if stands { !frame.start_by_ms } else { frame.start_by_ms };
+                ((!withdraws, rank, via), frame)
+            })
+        });
+        let merged = kmerge_by(lanes, |a: &((bool, u64, Via), _), b: &(_, _)| a.0 < b.0);
+        merged.map(|((_, _, via), frame)| (via, frame))
+    }
+}
+
+/// Whether any of a frame's requests could still start.
+pub(super) fn has_unused(state: Branch<'_>, frame: &Frame) -> bool {
+    frame.requests().any(|signed| state.is_unused(signed.request.key))
+}

@@ -1,0 +1,187 @@
+//! Which of the waiting requests go into a block.
+//!
+//! 1. One cooperative, another in each view, goes first with one frame. So a heavy request fits some block.
+//! 2. Then goes whichever would have had the least of the block after its next frame. So a light cooperative
+//!    gets all that it asks for, and the heavy ones share the rest equally.
+//! 3. Requests that found no room in a stream stay behind. The first of each cooperative's claims a
+//!    [turn](Forecast::take_in_turn) there.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, BinaryHeap},
+    iter::Peekable,
+};
+
+use tallyport_ledger::Forecast;
+use tallyport_protocol::{Frame, MAX_LEGS, Network, Places, Request, RequestId};
+
+use super::Via;
+
+/// A cooperative gets no more of a block once its frames there [cost](Pick::cost) this. Without it one flood
+/// would fill every block, and a shard that is short of CPU would take seconds over each for everyone.
+const SHARE: u32 = 8 * MAX_LEGS as u32;
+
+/// What a frame's signature costs a leader, and a co-signature every replica, in legs.
+const SIGNATURE_COSTS: [u32; 2] = [4, 16];
+
+/// Some of a waiting frame's requests.
+#[derive(Clone, Copy)]
+pub(super) struct Pick<'a> {
+    pub via: Via,
+    pub frame: &'a Frame,
+    pub places: Places,
+    /// That of the frame with only these.
+    weight: u32,
+    /// Roughly the work of checking and executing them, in legs.
+    cost: u32,
+}
+
+impl<'a> Pick<'a> {
+    fn new(via: Via, frame: &'a Frame) -> Self {
+        let (places, weight) = (Places::default(), frame.items.len() as u32);
+        Self { via, frame, places, weight, cost: weight + SIGNATURE_COSTS[0] }
+    }
+
+    fn with(mut self, place: usize) -> Self {
+        let signed = self.frame.items[place].whole().expect("only a whole item is picked");
+        self.places.insert(place);
+        self.weight += signed.request.weight() - 1;
+        self.cost += signed.request.weight() - 1 + signed.signatures.len() as u32 * SIGNATURE_COSTS[1];
+        self
+    }
+
+    pub fn to_frame(self, network: &Network) -> Frame {
+        self.frame.only(network, |place, _| self.places.contains(place))
+    }
+}
+
+/// The frames of one block, as they are chosen.
+pub(super) struct Serving<'a> {
+    forecast: Forecast<'a>,
+    /// Whether the leader wants a request, were there room.
+    is_wanted: &'a dyn Fn(&Request) -> bool,
+    /// What is left of the most weight that a valid block has.
+    limit: u32,
+    /// In the order of the block.
+    pub picks: Vec<Pick<'a>>,
+    /// The frames whose claims to a turn must wait for another block.
+    pub unserved: Vec<Pick<'a>>,
+    /// Whether some request has found no room in the block.
+    pub is_full: bool,
+}
+
+/// One cooperative's waiting frames, and what it has had of the block.
+struct Line<'a, Frames: Iterator> {
+    frames: Peekable<Frames>,
+    cost: u32,
+    /// Two copies of a frame, or two attempts, may have the same id.
+    ids: BTreeSet<RequestId>,
+    /// Its first request that found no room in a stream.
+    claim: Option<(Via, &'a Frame, usize)>,
+}
+
+impl<'a> Serving<'a> {
+    /// Chooses about `room` of weight for the block of `view`, and never more than `limit`.
+    pub fn new(
+        lines: Vec<impl Iterator<Item = (Via, &'a Frame)>>,
+        (forecast, is_wanted): (Forecast<'a>, &'a dyn Fn(&Request) -> bool),
+        view: u64,
+        [mut room, limit]: [u32; 2],
+    ) -> Self {
+        let (picks, unserved, is_full) = Default::default();
+let mut this = Self { forecast, is_wanted, limit, picks, unserved, is_full };
+        if lines.is_empty() || room == 0 {
+            return this;
+        }
+        let mut lines = Vec::from_iter(lines.into_iter().map(|frames| Line {
+            frames: frames.peekable(),
+            cost: 0,
+            ids: BTreeSet::new(),
+            claim: None,
+        }));
+        let first = super::opener(view, lines.len());
+        lines.rotate_left(first);
+
+        let mut half = room.div_ceil(2);
+        while this.picks.is_empty() && this.serve(&mut lines[0], &mut half, room) {}
+        room = room / 2 + half;
+
+        let rank = |at: usize, line: &mut Line<'a, _>| {
+            let &(_, next): &(Via, &Frame) = line.frames.peek().filter(|_| line.cost < SHARE)?;
+            Some(Reverse((line.cost + next.weight(), at)))
+        };
+        let ranks = lines.iter_mut().enumerate().filter_map(|(at, line)| rank(at, line));
+        let mut ranks = BinaryHeap::from_iter(ranks);
+        while let Some(Reverse((_, at))) = ranks.pop() {
+            let most = room;
+            if this.serve(&mut lines[at], &mut room, most) {
+                ranks.extend(rank(at, &mut lines[at]));
+            }
+        }
+        let first_id = |frame: &Frame| frame.requests().next().map(|it| it.request.key.id);
+        this.picks.sort_by_key(|pick| (pick.frame.start_by_ms, first_id(pick.frame)));
+        this.give_turns(lines.into_iter().filter_map(|line| line.claim).collect());
+        this
+    }
+
+    /// Takes up to `most` weight of a cooperative's next frame, and charges it to `room`. The block's first
+    /// request may have any weight. Returns whether there was a frame, and room for all of it that can start.
+    fn serve(
+        &mut self,
+        line: &mut Line<'a, impl Iterator<Item = (Via, &'a Frame)>>,
+        room: &mut u32,
+        mut most: u32,
+    ) -> bool {
+        let Some((via, frame)) = line.frames.next() else { return false };
+        if !self.forecast.is_in_time(frame.start_by_ms) {
+            return true;
+        }
+        let (mut pick, mut fits) = (None, true);
+        let items = frame.items.iter().enumerate();
+        for (place, signed) in items.filter_map(|(place, item)| Some((place, item.whole()?))) {
+            let request = &signed.request;
+            if !(self.is_wanted)(request) || line.ids.contains(&request.key.id) {
+                continue;
+            }
+            let more = pick.unwrap_or_else(|| Pick::new(via, frame)).with(place);
+            let is_first = self.picks.is_empty() && pick.is_none();
+            fits = (request.weight() <= most || is_first) && more.weight <= self.limit;
+            if !fits {
+                break;
+            }
+            if self.forecast.take(signed) {
+                line.ids.insert(request.key.id);
+                (pick, most) = (Some(more), most.saturating_sub(request.weight()));
+            } else {
+                line.claim.get_or_insert((via, frame, place));
+            }
+        }
+        if let Some(pick) = pick {
+            (line.cost, *room) = (line.cost + pick.cost, room.saturating_sub(pick.weight));
+            self.add(pick);
+        }
+        self.is_full |= !fits;
+        fits
+    }
+
+    /// Each claim goes last in the block and in a frame of its own, so that the ledger takes them in this order.
+    fn give_turns(&mut self, mut claims: Vec<(Via, &'a Frame, usize)>) {
+        claims.sort_by_key(|(_, frame, _)| self.forecast.place_in_line(frame.submitter));
+        let mut room = Frame::MAX_WEIGHT;
+        for (via, frame, place) in claims {
+            let pick = Pick::new(via, frame).with(place);
+            let signed = frame.items[place].whole().expect("only a whole item is claimed");
+            if pick.weight <= room.min(self.limit) && self.forecast.take_in_turn(signed) {
+                room -= pick.weight;
+                self.add(pick);
+            } else {
+                self.unserved.push(pick);
+            }
+        }
+    }
+
+    fn add(&mut self, pick: Pick<'a>) {
+        self.limit -= pick.weight;
+        self.picks.push(pick);
+    }
+}
