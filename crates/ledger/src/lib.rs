@@ -16,6 +16,7 @@ mod books;
 mod branch;
 pub mod commit;
 mod entries;
+mod forecast;
 mod ids;
 mod roster;
 mod snapshot;
@@ -27,12 +28,12 @@ use std::sync::Arc;
 use tallyport_protocol::{
     Account, AccountId, BalanceProof, BlockDecisions, BlockEntries, BookRoots, Certificate,
     Certified, ClockProof, CooperativeId, CountProof, Decision, Digest, Finality, Header, Message, Network,
-    OpeningBalances, Rest, ShardId, SignedRequest, Slice, StreamHead,
+    OpeningBalances, Rest, ShardId, SignedRequest, Slice, Stamp, StreamHead,
     catalog::{Catalog, Filing},
     merkle::Tree,
 };
 
-pub use crate::{accounts::GenesisError, branch::Branch, ids::Admission, snapshot::SnapshotError};
+pub use crate::{accounts::GenesisError, branch::Branch, forecast::Forecast, ids::Admission, snapshot::SnapshotError};
 use crate::{
     accounts::{Changes, Table},
     books::Books,
@@ -138,7 +139,7 @@ impl Ledger {
             absent: 0,
             beat_ms: 0,
             decided: 0,
-            stamp: books.grant(network.rules()).stamp(0),
+            stamp: Stamp::new(0),
             parent: network.id(),
             inputs: Digest::ZERO,
             residents: accounts.root(),
