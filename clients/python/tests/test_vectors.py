@@ -7,11 +7,12 @@ from typing import Any
 
 import pytest
 
-from tallyport import InvalidManifest, InvalidReceipt, Network, Receipt, Transfer, verify_receipt
+from tallyport import InvalidManifest, InvalidReceipt, Network, Receipt, Transfer, verify_lapse, verify_receipt
 
 Case = dict[str, Any]
 
 VECTORS = json.loads((Path(__file__).parents[3] / "vectors/receipts.json").read_bytes())
+LAPSES = json.loads((Path(__file__).parents[3] / "vectors/lapses.json").read_bytes())
 MANIFESTS: dict[str, str] = {case["name"]: case["toml"] for case in VECTORS["manifests"]}
 VALID = [case for case in VECTORS["receipts"] if "proves" in case]
 FORGED = [case for case in VECTORS["receipts"] if "fails" in case]
@@ -83,6 +84,18 @@ def test_a_forgery_fails_at_the_stated_step(case: Case) -> None:
     with pytest.raises(InvalidReceipt) as failure:
         verify_receipt(*load(case))
     assert failure.value.step == case["fails"]
+
+
+@each(LAPSES)
+def test_a_lapse_gets_its_stated_verdict(case: Case) -> None:
+    try:
+        lapse = verify_lapse(*load(case))
+    except InvalidReceipt as failure:
+        verdict: Case = {"fails": failure.step}
+    else:
+        ids = [str(id) for id in lapse.ids]
+        verdict = {"proves": {"submitter": lapse.submitter, "until_ms": lapse.until_ms, "ids": ids}}
+    assert case | verdict == case
 
 
 # The first three have between them every field that there is.

@@ -14,10 +14,11 @@ from pydantic import TypeAdapter, ValidationError
 from . import _arguments, _batch, _feed, _wire
 from ._arguments import Legs, must_be, natural, of_type
 from ._http import Patience, Seen, call
-from ._submission import Submission, fetch_receipt
+from ._submission import Submission, fetch_lapse, fetch_receipt
 from .books import Account, Entry, Progress
 from .errors import Refused, Unavailable
 from .keys import may_be_dated, request_id, unquoted
+from .lapse import Lapse
 from .network import Network, checked_network
 from .outcomes import AwaitingSignatures, Consent, Outcome, Proposal
 from .receipt import Receipt
@@ -164,6 +165,14 @@ class Client:
         """
         id = _arguments.request_name("id", id)
         return fetch_receipt(self._http, self.network, Patience(self.timeout), id)
+
+    def lapse(self, id: UUID | str) -> Lapse:
+        """Downloads and verifies the proof that this gateway's attempts on a request have lapsed.
+
+        That is no outcome: repeat the request with the same key. Without one this raises `Refused`.
+        """
+        id = _arguments.request_name("id", id)
+        return fetch_lapse(self._http, self.network, Patience(self.timeout), id)
 
     def account(self, account: str) -> Account:
         """Its balance and status, which reflect every outcome that this client has been shown."""

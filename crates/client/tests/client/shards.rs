@@ -65,7 +65,6 @@ impl Shards {
         let header = Header {
             height,
             view: height,
-            stamp: grant.stamp(0),
             decisions: tree.root(),
             ..genesis
         };

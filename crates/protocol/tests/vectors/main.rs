@@ -7,6 +7,7 @@
 mod epochs;
 mod forged;
 mod genuine;
+mod lapses;
 mod manifests;
 mod mint;
 mod resumes;
@@ -17,7 +18,7 @@ use std::{collections::BTreeMap, env, fs};
 use serde_json::{Value, json};
 use tallyport_protocol::{Action, Leg, Network, Outcome, ProofError, Receipt, ReceiptError};
 
-const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/receipts.json");
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors");
 
 /// The receipts among the vectors, so far.
 struct Cases {
@@ -92,7 +93,11 @@ fn proved(Receipt { request, proofs }: &Receipt) -> Value {
 fn verify(network: &Network, file: &[u8]) -> Result<Value, &'static str> {
     let verified = Receipt::from_file(file)
         .and_then(|receipt| receipt.verify(network, &mut rand::rng()).map(|_| proved(&receipt)));
-    verified.map_err(|error| match error {
+    verified.map_err(step)
+}
+
+fn step(error: ReceiptError) -> &'static str {
+    match error {
         ReceiptError::NotAReceipt => "not_a_receipt",
         ReceiptError::Decode(_) => "encoding",
         ReceiptError::Malformed(_) => "request",
@@ -104,7 +109,7 @@ fn verify(network: &Network, file: &[u8]) -> Result<Value, &'static str> {
         ReceiptError::Proof(ProofError::Epoch) => "epoch",
         ReceiptError::Proof(ProofError::Signers) => "signers",
         ReceiptError::Proof(ProofError::Signature) => "signature",
-    })
+    }
 }
 
 /// Each receipt among the vectors, with its network and its file.
@@ -119,13 +124,17 @@ fn receipts(vectors: &Value) -> impl Iterator<Item = (&Value, Network, Vec<u8>)>
 
 #[test]
 fn the_file_of_vectors_is_current() {
-    let vectors = generate();
+    assert_is_current("receipts", &generate());
+}
+
+fn assert_is_current(name: &str, vectors: &Value) {
+    let path = format!("{FOLDER}/{name}.json");
     if env::var_os("UPDATE_VECTORS").is_some() {
-        fs::write(PATH, format!("{vectors:#}\n")).unwrap();
+        fs::write(&path, format!("{vectors:#}\n")).unwrap();
     }
-    let on_file: Value = serde_json::from_slice(&fs::read(PATH).unwrap()).unwrap();
+    let on_file: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     assert!(
-        on_file == vectors,
+        on_file == *vectors,
         "a format has changed: update docs/receipt.md and clients/python, and set UPDATE_VECTORS=1"
     );
 }
