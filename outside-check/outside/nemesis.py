@@ -23,7 +23,7 @@ LIES = {
         "withhold-proofs,spoil-proofs,garbage"
     ),
     "answers": (
-        "swallow-receipts,false-receipts,false-busy,false-too-old,stale-balances,false-balances,"
+        "swallow-receipts,false-receipts,false-lapses,false-too-old,stale-balances,false-balances,"
         "hide-entries,forge-entries,stall-feeds,false-snapshot,endless-snapshot,inflated-view,"
         "nothing-new,reversed-history,altered-history"
     ),

@@ -195,7 +195,7 @@ impl<'a> Walk<'a> {
                 self.note(&block.header, event);
             }
             let deciding = deciding.get_or_insert_with(|| block.clone());
-            let mut requests = block.inputs.requests.iter().map(|signed| &signed.request);
+            let mut requests = block.inputs.requests().map(|signed| &signed.request);
             if let Some(request) = requests.find(|r| r.key == key && r.digest(network) == ours) {
                 self.note(&block.header, Event::Request);
                 if let Some(from) = refuser(network, request, self.decision.outcome, deciding) {

@@ -6,8 +6,7 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
     Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, MAX_LIFETIME_MS, Network,
-    Posting, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket,
-    catalog::Catalog, merkle::Tree,
+    Posting, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket, catalog::Catalog, merkle::Tree,
 };
 
 use crate::{
@@ -75,7 +74,7 @@ impl Books {
             tickets_issued: 0,
             undecided: Roster::new(),
             waiting: Waiting::default(),
- turns: Turns::default(),
+            turns: Turns::default(),
             promises: Roster::new(),
             pledges: Roster::new(),
             standing: Standing::new(network, shard, accounts),
@@ -169,7 +168,7 @@ impl Books {
 
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
-        let others = (self.standing.leases());
+        let others = self.standing.leases();
         let rest = Rest {
             clock_ms: self.timers.witnessed_ms(),
             elapsed_ms: self.timers.elapsed_ms(),

@@ -1,8 +1,8 @@
 //! The state after blocks that are not final yet, and executing one more on top of them.
 
 use tallyport_protocol::{
-    Decision, Digest, Header, Inputs, Request, RequestId, RequestKey, ShardId, SignedRequest, Stamp,
-    Verified, leaders,
+    Decision, Digest, Header, Inputs, Request, RequestId, RequestKey, ShardId, SignedRequest,
+    Stamp, Verified, leaders,
 };
 
 use crate::{
@@ -66,7 +66,10 @@ impl<'a> Branch<'a> {
         Claim::new(network, self.header.shard, signed).is_some_and(|claim| {
             let is_unseen = |seen| {
                 let mark = claim.mark(seen);
-                claim.slots.iter().all(|&it| self.admission_at(it, mark, time_ms) == Admission::Fresh)
+                claim
+                    .slots
+                    .iter()
+                    .all(|&it| self.admission_at(it, mark, time_ms) == Admission::Fresh)
             };
             self.books.wants_preview(network, &claim, time_ms, is_unseen)
         })

@@ -5,9 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use tallyport_protocol::{
-    CooperativeId, Header, Inputs, Network, ShardId, SignedRequest, leaders,
-};
+use tallyport_protocol::{CooperativeId, Header, Inputs, Network, ShardId, SignedRequest, leaders};
 
 use crate::{
     books::Books,

@@ -27,13 +27,16 @@ use std::sync::Arc;
 
 use tallyport_protocol::{
     Account, AccountId, BalanceProof, BlockDecisions, BlockEntries, BookRoots, Certificate,
-    Certified, ClockProof, CooperativeId, CountProof, Decision, Digest, Finality, Header, Message, Network,
-    OpeningBalances, Rest, ShardId, SignedRequest, Slice, Stamp, StreamHead,
+    Certified, ClockProof, CooperativeId, CountProof, Decision, Digest, Finality, Header, Message,
+    Network, OpeningBalances, Rest, ShardId, SignedRequest, Slice, Stamp, StreamHead,
     catalog::{Catalog, Filing},
     merkle::Tree,
 };
 
-pub use crate::{accounts::GenesisError, branch::Branch, forecast::Forecast, ids::Admission, snapshot::SnapshotError};
+pub use crate::{
+    accounts::GenesisError, branch::Branch, forecast::Forecast, ids::Admission,
+    snapshot::SnapshotError,
+};
 use crate::{
     accounts::{Changes, Table},
     books::Books,

@@ -10,15 +10,11 @@ use std::{mem, ops::Range, slice, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Batch, Certified, Delivery, Digest, Message, Network, Rules, Slice, SliceProof,
-    StreamHead, merkle::Path,
+    Batch, Certified, Delivery, Digest, Message, Network, Rules, Slice, SliceProof, StreamHead,
+    merkle::Path,
 };
 
-use crate::{
-    batch_queue::BatchQueue,
-    commit::Window,
-    timers::Timers,
-};
+use crate::{batch_queue::BatchQueue, commit::Window, timers::Timers};
 
 /// The most that one block adds to another shard's silence. A longer gap between our own blocks is
 /// our outage, or a leader's jump in time, and says nothing about the other shard.

@@ -162,8 +162,7 @@ impl BlockDecisions {
         let leads = self.tree().root() == finality.header().decisions
             && decisions.iter().filter(is_own).map(|decision| decision.request).eq(digests)
             && SignedRequest::digest_of_signatures(requests, entries.salt)
-                == entries.roots.rest.signatures
-            && requests.iter().all(|signed| signed.tags.is_none());
+                == entries.roots.rest.signatures;
         if !leads {
             return Err(ProofError::Path);
         }

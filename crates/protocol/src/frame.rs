@@ -8,8 +8,8 @@ use std::{cell::LazyCell, slice};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
-    CooperativeId, Digest, Directory, Domain, Keyring, Malformed, Network, PublicKey, Request, SecretKey,
-    ShardId, Signature, SignatureBatch, SignedRequest, TagKeys, Tagger, Tags,
+    CooperativeId, Digest, Directory, Domain, Keyring, Malformed, Network, PublicKey, Request,
+    SecretKey, ShardId, Signature, SignatureBatch, SignedRequest, TagKeys, Tagger, Tags,
 };
 
 const ITEM: Domain = Domain::new("tallyport item");
@@ -205,7 +205,9 @@ impl Frame {
         frames.iter().try_for_each(|frame| frame.check(network, shard))?;
         for (frame, digest) in frames.iter().zip(Self::digests(network, frames)) {
             let (_, key) = present_key(network, frame.submitter).expect("the frame is checked");
-            let is_true = |(keys, tags): (&TagKeys, _)| keys.is_by_cooperative(frame.submitter, &digest, tags);
+            let is_true = |(keys, tags): (&TagKeys, _)| {
+                keys.is_by_cooperative(frame.submitter, &digest, tags)
+            };
             if !keys.zip(frame.tags.as_ref()).is_some_and(is_true) {
                 batch.push(key, digest, &frame.signature);
             }

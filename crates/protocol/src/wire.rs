@@ -7,10 +7,10 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
-    AccountId, BalanceProof, Block, Certified, ClockProof, CooperativeId, CountProof, DecisionProof,
-    DecodeError, Digest, Equivocation, ExtractProof, Finality, Fork, Frame, Item, LapseAnswer,
-    LapseQuestion, Network, ProofError, RequestKey, Signature, SignedRequest, StreamHead, Work,
-    allowance::Advice, decode_within, merkle::Tree, with_encoding,
+    AccountId, BalanceProof, Block, Certified, ClockProof, CooperativeId, CountProof,
+    DecisionProof, DecodeError, Digest, Equivocation, ExtractProof, Finality, Fork, Frame, Item,
+    LapseAnswer, LapseQuestion, Network, ProofError, RequestKey, Signature, SignedRequest,
+    StreamHead, Work, allowance::Advice, decode_within, merkle::Tree, with_encoding,
 };
 
 /// The most requests or keys in one message.
@@ -110,9 +110,9 @@ pub enum ToReplica {
 impl ToReplica {
     /// Whether a message is [`Self::Frames`] or [`Self::SpareFrames`], without decoding it.
     pub fn has_frames(encoded: &[u8]) -> bool {
-        [Self::Frames, Self::SpareFrames].into_iter().any(|kind| {
-            with_encoding(&kind(Vec::new()), |empty| empty.first() == encoded.first())
-        })
+        [Self::Frames, Self::SpareFrames]
+            .into_iter()
+            .any(|kind| with_encoding(&kind(Vec::new()), |empty| empty.first() == encoded.first()))
     }
 
     /// Decodes a client's frame. It has at most [`MAX_ITEMS`] items, so it needs little spare room.

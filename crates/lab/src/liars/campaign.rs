@@ -5,8 +5,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_protocol::{
-    Block, Digest, FAULTS, Header, Inputs, QUORUM, REPLICAS, ReplicaId, Signature, SignedRequest,
-    Vote, VoteKind, decode, leaders,
+    Block, Digest, FAULTS, Frame, Header, Inputs, QUORUM, REPLICAS, ReplicaId, Signature, Vote,
+    VoteKind, decode, leaders,
 };
 use tallyport_replica::{
     Plan,
@@ -28,8 +28,8 @@ const AHEAD_MS: u64 = 1_000;
 pub(super) struct Memory {
     /// When each peer last voted.
     heard_at: [Duration; REPLICAS],
-    /// The first request that was seen in a plan. Any block may have it again, and then counts as busy.
-    ballast: Option<SignedRequest>,
+    /// The first frame that was seen in a plan. Any block may have it again, and then counts as busy.
+    ballast: Option<Frame>,
     /// The votes to nullify each view, by signer.
     quitters: BTreeMap<u64, BTreeMap<u8, Signature>>,
     /// The latest view in which the replica has voted to finalize.
@@ -55,7 +55,7 @@ impl Liar {
         }
         match message {
             PeerMessage::Plan(plan) if self.campaign.ballast.is_none() => {
-                self.campaign.ballast = plan.inputs.requests.first().cloned();
+                self.campaign.ballast = plan.inputs.frames.first().cloned();
             }
             // The shard has gone on, so the rush has failed.
             PeerMessage::Proposal(header) => {
@@ -145,7 +145,7 @@ impl Liar {
     pub(super) fn weight_down(&mut self, plan: &mut Plan) {
         if self.hides_blocks() {
             (plan.inputs, plan.proofs) = Default::default();
-            plan.inputs.requests.extend(self.campaign.ballast.clone());
+            plan.inputs.frames.extend(self.campaign.ballast.clone());
             plan.time_ms += AHEAD_MS;
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use tallyport_protocol::{
-    Batch, DecisionProof, Finality, Message, ReplicaId, Signature, SignedRequest, Slice,
+    Batch, DecisionProof, Finality, Frame, Message, ReplicaId, Signature, SignedRequest, Slice,
     StreamHead, Ticket,
 };
 use tallyport_replica::messages::PeerMessage;
@@ -53,11 +53,11 @@ impl Liar {
         batches.extend([invented.clone(), invented]);
     }
 
-    pub(super) fn pass_on(&mut self, to: ReplicaId, mut requests: Vec<SignedRequest>) {
-        self.tamper(requests.iter_mut().filter_map(|signed| signed.tags.as_mut()));
+    pub(super) fn pass_on(&mut self, to: ReplicaId, mut frames: Vec<Frame>) {
+        self.tamper(frames.iter_mut().filter_map(|frame| frame.tags.as_mut()));
         // Its peers have had spoiled copies, which these would replace.
         if !self.lies.contains(&Lie::SpoilRequests) {
-            self.send(to, &PeerMessage::Requests(requests));
+            self.send(to, &PeerMessage::Frames(frames));
         }
     }
 
@@ -90,13 +90,14 @@ impl Liar {
     }
 
     /// Returns whether the replica may have them.
-    pub(super) fn hear_requests(&mut self, requests: &[SignedRequest]) -> bool {
+    pub(super) fn hear_frames(&mut self, frames: &[Frame]) -> bool {
         // What an accomplice has spoiled is left alone, or the two would echo each other for ever.
-        let mut copies = requests.to_vec();
-        copies.retain(|signed| !signed.signatures.contains(&SPOILED));
+        let mut copies = frames.to_vec();
+        copies.retain(|frame| frame.signature.0[32..] != SPOILED.0[32..]);
         if !copies.is_empty() && self.tells(Lie::SpoilRequests) {
-            copies.iter_mut().for_each(|signed| signed.signatures.fill(SPOILED));
-            self.send_to_shard(&PeerMessage::Requests(copies));
+            // The first half stays, by which a replica tells one frame from another.
+            copies.iter_mut().for_each(|it| it.signature.0[32..].copy_from_slice(&SPOILED.0[32..]));
+            self.send_to_shard(&PeerMessage::Frames(copies));
         }
         !self.tells(Lie::SwallowRequests)
     }
@@ -122,7 +123,7 @@ fn reverse(message: &mut Message) {
         Message::Vote { refusal, .. } => *refusal = None,
         Message::Commit(ticket) => *message = Message::Abort(*ticket),
         Message::Abort(ticket) => *message = Message::Commit(*ticket),
-        Message::Standing(vote) => vote.window = u32::MAX,
+        Message::Standing(vote) => vote.number += 1,
         Message::Heeded(number) => *number += 1,
         Message::Credit(credit) => credit.postings.iter_mut().for_each(|p| p.amount.0 ^= 1),
         Message::Draw { ticket, .. } => ticket.0 += 1,

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_protocol::{
-    Digest, FAULTS, Header, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest, Vote,
+    Digest, FAULTS, Frame, Header, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest, Vote,
     VoteKind, leaders, wire::ToClient,
 };
 use tallyport_replica::{
@@ -129,8 +129,8 @@ impl Liar {
                     if to.shard == self.me.shard { slice.delivery.source } else { to.shard };
                 if self.chokes(other) { Fate::Dropped } else { self.dawdle(heartbeat) }
             }
-            PeerMessage::Requests(requests) | PeerMessage::SecondHand(requests) => {
-                self.leave_out(requests);
+            PeerMessage::Frames(frames) => {
+                self.leave_out(frames);
                 self.dawdle(heartbeat)
             }
             PeerMessage::Proofs(blocks) => {
@@ -184,7 +184,7 @@ impl Liar {
         if self.plays(Strategy::Filibuster) {
             (*inputs, *proofs) = Default::default();
         }
-        self.leave_out(&mut inputs.requests);
+        self.leave_out(&mut inputs.frames);
         inputs.deliveries.retain(|delivery| !self.chokes(delivery.source));
         let is_taken = |shard| inputs.deliveries.iter().any(|delivery| delivery.source == shard);
         proofs.retain(|proof| is_taken(proof.certified.header.shard));
@@ -197,7 +197,7 @@ impl Liar {
         let is_starved = |signed: &SignedRequest| {
             self.script.spites(&self.network, signed.request.key) == Some(Strategy::Starve)
         };
-        let is_unwanted = (inputs.requests.iter().any(is_starved) && self.plays(Strategy::Starve))
+        let is_unwanted = (inputs.requests().any(is_starved) && self.plays(Strategy::Starve))
             || self.plays(Strategy::Filibuster)
             || inputs.deliveries.iter().any(|delivery| self.chokes(delivery.source));
         if is_unwanted {
@@ -301,8 +301,12 @@ impl Liar {
         if self.plays(Strategy::Dawdle) { Fate::Delayed(by) } else { Fate::Sent }
     }
 
-    fn leave_out(&mut self, requests: &mut Vec<SignedRequest>) {
-        requests.retain(|signed| !self.spites(signed.request.key));
+    fn leave_out(&mut self, frames: &mut Vec<Frame>) {
+        let network = self.network.clone();
+        frames.retain_mut(|frame| {
+            *frame = frame.only(&network, |_, signed| !self.spites(signed.request.key));
+            frame.requests().next().is_some()
+        });
     }
 
     fn spites(&mut self, key: RequestKey) -> bool {

@@ -107,8 +107,6 @@ impl Proposer for LyingProposer {
         }
         liar.rig(plan);
         liar.weight_down(plan);
-        // It tries by turns to choke its shard's allowances and to raise them.
-        plan.inputs.fullness_percent = if plan.view & 64 == 0 { u8::MAX } else { 0 };
     }
 }
 
@@ -158,13 +156,13 @@ impl Liar {
 
     /// Returns whether that made a difference.
     fn amend(&self, lie: Lie, plan: &mut Plan) -> bool {
-        let size = |inputs: &Inputs| inputs.requests.len() + inputs.deliveries.len();
+        let size = |inputs: &Inputs| inputs.frames.len() + inputs.deliveries.len();
         let before = size(&plan.inputs);
         match lie {
             Lie::EmptyBlocks => (plan.inputs, plan.proofs) = Default::default(),
             Lie::CensorCooperative => {
                 let victim = self.censored_cooperative();
-                plan.inputs.requests.retain(|signed| Some(signed.request.key.submitter) != victim);
+                plan.inputs.frames.retain(|frame| Some(frame.submitter) != victim);
             }
             Lie::CensorStream => {
                 let victim = self.censored_shard();
@@ -196,7 +194,7 @@ impl Liar {
         let transfer = Transfer { debits, credits, reference: String::new(), full_vote: false };
         let id = RequestId((u128::from(time_ms) << 80).to_be_bytes());
         let request = Request::new(submitter, id, MAX_LIFETIME_MS, Action::Transfer(transfer));
-        let junk = SignedRequest { request, signatures: vec![SPOILED; 2].into(), tags: None };
+        let junk = SignedRequest { request, signatures: vec![SPOILED].into() };
         let count = Inputs::preview_limit(&self.network) / Inputs::preview_cost(&junk);
         Some(vec![junk; count as usize])
     }
@@ -264,14 +262,14 @@ impl Liar {
 
     /// A true tag would make up for a bad signature, so only the `spared` are left any.
     fn invalidate(&mut self, inputs: &mut Inputs, proofs: &mut [SliceProof], spared: &[u8]) {
-        let of_requests = inputs.requests.iter_mut().filter_map(|signed| signed.tags.as_mut());
+        let of_frames = inputs.frames.iter_mut().filter_map(|frame| frame.tags.as_mut());
         let of_slices = proofs.iter_mut().flat_map(|proof| &mut proof.tags).map(|(_, tags)| tags);
-        of_requests.chain(of_slices).for_each(|tags| spoil(tags, spared));
+        of_frames.chain(of_slices).for_each(|tags| spoil(tags, spared));
 
-        let of_request = inputs.requests.last_mut().and_then(|signed| signed.signatures.last_mut());
+        let of_frame = inputs.frames.last_mut().map(|frame| &mut frame.signature);
         let of_slice = proofs.last_mut().map(|p| &mut p.certified.certificate.signatures[0]);
         let signature =
-            if self.rng.random() { of_request.or(of_slice) } else { of_slice.or(of_request) };
+            if self.rng.random() { of_frame.or(of_slice) } else { of_slice.or(of_frame) };
         match signature {
             Some(signature) => *signature = self.key.sign(&Digest::ZERO),
             None => inputs.nonces.resize(REPLICAS + 1, self.rng.random()),

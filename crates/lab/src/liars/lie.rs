@@ -79,8 +79,8 @@ pub enum Lie {
     SwallowReceipts,
     /// Tells clients the opposite of each decision, and of decisions that nobody made.
     FalseReceipts,
-    /// Says that it has no room for a request, and passes it on anyway.
-    FalseBusy,
+    /// Signs at once that every id which it is asked about has lapsed.
+    FalseLapses,
     /// Says that every id and every entry is too old to be known, and that no id was ever decided.
     FalseTooOld,
     /// Answers a read with the first proof that it had of that account.

@@ -288,9 +288,7 @@ impl Liar {
             }
             PeerMessage::Slice(slice) => self.send_slice(to, slice),
             PeerMessage::Previews(previews) => self.send_previews(to, previews),
-            PeerMessage::Requests(requests) | PeerMessage::SecondHand(requests) => {
-                self.pass_on(to, requests)
-            }
+            PeerMessage::Frames(frames) => self.pass_on(to, frames),
             PeerMessage::Proofs(mut blocks) => {
                 blocks.retain_mut(|block| self.mishandle(&mut block.finality, &mut block.proofs));
                 self.send(to, &PeerMessage::Proofs(blocks));
@@ -326,9 +324,7 @@ impl Liar {
                 true
             }
             PeerMessage::Slice(_) => !self.tells(Lie::SwallowSlices),
-            PeerMessage::Requests(requests) | PeerMessage::SecondHand(requests) => {
-                self.hear_requests(&requests)
-            }
+            PeerMessage::Frames(frames) => self.hear_frames(&frames),
             message => self.hear_pupil(from, message),
         }
     }

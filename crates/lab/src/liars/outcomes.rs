@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use tallyport_net::ClientId;
 use tallyport_protocol::{
-    AccountId, BalanceProof, Decision, DecisionProof, Finality, Outcome, Reason, RequestKey,
-    Signature, SignedRequest,
+    AccountId, BalanceProof, Decision, DecisionProof, Finality, Frame, LapseAnswer, LapseQuestion,
+    Outcome, Reason, RequestKey, Signature, SignedRequest,
     wire::{Serial, ToClient, ToReplica},
 };
 
@@ -29,15 +29,20 @@ impl Liar {
     /// Returns whether the replica may hear it.
     pub(super) fn hear_client(&mut self, client: ClientId, message: ToReplica) -> bool {
         match message {
-            ToReplica::Submit(requests) | ToReplica::Spares(requests) => {
-                let keys = Vec::from_iter(requests.iter().map(|signed| signed.request.key));
-                if self.tells(Lie::FalseBusy) {
-                    self.answer(client, &ToClient::Busy(keys.clone()));
-                }
-                self.claim_too_old(client, keys);
+            ToReplica::Frames(frames)
+            | ToReplica::SpareFrames(frames)
+            | ToReplica::Withdrawals(frames) => {
+                let requests = Vec::from_iter(frames.iter().flat_map(Frame::requests).cloned());
+                self.claim_too_old(client, requests.iter().map(|it| it.request.key).collect());
                 self.invent_decisions(client, &requests);
-                self.hear_requests(&requests)
+                if let Some(&Frame { submitter, home, start_by_ms: until_ms, .. }) = frames.first()
+                {
+                    let ids = frames[0].requests().map(|signed| signed.request.key.id).collect();
+                    self.claim_lapse(client, 1, &LapseQuestion { submitter, home, until_ms, ids });
+                }
+                self.hear_frames(&frames)
             }
+            ToReplica::AskLapse(serial, question) => !self.claim_lapse(client, serial, &question),
             ToReplica::Lookup(keys) => !self.claim_too_old(client, keys),
             ToReplica::Read { serial, account, .. } => self.hear_read(client, serial, account),
             ToReplica::Snapshot(serial, request) => {
@@ -60,10 +65,8 @@ impl Liar {
             | ToReplica::Distrust
             | ToReplica::WantTurn { .. }
             | ToReplica::EndTurn(_)
-            | ToReplica::Frames(_)
-            | ToReplica::SpareFrames(_)
-            | ToReplica::Withdrawals(_)
-            | ToReplica::AskLapse(..)
+            | ToReplica::Submit(_)
+            | ToReplica::Spares(_)
             | ToReplica::Ping(_)
             | ToReplica::IsUnused(..)
             | ToReplica::Status(_)
@@ -110,6 +113,16 @@ impl Liar {
             _ => {}
         }
         self.answer(client, &message);
+    }
+
+    fn claim_lapse(&mut self, client: ClientId, serial: Serial, question: &LapseQuestion) -> bool {
+        let claims = self.tells(Lie::FalseLapses);
+        if claims {
+            let unused = (0..LapseQuestion::MAX_IDS).collect();
+            let signature = self.key.sign(&question.digest(&self.network, &unused));
+            self.answer(client, &ToClient::Lapsed(serial, LapseAnswer { unused, signature }));
+        }
+        claims
     }
 
     fn claim_too_old(&mut self, client: ClientId, keys: Vec<RequestKey>) -> bool {

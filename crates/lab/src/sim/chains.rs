@@ -147,7 +147,7 @@ impl Chains {
         self.note_messages(shard, inputs);
         let Chain { ledger, finals, .. } = &mut self.shards[shard.index()];
         let &Header { height, view, time_ms, .. } = header;
-        tracing::debug!(%shard, height, view, time_ms, requests = inputs.requests.len(), "final");
+        tracing::debug!(%shard, height, view, time_ms, frames = inputs.frames.len(), "final");
         if time_ms > self.time.date_ms(self.auditor) + MAX_LIFETIME_MS {
             self.findings.reached(RarePath::MisdatedBlock);
         }
@@ -155,7 +155,7 @@ impl Chains {
         if draft.header() != header {
             return Err(format!("shard {shard}'s final block {height} has wrong roots"));
         }
-        let fresh = (inputs.requests.iter().map(|signed| signed.request.key))
+        let fresh = (inputs.requests().map(|signed| signed.request.key))
             .filter(|&key| ledger.settled().admission(key, time_ms) == Some(Admission::Fresh));
         let fresh = BTreeSet::from_iter(fresh);
         if !fresh.is_empty() {

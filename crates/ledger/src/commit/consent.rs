@@ -49,7 +49,8 @@ impl<'a> Claim<'a> {
         let postings = Few::from_iter(transfer.postings().filter(is_here));
         let payer = postings.first().filter(|first| first.side == Side::Debit)?.account.cooperative;
         let debits = postings.iter().filter(|posting| posting.side == Side::Debit);
-        let slots = debits.map(|debit| ids::slot_of_marks(network, shard, debit.account.cooperative));
+        let slots =
+            debits.map(|debit| ids::slot_of_marks(network, shard, debit.account.cooperative));
         let slots = slots.collect::<Option<_>>()?;
         let promise = Promise {
             key: request.key,
@@ -95,12 +96,16 @@ impl Execution<'_> {
     pub(super) fn is_unseen(&self, claim: &Claim<'_>, seen: Seen) -> bool {
         let (mark, rules) = (claim.mark(seen), self.network.rules());
         claim.slots.iter().all(|&slot| {
-            self.ids.of(slot).admission(&self.books.ids[slot], mark, self.now_ms, rules) == Admission::Fresh
+            self.ids.of(slot).admission(&self.books.ids[slot], mark, self.now_ms, rules)
+                == Admission::Fresh
         })
     }
 
     pub(super) fn remember(&mut self, claim: &Claim<'_>, seen: Seen) {
         let mark = claim.mark(seen);
-        claim.slots.iter().for_each(|&slot| self.ids.remember(slot, &mut self.books.ids[slot], mark));
+        claim
+            .slots
+            .iter()
+            .for_each(|&slot| self.ids.remember(slot, &mut self.books.ids[slot], mark));
     }
 }

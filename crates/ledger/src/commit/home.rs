@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Credit, Decision, Digest, Few, Frame, Message, Posting, Reason, Refusal, RequestKey, ShardId, Side,
-    SignedRequest, Ticket, Transfer,
+    Credit, Decision, Digest, Few, Frame, Message, Posting, Reason, Refusal, RequestKey, ShardId,
+    Side, SignedRequest, Ticket, Transfer,
 };
 
 use super::{Execution, outcome_of};

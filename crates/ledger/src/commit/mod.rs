@@ -58,8 +58,8 @@ mod room;
 mod standing;
 
 use tallyport_protocol::{
-    Action, Decision, Delivery, Digest, Frame, Header, Inputs, Message, Network, Outcome, Posting, Reason,
-    Refusal, Request, RequestId, RequestKey, ShardId, SignedRequest,
+    Action, Decision, Delivery, Digest, Frame, Header, Inputs, Message, Network, Outcome, Posting,
+    Reason, Refusal, Request, RequestId, RequestKey, ShardId, SignedRequest,
 };
 
 pub(crate) use self::{

@@ -127,14 +127,22 @@ impl Window {
         self.earned = (u64::from(self.earned) * HORIZON_MS / (HORIZON_MS + since_ms)) as u32;
         self.earned_ms = clock_ms;
         for message in &batch.messages {
-            let (Some(submitter), weight) = (submitter(message), message.weight()) else { continue };
+            let (Some(submitter), weight) = (submitter(message), message.weight()) else {
+                continue;
+            };
             self.used -= weight;
             self.by_submitter.remove(submitter, weight);
             self.earned = self.earned.saturating_add(weight);
         }
     }
 
-    fn room(&self, network: &Network, home: ShardId, submitter: CooperativeId, weight: u32) -> Room {
+    fn room(
+        &self,
+        network: &Network,
+        home: ShardId,
+        submitter: CooperativeId,
+        weight: u32,
+    ) -> Room {
         let (rules, homes) = (network.rules(), network.shards().len() as u32 - 1);
         let base = (rules.block_weight / 2).div_ceil(homes);
         let size = base.saturating_add(self.earned).min(rules.stream_weight / 2);
@@ -142,7 +150,9 @@ impl Window {
             return Room::Enough;
         }
         let reserves = size / 4;
-        if self.by_submitter.of(submitter) + weight <= reserves / network.residents(home).len() as u32 {
+        if self.by_submitter.of(submitter) + weight
+            <= reserves / network.residents(home).len() as u32
+        {
             return Room::Enough;
         }
         // Without a turn, neither the transfer that overfills the window nor the reserves reach this.
@@ -175,9 +185,11 @@ impl Turns {
 impl Execution<'_> {
     /// Sends the submitter of a transfer that has started to the back of the line, if there is no room for another.
     pub(super) fn end_turn(&mut self, signed: &SignedRequest) {
-        let (submitter, Books { streams, turns, .. }) = (signed.request.key.submitter, &mut self.books);
+        let (submitter, Books { streams, turns, .. }) =
+            (signed.request.key.submitter, &mut self.books);
         let is_taken = |&(shard, _): &(ShardId, u32)| {
-            streams[shard.index()].window().room(self.network, self.shard, submitter, 0) == Room::Taken
+            streams[shard.index()].window().room(self.network, self.shard, submitter, 0)
+                == Room::Taken
         };
         if demands(self.network, self.shard, signed).iter().any(is_taken) {
             turns.0.retain(|&other| other != submitter);

@@ -12,9 +12,7 @@ use tallyport_archive::history::Reach;
 use tallyport_net::{ClientId, Clock, Event, Peer, Rights};
 use tallyport_protocol::{CooperativeId, ReplicaId};
 
-use super::{
-    scheduler::{Account, SAVINGS, Scheduler, Usage},
-};
+use super::scheduler::{Account, SAVINGS, Scheduler, Usage};
 use crate::{
     host::Host,
     messages::{Kind, Traffic},

@@ -70,7 +70,7 @@ pub(crate) fn footprint(inputs: &Inputs, proofs: &[SliceProof], frame_bytes: usi
     frame_bytes
         + size_of_val(proofs)
         + size_of_val(&inputs.frames[..])
- + inputs.frames.iter().map(|frame| size_of_val(&frame.items[..])).sum::<usize>()
+        + inputs.frames.iter().map(|frame| size_of_val(&frame.items[..])).sum::<usize>()
         + size_of_val(&inputs.previews[..])
         + size_of_val(&inputs.deliveries[..])
         + batches.map(|batch| size_of::<Batch>() + size_of_val(&batch.messages[..])).sum::<usize>()

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use tallyport_ledger::{Branch, Draft};
-use tallyport_protocol::{
-    Block, Digest, Frame, Inputs, Request, Salt, leaders, wire::MAX_ITEMS,
-};
+use tallyport_protocol::{Block, Digest, Frame, Inputs, Request, Salt, leaders, wire::MAX_ITEMS};
 
 use super::{Consensus, Context, engine::Reply};
 use crate::{
@@ -128,8 +126,7 @@ impl Consensus {
         let nonces = cx.mempool.nonces().collect();
         let stale_view = cx.pacemaker.stale_view(view, now);
         let salt = Salt(cx.rng.random());
-        let inputs =
-            Inputs { nonces, stale_view, salt, ..Inputs::default() };
+        let inputs = Inputs { nonces, stale_view, salt, ..Inputs::default() };
         let mut plan = Plan { view, parent, time_ms, inputs, proofs: Vec::new() };
         let left_out = cx.chain.on_speculative_branch(parent, |parent| {
             plan.inputs.ahead_ms = parent.header().ahead_of_ms(time_ms);
@@ -141,7 +138,8 @@ impl Consensus {
             if cx.chain.is_pile_half_full(view) || throttle.is_shut() {
                 return Vec::new();
             }
-            let is_risky = &|it: &Request| cx.pacemaker.risks_being_overdue(it, view, parent_ms, time_ms);
+            let is_risky =
+                &|it: &Request| cx.pacemaker.risks_being_overdue(it, view, parent_ms, time_ms);
             let filling = Filling { room, throttle, is_wary, is_risky, now };
             cx.mempool.fill(cx.host, parent, &mut plan, filling, cx.rng)
         })?;

@@ -9,9 +9,9 @@ use strum::{EnumDiscriminants, FromRepr};
 use tallyport_archive::history::{Custody, Piece, Progress};
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
-    Block, BlockDecisions, Certificate, CooperativeId, DecisionProof, Digest, Finality, Frame, Header,
-    Nonce, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest, SignedVote, Slice, SliceProof,
-    Tags,
+    Block, BlockDecisions, Certificate, CooperativeId, DecisionProof, Digest, Finality, Frame,
+    Header, Nonce, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest, SignedVote, Slice,
+    SliceProof, Tags,
     catalog::Index,
     encode,
     wire::{Chunk, ChunkRequest, ToClient},

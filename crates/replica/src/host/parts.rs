@@ -9,8 +9,8 @@ use tallyport_archive::Store;
 use tallyport_ledger::GenesisError;
 use tallyport_net::{Clock, Events, tcp::ListenError};
 use tallyport_protocol::{
-    Absence, Digest, Inputs, LapseQuestion, Places, Network, OpeningBalances, ReplicaId, RequestKey, SecretKey, Signature,
-    SliceProof, TagKeys, Vote,
+    Absence, Digest, Inputs, LapseQuestion, Network, OpeningBalances, Places, ReplicaId,
+    RequestKey, SecretKey, Signature, SliceProof, TagKeys, Vote,
 };
 use tallyport_store::{Disk, StoreError};
 use tokio::runtime::Handle;
@@ -146,7 +146,8 @@ pub trait Signer: Send + Sync + 'static {
     fn sign_absence(&self, network: &Network, key: RequestKey) -> Signature;
 
     /// Signs that these of a question's ids are unused, in a final block that is past its time.
-    fn sign_lapse(&self, network: &Network, question: &LapseQuestion, unused: &Places) -> Signature;
+    fn sign_lapse(&self, network: &Network, question: &LapseQuestion, unused: &Places)
+    -> Signature;
 }
 
 impl Signer for SecretKey {
@@ -158,7 +159,12 @@ impl Signer for SecretKey {
         self.sign(&Absence::digest(network, key))
     }
 
-    fn sign_lapse(&self, network: &Network, question: &LapseQuestion, unused: &Places) -> Signature {
+    fn sign_lapse(
+        &self,
+        network: &Network,
+        question: &LapseQuestion,
+        unused: &Places,
+    ) -> Signature {
         self.sign(&question.digest(network, unused))
     }
 }

@@ -273,8 +273,8 @@ mod tests {
     use rand::{SeedableRng, rngs::StdRng};
     use tallyport_ledger::Ledger;
     use tallyport_protocol::{
-        AccountId, Action, Amount, Certificate, CooperativeId, Digest, Inputs, Leg, Manifest,
-        Message, Opening, Request, RequestId, Rules, Frame, Item, Signature, Transfer, Verified,
+        AccountId, Action, Amount, Certificate, CooperativeId, Digest, Frame, Inputs, Item, Leg,
+        Manifest, Message, Opening, Request, RequestId, Rules, Signature, Transfer, Verified,
     };
 
     use super::*;

@@ -49,7 +49,8 @@ impl Mempool {
         let is_wanted = |request: &Request| is_fresh(parent, request, date_ms);
         let lines = self.queues.lines(host.clock.elapsed());
         let picks = Serving::new(lines, (forecast, &is_wanted), view, [HANDFUL, u32::MAX]).picks;
-        let own = picks.iter().filter(|pick| pick.via == Via::Client).map(|pick| pick.frame.clone());
+        let own =
+            picks.iter().filter(|pick| pick.via == Via::Client).map(|pick| pick.frame.clone());
         let frames = Some(Vec::from_iter(own)).filter(|it| !it.is_empty());
         let slices = self.inbox.leftovers(host, parent, HANDFUL, rng);
         let slices = slices.into_iter().map(|slice| PeerMessage::Slice(Box::new(slice)));

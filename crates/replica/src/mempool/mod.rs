@@ -73,7 +73,7 @@ impl Mempool {
             outgoing_previews: Default::default(),
             nonces: [None; REPLICAS],
             open_view: Default::default(),
- awaited_clock_ms: None,
+            awaited_clock_ms: None,
         }
     }
 
@@ -103,7 +103,8 @@ impl Mempool {
             frame.start_by_ms >= parent.clock_ms()
                 && frame.requests().any(|signed| is_fresh(parent, &signed.request, time_ms))
         };
-        let has_come = |until_ms| (parent.clock_ms()..parent.elapsed_ms(time_ms)).contains(&until_ms);
+        let has_come =
+            |until_ms| (parent.clock_ms()..parent.elapsed_ms(time_ms)).contains(&until_ms);
         self.queues.lines(now).into_iter().flatten().any(is_alive)
             || self.inbox.has_batches(parent)
             || self.previews.any(now)
@@ -131,7 +132,8 @@ impl Mempool {
         let left = room.saturating_sub(plan.inputs.delivery_weight());
         let left = throttle.of(left.max(room / LEAST_FRAME_PARTS));
 
-        let is_wanted = |request: &Request| is_fresh(parent, request, time_ms) && !is_risky(request);
+        let is_wanted =
+            |request: &Request| is_fresh(parent, request, time_ms) && !is_risky(request);
         let serve = |blocks: u32| {
             let forecast = parent.forecast(view, time_ms, &plan.inputs);
             let weights = [left, network.rules().block_weight].map(|weight| weight * blocks);
@@ -140,14 +142,18 @@ impl Mempool {
         let Serving { picks, mut unserved, is_full, .. } = serve(1);
         host.setbacks.deferred("window_full", unserved.len());
         if is_full {
-            let taken = BTreeMap::from_iter(picks.iter().map(|it| (ptr::from_ref(it.frame), it.places)));
-            let is_left_out = |it: &Pick<'_>| taken.get(&ptr::from_ref(it.frame)) != Some(&it.places);
+            let taken =
+                BTreeMap::from_iter(picks.iter().map(|it| (ptr::from_ref(it.frame), it.places)));
+            let is_left_out =
+                |it: &Pick<'_>| taken.get(&ptr::from_ref(it.frame)) != Some(&it.places);
             let left_out = Vec::from_iter(serve(2).picks.into_iter().filter(is_left_out));
-            host.setbacks.deferred("block_full", left_out.iter().flat_map(|it| it.frame.requests()).count());
+            host.setbacks
+                .deferred("block_full", left_out.iter().flat_map(|it| it.frame.requests()).count());
             unserved.extend(left_out);
         }
         let next = Vec::from_iter(unserved.iter().map(|pick| pick.frame.clone()));
-        let mut frames = Vec::from_iter(picks.iter().map(|pick| (pick.via, pick.to_frame(network))));
+        let mut frames =
+            Vec::from_iter(picks.iter().map(|pick| (pick.via, pick.to_frame(network))));
         if is_wary {
             drop_forgeries(host, queues, &mut frames, rng);
         }
@@ -185,7 +191,9 @@ fn drop_forgeries(
     rng: &mut impl CryptoRng,
 ) {
     let mut guilty = BTreeMap::<_, Vec<_>>::new();
-    frames.iter().for_each(|(via, it)| guilty.entry((it.submitter, *via)).or_default().push(it.clone()));
+    frames
+        .iter()
+        .for_each(|(via, it)| guilty.entry((it.submitter, *via)).or_default().push(it.clone()));
     guilty.retain(|_, given| !are_signed(host, given, rng));
     frames.retain(|(via, frame)| !guilty.contains_key(&(frame.submitter, *via)));
     for ((submitter, via), given) in guilty {
@@ -198,7 +206,8 @@ fn drop_forgeries(
 fn are_signed(host: &Host, frames: &[Frame], rng: &mut impl CryptoRng) -> bool {
     let mut batch = SignatureBatch::default();
     host.clock.worked(0, frames.len());
-    Frame::check_each(frames, &host.network, host.me.shard, None, &mut batch).is_ok() && batch.verify(rng)
+    Frame::check_each(frames, &host.network, host.me.shard, None, &mut batch).is_ok()
+        && batch.verify(rng)
 }
 
 /// Which of so many senders goes first in this view, and so may overfill a small block. If their number is a multiple of

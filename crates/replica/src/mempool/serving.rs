@@ -46,7 +46,8 @@ impl<'a> Pick<'a> {
         let signed = self.frame.items[place].whole().expect("only a whole item is picked");
         self.places.insert(place);
         self.weight += signed.request.weight() - 1;
-        self.cost += signed.request.weight() - 1 + signed.signatures.len() as u32 * SIGNATURE_COSTS[1];
+        self.cost +=
+            signed.request.weight() - 1 + signed.signatures.len() as u32 * SIGNATURE_COSTS[1];
         self
     }
 
@@ -89,7 +90,7 @@ impl<'a> Serving<'a> {
         [mut room, limit]: [u32; 2],
     ) -> Self {
         let (picks, unserved, is_full) = Default::default();
-let mut this = Self { forecast, is_wanted, limit, picks, unserved, is_full };
+        let mut this = Self { forecast, is_wanted, limit, picks, unserved, is_full };
         if lines.is_empty() || room == 0 {
             return this;
         }

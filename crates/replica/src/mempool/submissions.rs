@@ -76,7 +76,8 @@ impl Mempool {
         }
         submitted.wasted += submitted.old.len();
         let proposers = proposers.filter(|_| !copies.is_empty());
-        submitted.passed_on = proposers.map(|it| Envelope::Peers(it.into(), PeerMessage::Frames(copies)));
+        submitted.passed_on =
+            proposers.map(|it| Envelope::Peers(it.into(), PeerMessage::Frames(copies)));
         submitted
     }
 
@@ -109,7 +110,9 @@ impl Mempool {
         });
         host.setbacks.dropped("malformed", sent - items(frames));
         let submitters = frames.iter().map(|frame| frame.submitter);
-        for suspect in BTreeSet::from_iter(submitters.filter(|&it| self.queues.suspects(it, via, now))) {
+        for suspect in
+            BTreeSet::from_iter(submitters.filter(|&it| self.queues.suspects(it, via, now)))
+        {
             let own = Vec::from_iter(frames.extract_if(.., |frame| frame.submitter == suspect));
             if are_signed(host, &own, rng) {
                 frames.extend(own);

@@ -32,7 +32,10 @@ impl Node {
                 self.with_service(|it, cx| it.look_up(cx, client, old, Bodies::Known));
             }
             ToReplica::SpareFrames(frames) => _ = self.submit(client, frames),
-            ToReplica::Submit(_) | ToReplica::Spares(_) | ToReplica::WantTurn { .. } | ToReplica::EndTurn(_) => {}
+            ToReplica::Submit(_)
+            | ToReplica::Spares(_)
+            | ToReplica::WantTurn { .. }
+            | ToReplica::EndTurn(_) => {}
             ToReplica::AskLapse(serial, question) if is_voting => {
                 let date_ms = self.schedule().date_ms();
                 self.with_service(|it, cx| it.ask_lapse(cx, (client, serial), question, date_ms));
@@ -56,7 +59,7 @@ impl Node {
             ToReplica::IsUnused(serial, key)
                 if is_voting
                     && rights.may_read(key.submitter)
-&& self.chain.ledger().settled().is_unused(key) =>
+                    && self.chain.ledger().settled().is_unused(key) =>
             {
                 self.post.to_client(client, &ToClient::Unused(serial, self.chain.tip().height));
             }
@@ -102,7 +105,8 @@ impl Node {
         let Some(rights) = service.rights(client) else { return Vec::new() };
         let schedule = self.pacemaker.schedule(chain, &*host.clock, self.consensus.progress());
         let (settled, sent) = (chain.ledger().settled(), (&rights.cooperatives, frames));
-        let Submitted { passed_on, old, wasted } = mempool.submit(host, schedule, settled, sent, rng);
+        let Submitted { passed_on, old, wasted } =
+            mempool.submit(host, schedule, settled, sent, rng);
         post.deliver(passed_on);
         service.charge_for_waste(post, client, wasted);
         old

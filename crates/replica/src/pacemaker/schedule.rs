@@ -150,7 +150,8 @@ impl Schedule<'_> {
 
     /// Whether the shard is short of room or of CPU.
     pub fn is_short(&self) -> bool {
-        self.pacemaker.is_full(self.chain.newest_before(self.progress.view).weight) || !self.pace().leeway().is_zero()
+        self.pacemaker.is_full(self.chain.newest_before(self.progress.view).weight)
+            || !self.pace().leeway().is_zero()
     }
 
     /// The weight that each cooperative can count on in a block. While blocks have room, that is all of it.

@@ -57,7 +57,8 @@ impl Service {
         });
         for (client, serial, submitter) in Vec::from_iter(waiting) {
             cx.metered(Account::Cooperative(submitter), |cx| {
-                let question = self.sessions.get_mut(&client).and_then(|it| it.lapses.remove(&serial));
+                let question =
+                    self.sessions.get_mut(&client).and_then(|it| it.lapses.remove(&serial));
                 self.answer_lapse(cx, (client, serial), &question.expect("it was waiting"));
             });
         }
@@ -69,7 +70,8 @@ impl Service {
         (client, serial): (ClientId, Serial),
         question: &LapseQuestion,
     ) {
-        let (settled, mut unused, mut others) = (cx.chain.ledger().settled(), Places::default(), Vec::new());
+        let (settled, mut unused, mut others) =
+            (cx.chain.ledger().settled(), Places::default(), Vec::new());
         for (place, key) in question.keys().enumerate() {
             if settled.is_unused(key) { unused.insert(place) } else { others.push(key) }
         }

@@ -27,8 +27,7 @@ use tallyport_archive::history::{Entries, History, Lookup, Reach};
 use tallyport_ledger::Decisions;
 use tallyport_net::{ClientId, Rights, Setbacks};
 use tallyport_protocol::{
-    AccountId, Certified, DecisionProof, Finality, LapseQuestion, RequestKey,
-    decode,
+    AccountId, Certified, DecisionProof, Finality, LapseQuestion, RequestKey, decode,
     wire::{MAX_ITEMS, Serial, ToClient},
 };
 use tallyport_store::Log;
@@ -110,11 +109,7 @@ struct Read {
 
 impl Service {
     pub fn new(index: u8, signer: Arc<dyn Signer>) -> Self {
-        Self {
-            sessions: BTreeMap::new(),
-            pulse: Pulse::new(index),
-            signer,
-        }
+        Self { sessions: BTreeMap::new(), pulse: Pulse::new(index), signer }
     }
 
     pub fn joined(&mut self, client: ClientId, rights: Rights) {

@@ -18,8 +18,8 @@ use std::{
 use bytes::Bytes;
 use tallyport_net::Peer;
 use tallyport_protocol::{
-    Batch, Delivery, Digest, Inputs, Message, Network, ReplicaId, ShardId, SignedRequest, Ticket,
-    decode, leaders,
+    Batch, Delivery, Digest, Frame, Inputs, Message, Network, ReplicaId, ShardId, SignedRequest,
+    Ticket, decode, leaders,
     wire::{ToClient, ToReplica},
 };
 use tallyport_replica::messages::{Channel, PeerMessage};
@@ -145,9 +145,10 @@ impl Sightings {
     pub fn note(&mut self, passage: Passage, frame: &Bytes) {
         match (passage.from, passage.to) {
             (Peer::Client(_), _) => {
-                if let Ok(ToReplica::Submit(requests) | ToReplica::Spares(requests)) = decode(frame)
+                if let Ok(ToReplica::Frames(frames) | ToReplica::SpareFrames(frames)) =
+                    decode(frame)
                 {
-                    self.note_requests(passage, &requests);
+                    self.note_requests(passage, &frames);
                 }
             }
             (_, Peer::Client(_)) => {
@@ -161,9 +162,7 @@ impl Sightings {
                 }
             }
             (Peer::Replica(from), Peer::Replica(to)) => match decode(frame) {
-                Ok(PeerMessage::Requests(requests) | PeerMessage::SecondHand(requests)) => {
-                    self.note_requests(passage, &requests)
-                }
+                Ok(PeerMessage::Frames(frames)) => self.note_requests(passage, &frames),
                 Ok(PeerMessage::Previews(previews)) => previews.iter().for_each(|preview| {
                     let digest = preview.request.digest(&self.network);
                     self.note_parcel(passage, Parcel::Preview(digest), None, |_| {
@@ -296,8 +295,8 @@ impl Sightings {
         timed.max_by_key(|&(visit, arrived)| (visit.height, arrived))
     }
 
-    fn note_requests(&mut self, passage: Passage, requests: &[SignedRequest]) {
-        for signed in requests {
+    fn note_requests(&mut self, passage: Passage, frames: &[Frame]) {
+        for signed in frames.iter().flat_map(Frame::requests) {
             let digest = signed.request.digest(&self.network);
             self.submitted.entry(digest).or_insert(passage.sent);
             self.note_parcel(passage, Parcel::Request(digest), None, |_| vec![(digest, "request")]);
@@ -322,8 +321,9 @@ impl Sightings {
         self.journeys.insert((to.shard, parcel), journey);
     }
 
-    fn parcels_in(&self, Inputs { deliveries, requests, previews, .. }: &Inputs) -> Vec<Parcel> {
-        let requests = requests.iter().map(|it| Parcel::Request(it.request.digest(&self.network)));
+    fn parcels_in(&self, inputs @ Inputs { deliveries, previews, .. }: &Inputs) -> Vec<Parcel> {
+        let requests =
+            inputs.requests().map(|it| Parcel::Request(it.request.digest(&self.network)));
         let previews = previews.iter().map(|it| Parcel::Preview(it.request.digest(&self.network)));
         let batches = deliveries.iter().flat_map(batches).map(|(parcel, _)| parcel);
         requests.chain(previews).chain(batches).collect()

@@ -14,8 +14,8 @@ use std::{collections::BTreeSet, mem};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    AccountId, CooperativeId, Cover, Credit, Decision, Message, Outcome, Posting, ShardId,
-    Side, StandingVote,
+    AccountId, CooperativeId, Cover, Credit, Decision, Message, Outcome, Posting, ShardId, Side,
+    StandingVote,
 };
 
 use super::{Covers, Standing};
@@ -110,7 +110,7 @@ impl Execution<'_> {
             for cover in changed.chain(suspended.iter().filter_map(|&it| offer.of(it))).cloned() {
                 given.number += 1;
                 given.unheeded = Some(offer.clone());
-stream.send(Message::Standing(StandingVote { number: given.number, cover }), 0);
+                stream.send(Message::Standing(StandingVote { number: given.number, cover }), 0);
             }
         }
     }

@@ -36,8 +36,6 @@ pub(super) struct Lease {
     ends_ms: u64,
     /// The view of the sending that it counts from.
     view: u64,
-    /// When it would end if every acknowledgement counted at once.
-    answered_until_ms: u64,
     /// What an acknowledgement could yet renew it by, oldest first.
     marks: VecDeque<Mark>,
     /// How many have been sent, and when the last was.
@@ -60,11 +58,6 @@ impl Lease {
         now_ms < self.ends_ms
     }
 
-    /// Whether the giver is known to be up, though home may be behind with what it has said.
-    pub fn is_answering(&self, now_ms: u64) -> bool {
-        now_ms < self.answered_until_ms
-    }
-
     pub fn ends_ms(&self) -> u64 {
         self.ends_ms
     }
@@ -74,14 +67,14 @@ impl Lease {
     }
 
     pub fn begin(&mut self, ends_ms: u64, view: u64) {
-        (self.ends_ms, self.answered_until_ms, self.view) = (ends_ms, ends_ms, view);
+        (self.ends_ms, self.view) = (ends_ms, view);
     }
 
     /// All of it but its views.
     pub fn times(&self) -> impl BorshSerialize {
         let marks =
             Vec::from_iter(self.marks.iter().map(|mark| (mark.sent, mark.at_ms, mark.told)));
-        (self.ends_ms, self.answered_until_ms, marks, self.sent, self.warm_until_ms)
+        (self.ends_ms, marks, self.sent, self.warm_until_ms)
     }
 
     /// Notes a transfer to the giver.
@@ -91,10 +84,9 @@ impl Lease {
     }
 
     /// Takes the giver's acknowledgement of so many batches, by when it had sent `told` of its own.
-    pub fn acknowledge(&mut self, acknowledged: u64, told: u64, lease_ms: u64) {
+    pub fn acknowledge(&mut self, acknowledged: u64, told: u64) {
         for mark in self.marks.iter_mut().take_while(|mark| mark.sent <= acknowledged) {
             mark.told.get_or_insert(told);
-            self.answered_until_ms = self.answered_until_ms.max(mark.at_ms + lease_ms);
         }
     }
 

@@ -1,9 +1,7 @@
 //! Home's part: keep the votes, and commit on them.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{
-    Credit, Message, Posting, RequestKey, ShardId, Side, StandingVote,
-};
+use tallyport_protocol::{Credit, Message, Posting, RequestKey, ShardId, Side, StandingVote};
 
 use super::{Covers, lease::Lease};
 use crate::{books::Books, commit::Execution};
@@ -98,7 +96,7 @@ impl Execution<'_> {
         let (acknowledged, received) = (stream.unacknowledged().start, stream.received());
         let (_, lease_ms) = self.lease_times();
         let lease = &mut self.books.standing.held[giver.index()].lease;
-        lease.acknowledge(acknowledged, sent, lease_ms);
+        lease.acknowledge(acknowledged, sent);
         lease.renew(received, lease_ms);
     }
 
