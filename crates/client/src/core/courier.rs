@@ -235,10 +235,10 @@ impl Courier {
 
         let [mut wanted, mut spares, mut withdrawals, mut co_paid] = Default::default();
         for mut trip in Vec::from_iter(self.riding.extract_if(.., |trip| trip.sent.insert(to))) {
-            let Trip { attempt, copies, .. } = &mut trip;
+            let Trip { attempt, copies, is_new, pause, .. } = &mut trip;
             attempt.keep_only(network, |id| waits.needs_home(id));
             let is_spare = copies.pop().is_some_and(|from| at.max(now) < from) && attempt.place.is_some();
-            if attempt.renew(now, times, network, signer) | mem::take(&mut trip.is_new) {
+            if attempt.renew(now, times, network, signer) | mem::take(is_new) {
                 *copies = late.into_iter().rev().collect();
                 if attempt.frame.requests().any(|it| !it.signatures.is_empty()) {
                     Vec::push(&mut co_paid, attempt.frame.clone());
@@ -251,8 +251,8 @@ impl Courier {
             };
             frames.push(attempt.frame.clone());
             if copies.is_empty() {
-                let until = on_tick(now + trip.pause.min(attempt.ends.saturating_sub(times.1)));
-                trip.pause = (trip.pause * 2).min(LONGEST_PAUSE);
+                let until = on_tick(now + (*pause).min(attempt.ends.saturating_sub(times.1)));
+                *pause = (*pause * 2).min(LONGEST_PAUSE);
                 self.rest(until, trip);
             } else {
                 self.riding.push(trip);
