@@ -18,10 +18,11 @@ use clap::{Parser, ValueEnum};
 use futures::future::join_all;
 use rayon::prelude::*;
 use tallyport::folder::NetworkFolder;
+use tallyport_lab::volleys;
 use tallyport_net::{Credentials, Event, Events, Links, Peer, tcp, unix_ms};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, CooperativeId, MAX_LIFETIME_MS, REPLICAS, Request, RequestId,
-    SecretKey, ShardId, SignedRequest, Tagger, decode, encode,
+    SecretKey, ShardId, Frame, Tagger, decode, encode,
     wire::{ToClient, ToReplica},
 };
 use tokio::{
@@ -104,24 +105,25 @@ async fn pile_up_ids(folder: &NetworkFolder, own: CooperativeId, key: SecretKey)
     let withdrawal = |id_ms: u64| {
         let action = Action::Account(AccountId::new(own.0, 0), AccountChange::Freeze);
         let id = RequestId((u128::from(id_ms) << 80).to_be_bytes());
-        let request = Request::new(own, id, 0, action).withdrawal();
-        let tags = Some(tagger.tag(&request.digest(&network)));
-        let signed = request.sign(&network, |_| Some(&key)).expect("it is the only signer");
-        SignedRequest { tags, ..signed }
+        Request::new(own, id, 0, action).withdrawal().into()
     };
-    // The ids are just over a minute apart, so each begins a span when it is forgotten.
-    let frame = |number: u64| {
-        let numbers = number * IDS_IN_A_FRAME..(number + 1) * IDS_IN_A_FRAME;
-        let requests = numbers.map(|n| withdrawal(n * (MAX_LIFETIME_MS + 1))).collect();
-        Bytes::from(encode(&ToReplica::Spares(requests)))
-    };
-    let mut frames = (0..FRAMES).into_par_iter().map(frame).collect::<Vec<_>>().into_iter();
     await_the_start()?;
 
     let (links, mut events) = tcp::client(network.clone(), &folder.credentials_of([own])?);
     let replica = |turn: u64| Peer::Replica(SHARD.replica((turn % REPLICAS as u64) as u8));
     let lead_ms = u64::from(network.rules().id_lead_ms) - 200;
-    let first = encode(&ToReplica::Submit([withdrawal(unix_ms() + lead_ms)].into_iter().collect()));
+    let offset_ms = volleys::clock_offset_ms(&links, &mut events, SHARD).await.unwrap_or(0);
+    let frames_of = |requests: Vec<_>| {
+        let start_by_ms = unix_ms().saturating_add_signed(offset_ms) + Frame::START_WITHIN_MS;
+        vec![Frame::sign(&network, &key, Some(&tagger), start_by_ms, requests)]
+    };
+    // The ids are just over a minute apart, so each begins a span when it is forgotten.
+    let mut frames = (0..FRAMES).map(|number| {
+        let numbers = number * IDS_IN_A_FRAME..(number + 1) * IDS_IN_A_FRAME;
+        let requests = numbers.map(|n| withdrawal(n * (MAX_LIFETIME_MS + 1))).collect();
+        Bytes::from(encode(&ToReplica::SpareFrames(frames_of(requests))))
+    });
+    let first = encode(&ToReplica::Withdrawals(frames_of(vec![withdrawal(unix_ms() + lead_ms)])));
     SHARD.replicas().for_each(|it| links.send(Peer::Replica(it), first.clone().into()));
     let ends = Instant::now() + Duration::from_millis(lead_ms + MAX_LIFETIME_MS - 2_000);
     sleep(Duration::from_secs(1)).await;
@@ -141,7 +143,6 @@ async fn pile_up_ids(folder: &NetworkFolder, own: CooperativeId, key: SecretKey)
                 links.send(replica(turn), encode(&ToReplica::Status(turn)).into());
             }
             Some(Event::Frame(_, frame)) = events.recv() => match decode(&frame) {
-                Ok(ToClient::Busy(keys)) => gone += keys.len() as u64,
                 Ok(ToClient::Status(_, status)) => {
                     let Some(now) = status.tip.map(|tip| tip.header.decided) else { continue };
                     let before = decided.unwrap_or(now);

@@ -28,7 +28,7 @@ pub mod sim;
 pub mod size;
 pub mod trace;
 mod translate;
-mod volleys;
+pub mod volleys;
 pub mod workload;
 
 /// How long a transfer may wait for its certified outcome, once its shards have quorums.

@@ -10,7 +10,6 @@
 
 mod absence;
 mod account;
-pub mod allowance;
 mod block;
 mod books;
 pub mod catalog;
@@ -37,6 +36,7 @@ mod money;
 mod name;
 mod network;
 mod opening;
+mod promise;
 mod receipt;
 mod request;
 mod resume;
@@ -80,6 +80,7 @@ pub use money::{Amount, MAX_EXACT};
 pub use name::RequestName;
 pub use network::{ManifestError, Network};
 pub use opening::{Opening, OpeningBalances, OpeningError};
+pub use promise::{COMMIT_BLOCKS, PROMISE};
 pub use receipt::{Receipt, ReceiptError, ShardProof};
 pub use request::{
     AccountChange, Action, Leg, MAX_LEGS, MAX_LIFETIME_MS, MAX_REFERENCE_BYTES, Malformed, Request,

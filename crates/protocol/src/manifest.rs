@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Digest, Header, MAX_LEGS, Opening, PAGE_ACCOUNTS, PublicKey, REPLICAS, ReplicaId, Resume,
     SecretKey, ShardId, VERSION,
-    allowance::{BLOCKS, GROWTH_ABROAD, HORIZON, PATIENCE, PROMISE},
+    COMMIT_BLOCKS, PROMISE,
 };
 
 /// A manifest as written. A [`Directory`](crate::Directory) is one that has been checked.
@@ -110,15 +110,11 @@ pub struct Rules {
 
 const VOTE_DEADLINE_MS: u32 = 5_000;
 const _: () = assert!(
-    PATIENCE.as_millis() + VOTE_DEADLINE_MS as u128 + BLOCKS.as_millis() <= PROMISE.as_millis(),
+    VOTE_DEADLINE_MS as u128 + COMMIT_BLOCKS.as_millis() <= PROMISE.as_millis(),
     "an abort must be in time too"
 );
 
 const STANDING_VOTE_MS: u32 = 1_500;
-const _: () = assert!(
-    (1 + GROWTH_ABROAD as u128) * HORIZON.as_millis() <= STANDING_VOTE_MS as u128,
-    "a vote must outlast the queue that is allowed at its giver"
-);
 
 impl Rules {
     /// Rules that suit a network of this size.
@@ -165,8 +161,7 @@ pub struct Timing {
     pub leader_timeout_ms: u32,
     /// How far ahead of its own clock a replica lets block time go.
     pub clock_tolerance_ms: u32,
-    /// The least that a shard is assumed to do, in legs of requests, while all the others are busy too. It
-    /// sets the burst that [allowances](crate::allowance) start from.
+    /// The least that a shard is assumed to do, in legs of requests, while all the others are busy too.
     #[serde(default = "usual_least_legs_per_s")]
     pub least_legs_per_s: u32,
     /// The longest usual round trip between two machines. Senders aim this much ahead.

@@ -10,7 +10,7 @@ use crate::{
     AccountId, BalanceProof, Block, Certified, ClockProof, CooperativeId, CountProof,
     DecisionProof, DecodeError, Digest, Equivocation, ExtractProof, Finality, Fork, Frame, Item,
     LapseAnswer, LapseQuestion, Network, ProofError, RequestKey, Signature, SignedRequest,
-    StreamHead, Work, allowance::Advice, decode_within, merkle::Tree, with_encoding,
+    StreamHead, Work, decode_within, merkle::Tree, with_encoding,
 };
 
 /// The most requests or keys in one message.
@@ -37,9 +37,6 @@ pub type Serial = u64;
 /// From a client to a replica.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub enum ToReplica {
-    /// Requests of this client's cooperatives whose home is this shard. One that is decided already
-    /// is answered like a lookup. Otherwise its decision goes to whoever follows.
-    Submit(Vec<SignedRequest>),
     /// Starts or stops the sending, block by block, of this shard's decisions on requests that
     /// this client's cooperatives submitted.
     Follow(bool),
@@ -74,24 +71,8 @@ pub enum ToReplica {
     Distrust,
     /// Asks for an answer at once, to learn how near the replica is.
     Ping(Serial),
-    /// Spare copies of requests that have just been submitted to another replica. One that is decided
-    /// already gets no answer, since its decision is on its way.
-    Spares(Vec<SignedRequest>),
     /// Looks an id up, and asks for a signature if the answer is [never](ToClient::Never).
     AttestAbsence(Serial, RequestKey),
-    /// Asks for a [turn](ToClient::Turn) for a request that has not been sent.
-    WantTurn {
-        /// The request's.
-        key: RequestKey,
-        /// The request's.
-        weight: u32,
-        /// The other shards that it needs, as [bits](crate::allowance::bits).
-        abroad: u64,
-        /// The client's date, by which all replicas put turns in one order.
-        asked_ms: u64,
-    },
-    /// Gives a turn back, or stops waiting for it.
-    EndTurn(RequestKey),
     /// Shows a block of this shard that the client knows to be final. A replica that lacks it does not vote.
     Witness(Box<Certified>),
     /// Frames of this client's cooperatives whose home is this shard. The replica may drop any without a word.
@@ -134,8 +115,6 @@ pub enum ToClient {
     },
     /// If these ids were decided, that is in history which has been pruned, beyond the retention.
     TooOld(Vec<RequestKey>),
-    /// This replica had no room for these requests. Another may have taken them all the same.
-    Busy(Vec<RequestKey>),
     /// The answer to a read.
     Balance(Serial, Box<BalanceProof>),
     /// The answer to a status question.
@@ -165,10 +144,6 @@ pub enum ToClient {
     Pong(Serial, u64, Option<Box<ClockProof>>),
     /// This replica's part of the [certificate](crate::Absence) that was [asked for](ToReplica::AttestAbsence).
     Absent(Serial, Signature),
-    /// How much the client should hold back. It stands until the next, or until the link closes.
-    Advice(Advice),
-    /// This request may [overdraw](Advice::needs_turn) its allowance.
-    Turn(RequestKey),
     /// This replica has been [shown a block](ToReplica::Witness), and votes. One that does not vote says nothing.
     Witnessed,
     /// The answer to a [question about a lapse](ToReplica::AskLapse).
@@ -260,7 +235,7 @@ pub enum Hindrance {
     BlocksFull,
     /// It has had its share of the replica's time.
     OverShare,
-    /// It has sent more than any allowance permits, and has been told "busy".
+    /// It has sent more than its queue holds, and the excess was dropped.
     QueueFull,
 }
 

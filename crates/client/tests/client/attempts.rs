@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyport_client::Config;
 use tallyport_protocol::{
-    FAULTS, Frame, REPLICAS, RequestId, SignatureBatch,
+    FAULTS, Frame, REPLICAS, RequestId,
     wire::{ToClient, ToReplica},
 };
 
@@ -148,10 +148,9 @@ async fn requests_that_leave_together_share_one_true_signature() {
     let stage = Stage::new();
     (0..200).for_each(|_| drop(stage.client.submit(stage.transfer(&[1]))));
     let (frame, network) = (first_frame(&stage, 1).await, &stage.shards.network);
-    let mut batch = SignatureBatch::default();
     frame.check(network, HOME).unwrap();
-    frame.check_signature(network, frame.digest(network), None, &mut batch);
-    assert!(frame.items.len() == 200 && frame.tags.is_some() && batch.verify(&mut rand::rng()));
+    let key = network.cooperative(frame.submitter).unwrap().key;
+    assert!(frame.items.len() == 200 && frame.tags.is_some() && key.signed(&frame.digest(network), &frame.signature));
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallyport_client::Decided;
 use tallyport_protocol::{
     Finality, Header, ShardId, SignedRequest,
-    wire::{ToClient, ToReplica},
+    wire::ToClient,
 };
 use tokio::{spawn, time::Instant};
 

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::{
     shards::Shards,
-    stage::{HOME, Stage, pass},
+    stage::{HOME, Stage, pass, requests_in},
 };
 
 const INTERVAL_MS: u64 = 40;

@@ -63,10 +63,6 @@ impl Liar {
             | ToReplica::AttestAbsence(..)
             | ToReplica::Relay(_)
             | ToReplica::Distrust
-            | ToReplica::WantTurn { .. }
-            | ToReplica::EndTurn(_)
-            | ToReplica::Submit(_)
-            | ToReplica::Spares(_)
             | ToReplica::Ping(_)
             | ToReplica::IsUnused(..)
             | ToReplica::Status(_)

@@ -46,6 +46,10 @@ pub struct Chains {
     /// The first decision on each id, by any shard, and when it became final.
     decisions: BTreeMap<RequestKey, (Decision, Duration)>,
     last_start: Duration,
+    /// The deadline of the attempt that started each id. If its block had several, the latest.
+    starts_ms: BTreeMap<RequestKey, u64>,
+    /// The deadline up to which a client has been shown that each id's attempts have lapsed.
+    lapses_ms: BTreeMap<RequestKey, u64>,
 }
 
 struct Chain {
@@ -84,6 +88,7 @@ impl Chains {
             nonces,
             decisions,
             last_start: Duration::ZERO,
+ starts_ms: BTreeMap::new(), lapses_ms: BTreeMap::new(),
         }
     }
 
@@ -155,20 +160,44 @@ impl Chains {
         if draft.header() != header {
             return Err(format!("shard {shard}'s final block {height} has wrong roots"));
         }
-        let fresh = (inputs.requests().map(|signed| signed.request.key))
-            .filter(|&key| ledger.settled().admission(key, time_ms) == Some(Admission::Fresh));
-        let fresh = BTreeSet::from_iter(fresh);
+        let mut fresh = BTreeMap::new();
+        for frame in &inputs.frames {
+            let keys = frame.requests().map(|signed| signed.request.key);
+            for key in keys.filter(|&key| ledger.settled().is_unused(key)) {
+                let start_by_ms = fresh.entry(key).or_insert(0);
+                *start_by_ms = frame.start_by_ms.max(*start_by_ms);
+            }
+        }
+        let decisions = ledger.finalize(draft).list;
+        let undecided = ledger.settled().undecided();
+        let started = BTreeSet::from_iter(decisions.iter().map(|it| it.key).chain(undecided));
+        fresh.retain(|key, _| started.contains(key));
         if !fresh.is_empty() {
             self.last_start = self.time.now();
         }
-        let decisions = ledger.finalize(draft).list;
         finals.push(header.digest());
         inputs.nonces.iter().for_each(|&nonce| _ = self.nonces.entry(nonce).or_insert(view));
 
         let unsound = |error| format!("the audit fails after shard {shard}'s {height}: {error}");
         self.positions[shard.index()] = ledger.position().map_err(unsound)?;
         audit::reconcile(&self.network, &self.positions).map_err(unsound)?;
-        decisions.into_iter().try_for_each(|d| self.record(shard, d, fresh.contains(&d.key)))
+        self.starts_ms.extend(&fresh);
+        fresh.keys().for_each(|key| self.check_lapse(key));
+        decisions.into_iter().try_for_each(|d| self.record(shard, d, fresh.contains_key(&d.key)))
+    }
+
+    /// Holds a shard to its word that no attempt on this id with a deadline up to `until_ms` ever starts.
+    pub fn lapsed(&mut self, key: RequestKey, until_ms: u64) {
+        let known_ms = self.lapses_ms.entry(key).or_insert(0);
+        *known_ms = until_ms.max(*known_ms);
+        self.findings.reached(RarePath::Lapsed);
+        self.check_lapse(&key);
+    }
+
+    fn check_lapse(&self, key: &RequestKey) {
+        if self.starts_ms.get(key).is_some_and(|it| Some(it) <= self.lapses_ms.get(key)) {
+            self.findings.violation(format_args!("an attempt on {} has both lapsed and started", key.id));
+        }
     }
 
     fn record(&mut self, shard: ShardId, decision: Decision, at_once: bool) -> Result<(), String> {

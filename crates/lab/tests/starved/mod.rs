@@ -26,7 +26,7 @@ use tallyport_lab::{
     size::{Account, Size},
     trace::{Action, Operation, Trace, Transfer},
 };
-use tallyport_protocol::allowance::PROMISE;
+use tallyport_protocol::PROMISE;
 use tempfile::TempDir;
 
 /// A run of the lab, whose processes a test can starve. There is one at a time.

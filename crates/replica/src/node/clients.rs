@@ -32,10 +32,6 @@ impl Node {
                 self.with_service(|it, cx| it.look_up(cx, client, old, Bodies::Known));
             }
             ToReplica::SpareFrames(frames) => _ = self.submit(client, frames),
-            ToReplica::Submit(_)
-            | ToReplica::Spares(_)
-            | ToReplica::WantTurn { .. }
-            | ToReplica::EndTurn(_) => {}
             ToReplica::AskLapse(serial, question) if is_voting => {
                 let date_ms = self.schedule().date_ms();
                 self.with_service(|it, cx| it.ask_lapse(cx, (client, serial), question, date_ms));

@@ -21,7 +21,7 @@ use tallyport_net::{ClientId, Setbacks};
 use tallyport_protocol::{
     CooperativeId, Decision, DecisionProof, Finality, Network, ProofError, ReplicaId, Request,
     RequestKey, ShardId,
-    allowance::PROMISE,
+    PROMISE,
     wire::{MAX_ITEMS, WARY_FOR},
 };
 
