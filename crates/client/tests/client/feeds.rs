@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyport_client::{Config, Error, Feed, Heights};
 use tallyport_protocol::{
-    CooperativeId, CountProof, ExtractProof, Finality, Inputs, QUORUM, ReplicaId, Verified,
+    CooperativeId, CountProof, ExtractProof, Finality,  QUORUM, ReplicaId, Verified,
     wire::{EntriesRequest, Excerpt, Serial, ToClient, ToReplica},
 };
 use tokio::{
@@ -34,8 +34,9 @@ impl Books {
     fn new(stage: &Stage) -> Self {
         let mut ledger = stage.shards.ledger(HOME, 0);
         let blocks = (1..=BLOCKS).map(|height| {
-            let inputs = Inputs { requests: vec![stage.transfer(&[3])], ..Inputs::default() };
-            let time_ms = inputs.requests[0].request.key.id.time_ms();
+            let signed = stage.transfer(&[3]);
+            let time_ms = signed.request.key.id.time_ms();
+            let inputs = stage.shards.starting(&ledger, signed);
             let verified = Verified::vouched_by_quorum(&inputs);
             let made = ledger.finalize(ledger.settled().execute(height, time_ms, verified));
             let certified = stage.shards.certify(ledger.header().clone());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, Amount, BalanceProof, Certificate, BookRoots, Certified, ClockProof, LapseAnswer, LapseQuestion, ReplicaId, RequestKey, Decision, DecisionProof, Finality,
+    AccountId, Amount, BalanceProof, Certificate, BookRoots, Frame, Certified, ClockProof, LapseAnswer, LapseQuestion, ReplicaId, RequestKey, Decision, DecisionProof, Finality,
     Header, Inputs, Keyring, Manifest, Network, Opening, Outcome, QUORUM, REPLICAS, Rules, ShardId,
     SignedRequest, Timing, Verified, wire::ToClient,
 };
@@ -89,6 +89,13 @@ impl Shards {
         let unused = question.keys().enumerate().filter(|it| is_unused(it.1)).map(|it| it.0).collect();
         let key = &self.keyring.replicas[from.shard.index() * REPLICAS + usize::from(from.index)];
         LapseAnswer { unused, signature: key.sign(&question.digest(&self.network, &unused)) }
+    }
+
+    /// The inputs with which the next block of a ledger starts this request, at its id's date.
+    pub fn starting(&self, ledger: &Ledger, signed: SignedRequest) -> Inputs {
+        let RequestKey { submitter, id } = signed.request.key;
+        let (key, start_by_ms) = (&self.keyring.cooperatives[submitter.0 as usize], ledger.settled().elapsed_ms(id.time_ms()));
+        Inputs { frames: vec![Frame::sign(&self.network, key, None, start_by_ms, [signed])], ..Inputs::default() }
     }
 
     /// A shard's state after `height` empty blocks.

@@ -167,7 +167,7 @@ impl fmt::Display for FaultCount {
 impl fmt::Display for Flooding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Flood { cooperative, from_us, until_us, .. } = self.flood;
-        let Toll { sent, decided, committed, busy, balances } = self.toll;
+        let Toll { sent, decided, committed, balances } = self.toll;
         let per_s = per_s(sent, until_us - from_us);
         writeln!(
             f,
@@ -175,7 +175,7 @@ impl fmt::Display for Flooding {
              {per_s:.0} transfers/s, and as many retries and reads",
             self.flooders - 1
         )?;
-        let answers = format_args!("{busy} answers were \"busy\" and {balances} were balances");
+        let answers = format_args!("{balances} answers were balances");
         writeln!(f, "            {decided} of {sent} decided, {committed} committed; {answers}")?;
         write!(f, "{}", self.neighbours)
     }

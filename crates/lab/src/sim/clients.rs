@@ -9,7 +9,6 @@ use std::{
     time::Duration,
 };
 
-use rand::RngExt;
 use tallyport_client::{Client, Config, Credentials, Decided, Error, Heights};
 use tallyport_protocol::{
     AccountChange, Action, CooperativeId, MAX_LIFETIME_MS, Outcome as Verdict, Reason, Request,
@@ -22,7 +21,6 @@ use super::{
     hosts::Host,
     quorums::Age,
     readers::reference,
-    scenario::Scenario,
     time::SKEW_MS,
     wire::Identity,
     world::{Process, World},

@@ -8,7 +8,7 @@ use tallyport_ledger::Ledger;
 use tallyport_net::Credentials;
 use tallyport_protocol::{
     Action, Amount, BlockDecisions, Certificate, Certified, Finality, Inputs, Leg, QUORUM, Request,
-    RequestId, SecretKey, ShardId, SignedRequest, Transfer, Verified, catalog::SEGMENT_AGE_MS,
+    Frame, RequestId, SecretKey, ShardId, SignedRequest, Transfer, Verified, catalog::SEGMENT_AGE_MS,
 };
 
 use crate::harness::Scratch;
@@ -92,7 +92,12 @@ impl Past {
         actions: impl IntoIterator<Item = Action>,
     ) -> (Vec<SignedRequest>, usize) {
         let requests = Vec::from_iter(actions.into_iter().map(|it| self.sign(time_ms, it)));
-        let inputs = Inputs { requests, ..Inputs::default() };
+        let start_by_ms = self.ledger.settled().elapsed_ms(time_ms) + Frame::START_WITHIN_MS;
+        let frames = requests.iter().map(|signed| {
+            let key = &self.credentials.cooperatives[&signed.request.key.submitter];
+            Frame::sign(self.folder.network(), key, None, start_by_ms, [signed.clone()])
+        });
+        let inputs = Inputs { frames: frames.collect(), ..Inputs::default() };
         let view = self.ledger.header().view + 1;
         let draft =
             self.ledger.settled().execute(view, time_ms, Verified::vouched_by_quorum(&inputs));
@@ -114,7 +119,7 @@ impl Past {
             write(self.segment_path(filing.segment), segment.bytes());
             self.blocks.push(Vec::new());
         }
-        (inputs.requests, decided)
+        (requests, decided)
     }
 
     /// Archives the state, and returns the snapshot's file.

@@ -11,7 +11,7 @@ use tallyport_client::{Client, Config, Credentials};
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
     Amount, CooperativeId, Keyring, Manifest, Network, Opening, REPLICAS, Request, RequestId,
-    Rules, ShardId, SignedRequest, TagKeys, Timing, encode, wire::ToReplica,
+    Rules, ShardId, SignedRequest, TagKeys, Timing, encode,
 };
 use tallyport_replica::{Honest, Limits, Parts, format, serve};
 use tallyport_store::MemoryDisk;

@@ -18,7 +18,7 @@ use std::{
 use bytes::Bytes;
 use tallyport_net::Peer;
 use tallyport_protocol::{
-    Batch, Delivery, Digest, Frame, Inputs, Message, Network, ReplicaId, ShardId, SignedRequest,
+    Batch, Delivery, Digest, Frame, Inputs, Message, Network, ReplicaId, ShardId,
     Ticket, decode, leaders,
     wire::{ToClient, ToReplica},
 };

@@ -19,7 +19,7 @@ use tallyport_ledger::{Admission, Ledger};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Amount, Certificate, Certified, CooperativeId, CountProof,
     DecisionProof, Digest, Entry, Finality, Inputs, Keyring, Manifest, Network, Opening, Outcome,
-    Receipt, Request, RequestId, RequestKey, Rules, ShardId, ShardProof, Side, SignedRequest,
+    Frame, Item, Receipt, Request, RequestId, RequestKey, Rules, ShardId, ShardProof, Side, SignedRequest,
     Transfer, Verified,
 };
 use tokio::time::{Instant, sleep, timeout};
@@ -277,14 +277,20 @@ impl World {
             *halted_until = now + Duration::from_millis(rng.random_range(3_000..15_000));
         }
         let (tip, now_ms) = (ledger.settled(), now_ms - *lag_ms);
-        let is_taken = |(due, SignedRequest { request, .. }): &mut (Instant, _)| {
+        let is_taken = |(due, SignedRequest { request, .. }): &&(Instant, _)| {
             *due <= now
                 && tip.admission_of(request, now_ms).is_some_and(|it| it != Admission::Premature)
-                && !tip.defers(request, now_ms)
+        };
+        // Like a client, it makes attempts until the id is used.
+        waiting.retain(|(_, signed)| tip.is_unused(signed.request.key));
+        let attempt = |(_, signed): &(_, SignedRequest)| {
+            let (submitter, start_by_ms) = (signed.request.key.submitter, tip.elapsed_ms(now_ms) + Frame::START_WITHIN_MS);
+            let (home, items) = (tip.header().shard, vec![Item::Whole(signed.clone())]);
+            Frame { submitter, home, key_number: 0, start_by_ms, items, signature: Signature([0; 64]), tags: None }
         };
         let inputs = Inputs {
             deliveries: Vec::from_iter(hears.then_some(slice.delivery)),
-            requests: waiting.extract_if(.., is_taken).map(|(_, signed)| signed).collect(),
+            frames: waiting.iter().filter(is_taken).map(attempt).collect(),
             ahead_ms: tip.header().ahead_of_ms(now_ms),
             ..Inputs::default()
         };
