@@ -9,6 +9,7 @@
 use std::{mem, ops::Range, slice, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{
     Batch, Certified, Delivery, Digest, Message, Network, Rules, Slice, SliceProof, StreamHead,
     merkle::Path,
@@ -233,6 +234,26 @@ impl Stream {
     pub fn summary(&self) -> impl BorshSerialize {
         let chain = (self.unacknowledged.base(), self.unacknowledged.head());
         (self.counts, &self.window, chain)
+    }
+}
+
+impl From<&format_1::stream::Stream> for Stream {
+    fn from(old: &format_1::stream::Stream) -> Self {
+        // The batches keep their numbers. They are encoded and weighed anew, and start a new chain.
+        let format_1::stream::Counts { acknowledged, received, seen_view, silence_ms, paid, landed, collected, .. } = old.counts;
+        let counts = Counts { acknowledged, received, seen_view, load: 0, silence_ms, paid, landed, collected };
+        let mut stream = Self { counts, ..Self::default() };
+        for old in old.unacknowledged.batches() {
+            let batch = Batch {
+                messages: old.messages.iter().map(Message::from).collect(),
+                paid: old.paid,
+            };
+            stream.counts.load += u64::from(batch.weight());
+            batch.messages.iter().for_each(|message| stream.window.add(message));
+            let digest = batch.digest();
+            stream.unacknowledged.push(batch, digest);
+        }
+        stream
     }
 }
 

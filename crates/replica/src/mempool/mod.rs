@@ -100,7 +100,7 @@ impl Mempool {
     /// does, since a block must take the acknowledgement that makes some.
     pub fn has_work(&self, parent: Branch<'_>, (time_ms, now): (u64, Duration)) -> bool {
         let is_alive = |(_, frame): (Via, &Frame)| {
-            frame.start_by_ms >= parent.clock_ms()
+            !parent.has_passed(frame.start_by_ms)
                 && frame.requests().any(|signed| is_fresh(parent, &signed.request, time_ms))
         };
         let has_come =

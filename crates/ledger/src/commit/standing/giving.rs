@@ -13,6 +13,7 @@
 use std::{collections::BTreeSet, mem};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{
     AccountId, CooperativeId, Cover, Credit, Decision, Message, Outcome, Posting, ShardId, Side,
     StandingVote,
@@ -137,6 +138,19 @@ impl Execution<'_> {
         if postings.iter().all(|it: &Posting| it.side == Side::Credit && given.binds(it.account)) {
             self.post(postings, reference);
             self.decisions.push(Decision { key, request, outcome: Outcome::Committed, shards });
+        }
+    }
+}
+
+impl From<&format_1::commit::standing::giving::Given> for Given {
+    fn from(old: &format_1::commit::standing::giving::Given) -> Self {
+        Self {
+            number: old.number,
+            heeded: (&old.heeded).into(),
+            unheeded: old.unheeded.as_ref().map(Covers::from),
+            is_due: old.is_due,
+            outdated: old.outdated.clone(),
+            suspended: old.suspended.clone(),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::slice;
 
 use tallyport_protocol::{
     Certified, Digest, Header, Inputs, InvalidInputs, ProofError, REPLICAS, SecretKey, ShardId,
-    Signature, SignedRequest, Slice, SliceProof, TagKeys, Tagger, Tags, Vote, VoteKind,
+    Signature, Frame, Outcome, Reason, Slice, SliceProof, TagKeys, Tagger, Tags, Vote, VoteKind,
 };
 
 use crate::harness::{World, rng};
@@ -44,9 +44,9 @@ fn slice_voters(world: &World, slice: &Slice, tags: Vec<(u8, Tags)>) -> Vec<u8> 
     voters(world, RECEIVER, &inputs, &[SliceProof { tags, ..slice.proof.clone() }])
 }
 
-fn request_voters(world: &World, signed: &SignedRequest, tags: Tags) -> Vec<u8> {
-    let requests = vec![SignedRequest { tags: Some(tags), ..signed.clone() }];
-    voters(world, world.home(signed.request.key), &Inputs { requests, ..Inputs::default() }, &[])
+fn request_voters(world: &World, frame: &Frame, tags: Tags) -> Vec<u8> {
+    let frames = vec![Frame { tags: Some(tags), ..frame.clone() }];
+    voters(world, frame.home, &Inputs { frames, ..Inputs::default() }, &[])
 }
 
 /// A true slice that only tags could prove, and the vote that they must be on.
@@ -61,11 +61,12 @@ fn uncertified_slice() -> (World, Slice, Vote) {
 }
 
 /// A request whose last signature is false, and its digest.
-fn unsigned_request(world: &mut World, text: &str) -> (SignedRequest, Digest) {
+fn unsigned_request(world: &mut World, text: &str) -> (Frame, Digest) {
     let mut signed = world.signed(text);
-    *signed.signatures.last_mut().unwrap() = SPOILED;
-    let digest = signed.request.digest(&world.network);
-    (signed, digest)
+    signed.signatures.fill(SPOILED);
+    let frame = Frame { signature: SPOILED, ..world.frames(&[signed]).remove(0) };
+    let digest = frame.digest(&world.network);
+    (frame, digest)
 }
 
 #[test]
@@ -184,6 +185,7 @@ fn attack_24_a_request_has_tags_that_its_submitter_did_not_make_for_it() {
     let (unsigned, digest) = unsigned_request(&mut world, "0:0=10 -> 1:0=10");
     let (_, other_digest) = unsigned_request(&mut world, "0:0=1 -> 1:0=1");
     let (own, neighbour) = (&world.keys.cooperatives[0], &world.keys.cooperatives[3]);
+    let signed = Frame { signature: own.sign(&digest), ..unsigned.clone() };
     for tags in [
         Tags([0; REPLICAS]),
         tag(&world, own, SOURCE, &other_digest),
@@ -192,7 +194,7 @@ fn attack_24_a_request_has_tags_that_its_submitter_did_not_make_for_it() {
         tag(&world, key(&world, SOURCE, 0), SOURCE, &digest),
     ] {
         assert_eq!(request_voters(&world, &unsigned, tags), NOBODY);
-        assert_eq!(request_voters(&world, &world.sign(unsigned.request.clone()), tags), EVERYONE);
+        assert_eq!(request_voters(&world, &signed, tags), EVERYONE);
     }
     world.aftermath();
 }
@@ -203,7 +205,7 @@ fn attack_24_a_request_is_tagged_for_some_and_signed_for_nobody() {
     let (mut unsigned, digest) = unsigned_request(&mut world, "0:0=10 -> 1:0=10");
     let mut tags = tag(&world, &world.keys.cooperatives[0], SOURCE, &digest);
     unsigned.tags = Some(tags);
-    let led = world.try_block(SOURCE, slice::from_ref(&unsigned), &[]);
+    let led = world.try_frames(slice::from_ref(&unsigned));
     assert_eq!(led, Err(InvalidInputs::Proof(ProofError::Signature)));
     tags.0[2..5].fill(0);
     assert_eq!(request_voters(&world, &unsigned, tags), [0, 1, 5, 6]);
@@ -216,7 +218,11 @@ fn attack_24_a_submitters_tag_is_offered_for_a_co_payers_signature() {
     for text in ["0:0=1 3:0=99 -> 0:1=100", "0:0=1 1:0=99 -> 0:1=100"] {
         let (unsigned, digest) = unsigned_request(&mut world, text);
         let tags = tag(&world, &world.keys.cooperatives[0], SOURCE, &digest);
-        assert_eq!(request_voters(&world, &unsigned, tags), NOBODY);
+        let signature = world.keys.cooperatives[0].sign(&digest);
+        let key = unsigned.requests().next().unwrap().request.key;
+        world.try_frames(&[Frame { signature, tags: Some(tags), ..unsigned }]).unwrap();
+        let outcome = world.play("settle").outcome(key);
+        assert_eq!(outcome, Some(Outcome::Aborted { reason: Reason::NotSigned, leg: 1 }));
     }
     world.aftermath();
 }
@@ -225,10 +231,10 @@ fn attack_24_a_submitters_tag_is_offered_for_a_co_payers_signature() {
 fn attack_24_a_true_tag_is_offered_for_a_malformed_request_or_at_another_home() {
     let mut world = World::new();
     for text in ["0:0=1 -> 0:1=2", "1:0=1 -> 0:0=1"] {
-        let mut signed = world.signed(text);
-        let own = &world.keys.cooperatives[signed.request.key.submitter.0 as usize];
-        signed.tags = Some(tag(&world, own, SOURCE, &signed.request.digest(&world.network)));
-        let inputs = Inputs { requests: vec![signed], ..Inputs::default() };
+        let (mut frame, digest) = unsigned_request(&mut world, text);
+        let own = &world.keys.cooperatives[frame.submitter.0 as usize];
+        (frame.signature, frame.tags) = (own.sign(&digest), Some(tag(&world, own, SOURCE, &digest)));
+        let inputs = Inputs { frames: vec![frame], ..Inputs::default() };
         assert_eq!(voters(&world, SOURCE, &inputs, &[]), NOBODY);
     }
     world.aftermath();

@@ -12,10 +12,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tallyport_ledger::{Draft, Ledger};
+use tallyport_ledger::{Branch, Draft, Ledger};
 use tallyport_protocol::{
     Account, AccountId, Action, Amount, BalanceProof, BlockDecisions, Certificate, Certified,
-    CooperativeId, Decision, DecisionProof, Finality, Inputs, InvalidInputs, Keyring,
+    CooperativeId, Decision, DecisionProof, Finality, Frame, Inputs, Item, Signature, InvalidInputs, Keyring,
     MAX_LIFETIME_MS, Manifest, Message, Network, Opening, Outcome, QUORUM, REPLICAS, Receipt,
     Request, RequestId, RequestKey, Resume, Rules, ShardId, ShardProof, SignedRequest, Slice, Vote,
 };
@@ -109,7 +109,7 @@ impl World {
         request(self.now_ms, self.ids_made, action)
     }
 
-    /// Signs with every payer's key.
+    /// Signs with every co-payer's key.
     pub fn sign(&self, request: Request) -> SignedRequest {
         let key_of = |payer: CooperativeId| self.keys.cooperatives.get(payer.0 as usize);
         request.sign(&self.network, key_of).unwrap()
@@ -119,6 +119,22 @@ impl World {
     pub fn signed(&mut self, text: &str) -> SignedRequest {
         let request = self.request(action(text));
         self.sign(request)
+    }
+
+    /// Requests that have one home, in frames that their submitters sign now.
+    pub fn frames(&self, requests: &[SignedRequest]) -> Vec<Frame> {
+        let Some(first) = requests.first() else { return Vec::new() };
+        let home = self.ledgers[self.home(first.request.key).index()].settled();
+        self.keys.frames(&self.network, start_by_ms(home, self.now_ms), requests.to_vec())
+    }
+
+    /// Adds a final block of frames at their home, if they verify.
+    pub fn try_frames(&mut self, frames: &[Frame]) -> Result<(), InvalidInputs> {
+        let draft = self.draft_of_frames(frames[0].home, &[], frames.to_vec(), &[])?;
+        self.finalize(draft);
+        self.submitted.extend(frames.iter().flat_map(Frame::requests).map(|it| it.request.clone()));
+        self.audit();
+        Ok(())
     }
 
     /// The signatures of the first 2f + 1 replicas of `shard`.
@@ -136,12 +152,24 @@ impl World {
         requests: &[SignedRequest],
         slices: &[Slice],
     ) -> Result<Draft, InvalidInputs> {
+        let start_by_ms = start_by_ms(self.ledgers[shard.index()].after(ancestors), self.now_ms);
+        let frames = self.keys.frames(&self.network, start_by_ms, requests.to_vec());
+        self.draft_of_frames(shard, ancestors, frames, slices)
+    }
+
+    /// The same, for frames that have been signed already.
+    pub fn draft_of_frames(
+        &self,
+        shard: ShardId,
+        ancestors: &[&Draft],
+        frames: Vec<Frame>,
+        slices: &[Slice],
+    ) -> Result<Draft, InvalidInputs> {
         let (deliveries, proofs): (_, Vec<_>) =
             slices.iter().map(|slice| (slice.delivery.clone(), slice.proof.clone())).unzip();
         let branch = self.ledgers[shard.index()].after(ancestors);
         let ahead_ms = branch.header().ahead_of_ms(self.now_ms);
-        let inputs =
-            Inputs { deliveries, requests: requests.to_vec(), ahead_ms, ..Inputs::default() };
+        let inputs = Inputs { deliveries, frames, ahead_ms, ..Inputs::default() };
         let verified = inputs.verify(&self.network, shard, &proofs, &mut rng())?;
         Ok(branch.execute(branch.header().view + 1, self.now_ms, verified))
     }
@@ -287,6 +315,29 @@ impl World {
         let proofs = self.history.iter().flatten().filter_map(proof).collect();
         Receipt { request: request.clone(), proofs }
     }
+}
+
+/// The deadline that a client gives a frame at this date.
+pub fn start_by_ms(home: Branch<'_>, date_ms: u64) -> u64 {
+    home.elapsed_ms(date_ms) + Frame::START_WITHIN_MS
+}
+
+/// Frames with no true signature, for a block that is not verified.
+pub fn unsigned_frames(
+    home: ShardId,
+    start_by_ms: u64,
+    requests: impl IntoIterator<Item = SignedRequest>,
+) -> Vec<Frame> {
+    let frame = |lot: Vec<SignedRequest>| Frame {
+        submitter: lot[0].request.key.submitter,
+        home,
+        key_number: 0,
+        start_by_ms,
+        items: lot.into_iter().map(Item::Whole).collect(),
+        signature: Signature([0; 64]),
+        tags: None,
+    };
+    Frame::lots(requests).into_iter().map(frame).collect()
 }
 
 /// A request from the owner of its first account. Ids of one millisecond sort by `serial`.
