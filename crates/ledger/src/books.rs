@@ -212,7 +212,8 @@ impl From<&format_1::books::Books> for Books {
         let mut books = Self {
             tickets_issued: old.tickets_issued,
             undecided: (&old.undecided).into(),
-            waiting: Waiting::default(), turns: Turns::default(),
+            waiting: Waiting::default(),
+            turns: Turns::default(),
             promises: (&old.promises).into(),
             pledges: (&old.pledges).into(),
             standing: (&old.standing).into(),

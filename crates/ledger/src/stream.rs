@@ -240,8 +240,26 @@ impl Stream {
 impl From<&format_1::stream::Stream> for Stream {
     fn from(old: &format_1::stream::Stream) -> Self {
         // The batches keep their numbers. They are encoded and weighed anew, and start a new chain.
-        let format_1::stream::Counts { acknowledged, received, seen_view, silence_ms, paid, landed, collected, .. } = old.counts;
-        let counts = Counts { acknowledged, received, seen_view, load: 0, silence_ms, paid, landed, collected };
+        let format_1::stream::Counts {
+            acknowledged,
+            received,
+            seen_view,
+            silence_ms,
+            paid,
+            landed,
+            collected,
+            ..
+        } = old.counts;
+        let counts = Counts {
+            acknowledged,
+            received,
+            seen_view,
+            load: 0,
+            silence_ms,
+            paid,
+            landed,
+            collected,
+        };
         let mut stream = Self { counts, ..Self::default() };
         for old in old.unacknowledged.batches() {
             let batch = Batch {

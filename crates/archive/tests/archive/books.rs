@@ -86,7 +86,8 @@ impl Books {
         let slices =
             others.map(|it| it.slice(ShardId(shard), u32::MAX, &self.certify(it.header(), 0)));
         let deliveries = slices.map(|slice| slice.delivery).collect();
-        let frames = self.keys.frames(&self.network, ledger.settled().elapsed_ms(self.now_ms), requests);
+        let frames =
+            self.keys.frames(&self.network, ledger.settled().elapsed_ms(self.now_ms), requests);
         let inputs = Inputs { deliveries, frames, ..Inputs::default() };
         let (view, inputs) = (ledger.header().view + 1, Verified::vouched_by_quorum(&inputs));
         let draft = ledger.settled().execute(view, self.now_ms, inputs);

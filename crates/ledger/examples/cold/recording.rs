@@ -7,9 +7,9 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, Action, Amount, Certificate, Inputs, Keyring, Leg, MAX_LIFETIME_MS, Manifest,
-    Network, Opening, QUORUM, REPLICAS, ReplicaId, Request, RequestId, Rules, ShardId, Signature,
-    SignedRequest, Slice, TagKeys, Tagger, Transfer, Verified, encode,
+    AccountId, Action, Amount, Certificate, Frame, Inputs, Keyring, Leg, MAX_LIFETIME_MS, Manifest,
+    Network, Opening, QUORUM, REPLICAS, ReplicaId, Request, RequestId, Rules, SecretKey, ShardId,
+    Signature, SignedRequest, Slice, TagKeys, Tagger, Transfer, Verified, encode,
 };
 
 pub const BLOCK_MS: u64 = 50;
@@ -48,13 +48,15 @@ impl Recording {
         let replicas = Vec::from_iter(replicas.map(|id| recording.tag_keys(id)));
         let cooperatives =
             network.manifest().cooperatives.iter().zip(&recording.keyring.cooperatives);
-        let taggers =
-            Vec::from_iter(cooperatives.map(|(c, key)| Tagger::new(network, key, c.shard)));
+        let taggers = Vec::from_iter(
+            cooperatives.map(|(c, key)| (key.clone(), Tagger::new(network, key, c.shard))),
+        );
         let mut in_flight = VecDeque::from([vec![Vec::new(); ledgers.len()]]);
         for view in 1..=rounds as u64 {
             let time_ms = 1_800_000_000_000 + view * BLOCK_MS;
             let requests = (0..transfers).map(|_| transfer(network, time_ms, rng));
-            let inputs = submit(network, &taggers, requests);
+            let inputs =
+                submit(network, &taggers, ledgers[0].settled().elapsed_ms(time_ms), requests);
             let sent = network.shards().map(|shard| slices(network, &replicas, &ledgers, shard));
             in_flight.push_back(sent.collect());
             let arrived = inputs.into_iter().zip(in_flight.pop_front().unwrap());
@@ -102,22 +104,20 @@ fn transfer(network: &Network, time_ms: u64, rng: &mut ChaCha8Rng) -> Request {
     Request::new(submitter, id, MAX_LIFETIME_MS, Action::Transfer(transfer))
 }
 
-/// Each shard's requests, given each cooperative's tagger.
+/// Each shard's frames, given each cooperative's key and tagger.
 fn submit(
     network: &Network,
-    taggers: &[Tagger],
+    taggers: &[(SecretKey, Tagger)],
+    start_by_ms: u64,
     requests: impl Iterator<Item = Request>,
 ) -> Vec<Inputs> {
     let mut inputs = vec![Inputs::default(); network.shards().len()];
-    for request in requests {
-        let (home, digest) = (request.check(network).unwrap(), request.digest(network));
-        let tags = Some(taggers[request.key.submitter.0 as usize].tag(&digest));
-        let signatures = vec![UNSIGNED];
-        inputs[home.index()].requests.push(SignedRequest {
-            request,
-            signatures: signatures.into(),
-            tags,
-        });
+    let mut requests = Vec::from_iter(requests.map(SignedRequest::from));
+    requests.sort_by_key(|signed| signed.request.key);
+    for lot in Frame::lots(requests) {
+        let (key, tagger) = &taggers[lot[0].request.key.submitter.0 as usize];
+        let frame = Frame::sign(network, key, Some(tagger), start_by_ms, lot);
+        inputs[frame.home.index()].frames.push(frame);
     }
     inputs
 }

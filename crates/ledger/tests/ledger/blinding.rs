@@ -20,8 +20,8 @@ fn paid(salt: Salt) -> World {
     let mut world = World::among(12, |_| ());
     let transfers = ["0:0=1 -> 3:0=1", "3:1=5 -> 3:2=5", "3:3=7 -> 1:0=7"];
     let requests = transfers.map(|transfer| world.signed(transfer));
- let frames = world.frames(&requests);
-   add(&mut world, Inputs { frames, salt, ..Inputs::default() });
+    let frames = world.frames(&requests);
+    add(&mut world, Inputs { frames, salt, ..Inputs::default() });
     world
 }
 

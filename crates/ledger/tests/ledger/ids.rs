@@ -214,7 +214,7 @@ fn an_id_that_was_once_forgotten_stays_so_as_traces_give_way_to_spans() {
             signed.clone()
         });
         let requests = Vec::from_iter(requests);
-let inputs = Inputs { frames: world.frames(&requests), ..Inputs::default() };
+        let inputs = Inputs { frames: world.frames(&requests), ..Inputs::default() };
         let tip = world.ledgers[0].settled();
         let verified = Verified::vouched_by_quorum(&inputs);
         world.finalize(tip.execute(tip.header().view + 1, world.now_ms, verified));

@@ -85,7 +85,14 @@ impl Mayhem {
         let frames = requests.into_iter().flat_map(|signed| {
             unsigned_frames(shard, usual_ms + rng.random_range(0..12_000) - 4_000, [signed])
         });
-        Inputs { deliveries, frames: frames.collect(), previews, ahead_ms, stale_view, ..Inputs::default() }
+        Inputs {
+            deliveries,
+            frames: frames.collect(),
+            previews,
+            ahead_ms,
+            stale_view,
+            ..Inputs::default()
+        }
     }
 
     fn pass_time(&mut self) {

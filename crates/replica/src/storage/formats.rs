@@ -214,7 +214,8 @@ impl Script {
         let slices = others.map(|it| it.slice(shard, u32::MAX, &self.certify(it.header())));
         let deliveries = slices.map(|slice| slice.delivery).collect();
         let (requests, home) = (vec![signed.unwrap()], self.ledgers[place].settled());
-        let frames = self.keys.frames(&self.network, home.elapsed_ms(self.now_ms), requests.clone());
+        let frames =
+            self.keys.frames(&self.network, home.elapsed_ms(self.now_ms), requests.clone());
         let mut inputs = Inputs { deliveries, frames, ..Inputs::default() };
         if round >= PREVIEWS_FROM {
             // The next shard pledges on a copy. Every other such request never reaches its home.

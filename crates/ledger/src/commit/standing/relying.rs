@@ -122,7 +122,14 @@ impl Execution<'_> {
 
 impl From<&format_1::commit::standing::relying::Held> for Held {
     fn from(old: &format_1::commit::standing::relying::Held) -> Self {
-let format_1::commit::standing::lease::Lease { ends_ms, view, marks, sent, warm_until_ms, .. } = &old.lease;
+        let format_1::commit::standing::lease::Lease {
+            ends_ms,
+            view,
+            marks,
+            sent,
+            warm_until_ms,
+            ..
+        } = &old.lease;
         Self {
             covers: (&old.covers).into(),
             lease: format_1::recode(&(ends_ms, view, marks, sent, warm_until_ms)),

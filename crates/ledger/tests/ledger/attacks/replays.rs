@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use tallyport_protocol::{
-    Batch, InvalidInputs, Malformed, Message, ProofError, RequestId, ShardId, Slice, Ticket,
+    Batch, Malformed, Message, ProofError, RequestId, ShardId, Slice, Ticket,
 };
 
 use crate::harness::{World, action, play, request};
@@ -129,7 +129,10 @@ fn attack_06_a_client_shows_commit_to_one_shard_and_abort_to_another() {
 
     // Nor can it start the transfer at a second coordinator.
     let transfer = [world.named["a"].clone()];
-    assert_eq!(world.try_block(ShardId(1), &transfer, &[]), Err(Malformed::Frame("its home is another shard").into()));
+    assert_eq!(
+        world.try_block(ShardId(1), &transfer, &[]),
+        Err(Malformed::Frame("its home is another shard").into())
+    );
     world.play("settle \n expect 1:0 has 90 \n expect 2:0 has 120").aftermath();
 }
 

@@ -4,9 +4,9 @@ use std::{env, process::Command, slice, thread};
 
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, Action, Amount, Block, CooperativeId, Frame, Inputs, InvalidInputs, Item, Outcome, Reason, MAX_LIFETIME_MS,
-    Malformed, ProofError, Receipt, ReceiptError, Request, ShardId, SignedRequest, Slice, Transfer,
-    decode, encode,
+    AccountId, Action, Amount, Block, CooperativeId, Frame, Inputs, InvalidInputs, Item,
+    MAX_LIFETIME_MS, Malformed, Outcome, ProofError, Reason, Receipt, ReceiptError, Request,
+    ShardId, SignedRequest, Slice, Transfer, decode, encode,
     wire::{Chunk, ToClient, ToReplica},
 };
 
@@ -61,7 +61,8 @@ fn attack_13_another_cooperatives_id_is_squatted() {
     let mut world = World::new();
     world.play("sign a 0:0=10 -> 1:0=10");
     let theft = SignedRequest::from(twin(&world, "0:0=999 -> 3:0=999"));
-    let (key, start_by_ms) = (&world.keys.cooperatives[3], world.frames(slice::from_ref(&theft))[0].start_by_ms);
+    let (key, start_by_ms) =
+        (&world.keys.cooperatives[3], world.frames(slice::from_ref(&theft))[0].start_by_ms);
     let in_its_name = Frame::sign(&world.network, key, None, start_by_ms, [theft]);
     let mut in_own_frame = Frame { submitter: CooperativeId(3), ..in_its_name.clone() };
     in_own_frame.signature = key.sign(&in_own_frame.digest(&world.network));
@@ -112,7 +113,7 @@ fn attack_13_a_co_payers_signature_is_reused_or_corrupted() {
         referenced,
     ];
     for other in others {
-assert_not_signed(&mut world.clone(), SignedRequest { request: other, ..genuine.clone() });
+        assert_not_signed(&mut world.clone(), SignedRequest { request: other, ..genuine.clone() });
     }
     let mut same_keys = World::with(|manifest| manifest.rules.id_lead_ms += 1);
     assert_eq!(same_keys.try_frames(&world.frames(slice::from_ref(&genuine))), BAD_SIGNATURE);

@@ -3,8 +3,8 @@
 use std::slice;
 
 use tallyport_protocol::{
-    Certified, Digest, Header, Inputs, InvalidInputs, ProofError, REPLICAS, SecretKey, ShardId,
-    Signature, Frame, Outcome, Reason, Slice, SliceProof, TagKeys, Tagger, Tags, Vote, VoteKind,
+    Certified, Digest, Frame, Header, Inputs, InvalidInputs, Outcome, ProofError, REPLICAS, Reason,
+    SecretKey, ShardId, Signature, Slice, SliceProof, TagKeys, Tagger, Tags, Vote, VoteKind,
 };
 
 use crate::harness::{World, rng};
@@ -233,7 +233,8 @@ fn attack_24_a_true_tag_is_offered_for_a_malformed_request_or_at_another_home() 
     for text in ["0:0=1 -> 0:1=2", "1:0=1 -> 0:0=1"] {
         let (mut frame, digest) = unsigned_request(&mut world, text);
         let own = &world.keys.cooperatives[frame.submitter.0 as usize];
-        (frame.signature, frame.tags) = (own.sign(&digest), Some(tag(&world, own, SOURCE, &digest)));
+        (frame.signature, frame.tags) =
+            (own.sign(&digest), Some(tag(&world, own, SOURCE, &digest)));
         let inputs = Inputs { frames: vec![frame], ..Inputs::default() };
         assert_eq!(voters(&world, SOURCE, &inputs, &[]), NOBODY);
     }

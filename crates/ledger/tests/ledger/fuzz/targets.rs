@@ -9,9 +9,9 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, Amount, BalanceProof, Block, BlockDecisions, Certified, CooperativeId, CountProof,
-    DecisionProof, ExtractProof, Finality, Frame, Manifest, Network, OpeningBalances, Receipt, ReplicaId,
-    Request, RequestId, SecretKey, ShardId, SignatureBatch, SignedRequest, Slice, SliceProof,
-    decode, encode,
+    DecisionProof, ExtractProof, Finality, Frame, Manifest, Network, OpeningBalances, Receipt,
+    ReplicaId, Request, RequestId, SecretKey, ShardId, SignatureBatch, SignedRequest, Slice,
+    SliceProof, decode, encode,
     wire::{ToClient, ToReplica},
 };
 

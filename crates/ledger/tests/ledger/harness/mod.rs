@@ -15,9 +15,10 @@ use rand_chacha::ChaCha8Rng;
 use tallyport_ledger::{Branch, Draft, Ledger};
 use tallyport_protocol::{
     Account, AccountId, Action, Amount, BalanceProof, BlockDecisions, Certificate, Certified,
-    CooperativeId, Decision, DecisionProof, Finality, Frame, Inputs, Item, Signature, InvalidInputs, Keyring,
+    CooperativeId, Decision, DecisionProof, Finality, Frame, Inputs, InvalidInputs, Item, Keyring,
     MAX_LIFETIME_MS, Manifest, Message, Network, Opening, Outcome, QUORUM, REPLICAS, Receipt,
-    Request, RequestId, RequestKey, Resume, Rules, ShardId, ShardProof, SignedRequest, Slice, Vote,
+    Request, RequestId, RequestKey, Resume, Rules, ShardId, ShardProof, Signature, SignedRequest,
+    Slice, Vote,
 };
 
 pub use self::script::{action, play};

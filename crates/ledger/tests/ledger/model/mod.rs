@@ -146,7 +146,11 @@ impl Scenario {
                 settled.has_passed(FIRST_DEADLINE_MS) && settled.is_unused(*key)
             };
             !has_lapsed(&state[shards[0].index()])
-                || has_lapsed(&self.shards.lock().unwrap().after(state, shards[0], Step::Replay(number)))
+                || has_lapsed(&self.shards.lock().unwrap().after(
+                    state,
+                    shards[0],
+                    Step::Replay(number),
+                ))
         })
     }
 

@@ -141,7 +141,8 @@ impl Shards {
     fn execute(&mut self, before: &Shard, step: Step, batches: Vec<Arc<Batch>>) -> Arc<Shard> {
         let (mut inputs, mut time_ms) = (Inputs::default(), before.ledger.header().time_ms);
         let signed = |number: usize| self.signed[number].clone();
-        let attempt = |number, start_by_ms| unsigned_frames(before.id(), start_by_ms, [signed(number)]);
+        let attempt =
+            |number, start_by_ms| unsigned_frames(before.id(), start_by_ms, [signed(number)]);
         let in_time_ms = start_by_ms(before.ledger.settled(), time_ms);
         match step {
             Step::Submit(number) => inputs.frames = attempt(number, in_time_ms),
