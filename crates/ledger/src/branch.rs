@@ -85,6 +85,11 @@ impl<'a> Branch<'a> {
         self.books.timers.witnessed_ms()
     }
 
+    /// Whether no later block can start a frame with this deadline. One whose clock is just at it still can.
+    pub fn has_passed(&self, start_by_ms: u64) -> bool {
+        self.clock_ms() > start_by_ms
+    }
+
     /// The elapsed time that a block at this date would have.
     pub fn elapsed_ms(&self, date_ms: u64) -> u64 {
         let mut timers = self.books.timers;

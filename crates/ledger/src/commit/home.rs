@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{
     Credit, Decision, Digest, Few, Frame, Message, Posting, Reason, Refusal, RequestKey, ShardId,
     Side, SignedRequest, Ticket, Transfer,
@@ -19,7 +20,7 @@ pub(crate) struct Undecided {
     /// Home's own legs, which it holds.
     pub postings: Few<Posting>,
     /// History keeps it with the decision.
-    signed: Arc<SignedRequest>,
+    pub signed: Arc<SignedRequest>,
     participants: Few<Participant>,
 }
 
@@ -236,5 +237,23 @@ fn net(posting: &Posting) -> i128 {
     match posting.side {
         Side::Credit => i128::from(posting.amount.0),
         Side::Debit => -i128::from(posting.amount.0),
+    }
+}
+
+impl From<&format_1::commit::home::Undecided> for Undecided {
+    fn from(old: &format_1::commit::home::Undecided) -> Self {
+        let participant = |old: &format_1::commit::home::Participant| Participant {
+            shard: old.shard,
+            postings: old.postings.iter().map(Posting::from).collect(),
+            vote: format_1::recode(&old.vote),
+        };
+        Self {
+            key: old.key,
+            request: old.request,
+            deadline_ms: old.deadline_ms,
+            postings: old.postings.iter().map(Posting::from).collect(),
+            signed: Arc::new(old.signed.cosigned()),
+            participants: old.participants.iter().map(participant).collect(),
+        }
     }
 }

@@ -81,7 +81,7 @@ impl Service {
     }
 }
 
-/// Whether no block can start an attempt that the question means. One whose clock is just at the deadline still can.
+/// Whether no block can start an attempt that the question means.
 fn is_due(cx: &Context<'_>, question: &LapseQuestion) -> bool {
-    cx.is_voting && cx.chain.ledger().settled().clock_ms() > question.until_ms
+    cx.is_voting && cx.chain.ledger().settled().has_passed(question.until_ms)
 }

@@ -1,6 +1,7 @@
 //! Home's part: keep the votes, and commit on them.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{Credit, Message, Posting, RequestKey, ShardId, Side, StandingVote};
 
 use super::{Covers, lease::Lease};
@@ -116,5 +117,22 @@ impl Execution<'_> {
     /// The time now, and the length of a lease.
     fn lease_times(&self) -> (u64, u64) {
         (self.books.timers.elapsed_ms(), self.network.rules().lease_ms())
+    }
+}
+
+impl From<&format_1::commit::standing::relying::Held> for Held {
+    fn from(old: &format_1::commit::standing::relying::Held) -> Self {
+        let format_1::commit::standing::lease::Lease {
+            ends_ms,
+            view,
+            marks,
+            sent,
+            warm_until_ms,
+            ..
+        } = &old.lease;
+        Self {
+            covers: (&old.covers).into(),
+            lease: format_1::recode(&(ends_ms, view, marks, sent, warm_until_ms)),
+        }
     }
 }
