@@ -8,7 +8,10 @@ use tallyport_protocol::{
     AccountId, Action, Certified, CooperativeId, Few, Malformed, Network, Receipt, ReplicaId,
     Request, RequestKey, SecretKey, ShardId, Signature, SignedRequest, wire::Status,
 };
-use tokio::{runtime::Handle, sync::{mpsc, oneshot}};
+use tokio::{
+    runtime::Handle,
+    sync::{mpsc, oneshot},
+};
 
 use crate::{
     Balance, Clock, Config, Decided, Error, Heights, TokioClock,
@@ -91,7 +94,8 @@ impl Client {
     ) -> (Self, impl Future<Output = ()> + Send + 'static + use<L, C, R>) {
         let (deadline, lifetime) = (config.deadline, config.lifetime);
         let credentials = Arc::new(credentials);
-        let core = Core::new(network.clone(), credentials.clone(), config, StdRng::from_rng(&mut rng));
+        let core =
+            Core::new(network.clone(), credentials.clone(), config, StdRng::from_rng(&mut rng));
         let shared = Shared::new(core, clock);
         let (bell, rung) = mpsc::channel(1);
         let setbacks = links.setbacks();
@@ -163,13 +167,20 @@ impl Client {
     /// Fails with [`Error::Refused`] if a new request for this would be refused.
     pub fn check_room(&self, action: &Action) -> Result<(), Error> {
         let submitter = first_account(action)?.cooperative;
-        let home = self.network.shard_of(submitter).ok_or(Malformed::UnknownSubmitter(submitter))?;
+        let home =
+            self.network.shard_of(submitter).ok_or(Malformed::UnknownSubmitter(submitter))?;
         let legs = match action {
             Action::Transfer(transfer) => Some(transfer.legs()),
             Action::Account(..) => None,
         };
-        let shards = legs.into_iter().flatten().filter_map(|leg| self.network.shard_of(leg.account.cooperative));
-        if self.shared.with_core(|core, _| core.has_room(submitter, shards.filter(|&it| it != home))) {
+        let shards = legs
+            .into_iter()
+            .flatten()
+            .filter_map(|leg| self.network.shard_of(leg.account.cooperative));
+        if self
+            .shared
+            .with_core(|core, _| core.has_room(submitter, shards.filter(|&it| it != home)))
+        {
             return Ok(());
         }
         self.setbacks.refused(WINDOW_FULL, 1);
@@ -198,7 +209,8 @@ impl Client {
         consents: &BTreeMap<CooperativeId, Signature>,
     ) -> Result<SignedRequest, Error> {
         request.check(&self.network)?;
-        let (keys, digest) = (&self.credentials.cooperatives, LazyCell::new(|| request.digest(&self.network)));
+        let (keys, digest) =
+            (&self.credentials.cooperatives, LazyCell::new(|| request.digest(&self.network)));
         let sign = |payer| {
             let own = || keys.get(&payer).map(|key| key.sign(&digest));
             consents.get(&payer).copied().or_else(own).ok_or(Error::NoKey(payer))
@@ -243,18 +255,12 @@ impl Client {
 
     /// Sends a request, and returns the receipt of its id. That is another body's, if one was first.
     /// [`Error::InFlight`] is always about this body.
-    pub async fn settle(
-        &self,
-        request: SignedRequest,
-    ) -> Result<Receipt, Error> {
+    pub async fn settle(&self, request: SignedRequest) -> Result<Receipt, Error> {
         Ok(self.decide(request).await?.receipt())
     }
 
     /// The same, but the proofs are not copied into a receipt. Whoever keeps many should keep these.
-    pub async fn decide(
-        &self,
-        request: SignedRequest,
-    ) -> Result<Decided, Error> {
+    pub async fn decide(&self, request: SignedRequest) -> Result<Decided, Error> {
         let own = request.request.action.clone();
         match self.submit(request).await {
             Err(Error::IdReused(key)) => match self.lookup(key).await {
@@ -286,7 +292,10 @@ impl Client {
     ) -> impl Future<Output = Result<Decided, Error>> + Send + 'static + use<> {
         let home = self.check_opened(key).and(self.readable(key.submitter));
         let now_ms = self.shared.clock.unix_ms();
-        decided(key, home.map(|home| self.start(|core, now| core.lookup(now, now_ms, home, key, patience))))
+        decided(
+            key,
+            home.map(|home| self.start(|core, now| core.lookup(now, now_ms, home, key, patience))),
+        )
     }
 
     /// Collects the receipt of a request that was sent before, without sending it.
@@ -362,7 +371,10 @@ fn first_account(action: &Action) -> Result<AccountId, Malformed> {
     }
 }
 
-async fn decided(key: RequestKey, asked: Result<Answer<Result<Decided, Error>>, Error>) -> Result<Decided, Error> {
+async fn decided(
+    key: RequestKey,
+    asked: Result<Answer<Result<Decided, Error>>, Error>,
+) -> Result<Decided, Error> {
     asked?.await.unwrap_or(Err(Error::Unknown { key, too_old: false }))
 }
 

@@ -16,13 +16,12 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use clap::{Parser, ValueEnum};
 use futures::future::join_all;
-use rayon::prelude::*;
 use tallyport::folder::NetworkFolder;
 use tallyport_lab::volleys;
 use tallyport_net::{Credentials, Event, Events, Links, Peer, tcp, unix_ms};
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, CooperativeId, MAX_LIFETIME_MS, REPLICAS, Request, RequestId,
-    SecretKey, ShardId, Frame, Tagger, decode, encode,
+    AccountChange, AccountId, Action, CooperativeId, Frame, MAX_LIFETIME_MS, REPLICAS, Request,
+    RequestId, SecretKey, ShardId, Tagger, decode, encode,
     wire::{ToClient, ToReplica},
 };
 use tokio::{

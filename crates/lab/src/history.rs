@@ -133,7 +133,20 @@ impl Record {
     pub fn new(op: Op, sent_us: u64, done_us: u64, outcome: Outcome) -> Self {
         let heights = Vec::new();
         let (reason, leg, balance, held, away_us, flood, lapsed) = Default::default();
-        Self { op, sent_us, done_us, outcome, reason, leg, heights, balance, held, away_us, flood, lapsed }
+        Self {
+            op,
+            sent_us,
+            done_us,
+            outcome,
+            reason,
+            leg,
+            heights,
+            balance,
+            held,
+            away_us,
+            flood,
+            lapsed,
+        }
     }
 
     /// Whether it has a gateway's word that the transfer never paid, and never will.

@@ -142,6 +142,8 @@ fn name(reason: protocol::Reason) -> Option<Reason> {
         protocol::Reason::AccountClosed => Some(Reason::AccountClosed),
         protocol::Reason::Expired => Some(Reason::Expired),
         protocol::Reason::ShardUnavailable => Some(Reason::ShardUnavailable),
-        protocol::Reason::AccountExists | protocol::Reason::AccountInUse | protocol::Reason::NotSigned => None,
+        protocol::Reason::AccountExists
+        | protocol::Reason::AccountInUse
+        | protocol::Reason::NotSigned => None,
     }
 }

@@ -7,9 +7,8 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Header, MAX_LEGS, Opening, PAGE_ACCOUNTS, PublicKey, REPLICAS, ReplicaId, Resume,
-    SecretKey, ShardId, VERSION,
-    COMMIT_BLOCKS, PROMISE,
+    COMMIT_BLOCKS, Digest, Header, MAX_LEGS, Opening, PAGE_ACCOUNTS, PROMISE, PublicKey, REPLICAS,
+    ReplicaId, Resume, SecretKey, ShardId, VERSION,
 };
 
 /// A manifest as written. A [`Directory`](crate::Directory) is one that has been checked.

@@ -169,9 +169,12 @@ async fn pay(client: Client, Payment { number, from, to, amount, .. }: Payment) 
     let signed = client.sign(Action::Transfer(transfer))?;
     let outcome = loop {
         match client.submit(signed.clone()).await {
-            Err(Error::Refused | Error::Lapsed { .. } | Error::Unknown { .. } | Error::InFlight { .. }) => {
-                sleep(REFUSAL_PAUSE).await
-            }
+            Err(
+                Error::Refused
+                | Error::Lapsed { .. }
+                | Error::Unknown { .. }
+                | Error::InFlight { .. },
+            ) => sleep(REFUSAL_PAUSE).await,
             decided => break decided?.outcome(),
         }
     };

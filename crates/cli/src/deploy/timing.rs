@@ -5,7 +5,7 @@
 //! may tune within bounds.
 
 use anyhow::{Result, ensure};
-use tallyport_protocol::{Network, Timing, PROMISE};
+use tallyport_protocol::{Network, PROMISE, Timing};
 
 use super::Change;
 

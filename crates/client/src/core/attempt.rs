@@ -45,11 +45,14 @@ impl Attempt {
         network: &Network,
         signer: &mut Signer,
     ) -> Vec<Self> {
-        let kind = |it: &Entrant| (it.id.0.submitter, it.signed.request.is_withdrawal(), it.place.is_some());
+        let kind = |it: &Entrant| {
+            (it.id.0.submitter, it.signed.request.is_withdrawal(), it.place.is_some())
+        };
         entrants.sort_by_cached_key(kind);
         let (mut entrants, mut attempts) = (entrants.into_iter().peekable(), Vec::new());
         while let Some(first @ (_, are_withdrawals, _)) = entrants.peek().map(kind) {
-            let (mut calls, mut requests, mut place, mut weight) = (Vec::new(), Vec::new(), None, 0);
+            let (mut calls, mut requests, mut place, mut weight) =
+                (Vec::new(), Vec::new(), None, 0);
             while let Some(next) = entrants.next_if(|it| {
                 weight += it.signed.request.weight();
                 kind(it) == first && calls.len() < Frame::MAX_ITEMS && weight <= Frame::MAX_WEIGHT
@@ -60,7 +63,15 @@ impl Attempt {
             }
             let until_ms = elapsed_ms + Frame::START_WITHIN_MS;
             let (frame, ends) = (signer.sign(network, until_ms, requests), running + PATIENCE);
-            attempts.push(Self { frame, calls, place, are_withdrawals, signed_at: now, until_ms, ends });
+            attempts.push(Self {
+                frame,
+                calls,
+                place,
+                are_withdrawals,
+                signed_at: now,
+                until_ms,
+                ends,
+            });
         }
         attempts
     }

@@ -2,20 +2,21 @@
 //!
 //! A packet and a signature cost more than the requests that share them. So requests gather for a *departure*:
 //! one packet for the next proposer, with one frame for each cooperative. Where frames are
-//! [timed](super::timetable), one leaves just in time for each block. Elsewhere they leave a [`spacing`] apart.
+//! [timed](super::timetable), one leaves just in time for each block. Elsewhere they leave a [spacing](Courier::spacing) apart.
 //!
 //! | An [attempt](Attempt) that | Goes |
 //! |---|---|
 //! | Is new | With the next departure. That is at once if nothing else is under way, or if it has co-payers |
 //! | Has reached up to f proposers | With any departure to another one, and with one of its own once it is late |
 //! | Has reached f + 1, of which one is correct | To one more replica at doubling intervals, as far as home's [progress](super::progress) allows |
-//! | Would go again, and is half way to its deadline | As a new attempt |
+//! | Would go again, and is half way to its deadline | As a new attempt, to two proposers |
 //! | Was made before a stall of home ended, or its clock leapt | Again at once |
 //! | Has used up its [patience](super::attempt::PATIENCE) | To [`Lapses`] |
 
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
+    ops::RangeInclusive,
     time::Duration,
 };
 
@@ -27,6 +28,7 @@ use super::{
     replica_set::ReplicaSet,
     routes::Routes,
     signer::Signer,
+    timetable,
     waits::Waits,
 };
 use crate::clock::{Moment, on_tick};
@@ -40,10 +42,9 @@ const RECHECK: Duration = Duration::from_millis(100);
 /// Two forecasts that are this close are of one block.
 const SAME_SLOT_MS: u64 = 10;
 
-/// The least time between two departures that are not timed. A request waits half of it on average.
-fn spacing(timing: &Timing) -> Duration {
-    Duration::from_millis((timing.block_interval_ms / 6).max(3).into())
-}
+/// Departures that are not timed are this part of a block's time apart, within these bounds.
+const DEPARTURES_PER_BLOCK: u32 = 6;
+const SPACING_MS: RangeInclusive<u32> = 3..=100;
 
 /// What a courier uses of the core.
 pub struct Depot<'a> {
@@ -93,7 +94,8 @@ struct Departure {
 
 impl Courier {
     pub fn new(home: ShardId) -> Self {
-        let (entrants, is_urgent, riding, resting, left_at, served_ms, next_departure) = Default::default();
+        let (entrants, is_urgent, riding, resting, left_at, served_ms, next_departure) =
+            Default::default();
         Self { home, entrants, is_urgent, riding, resting, left_at, served_ms, next_departure }
     }
 
@@ -176,15 +178,31 @@ impl Courier {
         self.resting.entry(until).or_default().push(trip);
     }
 
+    /// The least time between two departures of new requests, where they are not timed. It grows with a slow
+    /// shard's blocks, so that it is spared packets. An idle shard's are as far apart, but nothing is late there.
+    fn spacing(&self, routes: &Routes) -> Duration {
+        let timing = routes.timing();
+        let block_ms = match routes.tip(self.home) {
+            Some(tip) if timetable::is_steady(tip, timing) => timing.block_interval_ms,
+            Some(tip) if !self.resting.is_empty() => tip.beat_ms.into(),
+            _ => 0,
+        };
+        let spacing_ms =
+            (block_ms / DEPARTURES_PER_BLOCK).clamp(*SPACING_MS.start(), *SPACING_MS.end());
+        Duration::from_millis(spacing_ms.into())
+    }
+
     /// The departures for the blocks after the last that has had one.
     fn timed(&self, now: Moment, routes: &Routes) -> impl Iterator<Item = Departure> + use<> {
         let interval = Duration::from_millis(routes.timing().block_interval_ms.into());
         let (slots, served_ms) = (routes.slots(now, self.home).into_iter(), self.served_ms);
-        slots.filter(move |it| it.due_ms.abs_diff(served_ms) > SAME_SLOT_MS).map(move |it| Departure {
-            to: it.leader,
-            at: it.leave_at,
-            late: [it.decided_by, it.decided_by + interval],
-            due_ms: Some(it.due_ms),
+        slots.filter(move |it| it.due_ms.abs_diff(served_ms) > SAME_SLOT_MS).map(move |it| {
+            Departure {
+                to: it.leader,
+                at: it.leave_at,
+                late: [it.decided_by, it.decided_by + interval],
+                due_ms: Some(it.due_ms),
+            }
         })
     }
 
@@ -201,15 +219,23 @@ impl Courier {
             let riders = self.riding.iter().filter(|trip| !trip.sent.contains(to));
             riders.filter_map(|trip| trip.copies.last().copied()).min()
         };
-        let is_wanted =
-            |it: &Departure| has_entrants || wanted_from(it.to).is_some_and(|from| from <= it.at.max(now));
+        let is_wanted = |it: &Departure| {
+            has_entrants || wanted_from(it.to).is_some_and(|from| from <= it.at.max(now))
+        };
         if let Some(timed) = self.timed(now, routes).find(is_wanted) {
-            let is_early = now < timed.at && has_entrants && (self.is_urgent || self.riding.is_empty());
-            return Some(if is_early { Departure { at: now, due_ms: None, ..timed } } else { timed });
+            let is_early =
+                now < timed.at && has_entrants && (self.is_urgent || self.riding.is_empty());
+            return Some(if is_early {
+                Departure { at: now, due_ms: None, ..timed }
+            } else {
+                timed
+            });
         }
-        let spaced = self.left_at.filter(|_| !self.is_urgent).map_or(now, |at| at + spacing(timing));
+        let spaced =
+            self.left_at.filter(|_| !self.is_urgent).map_or(now, |at| at + self.spacing(routes));
         // The second proposer has a whole block to wait, so its copies can share fewer packets.
-        let late = [Duration::from_millis(timing.block_interval_ms.into()) / 2, first_pause(timing)];
+        let late =
+            [Duration::from_millis(timing.block_interval_ms.into()) / 2, first_pause(timing)];
         let untimed = proposers.iter().enumerate().filter_map(|(rank, &to)| {
             let entering = (has_entrants && rank == 0).then_some(spaced);
             let at = wanted_from(to).into_iter().chain(entering).min()?.max(now);
@@ -219,27 +245,40 @@ impl Courier {
     }
 
     /// Sends a proposer every frame that has a copy to come, and that it has not had.
-    fn depart(&mut self, now: Moment, departure: Departure, times: (u64, Duration), depot: &mut Depot<'_>) {
+    fn depart(
+        &mut self,
+        now: Moment,
+        departure: Departure,
+        times: (u64, Duration),
+        depot: &mut Depot<'_>,
+    ) {
         let Depot { network, waits, routes, signer, .. } = depot;
         let Departure { to, at, late, due_ms } = departure;
         // New requests go to the very next proposer, and not with a copy for the one after.
-        let is_next = self.next_slot(now, routes).is_some() || routes.proposers(now, self.home)[0] == to;
+        let is_next =
+            self.next_slot(now, routes).is_some() || routes.proposers(now, self.home)[0] == to;
         self.served_ms = due_ms.unwrap_or(self.served_ms);
         if is_next && !self.entrants.is_empty() {
             (self.left_at, self.is_urgent) = (Some(now), false);
             let entrants = self.entrants.drain(..).filter(|it| waits.needs_home(it.id)).collect();
             let (sent, pause) = (ReplicaSet::default(), first_pause(routes.timing()));
             let trip = |attempt| Trip { attempt, sent, copies: vec![at], is_new: true, pause };
-            self.riding.extend(Attempt::first(now, times, entrants, network, signer).into_iter().map(trip));
+            self.riding.extend(
+                Attempt::first(now, times, entrants, network, signer).into_iter().map(trip),
+            );
         }
 
         let [mut wanted, mut spares, mut withdrawals, mut co_paid] = Default::default();
         for mut trip in Vec::from_iter(self.riding.extract_if(.., |trip| trip.sent.insert(to))) {
             let Trip { attempt, copies, is_new, pause, .. } = &mut trip;
             attempt.keep_only(network, |id| waits.needs_home(id));
-            let is_spare = copies.pop().is_some_and(|from| at.max(now) < from) && attempt.place.is_some();
-            if attempt.renew(now, times, network, signer) | mem::take(is_new) {
-                *copies = late.into_iter().rev().collect();
+            let is_spare =
+                copies.pop().is_some_and(|from| at.max(now) < from) && attempt.place.is_some();
+            let is_renewed = attempt.renew(now, times, network, signer);
+            if is_renewed || *is_new {
+                // A renewal is most likely for a queue, which more copies would only lengthen.
+                let more = if mem::take(is_new) { &late[..] } else { &late[..1] };
+                *copies = more.iter().rev().copied().collect();
                 if attempt.frame.requests().any(|it| !it.signatures.is_empty()) {
                     Vec::push(&mut co_paid, attempt.frame.clone());
                 }

@@ -31,10 +31,12 @@ impl Deliveries {
         for (&(source, receiver), stream) in &mut self.streams {
             if let Some(head) = heads.get(receiver.index()).filter(|_| source == block.shard) {
                 stream.awaited.get_or_insert((block.height, head.sent));
-            } else if let Some(head) = heads.get(source.index()).filter(|_| receiver == block.shard) {
+            } else if let Some(head) = heads.get(source.index()).filter(|_| receiver == block.shard)
+            {
                 stream.received = stream.received.max(head.received);
             }
-            if let Some((height, _)) = stream.awaited.take_if(|(_, sent)| *sent <= stream.received) {
+            if let Some((height, _)) = stream.awaited.take_if(|(_, sent)| *sent <= stream.received)
+            {
                 stream.arrived_height = stream.arrived_height.max(height);
             }
         }

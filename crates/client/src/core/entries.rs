@@ -8,7 +8,11 @@ use tallyport_protocol::{
 };
 use tokio::sync::oneshot;
 
-use super::{Answer, Core, hearing::Lie, questions::{Question, Reading}};
+use super::{
+    Answer, Core,
+    hearing::Lie,
+    questions::{Question, Reading},
+};
 use crate::{Statement, clock::Moment};
 
 /// How long the answer to a sequel is awaited.

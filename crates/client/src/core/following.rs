@@ -83,15 +83,21 @@ impl Following {
             .take_while(|_| self.followed.len() < REDUNDANCY)
             .filter(|&replica| self.is_usable(now, replica) && !self.follows(replica))
             .min_by_key(|&replica| {
-                let is_beside = self.followed.iter().any(|it| self.share_a_site(it.replica, replica));
+                let is_beside =
+                    self.followed.iter().any(|it| self.share_a_site(it.replica, replica));
                 (absent.contains(replica), is_beside, self.avoided_until(replica))
             })
     }
 
     /// Who must give way if `replica` is to be followed: one in its own site, or else `otherwise`.
-    pub fn in_the_way_of(&self, replica: ReplicaId, otherwise: Option<ReplicaId>) -> Option<ReplicaId> {
+    pub fn in_the_way_of(
+        &self,
+        replica: ReplicaId,
+        otherwise: Option<ReplicaId>,
+    ) -> Option<ReplicaId> {
         let followed = self.followed.iter().map(|it| it.replica);
-        let worst = followed.max_by_key(|&it| (self.share_a_site(it, replica), Some(it) == otherwise));
+        let worst =
+            followed.max_by_key(|&it| (self.share_a_site(it, replica), Some(it) == otherwise));
         worst.filter(|_| self.followed.len() == REDUNDANCY)
     }
 
@@ -115,7 +121,8 @@ impl Following {
     pub fn rotate(&self, now: Moment, asked: &mut ReplicaSet) -> Option<ReplicaId> {
         // The followed replicas come last: had they a decision, they would have sent it.
         let usable = self.order.into_iter().filter(|&replica| self.is_usable(now, replica));
-        let next = usable.min_by_key(|&replica| (asked.contains(replica), self.follows(replica)))?;
+        let next =
+            usable.min_by_key(|&replica| (asked.contains(replica), self.follows(replica)))?;
         if !asked.insert(next) {
             *asked = ReplicaSet::default();
             asked.insert(next);
@@ -143,15 +150,23 @@ impl Following {
 
     /// Notes that `from` was first with a block that every followed replica should send, and for
     /// how long its decisions were awaited. Returns those that must be replaced.
-    pub fn delivered_first(&mut self, now: Moment, from: ReplicaId, height: u64, awaited: Duration) -> Vec<ReplicaId> {
+    pub fn delivered_first(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        height: u64,
+        awaited: Duration,
+    ) -> Vec<ReplicaId> {
         self.favourite = Some(from);
         self.outrun_since = (!self.follows(from)).then(|| self.outrun_since.unwrap_or(now));
         let (mut silent, patience) = (Vec::new(), SILENCE.max(awaited / 2));
-        let are_useless = self.outrun_since.is_some_and(|since| since + OUTRUN_FOR.max(patience) <= now);
+        let are_useless =
+            self.outrun_since.is_some_and(|since| since + OUTRUN_FOR.max(patience) <= now);
         for followed in &mut self.followed {
             if followed.replica == from {
                 followed.debt = None;
-            } else if are_useless || followed.debt.get_or_insert((height, now)).1 + patience <= now {
+            } else if are_useless || followed.debt.get_or_insert((height, now)).1 + patience <= now
+            {
                 silent.push(followed.replica);
             }
         }

@@ -12,7 +12,8 @@ use std::{
 };
 
 use tallyport_protocol::{
-    CooperativeId, Lapse, LapseAnswer, LapseQuestion, Network, ProofError, QUORUM, ReplicaId, ShardId,
+    CooperativeId, Lapse, LapseAnswer, LapseQuestion, Network, ProofError, QUORUM, ReplicaId,
+    ShardId,
     wire::{Serial, ToReplica},
 };
 
@@ -89,8 +90,9 @@ impl Lapses {
         serial: Serial,
         answer: LapseAnswer,
     ) -> Result<Vec<(WaitId, Arc<Lapse>)>, ProofError> {
-        let is_awaited =
-            |it: &&mut Inquiry| it.question.home == from.shard && !it.answers.contains_key(&from.index);
+        let is_awaited = |it: &&mut Inquiry| {
+            it.question.home == from.shard && !it.answers.contains_key(&from.index)
+        };
         let Some(inquiry) = self.open.get_mut(&serial).filter(is_awaited) else {
             return Ok(Vec::new());
         };
@@ -112,14 +114,19 @@ impl Inquiry {
         let until_ms = calls.iter().map(|&(_, until_ms)| until_ms).max().unwrap_or(0);
         let ids = calls.iter().map(|((key, _), _)| key.id).collect();
         let calls = calls.iter().map(|&(id, _)| id).enumerate().collect();
-        Self { question: LapseQuestion { submitter, home, until_ms, ids }, calls, answers: BTreeMap::new() }
+        Self {
+            question: LapseQuestion { submitter, home, until_ms, ids },
+            calls,
+            answers: BTreeMap::new(),
+        }
     }
 
     /// Takes out the calls whose ids a quorum calls unused. Those with the same signers share their proof.
     fn take_lapsed(&mut self, epoch: u32) -> Vec<(WaitId, Arc<Lapse>)> {
         let (mut lapsed, mut proofs) = (Vec::new(), BTreeMap::<u8, Arc<Lapse>>::new());
         self.calls.retain(|&(place, id)| {
-            let agreeing = self.answers.iter().filter(|(_, it)| it.unused.contains(place)).take(QUORUM);
+            let agreeing =
+                self.answers.iter().filter(|(_, it)| it.unused.contains(place)).take(QUORUM);
             let signers: u8 = agreeing.clone().map(|(index, _)| 1 << index).sum();
             if (signers.count_ones() as usize) < QUORUM {
                 return true;

@@ -63,7 +63,12 @@ impl Outbox {
     }
 
     /// Sends frames without delay, in as few messages as replicas accept.
-    pub fn send_frames(&mut self, to: ReplicaId, frames: Vec<Frame>, message: fn(Vec<Frame>) -> ToReplica) {
+    pub fn send_frames(
+        &mut self,
+        to: ReplicaId,
+        frames: Vec<Frame>,
+        message: fn(Vec<Frame>) -> ToReplica,
+    ) {
         let mut frames = frames.into_iter().peekable();
         while frames.peek().is_some() {
             let (mut items, mut bytes) = (0, 0);

@@ -52,7 +52,8 @@ impl Proofs {
     pub fn wants(&self, shard: ShardId, decision: &Decision) -> bool {
         // Until a lookup has the request, only a shard's certificate says that the shard is involved.
         let may_be_involved = self.lacks_body() && self.shards.iter().all(|it| it.0 != shard);
-        (self.lacks(shard) || may_be_involved) && (shard == self.home || self.is_awaited_commit(decision))
+        (self.lacks(shard) || may_be_involved)
+            && (shard == self.home || self.is_awaited_commit(decision))
     }
 
     /// Takes a decision that it [wants](Self::wants).
@@ -66,7 +67,9 @@ impl Proofs {
 
     /// Gives a lookup what a replica says is the request. Returns whether it is the one that home decided, and news.
     pub fn take_body(&mut self, network: &Network, request: &Request) -> bool {
-        let Some(decision) = self.home_decision().filter(|_| self.lacks_body()) else { return false };
+        let Some(decision) = self.home_decision().filter(|_| self.lacks_body()) else {
+            return false;
+        };
         if decision.request == request.digest(network) {
             self.body = Some((request.clone(), decision.request));
             self.follow_home(network);

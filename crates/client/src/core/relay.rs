@@ -110,7 +110,11 @@ impl Relay {
     /// Takes the answer to a ping. Returns a replica that has proved to be nearer than the relay.
     pub fn pong(&mut self, now: Moment, from: ReplicaId, serial: Serial) -> Option<ReplicaId> {
         let (holder, survey) = (self.holder(), &mut self.survey);
-        if from.shard != self.home || serial != survey.serial || survey.is_over || self.margin.is_zero() {
+        if from.shard != self.home
+            || serial != survey.serial
+            || survey.is_over
+            || self.margin.is_zero()
+        {
             return None;
         }
         if holder == Some(from) {

@@ -22,7 +22,12 @@ impl Signer {
     }
 
     /// Makes a frame of some requests of one of its cooperatives.
-    pub fn sign(&mut self, network: &Network, start_by_ms: u64, requests: Vec<SignedRequest>) -> Frame {
+    pub fn sign(
+        &mut self,
+        network: &Network,
+        start_by_ms: u64,
+        requests: Vec<SignedRequest>,
+    ) -> Frame {
         let submitter = requests[0].request.key.submitter;
         let key = &self.credentials.cooperatives[&submitter];
         let tagger = self.taggers.entry(submitter).or_insert_with(|| {

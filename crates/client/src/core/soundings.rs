@@ -75,7 +75,14 @@ impl Soundings {
     }
 
     /// Takes an answer that is [awaited](Self::awaits), with the replica's date and its verified tip.
-    pub fn answered(&mut self, now: Moment, index: u8, serial: Serial, date_ms: u64, tip: Option<Times>) {
+    pub fn answered(
+        &mut self,
+        now: Moment,
+        index: u8,
+        serial: Serial,
+        date_ms: u64,
+        tip: Option<Times>,
+    ) {
         let less = |time_ms: u64, at: Moment| time_ms.min(1 << 60) as i64 - at.as_millis() as i64;
         let elapsed_ms = tip.map(|tip| {
             let present_ms = tip.elapsed_ms.saturating_add(date_ms.saturating_sub(tip.date_ms));
@@ -94,7 +101,8 @@ impl Soundings {
 
     /// With a quorum of answers, it lies between those of two correct replicas.
     pub fn median_date_offset_ms(&self) -> Option<i64> {
-        let mut known = Vec::from_iter((0..REPLICAS as u8).filter_map(|it| self.date_offset_ms(it)));
+        let mut known =
+            Vec::from_iter((0..REPLICAS as u8).filter_map(|it| self.date_offset_ms(it)));
         let count = known.len();
         (count >= QUORUM).then(|| *known.select_nth_unstable(count / 2).1)
     }

@@ -24,13 +24,20 @@ pub struct Slot {
     pub due_ms: u64,
 }
 
+/// Whether a shard keeps to its timetable. Otherwise it is slow, or else idle and proposes as soon as it has work.
+pub fn is_steady(tip: &Header, timing: &Timing) -> bool {
+    u32::from(tip.beat_ms) < (timing.block_interval_ms * 2).min(timing.heartbeat_ms * 3 / 4)
+}
+
 /// The slots that can still be made, in order, for one round of the leaders. There are none unless the
 /// manifest wants frames timed, and the shard has been sounded, and makes blocks at a steady beat.
-pub fn slots(now: Moment, tip: &Header, soundings: &Soundings, timing: &Timing) -> Option<Vec<Slot>> {
-    // An idle shard proposes as soon as it has work.
-    let is_busy =
-        u32::from(tip.beat_ms) < (timing.block_interval_ms * 2).min(timing.heartbeat_ms * 3 / 4);
-    if timing.send_ahead_ms == 0 || !is_busy {
+pub fn slots(
+    now: Moment,
+    tip: &Header,
+    soundings: &Soundings,
+    timing: &Timing,
+) -> Option<Vec<Slot>> {
+    if timing.send_ahead_ms == 0 || !is_steady(tip, timing) {
         return None;
     }
     let median_ms = soundings.median_date_offset_ms()?;

@@ -188,7 +188,9 @@ impl Wait {
 
     /// Starts the wait for the other shards, if there are any, when home's decision and its request are known.
     pub fn turn_abroad(&mut self, now: Moment, routes: &mut Routes) {
-        let Some(commit) = self.proofs.of_home().filter(|_| !self.proofs.is_settled()) else { return };
+        let Some(commit) = self.proofs.of_home().filter(|_| !self.proofs.is_settled()) else {
+            return;
+        };
         let is_new = self.call == Call::New;
         let turns = self.proofs.lacking().filter(|_| is_new);
         self.places = turns.map(|shard| (shard, routes.progress(shard).expect())).collect();
@@ -203,7 +205,8 @@ impl Wait {
 
         let age_ms = routes.date_ms(now).saturating_sub(commit.finality.header().time_ms);
         let age = Duration::from_millis(if is_new { 0 } else { age_ms });
-        let (is_old, is_wide) = (age > RECENT, usize::from(commit.proof.decision.shards) > 1 + LINKS);
+        let (is_old, is_wide) =
+            (age > RECENT, usize::from(commit.proof.decision.shards) > 1 + LINKS);
         self.relayed = Some(Relayed {
             dials_from: if age.is_zero() { now + DIAL_AFTER } else { now },
             unrationed_from: (!age.is_zero() || is_wide).then(|| now + RECENT.saturating_sub(age)),
@@ -212,7 +215,8 @@ impl Wait {
         self.talks.remove(&self.home);
         // The relay asks other replicas when a proof is late, and is given the time for that too.
         let timing = routes.timing();
-        let mut patience = Duration::from_millis(timing.proof_delay_ms() * 5 / 4 + 4 * timing.crossing_ms());
+        let mut patience =
+            Duration::from_millis(timing.proof_delay_ms() * 5 / 4 + 4 * timing.crossing_ms());
         if is_old {
             patience = patience.max(routes.visits.dial_time() + INTERVAL_STEP);
             self.chase_relayed(now, routes);
@@ -225,7 +229,8 @@ impl Wait {
         let lacks_home = self.proofs.lacks(self.home);
         if lacks_home && !self.is_lookup() && now < self.began + LOOK_UP_AFTER {
             // The relay may have failed. But if home has decided a later request, this one may await another shard's vote.
-            let is_overtaken = self.place(self.home).is_some_and(|it| routes.progress(self.home).is_overtaken(it));
+            let is_overtaken =
+                self.place(self.home).is_some_and(|it| routes.progress(self.home).is_overtaken(it));
             if self.abroad.is_empty() || !is_overtaken {
                 routes.alert(now);
             }
@@ -297,7 +302,13 @@ impl Wait {
     }
 
     /// Asks a shard that has been given a link. The first wait to do so chooses the `host`.
-    pub fn visit(&mut self, now: Moment, shard: ShardId, host: &mut Option<ReplicaId>, routes: &mut Routes) {
+    pub fn visit(
+        &mut self,
+        now: Moment,
+        shard: ShardId,
+        host: &mut Option<ReplicaId>,
+        routes: &mut Routes,
+    ) {
         if self.proofs.lacks(shard) && !self.is_unrationed(now) {
             let asked = &mut self.talk(shard).asked;
             *host = host.or_else(|| routes.rotate(now, shard, asked));
@@ -309,7 +320,13 @@ impl Wait {
     }
 
     /// Notes a [long proof](super::long_proofs), and returns why to take it. Without a reason, it asks the next replica at once.
-    pub fn offered(&mut self, now: Moment, from: ReplicaId, ancestors: usize, routes: &mut Routes) -> Option<Merit> {
+    pub fn offered(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        ancestors: usize,
+        routes: &mut Routes,
+    ) -> Option<Merit> {
         let offers = self.hear(from)?.offers.get_or_insert_with(|| Offers::new(now).into());
         let (is_news, merit) = (offers.note(from, ancestors), offers.merit(now, ancestors));
         if is_news && merit.is_none() {
@@ -371,11 +388,15 @@ impl Wait {
     }
 
     fn is_never(&self) -> bool {
-        self.talks.iter().any(|(&shard, talk)| talk.said_never.len() >= QUORUM && self.proofs.lacks(shard))
+        self.talks
+            .iter()
+            .any(|(&shard, talk)| talk.said_never.len() >= QUORUM && self.proofs.lacks(shard))
     }
 
     fn is_pruned(&self) -> bool {
-        self.talks.iter().any(|(&shard, talk)| talk.said_too_old.len() > FAULTS && self.proofs.lacks(shard))
+        self.talks
+            .iter()
+            .any(|(&shard, talk)| talk.said_too_old.len() > FAULTS && self.proofs.lacks(shard))
     }
 
     fn is_unrationed(&self, now: Moment) -> bool {
@@ -388,7 +409,8 @@ impl Wait {
 
     /// The talk with a replica that has spoken, if its shard's proof is lacking.
     fn hear(&mut self, from: ReplicaId) -> Option<&mut Talk> {
-        let talk = self.proofs.lacks(from.shard).then(|| self.talks.entry(from.shard).or_default())?;
+        let talk =
+            self.proofs.lacks(from.shard).then(|| self.talks.entry(from.shard).or_default())?;
         talk.asked.insert(from);
         Some(talk)
     }
@@ -408,5 +430,6 @@ impl Wait {
 }
 
 fn overdue_after(timing: &Timing) -> Duration {
-    Duration::from_millis(2 * (u64::from(timing.block_interval_ms) + timing.news_delay_ms())) + SLACK
+    Duration::from_millis(2 * (u64::from(timing.block_interval_ms) + timing.news_delay_ms()))
+        + SLACK
 }

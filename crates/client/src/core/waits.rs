@@ -51,8 +51,20 @@ struct Roll {
 
 impl Waits {
     pub fn new(network: Arc<Network>, window_size: usize) -> Self {
-        let (waits, schedule, involved, visit_queue, leftovers, windows, calls, lookups) = Default::default();
-        Self { network, waits, schedule, involved, visit_queue, leftovers, windows, window_size, calls, lookups }
+        let (waits, schedule, involved, visit_queue, leftovers, windows, calls, lookups) =
+            Default::default();
+        Self {
+            network,
+            waits,
+            schedule,
+            involved,
+            visit_queue,
+            leftovers,
+            windows,
+            window_size,
+            calls,
+            lookups,
+        }
     }
 
     pub fn window(&mut self, submitter: CooperativeId) -> &mut Window {
@@ -145,7 +157,9 @@ impl Waits {
     ) -> Option<Merit> {
         let mut best = None;
         for key in keys {
-            self.update_all(key, |wait, _, _| best = best.max(wait.offered(now, from, ancestors, routes)));
+            self.update_all(key, |wait, _, _| {
+                best = best.max(wait.offered(now, from, ancestors, routes))
+            });
         }
         best
     }
@@ -167,7 +181,13 @@ impl Waits {
 
     /// Notes a replica's word that an id is too old. Returns whether that word cannot count until more is
     /// known of the stream from home to its shard.
-    pub fn too_old(&mut self, now: Moment, from: ReplicaId, key: RequestKey, routes: &mut Routes) -> bool {
+    pub fn too_old(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        key: RequestKey,
+        routes: &mut Routes,
+    ) -> bool {
         let mut is_doubted = false;
         self.update_all(key, |wait, _, _| is_doubted |= wait.too_old(now, from, routes));
         is_doubted
@@ -230,7 +250,8 @@ impl Waits {
         for (shard, replicas) in routes.take_replacements() {
             let (ids, relay) = (self.involved.get(&shard).into_iter(), routes.relay());
             for wait in ids.flat_map(|roll| &roll.ids).filter_map(|id| self.waits.get(id)) {
-                let able = replicas.iter().filter(|&&it| wait.proofs.lacks(shard) || Some(it) == relay);
+                let able =
+                    replicas.iter().filter(|&&it| wait.proofs.lacks(shard) || Some(it) == relay);
                 able.for_each(|&replica| routes.outbox.lookup(replica, wait.key));
             }
         }
@@ -252,7 +273,11 @@ impl Waits {
     }
 
     /// Changes every wait on an id, keeps the schedule true, and ends those that are then over.
-    fn update_all(&mut self, key: RequestKey, mut change: impl FnMut(&mut Wait, &Network, &Leftovers)) {
+    fn update_all(
+        &mut self,
+        key: RequestKey,
+        mut change: impl FnMut(&mut Wait, &Network, &Leftovers),
+    ) {
         let mut over = Few::default();
         for (&id, wait) in self.waits.range_mut(all_on(key)) {
             let due = wait.due;

@@ -57,7 +57,10 @@ impl Window {
     pub fn enter(&mut self, id: RequestId, abroad: &[ShardId]) {
         self.outstanding += 1;
         abroad.iter().for_each(|&shard| *self.visiting.entry(shard).or_default() += 1);
-        if Some(id) > self.newest_forgotten && self.sent.insert(id) && self.sent.len() > REMEMBERED_IDS {
+        if Some(id) > self.newest_forgotten
+            && self.sent.insert(id)
+            && self.sent.len() > REMEMBERED_IDS
+        {
             self.newest_forgotten = self.sent.pop_first();
         }
     }

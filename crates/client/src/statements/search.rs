@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tallyport_protocol::{Entry, MAX_LIFETIME_MS, RequestName, PROMISE};
+use tallyport_protocol::{Entry, MAX_LIFETIME_MS, PROMISE, RequestName};
 
 use super::{Copies, Selection, Statements};
 

@@ -118,7 +118,8 @@ async fn requests_that_were_all_lost_are_sent_again_once_one_that_followed_them_
 async fn requests_that_a_wrong_clock_dated_ahead_lapse_and_so_leave_the_window() {
     let mut home = Home::new(0);
     let mut misdated = home.stage.transfer(&[0]);
-    misdated.request.key.id = RequestId::new(misdated.request.key.id.time_ms() + 3_600_000, &mut rand::rng());
+    misdated.request.key.id =
+        RequestId::new(misdated.request.key.id.time_ms() + 3_600_000, &mut rand::rng());
     home.submit(misdated);
     assert!(home.finish().await < 6 * SECOND);
 }
@@ -150,7 +151,11 @@ async fn requests_that_leave_together_share_one_true_signature() {
     let (frame, network) = (first_frame(&stage, 1).await, &stage.shards.network);
     frame.check(network, HOME).unwrap();
     let key = network.cooperative(frame.submitter).unwrap().key;
-    assert!(frame.items.len() == 200 && frame.tags.is_some() && key.signed(&frame.digest(network), &frame.signature));
+    assert!(
+        frame.items.len() == 200
+            && frame.tags.is_some()
+            && key.signed(&frame.digest(network), &frame.signature)
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -162,7 +167,9 @@ async fn liars_move_no_deadline_by_an_old_header_or_a_false_date() {
             ToReplica::Ping(serial) if usize::from(replica.index) < FAULTS => {
                 Some(ToClient::Pong(serial, false_date_ms, shards.clock(HOME, 1, 0)))
             }
-            ToReplica::Ping(serial) => Some(ToClient::Pong(serial, 90_500, shards.clock(HOME, 9, 90_000))),
+            ToReplica::Ping(serial) => {
+                Some(ToClient::Pong(serial, 90_500, shards.clock(HOME, 9, 90_000)))
+            }
             _ => None,
         });
         drop(stage.client.submit(stage.transfer(&[0])));
@@ -176,7 +183,9 @@ async fn a_clock_that_is_not_under_its_header_is_not_believed() {
     let mut forged = stage.shards.clock(HOME, 1, 0);
     forged.as_mut().unwrap().roots.rest.elapsed_ms = 1 << 40;
     stage.script(move |replica, message| match *message {
-        ToReplica::Ping(serial) if replica.index == 0 => Some(ToClient::Pong(serial, 0, forged.clone())),
+        ToReplica::Ping(serial) if replica.index == 0 => {
+            Some(ToClient::Pong(serial, 0, forged.clone()))
+        }
         _ => None,
     });
     drop(stage.client.submit(stage.transfer(&[0])));

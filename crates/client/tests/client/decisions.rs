@@ -5,15 +5,15 @@ use std::{collections::BTreeMap, time::Duration};
 use tallyport_client::{Config, Error};
 use tallyport_protocol::{
     CooperativeId, Decision, Digest, FAULTS, Header, Outcome, QUORUM, Reason, Request, ShardId,
-    SignedRequest,
-    StreamHead, merkle::Tree,
+    SignedRequest, StreamHead,
+    merkle::Tree,
     wire::{Status, ToClient, ToReplica},
 };
 use tokio::{spawn, time::Instant};
 
 use crate::{
     shards::Block,
-    stage::{is_a_question, HOME, Stage, pass, payment, still_waits},
+    stage::{HOME, Stage, is_a_question, pass, payment, still_waits},
 };
 
 const DECLINED: Outcome = Outcome::Aborted { reason: Reason::InsufficientFunds, leg: 0 };
@@ -207,7 +207,9 @@ fn an_hour_later(stage: &Stage, shard: ShardId, behind: &[ShardId]) -> Box<Statu
 fn all_is_acknowledged(stage: &Stage) {
     let statuses = [0, 1, 2].map(|shard| an_hour_later(stage, ShardId(shard), &[]));
     stage.script(move |replica, message| match *message {
-        ToReplica::Status(serial) => Some(ToClient::Status(serial, statuses[replica.shard.index()].clone())),
+        ToReplica::Status(serial) => {
+            Some(ToClient::Status(serial, statuses[replica.shard.index()].clone()))
+        }
         _ => None,
     });
 }
@@ -215,7 +217,9 @@ fn all_is_acknowledged(stage: &Stage) {
 /// A shard says that an id is too old, and says so again when the client has had the time to check its stream.
 async fn call_too_old(stage: &Stage, shard: ShardId, request: &SignedRequest) {
     for _ in 0..2 {
-        shard.replicas().for_each(|from| stage.say(from, ToClient::TooOld(vec![request.request.key])));
+        shard
+            .replicas()
+            .for_each(|from| stage.say(from, ToClient::TooOld(vec![request.request.key])));
         pass(1).await;
     }
 }
@@ -227,7 +231,7 @@ async fn a_credit_that_is_held_up_beyond_the_retention_is_in_flight_and_not_too_
         let request = stage.transfer(&[1]);
         let (key, commit) = (request.request.key, stage.shards.commit(HOME, 9, &request));
         let behind = Vec::from_iter(is_held_up.then_some(giver));
- let statuses = [HOME, giver].map(|shard| an_hour_later(&stage, shard, &behind));
+        let statuses = [HOME, giver].map(|shard| an_hour_later(&stage, shard, &behind));
         stage.script(move |replica, message| match *message {
             // Two of home's replicas hide what they know.
             ToReplica::Status(serial) if usize::from(replica.index) >= FAULTS => {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyport_client::{Config, Error, Feed, Heights};
 use tallyport_protocol::{
-    CooperativeId, CountProof, ExtractProof, Finality,  QUORUM, ReplicaId, Verified,
+    CooperativeId, CountProof, ExtractProof, Finality, QUORUM, ReplicaId, Verified,
     wire::{EntriesRequest, Excerpt, Serial, ToClient, ToReplica},
 };
 use tokio::{

@@ -96,10 +96,11 @@ impl Home {
             for frame in frames_in(&message) {
                 self.copies += frame.requests().count();
                 for signed in frame.requests().filter(|_| !self.swallowers.contains(&to)) {
-                    let deadline_ms = self.deadlines_ms.entry(signed.request.key).or_insert_with(|| {
-                        self.queue.push_back(signed.clone());
-                        0
-                    });
+                    let deadline_ms =
+                        self.deadlines_ms.entry(signed.request.key).or_insert_with(|| {
+                            self.queue.push_back(signed.clone());
+                            0
+                        });
                     *deadline_ms = frame.start_by_ms.max(*deadline_ms);
                 }
             }
@@ -140,9 +141,11 @@ impl Home {
         for (shard, decisions) in decided {
             stage.say(shard.replica(6), stage.shards.block(shard, self.height, &decisions));
         }
-        for (from, serial, question) in self.questions.extract_if(.., |it| it.2.until_ms < clock_ms) {
+        for (from, serial, question) in self.questions.extract_if(.., |it| it.2.until_ms < clock_ms)
+        {
             assert_eq!(from.shard, HOME);
-            let answer = stage.shards.lapse_answer(from, &question, |key| !self.used.contains(&key));
+            let answer =
+                stage.shards.lapse_answer(from, &question, |key| !self.used.contains(&key));
             stage.say(from, ToClient::Lapsed(serial, answer));
         }
     }

@@ -27,7 +27,8 @@ impl Asked {
         for height in 1..100 {
             stage.set_tip(height);
             for (_, message) in stage.heard_after(100).await.0 {
-                latest_ms = frames_in(&message).iter().map(|it| it.start_by_ms).fold(latest_ms, u64::max);
+                latest_ms =
+                    frames_in(&message).iter().map(|it| it.start_by_ms).fold(latest_ms, u64::max);
                 if let ToReplica::AskLapse(serial, question) = message {
                     assert_eq!(question.until_ms, latest_ms, "it must cover every attempt");
                     return Self { stage, requests, calls, serial, question };
@@ -47,7 +48,11 @@ impl Asked {
 async fn a_lapse_needs_the_true_signatures_of_a_quorum_of_home() {
     let asked = Asked::new().await;
     let too_few = HOME.replicas().take(QUORUM - 1);
-    too_few.clone().chain(too_few).chain(ShardId(1).replicas()).for_each(|it| asked.answer(it, |_| true));
+    too_few
+        .clone()
+        .chain(too_few)
+        .chain(ShardId(1).replicas())
+        .for_each(|it| asked.answer(it, |_| true));
     let borrowed = asked.stage.shards.lapse_answer(HOME.replica(0), &asked.question, |_| true);
     asked.stage.say(HOME.replica(4), ToClient::Lapsed(asked.serial, borrowed));
     asked.answer(HOME.replica(5), |_| false);
@@ -55,7 +60,10 @@ async fn a_lapse_needs_the_true_signatures_of_a_quorum_of_home() {
 
     let heard = asked.stage.heard_after(500).await;
     assert_eq!(heard.submitted(&asked.requests[0]), [], "no attempt follows the question");
-    assert_eq!(heard.by(|it| matches!(it, ToReplica::AskLapse(..))), [4, 6].map(|it| HOME.replica(it)));
+    assert_eq!(
+        heard.by(|it| matches!(it, ToReplica::AskLapse(..))),
+        [4, 6].map(|it| HOME.replica(it))
+    );
     asked.answer(HOME.replica(6), |_| true);
     assert!(!still_waits(&asked.calls[0]).await);
 }
@@ -68,7 +76,9 @@ async fn each_id_takes_whichever_five_replicas_agree_on_it() {
         asked.answer(from, |key| keys.get(usize::from(from.index)) != Some(&key));
     }
     for (call, own) in asked.calls.into_iter().zip(keys) {
-        let Err(Error::Lapsed { key, proof }) = call.await.unwrap() else { panic!("it has lapsed") };
+        let Err(Error::Lapsed { key, proof }) = call.await.unwrap() else {
+            panic!("it has lapsed")
+        };
         proof.verify(&asked.stage.shards.network, &mut rand::rng()).unwrap();
         assert_eq!((key, Vec::from_iter(proof.lapsed())), (own, vec![own]));
     }
@@ -79,10 +89,16 @@ async fn a_request_that_has_lapsed_may_be_submitted_again_and_commit() {
     let asked = Asked::new().await;
     HOME.replicas().for_each(|from| asked.answer(from, |_| true));
     let Asked { stage, requests: [request, _], calls: [call, _], question, .. } = asked;
-    assert!(call.await.unwrap().is_err_and(|it| matches!(it, Error::Lapsed { .. }) && !it.is_bad_input()));
+    assert!(
+        call.await
+            .unwrap()
+            .is_err_and(|it| matches!(it, Error::Lapsed { .. }) && !it.is_bad_input())
+    );
     let again = stage.client.submit(request.clone());
     let heard = stage.heard_after(5).await;
-    assert!(heard.0.iter().flat_map(|it| frames_in(&it.1)).any(|it| it.start_by_ms > question.until_ms));
+    assert!(
+        heard.0.iter().flat_map(|it| frames_in(&it.1)).any(|it| it.start_by_ms > question.until_ms)
+    );
     stage.say(HOME.replica(0), stage.shards.commit(HOME, 200, &request));
     assert_eq!(again.await.unwrap().outcome(), Outcome::Committed);
 }

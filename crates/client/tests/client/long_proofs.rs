@@ -3,16 +3,13 @@
 use std::time::Duration;
 
 use tallyport_client::Decided;
-use tallyport_protocol::{
-    Finality, Header, ShardId, SignedRequest,
-    wire::ToClient,
-};
+use tallyport_protocol::{Finality, Header, ShardId, SignedRequest, wire::ToClient};
 use tokio::{spawn, time::Instant};
 
 use crate::{
     relays::gateway,
     shards::{Block, Shards},
-    stage::{is_a_question, HOME, Stage, pass, still_waits},
+    stage::{HOME, Stage, is_a_question, pass, still_waits},
 };
 
 /// The same block, proved through so many headers.

@@ -160,7 +160,9 @@ async fn the_nearest_replica_becomes_the_relay_unless_it_has_just_been_outdone()
     let survey = async |serial, lead_ms| {
         stage.say(near, ToClient::Pong(serial, 0, None));
         pass(lead_ms).await;
-        [relay, standby].into_iter().for_each(|far| stage.say(far, ToClient::Pong(serial, 0, None)));
+        [relay, standby]
+            .into_iter()
+            .for_each(|far| stage.say(far, ToClient::Pong(serial, 0, None)));
         appointed(&stage.heard_after(1).await)
     };
     assert_eq!(survey(1, 5).await, []);

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::{
     shards::Shards,
-    stage::{frames_in, requests_in, is_a_question, HOME, Stage, pass},
+    stage::{HOME, Stage, frames_in, is_a_question, pass, requests_in},
 };
 
 /// Commits one transfer at `height`, delivered by these replicas of home.
@@ -92,7 +92,7 @@ async fn a_request_goes_at_once_to_the_next_proposer_that_is_up_and_half_a_block
 
 #[tokio::test(start_paused = true)]
 async fn a_distant_client_allows_for_the_blocks_that_pass_while_news_and_requests_travel() {
-    let stage = Stage::on(Shards::new(16).apart(20), Config::default(), 0);
+    let stage = Stage::on(Shards::new(16).apart(20).untimed(), Config::default(), 0);
     let followed = follow_home(&stage).await;
     commit(&stage, 10, &followed).await;
     // With a block every 40 ms, block 10 was 60 ms old when it came, and a request takes 10.
@@ -126,7 +126,9 @@ async fn a_steady_flow_of_requests_shares_frames() {
     let heard = stage.heard_after(5).await;
     let mut signatures = BTreeSet::new();
     let frames = heard.0.iter().flat_map(|(_, message)| frames_in(message));
-    let sizes = Vec::from_iter(frames.filter(|it| signatures.insert(it.signature.0)).map(|it| it.items.len()));
+    let sizes = Vec::from_iter(
+        frames.filter(|it| signatures.insert(it.signature.0)).map(|it| it.items.len()),
+    );
     assert_eq!((sizes[0], sizes.iter().sum()), (1, 30), "the first goes alone, at once");
     assert!(sizes.len() <= 11, "{sizes:?}");
 }
@@ -250,8 +252,7 @@ async fn a_dead_shard_draws_few_frames_and_is_used_again_when_it_returns() {
     stage.revive_all();
     let block = stage.shards.commit(HOME, 5, &request);
     stage.script(move |_, message| {
-        requests_in(message).contains(&request)
-            .then(|| block.clone().into())
+        requests_in(message).contains(&request).then(|| block.clone().into())
     });
     call.await.unwrap();
 }

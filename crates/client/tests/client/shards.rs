@@ -5,8 +5,9 @@ use std::sync::Arc;
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, Amount, BalanceProof, Certificate, BookRoots, Frame, Certified, ClockProof, LapseAnswer, LapseQuestion, ReplicaId, RequestKey, Decision, DecisionProof, Finality,
-    Header, Inputs, Keyring, Manifest, Network, Opening, Outcome, QUORUM, REPLICAS, Rules, ShardId,
+    AccountId, Amount, BalanceProof, BookRoots, Certificate, Certified, ClockProof, Decision,
+    DecisionProof, Finality, Frame, Header, Inputs, Keyring, LapseAnswer, LapseQuestion, Manifest,
+    Network, Opening, Outcome, QUORUM, REPLICAS, ReplicaId, RequestKey, Rules, ShardId,
     SignedRequest, Timing, Verified, wire::ToClient,
 };
 
@@ -42,6 +43,13 @@ impl Shards {
         Self { network: Arc::new(Network::new(manifest).unwrap()), ..self }
     }
 
+    /// The same shards, whose manifest does not want frames timed.
+    pub fn untimed(self) -> Self {
+        let timing = Timing { send_ahead_ms: 0, ..self.network.timing().clone() };
+        let manifest = Manifest { timing, ..self.network.manifest().clone() };
+        Self { network: Arc::new(Network::new(manifest).unwrap()), ..self }
+    }
+
     pub fn decision(&self, signed: &SignedRequest, outcome: Outcome) -> Decision {
         let (key, request) = (signed.request.key, signed.request.digest(&self.network));
         let shards = match outcome {
@@ -62,12 +70,7 @@ impl Shards {
     pub fn block(&self, shard: ShardId, height: u64, decisions: &[Decision]) -> Block {
         let tree = Decision::tree(decisions);
         let genesis = self.ledger(shard, 0).header().clone();
-        let header = Header {
-            height,
-            view: height,
-            decisions: tree.root(),
-            ..genesis
-        };
+        let header = Header { height, view: height, decisions: tree.root(), ..genesis };
         let proofs = (0..decisions.len()).map(|place| DecisionProof::new(decisions, &tree, place));
         let finality = Finality { ancestors: Vec::new(), certified: self.certify(header) };
         Block { finality, proofs: proofs.collect() }
@@ -85,8 +88,14 @@ impl Shards {
         Some(ClockProof { certified: self.certify(header), roots }.into())
     }
 
-    pub fn lapse_answer(&self, from: ReplicaId, question: &LapseQuestion, is_unused: impl Fn(RequestKey) -> bool) -> LapseAnswer {
-        let unused = question.keys().enumerate().filter(|it| is_unused(it.1)).map(|it| it.0).collect();
+    pub fn lapse_answer(
+        &self,
+        from: ReplicaId,
+        question: &LapseQuestion,
+        is_unused: impl Fn(RequestKey) -> bool,
+    ) -> LapseAnswer {
+        let unused =
+            question.keys().enumerate().filter(|it| is_unused(it.1)).map(|it| it.0).collect();
         let key = &self.keyring.replicas[from.shard.index() * REPLICAS + usize::from(from.index)];
         LapseAnswer { unused, signature: key.sign(&question.digest(&self.network, &unused)) }
     }
@@ -94,8 +103,14 @@ impl Shards {
     /// The inputs with which the next block of a ledger starts this request, at its id's date.
     pub fn starting(&self, ledger: &Ledger, signed: SignedRequest) -> Inputs {
         let RequestKey { submitter, id } = signed.request.key;
-        let (key, start_by_ms) = (&self.keyring.cooperatives[submitter.0 as usize], ledger.settled().elapsed_ms(id.time_ms()));
-        Inputs { frames: vec![Frame::sign(&self.network, key, None, start_by_ms, [signed])], ..Inputs::default() }
+        let (key, start_by_ms) = (
+            &self.keyring.cooperatives[submitter.0 as usize],
+            ledger.settled().elapsed_ms(id.time_ms()),
+        );
+        Inputs {
+            frames: vec![Frame::sign(&self.network, key, None, start_by_ms, [signed])],
+            ..Inputs::default()
+        }
     }
 
     /// A shard's state after `height` empty blocks.

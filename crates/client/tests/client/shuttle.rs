@@ -114,7 +114,7 @@ async fn a_request_that_is_put_off_for_a_lull_still_makes_the_same_block() {
     let mut reached = Vec::new();
     for is_put_off in [false, true] {
         let (stage, frames) = gateway(SKEWS_MS, INTERVAL_MS as u16).await;
-        let (mut views, mut lulls_ms) = (Vec::new(), Vec::new());
+        let (mut leaders, mut lulls_ms) = (Vec::new(), Vec::new());
         for _ in 0..10 {
             let (request, lull) = (stage.transfer(&[0]), stage.client.lull(HOME));
             let lull_ms = lull.unwrap_or_default().as_millis() as u64;
@@ -123,13 +123,13 @@ async fn a_request_that_is_put_off_for_a_lull_still_makes_the_same_block() {
             drop(stage.client.submit(request.clone()));
             pass(INTERVAL_MS * 2 + 7 - delay_ms).await;
             let first = frames.try_iter().find(|frame| frame.requests.contains(&request));
-            views.push(target(&first.unwrap()).0);
+            leaders.push(first.unwrap().to);
             lulls_ms.push(lull_ms);
             decide(&stage, &request, INTERVAL_MS as u16);
             pass(1).await;
         }
         assert!(lulls_ms.iter().any(|&lull_ms| lull_ms > INTERVAL_MS / 2), "{lulls_ms:?}");
-        reached.push(views);
+        reached.push(leaders);
     }
     assert_eq!(reached[0], reached[1]);
 }

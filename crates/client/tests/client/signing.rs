@@ -1,9 +1,7 @@
 //! Bad input gets a clear error, and nothing is sent.
 
 use tallyport_client::{Client, Config, Credentials, Error};
-use tallyport_protocol::{
-    AccountId, Action, Amount, CooperativeId, Leg, Malformed, Transfer,
-};
+use tallyport_protocol::{AccountId, Action, Amount, CooperativeId, Leg, Malformed, Transfer};
 
 use crate::{
     shards::Shards,
@@ -26,8 +24,16 @@ async fn a_request_is_signed_by_every_co_payer_under_a_fresh_id() {
     let stage = Stage::new();
     let [first, second] = [(); 2].map(|()| stage.client.sign(transfer(&[2, 0], 2)).unwrap());
     assert_ne!(first.request.key, second.request.key);
-    let (network, [signature]) = (&stage.shards.network, &first.signatures[..]) else { panic!("it has one co-payer") };
-    assert!(network.cooperative(CooperativeId(0)).unwrap().key.signed(&first.request.digest(network), signature));
+    let (network, [signature]) = (&stage.shards.network, &first.signatures[..]) else {
+        panic!("it has one co-payer")
+    };
+    assert!(
+        network
+            .cooperative(CooperativeId(0))
+            .unwrap()
+            .key
+            .signed(&first.request.digest(network), signature)
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -47,7 +53,7 @@ async fn what_could_never_be_answered_is_not_sent() {
     let stage = Stage::acting_for(credentials, shards, Config::default(), 0);
     let client = &stage.client;
     let mut unsigned = client.sign(transfer(&[1], 1)).unwrap();
-    unsigned.signatures.pop();
+    unsigned.request.action = transfer(&[1, 2], 2);
 
     assert!(matches!(client.submit(unsigned).await, Err(Error::Malformed(Malformed::Signatures))));
     assert!(matches!(client.lookup(others.request.key).await, Err(Error::NoKey(_))));

@@ -12,8 +12,8 @@ use rand::{SeedableRng, rngs::StdRng};
 use tallyport_client::{Client, Config, Credentials, TokioClock};
 use tallyport_net::{Event, Links, MAX_CLIENT_FRAME_BYTES, Peer};
 use tallyport_protocol::{
-    AccountId, Action, Amount, ClockProof, CooperativeId, Frame, Leg, ReplicaId, ShardId, SignedRequest, Transfer,
-    decode, encode,
+    AccountId, Action, Amount, ClockProof, CooperativeId, Frame, Leg, ReplicaId, ShardId,
+    SignedRequest, Transfer, decode, encode,
     wire::{ToClient, ToReplica},
 };
 use tokio::{sync::mpsc, task::JoinHandle, time::Instant};
@@ -70,7 +70,12 @@ impl Links for Wires {
         let replicas = &mut *self.replicas.lock().unwrap();
         if replicas.killed.contains(&replica) {
             self.events.try_send(Event::Left(to)).unwrap();
-        } else if let Some(answer) = replicas.script.as_mut().and_then(|it| it(replica, &message)).or_else(|| replicas.clock.as_mut()?.answer(replica.shard, &message)) {
+        } else if let Some(answer) = replicas
+            .script
+            .as_mut()
+            .and_then(|it| it(replica, &message))
+            .or_else(|| replicas.clock.as_mut()?.answer(replica.shard, &message))
+        {
             self.events.try_send(Event::Frame(to, encode(&answer).into())).unwrap();
         }
         replicas.heard.push((replica, message));
@@ -117,7 +122,8 @@ impl Stage {
 
     pub fn acting_for(credentials: Credentials, shards: Shards, config: Config, seed: u64) -> Self {
         let (sender, events) = mpsc::channel(4_096);
-        let clock = Clock { shards: shards.clone(), began: Instant::now(), leapt_ms: 0, tips: [].into() };
+        let clock =
+            Clock { shards: shards.clone(), began: Instant::now(), leapt_ms: 0, tips: [].into() };
         let replicas = Replicas { clock: Some(clock), ..Replicas::default() };
         let wires = Wires { replicas: Mutex::new(replicas).into(), events: sender };
         let (network, rng) = (shards.network.clone(), StdRng::seed_from_u64(seed));
@@ -154,7 +160,9 @@ impl Stage {
 
     /// From now on, home answers pings with a block of this height and of the present time.
     pub fn set_tip(&self, height: u64) {
-        self.with_clock(|clock| clock.tips.insert(HOME, self.shards.clock(HOME, height, clock.now_ms())));
+        self.with_clock(|clock| {
+            clock.tips.insert(HOME, self.shards.clock(HOME, height, clock.now_ms()))
+        });
     }
 
     fn with_clock<T>(&self, act: impl FnOnce(&mut Clock) -> T) -> T {

@@ -31,7 +31,9 @@ async fn a_client_finds_the_one_replica_that_listens() {
             let Event::Frame(client, bytes) = event else { continue };
             let message = decode(&bytes).unwrap();
             let answer = match (&message, requests_in(&message).first()) {
-                (&ToReplica::Ping(serial), _) => ToClient::Pong(serial, 0, shards.clock(HOME, 0, 0)),
+                (&ToReplica::Ping(serial), _) => {
+                    ToClient::Pong(serial, 0, shards.clock(HOME, 0, 0))
+                }
                 (_, Some(request)) => shards.commit(HOME, 1, request).into(),
                 _ => continue,
             };

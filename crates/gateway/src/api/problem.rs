@@ -211,7 +211,9 @@ fn advice(reason: AbortReason) -> &'static str {
         Reason::AccountInUse => {
             "This key will never apply. Empty the account and let its transfers end, and only then use a new key."
         }
-        Reason::NotSigned => "A co-payer's signature was not by its present key. Collect it again, with a new key.",
+        Reason::NotSigned => {
+            "A co-payer's signature was not by its present key. Collect it again, with a new key."
+        }
         Reason::Expired => LATE,
         Reason::ShardUnavailable => "A shard is not answering. Try later, with a new key.",
     }

@@ -167,7 +167,8 @@ pub async fn get_receipt(gateway: Shared, Path(name): Path<Name>, seen: Seen) ->
 )]
 pub async fn get_lapse(gateway: Shared, Path(name): Path<Name>) -> Answer<Response> {
     let id = name.own_id(&gateway).await?;
-    let missing = || Kind::NotFound.because(format!("this gateway has no proof of a lapse of {id}"));
+    let missing =
+        || Kind::NotFound.because(format!("this gateway has no proof of a lapse of {id}"));
     let file = gateway.dispatcher.lapse(id).ok_or_else(missing)?.to_file();
     Ok(([(CONTENT_TYPE, "application/octet-stream")], file).into_response())
 }

@@ -5,7 +5,10 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    sync::{Arc, atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst}},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+    },
 };
 
 use tallyport_client::Decided;
@@ -33,7 +36,11 @@ pub struct Case {
 
 impl Case {
     pub fn new(record: Record) -> Arc<Self> {
-        Arc::new(Self { record: Watched::new(record.into()), filed: 0.into(), is_promised: false.into() })
+        Arc::new(Self {
+            record: Watched::new(record.into()),
+            filed: 0.into(),
+            is_promised: false.into(),
+        })
     }
 
     /// Ends the record because its attempts have lapsed, unless it must go on. Returns whether it did.

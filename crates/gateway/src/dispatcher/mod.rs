@@ -55,9 +55,8 @@ use futures::{
 use parking_lot::Mutex;
 use tallyport_client::{self as client, Client, Clock, IdempotencyKey, WrongClock};
 use tallyport_protocol::{
-    Absence, AccountId, Action, CooperativeId, Network, Request, RequestId, RequestKey, ShardId,
-    Signature,
-    PROMISE, Lapse,
+    Absence, AccountId, Action, CooperativeId, Lapse, Network, PROMISE, Request, RequestId,
+    RequestKey, ShardId, Signature,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -353,7 +352,9 @@ impl Dispatcher {
     /// The latest proof that attempts on this id have lapsed, if it is still in memory.
     pub fn lapse(&self, id: RequestId) -> Option<Arc<Lapse>> {
         let lapses = self.cases.lock().lapses();
-        lapses.into_iter().find(|it| it.question.ids.contains(&id) && it.lapsed().any(|key| key.id == id))
+        lapses
+            .into_iter()
+            .find(|it| it.question.ids.contains(&id) && it.lapsed().any(|key| key.id == id))
     }
 
     /// Adds a co-payer's signature to the request with this id. The last one sends it.

@@ -60,8 +60,7 @@ pub struct Aftermath {
 impl Sum for Aftermath {
     fn sum<I: Iterator<Item = Self>>(floods: I) -> Self {
         let mut all = Self::default();
-        for Self { toll: Toll { sent, decided, committed, balances }, decided: own } in floods
-        {
+        for Self { toll: Toll { sent, decided, committed, balances }, decided: own } in floods {
             all.toll.sent += sent;
             all.toll.decided += decided;
             all.toll.committed += committed;

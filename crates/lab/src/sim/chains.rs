@@ -88,7 +88,8 @@ impl Chains {
             nonces,
             decisions,
             last_start: Duration::ZERO,
- starts_ms: BTreeMap::new(), lapses_ms: BTreeMap::new(),
+            starts_ms: BTreeMap::new(),
+            lapses_ms: BTreeMap::new(),
         }
     }
 
@@ -196,7 +197,8 @@ impl Chains {
 
     fn check_lapse(&self, key: &RequestKey) {
         if self.starts_ms.get(key).is_some_and(|it| Some(it) <= self.lapses_ms.get(key)) {
-            self.findings.violation(format_args!("an attempt on {} has both lapsed and started", key.id));
+            self.findings
+                .violation(format_args!("an attempt on {} has both lapsed and started", key.id));
         }
     }
 

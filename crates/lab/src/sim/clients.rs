@@ -312,7 +312,9 @@ impl<'a> Cooperative<'a> {
             }
             match answer {
                 // An earlier client's attempt may be alive, or the id may not have been admissible.
-                Some(Err(Error::Lapsed { .. })) if !is_first_try || asked < sent => sent = sent.max(time.now()),
+                Some(Err(Error::Lapsed { .. })) if !is_first_try || asked < sent => {
+                    sent = sent.max(time.now())
+                }
                 None => return Err(Error::Unknown { key, too_old: false }),
                 Some(Err(Error::Refused)) if is_first_try => return Err(Error::Refused),
                 Some(Err(Error::Refused | Error::Unknown { too_old: false, .. })) => {}

@@ -488,7 +488,9 @@ impl Errand<'_, '_> {
                         record.id()
                     ));
                 }
-                Some(Err(Refusal::Overloaded | Refusal::Lapsed(_) | Refusal::Behind)) => self.judge_refusal(asked),
+                Some(Err(Refusal::Overloaded | Refusal::Lapsed(_) | Refusal::Behind)) => {
+                    self.judge_refusal(asked)
+                }
                 Some(Err(Refusal::WrongClock(_))) => findings.reached(RarePath::WrongClockRefused),
                 Some(Err(refusal @ (Refusal::KeyReused(_) | Refusal::FalseSignature(_)))) => {
                     findings.violation(refusal);

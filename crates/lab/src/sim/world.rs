@@ -47,7 +47,8 @@ impl World {
     pub fn hold_to(&self, key: RequestKey, lapse: &Lapse) {
         let proved = lapse.verify(&self.scenario.network, &mut self.rng());
         if proved.is_err() || lapse.lapsed().all(|it| it != key) {
-            self.findings.violation(format_args!("{} is said to have lapsed, without proof", key.id));
+            self.findings
+                .violation(format_args!("{} is said to have lapsed, without proof", key.id));
         }
         self.watch.lock().chains.lapsed(key, lapse.question.until_ms);
     }

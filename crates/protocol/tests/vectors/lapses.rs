@@ -11,7 +11,8 @@ use crate::{Cases, assert_is_current, manifests, mint::Mint, resumes, step};
 fn signed(mint: &Mint, question: LapseQuestion, used: fn(usize) -> Vec<usize>) -> Lapse {
     let keys = &mint.keyring.replicas[question.home.index() * REPLICAS..];
     let answers = std::array::from_fn(|n| {
-        let unused = Places::from_iter((0..question.ids.len().min(256)).filter(|it| !used(n).contains(it)));
+        let unused =
+            Places::from_iter((0..question.ids.len().min(256)).filter(|it| !used(n).contains(it)));
         let signature = keys[[0, 1, 3, 4, 6][n]].sign(&question.digest(&mint.network, &unused));
         LapseAnswer { unused, signature }
     });
@@ -38,7 +39,11 @@ fn generate() -> Vec<Value> {
     let valid = [
         ("two ids", plain.clone(), vec![0, 1]),
         ("the most ids", unanimous(question(3, 256)), Vec::from_iter(0..256)),
-        ("each signer calls another id used", signed(&mint, question(1, 10), |n| vec![2 * n]), vec![1, 3, 5, 7, 9]),
+        (
+            "each signer calls another id used",
+            signed(&mint, question(1, 10), |n| vec![2 * n]),
+            vec![1, 3, 5, 7, 9],
+        ),
         ("its only id is used", signed(&mint, question(2, 1), |_| vec![0]), vec![]),
     ];
     for (name, lapse, places) in valid {
@@ -72,7 +77,11 @@ fn generate() -> Vec<Value> {
     cases.garbled("a byte more", "encoding", &[&file[..], &[0]].concat());
     cases.manifest = manifests::RESUMED;
     let resumed = resumes::resumed(&mint).network.manifest().resumes[0].shard;
-    cases.garbled("from before a resume", "signature", &unanimous(question(resumed.0.into(), 2)).to_file());
+    cases.garbled(
+        "from before a resume",
+        "signature",
+        &unanimous(question(resumed.0.into(), 2)).to_file(),
+    );
     cases.list
 }
 
@@ -87,10 +96,11 @@ fn each_lapse_gets_its_stated_verdict() {
     for case in generate() {
         let manifest = manifests.iter().find(|it| it["name"] == case["manifest"]).unwrap();
         let network = Network::from_toml(manifest["toml"].as_str().unwrap()).unwrap();
-        let verdict = Lapse::from_file(&hex::decode(case["hex"].as_str().unwrap()).unwrap()).and_then(|it| {
-            it.verify(&network, &mut rand::rng())?;
-            Ok(proved(&it.question, it.lapsed().map(|key| key.id).collect()))
-        });
+        let verdict = Lapse::from_file(&hex::decode(case["hex"].as_str().unwrap()).unwrap())
+            .and_then(|it| {
+                it.verify(&network, &mut rand::rng())?;
+                Ok(proved(&it.question, it.lapsed().map(|key| key.id).collect()))
+            });
         let stated = case["fails"].as_str().map_or_else(|| Ok(case["proves"].clone()), Err);
         assert_eq!(verdict.map_err(step), stated, "{}", case["name"]);
     }

@@ -40,7 +40,7 @@ use std::{cmp::Ordering, iter::zip, time::Duration};
 
 use tallyport_ledger::ShelfLife;
 use tallyport_net::Clock;
-use tallyport_protocol::{FAULTS, Header, QUORUM, REPLICAS, Request, Timing, PROMISE};
+use tallyport_protocol::{FAULTS, Header, PROMISE, QUORUM, REPLICAS, Request, Timing};
 
 use super::Pacemaker;
 use crate::messages::{Envelope, PeerMessage};

@@ -136,7 +136,9 @@ impl Ending {
             let answer = self.unknown(question, Doubt::Lapsed, on_file);
             let kept = self.session.memory.keep_lapse(key.id, proof);
             return Ok(match kept.map(|path| path.display().to_string()) {
-                Ok(file) => answer.paragraph(format!("The proof of the lapse is in {file}.")).field("lapse", file),
+                Ok(file) => answer
+                    .paragraph(format!("The proof of the lapse is in {file}."))
+                    .field("lapse", file),
                 Err(error) => {
                     warn(format!("{error:#}"));
                     answer

@@ -52,7 +52,11 @@ mod tests {
 
     #[test]
     fn a_request_of_format_1_keeps_its_bytes_and_loses_only_the_submitters_signature() {
-        let legs = |all: &[u32]| all.iter().map(|&it| Leg { account: AccountId::new(it, 0), amount: Amount(1) }).collect();
+        let legs = |all: &[u32]| {
+            all.iter()
+                .map(|&it| Leg { account: AccountId::new(it, 0), amount: Amount(1) })
+                .collect()
+        };
         let (debits, credits, reference) = (legs(&[5, 9, 2]), legs(&[6, 7, 8]), String::new());
         let action = Action::Transfer(Transfer { debits, credits, reference, full_vote: false });
         let request = Request::new(CooperativeId(5), RequestId([1; 16]), 1, action);

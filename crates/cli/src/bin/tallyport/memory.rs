@@ -86,7 +86,8 @@ impl Memory {
         loop {
             let path = self.request_path(id, requests.len());
             let Some(bytes) = read_if_there(&path)? else { return Ok(requests) };
-            let filed: Filed = decode(&bytes).with_context(|| format!("{} is damaged", path.display()))?;
+            let filed: Filed =
+                decode(&bytes).with_context(|| format!("{} is damaged", path.display()))?;
             requests.push(filed.signed());
         }
     }

@@ -130,7 +130,9 @@ fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -> St
         Reason::AccountClosed => format!("{it} is closed for good."),
         Reason::AccountExists => format!("{it} exists, or once did. No number is used twice."),
         Reason::AccountInUse => format!("{it} still has money, or a transfer under way."),
-        Reason::NotSigned => format!("the cooperative of {it} has not signed it with its present key."),
+        Reason::NotSigned => {
+            format!("the cooperative of {it} has not signed it with its present key.")
+        }
         Reason::Expired => "the request reached its shard too late. Make a new one.".to_owned(),
         Reason::ShardUnavailable => {
             let shard = request.unavailable_shard(network, leg);

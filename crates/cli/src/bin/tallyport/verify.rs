@@ -85,7 +85,8 @@ fn lapse(network: &Network, bytes: &[u8], file: &impl Display) -> Result<Answer>
     let lapse = Lapse::from_file(bytes)?;
     lapse.verify(network, &mut rand::rng())?;
     let names = Vec::from_iter(lapse.lapsed().map(|key| key.name().to_string()));
-    let json = json!({ "outcome": "unknown", "lapsed": names, "until_ms": lapse.question.until_ms });
+    let json =
+        json!({ "outcome": "unknown", "lapsed": names, "until_ms": lapse.question.until_ms });
     let headline = format!("{}  {}", keyword(Verdict::Unknown, "Lapsed"), names.join("\n        "));
     Ok(Answer::new(Verdict::Unknown, headline, json)
         .preface(format!("{file} is a valid proof of a lapse, so it is no proof of payment:"))

@@ -7,8 +7,9 @@ use tallyport_archive::{Archive, MemoryStore, Segment};
 use tallyport_ledger::Ledger;
 use tallyport_net::Credentials;
 use tallyport_protocol::{
-    Action, Amount, BlockDecisions, Certificate, Certified, Finality, Inputs, Leg, QUORUM, Request,
-    Frame, RequestId, SecretKey, ShardId, SignedRequest, Transfer, Verified, catalog::SEGMENT_AGE_MS,
+    Action, Amount, BlockDecisions, Certificate, Certified, Finality, Frame, Inputs, Leg, QUORUM,
+    Request, RequestId, SecretKey, ShardId, SignedRequest, Transfer, Verified,
+    catalog::SEGMENT_AGE_MS,
 };
 
 use crate::harness::Scratch;

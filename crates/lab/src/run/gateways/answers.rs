@@ -56,7 +56,15 @@ impl Ending {
     pub const UNKNOWN: Self = Self::new(Outcome::Unknown, None);
 
     const fn new(outcome: Outcome, reason: Option<Reason>) -> Self {
-        Self { outcome, reason, leg: None, heights: BTreeMap::new(), balance: None, held: None, lapsed: false }
+        Self {
+            outcome,
+            reason,
+            leg: None,
+            heights: BTreeMap::new(),
+            balance: None,
+            held: None,
+            lapsed: false,
+        }
     }
 
     pub const fn refused(reason: Reason) -> Self {
@@ -160,9 +168,9 @@ impl Answer {
             }
             402 => problem()?.request?,
             429 => {
- let lapsed = problem().is_some_and(|it| it.detail.contains("/v1/lapses/"));
- return Some(Self::Overloaded { lapsed });
-}
+                let lapsed = problem().is_some_and(|it| it.detail.contains("/v1/lapses/"));
+                return Some(Self::Overloaded { lapsed });
+            }
             _ => return is_transient(reply.status()).then_some(Self::Open),
         };
         let Shown { id, status, reason, account_at_fault, heights, .. } = shown;

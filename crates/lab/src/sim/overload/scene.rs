@@ -22,12 +22,13 @@ use super::{
     mesh::{Mesh, Party},
     processor::{Machine, Processor},
 };
-use crate::{volleys,
+use crate::{
     history::{Outcome, Record},
     sim::time::Time,
     size::{Account, Size},
     trace::{Action, Trace, Transfer},
     translate::{action, with_decision},
+    volleys,
 };
 
 /// How long the shards have to elect their first leaders.
@@ -162,7 +163,8 @@ impl Scene {
             self.mesh.plug(name, Party::Client(self.credentials(cooperative).rights()));
         let (episode, members) = (self.scenario.episode(), self.size.accounts_per_cooperative);
         self.until(Duration::ZERO).await;
-        let offset_ms = volleys::clock_offset_ms(&links, &mut events, ShardId(0)).await.unwrap_or(0);
+        let offset_ms =
+            volleys::clock_offset_ms(&links, &mut events, ShardId(0)).await.unwrap_or(0);
         drop(events);
         let key = &self.credentials(cooperative).cooperatives[&CooperativeId(cooperative)];
         self.until(episode.start).await;

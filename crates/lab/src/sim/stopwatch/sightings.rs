@@ -18,8 +18,8 @@ use std::{
 use bytes::Bytes;
 use tallyport_net::Peer;
 use tallyport_protocol::{
-    Batch, Delivery, Digest, Frame, Inputs, Message, Network, ReplicaId, ShardId,
-    Ticket, decode, leaders,
+    Batch, Delivery, Digest, Frame, Inputs, Message, Network, ReplicaId, ShardId, Ticket, decode,
+    leaders,
     wire::{ToClient, ToReplica},
 };
 use tallyport_replica::messages::{Channel, PeerMessage};

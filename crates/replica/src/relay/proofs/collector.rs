@@ -19,9 +19,8 @@ use std::{
 use rand::CryptoRng;
 use tallyport_net::{ClientId, Setbacks};
 use tallyport_protocol::{
-    CooperativeId, Decision, DecisionProof, Finality, Network, ProofError, ReplicaId, Request,
-    RequestKey, ShardId,
-    PROMISE,
+    CooperativeId, Decision, DecisionProof, Finality, Network, PROMISE, ProofError, ReplicaId,
+    Request, RequestKey, ShardId,
     wire::{MAX_ITEMS, WARY_FOR},
 };
 

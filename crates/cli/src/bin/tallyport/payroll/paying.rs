@@ -267,7 +267,10 @@ impl<'a, S: Shards> Payer<'a, S> {
             (None, _) => return Ok(None),
         };
         let request = place.request(transfer);
-        Ok(Some(mem::replace(progress, Progress::InDoubt(Box::new(self.shards.sign(request)?.into())))))
+        Ok(Some(mem::replace(
+            progress,
+            Progress::InDoubt(Box::new(self.shards.sign(request)?.into())),
+        )))
     }
 
     /// Has claims decided, unless the era of the wave's attempts ends first.
@@ -321,7 +324,7 @@ impl<'a, S: Shards> Payer<'a, S> {
             let mut sending =
                 FuturesUnordered::from_iter(payments.iter_mut().map(async |payment| {
                     if let Progress::InDoubt(filed) = &payment.progress {
- let signed = &filed.signed();
+                        let signed = &filed.signed();
                         payment.progress =
                             progress_of(signed, settle(shards, signed, patience).await?)?;
                         bar.inc(1);

@@ -2,9 +2,7 @@
 
 use std::{cell::Cell, future::pending, time::Duration};
 
-use tallyport_client::{
-    Client, Error, Page, Selection, Statement, health::survey_shard, unix_ms,
-};
+use tallyport_client::{Client, Error, Page, Selection, Statement, health::survey_shard, unix_ms};
 use tallyport_protocol::{
     Action, CooperativeId, Network, Receipt, Request, RequestKey, ShardId, SignedRequest, Transfer,
 };

@@ -18,9 +18,9 @@ use tallyport_client::{Error, Page, Selection, Statement};
 use tallyport_ledger::{Admission, Ledger};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Amount, Certificate, Certified, CooperativeId, CountProof,
-    DecisionProof, Digest, Entry, Finality, Inputs, Keyring, Manifest, Network, Opening, Outcome,
-    Frame, Item, Receipt, Request, RequestId, RequestKey, Rules, ShardId, ShardProof, Side, SignedRequest,
-    Transfer, Verified,
+    DecisionProof, Digest, Entry, Finality, Frame, Inputs, Item, Keyring, Manifest, Network,
+    Opening, Outcome, Receipt, Request, RequestId, RequestKey, Rules, ShardId, ShardProof, Side,
+    Signature, SignedRequest, Transfer, Verified,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -284,9 +284,18 @@ impl World {
         // Like a client, it makes attempts until the id is used.
         waiting.retain(|(_, signed)| tip.is_unused(signed.request.key));
         let attempt = |(_, signed): &(_, SignedRequest)| {
-            let (submitter, start_by_ms) = (signed.request.key.submitter, tip.elapsed_ms(now_ms) + Frame::START_WITHIN_MS);
+            let (submitter, start_by_ms) =
+                (signed.request.key.submitter, tip.elapsed_ms(now_ms) + Frame::START_WITHIN_MS);
             let (home, items) = (tip.header().shard, vec![Item::Whole(signed.clone())]);
-            Frame { submitter, home, key_number: 0, start_by_ms, items, signature: Signature([0; 64]), tags: None }
+            Frame {
+                submitter,
+                home,
+                key_number: 0,
+                start_by_ms,
+                items,
+                signature: Signature([0; 64]),
+                tags: None,
+            }
         };
         let inputs = Inputs {
             deliveries: Vec::from_iter(hears.then_some(slice.delivery)),
