@@ -84,7 +84,11 @@ fn busy_shard() -> (Arc<Network>, Arc<Block>, Ledger) {
     let batches = vec![Arc::new(Batch::default())];
     let delivery =
         Delivery { source: ShardId(1), first: 0, batches, acknowledged: 0, sent: 1, view: 0 };
-    let inputs = Inputs { deliveries: vec![delivery], requests, ..Inputs::default() };
+    let inputs = Inputs {
+        deliveries: vec![delivery],
+        frames: keys.frames(&network, 1_000, requests),
+        ..Inputs::default()
+    };
     let mut ledger = Ledger::genesis(network.clone(), ShardId(0), None).unwrap();
     ledger.finalize(ledger.settled().execute(1, 1_000, Verified::vouched_by_quorum(&inputs)));
     (network, Arc::new(Block { header: ledger.header().clone(), inputs }), ledger)
@@ -114,14 +118,14 @@ fn a_replicas_frame_takes_under_five_times_its_size() {
 
 #[test]
 fn a_clients_frame_takes_under_twice_its_smaller_room() {
-    let submit = encode(&ToReplica::Submit(busy_shard().1.inputs.requests.clone()));
+    let submit = encode(&ToReplica::Frames(busy_shard().1.inputs.frames.clone()));
     let read = |frame: &[u8]| ToReplica::from_frame(frame).is_ok();
     assert!(worst_bytes(&submit, MAX_CLIENT_FRAME_BYTES, read) < 5 * MAX_CLIENT_FRAME_BYTES);
 }
 
 #[test]
 fn a_false_receipt_takes_under_three_times_its_size() {
-    let request = busy_shard().1.inputs.requests[0].request.clone();
+    let request = busy_shard().1.inputs.requests().next().unwrap().request.clone();
     let file = Receipt { request, proofs: Vec::new() }.to_file();
     assert!(worst_bytes(&file, 17 * MIB, |file| Receipt::from_file(file).is_ok()) < 3 * 17 * MIB);
 }

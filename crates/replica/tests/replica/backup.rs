@@ -23,8 +23,10 @@ async fn it_leads_to_the_latest_block_stays_bounded_and_outlives_a_spoiled_head(
     for view in 1..=24 {
         let time_ms = START_MS + view * ROUND.as_millis() as u64;
         let ids = repeat_with(|| RequestId::new(time_ms, rng)).take(5_000);
-        let requests = (0..).zip(ids).map(|(number, id)| payment(number, id)).collect();
-        let inputs = Inputs { requests, ..Inputs::default() };
+        let requests = (0..).zip(ids).map(|(number, id)| payment(number, id));
+        let frames =
+            stage.keyring.frames(&stage.network, ledger.settled().elapsed_ms(time_ms), requests);
+        let inputs = Inputs { frames, ..Inputs::default() };
         let draft = ledger.settled().execute(view, time_ms, Verified::vouched_by_quorum(&inputs));
         let certified = stage.certify(draft.header().clone());
         ledger.finalize(draft);

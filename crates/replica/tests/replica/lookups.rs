@@ -31,7 +31,7 @@ pub fn payment(number: u32, id: RequestId) -> SignedRequest {
     let transfer =
         Transfer { debits, credits, reference: "x".repeat(MAX_REFERENCE_BYTES), full_vote: false };
     let request = Request::new(SUBMITTER, id, MAX_LIFETIME_MS, Action::Transfer(transfer));
-    SignedRequest { request, signatures: Default::default(), tags: None }
+    request.into()
 }
 
 /// Gives the replica final blocks of payments, and returns an id from each.
@@ -40,9 +40,11 @@ async fn catch_up(stage: &mut Stage, blocks: usize, rng: &mut StdRng) -> Vec<Req
     for view in 1..=blocks as u64 {
         let time_ms = START_MS - YEAR_MS + view * 9_000;
         let ids = repeat_with(|| RequestId::new(time_ms, rng)).take(BLOCK_TRANSFERS);
-        let requests = (0..).zip(ids).map(|(number, id)| payment(number, id)).collect();
-        let inputs = Inputs { requests, ..Inputs::default() };
-        keys.push(inputs.requests[0].request.key);
+        let requests = (0..).zip(ids).map(|(number, id)| payment(number, id));
+        let frames =
+            stage.keyring.frames(&stage.network, ledger.settled().elapsed_ms(time_ms), requests);
+        let inputs = Inputs { frames, ..Inputs::default() };
+        keys.push(inputs.requests().next().unwrap().request.key);
         let draft = ledger.settled().execute(view, time_ms, Verified::vouched_by_quorum(&inputs));
         let certified = stage.certify(draft.header().clone());
         ledger.finalize(draft);

@@ -1,6 +1,5 @@
 //! One real replica, among peers that the tests play.
 
-mod advice;
 mod backup;
 mod clocks;
 mod downloads;
@@ -15,6 +14,5 @@ mod shard;
 mod slices;
 mod stage;
 mod starving;
-mod turns;
 mod votes;
 mod waste;

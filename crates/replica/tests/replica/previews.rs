@@ -47,7 +47,7 @@ async fn a_request_is_previewed_at_once_and_once_and_later_previews_share_a_fram
         .map(|(payers, member)| payment(&stage, payers, AccountId::new(1, member)));
     let mut frames = Vec::new();
     for at in [0, 1, 2, 0, 3] {
-        stage.deliver(Peer::Client(CLIENT), encode(&ToReplica::Submit(vec![requests[at].clone()])));
+        stage.deliver(Peer::Client(CLIENT), encode(&stage.submission(requests[at].clone())));
         frames.push(told(&mut stage, 1).await);
     }
     assert_eq!(frames[0], vec![(OTHER, requests[..1].to_vec()); 2]);

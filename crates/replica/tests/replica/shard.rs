@@ -125,6 +125,6 @@ impl Shard {
 fn work() -> Inputs {
     let action = Action::Account(AccountId::new(1, 0), AccountChange::Open);
     let request = Request::new(CooperativeId(1), RequestId([0; 16]), 0, action);
-    let preview = SignedRequest { request, signatures: Default::default(), tags: None };
+    let preview = SignedRequest::from(request);
     Inputs { previews: vec![preview], ..Inputs::default() }
 }

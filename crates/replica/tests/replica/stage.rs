@@ -9,8 +9,8 @@ use tallyport_archive::MemoryStore;
 use tallyport_ledger::Ledger;
 use tallyport_net::{ClientId, Clock, CoreTimes, Event, Links, Peer, Rights, TokioClock};
 use tallyport_protocol::{
-    Amount, Certificate, Certified, Header, Keyring, Manifest, Network, Opening, QUORUM, REPLICAS,
-    ReplicaId, Rules, ShardId, TagKeys, Timing, decode, encode,
+    Amount, Certificate, Certified, Frame, Header, Keyring, Manifest, Network, Opening, QUORUM,
+    REPLICAS, ReplicaId, Rules, ShardId, SignedRequest, TagKeys, Timing, decode, encode,
     wire::{ToClient, ToReplica},
 };
 use tallyport_replica::{Honest, Limits, Parts, format, messages::PeerMessage, serve};
@@ -184,6 +184,13 @@ impl Stage {
 
     pub fn genesis(&self) -> Ledger {
         Ledger::genesis(self.network.clone(), ME.shard, None).unwrap()
+    }
+
+    /// The message that submits a request in the first seconds of a test.
+    pub fn submission(&self, signed: SignedRequest) -> ToReplica {
+        // The first block's step from genesis is the longest that counts.
+        let start_by_ms = u64::from(u32::MAX) + Frame::MAX_LEAD_MS;
+        ToReplica::Frames(self.keyring.frames(&self.network, start_by_ms, [signed]))
     }
 
     pub fn certify(&self, header: Header) -> Certified {

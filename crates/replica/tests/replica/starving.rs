@@ -81,7 +81,7 @@ async fn a_starved_replica_waits_for_a_slow_leader_though_its_own_timers_were_ne
 async fn a_starved_leader_sends_a_heavy_plan_only_with_its_vote() {
     for (rivals, goes_ahead) in [(FEW, true), (MANY, false)] {
         let mut shard = warm_shard(rivals, Duration::ZERO).await;
-        let submit = ToReplica::Submit(vec![payroll(&shard.stage, 900)]);
+        let submit = shard.stage.submission(payroll(&shard.stage, 900));
         shard.stage.deliver(Peer::Client(CLIENT), encode(&submit));
         shard.play_view(Duration::ZERO).await.expect("nobody is late");
         // A reading of the clock is the first of what leaves with the vote.
@@ -91,46 +91,5 @@ async fn a_starved_leader_sends_a_heavy_plan_only_with_its_vote() {
             _ => None,
         });
         assert_eq!(is_plan_first.await, goes_ahead, "beside {rivals}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_starved_replica_tells_its_clients_so() {
-    for (rivals, is_starved) in [(FEW, false), (MANY, true)] {
-        let mut stage = Stage::crowded(rivals, Duration::ZERO).await;
-        let rights = Rights { cooperatives: [CooperativeId(0)].into(), ..Rights::default() };
-        stage.events.try_send(Event::Joined(CLIENT, rights)).unwrap();
-        let told = stage.play(500 * MS, |_, _| None).await;
-        let says_so = |it: &ToClient| matches!(it, ToClient::Advice(advice) if advice.is_starved);
-        assert_eq!(told.iter().any(says_so), is_starved, "beside {rivals}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_slow_start_is_not_held_against_a_starved_replica_whose_blocks_then_come_in_time() {
-    let mut stage = Stage::crowded(MANY, Duration::ZERO).await;
-    stage.play(3_000 * MS, |_, _| None).await;
-    let mut shard = Shard::join(stage).await;
-    for _ in 0..2 {
-        shard.play_view(Duration::ZERO).await.expect("nobody is late");
-    }
-    let rights = Rights { cooperatives: [CooperativeId(0)].into(), ..Rights::default() };
-    shard.stage.events.try_send(Event::Joined(CLIENT, rights)).unwrap();
-    let told = shard.stage.play(500 * MS, |_, _| None).await;
-    assert!(told.iter().any(|it| matches!(it, ToClient::Advice(advice) if advice.is_strained)));
-    assert!(!told.iter().any(|it| matches!(it, ToClient::Advice(advice) if advice.is_starved)));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_starved_replica_tells_its_clients_so_but_not_before_a_block_is_late() {
-    for (rivals, is_starved) in [(FEW, false), (MANY, true)] {
-        let Shard { mut stage, .. } = warm_shard(rivals, Duration::ZERO).await;
-        let rights = Rights { cooperatives: [CooperativeId(0)].into(), ..Rights::default() };
-        stage.events.try_send(Event::Joined(ClientId(2), rights)).unwrap();
-        let says_so = |it: &ToClient| matches!(it, ToClient::Advice(advice) if advice.is_starved);
-        for is_late in [false, true] {
-            let told = stage.play(500 * MS, |_, _| None).await;
-            assert_eq!(told.iter().any(says_so), is_starved && is_late, "beside {rivals}");
-        }
     }
 }

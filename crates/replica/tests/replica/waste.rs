@@ -6,7 +6,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use tallyport_net::{ClientId, Clock, Event, Peer, Rights};
 use tallyport_protocol::{
     AccountId, Action, Amount, CooperativeId, Leg, Request, RequestId, Transfer, encode,
-    wire::ToReplica,
+    wire::{Hindrance, ToClient, ToReplica},
 };
 use tallyport_replica::Limits;
 
@@ -44,7 +44,7 @@ fn submission(stage: &Stage) -> ToReplica {
         Action::Transfer(Transfer { debits, credits, reference: String::new(), full_vote: false }),
     );
     let signed = request.sign(&stage.network, |_| stage.keyring.cooperatives.first()).unwrap();
-    ToReplica::Submit(vec![signed])
+    stage.submission(signed)
 }
 
 #[tokio::test(start_paused = true)]
@@ -68,4 +68,8 @@ async fn a_request_that_is_heavier_than_its_whole_queue_is_not_turned_away() {
     let mut stage = stage_with_client(Limits { queue_weight: 1, ..Limits::default() }).await;
     let submit = submission(&stage);
     assert!(!is_slowed_for(&mut stage, &submit, 1).await);
+    stage.deliver(Peer::Client(CLIENT), encode(&ToReplica::Status(0)));
+    let told = stage.play(Duration::from_millis(1), |_, _| None).await;
+    let is_queued = |it: &ToClient| matches!(it, ToClient::Status(_, it) if it.held_back == [(OWN, Hindrance::QueueFull)]);
+    assert!(told.iter().any(is_queued));
 }

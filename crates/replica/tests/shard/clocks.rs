@@ -108,7 +108,7 @@ async fn requests_that_a_wrong_clock_dated_do_not_keep_the_queue_full() {
     sleep(Duration::from_secs(2)).await;
     let date_ms = shard.wires.true_date_ms() + MONTH_MS as u64;
     let payrolls = Vec::from_iter((0..64).map(|_| shard.transfer(date_ms, 511)));
-    shard.ask_all(&ToReplica::Submit(payrolls));
+    shard.submit(payrolls);
     sleep(Duration::from_millis(1)).await;
     shard.wires.state().skews_ms.fill(0);
     sleep(Duration::from_secs(10)).await;

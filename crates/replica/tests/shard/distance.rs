@@ -29,7 +29,7 @@ type Heard = Arc<Mutex<Vec<(u64, u8, PeerMessage)>>>;
 async fn keep_busy(shard: &mut Shard, duration_ms: u64) {
     for _ in 0..duration_ms / CROSSING_MS {
         let signed = shard.transfer(shard.wires.true_date_ms(), 1);
-        shard.ask_all(&ToReplica::Submit(vec![signed]));
+        shard.submit([signed]);
         sleep(Duration::from_millis(CROSSING_MS)).await;
     }
 }
@@ -141,7 +141,8 @@ async fn leaders_whose_clocks_differ_keep_one_timetable() {
 async fn a_block_that_is_never_notarized_does_not_shorten_the_wait_for_the_next_leader() {
     const LIAR: u8 = 0;
     let mut shard = Shard::new(ROUND_TRIP_MS).await;
-    let work = Inputs { requests: vec![shard.transfer(0, 1)], ..Inputs::default() };
+    let signed = shard.transfer(0, 1);
+    let work = Inputs { frames: shard.wires.frames([signed]), ..Inputs::default() };
     let given_up = Arc::new(Mutex::new(BTreeSet::new()));
     let noted = given_up.clone();
     shard.wires.tap(move |wires, from, to, message| {

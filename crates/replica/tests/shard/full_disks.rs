@@ -81,7 +81,7 @@ async fn supervise(shard: &mut Shard, seconds: u32, payrolls: usize) -> usize {
     for _ in 0..seconds {
         let date_ms = shard.wires.true_date_ms();
         let payrolls = Vec::from_iter((0..payrolls).map(|_| shard.transfer(date_ms, 999)));
-        payrolls.into_iter().for_each(|it| shard.ask_all(&ToReplica::Submit(vec![it])));
+        payrolls.into_iter().for_each(|it| shard.submit([it]));
         sleep(Duration::from_secs(1)).await;
         for index in ALL {
             if shard.has_stopped(index) {

@@ -79,13 +79,13 @@ async fn snapshots_cannot_take_an_outcome_from_every_correct_replica() {
     }
     let shunned = Arc::new(AtomicU8::new(0));
     let payment = shard.transfer(shard.wires.true_date_ms(), 1);
-    let (key, submit) = (payment.request.key, ToReplica::Submit(vec![payment]));
+    let key = payment.request.key;
     let is_decided = |wires: &Wires| wires.state().decisions.iter().any(|it| it.key == key);
 
     stand_between(&shard.wires, shunned.clone());
     for jumpers in [&[5, 6][..], &[2, 3], &[4]] {
         shunned.store(jumpers.iter().map(|index| 1 << index).sum(), Relaxed);
-        shard.ask_all(&submit);
+        shard.submit([payment.clone()]);
         await_two_blocks(&shard).await;
         for &jumper in jumpers {
             shard.wires.say(LIARS[0], jumper, &PeerMessage::Pruned, Duration::ZERO);
@@ -102,7 +102,7 @@ async fn snapshots_cannot_take_an_outcome_from_every_correct_replica() {
     assert!(shard.pay().await.is_some(), "the shard has recovered");
     shard.wires.state().decisions.clear();
     for _ in 0..60 {
-        shard.ask_all(&submit);
+        shard.submit([payment.clone()]);
         sleep(Duration::from_secs(1)).await;
     }
     assert!(

@@ -34,7 +34,7 @@ async fn assert_recovers(open: Duration, is_loaded: bool) {
             assert!(began.elapsed() < SECOND * 3_600, "no view lasts {least:?}");
             if is_loaded {
                 let request = shard.transfer(shard.wires.true_date_ms(), 1);
-                shard.ask_all(&ToReplica::Submit(vec![request]));
+                shard.submit([request]);
             }
             sleep(SECOND).await;
             let now_in = shard.status(2).await.view;
@@ -84,7 +84,7 @@ async fn nor_if_the_lost_block_has_become_overdue() {
     lose_blocks_of(&shard, &[2, 4, 5, 6]);
     while leaders::leader(SHARD, shard.status(2).await.view) == 6 {
         let request = shard.transfer(shard.wires.true_date_ms() - 55_000, 1);
-        shard.ask_all(&ToReplica::Submit(vec![request]));
+        shard.submit([request]);
         sleep(SECOND).await;
     }
     sleep(SECOND * 9).await;

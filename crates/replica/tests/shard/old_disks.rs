@@ -188,7 +188,7 @@ async fn one_of_two() -> (Shard, Vec<MemoryDisk>) {
 /// Kills all the replicas as soon as one has sent the other shard a batch.
 async fn send_a_batch_and_crash(shard: &mut Shard) {
     let payment = transfer(&shard.wires, (0, 1), 1, &mut StdRng::seed_from_u64(0));
-    shard.ask_all(&ToReplica::Submit(vec![payment]));
+    shard.submit([payment]);
     while shard.wires.state().slices.iter().all(|(_, it)| it.delivery.batches.is_empty()) {
         sleep(MS).await;
     }
@@ -309,7 +309,7 @@ async fn lose_the_last_votes(shard: &mut Shard) -> Vec<MemoryDisk> {
     let (taken, mut busy_view) = (images.clone(), None);
     shard.wires.tap(move |_, from, _, message| {
         if let PeerMessage::Plan(plan) = message
-            && !plan.inputs.requests.is_empty()
+            && !plan.inputs.frames.is_empty()
         {
             busy_view.get_or_insert(plan.view);
         }
@@ -413,7 +413,7 @@ async fn intact_disks_go_on_though_another_shard_has_seen_a_block_deep_in_a_pile
         !vote_in(message).is_some_and(|(vote, _)| matches!(vote.kind, VoteKind::Finalize { .. }))
     });
     let payment = transfer(&shard.wires, (0, 1), 1, &mut StdRng::seed_from_u64(0));
-    shard.ask_all(&ToReplica::Submit(vec![payment]));
+    shard.submit([payment]);
     sleep(Duration::from_secs(90)).await;
     kill_the_rest(&mut shard);
     shard.wires.untap();
@@ -442,7 +442,7 @@ async fn send_a_rival_batch_and_crash(shard: &mut Shard, loner: u8) -> Vec<Memor
         }
         if let PeerMessage::Plan(plan) = message
             && busy.is_none()
-            && !plan.inputs.requests.is_empty()
+            && !plan.inputs.frames.is_empty()
         {
             busy_view.send_replace(Some(plan.view));
         }
@@ -456,7 +456,7 @@ async fn send_a_rival_batch_and_crash(shard: &mut Shard, loner: u8) -> Vec<Memor
         }
     });
     let payment = transfer(&shard.wires, (0, 1), 2, &mut StdRng::seed_from_u64(1));
-    shard.ask_all(&ToReplica::Submit(vec![payment]));
+    shard.submit([payment]);
     told.changed().await.unwrap();
     send_a_batch_and_crash(shard).await;
     shard.kill(loner);
@@ -563,10 +563,10 @@ async fn kill_all_after(first: u8, busy: Duration, loses_power: bool) {
     let seven = Vec::from_iter(ALL.map(|it| (first + it) % ALL.end));
     seven[..2].iter().for_each(|&index| shard.kill(index));
     shard.store = Arc::new(Down);
-    shard.ask_all(&ToReplica::Submit(vec![transfer(&shard.wires, (0, 1), 1, &mut rng)]));
+    shard.submit([transfer(&shard.wires, (0, 1), 1, &mut rng)]);
     let (proposed, mut told) = watch::channel(());
     shard.wires.tap(move |_, _, _, message| {
-        if matches!(message, PeerMessage::Plan(it) if !it.inputs.requests.is_empty()) {
+        if matches!(message, PeerMessage::Plan(it) if !it.inputs.frames.is_empty()) {
             proposed.send_replace(());
         }
         true
@@ -599,7 +599,7 @@ async fn five_intact_disks_go_on_with_what_another_shard_has_seen_whenever_all_w
 async fn they_also_go_on_when_it_has_seen_a_later_block_than_its_counts_show() {
     let (mut shard, _) = one_of_two().await;
     let mut rng = StdRng::seed_from_u64(0);
-    shard.ask_all(&ToReplica::Submit(vec![transfer(&shard.wires, (0, 1), 1, &mut rng)]));
+    shard.submit([transfer(&shard.wires, (0, 1), 1, &mut rng)]);
     sleep(MS * 500).await;
     let before = seen_in_slices(&shard);
     while seen_in_slices(&shard).view == before.view {

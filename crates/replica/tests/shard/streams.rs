@@ -14,7 +14,7 @@ use tallyport_ledger::Ledger;
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
     AccountId, Action, Amount, Batch, Certificate, CooperativeId, Decision, Delivery, Digest,
-    Inputs, Leg, Message, Outcome, QUORUM, REPLICAS, Reason, Request, RequestId, ShardId,
+    Frame, Inputs, Leg, Message, Outcome, QUORUM, REPLICAS, Reason, Request, RequestId, ShardId,
     SignedRequest, Slice, Tagger, Transfer, Verified, VoteKind, encode, leaders, wire::ToReplica,
 };
 use tallyport_replica::messages::{PeerMessage, Reach};
@@ -71,7 +71,7 @@ impl Participant {
         }
         // Home must answer this with a vote, which is a new batch however full its stream is.
         let requests = vec![transfer(&self.wires, (1, 0), 999, &mut self.rng)];
-        let inputs = Inputs { deliveries, requests, ..Inputs::default() };
+        let inputs = Inputs { deliveries, frames: self.frames(requests), ..Inputs::default() };
         self.finalize(view, now_ms + LEAD_MS, &inputs);
         assert!(self.ledger.unacknowledged(SHARD).count() <= 1, "correct replicas would repeat");
         self.send_slice(LIARS[0], ALL);
@@ -84,6 +84,12 @@ impl Participant {
             self.step();
         }
         self.ledger.header().view
+    }
+
+    fn frames(&self, requests: Vec<SignedRequest>) -> Vec<Frame> {
+        let Wires { keyring, network, .. } = &*self.wires;
+        let elapsed_ms = self.ledger.settled().elapsed_ms(self.wires.true_date_ms());
+        keyring.frames(network, elapsed_ms + Frame::START_WITHIN_MS, requests)
     }
 
     fn finalize(&mut self, view: u64, time_ms: u64, inputs: &Inputs) {
@@ -141,7 +147,7 @@ async fn a_participants_liars_cannot_draw_all_of_a_stream_to_themselves() {
 
     let payment = transfer(&wires, (0, 1), 1, &mut participant.rng);
     let (key, began) = (payment.request.key, Instant::now());
-    shard.ask_all(&ToReplica::Submit(vec![payment]));
+    shard.submit([payment]);
     let mut has_commit = false;
     while !has_commit && began.elapsed() < Duration::from_secs(30) {
         has_commit = participant.step();
@@ -165,7 +171,7 @@ async fn a_one_way_stream_of_credits_is_acknowledged_in_time_to_keep_the_standin
         let slices = mem::take(&mut shard.wires.state().slices);
         let deliveries = Vec::from_iter(slices.into_iter().last().map(|(_, it)| it.delivery));
         let requests = vec![transfer(&shard.wires, (1, 0), 1, &mut other.rng)];
-        let inputs = Inputs { deliveries, requests, ..Inputs::default() };
+        let inputs = Inputs { deliveries, frames: other.frames(requests), ..Inputs::default() };
         let (inputs, now_ms) = (Verified::vouched_by_quorum(&inputs), shard.wires.true_date_ms());
         let draft = other.ledger.settled().execute(view.into(), now_ms, inputs);
         let outcomes = other.ledger.finalize(draft).list.into_iter().map(|it| it.outcome);
@@ -195,7 +201,11 @@ async fn a_liar_that_spoils_the_followers_tags_wastes_one_view_of_each_leader_at
     let taggers = Vec::from_iter(keys.map(|key| Tagger::new(&wires.network, key, SHARD)));
     for view in 1..=40 {
         let requests = vec![transfer(&wires, (1, 0), 1, &mut other.rng)];
-        other.finalize(view, wires.true_date_ms(), &Inputs { requests, ..Inputs::default() });
+        other.finalize(
+            view,
+            wires.true_date_ms(),
+            &Inputs { frames: other.frames(requests), ..Inputs::default() },
+        );
         let vote = other.ledger.header().finalize_vote().digest(&wires.network);
         for fooled in ALL {
             let mut slice = other.slice();
@@ -234,7 +244,11 @@ async fn a_slice_that_a_liar_pads_with_the_streams_past_is_neither_proposed_nor_
         let (wires, mut other) = (shard.wires.clone(), Participant::new(&shard.wires));
         for view in 1..=50 {
             let requests = vec![transfer(&wires, (1, 0), 999, &mut other.rng)];
-            other.finalize(view, wires.true_date_ms(), &Inputs { requests, ..Inputs::default() });
+            other.finalize(
+                view,
+                wires.true_date_ms(),
+                &Inputs { frames: other.frames(requests), ..Inputs::default() },
+            );
         }
         let past = other.slice();
         other.send_slice(2, ALL);
@@ -297,7 +311,7 @@ async fn a_silent_stream_is_copied_to_five_replicas_though_no_block_becomes_fina
     let mut shard = Shard::one_of_two().await;
     shard.must_pay(Duration::from_secs(5)).await;
     let (wires, rng) = (shard.wires.clone(), &mut StdRng::seed_from_u64(1));
-    shard.ask_all(&ToReplica::Submit(vec![transfer(&wires, (0, 1), 1, rng)]));
+    shard.submit([transfer(&wires, (0, 1), 1, rng)]);
     while wires.state().slices.is_empty() {
         sleep(Duration::from_millis(1)).await;
     }
@@ -315,8 +329,7 @@ async fn a_short_stall_brings_no_copies_of_many_busy_streams_and_a_longer_one_do
     let mut shard = Shard::one_of(40).await;
     shard.must_pay(Duration::from_secs(5)).await;
     let (wires, rng) = (shard.wires.clone(), &mut StdRng::seed_from_u64(1));
-    shard
-        .ask_all(&ToReplica::Submit((1..40).map(|to| transfer(&wires, (0, to), 1, rng)).collect()));
+    shard.submit((1..40).map(|to| transfer(&wires, (0, to), 1, rng)));
     while wires.state().slices.is_empty() {
         sleep(Duration::from_millis(1)).await;
     }
@@ -366,7 +379,7 @@ async fn misdate_after_a_stall(stall: Duration, at_its_end: fn(&mut Shard)) {
         let mut shard = Shard::one_of_two().await;
         let (wires, mut other) = (shard.wires.clone(), Participant::new(&shard.wires));
         for view in 1..=20 {
-            shard.ask_all(&ToReplica::Submit(vec![transfer(&wires, (0, 1), 1, &mut other.rng)]));
+            shard.submit([transfer(&wires, (0, 1), 1, &mut other.rng)]);
             sleep(Duration::from_millis(100)).await;
             let slices = mem::take(&mut wires.state().slices);
             let deliveries = Vec::from_iter(slices.into_iter().last().map(|(_, it)| it.delivery));
@@ -380,7 +393,7 @@ async fn misdate_after_a_stall(stall: Duration, at_its_end: fn(&mut Shard)) {
 
         at_its_end(&mut shard);
         wires.state().misdating = (vec![liar], -(stall.as_millis() as i64));
-        shard.ask_all(&ToReplica::Submit(vec![payment]));
+        shard.submit([payment]);
         wires.state().cut_off.clear();
         sleep(Duration::from_secs(15)).await;
         shard.ask_all(&ToReplica::Lookup(vec![key]));
@@ -404,7 +417,7 @@ async fn a_replica_that_starts_again_keeps_no_transfer_on_a_standing_vote_waitin
             shard.restart((view / 33) as u8).await;
         }
         waiting.push((transfer(&wires, (0, 1), 1, &mut other.rng), Instant::now()));
-        shard.ask_all(&ToReplica::Submit(waiting.iter().map(|it| it.0.clone()).collect()));
+        shard.submit(waiting.iter().map(|it| it.0.clone()).collect());
         sleep(Duration::from_millis(100)).await;
         let slices = mem::take(&mut wires.state().slices);
         let deliveries = Vec::from_iter(slices.into_iter().last().map(|(_, it)| it.delivery));
@@ -436,7 +449,7 @@ async fn a_shard_that_needs_a_restarted_replica_loses_no_views_to_its_leases() {
                 shard.restart(restarted).await;
             }
             waiting.push(transfer(&wires, (0, 1), 1, &mut other.rng));
-            shard.ask_all(&ToReplica::Submit(waiting.clone()));
+            shard.submit(waiting.clone());
             sleep(Duration::from_millis(50)).await;
             let slices = mem::take(&mut wires.state().slices);
             let deliveries = Vec::from_iter(slices.into_iter().last().map(|(_, it)| it.delivery));
@@ -471,7 +484,7 @@ async fn a_restart_that_keeps_the_marker_sends_no_transfer_to_the_full_vote() {
             shard.start(index);
         }
         waiting.push((transfer(&wires, (0, 1), 1, &mut other.rng), Instant::now()));
-        shard.ask_all(&ToReplica::Submit(waiting.iter().map(|it| it.0.clone()).collect()));
+        shard.submit(waiting.iter().map(|it| it.0.clone()).collect());
         sleep(Duration::from_millis(70)).await;
         let slices = mem::take(&mut wires.state().slices);
         let deliveries = Vec::from_iter(slices.into_iter().last().map(|(_, it)| it.delivery));
@@ -513,7 +526,7 @@ async fn takes_a_full_vote_while_liars_ask(unheard: &'static [u8]) -> bool {
             wires.say(liar, to, &PeerMessage::Rejoin([view as u8; 16]), Duration::ZERO);
         }
         waiting.push((transfer(&wires, (0, 1), 1, &mut other.rng), Instant::now()));
-        shard.ask_all(&ToReplica::Submit(waiting.iter().map(|it| it.0.clone()).collect()));
+        shard.submit(waiting.iter().map(|it| it.0.clone()).collect());
         sleep(Duration::from_millis(70)).await;
         let slices = mem::take(&mut wires.state().slices);
         let deliveries = Vec::from_iter(slices.into_iter().last().map(|(_, it)| it.delivery));

@@ -44,7 +44,7 @@ fn keep_leaders_in_the_dark(shard: &Shard) {
         }
         let is_shown = |view| LIARS.contains(&leaders::leader(SHARD, view)) && is_told(to, view);
         match message {
-            PeerMessage::Requests(_) | PeerMessage::SecondHand(_) => !LIARS.contains(&to),
+            PeerMessage::Frames(_) => !LIARS.contains(&to),
             _ if LIARS.contains(&to) || !LIARS.contains(&from) => true,
             PeerMessage::Plan(plan) => is_shown(plan.view),
             PeerMessage::Proposal(header) => is_shown(header.view),

@@ -1,6 +1,7 @@
 //! What lies between the replicas: their links, their clocks, and the lies of up to two of them.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
@@ -9,8 +10,8 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tallyport_net::{Clock, Event, Links, Peer, TokioClock};
 use tallyport_protocol::{
-    Decision, Inputs, Keyring, Network, REPLICAS, ReplicaId, ShardId, Signature, Slice, Vote,
-    VoteKind, decode, encode, leaders,
+    Decision, Digest, Frame, Inputs, Keyring, LapseAnswer, Network, REPLICAS, ReplicaId, ShardId,
+    Signature, SignedRequest, Slice, Vote, VoteKind, decode, encode, leaders,
     wire::{Status, ToClient},
 };
 use tallyport_replica::{
@@ -66,6 +67,12 @@ pub struct State {
     pub seen: Vec<Reach>,
     pub statuses: [Option<Status>; REPLICAS],
     pub decisions: Vec<Decision>,
+    /// Each replica's latest answer to a question about a lapse.
+    pub lapses: [Option<LapseAnswer>; REPLICAS],
+    /// The date and the elapsed time of each block that was proposed, and the true date at which it was.
+    proposed: BTreeMap<Digest, [u64; 3]>,
+    /// The parent of the latest.
+    extended: Digest,
 }
 
 impl Wires {
@@ -81,6 +88,33 @@ impl Wires {
 
     pub fn true_date_ms(&self) -> u64 {
         START_MS + self.clock.elapsed().as_millis() as u64
+    }
+
+    /// The shard's elapsed time, as a client that had seen a recent block would reckon it.
+    pub fn elapsed_ms(&self) -> u64 {
+        let state = self.state();
+        let first = [0, u32::MAX.into(), self.true_date_ms()];
+        let [_, elapsed_ms, then_ms] = *state.proposed.get(&state.extended).unwrap_or(&first);
+        elapsed_ms + self.true_date_ms() - then_ms
+    }
+
+    /// New attempts at these requests, with nearly the latest deadline that the shard takes.
+    pub fn frames(&self, requests: impl IntoIterator<Item = SignedRequest>) -> Vec<Frame> {
+        self.keyring.frames(&self.network, self.elapsed_ms() + 9_000, requests)
+    }
+
+    fn note_proposal(&self, message: &PeerMessage) {
+        let PeerMessage::Proposal(header) = message else { return };
+        let mut state = self.state();
+        let genesis = (header.height == 1).then_some([0; 3]);
+        if let Some([date_ms, elapsed_ms, _]) =
+            state.proposed.get(&header.parent).copied().or(genesis)
+        {
+            let step_ms = header.time_ms.saturating_sub(date_ms).min(u32::MAX.into());
+            let times = [header.time_ms, elapsed_ms + step_ms, self.true_date_ms()];
+            state.proposed.entry(header.digest()).or_insert(times);
+            state.extended = header.parent;
+        }
     }
 
     pub fn deliver(&self, to: u8, event: Event) {
@@ -99,6 +133,7 @@ impl Wires {
 
     /// Has a liar's message arrive after `delay`, whatever the usual crossing.
     pub fn say(self: &Arc<Self>, liar: u8, to: u8, message: &PeerMessage, delay: Duration) {
+        self.note_proposal(message);
         let wires = self.clone();
         let event = Event::Frame(Peer::Replica(SHARD.replica(liar)), encode(message).into());
         tokio::spawn(async move {
@@ -137,7 +172,9 @@ impl Wires {
         tokio::spawn(async move {
             sleep(wires.crossing).await;
             let is_snubbed = wires.lies(to) && !wires.lies(from);
-            match decode(&frame).unwrap() {
+            let message = decode(&frame).unwrap();
+            wires.note_proposal(&message);
+            match message {
                 PeerMessage::Plan(plan) if is_snubbed => wires.nullify(to, plan.view),
                 PeerMessage::Proposal(_) if is_snubbed => {}
                 _ => wires.deliver(to, Event::Frame(Peer::Replica(SHARD.replica(from)), frame)),
@@ -193,6 +230,9 @@ impl Links for End {
             Peer::Client(_) => match decode(&frame).unwrap() {
                 ToClient::Status(_, status) => {
                     wires.state().statuses[usize::from(*index)] = Some(*status);
+                }
+                ToClient::Lapsed(_, answer) => {
+                    wires.state().lapses[usize::from(*index)] = Some(answer)
                 }
                 ToClient::Decisions { proofs, .. } => {
                     wires.state().decisions.extend(proofs.iter().map(|proof| proof.decision));
