@@ -186,3 +186,6 @@ impl<'a> Serving<'a> {
         self.picks.push(pick);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallyport_net::{ClientId, Event, Peer, Rights};
 use tallyport_protocol::{
     AccountId, Action, Amount, CooperativeId, Leg, Request, RequestId, ShardId, SignedRequest,
-    Transfer, encode, wire::ToReplica,
+    Transfer, encode,
 };
 use tallyport_replica::messages::PeerMessage;
 

@@ -129,13 +129,6 @@ impl Stage {
         Self::launch(disk, Limits::default(), 2, 0, send_takes, rivals)
     }
 
-    /// A new replica in a network of so many cooperatives.
-    pub async fn among(cooperatives: u32) -> Self {
-        let disk = Arc::new(MemoryDisk::new());
-        format(disk.clone(), &Limits::default()).await.unwrap();
-        Self::launch(disk, Limits::default(), cooperatives, 0, Duration::ZERO, 0)
-    }
-
     fn launch(
         disk: Arc<MemoryDisk>,
         limits: Limits,

@@ -5,8 +5,7 @@ use std::time::Duration;
 use tallyport_net::{ClientId, Clock, Event, Peer, Rights};
 use tallyport_protocol::{
     AccountId, Action, Amount, CooperativeId, Leg, Request, RequestId, SignedRequest, Transfer,
-    VoteKind, encode, leaders,
-    wire::{ToClient, ToReplica},
+    VoteKind, encode, leaders, wire::ToReplica,
 };
 use tallyport_replica::messages::{Channel, PeerMessage, read_vote};
 

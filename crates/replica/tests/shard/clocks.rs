@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::mpsc, time::Duration};
 
-use tallyport_protocol::{Outcome::Committed, wire::ToReplica};
+use tallyport_protocol::Outcome::Committed;
 use tallyport_replica::messages::PeerMessage;
 use tokio::time::sleep;
 

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use tallyport_protocol::{Block, Header, Inputs, VoteKind, leaders, wire::ToReplica};
+use tallyport_protocol::{Block, Header, Inputs, VoteKind, leaders};
 use tallyport_replica::messages::{Channel, PeerMessage};
 use tokio::time::sleep;
 

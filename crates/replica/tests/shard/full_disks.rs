@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, stream::BoxStream};
 use tallyport_archive::{MemoryStore, Reply, Store, StoreFailure};
-use tallyport_protocol::{Outcome::Committed, wire::ToReplica};
+use tallyport_protocol::Outcome::Committed;
 use tallyport_replica::Limits;
 use tallyport_store::{Disk, MemoryDisk};
 use tokio::time::sleep;

@@ -10,7 +10,7 @@ use std::{
 };
 
 use tallyport_archive::MemoryStore;
-use tallyport_protocol::{QUORUM, Signature, VoteKind, wire::ToReplica};
+use tallyport_protocol::{QUORUM, Signature, VoteKind};
 use tallyport_replica::messages::{Channel, PeerMessage};
 use tokio::time::{Instant, sleep};
 

@@ -2,7 +2,7 @@
 
 use std::{mem, time::Duration};
 
-use tallyport_protocol::{VoteKind, leaders, wire::ToReplica};
+use tallyport_protocol::{VoteKind, leaders};
 use tallyport_replica::messages::PeerMessage;
 use tokio::{
     sync::watch,

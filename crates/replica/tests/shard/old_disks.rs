@@ -14,7 +14,7 @@ use tallyport_ledger::Ledger;
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
     Digest, Inputs, Outcome::Committed, Resume, Verified, Vote, VoteKind, catalog::SEGMENT_AGE_MS,
-    decode, encode, leaders, wire::ToReplica,
+    decode, encode, leaders,
 };
 use tallyport_replica::{
     Limits,

@@ -417,7 +417,7 @@ async fn a_replica_that_starts_again_keeps_no_transfer_on_a_standing_vote_waitin
             shard.restart((view / 33) as u8).await;
         }
         waiting.push((transfer(&wires, (0, 1), 1, &mut other.rng), Instant::now()));
-        shard.submit(waiting.iter().map(|it| it.0.clone()).collect());
+        shard.submit(waiting.iter().map(|it| it.0.clone()));
         sleep(Duration::from_millis(100)).await;
         let slices = mem::take(&mut wires.state().slices);
         let deliveries = Vec::from_iter(slices.into_iter().last().map(|(_, it)| it.delivery));
@@ -484,7 +484,7 @@ async fn a_restart_that_keeps_the_marker_sends_no_transfer_to_the_full_vote() {
             shard.start(index);
         }
         waiting.push((transfer(&wires, (0, 1), 1, &mut other.rng), Instant::now()));
-        shard.submit(waiting.iter().map(|it| it.0.clone()).collect());
+        shard.submit(waiting.iter().map(|it| it.0.clone()));
         sleep(Duration::from_millis(70)).await;
         let slices = mem::take(&mut wires.state().slices);
         let deliveries = Vec::from_iter(slices.into_iter().last().map(|(_, it)| it.delivery));
@@ -526,7 +526,7 @@ async fn takes_a_full_vote_while_liars_ask(unheard: &'static [u8]) -> bool {
             wires.say(liar, to, &PeerMessage::Rejoin([view as u8; 16]), Duration::ZERO);
         }
         waiting.push((transfer(&wires, (0, 1), 1, &mut other.rng), Instant::now()));
-        shard.submit(waiting.iter().map(|it| it.0.clone()).collect());
+        shard.submit(waiting.iter().map(|it| it.0.clone()));
         sleep(Duration::from_millis(70)).await;
         let slices = mem::take(&mut wires.state().slices);
         let deliveries = Vec::from_iter(slices.into_iter().last().map(|(_, it)| it.delivery));

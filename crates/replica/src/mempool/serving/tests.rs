@@ -1,0 +1,177 @@
+//! A leader's queues in front of three real ledgers. Cooperatives 0, 3, … 27 are on its shard.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use rand::{SeedableRng, rngs::StdRng};
+use tallyport_ledger::Ledger;
+use tallyport_protocol::{
+    AccountId, Action, Amount, Certificate, CooperativeId, Inputs, Keyring, Leg, Manifest, Opening,
+    Outcome, RequestKey, Rules, ShardId, Signature, Transfer, Verified,
+};
+
+use super::*;
+use crate::mempool::{is_fresh, queues::Queues};
+
+const CARTEL: [u32; 9] = [0, 3, 6, 9, 12, 15, 18, 21, 24];
+const NEIGHBOUR: u32 = 27;
+
+struct Bench {
+    network: Arc<Network>,
+    keys: Keyring,
+    ledgers: Vec<Ledger>,
+    queues: Queues,
+    date_ms: u64,
+    rng: StdRng,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let opening =
+            Opening::Generated { accounts_per_cooperative: 1_000, balance: Amount(1 << 30) };
+        let mut rng = StdRng::seed_from_u64(0);
+        let rules = Rules { stream_weight: 8_000, ..Rules::new(40, 1_000) };
+        let (manifest, keys) = Manifest::generate(3, 30, opening, rules, 20_000, &mut rng);
+        let network = Arc::new(Network::new(manifest).unwrap());
+        let ledgers =
+            network.shards().map(|it| Ledger::genesis(network.clone(), it, None).unwrap());
+        Self {
+            ledgers: ledgers.collect(),
+            network,
+            keys,
+            queues: Queues::new(32_768),
+            date_ms: 1_000,
+            rng,
+        }
+    }
+
+    /// Queues `count` transfers to so many members of each of these cooperatives. Returns the last one's key.
+    fn queue(&mut self, payer: u32, count: usize, payees: &[u32], members: u16) -> RequestKey {
+        let leg = |of, member: u16, amount| Leg {
+            account: AccountId::new(of, member.into()),
+            amount: Amount(amount),
+        };
+        let credits = Vec::from_iter(
+            payees.iter().flat_map(|&of| (1..=members).map(move |it| leg(of, it, 1))),
+        );
+        let (debits, credits) = (vec![leg(payer, 0, credits.len() as u64)].into(), credits.into());
+        let action = Action::Transfer(Transfer {
+            debits,
+            credits,
+            reference: String::new(),
+            full_vote: false,
+        });
+        let ids = (0..count).map(|_| RequestId::new(self.date_ms, &mut self.rng));
+        let requests = Vec::from_iter(
+            ids.map(|id| Request::new(CooperativeId(payer), id, 60_000, action.clone())),
+        );
+        let (key, start_by_ms) = (requests[count - 1].key, self.date_ms + Frame::START_WITHIN_MS);
+        for frame in
+            self.keys.frames(&self.network, start_by_ms, requests.into_iter().map(From::from))
+        {
+            self.queues.insert(Via::Peer(1), frame.clone(), Duration::ZERO);
+            self.queues.insert(Via::Client, frame, Duration::ZERO);
+        }
+        key
+    }
+
+    fn fill(&self, inputs: &mut Inputs, view: u64, room: u32) {
+        let (parent, lines) = (self.ledgers[0].settled(), self.queues.lines(Duration::ZERO));
+        let is_wanted = |request: &Request| is_fresh(parent, request, self.date_ms);
+        let forecast = parent.forecast(view, self.date_ms, inputs);
+        let picks = Serving::new(lines, (forecast, &is_wanted), view, [room, 32_768]).picks;
+        inputs.frames = picks.into_iter().map(|pick| pick.to_frame(&self.network)).collect();
+    }
+
+    /// The weight of each cooperative's requests in a block.
+    fn shares(&self, view: u64, room: u32) -> BTreeMap<u32, u32> {
+        let (mut inputs, mut shares) = (Inputs::default(), BTreeMap::new());
+        self.fill(&mut inputs, view, room);
+        for request in inputs.requests().map(|signed| &signed.request) {
+            *shares.entry(request.key.submitter.0).or_default() += request.weight();
+        }
+        shares
+    }
+
+    /// Adds a block that takes this much from one other shard. Returns the ids that it commits.
+    fn block(&mut self, shard: usize, source: usize, weight: u32) -> Vec<RequestKey> {
+        let unsigned = Certificate { signers: 0, signatures: [Signature([0; 64]); _] };
+        let slice = self.ledgers[source].slice(ShardId(shard as u16), weight, &unsigned);
+        let mut inputs = Inputs { deliveries: vec![slice.delivery], ..Inputs::default() };
+        let view = self.ledgers[shard].header().view + 1;
+        if shard == 0 {
+            self.fill(&mut inputs, view, 12_288);
+        }
+        let ledger = &mut self.ledgers[shard];
+        let draft =
+            ledger.settled().execute(view, self.date_ms, Verified::vouched_by_quorum(&inputs));
+        let decisions = ledger.finalize(draft).list;
+        assert!(decisions.iter().all(|decision| decision.outcome == Outcome::Committed));
+        let home = self.ledgers[0].settled();
+        assert!(
+            !inputs.requests().any(|it| home.is_unused(it.request.key)),
+            "the forecast was wrong"
+        );
+        inputs.frames.iter().for_each(|frame| self.queues.settle(&self.network, home, frame));
+        self.queues.sweep(home, Duration::ZERO);
+        decisions.iter().map(|decision| decision.key).collect()
+    }
+
+    /// In 60 ms the cartel sends nine times what one of the other shards then takes. They answer by turns.
+    fn flood(&mut self) -> Vec<RequestKey> {
+        self.date_ms += 60;
+        let other = 1 + (self.date_ms / 60 % 2) as usize;
+        CARTEL.into_iter().for_each(|payer| _ = self.queue(payer, 2, &[other as u32], 999));
+        self.block(other, 0, 2_000);
+        self.block(0, other, u32::MAX)
+    }
+
+    /// How many of home's blocks a transfer of the neighbour's takes, or none if it lapses.
+    fn blocks_for(&mut self, payees: &[u32], members: u16) -> Option<usize> {
+        let key = self.queue(NEIGHBOUR, 1, payees, members);
+        (1..=60).find(|_| self.flood().contains(&key))
+    }
+}
+
+#[test]
+fn a_light_cooperative_gets_all_that_it_asks_for_and_the_heavy_ones_equal_parts() {
+    let mut bench = Bench::new();
+    for (payer, count) in [(0, 3_000), (3, 9_000), (6, 40), (9, 3_000)] {
+        bench.queue(payer, count, &[payer], 1);
+    }
+    for view in 0..4 {
+        let shares = bench.shares(view, 6_224);
+        assert_eq!(shares[&6], 80);
+        assert!([0, 3, 9].iter().all(|it| shares[it].abs_diff(2_048) <= 512), "{shares:?}");
+        assert_eq!(shares.values().sum::<u32>(), 6_224);
+        assert_eq!(bench.shares(view, 500)[&6], 80, "in a block that one frame would fill");
+    }
+}
+
+#[test]
+fn a_payroll_gets_into_blocks_that_are_smaller_than_it_and_keeps_nobody_out() {
+    let mut bench = Bench::new();
+    for (payer, count, members) in [(0, 3_000, 1), (3, 1, 999), (6, 1, 1)] {
+        bench.queue(payer, count, &[payer], members);
+    }
+    let shares = [0, 1, 2].map(|view| bench.shares(view, 500));
+    assert_eq!(shares.each_ref().map(|it| it.get(&3).copied()), [None, Some(1_000), None]);
+    assert!(shares.iter().all(|it| it[&6] == 2));
+}
+
+#[test]
+fn one_flood_has_only_a_share_of_a_block() {
+    let mut bench = Bench::new();
+    bench.queue(0, 12_000, &[0], 1);
+    assert!((SHARE..SHARE + 512).contains(&bench.shares(0, 32_768)[&0]));
+}
+
+#[test]
+fn a_cartel_that_keeps_two_streams_full_costs_a_neighbour_no_transfer_of_any_size() {
+    let mut bench = Bench::new();
+    (0..60).for_each(|_| _ = bench.flood());
+    for _ in 0..3 {
+        assert_eq!(bench.blocks_for(&[1], 1), Some(1), "it fits its reserve");
+        assert!(bench.blocks_for(&[1], 999).is_some_and(|blocks| blocks <= 20));
+        assert!(bench.blocks_for(&[1, 2], 499).is_some_and(|blocks| blocks <= 20));
+    }
+}
