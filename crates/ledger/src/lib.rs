@@ -239,7 +239,7 @@ impl Ledger {
     }
 
     /// What is under [`Header::books`], but for how history was filed and in which views. Two states
-    /// that differ only in that decide everything alike, while no leader calls a view stale.
+    /// that differ only in that decide everything alike, while no leader calls a view stale and no window has to grow.
     /// Without standing votes it leaves the leases out, which then say only whether a preview is ignored.
     pub fn roots_without_history(&self) -> BookRoots {
         let working = self.books.digest_without_history(self.network.rules());

@@ -233,7 +233,7 @@ impl Stream {
     /// Commits to all of it.
     pub fn summary(&self) -> impl BorshSerialize {
         let chain = (self.unacknowledged.base(), self.unacknowledged.head());
-        (self.counts, &self.window, chain)
+        (self.counts, self.window.summary(), chain)
     }
 }
 

@@ -175,7 +175,9 @@ impl Frame {
 
     /// Checks all but the signatures, for a block of `shard`.
     pub fn check(&self, network: &Network, shard: ShardId) -> Result<(), Malformed> {
-        if self.home != shard || network.shard_of(self.submitter) != Some(shard) {
+        let home =
+            network.shard_of(self.submitter).ok_or(Malformed::UnknownSubmitter(self.submitter))?;
+        if [self.home, home] != [shard; 2] {
             return Err(Malformed::Frame("its home is another shard"));
         }
         if !(1..=Self::MAX_ITEMS).contains(&self.items.len()) || self.weight() > Self::MAX_WEIGHT {

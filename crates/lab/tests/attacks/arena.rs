@@ -21,7 +21,11 @@ use tallyport_lab::{
     liars::{Lie, Tally},
     puppet::{self, Role},
 };
-use tallyport_protocol::{AccountId, Action, Amount, Leg, Network, ReplicaId, ShardId, Transfer};
+use tallyport_net::{Credentials, Event, Links, Peer, tcp};
+use tallyport_protocol::{
+    AccountId, Action, Amount, Frame, Leg, Network, ReplicaId, ShardId, Transfer, decode, encode,
+    wire::{ToClient, ToReplica},
+};
 use tallyport_replica::Limits;
 use tallyport_store::FileDisk;
 use tempfile::TempDir;
@@ -245,4 +249,24 @@ pub fn payment(payer: AccountId, payees: impl IntoIterator<Item = AccountId>) ->
         reference: String::new(),
         full_vote: false,
     })
+}
+
+/// What turns a date into [`HOME`]'s elapsed time, by the word of its first replica.
+pub async fn clock_offset_ms(network: &Arc<Network>, keys: &Credentials) -> i64 {
+    let (links, mut events) = tcp::client(network.clone(), keys);
+    loop {
+        links.send(Peer::Replica(HOME.replica(0)), encode(&ToReplica::Ping(0)).into());
+        if let Ok(Some(Event::Frame(_, frame))) =
+            timeout(Duration::from_secs(1), events.recv()).await
+            && let Ok(ToClient::Pong(_, _, Some(tip))) = decode(&frame)
+        {
+            return tip.offset_ms().unwrap();
+        }
+    }
+}
+
+/// A deadline for a frame that is signed now, given that offset.
+pub fn start_by_ms(offset_ms: i64) -> u64 {
+    let date_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    date_ms.saturating_add_signed(offset_ms) + Frame::MAX_LEAD_MS - 1_000
 }

@@ -13,9 +13,8 @@ use tallyport::folder::NetworkFolder;
 use tallyport_client::{Client, Config};
 use tallyport_net::{Event, Events, Links, Peer, tcp};
 use tallyport_protocol::{
-    AccountId, Action, Batch, Block, Certificate, CooperativeId, Delivery, Digest, Header, Inputs,
-    MAX_REFERENCE_BYTES, Message, ShardId, SignedRequest, Ticket, Transfer, decode, encode,
-    leaders,
+    AccountId, Action, Batch, Block, Certificate, CooperativeId, Delivery, Digest, Frame, Header,
+    Inputs, MAX_REFERENCE_BYTES, Message, ShardId, Ticket, Transfer, decode, encode, leaders,
     wire::{EntriesRequest, ToClient, ToReplica},
 };
 use tallyport_replica::messages::PeerMessage;
@@ -27,7 +26,7 @@ use tokio::{
 };
 
 use crate::{
-    arena::{Arena, HOME, LIARS, PATIENCE, Setup, payment},
+    arena::{Arena, HOME, LIARS, PATIENCE, Setup, clock_offset_ms, payment, start_by_ms},
     floods::serve_the_others,
 };
 
@@ -150,8 +149,11 @@ async fn attack_25_a_cooperative_fills_frame_after_frame_with_one_request() {
             (folder.credentials_of([CooperativeId(0)]).unwrap(), folder.network());
         let client = Client::connect(network.clone(), keys.clone(), Config::default()).unwrap();
         let signed = client.sign(long_payroll(0)).unwrap();
-        let unsigned = SignedRequest { signatures: Default::default(), tags: None, ..signed };
-        let frame = encode(&ToReplica::Submit(vec![unsigned; 64])).into();
+        let (key, offset_ms) =
+            (&keys.cooperatives[&CooperativeId(0)], clock_offset_ms(network, &keys).await);
+        let mut unsigned = Frame::sign(network, key, None, start_by_ms(offset_ms), [signed]);
+        unsigned.signature.0[40] ^= 1;
+        let frame = encode(&ToReplica::Frames(vec![unsigned; 64])).into();
         let senders = repeat_with(|| drain(tcp::client(network.clone(), &keys)));
         let senders = Vec::from_iter(senders.take(60));
         begin.send(()).unwrap();

@@ -12,8 +12,8 @@ use rand::{Rng, RngExt};
 use tallyport_client::{Client, Config};
 use tallyport_net::{Credentials, Event, Links, Peer, tcp};
 use tallyport_protocol::{
-    AccountId, Action, Amount, CooperativeId, Leg, Network, Outcome, Request, RequestId, SecretKey,
-    ShardId, Signature, SignedRequest, decode, encode,
+    AccountId, Action, Amount, CooperativeId, Frame, Leg, Network, Outcome, Request, RequestId,
+    SecretKey, Signature, SignedRequest, decode, encode,
     wire::{MAX_ITEMS, ToClient, ToReplica},
 };
 use tokio::{
@@ -23,21 +23,16 @@ use tokio::{
     time::{interval, sleep, timeout},
 };
 
-use crate::arena::{Arena, HOME, PATIENCE, Setup, payment, until};
+use crate::arena::{Arena, HOME, Setup, clock_offset_ms, payment, start_by_ms, until};
 
 /// It shares its shard with cooperative 2, and the others are on the other shard.
 const FLOODER: CooperativeId = CooperativeId(0);
-
-const OTHER: ShardId = ShardId(1);
 
 /// How often the flooder sends a volley to every replica of its shard.
 const VOLLEY_PERIOD: Duration = Duration::from_millis(25);
 
 /// The silence after which a flooder has heard all that it will.
 const QUIET: Duration = Duration::from_secs(1);
-
-/// A request of this age waits for no room.
-const OLD_MS: u64 = 3_000;
 
 /// For how many rounds of payments and reads, 50 ms apart, the others must be served.
 const ROUNDS: u32 = 60;
@@ -59,15 +54,14 @@ struct Toll {
     volleys: usize,
     decided: usize,
     committed: usize,
-    busy: usize,
+    /// The decisions on ids that are dated over a minute ahead.
+    far_ahead: usize,
     balances: usize,
-    /// Those committed in a block whose header calls the other shard behind.
-    filling: usize,
 }
 
 impl Flood {
-    fn volley(self, network: &Network, key: &SecretKey, age_ms: u64) -> Vec<ToReplica> {
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - age_ms;
+    fn volley(self, network: &Network, key: &SecretKey, offset_ms: i64) -> Vec<ToReplica> {
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         let sign = |time_ms, action: Action| {
             let request =
                 Request::new(FLOODER, RequestId::new(time_ms, &mut rand::rng()), 30_000, action);
@@ -79,16 +73,9 @@ impl Flood {
         };
         let transfers = |time_ms| Vec::from_iter((0..256).map(|_| sign(time_ms, pay(1))));
         let requests = match self {
-            Self::Transfers | Self::Retries => transfers(now_ms),
+            Self::Transfers | Self::Retries | Self::BadSignatures => transfers(now_ms),
             Self::Payrolls => Vec::from_iter((0..8).map(|_| sign(now_ms, pay(999)))),
             Self::FutureIds => [transfers(now_ms + 9_000), transfers(now_ms + 3_600_000)].concat(),
-            Self::BadSignatures => {
-                let spoil = |signed| SignedRequest {
-                    signatures: vec![Signature([1; 64])].into(),
-                    ..signed
-                };
-                transfers(now_ms).into_iter().map(spoil).collect()
-            }
             // Home previews a request before it has checked the signature.
             Self::Previews => {
                 let junk = |_| {
@@ -102,11 +89,7 @@ impl Flood {
                     transfer
                         .debits
                         .push(Leg { account: AccountId::new(3, member()), amount: Amount(1) });
-                    SignedRequest {
-                        request,
-                        signatures: vec![Signature([1; 64]); 2].into(),
-                        tags: None,
-                    }
+                    SignedRequest { request, signatures: vec![Signature([1; 64])].into() }
                 };
                 (0..MAX_ITEMS).map(junk).collect()
             }
@@ -120,7 +103,12 @@ impl Flood {
                 return (0..MAX_ITEMS as u64).map(read).collect();
             }
         };
-        vec![ToReplica::Submit(requests)]
+        let frame = |lot| {
+            let mut frame = Frame::sign(network, key, None, start_by_ms(offset_ms), lot);
+            frame.signature.0[40] ^= u8::from(matches!(self, Self::BadSignatures | Self::Previews));
+            frame
+        };
+        vec![ToReplica::Frames(Frame::lots(requests).into_iter().map(frame).collect())]
     }
 
     /// Floods until `stop` resolves.
@@ -131,8 +119,9 @@ impl Flood {
             HOME.replicas().for_each(|replica| links.send(Peer::Replica(replica), frame.clone()));
         };
         send(&ToReplica::Follow(true));
+        let offset_ms = clock_offset_ms(network, keys).await;
         let key = &keys.cooperatives[&FLOODER];
-        let (mut toll, mut volley) = (Toll::default(), self.volley(network, key, 0));
+        let (mut toll, mut volley) = (Toll::default(), self.volley(network, key, offset_ms));
         let (mut stop, mut beat) = (pin!(stop), interval(VOLLEY_PERIOD));
         loop {
             tokio::select! {
@@ -142,21 +131,11 @@ impl Flood {
                     volley.iter().for_each(send);
                     toll.volleys += 1;
                     if !matches!(self, Self::Retries) {
-                        volley = self.volley(network, key, 0);
+                        volley = self.volley(network, key, offset_ms);
                     }
                 }
             }
         }
-        // Payrolls wait for room, and a fast machine may have found it for all. These cannot wait.
-        let refusal = async {
-            while matches!(self, Self::Payrolls) && toll.committed == toll.decided {
-                tokio::select! {
-                    Some(Event::Frame(_, frame)) = events.recv() => toll.note(decode(&frame).unwrap()),
-                    _ = beat.tick() => self.volley(network, key, OLD_MS).iter().for_each(send),
-                }
-            }
-        };
-        _ = timeout(PATIENCE, refusal).await;
         // A flooder that is short of CPU falls behind with its answers.
         while let Ok(Some(event)) = timeout(QUIET, events.recv()).await {
             if let Event::Frame(_, frame) = event {
@@ -175,11 +154,10 @@ impl Toll {
                 let outcomes = proofs.iter().map(|proof| proof.decision.outcome);
                 let committed = outcomes.filter(|&outcome| outcome == Outcome::Committed).count();
                 self.committed += committed;
-                if finality.header().grant().is_behind(OTHER) {
-                    self.filling += committed;
-                }
+                let far_ms = finality.header().time_ms + 60_000;
+                self.far_ahead +=
+                    proofs.iter().filter(|it| it.decision.key.id.time_ms() > far_ms).count();
             }
-            ToClient::Busy(keys) => self.busy += keys.len(),
             ToClient::Balance(..) => self.balances += 1,
             _ => {}
         }
@@ -234,14 +212,13 @@ async fn attack_22_a_cooperative_floods_transfers() {
 #[tokio::test]
 async fn attack_22_a_cooperative_floods_a_stream_with_payrolls() {
     let toll = withstand(Flood::Payrolls).await;
-    assert!(0 < toll.committed && toll.committed < toll.decided, "{toll:?}");
-    assert!(2 * toll.filling > toll.committed, "{toll:?}");
+    assert!(toll.committed > 100, "{toll:?}");
 }
 
 #[tokio::test]
 async fn attack_22_a_cooperative_floods_future_dated_ids() {
     let toll = withstand(Flood::FutureIds).await;
-    assert!(toll.committed > 1_000 && toll.busy > 1_000, "{toll:?}");
+    assert!(toll.committed > 1_000 && toll.far_ahead == 0, "{toll:?}");
 }
 
 #[tokio::test]

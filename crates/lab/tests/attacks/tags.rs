@@ -2,10 +2,10 @@
 
 use tallyport_lab::liars::Lie;
 use tallyport_net::{Links, Peer, tcp};
-use tallyport_protocol::{AccountId, REPLICAS, Signature, Tags, encode, wire::ToReplica};
+use tallyport_protocol::{AccountId, Frame, REPLICAS, Tagger, Tags, encode, wire::ToReplica};
 
 use crate::{
-    arena::{Arena, HOME, Setup, payment, until},
+    arena::{Arena, HOME, Setup, clock_offset_ms, payment, start_by_ms, until},
     liars::withstand,
 };
 
@@ -28,23 +28,35 @@ async fn attack_24_a_cooperative_tags_what_it_has_not_signed() {
     let balance = async |account| client.balance(account).await.unwrap().account.balance.0;
     let before = [balance(payee).await, balance(marker).await];
 
-    let unsigned = |false_tags: usize| {
-        let mut signed = client.sign(payment(payer, [payee])).unwrap();
-        signed.signatures.fill(Signature([1; 64]));
-        signed.tags.as_mut().unwrap().0[..false_tags].fill(0);
-        signed
+    let (network, keys) = (arena.folder().network(), arena.folder().credentials().unwrap());
+    let (key, offset_ms) =
+        (&keys.cooperatives[&payer.cooperative], clock_offset_ms(network, &keys).await);
+    let tagger = Tagger::new(network, key, HOME);
+    let frame = |payee| {
+        let signed = client.sign(payment(payer, [payee])).unwrap();
+        Frame::sign(network, key, Some(&tagger), start_by_ms(offset_ms), [signed])
     };
-    let mut requests = Vec::from_iter([0, 1, 2].map(unsigned));
-    // The last is signed and falsely tagged. It must commit, and shows that all have had their turn.
-    let mut last = client.sign(payment(payer, [marker])).unwrap();
-    last.tags = Some(Tags([0; REPLICAS]));
-    requests.push(last);
-
-    let (network, credentials) = (arena.folder().network(), arena.folder().credentials());
-    let (links, _events) = tcp::client(network.clone(), &credentials.unwrap());
-    let frame = encode(&ToReplica::Submit(requests));
-    HOME.replicas().for_each(|replica| links.send(Peer::Replica(replica), frame.clone().into()));
-    until("the signed request committed", async || balance(marker).await == before[1] + 1).await;
+    let unsigned = |false_tags: usize| {
+        let mut frame = frame(payee);
+        frame.signature.0[40] ^= 1;
+        frame.tags.as_mut().unwrap().0[..false_tags].fill(0);
+        frame
+    };
+    let (links, _events) = tcp::client(network.clone(), &keys);
+    let send = |frames| {
+        let message = encode(&ToReplica::Frames(frames));
+        HOME.replicas()
+            .for_each(|replica| links.send(Peer::Replica(replica), message.clone().into()));
+    };
+    send([0, 1, 2].map(unsigned).into());
+    // The last is signed and falsely tagged. It must commit, and shows that all have had their turn. A
+    // leader drops it with the forgeries beside it, so it is repeated.
+    let last = Frame { tags: Some(Tags([0; REPLICAS])), ..frame(marker) };
+    until("the signed request committed", async || {
+        send(vec![last.clone()]);
+        balance(marker).await == before[1] + 1
+    })
+    .await;
     assert_eq!(balance(payee).await, before[0]);
     arena.assert_unharmed().await;
 }

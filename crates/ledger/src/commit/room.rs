@@ -136,6 +136,16 @@ impl Window {
         }
     }
 
+    /// Commits to all of it but for [`Self::earnings`].
+    pub fn summary(&self) -> impl BorshSerialize {
+        (self.used, &self.by_submitter)
+    }
+
+    /// Commits to how fast the other shard has been.
+    pub fn earnings(&self) -> impl BorshSerialize {
+        (self.earned, self.earned_ms)
+    }
+
     fn room(
         &self,
         network: &Network,

@@ -262,7 +262,7 @@ fn a_home_that_is_away_is_told_once_however_many_accounts_are_frozen() {
     world.aftermath();
 }
 
-/// Each home's window is 4,000 legs, and cooperative 0 has just filled its half of shard 0's.
+/// Each home's window is 500, and cooperative 0 has just taken all the room in shard 0's stream to shard 1.
 fn flooded() -> World {
     flooded_under(|rules| rules.block_weight = 2_000)
 }
@@ -277,9 +277,11 @@ fn flooded_under(edit: fn(&mut Rules)) -> World {
     });
     world.play(INTRODUCED);
     let payees = Vec::from_iter((0..64).map(|member| format!("1:{member}=1"))).join(" ");
-    for payer in 10..42 {
-        world.play(&format!("send p 0:{payer}=64 -> {payees} \n expect p committed"));
-    }
+    let waits = |payer| {
+        let key = world.play(&format!("send p 0:{payer}=64 -> {payees}")).named["p"].request.key;
+        world.outcome(key).is_none()
+    };
+    assert!((10..64).any(waits), "the stream is not full");
     world
 }
 
@@ -303,47 +305,73 @@ fn a_transfer_beyond_the_window_waits_for_room_and_holds_up_no_other_cooperative
 }
 
 #[test]
-fn a_transfer_beyond_the_window_of_a_shard_that_is_out_is_refused_and_sends_nothing() {
+fn a_transfer_beyond_the_window_of_a_shard_that_is_out_waits_and_is_then_refused_and_sends_nothing()
+{
     let mut world = flooded();
-    world.play("wait 1500 \n send a 0:0=1 -> 1:0=1");
+    world.play("wait 1500 \n send a 0:0=1 -> 1:0=1 \n expect a undecided");
+    world.play(&"wait 1000 \n submit a \n".repeat(5));
     let refused = Outcome::Aborted { reason: Reason::ShardUnavailable, leg: 1 };
     assert_eq!(world.outcome(world.named["a"].request.key), Some(refused));
-    assert!(under_way(&world).iter().all(|message| matches!(message, Message::Credit(_))));
+    assert!(
+        under_way(&world)
+            .iter()
+            .all(|message| matches!(message, Message::Credit(_) | Message::Heartbeat))
+    );
     world.aftermath();
 }
 
 #[test]
-fn a_window_is_no_more_than_half_of_a_streams_room() {
-    let mut world = flooded_under(|rules| rules.stream_weight = 8_000);
+fn no_window_lets_a_stream_outgrow_its_weight() {
+    let mut world = flooded_under(|rules| rules.stream_weight = 2_000);
     world.play("send a 0:0=1 -> 1:0=1 \n expect a undecided \n settle \n submit a").aftermath();
 }
 
-#[test]
-fn a_shard_that_falls_behind_is_refused_first_to_the_cooperative_whose_credits_fill_its_stream() {
-    flooded_under(|rules| rules.stream_weight = 16_000)
-        .play(
-            "
-            wait 800
-            block 0
-            wait 800
-            block 0 0               # it takes three leaders' word
-            send a 0:0=1 -> 1:0=1
-            expect a shard_unavailable at leg 1
-            send modest 3:0=1 -> 1:0=1
-            settle
-            expect modest committed
-            ",
-        )
-        .aftermath();
+/// Home starts all that it has room for in each of `rounds` round trips, in each of which shard 1 takes at most
+/// `speed`. Returns the weight that was under way in each. A window starts at 500, with room for 2,100 more in turns.
+fn under_way_at(speed: u32, round_trip_ms: u64, rounds: usize) -> Vec<u32> {
+    let mut world = World::with(|manifest| {
+        (manifest.rules.standing_vote_ms, manifest.rules.block_weight) = (600_000, 2_000);
+        manifest.opening =
+            Opening::Generated { accounts_per_cooperative: 64, balance: Amount(1 << 30) };
+    });
+    let (home, giver) = (ShardId(0), ShardId(1));
+    let payroll = format!("0:0=49 ->{}", String::from_iter((0..49).map(|it| format!(" 1:{it}=1"))));
+    world.play(INTRODUCED);
+    let round = |_| {
+        let weight = |world: &World| world.ledgers[0].unacknowledged_weight(giver, usize::MAX);
+        let mut before = None;
+        while before.replace(weight(&world)) != before {
+            let payrolls = [(); 10].map(|()| world.signed(&payroll));
+            world.submit(&payrolls);
+        }
+        (0..speed / 2_000).for_each(|_| {
+            let next = world.ledgers[1].settled().received(home);
+            let slice = world.ledgers[0].slice(giver, u32::MAX, &world.tip(home).certificate);
+            world.block(giver, &[], &[slice.trimmed(next, 2_000).unwrap()]);
+        });
+        world.play(&format!("wait {round_trip_ms} \n block 0 0 \n deliver 1>0"));
+        before.unwrap()
+    };
+    (0..rounds).map(round).collect()
 }
 
 #[test]
-fn no_transfer_waits_for_room_longer_than_half_the_vote_deadline() {
-    let mut world = flooded();
-    let mut request = world.signed("0:0=1 -> 1:0=1").request;
-    request = crate::harness::request(world.now_ms - 2_500, 0, request.action);
-    world.named.insert("old".to_owned(), world.sign(request));
-    world.play("submit old \n expect old shard_unavailable at leg 1").aftermath();
+fn a_window_grows_twentyfold_in_half_a_second_while_its_shard_keeps_up() {
+    let weights = under_way_at(80_000, 100, 6);
+    assert!(weights[5] >= 20 * weights[0], "{weights:?}");
+}
+
+#[test]
+fn it_grows_too_if_each_round_trip_takes_seconds() {
+    let weights = under_way_at(40_000, 2_000, 5);
+    assert!(weights[4] >= 10 * weights[0], "{weights:?}");
+}
+
+/// Shard 1 takes 20,000 a second. The leaders fill the reserves and the turns too.
+#[test]
+fn it_settles_at_about_a_second_of_the_shards_real_speed() {
+    let weights = under_way_at(2_000, 100, 50);
+    assert!(weights[40..].iter().all(|it| (25_000..32_000).contains(it)), "{weights:?}");
 }
 
 #[test]

@@ -5,9 +5,9 @@ use tallyport_protocol::{Amount, Batch, Opening, ShardId};
 use crate::harness::{World, play};
 
 #[test]
-fn a_full_stream_refuses_new_transfers_but_carries_votes_and_decisions() {
-    // A prepare of one leg weighs 2, and counts once more until it is decided.
-    let mut world = World::with(|manifest| manifest.rules.stream_weight = 8);
+fn a_full_stream_starts_no_new_transfers_but_carries_votes_and_decisions() {
+    // A prepare of one leg weighs 2.
+    let mut world = World::with(|manifest| manifest.rules.stream_weight = 4);
     world.play(
         "
         send a 0:0=1 -> 1:0=1
@@ -16,17 +16,19 @@ fn a_full_stream_refuses_new_transfers_but_carries_votes_and_decisions() {
         send d 1:0=1 -> 0:0=1
         send there 0:0=2 -> 2:0=1 1:0=1
         send back 1:0=1 -> 0:0=1
-        expect there shard_unavailable at leg 2
-        expect back shard_unavailable at leg 1
+        expect 1:0 has 100 held 2
         expect 0:0 has 100 held 2
         send elsewhere 0:0=1 -> 2:0=1
         settle                         # both ways are full, and neither waits for the other
         expect b committed
         expect d committed
         expect elsewhere committed
-        send later 0:0=1 -> 1:0=1
+        expect there undecided
+        submit there
+        submit back
         settle
-        expect later committed
+        expect there committed
+        expect back committed
         ",
     );
     world.aftermath();
@@ -57,7 +59,7 @@ fn a_shard_silent_for_three_seconds_is_not_asked_until_it_answers() {
 }
 
 #[test]
-fn a_transfer_waits_for_a_silent_shard_only_while_both_are_recent() {
+fn a_transfer_waits_for_a_silent_shard_only_while_its_silence_is_recent() {
     let mut world = World::new();
     world.play("send first 0:0=1 -> 1:0=1");
     world.play(&"wait 1000 \n block 0 \n".repeat(2)).play(
@@ -73,14 +75,13 @@ fn a_transfer_waits_for_a_silent_shard_only_while_both_are_recent() {
         submit old
         expect old undecided
         wait 1
-        block 0 0                   # it takes three leaders' word
-        submit old
-        expect old shard_unavailable at leg 1
+        block 0 0
         wait 499
         send new 0:1=1 -> 1:0=1
         expect new undecided
         wait 1
-        submit new
+        submit old new
+        expect old shard_unavailable at leg 1
         expect new shard_unavailable at leg 1
         expect 0:1 has 100
         ",

@@ -226,31 +226,6 @@ fn home_aborts_when_a_vote_is_five_seconds_late_and_blames_the_silent_shard() {
 }
 
 #[test]
-fn the_time_that_a_request_took_to_start_comes_off_the_wait_for_votes_up_to_half() {
-    play(
-        "
-        sign old 0:0=30 -> 1:0=30
-        wait 8000
-        sign recent 0:1=30 -> 1:1=30
-        wait 1000
-        submit recent old
-        wait 2499
-        block 0 0 0
-        expect old undecided
-        wait 1
-        block 0 0 0
-        expect old shard_unavailable at leg 1
-        wait 1499
-        block 0 0 0
-        expect recent undecided
-        wait 1
-        block 0 0 0
-        expect recent shard_unavailable at leg 1
-        ",
-    );
-}
-
-#[test]
 fn two_leaders_that_date_their_blocks_ahead_do_not_make_a_vote_late() {
     play(
         "

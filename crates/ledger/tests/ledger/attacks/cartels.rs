@@ -1,7 +1,6 @@
 //! Several cooperatives of shard 0 fill its stream to shard 1 together. Every shard is healthy.
 
-use tallyport_known_issue::known_issue;
-use tallyport_protocol::{Amount, Opening, Outcome, Rules, ShardId};
+use tallyport_protocol::{Amount, Inputs, Opening, Outcome, Rules, ShardId, SignedRequest};
 
 use crate::harness::World;
 
@@ -22,17 +21,32 @@ fn payroll(payer: u32, payees: u32) -> String {
     format!("{payer}:0={payees} ->{credits}")
 }
 
-/// Each member of the cartel sends these payrolls in turn, in one block. Returns how many were started.
-fn flood(world: &mut World, payees: u32, rounds: usize) -> usize {
-    let payers = CARTEL.into_iter().cycle().take(rounds * CARTEL.len());
-    let payrolls = Vec::from_iter(payers.map(|payer| world.signed(&payroll(payer, payees))));
-    world.submit(&payrolls);
-    payrolls.iter().filter(|it| world.outcome(it.request.key).is_none()).count()
+/// Adds the block of a correct leader that has these requests, in this order. Returns how many it started.
+fn lead(world: &mut World, requests: &[SignedRequest]) -> usize {
+    let home = world.ledgers[0].settled();
+    let mut forecast = home.forecast(home.header().view + 1, world.now_ms, &Inputs::default());
+    let (mut taken, mut claims): (Vec<_>, Vec<_>) =
+        requests.iter().cloned().partition(|it| forecast.take(it));
+    claims.sort_by_key(|it| forecast.place_in_line(it.request.key.submitter));
+    taken.extend(claims.into_iter().filter(|it| forecast.take_in_turn(it)));
+    world.block(ShardId(0), &taken, &[]);
+    taken.iter().filter(|it| !world.ledgers[0].settled().is_unused(it.request.key)).count()
 }
 
+/// Two of the longest payrolls from each member of the cartel.
+fn flood(world: &mut World) -> Vec<SignedRequest> {
+    CARTEL.repeat(2).into_iter().map(|payer| world.signed(&payroll(payer, 999))).collect()
+}
+
+/// The leader is in league with them, and starts all that the ledger lets it.
 fn flooded() -> World {
     let mut world = world();
-    assert!(flood(&mut world, 999, 2) < 2 * CARTEL.len(), "the stream is not full");
+    let payrolls = flood(&mut world);
+    world.submit(&payrolls);
+    assert!(
+        world.ledgers[0].settled().undecided().count() < payrolls.len(),
+        "the stream is not full"
+    );
     world
 }
 
@@ -51,12 +65,24 @@ fn nor_one_that_debits_the_other_shard() {
     flooded().play("send joint 27:0=1 1:0=1 -> 27:1=2 \n settle \n expect joint committed");
 }
 
-/// No reserve has room for it.
+/// No reserve has room for it. The cartel's payrolls come first in every block, and shard 1 takes two at a time.
 #[test]
-#[known_issue(S14)]
 fn nor_its_payroll() {
     let mut world = flooded();
-    world.play(&format!("send wages {} \n settle \n expect wages committed", payroll(27, 999)));
+    for _ in 0..3 {
+        let wages = world.signed(&payroll(27, 999));
+        let is_started = |_| {
+            let slice = world.slice(ShardId(0), ShardId(1));
+            world.block(ShardId(1), &[], &[slice.trimmed(slice.delivery.first, 2_100).unwrap()]);
+            world.play("wait 100 \n deliver 1>0");
+            let requests = [flood(&mut world), vec![wages.clone()]].concat();
+            assert!(lead(&mut world, &requests) < CARTEL.len(), "there is room for all");
+            !world.ledgers[0].settled().is_unused(wages.request.key)
+        };
+        assert!((0..=CARTEL.len()).any(is_started), "a member of the cartel has had two turns");
+        world.named.insert("wages".to_owned(), wages);
+    }
+    world.play("settle \n expect wages committed");
 }
 
 /// Shard 2 refuses each transfer, and shard 1 takes nothing.
@@ -78,5 +104,5 @@ fn the_reserves_bound_what_joins_a_full_stream() {
 fn a_draw_counts_in_full_against_a_reserve() {
     let credits = String::from_iter((1..301).map(|member| format!(" 27:{member}=1")));
     let joint = format!("send joint 27:0=299 1:0=1 ->{credits}");
-    flooded().play(&joint).play("expect joint shard_unavailable at leg 1");
+    flooded().play(&joint).play("expect joint undecided \n expect 27:0 has 1000000");
 }

@@ -35,14 +35,14 @@ fn forgeries(world: &mut World) -> Vec<SignedRequest> {
         signatures: signatures.into(),
         ..signed.clone()
     };
-    let submitter = signed.signatures[0];
+    let submitter = world.keys.cooperatives[0].sign(&signed.request.digest(&world.network));
     let mut mixed = world.signed("0:0=1 4:0=1 1:0=60 -> 0:1=62");
-    mixed.signatures[1] = mixed.signatures[2];
+    mixed.signatures[0] = mixed.signatures[1];
     vec![
         with(vec![]),
         with(vec![submitter]),
-        with(vec![submitter; 2]),
-        with(vec![submitter, other.signatures[1]]),
+        with(vec![signed.signatures[0]; 2]),
+        with(vec![other.signatures[0]]),
         mixed,
         world.sign(signed.request.clone().withdrawal()),
     ]

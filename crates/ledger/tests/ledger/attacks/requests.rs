@@ -51,7 +51,9 @@ fn attack_13_two_bodies_share_one_id() {
     let moved = [world.sign(twin(&world, "1:0=5 0:0=5 -> 2:0=10"))];
     for shard in world.network.shards() {
         let foreign = Malformed::ForeignAccount(AccountId::new(1, 0));
-        assert_eq!(world.try_block(shard, &moved, &[]), Err(foreign.into()));
+        let error =
+            if shard == HOME { foreign } else { Malformed::Frame("its home is another shard") };
+        assert_eq!(world.try_block(shard, &moved, &[]), Err(error.into()));
     }
     world.aftermath();
 }
@@ -133,7 +135,7 @@ fn attack_13_a_withdrawal_lacks_a_co_payers_signature_and_only_uses_up_its_id() 
     world.play("sign a 0:0=1 1:0=9 -> 2:0=10");
     let withdrawal = world.named["a"].request.clone().withdrawal();
     assert!(withdrawal.has_expired(0), "a shard whose clocks have all been reset would pay it");
-    let signed = signed_by(&world, withdrawal, &[0]);
+    let signed = signed_by(&world, withdrawal, &[]);
     world.submit(&signed);
     world.play("settle \n submit a \n settle \n expect 1:0 has 100 \n expect 2:0 has 100");
     world.aftermath();

@@ -270,7 +270,7 @@ fn leaders_that_keep_the_date_ahead_do_not_keep_a_lease_from_being_renewed() {
     world.aftermath();
 }
 
-/// Shard 0 has four cooperatives and a window of 4,000 legs at shard 1.
+/// Shard 0 has four cooperatives and a window of 500 at shard 1.
 fn with_payrolls() -> World {
     let mut world = World::among(12, |manifest: &mut Manifest| {
         with_standing_votes(manifest);
@@ -288,12 +288,15 @@ fn payees(count: u32) -> String {
 }
 
 #[test]
-fn a_flood_that_waits_for_a_third_shard_takes_no_more_of_a_window_than_any_other() {
+fn a_flood_that_waits_for_a_third_shard_counts_against_the_window_once_it_is_sent() {
     let mut world = with_payrolls();
     for payer in 10..15 {
         world.play(&format!("send p 0:{payer}=899 2:{payer}=1 -> {}", payees(900)));
     }
     world.play("settle 0 2");
+    world.play("send small 3:0=1 -> 1:0=1 \n expect small committed");
+    world.play(&format!("send p 0:15=899 2:15=1 -> {} \n expect 0:15 has 1000", payees(900)));
+    world.play("deliver 0>1 1>0 0>1 1>0");
     world.play(&format!("send neighbour 3:0=700 -> {} \n expect neighbour committed", payees(700)));
     world.aftermath();
 }

@@ -154,7 +154,13 @@ impl World {
         slices: &[Slice],
     ) -> Result<Draft, InvalidInputs> {
         let start_by_ms = start_by_ms(self.ledgers[shard.index()].after(ancestors), self.now_ms);
-        let frames = self.keys.frames(&self.network, start_by_ms, requests.to_vec());
+        let has_key =
+            |it: &SignedRequest| self.network.shard_of(it.request.key.submitter).is_some();
+        let frames = if requests.iter().all(has_key) {
+            self.keys.frames(&self.network, start_by_ms, requests.to_vec())
+        } else {
+            unsigned_frames(shard, start_by_ms, requests.to_vec())
+        };
         self.draft_of_frames(shard, ancestors, frames, slices)
     }
 

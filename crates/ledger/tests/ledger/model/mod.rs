@@ -367,9 +367,10 @@ fn check_full_streams(second_body: &str) {
                     && shard.ledger.settled().voted().next().is_none()
             })
         }),
-        Property::sometimes("a full stream refuses before any timeout", |_, s: &State| {
-            s[0].ledger.header().time_ms == 0 && aborted(s, 2, Reason::ShardUnavailable)
+        Property::sometimes("a full stream leaves a transfer unstarted", |it: &Scenario, s| {
+            s[0].ledger.settled().is_unused(it.requests[2].0)
+                && it.next_state(s, (ShardId(0), Step::Submit(2))).is_none()
         }),
     ];
-    check(2, |manifest| manifest.rules.stream_weight = 4, &requests, witnesses);
+    check(2, |manifest| manifest.rules.stream_weight = 2, &requests, witnesses);
 }
