@@ -176,7 +176,7 @@ impl<'a> Branch<'a> {
             zero: 0,
             height: parent.height + 1,
             view,
-            parent_view: parent.view,
+            parent_view: tallyport_protocol::term::parent_view(parent, view),
             time_ms,
             absent: leaders::absent(parent, view),
             beat_ms: leaders::beat_ms(parent, view, time_ms),

@@ -26,6 +26,7 @@ pub struct Args {
 pub async fn run(args: Args, format: Format) -> Result<Answer> {
     let mut interrupt = Interrupt::catch()?;
     let folder = NetworkFolder::open(&args.dir)?;
+    tallyport::upgrade::ensure_upgraded(&folder).await?;
     let mut supervisor = Supervisor::start(&env::current_exe()?, &folder)?;
     let (held, network) = (folder.held(), folder.network().id());
     let text = format!(
