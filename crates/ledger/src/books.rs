@@ -169,7 +169,8 @@ impl Books {
 
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
-        let others = self.standing.leases();
+        let earnings = Vec::from_iter(self.streams.iter().map(|it| it.window().earnings()));
+        let others = (self.standing.leases(), earnings);
         let rest = Rest {
             clock_ms: self.timers.witnessed_ms(),
             elapsed_ms: self.timers.elapsed_ms(),

@@ -112,7 +112,12 @@ async fn attack_25_a_cooperative_follows_its_decisions_on_every_connection_that_
     }
     let client = arena.client();
     let pay = |_| client.sign(payment(AccountId::new(0, 1), [AccountId::new(0, 2)])).unwrap();
-    let frame = encode(&ToReplica::Submit((0..TRANSFERS).map(pay).collect()));
+    let (key, offset_ms) =
+        (&keys.cooperatives[&CooperativeId(0)], clock_offset_ms(network, &keys).await);
+    let sign = |lot| Frame::sign(network, key, None, start_by_ms(offset_ms), lot);
+    let frame = encode(&ToReplica::Frames(
+        Frame::lots((0..TRANSFERS).map(pay)).into_iter().map(sign).collect(),
+    ));
     followers[0].0.send(replica, frame.into());
 
     // By block: how many decisions it had, and how many the replica proved of it in all.
@@ -125,11 +130,7 @@ async fn attack_25_a_cooperative_follows_its_decisions_on_every_connection_that_
         while (number > 0 || blocks.values().map(|block| block.0).sum::<usize>() < TRANSFERS)
             && let Some(Event::Frame(_, frame)) = timeout(PATIENCE, events.recv()).await.unwrap()
         {
-            let (finality, proofs) = match decode(&frame).unwrap() {
-                ToClient::Decisions { finality, proofs } => (finality, proofs),
-                ToClient::Advice(_) => continue,
-                _ => break,
-            };
+            let ToClient::Decisions { finality, proofs } = decode(&frame).unwrap() else { break };
             let (decided, proved) = blocks.entry(finality.header().height).or_default();
             *decided += if number == 0 { proofs.len() } else { 0 };
             *proved += proofs.len();
