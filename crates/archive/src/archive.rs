@@ -4,18 +4,22 @@
 //! |---|---|
 //! | `segments/000001/234/567` | [Segment](crate::segment) 1,234,567 |
 //! | `indexes/000001/234/575` | A copy of the indexes that segment 1,234,575 carries |
+//! | `amendments/000012` | The network's first 12 [amendments](Archive::follow), and their proof |
 //! | `pruned` | A number, in decimal: an operator has deleted the segments below it |
 //! | `verified/INDEX` | A number: that replica has found every segment below it here |
 //!
 //! `NETWORK` is the first 16 digits of the network id. The two numbers are only hints. No replica
 //! drops anything, or calls an id undecided, because of either.
 
-use std::{iter, sync::Arc};
+use std::{
+    iter,
+    sync::{Arc, atomic::AtomicU32},
+};
 
 use futures::TryStreamExt;
 use rangemap::RangeSet;
 use tallyport_protocol::{
-    Digest, Network, ShardId,
+    Digest, LiveNetwork, Network, ShardId,
     catalog::{FANOUT, Index},
     decode_first,
 };
@@ -58,16 +62,19 @@ impl ArchiveError {
 #[derive(Clone)]
 pub struct Archive {
     store: Arc<dyn Store>,
-    network: Arc<Network>,
+    network: LiveNetwork,
+    /// The latest epoch that the store has been seen to prove.
+    pub(crate) kept_epoch: Arc<AtomicU32>,
     shard: ShardId,
     folder: String,
 }
 
 impl Archive {
     /// Touches nothing.
-    pub fn new(store: Arc<dyn Store>, network: Arc<Network>, shard: ShardId) -> Self {
+    pub fn new(store: Arc<dyn Store>, network: impl Into<LiveNetwork>, shard: ShardId) -> Self {
+        let network = network.into();
         let folder = format!("{:.16}/{shard}", network.id().to_string());
-        Self { store, network, shard, folder }
+        Self { store, network, kept_epoch: Arc::default(), shard, folder }
     }
 
     /// The store.
@@ -75,8 +82,13 @@ impl Archive {
         &self.store
     }
 
-    /// The network.
+    /// The network, as far as it has been followed.
     pub fn network(&self) -> &Arc<Network> {
+        self.network.latest()
+    }
+
+    /// What follows it.
+    pub fn live_network(&self) -> &LiveNetwork {
         &self.network
     }
 

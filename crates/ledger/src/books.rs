@@ -6,12 +6,14 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
-    Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, MAX_LIFETIME_MS, Network,
-    Posting, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket, catalog::Catalog, merkle::Tree,
+    Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, KeptFrame, MAX_LIFETIME_MS,
+    Network, Posting, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket, catalog::Catalog,
+    merkle::Tree,
 };
 
 use crate::{
     accounts::Table,
+    amending::Amending,
     commit::{Closing, Promise, Standing, Turns, Undecided, Waiting},
     ids::{self, Tally},
     roster::Roster,
@@ -61,8 +63,11 @@ pub(crate) struct Books {
     pub backdated: Vec<Option<Backdated>>,
     /// The root over the latest block's entries, which the state does not keep.
     pub extracts: Digest,
-    /// The digest of the signatures that the latest block left to history.
+    /// The digest of the frames and signatures that the latest block left to history.
     pub signatures: Digest,
+    /// The frames that have started something since history last took a block. It takes none without a decision.
+    pub frames: Vec<KeptFrame>,
+    pub amending: Amending,
     /// Where history has what.
     pub catalog: Catalog,
     /// The latest salt that a block has had.
@@ -92,6 +97,8 @@ impl Books {
             backdated: vec![None; network.residents(shard).len()],
             extracts: Digest::ZERO,
             signatures: Digest::ZERO,
+            frames: Vec::new(),
+            amending: Amending::new(network),
             catalog: Catalog::default(),
             salt: Salt::default(),
         }
@@ -170,14 +177,16 @@ impl Books {
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
         let earnings = Vec::from_iter(self.streams.iter().map(|it| it.window().earnings()));
-        let others = (self.standing.leases(), earnings);
+        let others = (self.standing.leases(), earnings, self.amending.next);
         let rest = Rest {
             clock_ms: self.timers.witnessed_ms(),
             elapsed_ms: self.timers.elapsed_ms(),
-            signatures: self.signatures,
+            frames: self.signatures,
+            amendment: self.amending.in_force,
+            fence: self.amending.fence,
             catalog: self.catalog.digest(),
             counts: self.counts().root(),
-            working: WORKING.hash(&(self.working_digest(), others, self.salt)),
+            working: WORKING.hash(&(self.working_digest(), others, &self.frames, self.salt)),
         };
         BookRoots { entries: self.extracts, rest }
     }
@@ -208,8 +217,9 @@ impl Books {
     }
 }
 
-impl From<&format_1::books::Books> for Books {
-    fn from(old: &format_1::books::Books) -> Self {
+impl Books {
+    /// The same books in the present format.
+    pub fn from_format_1(old: &format_1::books::Books, network: &Network) -> Self {
         let mut books = Self {
             tickets_issued: old.tickets_issued,
             undecided: (&old.undecided).into(),
@@ -231,6 +241,8 @@ impl From<&format_1::books::Books> for Books {
             backdated: old.backdated.clone(),
             extracts: old.extracts,
             signatures: old.signatures,
+            frames: Vec::new(),
+            amending: Amending::new(network),
             catalog: format_1::recode(&old.catalog),
             salt: old.salt,
         };

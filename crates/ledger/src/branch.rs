@@ -1,12 +1,14 @@
 //! The state after blocks that are not final yet, and executing one more on top of them.
 
+use std::sync::Arc;
+
 use tallyport_protocol::{
-    Decision, Digest, Header, Inputs, Request, RequestId, RequestKey, ShardId, SignedRequest,
+    Digest, Fence, Header, Inputs, Network, Request, RequestId, RequestKey, ShardId, SignedRequest,
     Stamp, Verified, leaders,
 };
 
 use crate::{
-    Admission, Decisions, Draft, Forecast, Ledger, ShelfLife,
+    Admission, Draft, Forecast, Ledger, ShelfLife,
     accounts::Workspace,
     books::Books,
     commit::{Claim, Closes, Closing, Execution},
@@ -36,6 +38,16 @@ impl<'a> Branch<'a> {
     /// The header of its last block.
     pub fn header(&self) -> &'a Header {
         self.header
+    }
+
+    /// The network under which the next block's inputs are verified and executed.
+    pub fn next_network(&self) -> &'a Arc<Network> {
+        self.drafts.last().map_or(&self.ledger.next_network, |draft| &draft.next_network)
+    }
+
+    /// The latest round that has been given up, of the amendment which would follow that.
+    pub fn fence(&self) -> Option<Fence> {
+        self.books.amending.fence
     }
 
     /// What a block at `time_ms` would make of this id. `None` if its home is another shard.
@@ -99,7 +111,7 @@ impl<'a> Branch<'a> {
 
     /// What the next block could start, given its view, its date, and its inputs but for the frames.
     pub fn forecast(&self, view: u64, time_ms: u64, inputs: &Inputs) -> Forecast<'a> {
-        Forecast::new(&self.ledger.network, (self.header, self.books), (view, time_ms), inputs)
+        Forecast::new(self.next_network(), (self.header, self.books), (view, time_ms), inputs)
     }
 
     /// The ids that this shard has voted for, and whose decision it has yet to record.
@@ -138,21 +150,22 @@ impl<'a> Branch<'a> {
     /// effect. The block's time is [`Header::child_time_ms`].
     pub fn execute(&self, view: u64, time_ms: u64, inputs: Verified<&Inputs>) -> Draft {
         let Self { ledger, header: parent, .. } = *self;
+        let network = self.next_network();
         let time_ms = Header::child_time_ms(parent.time_ms, time_ms);
         let earlier = self.drafts.iter().map(|draft| &draft.accounts).collect();
         let turnovers = self.drafts.iter().map(|draft| &draft.ids[..]).collect();
         let mut execution = Execution {
-            network: &ledger.network,
+            network,
             shard: parent.shard,
             now_ms: time_ms,
             view,
             stale_view: inputs.stale_view,
-            accounts: Workspace::new(&ledger.network, parent.shard, &ledger.accounts, earlier),
+            accounts: Workspace::new(network, parent.shard, &ledger.accounts, earlier),
             ids: ids::Workspace::new(&ledger.ids, turnovers),
             books: self.books.clone(),
             decisions: Vec::new(),
             requests: Vec::with_capacity(inputs.requests().count()),
-            daybook: Daybook::new(ledger.network.residents(parent.shard)),
+            daybook: Daybook::new(network.residents(parent.shard)),
             closes: Closes::default(),
             shelf_life: ShelfLife { until_ms: u64::MAX, lease_view: u64::MAX },
         };
@@ -161,16 +174,12 @@ impl<'a> Branch<'a> {
 
         let shelf_life = execution.shelf_life;
         let Execution { accounts, ids, mut books, decisions, requests, daybook, .. } = execution;
+        let next_network = books.amending.end_block(network, inputs.amendment.as_deref());
         books.salt = inputs.salt.or(books.salt);
         let (accounts, ids, heads) = (accounts.seal(books.salt), ids.seal(), books.heads());
-        let mut entries = daybook.close(&mut books, &decisions);
-        books.signatures = SignedRequest::digest_of_signatures(&requests, books.salt);
-        let (network, shard) = (&ledger.network, parent.shard);
-        let filing = books.catalog.file(network, shard, time_ms, &decisions, &requests, &entries);
-        books.note_holds(network.residents(shard));
-        entries.roots = books.roots();
-        let tree = Decision::salted_tree(&decisions, books.salt);
-        let decisions = Decisions { list: decisions, tree, requests, entries, filing };
+        books.note_holds(network.residents(parent.shard));
+        let entries = daybook.close(&mut books);
+        let (decisions, roots) = books.file(network, parent, time_ms, decisions, requests, entries);
         let header = Header {
             shard: parent.shard,
             zero: 0,
@@ -181,14 +190,25 @@ impl<'a> Branch<'a> {
             absent: leaders::absent(parent, view),
             beat_ms: leaders::beat_ms(parent, view, time_ms),
             decided: parent.decided + decisions.list.len() as u64,
-            stamp: Stamp::new(parent.epoch()),
+            stamp: Stamp::new(network.epoch()),
             parent: parent.digest(),
             inputs: inputs.digest(),
             residents: accounts.root(),
-            books: decisions.entries.roots.digest(),
+            books: roots.digest(),
             decisions: decisions.tree.root(),
             streams: heads.root(),
         };
-        Draft { header, accounts, ids, books, heads, decisions, shelf_life }
+        Draft {
+            network: network.clone(),
+            next_network,
+            header,
+            accounts,
+            ids,
+            books,
+            roots,
+            heads,
+            decisions,
+            shelf_life,
+        }
     }
 }

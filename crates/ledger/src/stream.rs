@@ -216,6 +216,7 @@ impl Stream {
         let first = self.counts.acknowledged;
         let delivery = Delivery {
             source: certified.header.shard,
+            epoch: certified.header.epoch(),
             first,
             batches: self.unacknowledged.batches().cloned().collect(),
             acknowledged: self.counts.received,
@@ -290,7 +291,15 @@ mod tests {
             stream.wait(500);
             let (source, acknowledged) = (ShardId(1), (block + 1).saturating_sub(lag));
             stream.receive(
-                &Delivery { source, first: 0, batches: vec![], acknowledged, sent: 0, view: 0 },
+                &Delivery {
+                    source,
+                    first: 0,
+                    batches: vec![],
+                    acknowledged,
+                    sent: 0,
+                    view: 0,
+                    epoch: 0,
+                },
                 100,
                 &timers,
             );

@@ -8,8 +8,9 @@ use std::{cell::LazyCell, slice};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
-    CooperativeId, Digest, Directory, Domain, Keyring, Malformed, Network, PublicKey, Request,
-    SecretKey, ShardId, Signature, SignatureBatch, SignedRequest, TagKeys, Tagger, Tags,
+    Cooperative, CooperativeId, Digest, Directory, Domain, KeptFrame, Keyring, Malformed, Network,
+    PublicKey, Request, SecretKey, ShardId, Signature, SignatureBatch, SignedRequest, TagKeys,
+    Tagger, Tags,
 };
 
 const ITEM: Domain = Domain::new("tallyport item");
@@ -30,6 +31,17 @@ impl Item {
         match self {
             Self::Whole(signed) => Some(signed),
             Self::LeftOut(_) => None,
+        }
+    }
+
+    /// What the frame's signature covers of it. If it is whole, its request's digest is the next of `bodies`.
+    fn digest(&self, bodies: &mut impl Iterator<Item = Digest>) -> Digest {
+        match self {
+            Self::LeftOut(digest) => *digest,
+            Self::Whole(SignedRequest { signatures, .. }) => {
+                let body = bodies.next().expect("each request has a digest");
+                if signatures.is_empty() { body } else { ITEM.hash(&(body, signatures)) }
+            }
         }
     }
 
@@ -163,14 +175,15 @@ impl Frame {
     pub fn item_digests(network: &Network, frames: &[Self]) -> Vec<Digest> {
         let bodies = frames.iter().flat_map(Self::requests).map(|it| &it.request);
         let mut bodies = Request::digests(network, bodies).into_iter();
-        let digest = |item: &Item| match item {
-            Item::LeftOut(digest) => *digest,
-            Item::Whole(SignedRequest { signatures, .. }) => {
-                let body = bodies.next().expect("each request has a digest");
-                if signatures.is_empty() { body } else { ITEM.hash(&(body, signatures)) }
-            }
-        };
-        frames.iter().flat_map(|frame| &frame.items).map(digest).collect()
+        frames.iter().flat_map(|frame| &frame.items).map(|item| item.digest(&mut bodies)).collect()
+    }
+
+    /// What history keeps of it, given the digests of its [requests](Self::requests).
+    pub fn kept(&self, requests: &[Digest]) -> KeptFrame {
+        let mut bodies = requests.iter().copied();
+        let items = self.items.iter().map(|item| item.digest(&mut bodies)).collect();
+        let &Self { submitter, key_number, start_by_ms, signature, .. } = self;
+        KeptFrame { submitter, key_number, start_by_ms, items, signature }
     }
 
     /// Checks all but the signatures, for a block of `shard`.
@@ -208,7 +221,12 @@ impl Frame {
         for (frame, digest) in frames.iter().zip(Self::digests(network, frames)) {
             let (_, key) = present_key(network, frame.submitter).expect("the frame is checked");
             let is_true = |(keys, tags): (&TagKeys, _)| {
-                keys.is_by_cooperative(frame.submitter, &digest, tags)
+                keys.is_by_cooperative(
+                    frame.submitter,
+                    &Cooperative { shard, key: *key },
+                    &digest,
+                    tags,
+                )
             };
             if !keys.zip(frame.tags.as_ref()).is_some_and(is_true) {
                 batch.push(key, digest, &frame.signature);

@@ -7,11 +7,10 @@ use smallvec::SmallVec;
 
 use crate::{
     AccountId, Amount, CooperativeId, Digest, Domain, Few, Network, Posting, RequestId, RequestKey,
-    Salt, SecretKey, ShardId, Side, Signature, VERSION, frame::present_key,
+    SecretKey, ShardId, Side, Signature, VERSION, frame::present_key,
 };
 
 const REQUEST: Domain = Domain::new("tallyport request");
-const SIGNATURES: Domain = Domain::new("tallyport signatures");
 
 /// The most debits and credits in a transfer.
 pub const MAX_LEGS: usize = 1_000;
@@ -351,12 +350,5 @@ impl SignedRequest {
         let payer = signers[(0..signers.len()).filter(is_here).find(|&at| !has_signed(at))?];
         let mut debits = (0..).zip(&self.request.transfer()?.debits);
         debits.find(|(_, leg)| leg.account.cooperative == payer).map(|(number, _)| number)
-    }
-
-    /// What fixes the signatures that history keeps.
-    ///
-    /// Cooperatives see it, so it has the block's salt.
-    pub fn digest_of_signatures(requests: &[Self], salt: Salt) -> Digest {
-        SIGNATURES.hash(&(salt, Vec::from_iter(requests.iter().map(|signed| &signed.signatures))))
     }
 }

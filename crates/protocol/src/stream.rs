@@ -114,6 +114,8 @@ pub struct Delivery {
     /// The view of the source's final block that proves all this. The receiver keeps it, as a
     /// witness that the source must not go on without that block.
     pub view: u64,
+    /// That block's epoch. The receiver must have reached it.
+    pub epoch: u32,
 }
 
 impl Delivery {
@@ -179,8 +181,9 @@ impl SliceProof {
             if proof.tags.len() > REPLICAS || !proof.tags.is_sorted_by(|a, b| a.0 < b.0) {
                 return Err(ProofError::Signers);
             }
+            let then = network.at(delivery.epoch)?;
+            let keys = keys.filter(|keys| keys.are_of(vote.shard, then));
             if !keys.is_some_and(|keys| proof.is_tagged_by_quorum(&vote, &digest, keys)) {
-                let then = network.at(proof.certified.header.epoch())?;
                 proof.certified.certificate.check_hashed(then, &vote, digest, batch)?;
             }
         }
@@ -199,6 +202,7 @@ impl SliceProof {
         for (delivery, Self { certified, link, later, blind, .. }) in zip(deliveries, proofs) {
             if delivery.sent != delivery.end().saturating_add(later.len() as u64)
                 || delivery.view != certified.header.view
+                || delivery.epoch != certified.header.epoch()
             {
                 return Err(ProofError::Path);
             }
@@ -217,9 +221,7 @@ impl SliceProof {
         let is_true = |(index, tags): &&(u8, Tags)| {
             keys.is_by_replica(vote.shard.replica(*index), digest, tags)
         };
-        vote.zero == 0
-            && keys.are_of_epoch(self.certified.header.epoch())
-            && self.tags.iter().filter(is_true).count() >= QUORUM
+        vote.zero == 0 && self.tags.iter().filter(is_true).count() >= QUORUM
     }
 }
 

@@ -66,6 +66,7 @@ class Header:
     """The fields that are more than hashed."""
 
     shard: int
+    zero: int
     epoch: int
     height: int
     view: int
@@ -210,11 +211,15 @@ def _proof(cursor: _Cursor) -> Proof:
 
 def _header(cursor: _Cursor) -> Header:
     start = cursor.offset
-    shard, epoch, height, view, parent_view = map(cursor.uint, (16, 32, 64, 64, 64))
+    shard, zero, height, view, parent_view = map(cursor.uint, (16, 32, 64, 64, 64))
     _time_ms, _absent, _beat_ms, _decided = map(cursor.uint, (64, 8, 16, 64))
-    _spare_percent, _behind = map(cursor.uint, (8, 64))
+    stamp, epoch, _spare = map(cursor.uint, (8, 32, 32))
+    # Format 1 has a percentage there, and then other figures.
+    epoch = epoch if stamp >= 128 else 0
     parent, _inputs, _accounts, _books, decisions, _streams = (cursor.digest() for _ in range(6))
-    return Header(shard, epoch, height, view, parent_view, parent, decisions, cursor.since(start))
+    return Header(
+        shard, zero, epoch, height, view, parent_view, parent, decisions, cursor.since(start)
+    )
 
 
 def _decision(cursor: _Cursor) -> Decision:

@@ -8,9 +8,9 @@ raised needs the receipt of another body under its id. Whatever else goes wrong 
 its key.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
 from uuid import UUID
 
 import httpx
@@ -18,13 +18,15 @@ import httpx
 from . import _wire
 from ._http import Patience, call, endure, is_answer
 from .absence import verify_absence
-from .errors import InvalidReceipt, Refused, Unavailable
+from .errors import InvalidManifest, InvalidReceipt, Refused, Unavailable
 from .keys import alias
 from .lapse import Lapse, verify_lapse
 from .network import Network
 from .outcomes import Aborted, AwaitingSignatures, Committed, Outcome, Proposal, Unknown
 from .receipt import Receipt, verify_receipt
 from .requests import Action, Transfer
+
+Proved = TypeVar("Proved")
 
 
 @dataclass
@@ -130,7 +132,7 @@ class Submission:
         if request.reason == "too_late":
             path = f"/v1/receipts/{_submitter(self.action)}.{request.id}"
             file = call(self.http, self.patience, "GET", path).content
-            absence = verify_absence(file, self.network)
+            absence = verify_following(verify_absence, file, self.http, self.network, self.patience)
             if (absence.submitter, absence.id) != (_submitter(self.action), request.id):
                 return Unknown(request.id, "the gateway gave the certificate of another request")
             return Aborted(request.id, "too_late", None, None, absence)
@@ -142,10 +144,32 @@ class Submission:
         return _outcome(receipt)
 
 
+def verify_following(
+    verify: Callable[[bytes, Network], Proved],
+    file: bytes,
+    http: httpx.Client,
+    network: Network,
+    patience: Patience,
+) -> Proved:
+    """Verifies a file, with the gateway's amendments if `network` lacks its epoch or submitter."""
+    try:
+        return verify(file, network)
+    except InvalidReceipt as invalid:
+        if invalid.step not in ("epoch", "request"):
+            raise
+        answer = call(http, patience, "GET", "/v1/network").content
+        try:
+            network.follow(_wire.Network.model_validate_json(answer).manifest)
+        except (InvalidManifest, ValueError) as error:
+            raise invalid from error
+    return verify(file, network)
+
+
 def fetch_receipt(
     http: httpx.Client, network: Network, patience: Patience, id: UUID | str
 ) -> Receipt:
-    receipt = verify_receipt(call(http, patience, "GET", f"/v1/receipts/{id}").content, network)
+    file = call(http, patience, "GET", f"/v1/receipts/{id}").content
+    receipt = verify_following(verify_receipt, file, http, network, patience)
     ids = receipt.id, alias(receipt.submitter, receipt.id)
     if str(id).removeprefix(f"{receipt.submitter}.") not in map(str, ids):
         raise InvalidReceipt("request", f"it is of request {receipt.id}, and not of {id}")

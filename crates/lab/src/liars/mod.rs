@@ -164,6 +164,10 @@ impl<L: Links> Links for LyingLinks<L> {
         self.links.disconnect(peer);
     }
 
+    fn follow(&self, network: &Arc<Network>) {
+        self.links.follow(network);
+    }
+
     fn slow(&self, client: ClientId, by: Duration) {
         self.links.slow(client, by);
     }

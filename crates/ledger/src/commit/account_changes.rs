@@ -73,6 +73,7 @@ impl Execution<'_> {
         change: AccountChange,
         deadline_ms: u64,
     ) -> Result<Started, Refusal> {
+        self.check_membership(account, 0)?;
         let status = self.status_after(account, change)?;
         if status != AccountStatus::Open {
             self.books.standing.withdraw(account);

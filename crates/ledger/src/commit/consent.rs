@@ -14,7 +14,9 @@
 
 use std::collections::BTreeSet;
 
-use tallyport_protocol::{Domain, Few, Network, Posting, RequestId, ShardId, Side, SignedRequest};
+use tallyport_protocol::{
+    Domain, Few, Memo, Network, Parties, Posting, RequestId, ShardId, Side, SignedRequest,
+};
 
 use super::{Execution, Promise};
 use crate::{Admission, ids};
@@ -57,7 +59,8 @@ impl<'a> Claim<'a> {
             request: request.digest(network),
             shards: request.shards(network).len() as u16,
             postings,
-            reference: transfer.reference.clone(),
+            parties: Parties::of(transfer),
+            memo: Memo::of(transfer),
         };
         Some(Self { signed, home, promise, slots, own_slot: network.slot(shard, payer)? })
     }

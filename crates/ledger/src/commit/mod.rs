@@ -58,8 +58,8 @@ mod room;
 mod standing;
 
 use tallyport_protocol::{
-    Action, Decision, Delivery, Digest, Frame, Header, Inputs, Message, Network, Outcome, Posting,
-    Reason, Refusal, Request, RequestId, RequestKey, ShardId, SignedRequest,
+    Action, Decision, Delivery, Digest, Frame, Header, Inputs, Memo, Message, Network, Outcome,
+    Parties, Posting, Reason, Refusal, Request, RequestId, RequestKey, ShardId, SignedRequest,
 };
 
 pub(crate) use self::{
@@ -134,8 +134,11 @@ impl Execution<'_> {
 
         // A pledge also counts for a transfer that starts in this same block.
         let digests = Request::digests(self.network, inputs.requests().map(|it| &it.request));
-        let mut digests = digests.into_iter();
-        inputs.frames.iter().for_each(|frame| self.take_frame(frame, &mut digests));
+        let mut digests = &digests[..];
+        for frame in &inputs.frames {
+            let own = digests.split_off(..frame.requests().count()).expect("each has a digest");
+            self.take_frame(frame, own);
+        }
         self.count_pledges(&mut pledges);
         self.release_pledges(pledges);
         inputs.previews.iter().for_each(|signed| self.pledge(signed));
@@ -164,9 +167,18 @@ impl Execution<'_> {
                 self.books.standing.invite(source);
             }
             match *message {
-                Message::Prepare { ticket, key, request, shards, ref postings, ref reference } => {
-                    let (postings, reference) = (postings.clone(), reference.clone());
-                    let promise = Promise { key, request, shards, postings, reference };
+                Message::Prepare {
+                    ticket,
+                    key,
+                    request,
+                    shards,
+                    ref postings,
+                    payer,
+                    ref memo,
+                } => {
+                    let (postings, parties, memo) =
+                        (postings.clone(), Parties::paid_by(payer), memo.clone());
+                    let promise = Promise { key, request, shards, postings, parties, memo };
                     self.vote(source, ticket, promise);
                 }
                 Message::Draw { ticket, ref signed } => self.vote_on_draw(source, ticket, signed),
@@ -187,30 +199,34 @@ impl Execution<'_> {
         }
     }
 
-    /// Starts those of a frame's requests that can start, and takes their digests from `digests`.
-    fn take_frame(&mut self, frame: &Frame, digests: &mut impl Iterator<Item = Digest>) {
-        let is_in_time = self.books.timers.allow_start(frame.start_by_ms);
-        for (signed, digest) in frame.requests().zip(digests) {
-            if is_in_time {
-                self.admit(signed, digest, frame.start_by_ms);
-            }
+    /// Starts those of a frame's requests that can start, given their digests.
+    fn take_frame(&mut self, frame: &Frame, digests: &[Digest]) {
+        if !self.books.timers.allow_start(frame.start_by_ms) {
+            return;
+        }
+        let mut has_started = false;
+        for (signed, &digest) in frame.requests().zip(digests) {
+            has_started |= self.admit(signed, digest, frame.start_by_ms);
+        }
+        if has_started {
+            self.books.frames.push(frame.kept(digests));
         }
     }
 
     /// Uses up the request's id and starts on it, if it is fresh and has room. Any other id has no effect
-    /// and gets no decision: it may have committed long ago, and only history can say.
-    fn admit(&mut self, signed: &SignedRequest, digest: Digest, start_by_ms: u64) {
+    /// and gets no decision: it may have committed long ago, and only history can say. Returns whether it started.
+    fn admit(&mut self, signed: &SignedRequest, digest: Digest, start_by_ms: u64) -> bool {
         let Request { key, action, .. } = &signed.request;
         let taken = (&self.books.streams[..], &self.books.waiting);
         if Room::find(self.network, self.shard, taken, signed) > Room::InTurn {
-            return;
+            return false;
         }
         let slot = self.network.slot(self.shard, key.submitter).expect("inputs are verified");
         let (tally, rules) = (&mut self.books.ids[slot], self.network.rules());
         if self.ids.of(slot).admission_of(tally, &signed.request, self.now_ms, rules)
             != Admission::Fresh
         {
-            return;
+            return false;
         }
         self.ids.remember(slot, tally, key.id);
         tally.note_if_early(key.id, self.now_ms, rules);
@@ -231,12 +247,13 @@ impl Execution<'_> {
             self.shelf_life.until_ms = self.shelf_life.until_ms.min(signed.request.expires_ms);
         }
         let (outcome, shards) = match started {
-            Ok(Started::Waiting) => return,
+            Ok(Started::Waiting) => return true,
             Ok(Started::Committed { shards }) => (Outcome::Committed, shards),
             Err(refusal) => (outcome_of(Err(refusal)), 1),
         };
         self.decisions.push(Decision { key: *key, request: digest, outcome, shards });
         self.requests.push(signed.clone());
+        true
     }
 
     fn is_of_another_era(&self, key: RequestKey) -> bool {
@@ -250,11 +267,12 @@ impl Execution<'_> {
 
     /// Applies this shard's legs of a transfer, and makes an entry of each. The transfer's decision
     /// must be the next to be recorded.
-    fn post(&mut self, postings: &[Posting], reference: &str) {
+    fn post(&mut self, postings: &[Posting], parties: Parties, memo: &Memo) {
         let position = self.decisions.len() as u32;
-        self.daybook.describe(position, reference);
+        self.daybook.describe(position, memo);
         for posting in postings {
-            self.daybook.enter(&self.books, position, posting, self.accounts.apply(posting));
+            let (other, after) = (parties.other(posting.side), self.accounts.apply(posting));
+            self.daybook.enter(&self.books, position, posting, other, after);
         }
     }
 

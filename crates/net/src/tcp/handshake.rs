@@ -13,7 +13,9 @@ use commonware_cryptography::{
     transcript::Transcript,
 };
 use commonware_cryptography_curve25519::signing::{SigningKey, VerifyingKey};
-use tallyport_protocol::{Domain, Network, PublicKey, ReplicaId, SecretKey, WIRE_VERSION};
+use tallyport_protocol::{
+    Domain, LiveNetwork, Network, PublicKey, ReplicaId, SecretKey, WIRE_VERSION,
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -34,7 +36,7 @@ const FROM_LISTENER: &[u8] = b"from the listener";
 
 /// Who this end of the links is.
 pub struct Identity {
-    pub network: Arc<Network>,
+    pub network: LiveNetwork,
     pub key: SecretKey,
     pub role: Role,
     about_replicas: Complaints,
@@ -53,7 +55,7 @@ pub enum Role {
 impl Identity {
     pub fn new(network: Arc<Network>, key: SecretKey, role: Role) -> Self {
         let (about_replicas, about_strangers) = Default::default();
-        Self { network, key, role, about_replicas, about_strangers }
+        Self { network: network.into(), key, role, about_replicas, about_strangers }
     }
 
     /// This end's name, unless it is a client.

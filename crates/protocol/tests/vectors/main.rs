@@ -4,6 +4,7 @@
 //! be perfect but for one flaw, and a verifier that lacks the check for it accepts it. Each states
 //! its verdict; none is computed by the verifier under test.
 
+mod amendments;
 mod epochs;
 mod forged;
 mod genuine;
@@ -58,7 +59,9 @@ fn generate() -> Value {
     let resumed = resumes::resumed(&mint);
     cases.manifest = manifests::RESUMED;
     resumes::add(&mut cases, &mint, &resumed);
-    let manifests = manifests::all(&mint.network, &odd.network, &resumed.network);
+    amendments::add_receipts(&mut cases, &mint);
+    let mut manifests = manifests::all(&mint.network, &odd.network, &resumed.network);
+    manifests.extend(amendments::manifests(&mint));
     json!({ "manifests": manifests, "receipts": cases.list })
 }
 
@@ -142,8 +145,22 @@ fn assert_is_current(name: &str, vectors: &Value) {
 #[test]
 fn each_manifest_has_its_stated_id_or_is_refused() {
     for case in generate()["manifests"].as_array().unwrap() {
-        let id = Network::from_toml(case["toml"].as_str().unwrap()).map(|network| network.id());
-        assert_eq!(json!(id.ok()), case["network_id"], "{}", case["name"]);
+        let network = Network::from_toml(case["toml"].as_str().unwrap()).ok();
+        assert_eq!(
+            json!(network.as_ref().map(Network::id)),
+            case["network_id"],
+            "{}",
+            case["name"]
+        );
+        if let Some(network) = network.filter(|_| case.get("epoch").is_some()) {
+            let shards = Vec::from_iter(network.manifest().cooperatives.iter().map(|it| it.shard));
+            assert_eq!(
+                json!([network.epoch(), shards]),
+                json!([case["epoch"], case["shards"]]),
+                "{}",
+                case["name"]
+            );
+        }
     }
 }
 

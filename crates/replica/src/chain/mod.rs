@@ -29,7 +29,7 @@ use std::{
 
 use tallyport_ledger::{Branch, Draft, Ledger};
 use tallyport_protocol::{
-    Block, Certificate, Certified, Digest, Header, Inputs, Network, REPLICAS,
+    Block, Certificate, Certified, CertifiedBooks, Digest, Header, Inputs, LiveNetwork, REPLICAS,
 };
 
 pub use self::reach::{Notarization, Reach};
@@ -46,7 +46,6 @@ pub(crate) use self::{
 pub(crate) const WORKING_DEPTH: u64 = 64;
 
 pub(crate) struct Chain {
-    network: Arc<Network>,
     ledger: Ledger,
     /// The digest of the ledger's header.
     tip: Digest,
@@ -84,9 +83,8 @@ pub(crate) enum Gap {
 }
 
 impl Chain {
-    pub fn new(network: Arc<Network>, ledger: Ledger, certificate: Option<Certificate>) -> Self {
+    pub fn new(ledger: Ledger, certificate: Option<Certificate>) -> Self {
         Self {
-            network,
             tip: ledger.header().digest(),
             ledger,
             certificate,
@@ -121,6 +119,19 @@ impl Chain {
 
     pub fn certified(&self) -> Option<Certified> {
         Some(Certified { header: self.tip().clone(), certificate: self.certificate.clone()? })
+    }
+
+    pub fn certified_books(&self) -> Option<CertifiedBooks> {
+        Some(self.ledger.prove_books(self.certificate.as_ref()?))
+    }
+
+    /// Moves `known` on to the tip's epoch, if it is behind.
+    pub fn share_epoch(&self, known: &LiveNetwork) {
+        if self.tip().epoch() > known.epoch()
+            && let Some(proof) = self.certified_books()
+        {
+            known.adopt(&Arc::new(self.ledger.network().proved_by(proof)));
+        }
     }
 
     /// Whether a block has work or a nonce in it, and is [too far](WORKING_DEPTH) from the tip for that.
@@ -190,4 +201,5 @@ pub(crate) fn needs_finality(inputs: &Inputs) -> bool {
 
 fn has_work(inputs: &Inputs) -> bool {
     !(inputs.frames.is_empty() && inputs.deliveries.is_empty() && inputs.previews.is_empty())
+        || inputs.amendment.is_some()
 }

@@ -3,12 +3,8 @@
 //! A repeat has made that block final, and no receipt can carry a repeat's certificate. So the last
 //! blocks of a term wait here, *unproved*, for the first final block of the next.
 
-use std::sync::Arc;
-
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{
-    BlockDecisions, Certified, Digest, Finality, Header, Network, catalog::Filing,
-};
+use tallyport_protocol::{BlockDecisions, Certified, Digest, Finality, Header, catalog::Filing};
 
 use super::Chain;
 
@@ -60,17 +56,14 @@ pub(crate) fn prove(blocks: Vec<Unproved>, later: &[Header], certified: &Certifi
 }
 
 impl Chain {
-    pub fn begin_term(
-        network: Arc<Network>,
-        TermStart { view, ledger, unproved }: TermStart,
-    ) -> Self {
-        Self { first_view: view, unproved, ..Self::new(network, ledger, None) }
+    pub fn begin_term(TermStart { view, ledger, unproved }: TermStart) -> Self {
+        Self { first_view: view, unproved, ..Self::new(ledger, None) }
     }
 
     /// The same final state, without all that rests on the log.
     pub fn without_log(self) -> Self {
-        let Self { network, ledger, certificate, first_view, unproved, .. } = self;
-        Self { first_view, unproved, ..Self::new(network, ledger, certificate) }
+        let Self { ledger, certificate, first_view, unproved, .. } = self;
+        Self { first_view, unproved, ..Self::new(ledger, certificate) }
     }
 
     /// The tip, as the engine starts from it.

@@ -9,9 +9,9 @@ use strum::{EnumDiscriminants, FromRepr};
 use tallyport_archive::history::{Custody, Piece, Progress};
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
-    Block, BlockDecisions, Certificate, CooperativeId, DecisionProof, Digest, Finality, Frame,
-    Header, Nonce, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest, SignedVote, Slice,
-    SliceProof, Tags,
+    Block, BlockDecisions, Certificate, CooperativeId, DecisionProof, Digest, Enactment, Finality,
+    Frame, Header, Network, Nonce, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest,
+    SignedVote, Slice, SliceProof, Step, Tags,
     catalog::Index,
     encode,
     wire::{Chunk, ChunkRequest, ToClient},
@@ -137,6 +137,12 @@ pub enum PeerMessage {
     Back,
     /// About the end of format 1.
     Upgrade(upgrade::Message),
+    /// The sender's epoch. Whoever is behind answers with its own.
+    Epoch(u32),
+    /// Amendments that the receiver may lack.
+    Amended(Box<Enactment>),
+    /// A motion that a client has submitted to the sender.
+    Step(Box<Step>),
 }
 
 /// Which of a shard's proofs a relay wants.
@@ -215,6 +221,7 @@ pub(crate) struct Post {
     sent: Arc<Mutex<Traffic>>,
     send: Arc<dyn Fn(Peer, Bytes) + Send + Sync>,
     connect: Arc<dyn Fn(ReplicaId) + Send + Sync>,
+    follow: Arc<dyn Fn(Arc<Network>) + Send + Sync>,
     slow: Arc<dyn Fn(ClientId, Duration) + Send + Sync>,
     coalesce_wakeups: Arc<dyn Fn(Duration) + Send + Sync>,
 }
@@ -230,6 +237,7 @@ impl Post {
             drop(count);
             sender.send(to, frame);
         });
+        let follower = links.clone();
         let connect = Arc::new(move |to| dialler.connect(to));
         let slow = Arc::new(move |client, by| slower.slow(client, by));
         Self {
@@ -238,6 +246,7 @@ impl Post {
             send,
             connect,
             slow,
+            follow: Arc::new(move |network| follower.follow(&network)),
             coalesce_wakeups: Arc::new(move |duration| links.coalesce_wakeups(duration)),
         }
     }
@@ -250,6 +259,11 @@ impl Post {
     /// See [`Links::connect`].
     pub fn connect(&self, to: ReplicaId) {
         (self.connect)(to);
+    }
+
+    /// See [`Links::follow`].
+    pub fn follow(&self, network: &Arc<Network>) {
+        (self.follow)(network.clone());
     }
 
     /// See [`Links::slow`].

@@ -22,13 +22,14 @@ pub(crate) mod process;
 use std::sync::Arc;
 
 use tallyport_net::{Clock, Setbacks};
-use tallyport_protocol::{Network, ReplicaId, TagKeys};
+use tallyport_protocol::{LiveNetwork, ReplicaId, TagKeys};
 
 use self::parts::Limits;
 
 /// What any part of a replica may read. Nothing can be sent or saved with it.
 pub(crate) struct Host {
-    pub network: Arc<Network>,
+    /// As far as it is known, which may be further than the shard has executed.
+    pub network: LiveNetwork,
     pub me: ReplicaId,
     pub limits: Limits,
     pub clock: Arc<dyn Clock>,

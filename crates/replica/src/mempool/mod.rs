@@ -10,6 +10,7 @@
 //! | `serving` | Which of them go into a block |
 //! | `inbox` | Slices of other shards' streams |
 //! | `previews` | Copies of requests that will debit another shard, or this one |
+//! | `steps` | The council's amendments and fences |
 //! | `leftovers` | Handing on what a slow view has passed by |
 
 mod inbox;
@@ -17,6 +18,7 @@ mod leftovers;
 mod previews;
 mod queues;
 mod serving;
+mod steps;
 mod submissions;
 
 use std::{collections::BTreeMap, ptr, time::Duration};
@@ -24,7 +26,8 @@ use std::{collections::BTreeMap, ptr, time::Duration};
 use rand::CryptoRng;
 use tallyport_ledger::{Admission, Branch};
 use tallyport_protocol::{
-    CooperativeId, Frame, Inputs, Nonce, REPLICAS, Request, SignatureBatch, wire::Hindrance,
+    CooperativeId, Frame, Inputs, Network, Nonce, REPLICAS, Request, SignatureBatch,
+    wire::Hindrance,
 };
 
 pub(crate) use self::{inbox::Arrived, submissions::Submitted};
@@ -42,6 +45,7 @@ const LEAST_FRAME_PARTS: u32 = 8;
 pub(crate) struct Mempool {
     queues: Queues,
     inbox: Inbox,
+    pub steps: steps::Steps,
     previews: previews::Incoming,
     outgoing_previews: previews::Outgoing,
     /// The nonce of each peer that waits to rejoin.
@@ -69,6 +73,7 @@ impl Mempool {
         Self {
             queues: Queues::new(host.limits.queue_weight),
             inbox: Inbox::default(),
+            steps: steps::Steps::new(host.network.clone()),
             previews: Default::default(),
             outgoing_previews: Default::default(),
             nonces: [None; REPLICAS],
@@ -108,6 +113,7 @@ impl Mempool {
         self.queues.lines(now).into_iter().flatten().any(is_alive)
             || self.inbox.has_batches(parent)
             || self.previews.any(now)
+            || self.steps.has_work(parent)
             || self.awaited_clock_ms.is_some_and(has_come)
     }
 
@@ -122,9 +128,10 @@ impl Mempool {
         rng: &mut impl CryptoRng,
     ) -> Vec<Frame> {
         let Self { queues, inbox, previews, .. } = self;
-        let (network, view, time_ms) = (&host.network, plan.view, plan.time_ms);
+        let (network, view, time_ms) = (parent.next_network(), plan.view, plan.time_ms);
+        plan.inputs.amendment = self.steps.next(parent).map(Box::new);
         if is_wary {
-            inbox.purge(network, host.me.shard, now, rng);
+            inbox.purge(&host.network, host.me.shard, now, rng);
         }
         // What other shards have started cannot lapse, so it goes first.
         let slices = inbox.select(parent, room, view).into_iter();
@@ -155,7 +162,7 @@ impl Mempool {
         let mut frames =
             Vec::from_iter(picks.iter().map(|pick| (pick.via, pick.to_frame(network))));
         if is_wary {
-            drop_forgeries(host, queues, &mut frames, rng);
+            drop_forgeries(host, network, queues, &mut frames, rng);
         }
         plan.inputs.frames = frames.into_iter().map(|(_, frame)| frame).collect();
         previews.select(network, parent, now, plan);
@@ -186,6 +193,7 @@ fn is_fresh(parent: Branch<'_>, request: &Request, time_ms: u64) -> bool {
 /// Checks the frames of each cooperative and way by themselves, and blames those that have a false one.
 fn drop_forgeries(
     host: &Host,
+    network: &Network,
     queues: &mut Queues,
     frames: &mut Vec<(Via, Frame)>,
     rng: &mut impl CryptoRng,
@@ -194,7 +202,7 @@ fn drop_forgeries(
     frames
         .iter()
         .for_each(|(via, it)| guilty.entry((it.submitter, *via)).or_default().push(it.clone()));
-    guilty.retain(|_, given| !are_signed(host, given, rng));
+    guilty.retain(|_, given| !are_signed(host, network, given, rng));
     frames.retain(|(via, frame)| !guilty.contains_key(&(frame.submitter, *via)));
     for ((submitter, via), given) in guilty {
         host.setbacks.dropped("bad_signature", given.iter().flat_map(Frame::requests).count());
@@ -203,11 +211,10 @@ fn drop_forgeries(
 }
 
 /// Whether a block could hold all of these frames.
-fn are_signed(host: &Host, frames: &[Frame], rng: &mut impl CryptoRng) -> bool {
+fn are_signed(host: &Host, network: &Network, frames: &[Frame], rng: &mut impl CryptoRng) -> bool {
     let mut batch = SignatureBatch::default();
     host.clock.worked(0, frames.len());
-    Frame::check_each(frames, &host.network, host.me.shard, None, &mut batch).is_ok()
-        && batch.verify(rng)
+    Frame::check_each(frames, network, host.me.shard, None, &mut batch).is_ok() && batch.verify(rng)
 }
 
 /// Which of so many senders goes first in this view, and so may overfill a small block. If their number is a multiple of

@@ -114,7 +114,7 @@ impl Mempool {
             BTreeSet::from_iter(submitters.filter(|&it| self.queues.suspects(it, via, now)))
         {
             let own = Vec::from_iter(frames.extract_if(.., |frame| frame.submitter == suspect));
-            if are_signed(host, &own, rng) {
+            if are_signed(host, &host.network, &own, rng) {
                 frames.extend(own);
             } else {
                 host.setbacks.dropped("bad_signature", items(&own));

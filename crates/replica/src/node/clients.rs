@@ -13,17 +13,21 @@ use crate::{mempool::Submitted, service::Bodies};
 impl Node {
     pub(super) fn on_client(&mut self, client: ClientId, frame: &[u8]) {
         let (is_voting, now) = (self.consensus.is_voting(), self.host.clock.elapsed());
-        let Some(rights) = self.service.rights(client) else { return };
         let Ok(message) = ToReplica::from_frame(frame) else {
             return self.host.setbacks.dropped("malformed", 1);
         };
+        let claimed = if let ToReplica::Epoch(epoch) = message { Some(epoch) } else { None };
+        self.service.tell_of_epoch(&self.host.network, &self.post, client, claimed);
+        let Some(rights) = self.service.rights(client) else { return };
         match message {
+            ToReplica::Epoch(_) => {}
+            ToReplica::Step(step) => self.on_submitted_step(step),
             ToReplica::Follow(follows) => self.service.follow(client, follows),
             ToReplica::Relay(true) => self.relay.serve(client, &rights.cooperatives),
             ToReplica::Relay(false) => self.relay.release(client),
             ToReplica::Distrust => self.relay.distrust(client, now),
             ToReplica::Ping(serial) => {
-                let tip = self.chain.certificate().map(|it| self.chain.ledger().prove_clock(it));
+                let tip = self.chain.certificate().map(|it| self.chain.ledger().prove_books(it));
                 let pong = ToClient::Pong(serial, self.schedule().date_ms(), tip.map(Box::new));
                 self.post.to_client(client, &pong);
             }

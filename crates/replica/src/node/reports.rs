@@ -13,6 +13,7 @@ impl Node {
         let held_back = self.mempool.overloaded(clock.elapsed()).chain(resting);
         Box::new(Status {
             streams: Vec::from_iter(self.chain.ledger().stream_heads().filter(|_| tip.is_some())),
+            books: self.chain.certified_books().map(|it| it.roots).unwrap_or_default(),
             tip,
             view: self.consensus.progress().view,
             voting: self.takes_part(),

@@ -280,12 +280,12 @@ pub(crate) async fn replay(
     }
     let aftercare = Aftercare::open(disk, history).await?;
     let mut chain = match saved.flatten() {
-        Some((ledger, certificate)) => Chain::new(network.clone(), ledger, Some(certificate)),
+        Some((ledger, certificate)) => Chain::new(ledger, Some(certificate)),
         None => match aftercare.term_start(network, me.shard, opening.as_ref(), rng)? {
-            Some(start) => Chain::begin_term(network.clone(), start),
+            Some(start) => Chain::begin_term(start),
             None => {
                 let ledger = Ledger::genesis(network.clone(), me.shard, opening.as_ref())?;
-                Chain::new(network.clone(), ledger, None)
+                Chain::new(ledger, None)
             }
         },
     };
@@ -322,6 +322,7 @@ pub(crate) async fn replay(
         }
     }
     Journal::trim(&mut sections, chain.floor_view());
+    chain.share_epoch(history.archive().live_network());
     Ok(Replayed { chain, sections, checkpoint, rest, is_snapshot_unread, aftercare })
 }
 
@@ -349,7 +350,7 @@ pub(crate) fn load_snapshot(
     rng: &mut impl CryptoRng,
 ) -> Option<(Ledger, Certificate)> {
     let certified: Certified = decode_first(&mut bytes).ok()?;
-    certified.verify(network, shard, rng).ok()?;
+    certified.verify_in_term(network, shard, rng).ok()?;
     let ledger = Ledger::restore_within(network.clone(), certified.header, bytes, room_bytes);
     Some((ledger.ok()?, certified.certificate))
 }

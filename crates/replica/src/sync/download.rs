@@ -234,7 +234,7 @@ impl Synchronizer {
     ) -> Option<Sequel> {
         let download = self.downloads.current.get_mut(&peer)?;
         if download.certified.is_none() {
-            chunk.certified.verify(&host.network, host.me.shard, rng).ok()?;
+            chunk.certified.verify_in_term(&host.network, host.me.shard, rng).ok()?;
         }
         let Certified { header, certificate } = download.certified.get_or_insert(chunk.certified);
         if chain.leads_to(header.digest()) {
@@ -264,7 +264,7 @@ impl Synchronizer {
         (header.height > chain.tip().height).then_some(())?;
         let room_bytes = usual_room(download.bytes.len()) << self.downloads.doublings;
         let ledger = Ledger::restore_within(
-            host.network.clone(),
+            host.network.latest().clone(),
             header.clone(),
             &download.bytes,
             room_bytes,

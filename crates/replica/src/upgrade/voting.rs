@@ -79,7 +79,7 @@ impl Voting {
         let leader_timeout = Duration::from_millis(network.timing().leader_timeout_ms.into());
         let ((calls, called), seed) = (mpsc::unbounded(), rng.random());
         let setup = |signer| Setup {
-            network,
+            network: network.latest().clone(),
             me,
             signer,
             clock,

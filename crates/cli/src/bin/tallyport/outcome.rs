@@ -133,6 +133,9 @@ fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -> St
         Reason::NotSigned => {
             format!("the cooperative of {it} has not signed it with its present key.")
         }
+        Reason::CooperativeSuspended => {
+            format!("the council has suspended the cooperative of {it}.")
+        }
         Reason::Expired => "the request reached its shard too late. Make a new one.".to_owned(),
         Reason::ShardUnavailable => {
             let shard = request.unavailable_shard(network, leg);

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tallyport_protocol::{
-    Batch, Delivery, Few, Inputs, Message, ShardId, Signature, SignedRequest, Ticket, Verified,
+    Batch, Delivery, Few, Inputs, Memo, Message, ShardId, Signature, SignedRequest, Ticket,
+    Verified,
 };
 
 use crate::harness::{World, play};
@@ -14,8 +15,15 @@ const PAYER: ShardId = ShardId(1);
 fn captured(world: &mut World, source: u16, messages: Vec<Message>) {
     let (source, state) = (ShardId(source), world.ledgers[PAYER.index()].settled());
     let (first, batches) = (state.received(source), vec![Arc::new(Batch { messages, paid: 0 })]);
-    let deliveries =
-        vec![Delivery { source, first, batches, acknowledged: 0, sent: first + 1, view: 0 }];
+    let deliveries = vec![Delivery {
+        source,
+        first,
+        batches,
+        acknowledged: 0,
+        sent: first + 1,
+        view: 0,
+        epoch: 0,
+    }];
     let inputs = Inputs { deliveries, ..Inputs::default() };
     let view = state.header().view + 1;
     let draft = state.execute(view, world.now_ms, Verified::vouched_by_quorum(&inputs));
@@ -109,9 +117,9 @@ fn a_captured_home_cannot_debit_without_the_payers_signature() {
     }
     let request = world.signed("0:0=1 1:0=60 -> 0:1=61").request;
     let postings = Few::from_iter(request.transfer().unwrap().postings().skip(1).take(1));
-    let (ticket, key, reference) = (Ticket(99), request.key, String::new());
+    let (ticket, key, memo) = (Ticket(99), request.key, Memo::default());
     let request = request.digest(&world.network);
-    let prepare = Message::Prepare { ticket, key, request, shards: 2, postings, reference };
+    let prepare = Message::Prepare { ticket, key, request, shards: 2, postings, payer: None, memo };
     captured(&mut world, 0, vec![prepare, Message::Commit(ticket)]);
     world.play("expect 1:0 has 100");
 }

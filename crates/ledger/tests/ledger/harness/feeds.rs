@@ -26,7 +26,7 @@ impl World {
         let mut entries = Vec::new();
         while let Some(proof) = self.extract(cooperative, entries.len() as u64 + 1) {
             proof.check().unwrap();
-            entries.extend(proof.into_entries());
+            entries.extend(proof.entries());
         }
         let latest = self.entry_count(cooperative);
         latest.check(&self.network, cooperative).unwrap();

@@ -12,14 +12,13 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
-    sync::Arc,
     time::Duration,
 };
 
 use rand::CryptoRng;
 use tallyport_net::{ClientId, Setbacks};
 use tallyport_protocol::{
-    CooperativeId, Decision, DecisionProof, Finality, Network, PROMISE, ProofError, ReplicaId,
+    CooperativeId, Decision, DecisionProof, Finality, LiveNetwork, PROMISE, ProofError, ReplicaId,
     Request, RequestKey, ShardId,
     wire::{MAX_ITEMS, WARY_FOR},
 };
@@ -51,7 +50,7 @@ pub(crate) enum Effect {
 }
 
 pub(crate) struct Collector {
-    network: Arc<Network>,
+    network: LiveNetwork,
     home: ShardId,
     setbacks: Setbacks,
     /// By shard.
@@ -85,7 +84,7 @@ struct Early {
 }
 
 impl Collector {
-    pub fn new(network: &Arc<Network>, me: ReplicaId, setbacks: Setbacks) -> Self {
+    pub fn new(network: &LiveNetwork, me: ReplicaId, setbacks: Setbacks) -> Self {
         Self {
             network: network.clone(),
             home: me.shard,

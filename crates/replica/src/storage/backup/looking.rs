@@ -47,7 +47,8 @@ impl Look {
             Self::BeyondHead => beyond_head(&archive, height, &mut rng).await?,
             Self::Segments => last_segment(&archive, open_segment).await?,
         };
-        Ok(found.filter(|it| it.verify(archive.network(), archive.shard(), &mut rng).is_ok()))
+        Ok(found
+            .filter(|it| it.verify_in_term(archive.network(), archive.shard(), &mut rng).is_ok()))
     }
 }
 

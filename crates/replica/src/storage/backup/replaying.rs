@@ -62,7 +62,7 @@ impl AnyChain {
             ));
         }
         let (ledger, certificate) = load_snapshot(network, shard, snapshot, room_bytes, rng)?;
-        Some(Self::Present(Chain::new(network.clone(), ledger, Some(certificate)).into()))
+        Some(Self::Present(Chain::new(ledger, Some(certificate)).into()))
     }
 
     /// The contents of such a file, if the tip has a certificate.
