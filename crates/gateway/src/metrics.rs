@@ -111,6 +111,7 @@ impl Metrics {
             (Some(_), _) if record.is_unsigned() => "unsigned".into(),
             (Some(Outcome::Aborted { reason, .. }), _) => reason.to_string().into(),
             (None, Stage::TooLate) => "too_late".into(),
+            (None, Stage::Lapsed(_)) => "lapsed".into(),
             (None, _) => "unknown".into(),
         };
         self.outcomes.get_or_create(&[("outcome", outcome)]).inc();
@@ -118,11 +119,7 @@ impl Metrics {
 
     /// The text to scrape, with what `client` has counted.
     pub(crate) fn to_text(&self, client: &Client) -> String {
-        let holdbacks = client.holdbacks().into_iter().map(|(holdback, count)| {
-            let fate = if holdback.is_refusal() { "refused" } else { "deferred" };
-            ([("fate", fate), ("reason", holdback.name())], count)
-        });
-        for (labels, count) in holdbacks.chain(client.setbacks().counts()) {
+        for (labels, count) in client.setbacks().counts() {
             self.setbacks.get_or_create(&labels).inner().fetch_max(count, Relaxed);
         }
         let mut text = String::new();

@@ -18,6 +18,7 @@ mod branch;
 pub mod commit;
 mod decisions;
 mod entries;
+mod forecast;
 mod ids;
 mod roster;
 mod snapshot;
@@ -29,12 +30,12 @@ use std::sync::Arc;
 use tallyport_protocol::{
     Account, AccountId, BalanceProof, BookRoots, Certificate, Certified, CertifiedBooks,
     CooperativeId, CountProof, Digest, Header, Message, Network, OpeningBalances, Rest, ShardId,
-    Slice, StreamHead, catalog::Catalog, merkle::Tree,
+    Slice, Stamp, StreamHead, catalog::Catalog, merkle::Tree,
 };
 
 pub use crate::{
-    accounts::GenesisError, branch::Branch, decisions::Decisions, ids::Admission,
-    snapshot::SnapshotError,
+    accounts::GenesisError, branch::Branch, decisions::Decisions, forecast::Forecast,
+    ids::Admission, snapshot::SnapshotError,
 };
 use crate::{
     accounts::{Changes, Table},
@@ -125,7 +126,7 @@ impl Ledger {
             absent: 0,
             beat_ms: 0,
             decided: 0,
-            stamp: books.grant(network.rules()).stamp(0),
+            stamp: Stamp::new(0),
             parent: network.id(),
             inputs: Digest::ZERO,
             residents: accounts.root(),
@@ -242,7 +243,7 @@ impl Ledger {
     }
 
     /// What is under [`Header::books`], but for how history was filed and in which views. Two states
-    /// that differ only in that decide everything alike, while no leader calls a view stale.
+    /// that differ only in that decide everything alike, while no leader calls a view stale and no window has to grow.
     /// Without standing votes it leaves the leases out, which then say only whether a preview is ignored.
     pub fn roots_without_history(&self) -> BookRoots {
         let working = self.books.digest_without_history(self.network.rules());

@@ -10,7 +10,6 @@
 
 mod absence;
 mod account;
-pub mod allowance;
 mod amendment;
 mod block;
 mod books;
@@ -28,6 +27,7 @@ mod few;
 mod fork;
 pub mod format;
 pub mod format_1;
+mod frame;
 mod genesis;
 pub mod group;
 mod hash;
@@ -35,6 +35,7 @@ mod header;
 mod history;
 mod ids;
 mod keys;
+mod lapse;
 pub mod leaders;
 mod live;
 mod manifest;
@@ -45,6 +46,7 @@ mod money;
 mod name;
 mod network;
 mod opening;
+mod promise;
 mod purpose;
 mod receipt;
 mod request;
@@ -79,6 +81,7 @@ pub use equivocation::{Equivocation, EquivocationError, SignedVote};
 pub use extract::{Binding, Extract, ExtractLine, ExtractProof, Movement};
 pub use few::Few;
 pub use fork::{Fork, ForkError};
+pub use frame::{Frame, Item};
 pub use genesis::Genesis;
 pub use group::{GROUP_LEAVES, Seed};
 pub use hash::{Digest, Domain};
@@ -88,6 +91,7 @@ pub use ids::{
     AccountId, CooperativeId, Era, ParseError, ReplicaId, RequestId, RequestKey, ShardId,
 };
 pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch, signatures_checked};
+pub use lapse::{Lapse, LapseAnswer, LapseQuestion, Places};
 pub use live::LiveNetwork;
 pub use manifest::{Cooperative, Keyring, Manifest, Replica, Rules, Timing, Voting};
 pub use memo::{Memo, Particulars, Parties};
@@ -96,6 +100,7 @@ pub use money::{Amount, MAX_EXACT};
 pub use name::RequestName;
 pub use network::{ManifestError, Network};
 pub use opening::{Opening, OpeningBalances, OpeningError};
+pub use promise::{COMMIT_BLOCKS, PROMISE};
 pub use purpose::{MAX_END_TO_END_CHARS, Purpose};
 pub use receipt::{Receipt, ReceiptError, ShardProof};
 pub use request::{

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, Amount, BalanceProof, Certificate, Certified, Decision, DecisionProof, Finality,
-    Header, Inputs, Keyring, Manifest, Network, Opening, Outcome, QUORUM, REPLICAS, Rules, ShardId,
-    SignedRequest, Timing, Verified, allowance::Grant, wire::ToClient,
+    AccountId, Amount, BalanceProof, BookRoots, Certificate, Certified, CertifiedBooks, Decision,
+    DecisionProof, Finality, Frame, Header, Inputs, Keyring, LapseAnswer, LapseQuestion, Manifest,
+    Network, Opening, Outcome, QUORUM, REPLICAS, ReplicaId, RequestKey, Rules, ShardId,
+    SignedRequest, Timing, Verified, wire::ToClient,
 };
 
 pub const OPENING_BALANCE: Amount = Amount(1_000);
@@ -42,9 +43,9 @@ impl Shards {
         Self { network: Arc::new(Network::new(manifest).unwrap()), ..self }
     }
 
-    /// The same shards, which the manifest assumes to do so much.
-    pub fn assumed_to_do(self, least_legs_per_s: u32) -> Self {
-        let timing = Timing { least_legs_per_s, ..self.network.timing().clone() };
+    /// The same shards, whose manifest does not want frames timed.
+    pub fn untimed(self) -> Self {
+        let timing = Timing { send_ahead_ms: 0, ..self.network.timing().clone() };
         let manifest = Manifest { timing, ..self.network.manifest().clone() };
         Self { network: Arc::new(Network::new(manifest).unwrap()), ..self }
     }
@@ -67,26 +68,9 @@ impl Shards {
 
     /// A block that recorded these decisions, in the view that has its height's number.
     pub fn block(&self, shard: ShardId, height: u64, decisions: &[Decision]) -> Block {
-        self.granting(Grant::default(), shard, height, decisions)
-    }
-
-    /// The same, with this grant.
-    pub fn granting(
-        &self,
-        grant: Grant,
-        shard: ShardId,
-        height: u64,
-        decisions: &[Decision],
-    ) -> Block {
         let tree = Decision::tree(decisions);
         let genesis = self.ledger(shard, 0).header().clone();
-        let header = Header {
-            height,
-            view: height,
-            stamp: grant.stamp(0),
-            decisions: tree.root(),
-            ..genesis
-        };
+        let header = Header { height, view: height, decisions: tree.root(), ..genesis };
         let proofs = (0..decisions.len()).map(|place| DecisionProof::new(decisions, &tree, place));
         let finality = Finality { ancestors: Vec::new(), certified: self.certify(header) };
         Block { finality, proofs: proofs.collect() }
@@ -94,6 +78,39 @@ impl Shards {
 
     pub fn commit(&self, shard: ShardId, height: u64, signed: &SignedRequest) -> Block {
         self.block(shard, height, &[self.decision(signed, Outcome::Committed)])
+    }
+
+    /// The clock of a block whose date and elapsed time are both `time_ms`.
+    pub fn clock(&self, shard: ShardId, height: u64, time_ms: u64) -> Option<Box<CertifiedBooks>> {
+        let (mut roots, genesis) = (BookRoots::default(), self.ledger(shard, 0).header().clone());
+        roots.rest.elapsed_ms = time_ms;
+        let header = Header { height, view: height, time_ms, books: roots.digest(), ..genesis };
+        Some(CertifiedBooks { certified: self.certify(header), roots }.into())
+    }
+
+    pub fn lapse_answer(
+        &self,
+        from: ReplicaId,
+        question: &LapseQuestion,
+        is_unused: impl Fn(RequestKey) -> bool,
+    ) -> LapseAnswer {
+        let unused =
+            question.keys().enumerate().filter(|it| is_unused(it.1)).map(|it| it.0).collect();
+        let key = &self.keyring.replicas[from.shard.index() * REPLICAS + usize::from(from.index)];
+        LapseAnswer { unused, signature: key.sign(&question.digest(&self.network, &unused)) }
+    }
+
+    /// The inputs with which the next block of a ledger starts this request, at its id's date.
+    pub fn starting(&self, ledger: &Ledger, signed: SignedRequest) -> Inputs {
+        let RequestKey { submitter, id } = signed.request.key;
+        let (key, start_by_ms) = (
+            &self.keyring.cooperatives[submitter.0 as usize],
+            ledger.settled().elapsed_ms(id.time_ms()),
+        );
+        Inputs {
+            frames: vec![Frame::sign(&self.network, key, None, start_by_ms, [signed])],
+            ..Inputs::default()
+        }
     }
 
     /// A shard's state after `height` empty blocks.

@@ -71,6 +71,7 @@ impl Execution<'_> {
         request: Digest,
         account: AccountId,
         change: AccountChange,
+        deadline_ms: u64,
     ) -> Result<Started, Refusal> {
         self.check_membership(account, 0)?;
         let status = self.status_after(account, change)?;
@@ -80,8 +81,7 @@ impl Execution<'_> {
         if status == AccountStatus::Closed
             && let Some(awaited) = self.books.standing.bound_to(account, ShardId(0))
         {
-            let deadline_ms = self.deadline_ms(signed.request.key);
-            let signed = Arc::new(signed.without_tags());
+            let signed = Arc::new(signed.clone());
             self.keep_waiting(Closing { account, awaited, deadline_ms, request, signed });
             return Ok(Started::Waiting);
         }
@@ -175,7 +175,7 @@ impl From<&format_1::commit::account_changes::Closing> for Closing {
             awaited: old.awaited,
             deadline_ms: old.deadline_ms,
             request: old.request,
-            signed: Arc::new(old.signed.as_ref().into()),
+            signed: Arc::new(old.signed.cosigned()),
         }
     }
 }

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
-    Credit, Decision, Digest, Few, Memo, Message, Parties, Posting, Reason, Refusal, RequestKey,
-    ShardId, Side, SignedRequest, Ticket, Transfer,
+    Credit, Decision, Digest, Few, Frame, Memo, Message, Parties, Posting, Reason, Refusal,
+    RequestKey, ShardId, Side, SignedRequest, Ticket, Transfer,
 };
 
 use super::{Execution, outcome_of};
@@ -20,7 +20,7 @@ pub(crate) struct Undecided {
     /// Home's own legs, which it holds.
     pub postings: Few<Posting>,
     /// History keeps it with the decision.
-    signed: Arc<SignedRequest>,
+    pub signed: Arc<SignedRequest>,
     participants: Few<Participant>,
 }
 
@@ -30,8 +30,6 @@ struct Participant {
     shard: ShardId,
     /// Its legs, of which the first is blamed if it is silent.
     postings: Few<Posting>,
-    /// The weight of its prepare, which has room in the stream even if it is never sent.
-    weight: u32,
     vote: Vote,
 }
 
@@ -44,11 +42,6 @@ enum Vote {
 }
 
 impl Undecided {
-    /// The weight of its prepare to each shard.
-    pub(super) fn prepares(&self) -> impl Iterator<Item = (ShardId, u32)> {
-        self.participants.iter().map(|participant| (participant.shard, participant.weight))
-    }
-
     /// The shards that have been asked, and have not answered.
     pub(super) fn awaited(&self) -> impl Iterator<Item = ShardId> {
         self.participants.iter().filter(|each| each.vote == Vote::Awaited).map(|each| each.shard)
@@ -86,25 +79,19 @@ impl Execution<'_> {
         signed: &SignedRequest,
         request: Digest,
         transfer: &Transfer,
+        deadline_ms: u64,
     ) -> Result<Started, Refusal> {
         let key = signed.request.key;
         let (postings, elsewhere) = self.split(transfer)?;
         self.accounts.check(&postings)?;
         for (shard, postings) in &elsewhere {
-            let weight = prepare_weight(signed, postings);
-            if !self.has_room(key.submitter, postings.len(), weight, *shard) {
+            if self.books.streams[shard.index()].is_gone(self.network.rules()) {
                 return Err(Refusal { reason: Reason::ShardUnavailable, leg: postings[0].leg });
             }
         }
         let is_covered = elsewhere
             .iter()
             .all(|(&it, legs)| !transfer.full_vote && self.can_rely_on(key, it, legs));
-        if !is_covered
-            && !self.books.home_legs.has_room(key.submitter, postings.len(), self.network.rules())
-        {
-            let leg = elsewhere.values().next().expect("some shard must be asked")[0].leg;
-            return Err(Refusal { reason: Reason::ShardUnavailable, leg });
-        }
         self.accounts.hold(&postings);
         let shards = 1 + elsewhere.len() as u16;
         elsewhere.keys().for_each(|&shard| self.keep_warm(shard));
@@ -119,15 +106,10 @@ impl Execution<'_> {
         }
 
         self.closes.note_vote(&postings);
-        self.books.home_legs.add(key.submitter, postings.len());
-        let (ticket, signed) = (self.books.next_ticket(), Arc::new(signed.without_tags()));
-        let enlist = |(shard, postings): (ShardId, Few<Posting>)| {
-            let weight = prepare_weight(&signed, &postings);
-            self.take_room(key.submitter, shard, weight);
-            Participant { shard, postings, weight, vote: Vote::Unasked }
-        };
+        self.books.waiting.add(signed);
+        let (ticket, signed) = (self.books.next_ticket(), Arc::new(signed.clone()));
+        let enlist = |(shard, postings)| Participant { shard, postings, vote: Vote::Unasked };
         let participants = elsewhere.into_iter().map(enlist).collect();
-        let deadline_ms = self.deadline_ms(key);
         let undecided = Undecided { key, request, deadline_ms, postings, signed, participants };
         self.books.undecided.insert(ticket, undecided);
         self.ask(ticket);
@@ -151,21 +133,20 @@ impl Execution<'_> {
         for (at, prepare) in prepares {
             let participant = &mut undecided.participants[at];
             participant.vote = Vote::Awaited;
-            let stream = &mut self.books.streams[participant.shard.index()];
-            stream.unreserve(participant.weight);
-            stream.send(prepare, 0);
+            self.books.streams[participant.shard.index()].send(prepare, 0);
         }
         any
     }
 
-    /// When the votes on a transfer that starts now will be late.
+    /// When the votes will be late on a transfer that starts now, in a frame with this deadline.
     ///
-    /// A commit must still reach its participants, and all within the 10 s that are promised. So
-    /// the time since the id was made comes off the wait, though never more than half of it.
-    pub(super) fn deadline_ms(&self, key: RequestKey) -> u64 {
+    /// A commit must still reach its participants, and all within the 10 s that are promised. So the
+    /// wait counts from the making of the frame. After a stall, two fifths of it are still left.
+    pub(super) fn deadline_ms(&self, start_by_ms: u64) -> u64 {
         let wait_ms = u64::from(self.network.rules().vote_deadline_ms);
-        let age_ms = self.now_ms.saturating_sub(key.id.time_ms());
-        self.books.timers.elapsed_ms() + wait_ms - age_ms.min(wait_ms / 2)
+        let made_ms = start_by_ms.saturating_sub(Frame::START_WITHIN_MS);
+        let now_ms = self.books.timers.elapsed_ms();
+        (made_ms + wait_ms).clamp(now_ms + wait_ms * 2 / 5, now_ms + wait_ms)
     }
 
     /// Counts a vote. One that comes after the decision changes nothing: the abort that will
@@ -210,16 +191,15 @@ impl Execution<'_> {
     fn decide(&mut self, ticket: Ticket, verdict: Result<(), Refusal>) {
         let undecided = self.books.undecided.remove(&ticket).expect("a ticket is decided once");
         let (key, request, transfer) = (undecided.key, undecided.request, undecided.transfer());
-        self.books.home_legs.remove(key.submitter, undecided.postings.len());
+        self.books.waiting.remove(&undecided.signed);
         let shards = if verdict.is_ok() { undecided.shards() } else { 1 };
         let (parties, memo) = (Parties::of(transfer), Memo::of(transfer));
         match verdict {
             Ok(()) => self.post(&undecided.postings, parties, &memo),
             Err(_) => self.accounts.release(&undecided.postings),
         }
-        for Participant { shard, postings, weight, vote } in &undecided.participants {
+        for Participant { shard, postings, vote } in &undecided.participants {
             let stream = &mut self.books.streams[shard.index()];
-            stream.unreserve(if *vote == Vote::Unasked { 2 * weight } else { *weight });
             match (verdict, vote) {
                 (Ok(()), Vote::Unasked) => {
                     let (postings, payer, memo) = (postings.clone(), parties.payer, memo.clone());
@@ -256,11 +236,6 @@ fn is_debited(postings: &[Posting]) -> bool {
     postings[0].side == Side::Debit
 }
 
-/// The weight of what asks for a vote on these legs. A draw carries the whole transfer.
-fn prepare_weight(signed: &SignedRequest, postings: &[Posting]) -> u32 {
-    1 + if is_debited(postings) { signed.weight() } else { postings.len() as u32 }
-}
-
 fn net(posting: &Posting) -> i128 {
     match posting.side {
         Side::Credit => i128::from(posting.amount.0),
@@ -273,7 +248,6 @@ impl From<&format_1::commit::home::Undecided> for Undecided {
         let participant = |old: &format_1::commit::home::Participant| Participant {
             shard: old.shard,
             postings: old.postings.iter().map(Posting::from).collect(),
-            weight: old.weight,
             vote: format_1::recode(&old.vote),
         };
         Self {
@@ -281,7 +255,7 @@ impl From<&format_1::commit::home::Undecided> for Undecided {
             request: old.request,
             deadline_ms: old.deadline_ms,
             postings: old.postings.iter().map(Posting::from).collect(),
-            signed: Arc::new(old.signed.as_ref().into()),
+            signed: Arc::new(old.signed.cosigned()),
             participants: old.participants.iter().map(participant).collect(),
         }
     }
