@@ -15,7 +15,7 @@ use tallyport::{
     folder::{NetworkFolder, read_manifest},
     local::{LocalNetwork, StandIn},
 };
-use tallyport_protocol::{Network, ShardId};
+use tallyport_protocol::{Network, ReplicaId, ShardId};
 
 use crate::{
     gateway::caller::{Caller, alias},
@@ -129,12 +129,8 @@ fn shards_upgrade_at_different_moments_and_a_latecomer_can_be_seeded_in_either_f
     scratch.run("upgrade").exits(0);
     scratch.shell("rm -r tallyport-dev/replicas/0-0/data").exits(0);
     scratch.run("archive seed 0-0").exits(0);
-    let (_turn, folder) =
-        (Turn::wait(), NetworkFolder::open(&scratch.path("tallyport-dev")).unwrap());
     let late = Vec::from_iter(ShardId(0).replicas().chain(["1-5", "1-6"].map(replica)));
-    let absent = StandIn { program: "true".into(), arguments: Vec::new() };
-    let stand_ins = late.iter().map(|&id| (id, absent.clone())).collect();
-    let local = LocalNetwork::start_with(BINARY.as_ref(), &folder, stand_ins).unwrap();
+    let (_turn, local) = (Turn::wait(), start_without(&scratch, &late));
     eventually("shard 1 pays alone", || {
         scratch.run("transfer --from 1:19=1.00 --to 3:19=1.00").code == Some(0)
     });
@@ -143,13 +139,12 @@ fn shards_upgrade_at_different_moments_and_a_latecomer_can_be_seeded_in_either_f
         scratch.json("archive seed 1-5", 0)["height"].as_u64() >= height
     });
 
-    local.replace_stand_ins(BTreeMap::new());
     late.iter().for_each(|&id| local.restart(id).unwrap());
     eventually("what was in flight arrives", || {
         scratch.run("balance 2:13 --json").json()["balance"] == OPENING + 4_242
     });
     eventually("all vote", || {
-        scratch.shell("grep -l ' voting ' tallyport-dev/logs/*").stdout.lines().count() == 14
+        scratch.shell("grep -l trusting_the_log tallyport-dev/logs/*").stdout.lines().count() == 14
     });
     scratch.json("audit", 0);
 }
@@ -161,24 +156,36 @@ fn a_backup_of_format_1_is_exported_rebuilt_and_resumed() {
     let exported = scratch.json("archive export --out out", 0);
     assert!(exported["entries"].as_u64() > Some(20) && exported["closing"]["accounts"] == 81);
 
-    scratch
-        .shell("rm -r tallyport-dev/replicas/*/data tallyport-dev/client tallyport-dev/gateways")
-        .exits(0);
-    let rebuilt = scratch.json("archive rebuild --shard 0 --shard 1 --out rebuilt", 0);
+    scratch.shell("rm -r tallyport-dev/replicas/1-?/data tallyport-dev/client").exits(0);
+    scratch.run("upgrade").exits(0).says("7 replicas");
+    let (turn, lost) = (Turn::wait(), Vec::from_iter(ShardId(1).replicas()));
+    let running = start_without(&scratch, &lost);
+    let rebuilt = scratch.json("archive rebuild --shard 1 --out rebuilt --timeout 100", 0);
+    let height = &rebuilt["shards"][0]["height"];
+    drop(running);
     scratch.shell("cp rebuilt/network.toml tallyport-dev").exits(0);
-    for shard in [0, 1] {
-        let height = &rebuilt["shards"][shard]["height"];
-        scratch.json(
-            &format!("archive resume rebuilt/{shard}.backup --accept-loss-after {height}"),
-            0,
-        );
-    }
+    let running = start_without(&scratch, &lost);
+    eventually("shard 0 has the new manifest", || {
+        scratch.run("archive rebuild --shard 1 --out rebuilt --confirm").code == Some(0)
+    });
+    drop((running, turn));
+    scratch.json(&format!("archive resume rebuilt/1.backup --accept-loss-after {height}"), 0);
     let _dev = scratch.dev("--no-gateways");
     assert_eq!(scratch.balance("3:700"), (OPENING, 0));
     scratch.json("transfer --from 0:1=1.00 --to 3:1=1.00", 0);
     scratch.run("verify commit.receipt").exits(0);
     scratch.json("audit", 0);
     eventually("the archive is whole", || scratch.run("archive verify --live").code == Some(0));
+}
+
+/// Runs all replicas but these.
+fn start_without(scratch: &Scratch, absent: &[ReplicaId]) -> LocalNetwork {
+    let folder = NetworkFolder::open(&scratch.path("tallyport-dev")).unwrap();
+    let nothing = StandIn { program: "true".into(), arguments: Vec::new() };
+    let stand_ins = absent.iter().map(|&id| (id, nothing.clone())).collect();
+    let local = LocalNetwork::start_with(BINARY.as_ref(), &folder, stand_ins).unwrap();
+    local.replace_stand_ins(BTreeMap::new());
+    local
 }
 
 /// Repeats a call, which must get the outcome that it was told, and returns that outcome.

@@ -27,7 +27,8 @@ fn data_of_a_later_format_is_named_as_that_and_never_touched() {
         (later(&format!("{dev}/client/payrolls/bonus.csv"), "plan"), "transfer --csv bonus.csv"),
         (renumber("commit.receipt"), "verify commit.receipt"),
         ("true".to_owned(), "archive rebuild --shard 0 --out rebuilt --receipt commit.receipt"),
-        (renumber(&format!("{shard}/segments/000000/000/000")), "archive verify"),
+        // Its checksum covers that number. With the old checksum, a 3 would be a flipped bit.
+        (format!("sed -i '1s/ 1$/ 3\\nnew/' {shard}/segments/000000/000/000"), "archive verify"),
         ("true".to_owned(), "archive export --out ."),
         (later(&format!("{shard}/backup"), "head"), "archive rebuild --shard 0 --out rebuilt"),
         ("true".to_owned(), "archive seed 0-1"),

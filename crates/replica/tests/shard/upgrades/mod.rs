@@ -71,6 +71,7 @@ async fn assert_goes_on(
     receipt: &Certified,
 ) {
     sleep(PAUSE).await;
+    shard.redial();
     assert_eq!(shard.pay().await, Some(Outcome::Committed));
     let rng = &mut StdRng::seed_from_u64(0);
     for index in replicas {
@@ -117,6 +118,7 @@ fn old_vote(message: &PeerMessage) -> Option<Vote> {
 async fn a_shard_that_was_killed_under_load_goes_on_from_its_snapshots_and_logs() {
     let stopped = Stopped::unpack().await;
     let mut shard = upgraded(&stopped, stopped.as_killed()).await;
+    shard.store = stopped.store.clone();
     ALL.for_each(|index| shard.start(index));
     assert_goes_on(&mut shard, ALL, stopped.deciding_blocks().last().unwrap()).await;
 }
@@ -215,24 +217,54 @@ async fn replicas_that_lack_the_last_block_fetch_a_handover_past_liars_and_are_n
 }
 
 #[tokio::test(start_paused = true)]
-async fn latecomers_join_with_their_own_disk_an_old_one_or_an_empty_one() {
+async fn latecomers_join_with_an_old_disk_or_an_empty_one() {
     let stopped = Stopped::unpack().await;
-    for has_own_disks in [true, false] {
-        let (mut shard, receipt) = with_a_receipt(&stopped).await;
-        (0..5).for_each(|index| shard.start(index));
-        assert_goes_on(&mut shard, 0..5, &receipt).await;
-        if has_own_disks {
-            // The shard then needs both, so they cannot wait for a nonce.
-            [0, 1].into_iter().for_each(|index| shard.kill(index));
-        } else {
-            shard.disks[5] = stopped.one_before(5, 20).await;
-            shard.disks[6] = Arc::default();
-            assert!(prepare(&shard, 5).await && !prepare(&shard, 6).await);
+    let (mut shard, receipt) = with_a_receipt(&stopped).await;
+    (0..5).for_each(|index| shard.start(index));
+    assert_goes_on(&mut shard, 0..5, &receipt).await;
+    shard.disks[5] = stopped.one_before(5, 20).await;
+    shard.disks[6] = Arc::default();
+    assert!(prepare(&shard, 5).await && !prepare(&shard, 6).await);
+    (5..7).for_each(|index| shard.start(index));
+    assert_goes_on(&mut shard, ALL, &receipt).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn latecomers_that_the_shard_needs_join_without_a_nonce_whether_or_not_they_have_the_last_block()
+ {
+    let stopped = Stopped::unpack().await;
+    let (mut shard, receipt) = with_a_receipt(&stopped).await;
+    shard.disks[6] = stopped.without_blocks(&stopped.just_before(&receipt).await[6]).await;
+    assert!(prepare(&shard, 6).await);
+    (0..5).for_each(|index| shard.start(index));
+    assert_goes_on(&mut shard, 0..5, &receipt).await;
+    (0..2).for_each(|index| shard.kill(index));
+    (5..7).for_each(|index| shard.start(index));
+    assert_goes_on(&mut shard, 2..7, &receipt).await;
+}
+
+/// Liars could otherwise lead every correct replica over the last blocks, and their decisions would be lost.
+#[tokio::test(start_paused = true)]
+async fn a_replica_drops_unproved_decisions_for_a_snapshot_only_once_three_peers_hold_them() {
+    let stopped = Stopped::unpack().await;
+    let (mut shard, receipt) = with_a_receipt(&stopped).await;
+    let (signers, others) = signers(&receipt);
+    let (late, running) = (signers[0], [&signers[2..], &others[..]].concat());
+    running.iter().for_each(|&index| shard.start(index));
+    sleep(PAUSE * 2).await;
+    shard.wires.tap(move |wires, from, to, message| match message {
+        PeerMessage::Chain(_) if to == late => {
+            wires.say(from, to, &PeerMessage::Pruned, MOMENT);
+            false
         }
-        [5, 6].into_iter().for_each(|index| shard.start(index));
-        assert_goes_on(&mut shard, 2..7, &receipt).await;
-        (2..7).for_each(|index| shard.kill(index));
-    }
+        PeerMessage::Custody(_) | PeerMessage::Landmark(..) | PeerMessage::Block(_) => to != late,
+        _ => true,
+    });
+    shard.start(late);
+    sleep(PAUSE).await;
+    assert_eq!(shard.gauges(late).await.final_view, receipt.header.view);
+    shard.wires.untap();
+    assert_goes_on(&mut shard, [late], &receipt).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -335,6 +367,7 @@ async fn a_shard_that_was_started_and_never_made_a_block_goes_on_too() {
     let mut shard = upgraded(&stopped, disks).await;
     ALL.for_each(|index| shard.start(index));
     sleep(PAUSE).await;
+    shard.redial();
     assert_eq!(shard.pay().await, Some(Outcome::Committed));
     let newcomer = shard.gauges(6).await;
     assert!(newcomer.voting && newcomer.final_view > term::first_view(0));

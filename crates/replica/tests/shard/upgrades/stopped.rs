@@ -3,9 +3,15 @@
 //! They are shard 0 of the network in `cli/tests/format-1`, whose logs go back to genesis. The start of
 //! each log is what a power cut at an earlier moment would have left, with the engine's real journal.
 
-use std::{fs, path::Path, process::Command, sync::Arc};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::Arc,
+};
 
 use bytes::Bytes;
+use tallyport_archive::MemoryStore;
 use tallyport_protocol::{
     Certificate, Certified, Digest, Header, Keyring, Network, REPLICAS, decode_first,
 };
@@ -24,7 +30,8 @@ pub type Disks = [Arc<MemoryDisk>; REPLICAS];
 pub struct Stopped {
     pub network: Network,
     pub keyring: Keyring,
-    /// As the kill left them.
+    /// This and the disks are as the kill left them.
+    pub store: Arc<MemoryStore>,
     disks: Disks,
     logs: Vec<Vec<Bytes>>,
 }
@@ -50,7 +57,12 @@ impl Stopped {
             load(disk, &folder.join(format!("replicas/0-{index}/data"))).await;
             logs.push(records(disk.copy()).await);
         }
-        Self { network, keyring, disks, logs }
+        let (store, archive) = (Arc::new(MemoryStore::default()), folder.join("archive"));
+        for file in files(&archive) {
+            let name = file.strip_prefix(&archive).unwrap().to_str().unwrap();
+            store.objects().insert(name.to_owned(), fs::read(&file).unwrap().into());
+        }
+        Self { network, keyring, store, disks, logs }
     }
 
     pub fn as_killed(&self) -> Disks {
@@ -130,10 +142,15 @@ async fn with_log(original: &MemoryDisk, records: &[Bytes]) -> Arc<MemoryDisk> {
     disk
 }
 
+fn files(path: &Path) -> Vec<PathBuf> {
+    let Ok(entries) = fs::read_dir(path) else { return vec![path.to_owned()] };
+    entries.flat_map(|entry| files(&entry.unwrap().path())).collect()
+}
+
 async fn load(disk: &MemoryDisk, folder: &Path) {
-    for file in fs::read_dir(folder).unwrap().map(Result::unwrap) {
-        let bytes = fs::read(file.path()).unwrap().into();
-        disk.replace(file.file_name().to_str().unwrap(), bytes).await.unwrap();
+    for file in files(folder) {
+        let name = file.file_name().unwrap().to_str().unwrap();
+        disk.replace(name, fs::read(&file).unwrap().into()).await.unwrap();
     }
 }
 
