@@ -9,8 +9,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use crate::{
     AccountId, BalanceProof, Block, BookRoots, Certified, CertifiedBooks, CooperativeId,
     CountProof, DecisionProof, DecodeError, Digest, Enactment, Equivocation, ExtractProof,
-    Finality, Fork, Network, ProofError, RequestKey, Signature, SignedRequest, Step, StreamHead,
-    Work, allowance::Advice, decode_within, merkle::Tree,
+    Finality, Fork, Frame, Item, LapseAnswer, LapseQuestion, Network, ProofError, RequestKey,
+    Signature, SignedRequest, Step, StreamHead, Work, decode_within, merkle::Tree, with_encoding,
 };
 
 /// The most requests or keys in one message.
@@ -37,9 +37,6 @@ pub type Serial = u64;
 /// From a client to a replica.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub enum ToReplica {
-    /// Requests of this client's cooperatives whose home is this shard. One that is decided already
-    /// is answered like a lookup. Otherwise its decision goes to whoever follows.
-    Submit(Vec<SignedRequest>),
     /// Starts or stops the sending, block by block, of this shard's decisions on requests that
     /// this client's cooperatives submitted.
     Follow(bool),
@@ -74,26 +71,21 @@ pub enum ToReplica {
     Distrust,
     /// Asks for an answer at once, to learn how near the replica is.
     Ping(Serial),
-    /// Spare copies of requests that have just been submitted to another replica. One that is decided
-    /// already gets no answer, since its decision is on its way.
-    Spares(Vec<SignedRequest>),
     /// Looks an id up, and asks for a signature if the answer is [never](ToClient::Never).
     AttestAbsence(Serial, RequestKey),
-    /// Asks for a [turn](ToClient::Turn) for a request that has not been sent.
-    WantTurn {
-        /// The request's.
-        key: RequestKey,
-        /// The request's.
-        weight: u32,
-        /// The other shards that it needs, as [bits](crate::allowance::bits).
-        abroad: u64,
-        /// The client's date, by which all replicas put turns in one order.
-        asked_ms: u64,
-    },
-    /// Gives a turn back, or stops waiting for it.
-    EndTurn(RequestKey),
     /// Shows a block of this shard that the client knows to be final. A replica that lacks it does not vote.
     Witness(Box<Certified>),
+    /// Frames of this client's cooperatives whose home is this shard. The replica may drop any without a word.
+    /// A request that is decided already is answered like a lookup. Otherwise its decision goes to whoever follows.
+    Frames(Vec<Frame>),
+    /// Spare copies of frames that have just gone to another replica. A request that is decided
+    /// already gets no answer, since its decision is on its way.
+    SpareFrames(Vec<Frame>),
+    /// Like [`Self::Frames`], for frames that have only withdrawals. They wait behind no other frame.
+    Withdrawals(Vec<Frame>),
+    /// Asks for this replica's part of a [`crate::Lapse`], which it gives once its final block's clock is past
+    /// the question's time. It also answers like a lookup for the ids that are used.
+    AskLapse(Serial, LapseQuestion),
     /// The client's epoch. It opens each link with this, unless that is 0.
     Epoch(u32),
     /// A motion with enough signatures, for the next block. The shard's [`Status`] shows whether it took it.
@@ -101,9 +93,16 @@ pub enum ToReplica {
 }
 
 impl ToReplica {
+    /// Whether a message is [`Self::Frames`] or [`Self::SpareFrames`], without decoding it.
+    pub fn has_frames(encoded: &[u8]) -> bool {
+        [Self::Frames, Self::SpareFrames]
+            .into_iter()
+            .any(|kind| with_encoding(&kind(Vec::new()), |empty| empty.first() == encoded.first()))
+    }
+
     /// Decodes a client's frame. It has at most [`MAX_ITEMS`] items, so it needs little spare room.
     pub fn from_frame(frame: &[u8]) -> Result<Self, DecodeError> {
-        decode_within(frame, 2 * frame.len() + 2 * MAX_ITEMS * size_of::<SignedRequest>())
+        decode_within(frame, 2 * frame.len() + 2 * MAX_ITEMS * size_of::<(Frame, Item)>())
     }
 }
 
@@ -120,8 +119,6 @@ pub enum ToClient {
     },
     /// If these ids were decided, that is in history which has been pruned, beyond the retention.
     TooOld(Vec<RequestKey>),
-    /// This replica had no room for these requests. Another may have taken them all the same.
-    Busy(Vec<RequestKey>),
     /// The answer to a read.
     Balance(Serial, Box<BalanceProof>),
     /// The answer to a status question.
@@ -146,16 +143,15 @@ pub enum ToClient {
     /// No block up to this height has used the id that was [asked about](ToReplica::IsUnused), and a
     /// later one could.
     Unused(Serial, u64),
-    /// The answer to a ping, with the date by which this replica would time a block.
-    Pong(Serial, u64),
+    /// The answer to a ping, with the date by which this replica would time a block, and its latest
+    /// final block unless that is genesis.
+    Pong(Serial, u64, Option<Box<CertifiedBooks>>),
     /// This replica's part of the [certificate](crate::Absence) that was [asked for](ToReplica::AttestAbsence).
     Absent(Serial, Signature),
-    /// How much the client should hold back. It stands until the next, or until the link closes.
-    Advice(Advice),
-    /// This request may [overdraw](Advice::needs_turn) its allowance.
-    Turn(RequestKey),
     /// This replica has been [shown a block](ToReplica::Witness), and votes. One that does not vote says nothing.
     Witnessed,
+    /// The answer to a [question about a lapse](ToReplica::AskLapse).
+    Lapsed(Serial, LapseAnswer),
     /// The amendments that the client lacks. They come before any proof that needs them.
     Amended(Box<Enactment>),
 }
@@ -247,7 +243,7 @@ pub enum Hindrance {
     BlocksFull,
     /// It has had its share of the replica's time.
     OverShare,
-    /// It has sent more than any allowance permits, and has been told "busy".
+    /// It has sent more than its queue holds, and the excess was dropped.
     QueueFull,
 }
 

@@ -211,6 +211,9 @@ fn advice(reason: AbortReason) -> &'static str {
         Reason::AccountInUse => {
             "This key will never apply. Empty the account and let its transfers end, and only then use a new key."
         }
+        Reason::NotSigned => {
+            "A co-payer's signature was not by its present key. Collect it again, with a new key."
+        }
         Reason::Expired => LATE,
         Reason::CooperativeSuspended => {
             "This key will never apply. Wait until the account's cooperative is reinstated, and only then use a new key."
@@ -234,7 +237,7 @@ impl From<Refusal> for Problem {
             Refusal::KeyPremature { .. } => Kind::IdempotencyKeyPremature,
             Refusal::WrongClock(_) => Kind::ClockWrong,
             Refusal::FalseSignature(_) | Refusal::Unreached(..) => Kind::InvalidRequest,
-            Refusal::Overloaded | Refusal::Behind => Kind::Overloaded,
+            Refusal::Overloaded | Refusal::Lapsed(_) | Refusal::Behind => Kind::Overloaded,
             Refusal::Client(error) if error.is_bad_input() => Kind::InvalidRequest,
             Refusal::KeyContested(_)
             | Refusal::Unconfirmed(_)

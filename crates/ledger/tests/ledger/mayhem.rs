@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use tallyport_ledger::{Admission, Draft, Ledger};
 use tallyport_protocol::{Action, Inputs, RequestKey, ShardId, SignedRequest, Verified};
 
-use crate::harness::{START_MS, World, action};
+use crate::harness::{START_MS, World, action, start_by_ms, unsigned_frames};
 
 struct Mayhem {
     world: World,
@@ -69,18 +69,30 @@ impl Mayhem {
     }
 
     fn inputs(&mut self, shard: ShardId) -> Inputs {
-        let Self { world, rng, requests, .. } = self;
+        let Self { world, rng, requests, dates_ms, .. } = self;
         let recent = &requests[requests.len().saturating_sub(12)..];
         let mut some = Vec::from_iter(recent.sample(rng, 6).cloned());
         some.extend(requests.sample(rng, 3).cloned());
-        let (requests, previews) =
+        let (requests, previews): (Vec<_>, _) =
             some.into_iter().partition(|it| world.home(it.request.key) == shard);
         let sources = world.network.shards().filter(|&it| it != shard && rng.random_ratio(3, 4));
         let mut deliveries = Vec::from_iter(sources.map(|it| world.slice(it, shard).delivery));
         deliveries.iter_mut().for_each(|it| it.batches.truncate(rng.random_range(0..8)));
         let ahead_ms = *[0, 0, 0, u16::MAX].choose(rng).unwrap();
         let stale_view = if rng.random_ratio(1, 10) { u64::MAX } else { 0 };
-        Inputs { deliveries, requests, previews, ahead_ms, stale_view, ..Inputs::default() }
+        // Some deadlines have passed, and some are too far off.
+        let usual_ms = start_by_ms(world.ledgers[shard.index()].settled(), dates_ms[shard.index()]);
+        let frames = requests.into_iter().flat_map(|signed| {
+            unsigned_frames(shard, usual_ms + rng.random_range(0..12_000) - 4_000, [signed])
+        });
+        Inputs {
+            deliveries,
+            frames: frames.collect(),
+            previews,
+            ahead_ms,
+            stale_view,
+            ..Inputs::default()
+        }
     }
 
     fn pass_time(&mut self) {

@@ -64,8 +64,7 @@ impl BlockDecisions {
         let digests = Request::digests(network, requests.iter().map(|signed| &signed.request));
         let leads = self.tree().root() == finality.header().decisions
             && decisions.iter().filter(is_own).map(|decision| decision.request).eq(digests)
-            && entries.roots.are_signed_by(frames, requests, entries.salt)
-            && requests.iter().all(|signed| signed.tags.is_none());
+            && entries.roots.are_signed_by(frames, requests, entries.salt);
         if !leads {
             return Err(ProofError::Path);
         }

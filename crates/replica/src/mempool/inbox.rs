@@ -274,8 +274,8 @@ mod tests {
     use rand::{SeedableRng, rngs::StdRng};
     use tallyport_ledger::Ledger;
     use tallyport_protocol::{
-        AccountId, Action, Amount, Certificate, CooperativeId, Digest, Inputs, Leg, Manifest,
-        Message, Opening, Request, RequestId, Rules, SignedRequest, Transfer, Verified,
+        AccountId, Action, Amount, Certificate, CooperativeId, Digest, Frame, Inputs, Item, Leg,
+        Manifest, Message, Opening, Request, RequestId, Rules, Signature, Transfer, Verified,
     };
 
     use super::*;
@@ -292,7 +292,7 @@ mod tests {
     }
 
     /// An unsigned payment from one of the two cooperatives to the other.
-    fn payment(payer: u32) -> SignedRequest {
+    fn payment(payer: u32) -> Frame {
         let leg = |of| vec![Leg { account: AccountId::new(of, 0), amount: Amount(1) }].into();
         let (debits, credits) = (leg(payer), leg(1 - payer));
         let transfer = Transfer { debits, credits, reference: String::new(), full_vote: false };
@@ -302,7 +302,9 @@ mod tests {
             1_000,
             Action::Transfer(transfer),
         );
-        SignedRequest { request, signatures: Default::default(), tags: None }
+        let (submitter, home) = (CooperativeId(payer), ShardId(payer as u16));
+        let (items, signature) = (vec![Item::Whole(request.into())], Signature([0; 64]));
+        Frame { submitter, home, key_number: 0, start_by_ms: 1_000, items, signature, tags: None }
     }
 
     #[test]
@@ -315,7 +317,7 @@ mod tests {
             for ((me, ledger), slice) in (0..).zip(&mut ledgers).zip(slices) {
                 let mut inputs = Inputs::default();
                 match view {
-                    1 => inputs.requests.push(payment(me)),
+                    1 => inputs.frames.push(payment(me)),
                     _ => inputs.deliveries.push(slice.delivery),
                 }
                 ledger.finalize(ledger.settled().execute(

@@ -1,7 +1,7 @@
 //! What a shard with more than two liars can do, and what it cannot. They keep `SECURITY.md` true.
 
 use tallyport_ledger::audit::{self, AuditError};
-use tallyport_protocol::{AccountId, Amount, Inputs, ShardId, SignedRequest, Verified};
+use tallyport_protocol::{AccountId, Amount, Inputs, ShardId, Verified};
 
 use crate::harness::{World, action};
 
@@ -32,8 +32,7 @@ fn three_liars_can_fork_their_shard_and_so_make_money_on_another() {
 fn five_liars_cannot_spend_an_account_on_another_shard_without_its_signature() {
     let mut world = World::new();
     let request = world.request(action("0:0=1 1:0=100 -> 0:1=101"));
-    let unsigned = SignedRequest { request, signatures: Default::default(), tags: None };
-    let inputs = Inputs { requests: vec![unsigned], ..Inputs::default() };
+    let inputs = Inputs { frames: world.frames(&[request.into()]), ..Inputs::default() };
     let home = world.ledgers[CORRUPT.index()].settled();
     let view = home.header().view + 1;
     world.finalize(home.execute(view, world.now_ms, Verified::vouched_by_quorum(&inputs)));

@@ -21,7 +21,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use tallyport_ledger::audit::reconcile;
 use tallyport_protocol::{Manifest, Network, Outcome, Reason, Request, RequestKey, ShardId};
 
-use self::shards::{Head, Shard, Shards, Step};
+use self::shards::{FIRST_DEADLINE_MS, Head, Shard, Shards, Step};
 use crate::harness::{action, manifest, request};
 
 type State = Vec<Arc<Shard>>;
@@ -54,7 +54,9 @@ impl Model for Scenario {
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
         let homes = self.requests.iter().map(|(_, shards)| shards[0]);
-        actions.extend(homes.enumerate().map(|(number, home)| (home, Step::Submit(number))));
+        for (number, home) in homes.enumerate() {
+            actions.extend([(home, Step::Submit(number)), (home, Step::Replay(number))]);
+        }
         let punctual = state.iter().filter(|shard| shard.ledger.header().time_ms == 0);
         actions.extend(punctual.map(|shard| (shard.id(), Step::Timeout)));
         actions.extend(self.previews.iter().map(|&(shard, it)| (shard, Step::Preview(it))));
@@ -84,6 +86,7 @@ impl Model for Scenario {
                 state.iter().all(|shard| shard.matches_commits)
             }),
             Property::always("it drains to everything decided and nothing held", Self::drains),
+            Property::always("an attempt that has lapsed never starts", Self::keeps_lapses),
         ];
         properties.extend(self.witnesses.iter().cloned());
         properties
@@ -132,6 +135,22 @@ impl Scenario {
                 let of_key = shard.decided.iter().filter(|other| self.requests[other.0].0 == *key);
                 of_key.count() == 1 && state[shards[0].index()].decided.contains(decision)
             })
+        })
+    }
+
+    /// Whether each id that a replica would sign a lapse of is still unused after its old attempt.
+    fn keeps_lapses(&self, state: &State) -> bool {
+        self.requests.iter().enumerate().all(|(number, (key, shards))| {
+            let has_lapsed = |home: &Shard| {
+                let settled = home.ledger.settled();
+                settled.has_passed(FIRST_DEADLINE_MS) && settled.is_unused(*key)
+            };
+            !has_lapsed(&state[shards[0].index()])
+                || has_lapsed(&self.shards.lock().unwrap().after(
+                    state,
+                    shards[0],
+                    Step::Replay(number),
+                ))
         })
     }
 
@@ -267,6 +286,10 @@ fn two_homes_compete_for_the_same_two_payers_across_three_shards() {
     let requests =
         [(1, "0:0=60 1:0=60 -> 2:0=120"), (2, "1:0=60 0:0=60 -> 2:0=120"), (3, "freeze 2:0")];
     let witnesses = vec![
+        Property::sometimes("an attempt lapses", |it: &Scenario, s: &State| {
+            let home = s[0].ledger.settled();
+            home.has_passed(FIRST_DEADLINE_MS) && home.is_unused(it.requests[0].0)
+        }),
         Property::sometimes("one wins and the other finds the money gone", |_, s| {
             committed(s, 0) && aborted(s, 1, Reason::InsufficientFunds)
         }),
@@ -344,9 +367,10 @@ fn check_full_streams(second_body: &str) {
                     && shard.ledger.settled().voted().next().is_none()
             })
         }),
-        Property::sometimes("a full stream refuses before any timeout", |_, s: &State| {
-            s[0].ledger.header().time_ms == 0 && aborted(s, 2, Reason::ShardUnavailable)
+        Property::sometimes("a full stream leaves a transfer unstarted", |it: &Scenario, s| {
+            s[0].ledger.settled().is_unused(it.requests[2].0)
+                && it.next_state(s, (ShardId(0), Step::Submit(2))).is_none()
         }),
     ];
-    check(2, |manifest| manifest.rules.stream_weight = 4, &requests, witnesses);
+    check(2, |manifest| manifest.rules.stream_weight = 2, &requests, witnesses);
 }

@@ -17,17 +17,22 @@ use tallyport_ledger::{
     audit::{AuditError, Position},
 };
 use tallyport_protocol::{
-    AccountId, AccountStatus, Amount, Batch, Certificate, Delivery, Digest, FAULTS, Inputs,
+    AccountId, AccountStatus, Amount, Batch, Certificate, Delivery, Digest, FAULTS, Frame, Inputs,
     Network, Outcome, QUORUM, Request, ShardId, Signature, SignedRequest, Verified,
 };
 
-use crate::harness::OPENING_BALANCE;
+use crate::harness::{OPENING_BALANCE, start_by_ms, unsigned_frames};
+
+/// The deadline of the attempts that are signed when the search begins. A timeout passes it.
+pub const FIRST_DEADLINE_MS: u64 = Frame::START_WITHIN_MS;
 
 /// What one block takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Step {
-    /// The scenario's request with this number, for the first time or again.
+    /// A new attempt at the scenario's request with this number.
     Submit(usize),
+    /// The attempt at it that was signed when the search began, for the first time or again.
+    Replay(usize),
     /// The scenario's request with this number as a preview, for the first time or again.
     Preview(usize),
     /// Batches `first..end` of the stream from `source` under one of its heads, and perhaps a request.
@@ -122,7 +127,7 @@ impl Shards {
             Step::Deliver { source, first, end, .. } => {
                 &all[source.index()].sent[shard.index()][first..end]
             }
-            Step::Submit(_) | Step::Preview(_) | Step::Timeout => &[],
+            Step::Submit(_) | Step::Replay(_) | Step::Preview(_) | Step::Timeout => &[],
         };
         let key = (step, batches.last().map(|batch| batch.1));
         if let Some(known) = self.steps[before.number].get(&key) {
@@ -136,8 +141,12 @@ impl Shards {
     fn execute(&mut self, before: &Shard, step: Step, batches: Vec<Arc<Batch>>) -> Arc<Shard> {
         let (mut inputs, mut time_ms) = (Inputs::default(), before.ledger.header().time_ms);
         let signed = |number: usize| self.signed[number].clone();
+        let attempt =
+            |number, start_by_ms| unsigned_frames(before.id(), start_by_ms, [signed(number)]);
+        let in_time_ms = start_by_ms(before.ledger.settled(), time_ms);
         match step {
-            Step::Submit(number) => inputs.requests.push(signed(number)),
+            Step::Submit(number) => inputs.frames = attempt(number, in_time_ms),
+            Step::Replay(number) => inputs.frames = attempt(number, FIRST_DEADLINE_MS),
             Step::Preview(number) => inputs.previews.push(signed(number)),
             Step::Deliver { source, first, head: (sent, acknowledged), submit, .. } => {
                 let (first, sent) = (first as u64, sent as u64);
@@ -150,7 +159,7 @@ impl Shards {
                     sent,
                     view: 0,
                 });
-                inputs.requests.extend(submit.map(signed));
+                inputs.frames = submit.map_or(Vec::new(), |number| attempt(number, in_time_ms));
             }
             Step::Timeout => time_ms += u64::from(self.network.rules().vote_deadline_ms),
         }
