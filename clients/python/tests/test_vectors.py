@@ -7,11 +7,12 @@ from typing import Any
 
 import pytest
 
-from tallyport import InvalidManifest, InvalidReceipt, Network, Receipt, Transfer, verify_receipt
+from tallyport import InvalidManifest, InvalidReceipt, Network, Receipt, Transfer, verify_lapse, verify_receipt
 
 Case = dict[str, Any]
 
 VECTORS = json.loads((Path(__file__).parents[3] / "vectors/receipts.json").read_bytes())
+LAPSES = json.loads((Path(__file__).parents[3] / "vectors/lapses.json").read_bytes())
 MANIFESTS: dict[str, str] = {case["name"]: case["toml"] for case in VECTORS["manifests"]}
 VALID = [case for case in VECTORS["receipts"] if "proves" in case]
 FORGED = [case for case in VECTORS["receipts"] if "fails" in case]
@@ -52,6 +53,14 @@ def test_a_manifest_has_its_stated_id_or_is_refused(case: Case) -> None:
         assert Network.from_toml(case["toml"]).id == case["network_id"]
 
 
+@each([case for case in VECTORS["manifests"] if "epoch" in case])
+def test_amendments_lead_to_the_stated_directory(case: Case) -> None:
+    network = Network.from_toml(case["toml"].split("[[amendments]]")[0])
+    network.follow(case["toml"])
+    for it in (network, Network.from_toml(case["toml"])):
+        assert (it.epoch, list(it.cooperative_shards)) == (case["epoch"], case["shards"])
+
+
 def respelled(old: str, new: str) -> str:
     assert old in MANIFESTS["plain"]
     return MANIFESTS["plain"].replace(old, new, 1)
@@ -83,6 +92,18 @@ def test_a_forgery_fails_at_the_stated_step(case: Case) -> None:
     with pytest.raises(InvalidReceipt) as failure:
         verify_receipt(*load(case))
     assert failure.value.step == case["fails"]
+
+
+@each(LAPSES)
+def test_a_lapse_gets_its_stated_verdict(case: Case) -> None:
+    try:
+        lapse = verify_lapse(*load(case))
+    except InvalidReceipt as failure:
+        verdict: Case = {"fails": failure.step}
+    else:
+        ids = [str(id) for id in lapse.ids]
+        verdict = {"proves": {"submitter": lapse.submitter, "until_ms": lapse.until_ms, "ids": ids}}
+    assert case | verdict == case
 
 
 # The first three have between them every field that there is.

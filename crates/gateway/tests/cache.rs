@@ -6,7 +6,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use tallyport_client::Copies;
 use tallyport_gateway::entries::cache::Cache;
 use tallyport_protocol::{
-    AccountId, Amount, CooperativeId, Digest, Entry, RequestId, RequestKey, Side,
+    AccountId, Amount, CooperativeId, Digest, Entry, Memo, RequestId, RequestKey, Side,
 };
 use tempfile::tempdir;
 
@@ -20,7 +20,8 @@ fn entries(numbers: RangeInclusive<u64>) -> Vec<Entry> {
         number,
         key: RequestKey { submitter: CooperativeId(0), id: RequestId::default() },
         request: Digest::ZERO,
-        reference: String::new(),
+        memo: Memo::default(),
+        other: None,
         leg: 1,
         side: Side::Credit,
         account: AccountId::new(0, number as u32 % 2),

@@ -118,20 +118,21 @@ pub fn with_balance(record: Record, answer: Result<client::Balance, Error>) -> R
     }
 }
 
-/// The outcome stays unknown unless the error says that nothing was sent.
+/// The outcome stays unknown unless the error says that nothing was sent, or that all of it lapsed.
 fn with_error(record: Record, error: &Error) -> Record {
     let reason = match error {
-        Error::Refused => Reason::Overloaded,
+        Error::Refused | Error::Lapsed { .. } => Reason::Overloaded,
         Error::Malformed(Malformed::UnknownSubmitter(_))
         | Error::NoSuchCooperative(_)
         | Error::MemberLimit(_) => Reason::UnknownAccount,
         Error::Malformed(_) => Reason::Malformed,
         _ => return record,
     };
-    Record { outcome: Outcome::Refused, reason: Some(reason), ..record }
+    let lapsed = matches!(error, Error::Lapsed { .. });
+    Record { outcome: Outcome::Refused, reason: Some(reason), lapsed, ..record }
 }
 
-/// A reason that no transfer can have gets no name, and the checker reports the abort.
+/// A reason that no transfer of a trace can have gets no name, and the checker reports the abort.
 fn name(reason: protocol::Reason) -> Option<Reason> {
     match reason {
         protocol::Reason::InsufficientFunds => Some(Reason::InsufficientFunds),
@@ -141,6 +142,9 @@ fn name(reason: protocol::Reason) -> Option<Reason> {
         protocol::Reason::AccountClosed => Some(Reason::AccountClosed),
         protocol::Reason::Expired => Some(Reason::Expired),
         protocol::Reason::ShardUnavailable => Some(Reason::ShardUnavailable),
-        protocol::Reason::AccountExists | protocol::Reason::AccountInUse => None,
+        protocol::Reason::AccountExists
+        | protocol::Reason::AccountInUse
+        | protocol::Reason::NotSigned
+        | protocol::Reason::CooperativeSuspended => None,
     }
 }

@@ -4,15 +4,17 @@
 //! arrive during one commit, and they lie flat, with no pointer to follow for each.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{
-    Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, MAX_LIFETIME_MS, Network,
-    Posting, REPLICAS, Rules, Salt, ShardId, Side, StreamHead, Ticket, allowance::Grant,
-    catalog::Catalog, merkle::Tree,
+    Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, KeptFrame, MAX_LIFETIME_MS,
+    Network, Posting, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket, catalog::Catalog,
+    merkle::Tree,
 };
 
 use crate::{
     accounts::Table,
-    commit::{Closing, HomeLegs, Promise, Standing, Undecided},
+    amending::Amending,
+    commit::{Closing, Promise, Standing, Turns, Undecided, Waiting},
     ids::{self, Tally},
     roster::Roster,
     stream::Stream,
@@ -27,8 +29,10 @@ pub(crate) struct Books {
     tickets_issued: u64,
     /// Transfers whose home is here.
     pub undecided: Roster<Ticket, Undecided>,
-    /// How many legs they have here.
-    pub home_legs: HomeLegs,
+    /// How many legs they have.
+    pub waiting: Waiting,
+    /// Who is next for the last of a stream's room.
+    pub turns: Turns,
     /// Yes votes given to other homes.
     pub promises: Roster<(ShardId, Ticket), Promise>,
     /// Yes votes with a hold, given before their homes asked, by the request's digest.
@@ -42,8 +46,6 @@ pub(crate) struct Books {
     /// By [slot](ids::slots).
     pub ids: Vec<Tally>,
     pub timers: Timers,
-    /// How full each replica found the last block that it led.
-    pub fullness_percent: [u8; REPLICAS],
     /// How many entries each cooperative has had, by its slot.
     pub entry_counts: Vec<u64>,
     /// How many it had had when block time last stepped back.
@@ -61,8 +63,11 @@ pub(crate) struct Books {
     pub backdated: Vec<Option<Backdated>>,
     /// The root over the latest block's entries, which the state does not keep.
     pub extracts: Digest,
-    /// The digest of the signatures that the latest block left to history.
+    /// The digest of the frames and signatures that the latest block left to history.
     pub signatures: Digest,
+    /// The frames that have started something since history last took a block. It takes none without a decision.
+    pub frames: Vec<KeptFrame>,
+    pub amending: Amending,
     /// Where history has what.
     pub catalog: Catalog,
     /// The latest salt that a block has had.
@@ -74,7 +79,8 @@ impl Books {
         Self {
             tickets_issued: 0,
             undecided: Roster::new(),
-            home_legs: HomeLegs::default(),
+            waiting: Waiting::default(),
+            turns: Turns::default(),
             promises: Roster::new(),
             pledges: Roster::new(),
             standing: Standing::new(network, shard, accounts),
@@ -82,7 +88,6 @@ impl Books {
             streams: vec![Stream::default(); network.shards().len()],
             ids: vec![Tally::default(); ids::slots(network, shard)],
             timers: Timers::default(),
-            fullness_percent: [0; REPLICAS],
             entry_counts: vec![0; network.residents(shard).len()],
             eras: vec![0; network.residents(shard).len()],
             era: Era::default(),
@@ -92,6 +97,8 @@ impl Books {
             backdated: vec![None; network.residents(shard).len()],
             extracts: Digest::ZERO,
             signatures: Digest::ZERO,
+            frames: Vec::new(),
+            amending: Amending::new(network),
             catalog: Catalog::default(),
             salt: Salt::default(),
         }
@@ -126,14 +133,6 @@ impl Books {
         self.promises.values().chain(self.pledges.values())
     }
 
-    /// [`tallyport_protocol::Header::grant`].
-    pub fn grant(&self, rules: &Rules) -> Grant {
-        let shards = (0..).map(ShardId).zip(&self.streams);
-        let behind = shards
-            .filter(|&(shard, stream)| stream.is_behind(rules) || self.is_short_of_window(shard));
-        Grant::new(self.fullness_percent, behind.map(|(shard, _)| shard))
-    }
-
     /// The tree under [`tallyport_protocol::Header::streams`].
     pub fn heads(&self) -> Tree {
         Tree::new(StreamHead::leaves(self.sealed_heads()))
@@ -164,7 +163,7 @@ impl Books {
         self.holds = holds;
     }
 
-    /// The tree under [`BookRoots::counts`].
+    /// The tree under [`Rest::counts`].
     pub fn counts(&self) -> Tree {
         BookRoots::tree_of_counts(
             &self.entry_counts,
@@ -177,10 +176,19 @@ impl Books {
 
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
-        let rest = (self.catalog.digest(), self.fullness_percent, self.standing.leases());
-        let working = WORKING.hash(&(self.working_digest(), rest, self.salt));
-        let counts = self.counts().root();
-        BookRoots { working, counts, extracts: self.extracts, signatures: self.signatures }
+        let earnings = Vec::from_iter(self.streams.iter().map(|it| it.window().earnings()));
+        let others = (self.standing.leases(), earnings, self.amending.next);
+        let rest = Rest {
+            clock_ms: self.timers.witnessed_ms(),
+            elapsed_ms: self.timers.elapsed_ms(),
+            frames: self.signatures,
+            amendment: self.amending.in_force,
+            fence: self.amending.fence,
+            catalog: self.catalog.digest(),
+            counts: self.counts().root(),
+            working: WORKING.hash(&(self.working_digest(), others, &self.frames, self.salt)),
+        };
+        BookRoots { entries: self.extracts, rest }
     }
 
     /// See [`crate::Ledger::roots_without_history`].
@@ -197,7 +205,7 @@ impl Books {
         let standing = (self.standing.summary(), &self.closings);
         BOOKS.hash(&(
             tickets_issued,
-            (undecided, &self.home_legs),
+            (undecided, &self.waiting, &self.turns),
             (promises, &self.pledges),
             standing,
             streams,
@@ -206,5 +214,42 @@ impl Books {
             eras,
             (era, self.furthest_ms, self.ambiguous_until_ms),
         ))
+    }
+}
+
+impl Books {
+    /// The same books in the present format.
+    pub fn from_format_1(old: &format_1::books::Books, network: &Network) -> Self {
+        let mut books = Self {
+            tickets_issued: old.tickets_issued,
+            undecided: (&old.undecided).into(),
+            waiting: Waiting::default(),
+            turns: Turns::default(),
+            promises: (&old.promises).into(),
+            pledges: (&old.pledges).into(),
+            standing: (&old.standing).into(),
+            closings: old.closings.iter().map(From::from).collect(),
+            streams: old.streams.iter().map(From::from).collect(),
+            ids: format_1::recode(&old.ids),
+            timers: format_1::recode(&old.timers),
+            entry_counts: old.entry_counts.clone(),
+            eras: old.eras.clone(),
+            era: old.era,
+            furthest_ms: old.furthest_ms,
+            ambiguous_until_ms: old.ambiguous_until_ms,
+            holds: old.holds.clone(),
+            backdated: old.backdated.clone(),
+            extracts: old.extracts,
+            signatures: old.signatures,
+            frames: Vec::new(),
+            amending: Amending::new(network),
+            catalog: format_1::recode(&old.catalog),
+            salt: old.salt,
+        };
+        books.undecided.values().for_each(|undecided| books.waiting.add(&undecided.signed));
+        for ((home, _), pledge) in books.pledges.iter() {
+            books.streams[home.index()].reserve(pledge.weight());
+        }
+        books
     }
 }

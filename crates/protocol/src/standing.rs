@@ -4,7 +4,7 @@ use std::{cmp::Reverse, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{CooperativeId, Digest, Few, Posting, RequestKey};
+use crate::{AccountId, CooperativeId, Digest, Few, Memo, Posting, RequestKey};
 
 /// Tells a home which accounts of one cooperative it may credit without asking. It replaces the
 /// last such vote on that cooperative, so it withdraws whatever it leaves out.
@@ -12,8 +12,6 @@ use crate::{CooperativeId, Digest, Few, Posting, RequestKey};
 pub struct StandingVote {
     /// The giver's count of its standing votes to this home, which home repeats in its answer.
     pub number: u64,
-    /// Home starts no transfer to the giver while this many legs of its credits are unacknowledged.
-    pub window: u32,
     /// The accounts.
     pub cover: Arc<Cover>,
 }
@@ -29,8 +27,10 @@ pub struct Credit {
     pub shards: u16,
     /// The legs on the giver, all of them credits.
     pub postings: Few<Posting>,
-    /// What the transfer is for, which goes into the giver's entries.
-    pub reference: String,
+    /// The transfer's payer, if it has only one.
+    pub payer: Option<AccountId>,
+    /// What the transfer is for. Both go into the giver's entries.
+    pub memo: Memo,
 }
 
 /// Some of one cooperative's members, as runs of consecutive numbers.

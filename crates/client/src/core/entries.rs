@@ -8,20 +8,15 @@ use tallyport_protocol::{
 };
 use tokio::sync::oneshot;
 
-use super::{Answer, Core, hearing::Lie, questions::Question};
+use super::{
+    Answer, Core,
+    hearing::Lie,
+    questions::{Question, Reading},
+};
 use crate::{Statement, clock::Moment};
 
 /// How long the answer to a sequel is awaited.
 const SEQUEL_PATIENCE: Duration = ENTRIES_WAIT.saturating_mul(2);
-
-/// One replica's answer to a question about entries.
-pub(crate) enum Reading {
-    /// The next entries, which are none only if the proved count says so, and the answer to the
-    /// question's [sequel](Excerpt::sequel).
-    Proved(Statement, Option<Answer<Reading>>),
-    /// Its word that it keeps only the entries after this later one.
-    Gone(u64),
-}
 
 impl Core {
     pub fn entries(
@@ -79,12 +74,12 @@ impl Core {
         now: Moment,
         from: ReplicaId,
         EntriesRequest { cooperative, after, .. }: EntriesRequest,
-        Excerpt { mut latest, extracts }: Excerpt,
+        Excerpt { mut latest, mut extracts }: Excerpt,
     ) -> Result<Statement, Lie> {
         latest.check(&self.network, cooperative)?;
         self.accept(now, from.shard, &mut latest.certified)?;
         let (mut entries, mut cursor) = (Vec::new(), after);
-        for mut proof in extracts {
+        for proof in &mut extracts {
             proof.check()?;
             self.accept(now, from.shard, &mut proof.finality.certified)?;
             let (whose, first) = (proof.extract.cooperative, proof.extract.first);
@@ -92,7 +87,7 @@ impl Core {
             if whose != cooperative || !(first - 1..last).contains(&cursor) || last > latest.count {
                 return Err(Lie::Gap);
             }
-            entries.extend(proof.into_entries().filter(|entry| entry.number > cursor));
+            entries.extend(proof.entries().filter(|entry| entry.number > cursor));
             cursor = last;
         }
         if entries.is_empty() && latest.count > after {
@@ -100,6 +95,15 @@ impl Core {
         }
         let Header { height, time_ms, .. } = latest.certified.header;
         let (era, holds, backdated) = (latest.era, latest.holds, latest.backdated);
-        Ok(Statement { entries, latest: latest.count, height, time_ms, era, holds, backdated })
+        Ok(Statement {
+            entries,
+            extracts,
+            latest: latest.count,
+            height,
+            time_ms,
+            era,
+            holds,
+            backdated,
+        })
     }
 }

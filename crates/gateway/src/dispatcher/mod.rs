@@ -11,12 +11,13 @@
 //! completed the request. So only the ledger's word makes an answer final, and a request is shown as
 //! lacking signatures only when a quorum has just said that its id is unused.
 //!
-//! The dispatcher meets the world only through its [`Parts`], and all of its work is done by one future
-//! and by its callers. So the simulator runs it too.
+//! The dispatcher meets the world only through its [`Parts`], and all of its work is done by a future for
+//! each thread and by its callers. So the simulator runs it too.
 //!
 //! | File | Knows |
 //! |---|---|
 //! | This one | Which requests are taken, and what is answered |
+//! | `lane.rs` | Which thread does a request's work |
 //! | `line.rs` | Whether the gateway has the CPU for another |
 //! | `paid_keys.rs` | Which keys are looked up even if it has not |
 //! | `coalescing.rs` | When new calls can be left unread for a moment |
@@ -29,6 +30,7 @@
 
 mod cases;
 mod coalescing;
+pub(crate) mod lane;
 #[doc(hidden)]
 pub mod line;
 mod paid_keys;
@@ -48,22 +50,21 @@ use std::{
 };
 
 use futures::{
-    FutureExt, StreamExt,
-    channel::mpsc,
-    future::{BoxFuture, join3},
+    FutureExt,
+    future::{BoxFuture, join},
 };
 use parking_lot::Mutex;
 use tallyport_client::{self as client, Client, Clock, IdempotencyKey, WrongClock};
 use tallyport_protocol::{
-    Absence, AccountId, Action, CooperativeId, Network, Request, RequestId, RequestKey, ShardId,
-    Signature,
-    allowance::{PATIENCE, PROMISE},
+    Absence, AccountId, Action, CooperativeId, Lapse, Network, PROMISE, Request, RequestId,
+    RequestKey, ShardId, Signature,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::{
     cases::{Case, Cases},
     coalescing::Vigils,
+    lane::{LaneId, Lanes},
     line::{Behind, Line},
     timekeeper::{Now, Timekeeper},
 };
@@ -74,7 +75,7 @@ pub use self::{
 use crate::{Error, Metrics};
 
 /// While this many requests are open, further ones are refused.
-const MAX_OPEN: usize = 16_000;
+pub(crate) const MAX_OPEN: usize = 65_536;
 
 /// How many calls with a read token may wait for their turn in the line.
 const READERS_IN_LINE: usize = 32;
@@ -156,13 +157,11 @@ pub struct Dispatcher {
     request_store: Arc<dyn RequestStore>,
     metrics: Arc<Metrics>,
     timekeeper: Timekeeper,
-    line: Line,
+    lanes: Lanes,
     readers: Semaphore,
     repeats: Arc<Semaphore>,
     vigils: Vigils,
     cases: Mutex<Cases>,
-    /// Bounded by [`MAX_OPEN`].
-    to_pursue: mpsc::UnboundedSender<(Arc<Case>, Option<u64>)>,
 }
 
 /// The answer to a key and a body.
@@ -197,6 +196,8 @@ pub enum Refusal {
     Unreached(ShardId, u64),
     #[error("too many requests are outstanding")]
     Overloaded,
+    #[error("the network had no room to start this attempt in time, as /v1/lapses/{0} proves")]
+    Lapsed(RequestId),
     #[error("the gateway is short of CPU")]
     Behind,
     #[error("the gateway has used all the disk that it may")]
@@ -214,8 +215,6 @@ impl Dispatcher {
     ) -> Result<(Arc<Self>, impl Future<Output = Infallible> + Send + 'static), client::Error> {
         let Parts { cooperative, client, clock, request_store, unsettled, metrics } = parts;
         let shard = client.network().shard_of(cooperative);
-        let (to_pursue, cases) = mpsc::unbounded();
-        let (line, moving) = Line::open();
         let dispatcher = Arc::new(Self {
             cooperative,
             shard: shard.ok_or(client::Error::NoSuchCooperative(cooperative))?,
@@ -226,22 +225,19 @@ impl Dispatcher {
             request_store,
             metrics,
             timekeeper: Timekeeper::default(),
-            line,
+            lanes: Lanes::default(),
             readers: Semaphore::new(READERS_IN_LINE),
             repeats: Semaphore::new(SPARED_REPEATS).into(),
             vigils: Vigils::default(),
             cases: Mutex::default(),
-            to_pursue,
         });
+        let own_lane = dispatcher.open_lane(LaneId::OWN);
         let filed = unsettled.into_iter().map(|record| dispatcher.take_up(record, None).0);
         filed.for_each(|case| case.filed.store(1 + case.record.get().consents.len(), SeqCst));
-        let (pursuer, timer) = (dispatcher.clone(), dispatcher.clone());
-        let pursuits = cases.for_each_concurrent(None, move |(case, taken_ms)| {
-            pursuer.clone().pursue(case, taken_ms)
-        });
+        let timer = dispatcher.clone();
         let time =
             async move { timer.timekeeper.run(&timer.client, &*timer.clock, timer.shard).await };
-        Ok((dispatcher, join3(pursuits, moving, time).map(|((), (), never)| never)))
+        Ok((dispatcher, join(own_lane, time).map(|((), never)| never)))
     }
 
     /// Takes up what is in a request store that has been opened again. Meanwhile some of those requests
@@ -300,6 +296,8 @@ impl Dispatcher {
             ended.ok_or(Refusal::KeyContested(key.id()))?
         };
         match record.stage {
+            // It was another body that lapsed, so the id is still free.
+            Stage::Lapsed(_) => return Err(Refusal::KeyContested(key.id())),
             // The id was never used, or nobody can say by which body.
             Stage::TooLate | Stage::Forgotten => Arc::make_mut(&mut record).request = request,
             _ if record.request.action == request.action => {}
@@ -335,7 +333,7 @@ impl Dispatcher {
             && let Some(Ok(Some(found))) =
                 self.within(COMPLETION_PATIENCE, self.client.find(self.key_of(id))).await
         {
-            return Ok(Some(Record::decided(record.key.clone(), found.into()).into()));
+            return Ok(Some(Record::decided(record.key.clone(), found).into()));
         }
         Ok(Some(record))
     }
@@ -344,6 +342,14 @@ impl Dispatcher {
     pub async fn absence(&self, id: RequestId) -> Result<Absence, Refusal> {
         let absence = self.within(HISTORY_PATIENCE, self.client.absence(self.key_of(id))).await;
         Ok(absence.ok_or(client::Error::Unavailable(self.shard))??)
+    }
+
+    /// The latest proof that attempts on this id have lapsed, if it is still in memory.
+    pub fn lapse(&self, id: RequestId) -> Option<Arc<Lapse>> {
+        let lapses = self.cases.lock().lapses();
+        lapses
+            .into_iter()
+            .find(|it| it.question.ids.contains(&id) && it.lapsed().any(|key| key.id == id))
     }
 
     /// Adds a co-payer's signature to the request with this id. The last one sends it.
@@ -402,10 +408,15 @@ impl Dispatcher {
         wrong.map_or(Ok(shard_ms), |wrong| Err(Refusal::WrongClock(wrong)))
     }
 
-    /// Stands in the line for a connection that waits to be served, unless the gateway is behind.
-    pub(crate) fn stand_in_line(&self) -> Option<line::Waiting> {
-        let now = self.clock.elapsed();
-        (!self.line.is_behind(now)).then(|| self.line.stand(now))
+    /// Stands in a lane's line for a call that waits to be served there, unless that lane is behind.
+    pub(crate) fn stand_in_line(&self, lane: LaneId) -> Option<line::Waiting> {
+        let (line, now) = (&self.lanes.get(lane).line, self.clock.elapsed());
+        (!line.is_behind(now)).then(|| line.stand(now))
+    }
+
+    /// That of this thread.
+    fn line(&self) -> &Line {
+        &self.lanes.current().line
     }
 
     /// The right not to be refused for want of CPU, if this id is in memory or may have paid.
@@ -418,7 +429,7 @@ impl Dispatcher {
     /// stands in the line, so neither their number nor their own thread's delay can make it long.
     pub(crate) async fn serve_reader<F: Future>(&self, call: F) -> Result<F::Output, Refusal> {
         let permit = self.readers.acquire().await;
-        if let Err(Behind) = self.line.pass_aside(&*self.clock).await {
+        if let Err(Behind) = self.line().pass_aside(&*self.clock).await {
             self.metrics.refused_for_cpu.inc();
             return Err(Refusal::Behind);
         }
@@ -431,13 +442,13 @@ impl Dispatcher {
         if READER.try_with(|()| ()).is_ok() {
             return Ok(());
         }
-        let Err(Behind) = self.line.pass(&*self.clock).await else { return Ok(()) };
+        let Err(Behind) = self.line().pass(&*self.clock).await else { return Ok(()) };
         Err(self.refuse_for_cpu().await)
     }
 
     async fn refuse_for_cpu(&self) -> Refusal {
         self.metrics.refused_for_cpu.inc();
-        self.line.refuse(&*self.clock).await;
+        self.line().refuse(&*self.clock).await;
         Refusal::Behind
     }
 
@@ -445,7 +456,7 @@ impl Dispatcher {
     async fn find_repeat(&self, id: RequestId) -> Result<Arc<Case>, Refusal> {
         if let Some(_permit) = self.spare_repeat(id) {
             let search = async {
-                self.line.turn().await;
+                self.line().turn().await;
                 self.case_of(id).await
             };
             match self.within(HISTORY_PATIENCE, search).await {
@@ -463,8 +474,8 @@ impl Dispatcher {
         key: &IdempotencyKey,
         request: &Request,
     ) -> Result<(Arc<Case>, bool), Refusal> {
-        if let Err(Behind) = self.line.pass(&*self.clock).await {
-            return Ok((self.find_repeat(key.id()).await?, false));
+        if let Err(Behind) = self.line().pass(&*self.clock).await {
+            return Ok((Box::pin(self.find_repeat(key.id())).await?, false));
         }
         let mut now = self.now().await;
         if Self::untimely(request, now).is_some() {
@@ -484,14 +495,14 @@ impl Dispatcher {
                 }
             }
         }
-        if let Err(refusal) = self.make_room(request, now).await {
+        if let Err(refusal) = self.check_room(request, now) {
             // A repeat needs no room if its id has been decided, at another gateway or with another disk.
             // Nothing in a key shows that it is not a repeat.
             let has_paid = self.paid_keys.has(key.id());
-            let patience = if has_paid { HISTORY_PATIENCE - PATIENCE } else { REPEAT_PATIENCE };
+            let patience = if has_paid { HISTORY_PATIENCE } else { REPEAT_PATIENCE };
             match self.client.lookup_within(request.key, patience).await {
                 Ok(found) => {
-                    return Ok((Case::new(Record::decided(key.clone(), found.into())), false));
+                    return Ok((Case::new(Record::decided(key.clone(), found)), false));
                 }
                 // Home's commit is enough, while another shard's proof is still to come.
                 Err(client::Error::InFlight { action, .. }) if *action == request.action => {}
@@ -503,14 +514,14 @@ impl Dispatcher {
         Ok(self.take_up(record, Some(now.local_ms)))
     }
 
-    /// Waits until a request is within the allowance, unless the gateway itself has no room for it.
-    async fn make_room(&self, request: &Request, now: Now) -> Result<(), Refusal> {
+    /// Fails if the gateway has no room for a request.
+    fn check_room(&self, request: &Request, now: Now) -> Result<(), Refusal> {
         if !Self::is_question(request, now) {
             if self.is_full.load(SeqCst) {
                 self.client.setbacks().refused("disk_full", 1);
                 return Err(Refusal::Full);
             }
-            self.client.reserve(request).await.map_err(|_| Refusal::Overloaded)?;
+            self.client.check_room(&request.action).map_err(|_| Refusal::Overloaded)?;
         }
         if self.cases.lock().open_count() >= MAX_OPEN {
             self.client.setbacks().refused("too_many_open", 1);
@@ -540,7 +551,9 @@ impl Dispatcher {
                 true = self.client.is_unused_as_of(record.request.key, seen) => {}
             }
         };
-        self.within(COMPLETION_PATIENCE, known).await.ok_or(Refusal::Unconfirmed(record.id()))
+        Box::pin(self.within(COMPLETION_PATIENCE, known))
+            .await
+            .ok_or(Refusal::Unconfirmed(record.id()))
     }
 
     /// Fails if a key that has expired stays unanswered for too long. It is pursued all the same.
@@ -582,7 +595,7 @@ impl Dispatcher {
         if is_new {
             self.metrics.pursued.inc();
             // Nothing receives only when the gateway is stopping.
-            let _ = self.to_pursue.unbounded_send((case.clone(), taken_ms));
+            let _ = self.lanes.current().to_pursue.unbounded_send((case.clone(), taken_ms));
         }
         (case, is_new)
     }
@@ -592,8 +605,8 @@ impl Dispatcher {
         if let Some(case) = self.cases.lock().get(id) {
             return Ok(Some(case));
         }
-        match self.client.find(self.key_of(id)).await {
-            Ok(found) => Ok(found.map(|it| Case::new(Record::decided(id.into(), it.into())))),
+        match Box::pin(self.client.find(self.key_of(id))).await {
+            Ok(found) => Ok(found.map(|it| Case::new(Record::decided(id.into(), it)))),
             Err(client::Error::NeverDecided(_)) => Err(Refusal::NeverDecided(id)),
             Err(error) => Err(error.into()),
         }
@@ -608,7 +621,11 @@ impl Dispatcher {
     ) -> Result<Arc<Record>, Refusal> {
         self.confirm_collecting(case, seen.unwrap_or(0)).await?;
         self.within(wait, case.record.once(|record| !record.is_pending())).await;
+        case.is_promised.store(true, SeqCst);
         let record = case.record.get();
+        if let Stage::Lapsed(_) = record.stage {
+            return Err(Refusal::Lapsed(record.id()));
+        }
         let signatures = 1 + record.consents.len();
         if !record.is_open() || case.filed.load(SeqCst) >= signatures {
             return Ok(record);

@@ -191,7 +191,7 @@ impl Debt {
             ToClient::Entries(_, excerpt) => {
                 let proved = excerpt.extracts.iter().filter(|proof| proof.check().is_ok());
                 let mut advanced = None;
-                for entry in proved.cloned().flat_map(ExtractProof::into_entries) {
+                for entry in proved.flat_map(ExtractProof::entries) {
                     let owed = self.entries.get_mut(&entry.account.cooperative);
                     let paid = owed.filter(|it| it.start == entry.number).and_then(Iterator::next);
                     advanced = paid.map(|_| entry.account.cooperative).or(advanced);

@@ -16,6 +16,7 @@ use std::{
 };
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{
     AccountChange, AccountId, AccountStatus, Action, Amount, Decision, Digest, Posting, Reason,
     Refusal, RequestKey, ShardId, SignedRequest,
@@ -70,7 +71,9 @@ impl Execution<'_> {
         request: Digest,
         account: AccountId,
         change: AccountChange,
+        deadline_ms: u64,
     ) -> Result<Started, Refusal> {
+        self.check_membership(account, 0)?;
         let status = self.status_after(account, change)?;
         if status != AccountStatus::Open {
             self.books.standing.withdraw(account);
@@ -78,8 +81,7 @@ impl Execution<'_> {
         if status == AccountStatus::Closed
             && let Some(awaited) = self.books.standing.bound_to(account, ShardId(0))
         {
-            let deadline_ms = self.deadline_ms(signed.request.key);
-            let signed = Arc::new(signed.without_tags());
+            let signed = Arc::new(signed.clone());
             self.keep_waiting(Closing { account, awaited, deadline_ms, request, signed });
             return Ok(Started::Waiting);
         }
@@ -164,4 +166,16 @@ impl Execution<'_> {
 
 fn refusal(reason: Reason) -> Refusal {
     Refusal { reason, leg: 0 }
+}
+
+impl From<&format_1::commit::account_changes::Closing> for Closing {
+    fn from(old: &format_1::commit::account_changes::Closing) -> Self {
+        Self {
+            account: old.account.into(),
+            awaited: old.awaited,
+            deadline_ms: old.deadline_ms,
+            request: old.request,
+            signed: Arc::new(old.signed.cosigned()),
+        }
+    }
 }

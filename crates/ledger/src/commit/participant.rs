@@ -4,9 +4,10 @@
 //! home has already paid out.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{
-    Backdated, Decision, Digest, Few, Message, Outcome, Posting, Reason, Refusal, RequestKey,
-    ShardId, Side, SignedRequest, Ticket,
+    Backdated, Decision, Digest, Few, Memo, Message, Outcome, Parties, Posting, Reason, Refusal,
+    RequestKey, ShardId, Side, SignedRequest, Ticket,
 };
 
 use super::{
@@ -23,12 +24,13 @@ pub(crate) struct Promise {
     pub shards: u16,
     /// This shard's legs, which it holds.
     pub postings: Few<Posting>,
-    pub reference: String,
+    pub parties: Parties,
+    pub memo: Memo,
 }
 
 impl Promise {
     /// What it costs to keep, in legs.
-    pub(super) fn weight(&self) -> u32 {
+    pub fn weight(&self) -> u32 {
         1 + self.postings.len() as u32
     }
 }
@@ -50,11 +52,13 @@ impl Execution<'_> {
             self.remember(&claim, Seen::Drawn);
             return self.books.promises.insert((home, ticket), promise);
         }
-        let refusal = if self.has_consent(&claim) {
-            self.remember(&claim, Seen::Drawn);
-            self.accounts.check(&claim.promise.postings).err()
-        } else {
+        let refusal = if !self.is_new_draw(&claim) {
             no_consent(claim.promise.postings[0].leg)
+        } else if let Some(leg) = self.unsigned_leg(&claim) {
+            Some(Refusal { reason: Reason::NotSigned, leg })
+        } else {
+            self.remember(&claim, Seen::Drawn);
+            self.check(&claim.promise.postings).err()
         };
         if refusal.is_none() {
             self.accounts.hold(&claim.promise.postings);
@@ -67,7 +71,7 @@ impl Execution<'_> {
     pub(super) fn vote(&mut self, home: ShardId, ticket: Ticket, promise: Promise) {
         let refusal = match promise.postings.iter().find(|posting| posting.side == Side::Debit) {
             Some(debit) => no_consent(debit.leg),
-            None => self.accounts.check(&promise.postings).err(),
+            None => self.check(&promise.postings).err(),
         };
         if refusal.is_none() {
             self.books.promises.insert((home, ticket), promise);
@@ -82,7 +86,7 @@ impl Execution<'_> {
     pub(super) fn obey_commit(&mut self, home: ShardId, ticket: Ticket) {
         if let Some(promise) = self.books.promises.remove(&(home, ticket)) {
             self.note_if_backdated(&promise);
-            self.post(&promise.postings, &promise.reference);
+            self.post(&promise.postings, promise.parties, &promise.memo);
             let Promise { key, request, shards, .. } = promise;
             self.decisions.push(Decision { key, request, outcome: Outcome::Committed, shards });
         }
@@ -106,6 +110,19 @@ impl Execution<'_> {
     pub(super) fn obey_abort(&mut self, home: ShardId, ticket: Ticket) {
         if let Some(promise) = self.books.promises.remove(&(home, ticket)) {
             self.accounts.release(&promise.postings);
+        }
+    }
+}
+
+impl From<&format_1::commit::participant::Promise> for Promise {
+    fn from(old: &format_1::commit::participant::Promise) -> Self {
+        Self {
+            key: old.key,
+            request: old.request,
+            shards: old.shards,
+            postings: old.postings.iter().map(Posting::from).collect(),
+            parties: Parties::default(),
+            memo: Memo::of_reference(old.reference.clone()),
         }
     }
 }

@@ -213,7 +213,8 @@ fn an_id_that_was_once_forgotten_stays_so_as_traces_give_way_to_spans() {
             signed.request = ancient();
             signed.clone()
         });
-        let inputs = Inputs { requests: requests.collect(), ..Inputs::default() };
+        let requests = Vec::from_iter(requests);
+        let inputs = Inputs { frames: world.frames(&requests), ..Inputs::default() };
         let tip = world.ledgers[0].settled();
         let verified = Verified::vouched_by_quorum(&inputs);
         world.finalize(tip.execute(tip.header().view + 1, world.now_ms, verified));
@@ -225,7 +226,7 @@ fn an_id_that_was_once_forgotten_stays_so_as_traces_give_way_to_spans() {
         };
         let (fresh, forgotten): (Vec<_>, Vec<_>) = unused.iter().partition(|&&key| is_fresh(key));
         most_fresh = most_fresh.max(fresh.len());
-        refused.extend(inputs.requests.iter().map(|it| it.request.key).chain(forgotten));
+        refused.extend(inputs.requests().map(|it| it.request.key).chain(forgotten));
         assert!(!refused.iter().any(|&key| is_fresh(key)), "after block {block}");
     }
     assert_eq!(most_fresh, 500, "traces refuse hardly any other id");

@@ -1,12 +1,10 @@
 //! A proof is checked by the directory of its own epoch.
 
-use std::sync::Arc;
-
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tallyport_protocol::{
     Amount, Cooperative, Manifest, Opening, Outcome, ProofError, Receipt, ReceiptError, SecretKey,
-    ShardId,
+    ShardId, Stamp,
 };
 
 use crate::mint::{Mint, crossing, local};
@@ -45,7 +43,7 @@ fn keys_count_only_in_their_own_epoch() {
     let second = first.next_epoch(|_| ());
     for (signer, claimed) in [(&first, 1), (&second, 0)] {
         let mut receipt = signer.commit(local());
-        signer.recertify(&mut receipt.proofs[0], |header| header.epoch = claimed);
+        signer.recertify(&mut receipt.proofs[0], |header| header.stamp = Stamp::new(claimed));
         assert_eq!(verdict(&second, &receipt), Err(ProofError::Signature));
     }
 }
@@ -56,7 +54,7 @@ fn retired_keys_cannot_make_a_later_epochs_block_final_through_a_descendant() {
     let second = first.next_epoch(|_| ());
     let mut receipt = second.commit(local());
     first.descend(&mut receipt.proofs[0]);
-    first.recertify(&mut receipt.proofs[0], |header| header.epoch = 0);
+    first.recertify(&mut receipt.proofs[0], |header| header.stamp = Stamp::new(0));
     assert_eq!(verdict(&second, &receipt), Err(ProofError::Chain));
 }
 
@@ -73,7 +71,7 @@ fn a_new_cooperative_changes_neither_the_id_nor_the_opening_total() {
 
 #[test]
 fn no_epoch_changes_the_opening_or_drops_a_member() {
-    let network = Arc::new(Mint::new(0).network);
+    let mint = Mint::new(0);
     let richer = Opening::Generated { accounts_per_cooperative: 1_000, balance: Amount(901) };
     let edits: [&dyn Fn(&mut Manifest); 3] = [
         &|manifest| manifest.opening = richer.clone(),
@@ -84,8 +82,8 @@ fn no_epoch_changes_the_opening_or_drops_a_member() {
         },
     ];
     for edit in edits {
-        let mut manifest = network.manifest().clone();
+        let mut manifest = mint.network.manifest().clone();
         edit(&mut manifest);
-        assert!(network.followed_by(manifest).is_err());
+        assert!(mint.followed_by(manifest).is_err());
     }
 }

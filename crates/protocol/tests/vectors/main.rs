@@ -4,9 +4,11 @@
 //! be perfect but for one flaw, and a verifier that lacks the check for it accepts it. Each states
 //! its verdict; none is computed by the verifier under test.
 
+mod amendments;
 mod epochs;
 mod forged;
 mod genuine;
+mod lapses;
 mod manifests;
 mod mint;
 mod resumes;
@@ -17,7 +19,7 @@ use std::{collections::BTreeMap, env, fs};
 use serde_json::{Value, json};
 use tallyport_protocol::{Action, Leg, Network, Outcome, ProofError, Receipt, ReceiptError};
 
-const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/receipts.json");
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors");
 
 /// The receipts among the vectors, so far.
 struct Cases {
@@ -57,7 +59,9 @@ fn generate() -> Value {
     let resumed = resumes::resumed(&mint);
     cases.manifest = manifests::RESUMED;
     resumes::add(&mut cases, &mint, &resumed);
-    let manifests = manifests::all(&mint.network, &odd.network, &resumed.network);
+    amendments::add_receipts(&mut cases, &mint);
+    let mut manifests = manifests::all(&mint.network, &odd.network, &resumed.network);
+    manifests.extend(amendments::manifests(&mint));
     json!({ "manifests": manifests, "receipts": cases.list })
 }
 
@@ -92,7 +96,11 @@ fn proved(Receipt { request, proofs }: &Receipt) -> Value {
 fn verify(network: &Network, file: &[u8]) -> Result<Value, &'static str> {
     let verified = Receipt::from_file(file)
         .and_then(|receipt| receipt.verify(network, &mut rand::rng()).map(|_| proved(&receipt)));
-    verified.map_err(|error| match error {
+    verified.map_err(step)
+}
+
+fn step(error: ReceiptError) -> &'static str {
+    match error {
         ReceiptError::NotAReceipt => "not_a_receipt",
         ReceiptError::Decode(_) => "encoding",
         ReceiptError::Malformed(_) => "request",
@@ -104,7 +112,7 @@ fn verify(network: &Network, file: &[u8]) -> Result<Value, &'static str> {
         ReceiptError::Proof(ProofError::Epoch) => "epoch",
         ReceiptError::Proof(ProofError::Signers) => "signers",
         ReceiptError::Proof(ProofError::Signature) => "signature",
-    })
+    }
 }
 
 /// Each receipt among the vectors, with its network and its file.
@@ -119,13 +127,17 @@ fn receipts(vectors: &Value) -> impl Iterator<Item = (&Value, Network, Vec<u8>)>
 
 #[test]
 fn the_file_of_vectors_is_current() {
-    let vectors = generate();
+    assert_is_current("receipts", &generate());
+}
+
+fn assert_is_current(name: &str, vectors: &Value) {
+    let path = format!("{FOLDER}/{name}.json");
     if env::var_os("UPDATE_VECTORS").is_some() {
-        fs::write(PATH, format!("{vectors:#}\n")).unwrap();
+        fs::write(&path, format!("{vectors:#}\n")).unwrap();
     }
-    let on_file: Value = serde_json::from_slice(&fs::read(PATH).unwrap()).unwrap();
+    let on_file: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     assert!(
-        on_file == vectors,
+        on_file == *vectors,
         "a format has changed: update docs/receipt.md and clients/python, and set UPDATE_VECTORS=1"
     );
 }
@@ -133,8 +145,22 @@ fn the_file_of_vectors_is_current() {
 #[test]
 fn each_manifest_has_its_stated_id_or_is_refused() {
     for case in generate()["manifests"].as_array().unwrap() {
-        let id = Network::from_toml(case["toml"].as_str().unwrap()).map(|network| network.id());
-        assert_eq!(json!(id.ok()), case["network_id"], "{}", case["name"]);
+        let network = Network::from_toml(case["toml"].as_str().unwrap()).ok();
+        assert_eq!(
+            json!(network.as_ref().map(Network::id)),
+            case["network_id"],
+            "{}",
+            case["name"]
+        );
+        if let Some(network) = network.filter(|_| case.get("epoch").is_some()) {
+            let shards = Vec::from_iter(network.manifest().cooperatives.iter().map(|it| it.shard));
+            assert_eq!(
+                json!([network.epoch(), shards]),
+                json!([case["epoch"], case["shards"]]),
+                "{}",
+                case["name"]
+            );
+        }
     }
 }
 

@@ -41,7 +41,6 @@ use self::{
 };
 use crate::{
     Proposer, Signer,
-    admission::AdmissionControl,
     chain::{Chain, Gap},
     host::Host,
     mempool::Mempool,
@@ -84,7 +83,6 @@ pub(crate) struct Context<'a> {
     pub mempool: &'a mut Mempool,
     pub pacemaker: &'a mut Pacemaker,
     pub relay: &'a mut Relay,
-    pub admission: &'a mut AdmissionControl,
     pub rng: &'a mut ChaCha20Rng,
 }
 
@@ -138,17 +136,18 @@ impl Consensus {
 
     fn start_engine(&mut self, cx: &mut Context<'_>) -> BoxFuture<'static, ()> {
         let setup = engine::Setup {
-            network: cx.host.network.clone(),
+            network: cx.host.network.latest().clone(),
             me: cx.host.me,
             signer: self.signer.clone(),
             clock: cx.host.clock.clone(),
             post: cx.post.clone(),
+            wrap: PeerMessage::Engine,
             journal: cx.storage.journal().clone(),
             calls: self.calls.clone(),
             seed: cx.rng.random(),
         };
-        let (engine, running) = Engine::start(setup, cx.chain.tip(), cx.chain.certificate());
-        (self.engine, self.view) = (Some(engine), cx.chain.tip().view + 1);
+        let (engine, running) = Engine::start(setup, cx.chain.floor());
+        (self.engine, self.view) = (Some(engine), cx.chain.floor_view() + 1);
         running.boxed()
     }
 
@@ -247,7 +246,7 @@ impl Consensus {
                 cx.chain.add_notarization(*it, Some(cx.storage.log()));
             }
             Call::Passed { view } => self.enter_view(cx, view + 1),
-            Call::Finalized { view, block, certificate } => {
+            Call::Finalized { view, block, certificate, .. } => {
                 if let Some((arrived, _)) = cx.chain.proposal(view) {
                     let leader = leaders::leader(cx.host.me.shard, view);
                     let has_voted = self.ballots.has_just_voted(cx.host.me.index, view);

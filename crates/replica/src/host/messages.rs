@@ -9,9 +9,9 @@ use strum::{EnumDiscriminants, FromRepr};
 use tallyport_archive::history::{Custody, Piece, Progress};
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
-    Block, BlockDecisions, Certificate, CooperativeId, DecisionProof, Digest, Finality, Header,
-    Nonce, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest, SignedVote, Slice, SliceProof,
-    Tags,
+    Block, BlockDecisions, Certificate, CooperativeId, DecisionProof, Digest, Enactment, Finality,
+    Frame, Header, Network, Nonce, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest,
+    SignedVote, Slice, SliceProof, Step, Tags,
     catalog::Index,
     encode,
     wire::{Chunk, ChunkRequest, ToClient},
@@ -21,6 +21,7 @@ use crate::Plan;
 pub use crate::{
     chain::{Notarization, Reach},
     consensus::engine::{read_vote, write_vote},
+    upgrade::messages as upgrade,
 };
 
 /// How a replica waits for the view that it is in.
@@ -61,8 +62,8 @@ pub enum PeerMessage {
     Proposal(Box<Header>),
     /// Part of a stream, from its source or passed on within the receiving shard.
     Slice(Box<Slice>),
-    /// Requests, passed on to a replica that will propose soon.
-    Requests(Vec<SignedRequest>),
+    /// Frames, passed on unchecked to a replica that will propose soon.
+    Frames(Vec<Frame>),
     /// The sender has started, and will vote once this nonce is in a final block.
     Rejoin(Nonce),
     /// The answer to that: the view of the sender's latest final block.
@@ -110,8 +111,6 @@ pub enum PeerMessage {
     Subscribe(Subscription),
     /// Some of those proofs.
     Proofs(Vec<Proofs>),
-    /// Requests that a full block has left out, and that its leader had from peers.
-    SecondHand(Vec<SignedRequest>),
     /// Asks how much of this stretch of history the receiver holds. `Custody` is the answer.
     WantCustody(Custody),
     /// Asks for more of the long block whose first decision has this number.
@@ -134,6 +133,14 @@ pub enum PeerMessage {
     Notarized(Box<Notarization>),
     /// The sender has started, and votes already. It has missed how the present view began.
     Back,
+    /// About the end of format 1.
+    Upgrade(upgrade::Message),
+    /// The sender's epoch. Whoever is behind answers with its own.
+    Epoch(u32),
+    /// Amendments that the receiver may lack.
+    Amended(Box<Enactment>),
+    /// A motion that a client has submitted to the sender.
+    Step(Box<Step>),
 }
 
 /// Which of a shard's proofs a relay wants.
@@ -212,6 +219,7 @@ pub(crate) struct Post {
     sent: Arc<Mutex<Traffic>>,
     send: Arc<dyn Fn(Peer, Bytes) + Send + Sync>,
     connect: Arc<dyn Fn(ReplicaId) + Send + Sync>,
+    follow: Arc<dyn Fn(Arc<Network>) + Send + Sync>,
     slow: Arc<dyn Fn(ClientId, Duration) + Send + Sync>,
     coalesce_wakeups: Arc<dyn Fn(Duration) + Send + Sync>,
 }
@@ -227,6 +235,7 @@ impl Post {
             drop(count);
             sender.send(to, frame);
         });
+        let follower = links.clone();
         let connect = Arc::new(move |to| dialler.connect(to));
         let slow = Arc::new(move |client, by| slower.slow(client, by));
         Self {
@@ -235,6 +244,7 @@ impl Post {
             send,
             connect,
             slow,
+            follow: Arc::new(move |network| follower.follow(&network)),
             coalesce_wakeups: Arc::new(move |duration| links.coalesce_wakeups(duration)),
         }
     }
@@ -247,6 +257,11 @@ impl Post {
     /// See [`Links::connect`].
     pub fn connect(&self, to: ReplicaId) {
         (self.connect)(to);
+    }
+
+    /// See [`Links::follow`].
+    pub fn follow(&self, network: &Arc<Network>) {
+        (self.follow)(network.clone());
     }
 
     /// See [`Links::slow`].

@@ -4,22 +4,18 @@
 //!
 //! | File | Is about |
 //! |---|---|
-//! | `pace` | The block interval, and how long each wait is |
+//! | `timer` | When a view ends. Start here |
+//! | `waits` | How long a block is waited for |
+//! | `views` | What the timer is told of the chain and the peers |
+//! | `pace` | The interval between blocks, and their size |
 //! | `pressure` | What a shortage of CPU adds to the interval |
-//! | `lag` | How late this replica's own loop runs |
-//! | `crowding` | How long it waits for a core |
-//! | `onset` | A load that has only just begun |
 //! | `schedule` | Who proposes next, and when |
-//! | `timeouts` | Which wait applies to the present view |
-//! | `plain` | Doing without shortcuts, while the shard has no pulse |
 //! | `reputation` | Leaders that keep wasting their views |
 //! | `clocks` | The date, when a clock may be wrong |
 //! | `view_ages` | Whether a lease has lapsed, whatever the date |
 //! | `typical` | Measurements that f liars cannot move |
 
 mod clocks;
-mod crowding;
-mod lag;
 mod pace;
 mod pressure;
 mod reputation;
@@ -43,7 +39,7 @@ pub(crate) use knob;
 
 use std::{sync::Arc, time::Duration};
 
-use tallyport_net::{Clock, CoreTimes};
+use tallyport_net::Clock;
 use tallyport_protocol::{Header, Network, ReplicaId, leaders};
 
 use self::{clocks::Clocks, reputation::Reputation, timer::Timer, view_ages::ViewAges};
@@ -84,7 +80,7 @@ impl Pacemaker {
         }
     }
 
-    /// The present block interval and timeouts.
+    /// The present block interval and size.
     pub fn pace(&self) -> &Pace {
         &self.pace
     }
@@ -108,21 +104,6 @@ impl Pacemaker {
     /// cooperative's share is less, unless blocks have had to shrink.
     pub fn is_full(&self, weight: u32) -> bool {
         fullness_percent(weight, self.room().min(self.proposal_weight)) == 100
-    }
-
-    /// Notes that the replica's loop runs.
-    pub fn ran(&mut self, now: Duration) {
-        self.pace.ran(now);
-    }
-
-    /// Notes how its thread has fared.
-    pub fn read_core_times(&mut self, times: CoreTimes, now: Duration) {
-        self.pace.crowding.read(times, now);
-    }
-
-    /// Notes when it must run again.
-    pub fn expect_to_run(&mut self, due: Duration) {
-        self.pace.expect_to_run(due);
     }
 
     /// Notes how long another leader's block took to execute here.

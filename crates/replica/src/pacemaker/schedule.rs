@@ -140,7 +140,7 @@ impl Schedule<'_> {
         let has_work = |parent: Branch<'_>| has_work(parent, (self.date_ms(), now));
         let mut paced = self.due_after(&sighting, view);
         // Liars can notarize each block at once, so only its leader can slow a pile that a peer is missing.
-        if sighting.is_piled && view > self.chain.tip().view + LONG_PILE {
+        if sighting.is_piled && view > self.chain.floor_view() + LONG_PILE {
             paced = paced.max(self.pacemaker.timer.last_moment(asked + PILED_INTERVAL));
         }
         if now < paced || sighting.is_busy || self.chain.on_branch(parent, has_work) == Some(true) {
@@ -152,8 +152,8 @@ impl Schedule<'_> {
 
     /// Whether the shard is short of room or of CPU.
     pub fn is_short(&self) -> bool {
-        // A shortage shows in this replica's own lag long before it does in a header.
-        self.chain.tip().grant.spare_percent == 0 || !self.pace().leeway().is_zero()
+        self.pacemaker.is_full(self.chain.newest_before(self.progress.view).weight)
+            || !self.pace().leeway().is_zero()
     }
 
     /// The weight that each cooperative can count on in a block. While blocks have room, that is all of it.

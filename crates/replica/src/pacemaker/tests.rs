@@ -52,7 +52,7 @@ impl Follower {
         let network = Arc::new(Network::new(manifest).unwrap());
         let ledger = Ledger::genesis(network.clone(), SHARD, None).unwrap();
         let pacemaker = Pacemaker::new(network.clone(), SHARD.replica(leader(7)), 10_000);
-        Self { pacemaker, chain: Chain::new(network, ledger, None) }
+        Self { pacemaker, chain: Chain::new(ledger, None) }
     }
 
     fn watch(&mut self, now: Duration) -> Verdict {
@@ -60,7 +60,7 @@ impl Follower {
     }
 
     fn hear_nullify(&mut self, peer: u8, view: u64) {
-        let vote = Vote { shard: SHARD, epoch: 0, view, kind: VoteKind::Nullify };
+        let vote = Vote { shard: SHARD, zero: 0, view, kind: VoteKind::Nullify };
         self.pacemaker.heard_vote(peer, &vote, PROGRESS.view, &self.chain, Duration::ZERO);
     }
 

@@ -213,12 +213,14 @@ impl Script {
         let others = self.ledgers.iter().filter(|it| it.header().shard != shard);
         let slices = others.map(|it| it.slice(shard, u32::MAX, &self.certify(it.header())));
         let deliveries = slices.map(|slice| slice.delivery).collect();
-        let mut inputs =
-            Inputs { deliveries, requests: vec![signed.unwrap()], ..Inputs::default() };
+        let (requests, home) = (vec![signed.unwrap()], self.ledgers[place].settled());
+        let frames =
+            self.keys.frames(&self.network, home.elapsed_ms(self.now_ms), requests.clone());
+        let mut inputs = Inputs { deliveries, frames, ..Inputs::default() };
         if round >= PREVIEWS_FROM {
             // The next shard pledges on a copy. Every other such request never reaches its home.
-            inputs.previews = std::mem::replace(&mut self.previews, inputs.requests.clone());
-            inputs.requests.retain(|_| (round / 12).is_multiple_of(2));
+            inputs.previews = std::mem::replace(&mut self.previews, requests);
+            inputs.frames.retain(|_| (round / 12).is_multiple_of(2));
         }
         let (ledger, verified) = (&self.ledgers[place], Verified::vouched_by_quorum(&inputs));
         let draft = ledger.settled().execute(ledger.header().view + 1, self.now_ms, verified);

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tallyport_ledger::{Ledger, SnapshotError};
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
-    AccountId, Amount, Batch, Block, Certified, Delivery, Digest, Inputs, Message, Posting,
+    AccountId, Amount, Batch, Block, Certified, Delivery, Digest, Inputs, Memo, Message, Posting,
     REPLICAS, ShardId, Side, Ticket, Verified, decode_first, encode,
     wire::{Chunk, ChunkRequest, ToClient, ToReplica},
 };
@@ -105,11 +105,19 @@ async fn a_true_snapshot_that_outgrows_the_usual_room_is_installed_in_a_later_ro
         request: Digest::ZERO,
         shards: 2,
         postings: postings.clone().into(),
-        reference: String::new(),
+        payer: None,
+        memo: Memo::default(),
     });
     let batches = vec![Arc::new(Batch { messages: prepares.collect(), paid: 0 })];
-    let delivery =
-        Delivery { source: ShardId(1), first: 0, batches, acknowledged: 0, sent: 1, view: 0 };
+    let delivery = Delivery {
+        epoch: 0,
+        source: ShardId(1),
+        first: 0,
+        batches,
+        acknowledged: 0,
+        sent: 1,
+        view: 0,
+    };
     let (inputs, mut ledger) =
         (Inputs { deliveries: vec![delivery], ..Inputs::default() }, stage.genesis());
     ledger.finalize(ledger.settled().execute(1, START_MS, Verified::vouched_by_quorum(&inputs)));

@@ -89,14 +89,23 @@ impl Shard {
         self.ledger.settled().execute(self.view, time_ms, Verified::vouched_by_quorum(inputs))
     }
 
+    /// The peers are out of time whenever the replica says that it is.
     async fn own_vote(&mut self, is_new: impl Fn(&Vote) -> bool) -> Vote {
         let view = self.view;
-        let pick = |message| {
-            let PeerMessage::Engine(Channel::Votes, bytes) = message else { return None };
-            let (_, vote, _) = read_vote(ME.shard, &bytes).unwrap();
-            (vote.view == view && is_new(&vote)).then_some(vote)
-        };
-        self.stage.hear(pick).await
+        loop {
+            match self.stage.hear(Some).await {
+                PeerMessage::Engine(Channel::Votes, bytes) => {
+                    let (_, vote, _) = read_vote(ME.shard, &bytes).unwrap();
+                    if vote.view == view && is_new(&vote) {
+                        return vote;
+                    }
+                }
+                said @ PeerMessage::Waiting(it) if it.is_out_of_time => {
+                    (1..QUORUM as u8).for_each(|peer| self.stage.say(peer, &said));
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Has four peers cast the same vote as the replica. All six vote to notarize, since a peer that
@@ -125,6 +134,6 @@ impl Shard {
 fn work() -> Inputs {
     let action = Action::Account(AccountId::new(1, 0), AccountChange::Open);
     let request = Request::new(CooperativeId(1), RequestId([0; 16]), 0, action);
-    let preview = SignedRequest { request, signatures: Default::default(), tags: None };
+    let preview = SignedRequest::from(request);
     Inputs { previews: vec![preview], ..Inputs::default() }
 }

@@ -7,11 +7,13 @@ mod balance;
 mod clearing;
 mod completions;
 mod console;
+mod credit;
 mod deadline;
 mod deploy;
 mod dev;
 mod ending;
 mod equivocation;
+mod filed;
 mod fork;
 mod gateway;
 mod interrupt;
@@ -32,6 +34,7 @@ mod session;
 mod statement;
 mod status;
 mod supervise;
+mod upgrade;
 mod verify;
 mod version;
 mod web;
@@ -78,6 +81,8 @@ enum Command {
     Balance(balance::Args),
     /// List a cooperative's or an account's debits and credits, proved to have no gap
     Statement(statement::Args),
+    /// Write the proof of one credit, which shows no balance and no other payee
+    ProveCredit(credit::Args),
     /// Open, freeze, unfreeze or close an account
     Account(request::AccountArgs),
     /// Ask for the outcome of an earlier request, without sending it
@@ -100,6 +105,8 @@ enum Command {
     Deploy(deploy::Command),
     /// Run this machine's replicas, and start again any that ends
     Supervise(supervise::Args),
+    /// Prepare a stopped folder that an earlier release wrote
+    Upgrade(upgrade::Args),
     /// Run one replica
     Replica(replica::Args),
     /// Print a script that makes a shell complete these commands
@@ -138,6 +145,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Key => Ok(key::run()),
         Command::Balance(args) => block_on(balance::run(args)),
         Command::Statement(args) => block_on(statement::run(args)),
+        Command::ProveCredit(args) => block_on(credit::run(args)),
         Command::Account(args) => await_outcome(request::account(args)).map(Answer::of_sending),
         Command::Lookup(args) => await_outcome(args.ask(lookup::run)),
         Command::Retry(args) => await_outcome(args.ask(request::retry)).map(Answer::of_sending),
@@ -148,6 +156,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Console(args) => block_on(console::run(args, format)),
         Command::Deploy(command) => deploy::run(command, matches, format),
         Command::Supervise(args) => block_on(supervise::run(args, format)),
+        Command::Upgrade(args) => block_on(upgrade::run(args)),
         Command::Replica(args) => replica::run(&args),
         Command::Completions(args) => completions::run(&args, Cli::command()),
     }

@@ -17,7 +17,7 @@
 //! | A vote counts only in the block that decides | It may be withdrawn in the next | `relying.rs` |
 //! | It binds its giver until home has heeded the next | Credits may be on their way | `giving.rs` |
 //! | It counts only while its giver is known to be up | A commit cannot be taken back | `lease.rs` |
-//! | It has a window | Nor can a giver turn credits away | `relying.rs` |
+//! | Its stream has a window | Nor can a giver turn credits away | `../room.rs` |
 //!
 //! The first two keep the invariant *Covered*. The others only limit how long money is in flight.
 
@@ -27,9 +27,9 @@ mod lease;
 mod relying;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1 as format_1;
 use tallyport_protocol::{AccountId, AccountStatus, Cover, Network, ShardId};
 
-pub(crate) use self::relying::Outstanding;
 use self::{covers::Covers, giving::Given, relying::Held};
 use crate::accounts::Table;
 
@@ -77,5 +77,15 @@ impl Standing {
     pub fn summary(&self) -> impl BorshSerialize {
         let given = Vec::from_iter(self.given.iter().map(Given::summary));
         (self.offer.digest(), given, Vec::from_iter(self.held.iter().map(Held::summary)))
+    }
+}
+
+impl From<&format_1::commit::standing::Standing> for Standing {
+    fn from(old: &format_1::commit::standing::Standing) -> Self {
+        Self {
+            offer: (&old.offer).into(),
+            given: old.given.iter().map(Given::from).collect(),
+            held: old.held.iter().map(Held::from).collect(),
+        }
     }
 }

@@ -9,9 +9,9 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, Amount, BalanceProof, Block, BlockDecisions, Certified, CooperativeId, CountProof,
-    DecisionProof, ExtractProof, Finality, Manifest, Network, OpeningBalances, Receipt, ReplicaId,
-    Request, RequestId, SecretKey, ShardId, SignatureBatch, SignedRequest, Slice, SliceProof,
-    decode, encode,
+    DecisionProof, ExtractProof, Finality, Frame, Manifest, Network, OpeningBalances, Receipt,
+    ReplicaId, Request, RequestId, SecretKey, ShardId, SignatureBatch, SignedRequest, Slice,
+    SliceProof, decode, encode,
     wire::{ToClient, ToReplica},
 };
 
@@ -67,12 +67,12 @@ fn canonical<T: BorshDeserializeBounded + BorshSerialize>(bytes: &[u8]) -> Optio
     decode(bytes).ok().inspect(|value| assert_eq!(encode(value), bytes))
 }
 
-fn is_signed(signed: &SignedRequest) -> bool {
-    let mut batch = SignatureBatch::default();
-    let verifies = signed.check(&WORLD.network, &mut batch).is_ok() && batch.verify(&mut rng());
-    // Anyone can attach tags. No signature covers them, and this check does not go by them.
-    let is_it = |genuine: &SignedRequest| genuine.without_tags() == signed.without_tags();
-    assert!(!verifies || WORLD.named.values().any(is_it), "forged request");
+fn is_signed(frame: &Frame) -> bool {
+    let (mut batch, frames) = (SignatureBatch::default(), std::slice::from_ref(frame));
+    let verifies = Frame::check_each(frames, &WORLD.network, frame.home, None, &mut batch).is_ok()
+        && batch.verify(&mut rng());
+    let is_genuine = |signed| WORLD.named.values().any(|genuine| genuine == signed);
+    assert!(!verifies || frame.requests().all(is_genuine), "forged request");
     verifies
 }
 
@@ -121,7 +121,7 @@ fn is_an_extract(proof: &ExtractProof) -> bool {
 /// What a client sends.
 pub fn to_replica(bytes: &[u8]) -> bool {
     match canonical(bytes) {
-        Some(ToReplica::Submit(requests)) => requests.iter().all(is_signed),
+        Some(ToReplica::Frames(frames)) => frames.iter().all(is_signed),
         other => other.is_some(),
     }
 }
@@ -233,7 +233,7 @@ pub fn block(bytes: &[u8]) -> bool {
     let Ok(verified) = inputs.verify(&WORLD.network, VICTIM, &proofs, &mut rng()) else {
         return false;
     };
-    assert!(inputs.requests.iter().all(is_signed));
+    assert!(inputs.frames.iter().all(is_signed));
     assert!(proofs.iter().all(|proof| is_certified(&proof.certified)));
     let mut world = WORLD.clone();
     let ledger = &world.ledgers[VICTIM.index()];

@@ -82,7 +82,7 @@ impl Plan {
 
     /// The places of the lines that could have made a debit, which does not name its payee.
     pub fn lines_like(&self, debit: &Entry) -> &[usize] {
-        let shown = (debit.account, debit.amount, debit.reference.clone());
+        let shown = (debit.account, debit.amount, debit.memo.reference.clone());
         self.alike.get(&shown).map_or(&[], Vec::as_slice)
     }
 }
