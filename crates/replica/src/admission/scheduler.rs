@@ -22,7 +22,7 @@ use tallyport_protocol::{CooperativeId, FAULTS, ReplicaId};
 /// How much work an account may have at once, before its share applies.
 pub(super) const SAVINGS: Duration = Duration::from_millis(200);
 
-/// At a replica that is starved, it may also have so many waits for a core.
+/// At a replica that is short of CPU, it may also have so many waits for a core.
 const SAVED_WAITS: u32 = 4;
 
 /// A peer's votes may take one part in this many of the time.

@@ -89,6 +89,12 @@ impl Ballots {
         self.riders = (view, messages);
     }
 
+    fn entrust(&mut self, cx: &Context<'_>, stage: Stage, message: PeerMessage) {
+        let sent = cx.host.clock.elapsed();
+        let deadline = sent + cx.pacemaker.pace().collection_time();
+        self.entrusted.push(Entrusted { stage, message, sent, deadline });
+    }
+
     fn hold(&mut self, stage: Stage, certificate: PeerMessage) {
         if self.held.len() == HELD_CERTIFICATES {
             self.held.pop_front();
@@ -142,12 +148,7 @@ impl Consensus {
         let leader = leaders::leader(cx.host.me.shard, vote.view);
         self.ballots.keep_vote((vote.view, Phase::of(&vote)), &message);
         let phase = match vote.kind {
-            VoteKind::Nullify => {
-                if mem::replace(&mut self.ballots.nullified, vote.view) == vote.view {
-                    save_notarization(cx, vote.view);
-                }
-                return self.tell_everyone(cx, &message);
-            }
+            VoteKind::Nullify => return self.send_nullify(cx, vote.view, message),
             VoteKind::Notarize { .. } => Phase::Notarize,
             VoteKind::Finalize { block, .. } => {
                 cx.post.deliver(cx.relay.share_tags(cx.host, cx.chain, leader, &vote, block));
@@ -156,9 +157,10 @@ impl Consensus {
         };
         self.ballots.note(cx.host.me.index, (vote.view, phase));
         // The leader's vote is what names its proposal. A replica that has missed its turn must be
-        // heard by all, or it will be skipped again.
+        // heard by all before its next, or it will be skipped again.
         let names_proposal = leader == cx.host.me.index && phase == Phase::Notarize;
-        let is_thought_absent = cx.chain.tip().absent & (1 << cx.host.me.index) != 0;
+        let is_ours = |ahead| leaders::leader(cx.host.me.shard, vote.view + ahead) == cx.host.me.index;
+        let is_thought_absent = is_absent(cx, cx.host.me.index) && phase == Phase::Notarize && (is_ours(1) || is_ours(2) || is_ours(3));
         if names_proposal {
             self.send_riders(cx, vote.view);
         }
@@ -169,15 +171,20 @@ impl Consensus {
         } else {
             cx.post.to_peers([leader], &message);
         }
-        let sent = cx.host.clock.elapsed();
-        cx.pacemaker.voted(sent);
-        let deadline = sent + cx.pacemaker.pace().collection_time();
-        self.ballots.entrusted.push(Entrusted {
-            stage: (vote.view, phase),
-            message,
-            sent,
-            deadline,
-        });
+        cx.pacemaker.voted(cx.host.clock.elapsed());
+        self.ballots.entrust(cx, (vote.view, phase), message);
+    }
+
+    fn send_nullify(&mut self, cx: &mut Context<'_>, view: u64, message: PeerMessage) {
+        if mem::replace(&mut self.ballots.nullified, view) == view {
+            save_notarization(cx, view);
+            self.tell_everyone(cx, &message);
+        } else if let Some(stand_in) = stand_in(cx, view).filter(|_| !self.ballots.is_late(view)) {
+            cx.post.to_peers([stand_in], &message);
+            self.ballots.entrust(cx, (view, Phase::Nullify), message);
+        } else {
+            cx.post.to_shard(&message);
+        }
     }
 
     fn send_riders(&mut self, cx: &mut Context<'_>, view: u64) {
@@ -213,7 +220,10 @@ impl Consensus {
             Phase::Finalize => vote.stage.0 > view,
         });
         let is_for_everyone = match phase {
-            Phase::Nullify => self.ballots.nullified < view && view + 1 >= self.view,
+            Phase::Nullify => {
+                let stands_in = stand_in(cx, view) == Some(cx.host.me.index);
+                (stands_in || self.ballots.nullified < view) && view + 1 >= self.view
+            }
             _ => is_collected(cx) && leader == cx.host.me.index,
         };
         if is_for_everyone {
@@ -250,7 +260,10 @@ impl Consensus {
             VoteKind::Notarize { .. } | VoteKind::Nullify => Phase::Notarize,
             VoteKind::Finalize { .. } => Phase::Finalize,
         };
-        let is_unanswered = kind == VoteKind::Nullify || {
+        let is_unanswered = if kind == VoteKind::Nullify {
+            // The last of a quorum's votes come after its certificate. A peer that is truly stuck says that it waits.
+            self.ballots.held.iter().all(|(stage, _)| *stage != (view, Phase::Nullify))
+        } else {
             let is_repeat = self.ballots.note(peer, (view, phase));
             let has_come_round = leaders::leader(cx.host.me.shard, view) != cx.host.me.index;
             if is_collected(cx) { has_come_round } else { is_repeat }
@@ -330,6 +343,17 @@ fn save_notarization(cx: &Context<'_>, view: u64) {
     if cx.chain.notarization().is_some_and(|it| it.view >= view) {
         cx.storage.flush_log();
     }
+}
+
+/// Who collects the votes to nullify `view`, if its leader is expected to be skipped.
+fn stand_in(cx: &Context<'_>, view: u64) -> Option<u8> {
+    let shard = cx.host.me.shard;
+    let is_expected = is_collected(cx) && is_absent(cx, leaders::leader(shard, view)) && crate::pacemaker::knob!("STANDIN", 1) == 1;
+    leaders::upcoming(shard, view + 1, cx.chain.tip().absent).next().filter(|_| is_expected)
+}
+
+fn is_absent(cx: &Context<'_>, index: u8) -> bool {
+    cx.chain.tip().absent & (1 << index) != 0
 }
 
 /// Whether votes for a block are left to its leader to collect.

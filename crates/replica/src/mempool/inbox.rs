@@ -237,7 +237,7 @@ impl Mempool {
             return None;
         }
         let copy = is_passed_on.then(|| {
-            // Over a distance, or behind a wait for a core, a second try would miss the block after that too.
+            // Over a distance a second try would miss the block after that too.
             let is_near = schedule.pace().crossing().is_zero();
             let copies = if is_near { 1 } else { 2 };
             Envelope::Peers(proposers[..copies].into(), PeerMessage::Slice(Box::new(slice.clone())))

@@ -7,7 +7,7 @@ use futures::{FutureExt, future::BoxFuture};
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::MemoryStore;
 use tallyport_ledger::Ledger;
-use tallyport_net::{ClientId, Clock, CoreTimes, Event, Links, Peer, Rights, TokioClock};
+use tallyport_net::{ClientId, Clock, Event, Links, Peer, Rights, TokioClock};
 use tallyport_protocol::{
     Amount, Certificate, Certified, Frame, Header, Keyring, Manifest, Network, Opening, QUORUM,
     REPLICAS, ReplicaId, Rules, ShardId, SignedRequest, TagKeys, Timing, decode, encode,
@@ -32,8 +32,6 @@ pub const START_MS: u64 = 1_800_000_000_000;
 #[derive(Clone, Copy, Default)]
 pub struct StageClock {
     time: TokioClock,
-    /// How many busy threads share the replica's core, by the system's word.
-    rivals: u32,
 }
 
 impl Clock for StageClock {
@@ -47,11 +45,6 @@ impl Clock for StageClock {
 
     fn sleep_until(&self, elapsed: Duration) -> BoxFuture<'static, ()> {
         self.time.sleep_until(elapsed)
-    }
-
-    fn core_times(&self) -> Option<CoreTimes> {
-        let ran = self.elapsed() / (self.rivals + 1);
-        Some(CoreTimes { ran, waited: ran * self.rivals })
     }
 }
 
@@ -112,21 +105,14 @@ impl Stage {
 
     /// The same, from whatever is on this disk.
     pub fn start(disk: Arc<MemoryDisk>, round_trip_ms: u16, send_takes: Duration) -> Self {
-        Self::launch(disk, Limits::default(), 2, round_trip_ms, send_takes, 0)
+        Self::launch(disk, Limits::default(), 2, round_trip_ms, send_takes)
     }
 
     /// A new replica with these limits.
     pub async fn limited(limits: Limits) -> Self {
         let disk = Arc::new(MemoryDisk::new());
         format(disk.clone(), &limits).await.unwrap();
-        Self::launch(disk, limits, 2, 0, Duration::ZERO, 0)
-    }
-
-    /// A new replica whose system says that it takes turns with so many busy threads.
-    pub async fn crowded(rivals: u32, send_takes: Duration) -> Self {
-        let disk = Arc::new(MemoryDisk::new());
-        format(disk.clone(), &Limits::default()).await.unwrap();
-        Self::launch(disk, Limits::default(), 2, 0, send_takes, rivals)
+        Self::launch(disk, limits, 2, 0, Duration::ZERO)
     }
 
     fn launch(
@@ -135,7 +121,6 @@ impl Stage {
         cooperatives: u32,
         round_trip_ms: u16,
         send_takes: Duration,
-        rivals: u32,
     ) -> Self {
         let opening = Opening::Generated { accounts_per_cooperative: 8, balance: Amount(100) };
         let rng = &mut StdRng::seed_from_u64(0);
@@ -149,7 +134,7 @@ impl Stage {
         let ((events, received), (frames, sent)) =
             (mpsc::channel(4_096), mpsc::unbounded_channel());
         let (dials, dialled) = mpsc::unbounded_channel();
-        let clock = StageClock { rivals, ..StageClock::default() };
+        let clock = StageClock::default();
         let (slowings, slowed) = mpsc::unbounded_channel();
         let store = MemoryStore::default();
         tokio::spawn(serve(Parts {
