@@ -3,6 +3,7 @@
 //! operators [`deploy`] one on the [`terms`] that they agree; and how a [`spreadsheet`] is read.
 
 pub mod archive;
+pub mod council;
 pub mod deploy;
 pub mod durable;
 pub mod folder;

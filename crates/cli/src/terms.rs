@@ -1,9 +1,9 @@
 //! What a new network is, before anyone has a key or an address in it.
 
 use anyhow::{Context, Result, ensure};
-use tallyport_protocol::{Amount, Opening, OpeningBalances, Rules};
+use tallyport_protocol::{Amount, Limits, Opening, OpeningBalances, Rules, ShardId};
 
-use crate::folder::Size;
+use crate::{council::limits, folder::Size};
 
 const MAX_SHARDS: u16 = 4_096;
 const MAX_COOPERATIVES: u32 = 65_536;
@@ -18,10 +18,30 @@ pub struct Terms {
     pub(crate) rules: Rules,
     /// The opening balances as a folder keeps them, if they were imported.
     pub(crate) csv: Option<Vec<u8>>,
+    /// How many accounts each cooperative opens with.
+    accounts: Vec<u64>,
+    /// The currency's ISO 4217 code.
+    pub currency: Option<String>,
     /// How many accounts that file lists.
     pub listed: usize,
     /// Whether that file is known to have another network's closing balances.
     pub successor: bool,
+}
+
+/// How many accounts each of so many cooperatives opens with. Imported ones are counted only if they are given.
+pub(crate) fn accounts_by_cooperative(
+    opening: &Opening,
+    cooperatives: usize,
+    imported: Option<&OpeningBalances>,
+) -> Vec<u64> {
+    if let Opening::Generated { accounts_per_cooperative, .. } = *opening {
+        return vec![accounts_per_cooperative.into(); cooperatives];
+    }
+    let mut counts = vec![0; cooperatives];
+    for (account, _) in imported.into_iter().flat_map(OpeningBalances::balances) {
+        counts.get_mut(account.cooperative.0 as usize).into_iter().for_each(|count| *count += 1);
+    }
+    counts
 }
 
 impl Terms {
@@ -54,7 +74,21 @@ impl Terms {
             "the opening balances list account {last}, but there are only {cooperatives} cooperatives"
         );
         let terms = Self::new(shards, cooperatives, members.unwrap_or(0), balances.opening())?;
-        Ok(Self { csv: Some(balances.to_csv()), listed: balances.balances().len(), ..terms })
+        let accounts =
+            accounts_by_cooperative(&terms.opening, cooperatives as usize, Some(balances));
+        Ok(Self {
+            accounts,
+            csv: Some(balances.to_csv()),
+            listed: balances.balances().len(),
+            ..terms
+        })
+    }
+
+    /// What a charter gives each cooperative.
+    pub(crate) fn limits(&self) -> Vec<Limits> {
+        let shards = (0..self.shards).cycle().map(ShardId);
+        let total = self.opening.total(self.cooperatives as usize).unwrap_or(Amount::MAX);
+        limits::of_founders(&Vec::from_iter(shards.zip(self.accounts.iter().copied())), total)
     }
 
     /// The same terms, with history kept for this long.
@@ -72,6 +106,8 @@ impl Terms {
         Ok(Self {
             shards,
             cooperatives,
+            accounts: accounts_by_cooperative(&opening, cooperatives as usize, None),
+            currency: None,
             opening,
             rules: Rules::new(shards, members),
             csv: None,

@@ -140,7 +140,7 @@ impl Client {
         budget: &mut Budget,
     ) -> Result<Ledger, Failure> {
         let (header, snapshot) = self.download(replica, min_height, budget).await?;
-        let network = self.network.clone();
+        let network = self.network().clone();
         let room_bytes = usual_room(snapshot.len()).saturating_mul(budget.rooms);
         let restore = move || Ledger::restore_within(network, header, &snapshot, room_bytes);
         self.compute(restore).await.map_err(|error| match error {

@@ -2,15 +2,16 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, RwLock},
     time::Duration,
 };
 
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use tallyport_net::{Credentials, Events, Links, Setbacks, tcp};
 use tallyport_protocol::{
-    AccountId, Action, Certified, CooperativeId, Few, Malformed, Network, Receipt, ReplicaId,
-    Request, RequestKey, SecretKey, ShardId, Signature, SignedRequest, Tagger, wire::Status,
+    AccountId, Action, Certified, CooperativeId, Few, LiveNetwork, Malformed, Network, Receipt,
+    ReplicaId, Request, RequestKey, SecretKey, ShardId, Signature, SignedRequest, Tagger,
+    wire::Status,
 };
 use tokio::{runtime::Handle, sync::mpsc};
 
@@ -28,8 +29,11 @@ use crate::{
 /// future is first polled, and dropping the future does not call a request back.
 #[derive(Clone)]
 pub struct Client {
-    pub(crate) network: Arc<Network>,
+    pub(crate) network: LiveNetwork,
     pub(crate) credentials: Arc<Credentials>,
+    /// The same, but with any keys that have replaced those.
+    pub(crate) secrets: Arc<RwLock<Credentials>>,
+    pub(crate) pass: Option<tcp::Pass>,
     pub(crate) shared: Arc<Shared>,
     pub(crate) takings: Arc<Takings>,
     pub(crate) deadline: Duration,
@@ -50,25 +54,32 @@ impl Client {
     ///
     /// Outside a tokio runtime.
     pub fn connect(
-        network: Arc<Network>,
+        network: impl Into<LiveNetwork>,
         credentials: Credentials,
         config: Config,
     ) -> Result<Self, Error> {
+        let network = network.into();
         credentials.check(&network)?;
-        let links = tcp::client(network.clone(), &credentials);
+        let links = tcp::client(network.latest().clone(), &credentials);
         Ok(Self::spawn(network, credentials, config, links))
+    }
+
+    /// Like [`Self::connect`], with keys that only a later amendment may list.
+    pub fn connect_unlisted(network: LiveNetwork, credentials: Credentials) -> Self {
+        let links = tcp::client(network.latest().clone(), &credentials);
+        Self::spawn(network, credentials, Config::default(), links)
     }
 
     /// Like [`Self::connect`], for whoever holds a replica's key. It can ask for the
     /// [status](Self::status) of that shard's replicas and for its [pulse](Self::pulse), and do nothing else.
     pub fn connect_as_operator(network: Arc<Network>, replica: ReplicaId, key: &SecretKey) -> Self {
         let links = tcp::operator(network.clone(), replica, key);
-        Self::spawn(network, Credentials::default(), Config::default(), links)
+        Self::spawn(network.into(), Credentials::default(), Config::default(), links)
     }
 
     #[expect(clippy::disallowed_methods, reason = "this plugs the real world in")]
     fn spawn(
-        network: Arc<Network>,
+        network: LiveNetwork,
         credentials: Credentials,
         config: Config,
         (links, events): (tcp::TcpLinks, Events),
@@ -76,35 +87,40 @@ impl Client {
         let (clock, rng) = (TokioClock::default(), rand::rng());
         let coalescer = (config.coalesces_wakeups && network.timing().read_ahead_ms > 0)
             .then(|| links.coalescer());
+        let pass = Some(links.pass());
         let (client, driver) = Self::over(network, credentials, config, links, events, clock, rng);
         tokio::spawn(driver);
-        Self { runtime: Some(Handle::current()), coalescer, ..client }
+        Self { runtime: Some(Handle::current()), coalescer, pass, ..client }
     }
 
     /// Makes a client over any links and clock, and the future that drives it. That future ends
     /// when the last clone is gone and nothing is outstanding.
-    pub fn over<L: Links, C: Clock, R: CryptoRng>(
-        network: Arc<Network>,
+    pub fn over<N: Into<LiveNetwork>, L: Links, C: Clock, R: CryptoRng>(
+        network: N,
         credentials: Credentials,
         config: Config,
         links: L,
         events: Events,
         clock: C,
         mut rng: R,
-    ) -> (Self, impl Future<Output = ()> + Send + 'static + use<L, C, R>) {
+    ) -> (Self, impl Future<Output = ()> + Send + 'static + use<N, L, C, R>) {
+        let network = network.into();
         let (deadline, lifetime) = (config.deadline, config.lifetime);
         let only_home = credentials.rights().only_home(&network);
         let core = Core::new(network.clone(), only_home, config, StdRng::from_rng(&mut rng));
         let shared = Shared::new(core, clock);
         let (bell, rung) = mpsc::channel(1);
         let setbacks = links.setbacks();
-        let driver = Driver { shared: shared.clone(), links, events, bell: rung };
+        let driver =
+            Driver { shared: shared.clone(), links, events, bell: rung, greeted: BTreeSet::new() };
         let client = Self {
             setbacks,
             network,
             taggers: Arc::new(
                 credentials.cooperatives.keys().map(|&c| (c, OnceLock::new())).collect(),
             ),
+            secrets: Arc::new(credentials.clone().into()),
+            pass: None,
             credentials: Arc::new(credentials),
             shared,
             takings: Arc::default(),
@@ -117,9 +133,9 @@ impl Client {
         (client, driver.run())
     }
 
-    /// The network that this client belongs to.
+    /// The network that this client belongs to, as far as it has followed the amendments.
     pub fn network(&self) -> &Arc<Network> {
-        &self.network
+        self.network.latest()
     }
 
     /// For how long the client has nothing to do, and a new request for `home` can be put off and
@@ -225,7 +241,8 @@ impl Client {
         consents: &BTreeMap<CooperativeId, Signature>,
     ) -> Result<SignedRequest, Error> {
         let (home, digest) = (request.check(&self.network)?, request.digest(&self.network));
-        let (keys, submitter) = (&self.credentials.cooperatives, request.key.submitter);
+        let secrets = self.secrets.read().expect("no holder panics");
+        let (keys, submitter) = (&secrets.cooperatives, request.key.submitter);
         let sign = |payer| {
             let own = || keys.get(&payer).map(|key| key.sign(&digest));
             consents.get(&payer).copied().or_else(own).ok_or(Error::NoKey(payer))

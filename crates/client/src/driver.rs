@@ -4,12 +4,14 @@
 //! would be too late. So there is no queue in front of the window, and a call takes effect when it is made.
 
 use std::{
+    collections::BTreeSet,
     iter,
     sync::{Arc, Mutex},
 };
 
 use futures::{FutureExt, future};
 use tallyport_net::{Event, Events, Links, Peer};
+use tallyport_protocol::{ReplicaId, encode, wire::ToReplica};
 use tokio::sync::mpsc;
 
 use crate::{
@@ -65,6 +67,8 @@ pub(crate) struct Driver<L> {
     pub events: Events,
     /// Rung by the handles, and closed when the last is gone.
     pub bell: mpsc::Receiver<()>,
+    /// The replicas that have been sent anything since their link last closed.
+    pub greeted: BTreeSet<ReplicaId>,
 }
 
 impl<L: Links> Driver<L> {
@@ -93,7 +97,11 @@ impl<L: Links> Driver<L> {
                 },
             };
             let more = iter::from_fn(|| self.events.try_recv().ok());
-            let events = one_turn(first.into_iter().chain(more));
+            let events = one_turn(first.into_iter().chain(more)).inspect(|event| {
+                if let Event::Left(Peer::Replica(replica)) = event {
+                    self.greeted.remove(replica);
+                }
+            });
             let (outputs, due) = self.shared.with_state(|State { core, alarm_at }, now| {
                 let outputs = core.turn(now, events);
                 let idle = core.next_idle().filter(|_| has_handles);
@@ -113,11 +121,23 @@ impl<L: Links> Driver<L> {
         }
     }
 
-    fn carry_out(&self, output: Output) {
+    fn carry_out(&mut self, output: Output) {
         match output {
-            Output::Send(replica, frame) => self.links.send(Peer::Replica(replica), frame),
+            Output::Send(replica, frame) => {
+                self.greet(replica);
+                self.links.send(Peer::Replica(replica), frame);
+            }
             Output::Connect(replica) => self.links.connect(replica),
             Output::Disconnect(replica) => self.links.disconnect(Peer::Replica(replica)),
+        }
+    }
+
+    /// Opens a link with the client's epoch, so that the replica sends only the later amendments.
+    fn greet(&mut self, replica: ReplicaId) {
+        if self.greeted.insert(replica)
+            && let epoch @ 1.. = self.shared.with_core(|core, _| core.epoch())
+        {
+            self.links.send(Peer::Replica(replica), encode(&ToReplica::Epoch(epoch)).into());
         }
     }
 }

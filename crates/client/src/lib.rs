@@ -58,6 +58,7 @@ mod core;
 mod driver;
 mod error;
 mod feed;
+mod following;
 pub mod format_mark;
 pub mod health;
 mod heights;

@@ -4,7 +4,7 @@ use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use tallyport_client::{Client, Config, Credentials, Heights};
 use tallyport_gateway::{Error, Tokens};
-use tallyport_protocol::{CooperativeId, Network};
+use tallyport_protocol::{CooperativeId, LiveNetwork};
 
 use crate::{audit::Auditor, observer::Observer};
 
@@ -15,7 +15,7 @@ pub struct Settings {
     /// Where it keeps its tokens.
     pub folder: PathBuf,
     /// The network.
-    pub network: Arc<Network>,
+    pub network: LiveNetwork,
     /// Its keys. The audit, and the blocks of a transfer's path, need the auditor's.
     pub credentials: Credentials,
     /// What has been seen already. It shows no balance that is older.
@@ -61,6 +61,11 @@ impl Console {
             hosts,
             audit_every,
         })
+    }
+
+    /// Its connection to the network.
+    pub fn client(&self) -> &Client {
+        &self.client
     }
 
     /// The tokens that it accepts.

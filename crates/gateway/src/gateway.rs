@@ -14,7 +14,7 @@ use axum::http::HeaderMap;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tallyport_client::{Client, Config, Credentials, IdempotencyKey, TokioClock, format_mark};
-use tallyport_protocol::{CooperativeId, Network, SecretKey, ShardId};
+use tallyport_protocol::{CooperativeId, LiveNetwork, SecretKey, ShardId};
 use tokio::{net::TcpListener, time::sleep};
 
 use crate::{
@@ -37,7 +37,7 @@ pub struct Settings {
     /// Where it keeps its tokens and its stores. No other gateway may use it.
     pub folder: PathBuf,
     /// The network.
-    pub network: Arc<Network>,
+    pub network: LiveNetwork,
     /// Whom it acts for.
     pub cooperative: CooperativeId,
     /// That cooperative's key.
@@ -65,8 +65,6 @@ pub struct Gateway {
     pub(crate) batch_places: BatchPlaces,
     pub(crate) tokens: Tokens,
     pub(crate) floor: Floor,
-    /// For co-payers' proposals.
-    pub(crate) key: SecretKey,
     /// Why it cannot count on its disk, while it cannot.
     pub(crate) disk_fault: Mutex<Option<String>>,
     request_store: Arc<DiskRequestStore>,
@@ -76,6 +74,11 @@ pub struct Gateway {
 }
 
 impl Gateway {
+    /// Its connection to the network.
+    pub fn client(&self) -> &Client {
+        &self.dispatcher.client
+    }
+
     /// Opens or creates its folder, and takes up the requests that were left unsettled. If the disk
     /// is full, that waits until it has room.
     pub async fn open(settings: Settings) -> Result<Self, Error> {
@@ -103,7 +106,7 @@ impl Gateway {
         let tokens = Tokens::open(&folder)?;
 
         let heights = [(shard, floor.height())].into_iter().collect();
-        let cooperatives = [(cooperative, key.clone())].into();
+        let cooperatives = [(cooperative, key)].into();
         let credentials = Credentials { cooperatives, auditor: None };
         let config = Config {
             heights,
@@ -141,7 +144,6 @@ impl Gateway {
             batch_places: BatchPlaces::default(),
             tokens,
             floor,
-            key,
             disk_fault: Mutex::default(),
             request_store,
             work,

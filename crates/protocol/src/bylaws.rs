@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use crate::{
-    Amount, Change, Cooperative, CooperativeId, Council, Limits, Manifest, PublicKey, REPLICAS,
+    Amount, Change, Charter, Cooperative, CooperativeId, Council, Limits, Manifest, PublicKey,
+    REPLICAS,
 };
 
 /// The part of a [`Directory`](crate::Directory) that format 1 did not have.
@@ -136,9 +137,8 @@ impl Bylaws {
             let are_stated = self.memberships.iter().all(|it| it.limits.is_some());
             require(are_stated, "a network with a council needs limits for every cooperative")?;
         }
-        let is_code =
-            |code: &String| code.len() == 3 && code.bytes().all(|it| it.is_ascii_uppercase());
-        require(self.currency.iter().all(is_code), "a currency is three capital letters")?;
+        let is_code = self.currency.as_deref().is_none_or(Charter::is_currency);
+        require(is_code, "a currency is three capital letters")?;
 
         let (mut rooms, mut money) = (vec![0_u64; manifest.replicas.len() / REPLICAS], total);
         for (cooperative, membership) in manifest.cooperatives.iter().zip(&self.memberships) {

@@ -54,7 +54,8 @@ impl Council {
         Self { threshold: Self::least_threshold(keys.len()), keys }
     }
 
-    pub(crate) fn least_threshold(members: usize) -> u16 {
+    /// That threshold, for so many members.
+    pub fn least_threshold(members: usize) -> u16 {
         (2 * members / 3 + 1).try_into().unwrap_or(u16::MAX)
     }
 }
@@ -92,6 +93,11 @@ impl Limits {
 }
 
 impl Charter {
+    /// Whether this has the form of an ISO 4217 code.
+    pub fn is_currency(code: &str) -> bool {
+        code.len() == 3 && code.bytes().all(|it| it.is_ascii_uppercase())
+    }
+
     /// What the manifest's `plan` holds.
     pub fn digest(&self) -> Digest {
         CHARTER.hash(self)

@@ -11,9 +11,9 @@ const MANIFEST: Domain = Domain::new("tallyport manifest");
 const VOUCHERS: Domain = Domain::new("tallyport list of vouchers");
 
 /// The one value that parties compare. It covers the whole manifest: the network id, and also the
-/// addresses, sites, timing and resumes, which may change under one id.
+/// addresses, sites, timing and resumes, which may change under one id. Amendments prove themselves, and are left out.
 pub fn fingerprint(network: &Network) -> Digest {
-    MANIFEST.hash(&network.to_toml())
+    MANIFEST.hash(&network.first().to_toml())
 }
 
 /// A value that two manifests do not share.

@@ -36,7 +36,7 @@ pub use self::{
     machines::Machine,
     part::{Holder, Part, assemble},
     placement::Seat,
-    plan::Plan,
+    plan::{Plan, PlannedCharter},
     restoring::{Restored, restore},
     supervisor::{Setback, Supervisor},
     survival::Survival,

@@ -10,8 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use tallyport_protocol::{
-    Cooperative, CooperativeId, Digest, Domain, Manifest, Network, PublicKey, Replica, ReplicaId,
-    SecretKey, Signature, Timing, VERSION,
+    Charter, Cooperative, CooperativeId, Council, Digest, Domain, Founder, Manifest, Network,
+    PublicKey, Replica, ReplicaId, SecretKey, Signature, Timing, VERSION,
 };
 
 use super::{Plan, Seat, read_toml};
@@ -32,6 +32,12 @@ pub enum Holder {
     Cooperative(CooperativeId),
     /// A replica.
     Replica(ReplicaId),
+    /// A member of the council.
+    CouncilMember(u16),
+    /// The settlement agent.
+    Agent,
+    /// A cooperative, for the key that it keeps offline.
+    Recovery(CooperativeId),
 }
 
 impl Holder {
@@ -39,13 +45,27 @@ impl Holder {
     pub fn all(plan: &Plan) -> impl Iterator<Item = Self> {
         let cooperatives = (0..plan.cooperatives.len() as u32).map(CooperativeId);
         let replicas = plan.replicas.iter().map(|seat| Self::Replica(seat.id));
-        [Self::Auditor].into_iter().chain(cooperatives.map(Self::Cooperative)).chain(replicas)
+        let recovery = cooperatives.clone().map(Self::Recovery);
+        let chartered = plan.charter.iter().flat_map(move |charter| {
+            let members = (0..charter.members).map(Self::CouncilMember);
+            members.chain(charter.agent.then_some(Self::Agent)).chain(recovery.clone())
+        });
+        [Self::Auditor]
+            .into_iter()
+            .chain(cooperatives.map(Self::Cooperative))
+            .chain(replicas)
+            .chain(chartered)
     }
 
     fn key(self, network: &Network) -> Option<PublicKey> {
         match self {
             Self::Auditor => Some(network.manifest().auditor),
             Self::Cooperative(id) => network.cooperative(id).map(|entry| entry.key),
+            Self::CouncilMember(place) => {
+                network.bylaws().council.as_ref()?.keys.get(usize::from(place)).copied()
+            }
+            Self::Agent => network.bylaws().agent,
+            Self::Recovery(id) => network.membership(id)?.recovery,
             Self::Replica(id) => network.replica(id).map(|entry| entry.key),
         }
     }
@@ -60,6 +80,9 @@ impl fmt::Display for Holder {
         match self {
             Self::Auditor => f.write_str("the auditor"),
             Self::Cooperative(id) => write!(f, "cooperative {id}"),
+            Self::CouncilMember(place) => write!(f, "council member {place}"),
+            Self::Agent => f.write_str("the settlement agent"),
+            Self::Recovery(id) => write!(f, "the recovery of cooperative {id}"),
             Self::Replica(id) => write!(f, "replica {id}"),
         }
     }
@@ -129,7 +152,7 @@ pub fn assemble(plan: &Plan, parts: &[impl AsRef<Path>], timing: Timing) -> Resu
         shard,
         key: keys[&Holder::Cooperative(CooperativeId(number))],
     };
-    Ok(Network::new(Manifest {
+    let manifest = Manifest {
         version: plan.version,
         plan: Some(plan.digest()),
         opened_ms: plan.opened_ms,
@@ -142,7 +165,22 @@ pub fn assemble(plan: &Plan, parts: &[impl AsRef<Path>], timing: Timing) -> Resu
         replicas: plan.replicas.iter().cloned().map(replica).collect(),
         charter: None,
         resumes: Vec::new(),
-    })?)
+    };
+    let founder = |(number, &limits)| Founder {
+        recovery: keys[&Holder::Recovery(CooperativeId(number))],
+        limits,
+    };
+    let charter = plan.charter.as_ref().map(|planned| Charter {
+        plan: manifest.plan,
+        council: Council {
+            keys: (0..planned.members).map(|place| keys[&Holder::CouncilMember(place)]).collect(),
+            threshold: planned.threshold,
+        },
+        agent: keys.get(&Holder::Agent).copied(),
+        currency: planned.currency.clone(),
+        cooperatives: (0..).zip(&planned.limits).map(founder).collect(),
+    });
+    Ok(Network::new(charter.into_iter().fold(manifest, Manifest::with_charter))?)
 }
 
 /// One key for each place in the plan.

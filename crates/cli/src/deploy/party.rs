@@ -26,9 +26,10 @@ use super::{
 use crate::{
     durable,
     folder::{
-        AUDITOR_KEY, JOINED, MANIFEST, NetworkFolder, OPENING, PART, cooperative_key,
+        AGENT_KEY, AUDITOR_KEY, JOINED, MANIFEST, NetworkFolder, OPENING, PART, cooperative_key,
+        council_key,
         creation::{self, write_file, write_key},
-        read_joined, read_opening, replica_folder,
+        read_joined, read_opening, recovery_key, replica_folder,
     },
 };
 
@@ -41,6 +42,9 @@ pub fn make_keys(dir: &Path, plan: &Plan, holders: &BTreeSet<Holder>) -> Result<
             match holder {
                 Holder::Auditor => write_key(&dir.join(AUDITOR_KEY), key)?,
                 Holder::Cooperative(id) => write_key(&cooperative_key(dir, id), key)?,
+                Holder::CouncilMember(place) => write_key(&council_key(dir, place), key)?,
+                Holder::Agent => write_key(&dir.join(AGENT_KEY), key)?,
+                Holder::Recovery(id) => write_key(&recovery_key(dir, id), key)?,
                 Holder::Replica(id) => {
                     tallyport_replica::provision(&replica_folder(dir, id), key)?;
                     original::vouch(&replica_folder(dir, id))?;
@@ -143,7 +147,7 @@ pub fn join(
         );
     }
     ensure!(
-        network.manifest().plan == Some(part.plan),
+        network.manifest().deployment_plan() == Some(part.plan),
         "the manifest departs from the plan: it names another than the keys here were made for"
     );
     let followed = Plan::of(network.manifest());

@@ -7,7 +7,8 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use tallyport_client::unix_ms;
 use tallyport_protocol::{
-    Amount, Digest, Domain, MAX_LIFETIME_MS, Manifest, Opening, REPLICAS, Rules, ShardId, VERSION,
+    Amount, Charter, Council, Digest, Domain, Limits, MAX_LIFETIME_MS, Manifest, Opening, REPLICAS,
+    Rules, ShardId, VERSION,
 };
 
 use super::{Machine, Seat, placement, read_toml, rules};
@@ -37,6 +38,44 @@ pub struct Plan {
     pub rules: Rules,
     /// The replicas, in order from 0-0.
     pub replicas: Vec<Seat>,
+    /// The charter, if the network is to have a council from the start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub charter: Option<PlannedCharter>,
+}
+
+/// A [charter](tallyport_protocol::Charter) without its keys.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PlannedCharter {
+    /// How many members the council has.
+    pub members: u16,
+    /// How many of them must sign.
+    pub threshold: u16,
+    /// Whether there is a settlement agent.
+    pub agent: bool,
+    /// The currency's ISO 4217 code.
+    pub currency: Option<String>,
+    /// Each cooperative's limits, in order from 0.
+    pub limits: Vec<Limits>,
+}
+
+impl PlannedCharter {
+    /// A council of this size with the least threshold, and the usual limits.
+    pub fn new(terms: &Terms, members: u16, agent: bool) -> Self {
+        let threshold = Council::least_threshold(members.into());
+        Self { members, threshold, agent, currency: terms.currency.clone(), limits: terms.limits() }
+    }
+
+    fn of(charter: &Charter) -> Self {
+        Self {
+            members: charter.council.keys.len() as u16,
+            threshold: charter.council.threshold,
+            agent: charter.agent.is_some(),
+            currency: charter.currency.clone(),
+            limits: charter.cooperatives.iter().map(|founder| founder.limits).collect(),
+        }
+    }
 }
 
 impl Plan {
@@ -47,7 +86,16 @@ impl Plan {
         let replicas = placement::place(machines, shards, first_port)?;
         let cooperatives = (0..shards).cycle().take(cooperatives as usize).map(ShardId).collect();
         placement::check(&replicas)?;
-        Ok(Self { version: VERSION, opened_ms, successor, cooperatives, opening, rules, replicas })
+        Ok(Self {
+            version: VERSION,
+            opened_ms,
+            successor,
+            cooperatives,
+            opening,
+            rules,
+            replicas,
+            charter: None,
+        })
     }
 
     /// The plan that a manifest would follow, were it a network's first.
@@ -65,6 +113,7 @@ impl Plan {
             opening: manifest.opening.clone(),
             rules: manifest.rules.clone(),
             replicas: manifest.replicas.iter().map(seat).collect(),
+            charter: manifest.charter.as_deref().map(PlannedCharter::of),
         }
     }
 
@@ -87,6 +136,11 @@ impl Plan {
             self.opened_ms <= Some(unix_ms() + MAX_LIFETIME_MS),
             "its opened_ms is still to come, so this machine's clock or the planner's is wrong"
         );
+        let are_stated = |it: &PlannedCharter| it.limits.len() == self.cooperatives.len();
+        ensure!(
+            self.charter.iter().all(are_stated),
+            "its charter needs limits for each cooperative"
+        );
         rules::check(self)?;
         placement::check(&self.replicas)
     }
@@ -105,6 +159,7 @@ impl Plan {
     /// What parts name it by.
     pub fn digest(&self) -> Digest {
         match (self.opened_ms, self.successor) {
+            past if self.charter.is_some() => PLAN.hash(&(self, Some(past), &self.charter)),
             (None, false) => PLAN.hash(self),
             past => PLAN.hash(&(self, Some(past))),
         }

@@ -12,8 +12,8 @@ use anyhow::{Context, Result, ensure};
 
 use super::{Holder, Part, party::holders_in};
 use crate::folder::{
-    AUDITOR_KEY, BUCKET, CLIENT, CONSOLE, GATEWAYS, JOINED, MANIFEST, NetworkFolder, OPENING, PART,
-    cooperative_key,
+    AGENT_KEY, AUDITOR_KEY, BUCKET, CLIENT, CONSOLE, COUNCIL, GATEWAYS, JOINED, MANIFEST,
+    NetworkFolder, OPENING, PART, RECOVERY, cooperative_key,
     creation::{self, sync_folder, write_file},
     read_joined, replica_folder,
 };
@@ -44,7 +44,9 @@ pub fn restore(dir: &Path, backup: &Path) -> Result<Restored> {
     let mut files = Vec::new();
     creation::create(dir, "copy of the keys", || {
         let mut copy_named = |name: &str| copy(&backup.join(name), &dir.join(name), &mut files);
-        let optional = [OPENING, BUCKET, GATEWAYS, CONSOLE, CLIENT].into_iter();
+        // Keys that belong offline may have been taken away.
+        let optional =
+            [COUNCIL, RECOVERY, AGENT_KEY, OPENING, BUCKET, GATEWAYS, CONSOLE, CLIENT].into_iter();
         let optional = optional.filter(|name| backup.join(name).exists());
         [PART, JOINED].into_iter().chain(optional).try_for_each(&mut copy_named)?;
         let mut copy = |from: PathBuf, to: PathBuf| copy(&from, &to, &mut files);
@@ -54,6 +56,7 @@ pub fn restore(dir: &Path, backup: &Path) -> Result<Restored> {
                 Holder::Cooperative(id) => {
                     copy(cooperative_key(backup, id), cooperative_key(dir, id))?;
                 }
+                Holder::CouncilMember(_) | Holder::Agent | Holder::Recovery(_) => {}
                 Holder::Replica(id) => {
                     let (from, to) = (replica_folder(backup, id), replica_folder(dir, id));
                     fs::create_dir(&to)?;
@@ -81,7 +84,7 @@ fn copy(from: &Path, to: &Path, files: &mut Vec<PathBuf>) -> Result<()> {
         files.push(to.to_owned());
         return Ok(());
     }
-    fs::create_dir(to)?;
+    fs::create_dir_all(to)?;
     let is_gateway = to.parent().is_some_and(|it| it.ends_with(GATEWAYS));
     for entry in fs::read_dir(from).with_context(failure)? {
         let name = entry.with_context(failure)?.file_name();

@@ -14,12 +14,13 @@ use anyhow::{Context, Result, ensure};
 use tallyport_protocol::SecretKey;
 
 use super::{
-    AUDITOR_KEY, BUCKET, CLIENT, CONSOLE, COOPERATIVES, FolderLock, GATEWAYS, JOINED, LOGS,
-    MANIFEST, OPENING, PART, REPLICA_FOLDERS, UNFINISHED,
+    AGENT_KEY, AUDITOR_KEY, BUCKET, CLIENT, CONSOLE, COOPERATIVES, COUNCIL, FolderLock, GATEWAYS,
+    JOINED, LOGS, MANIFEST, OPENING, PART, RECOVERY, REPLICA_FOLDERS, UNFINISHED,
 };
 use crate::durable::PARTIAL;
 
-pub(crate) fn write_key(path: &Path, key: &SecretKey) -> io::Result<()> {
+/// Writes a secret to a new file.
+pub fn write_key(path: &Path, key: &SecretKey) -> io::Result<()> {
     write_file(path, format!("{}\n", key.reveal()).as_bytes(), 0o600)
 }
 
@@ -35,7 +36,7 @@ pub(crate) fn sync_folder(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 
-/// Creates a folder, which must be empty if it exists, with its three subfolders and whatever `fill`
+/// Creates a folder, which must be empty if it exists, with its subfolders and whatever `fill`
 /// writes. A failure changes nothing.
 pub(crate) fn create(path: &Path, what: &str, fill: impl FnOnce() -> Result<()>) -> Result<()> {
     let missing = Vec::from_iter(path.ancestors().take_while(|folder| !folder.exists()));
@@ -66,11 +67,11 @@ fn create_alone(path: &Path, what: &str, fill: impl FnOnce() -> Result<()>) -> R
 fn fill_marked(path: &Path, fill: impl FnOnce() -> Result<()>) -> Result<()> {
     write_file(&path.join(UNFINISHED), b"", 0o644)?;
     sync_folder(path)?;
-    for name in [COOPERATIVES, REPLICA_FOLDERS, LOGS] {
+    for name in [COOPERATIVES, COUNCIL, RECOVERY, REPLICA_FOLDERS, LOGS] {
         DirBuilder::new().mode(0o700).create(path.join(name))?;
     }
     fill()?;
-    for name in [COOPERATIVES, REPLICA_FOLDERS, "."] {
+    for name in [COOPERATIVES, COUNCIL, RECOVERY, REPLICA_FOLDERS, "."] {
         sync_folder(&path.join(name))?;
     }
     fs::remove_file(path.join(UNFINISHED))?;
@@ -80,14 +81,15 @@ fn fill_marked(path: &Path, fill: impl FnOnce() -> Result<()>) -> Result<()> {
 
 /// Removes only what creation writes, and the mark last.
 fn discard_unfinished(path: &Path) {
-    for name in [COOPERATIVES, REPLICA_FOLDERS, LOGS, GATEWAYS, CONSOLE, CLIENT] {
+    for name in [COOPERATIVES, COUNCIL, RECOVERY, REPLICA_FOLDERS, LOGS, GATEWAYS, CONSOLE, CLIENT]
+    {
         let _ = fs::remove_dir_all(path.join(name));
     }
     let entries = fs::read_dir(path).into_iter().flatten().flatten();
     for entry in entries.filter(|it| it.file_name().to_string_lossy().starts_with(PARTIAL)) {
         let _ = fs::remove_file(entry.path());
     }
-    for name in [MANIFEST, OPENING, AUDITOR_KEY, BUCKET, PART, JOINED, UNFINISHED] {
+    for name in [MANIFEST, OPENING, AUDITOR_KEY, AGENT_KEY, BUCKET, PART, JOINED, UNFINISHED] {
         let _ = fs::remove_file(path.join(name));
     }
 }

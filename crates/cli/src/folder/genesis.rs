@@ -4,28 +4,35 @@ use std::{path::Path, sync::Arc, thread};
 
 use anyhow::{Context, Result, ensure};
 use tallyport_protocol::{
-    CooperativeId, Keyring, Manifest, Network, REPLICAS, ReplicaId, Rules, SecretKey, Timing,
+    Charter, CooperativeId, Council, Founder, Keyring, Manifest, Network, REPLICAS, ReplicaId,
+    Rules, SecretKey, Timing,
 };
 
 use super::{
-    AUDITOR_KEY, MANIFEST, NetworkFolder, OPENING, cooperative_key,
+    AGENT_KEY, AUDITOR_KEY, MANIFEST, NetworkFolder, OPENING, cooperative_key, council_key,
     creation::{create, write_file, write_key},
-    replica_folder,
+    recovery_key, replica_folder,
 };
 use crate::terms::Terms;
+
+/// The size of the council of a network on one machine.
+pub const COUNCIL_MEMBERS: u16 = 4;
 
 /// A new network that has been checked, and is not yet on disk.
 pub struct Genesis {
     network: Network,
     keyring: Keyring,
+    council: Vec<SecretKey>,
+    recovery: Vec<SecretKey>,
+    agent: SecretKey,
     csv: Option<Vec<u8>>,
 }
 
 impl Genesis {
     /// Makes the keys, and gives the replicas consecutive ports on the loopback.
     pub fn new(terms: Terms, first_port: u16) -> Result<Self> {
-        let opened_ms = terms.opened_ms();
-        let Terms { shards, cooperatives, opening, rules, csv, successor, .. } = terms;
+        let (opened_ms, limits) = (terms.opened_ms(), terms.limits());
+        let Terms { shards, cooperatives, opening, rules, csv, successor, currency, .. } = terms;
         let ports = usize::from(shards) * REPLICAS;
         ensure!(
             first_port > 0 && usize::from(first_port) + ports <= 1 << 16,
@@ -33,9 +40,22 @@ impl Genesis {
         );
         let (manifest, keyring) =
             Manifest::generate(shards, cooperatives, opening, rules, first_port, &mut rand::rng());
+        let new_key = || SecretKey::generate(&mut rand::rng());
+        let council = Vec::from_iter((0..COUNCIL_MEMBERS).map(|_| new_key()));
+        let (recovery, agent) = (Vec::from_iter((0..cooperatives).map(|_| new_key())), new_key());
+        let founders = recovery.iter().zip(limits);
+        let manifest = manifest.with_charter(Charter {
+            plan: None,
+            council: Council::new(council.iter().map(SecretKey::public).collect()),
+            agent: Some(agent.public()),
+            currency,
+            cooperatives: founders
+                .map(|(key, limits)| Founder { recovery: key.public(), limits })
+                .collect(),
+        });
         let network = Network::new(Manifest { opened_ms, successor, ..manifest })
             .context("there can be no such network")?;
-        Ok(Self { network, keyring, csv })
+        Ok(Self { network, keyring, council, recovery, agent, csv })
     }
 
     /// The same network with other pacing and timeouts.
@@ -67,7 +87,7 @@ impl Genesis {
         finish: impl FnOnce(&NetworkFolder) -> Result<()>,
     ) -> Result<NetworkFolder> {
         let folder =
-            NetworkFolder { path: path.to_owned(), network: Arc::new(self.network.clone()) };
+            NetworkFolder { path: path.to_owned(), network: Arc::new(self.network.clone()).into() };
         create(path, "network", || self.fill(path).and_then(|()| finish(&folder)))?;
         Ok(folder)
     }
@@ -81,6 +101,13 @@ impl Genesis {
         for (number, key) in (0..).zip(&self.keyring.cooperatives) {
             write_key(&cooperative_key(path, CooperativeId(number)), key)?;
         }
+        for (number, key) in (0..).zip(&self.recovery) {
+            write_key(&recovery_key(path, CooperativeId(number)), key)?;
+        }
+        for (member, key) in (0..).zip(&self.council) {
+            write_key(&council_key(path, member), key)?;
+        }
+        write_key(&path.join(AGENT_KEY), &self.agent)?;
         self.provision_replicas(path)
     }
 

@@ -2,7 +2,7 @@
 //! party's has only that party's.
 //!
 //! ```text
-//! network.toml           the manifest
+//! network.toml           the manifest, with the amendments that this folder has seen
 //! opening.csv            the opening balances, if they were imported
 //! part.toml              the public halves of the keys here, in a deployment
 //! joined.toml            the manifest that this party last joined, in a deployment
@@ -10,6 +10,9 @@
 //! archive.toml           the address and keys of a bucket, if they are given one
 //! auditor.key
 //! cooperatives/N.key
+//! recovery/N.key         what replaces a cooperative's key, and belongs offline
+//! council/N.key          a member's key, and in N.key.signed/ what it has signed
+//! agent.key              the settlement agent's
 //! replicas/SHARD-INDEX/  all that one replica needs and writes
 //! logs/SHARD-INDEX.log   what it says, and in .log.1 what it said before
 //! console/               the console's tokens
@@ -18,25 +21,32 @@
 //! ```
 
 pub(crate) mod creation;
+mod following;
 mod genesis;
 mod lock;
 mod size;
 
 use std::{
+    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tallyport_net::Credentials;
+use tallyport_net::{Credentials, CredentialsError, Rights};
 use tallyport_protocol::{
-    CooperativeId, Manifest, Network, Opening, OpeningBalances, PublicKey, ReplicaId, SecretKey,
+    CooperativeId, LiveNetwork, Manifest, Network, Opening, OpeningBalances, PublicKey, ReplicaId,
+    SecretKey,
 };
 
 pub(crate) use self::lock::FolderLock;
-pub use self::{genesis::Genesis, size::Size};
-use crate::terms::Terms;
+pub use self::{
+    creation::write_key,
+    genesis::{COUNCIL_MEMBERS, Genesis},
+    size::Size,
+};
+use crate::terms::{Terms, accounts_by_cooperative};
 
 pub(crate) const MANIFEST: &str = "network.toml";
 pub(crate) const OPENING: &str = "opening.csv";
@@ -44,6 +54,9 @@ pub(crate) const AUDITOR_KEY: &str = "auditor.key";
 pub(crate) const BUCKET: &str = "archive.toml";
 pub(crate) const PART: &str = "part.toml";
 pub(crate) const JOINED: &str = "joined.toml";
+pub(crate) const AGENT_KEY: &str = "agent.key";
+pub(crate) const COUNCIL: &str = "council";
+pub(crate) const RECOVERY: &str = "recovery";
 const COOPERATIVES: &str = "cooperatives";
 pub(crate) const REPLICA_FOLDERS: &str = "replicas";
 pub(crate) const CLIENT: &str = "client";
@@ -56,7 +69,7 @@ const UNFINISHED: &str = "unfinished";
 #[derive(Clone, Debug)]
 pub struct NetworkFolder {
     path: PathBuf,
-    network: Arc<Network>,
+    network: LiveNetwork,
 }
 
 impl NetworkFolder {
@@ -86,11 +99,11 @@ impl NetworkFolder {
         let network = read_manifest(&path.join(MANIFEST))?;
         ensure!(
             !path.join(PART).exists()
-                || read_joined(path)?.is_some_and(|it| it.manifest() == network.manifest()),
+                || read_joined(path)?.is_some_and(|it| it.manifest() == network.first().manifest()),
             "{} has not been joined: give it to `tallyport deploy join`, which checks it",
             path.join(MANIFEST).display()
         );
-        Ok(Self { path: path.to_owned(), network: Arc::new(network) })
+        Ok(Self { path: path.to_owned(), network: Arc::new(network).into() })
     }
 
     /// Where it is.
@@ -98,14 +111,19 @@ impl NetworkFolder {
         &self.path
     }
 
-    /// Its network.
+    /// Its network, as far as that has been followed.
     pub fn network(&self) -> &Arc<Network> {
+        self.network.latest()
+    }
+
+    /// What a client or an archive is given, so that the folder learns what they do.
+    pub fn live_network(&self) -> &LiveNetwork {
         &self.network
     }
 
-    /// The network's size, unless its opening balances were imported.
+    /// The network's size at genesis, unless its opening balances were imported.
     pub fn size(&self) -> Option<Size> {
-        let Manifest { opening, cooperatives, .. } = self.network.manifest();
+        let Manifest { opening, cooperatives, .. } = self.network.first().manifest();
         let Opening::Generated { accounts_per_cooperative, balance } = *opening else {
             return None;
         };
@@ -115,6 +133,18 @@ impl NetworkFolder {
             accounts_per_cooperative,
             opening_balance: balance.0,
         })
+    }
+
+    /// How many accounts each cooperative opened with, as far as the folder shows.
+    pub fn opening_accounts(&self) -> Result<Vec<u64>> {
+        let (first, file) = (self.network.first().manifest(), self.path.join(OPENING));
+        let balances = file.exists().then(|| read_opening(&file)).transpose()?;
+        Ok(accounts_by_cooperative(&first.opening, first.cooperatives.len(), balances.as_ref()))
+    }
+
+    /// The folder of the council members' keys.
+    pub fn council_path(&self) -> PathBuf {
+        self.path.join(COUNCIL)
     }
 
     /// Every replica, in order.
@@ -175,7 +205,18 @@ impl NetworkFolder {
 
     /// The cooperatives that have their keys here.
     pub fn cooperatives_at_hand(&self) -> impl Iterator<Item = CooperativeId> {
-        self.cooperatives().filter(|&id| cooperative_key(&self.path, id).exists())
+        let files = fs::read_dir(self.path.join(COOPERATIVES)).into_iter().flatten().flatten();
+        let numbers =
+            files.filter_map(|it| it.file_name().to_str()?.strip_suffix(".key")?.parse().ok());
+        BTreeSet::from_iter(numbers.map(CooperativeId)).into_iter()
+    }
+
+    /// Each key here that can open a link, alone: the auditor's, and then the cooperatives'. None has been checked.
+    pub fn each_key_at_hand(&self) -> impl Iterator<Item = Credentials> {
+        let alone = |id| Rights { cooperatives: [id].into(), auditor: false };
+        let auditor = Rights { auditor: true, ..Rights::default() };
+        let rights = [auditor].into_iter().chain(self.cooperatives_at_hand().map(alone));
+        rights.filter_map(|rights| self.read_keys(&rights).ok())
     }
 
     /// Whether the auditor's key is here, and this cooperative's is not.
@@ -193,13 +234,10 @@ impl NetworkFolder {
         &self,
         cooperatives: impl IntoIterator<Item = CooperativeId>,
     ) -> Result<Credentials> {
-        let keys = cooperatives.into_iter().map(|id| {
-            let entry = self.network.cooperative(id);
-            let public = entry.with_context(|| format!("there is no cooperative {id}"))?.key;
-            let path = cooperative_key(&self.path, id);
-            Ok((id, read_key(&path, public, &format!("cooperative {id}"))?))
-        });
-        Ok(Credentials { cooperatives: keys.collect::<Result<_>>()?, auditor: None })
+        self.credentials_for(&Rights {
+            cooperatives: cooperatives.into_iter().collect(),
+            auditor: false,
+        })
     }
 
     /// A replica's key.
@@ -211,17 +249,49 @@ impl NetworkFolder {
 
     /// The auditor's key and no other.
     pub fn auditor_credentials(&self) -> Result<Credentials> {
-        let public = self.network.manifest().auditor;
-        let key = read_key(&self.path.join(AUDITOR_KEY), public, "the auditor")?;
-        Ok(Credentials { cooperatives: Default::default(), auditor: Some(key) })
+        self.with_auditor([].into_iter())
     }
 
     fn with_auditor(
         &self,
         cooperatives: impl Iterator<Item = CooperativeId>,
     ) -> Result<Credentials> {
-        let cooperatives = self.credentials_of(cooperatives)?;
-        Ok(Credentials { auditor: self.auditor_credentials()?.auditor, ..cooperatives })
+        self.credentials_for(&Rights { cooperatives: cooperatives.collect(), auditor: true })
+    }
+
+    /// Reads keys and checks them. It asks the replicas for amendments before it calls one wrong.
+    fn credentials_for(&self, rights: &Rights) -> Result<Credentials> {
+        let credentials = self.read_keys(rights)?;
+        let check =
+            || credentials.check(&self.network).err().filter(|it| *it != CredentialsError::Empty);
+        if check().is_some() {
+            self.follow_with(&credentials);
+        }
+        Err(match check() {
+            None => return Ok(credentials),
+            Some(CredentialsError::UnknownCooperative(id)) => {
+                anyhow!("there is no cooperative {id}")
+            }
+            Some(CredentialsError::WrongCooperativeKey(id)) => {
+                wrong_key(&cooperative_key(&self.path, id), &format!("cooperative {id}"))
+            }
+            Some(_) => wrong_key(&self.path.join(AUDITOR_KEY), "the auditor"),
+        })
+    }
+
+    fn read_keys(&self, rights: &Rights) -> Result<Credentials> {
+        let cooperatives = rights.cooperatives.iter().map(|&id| {
+            let path = cooperative_key(&self.path, id);
+            ensure!(
+                path.exists() || self.network.cooperative(id).is_some(),
+                "there is no cooperative {id}"
+            );
+            Ok((id, read_secret(&path, &format!("cooperative {id}"))?))
+        });
+        let cooperatives = cooperatives.collect::<Result<_>>()?;
+        let auditor =
+            rights.auditor.then(|| read_secret(&self.path.join(AUDITOR_KEY), "the auditor"));
+        Ok(Credentials { cooperatives, auditor: auditor.transpose()? })
     }
 
     fn cooperatives(&self) -> impl Iterator<Item = CooperativeId> {
@@ -249,12 +319,27 @@ pub(crate) fn read_opening(path: &Path) -> Result<OpeningBalances> {
 }
 
 fn read_key(path: &Path, public: PublicKey, owner: &str) -> Result<SecretKey> {
+    let key = read_secret(path, owner)?;
+    if key.public() == public { Ok(key) } else { Err(wrong_key(path, owner)) }
+}
+
+fn wrong_key(path: &Path, owner: &str) -> anyhow::Error {
+    anyhow!("{} is the wrong key: the manifest gives {owner} another", path.display())
+}
+
+pub(crate) fn read_secret(path: &Path, owner: &str) -> Result<SecretKey> {
     let file = path.display();
     let text =
         fs::read_to_string(path).with_context(|| format!("cannot read {owner}'s key, {file}"))?;
-    let key: SecretKey = text.parse().with_context(|| format!("{file} is not a key"))?;
-    ensure!(key.public() == public, "{file} is the wrong key: the manifest gives {owner} another");
-    Ok(key)
+    text.parse().with_context(|| format!("{file} is not a key"))
+}
+
+pub(crate) fn recovery_key(path: &Path, id: CooperativeId) -> PathBuf {
+    path.join(RECOVERY).join(format!("{id}.key"))
+}
+
+pub(crate) fn council_key(path: &Path, member: u16) -> PathBuf {
+    path.join(COUNCIL).join(format!("{member}.key"))
 }
 
 pub(crate) fn cooperative_key(path: &Path, id: CooperativeId) -> PathBuf {

@@ -21,13 +21,12 @@
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
     mem,
-    sync::Arc,
     time::Duration,
 };
 
 use tallyport_net::tcp::MAX_CLIENTS_PER_GRANTOR;
 use tallyport_protocol::{
-    CooperativeId, Header, MAX_LEGS, Network, QUORUM, REPLICAS, ReplicaId, RequestKey, ShardId,
+    CooperativeId, Header, LiveNetwork, MAX_LEGS, QUORUM, REPLICAS, ReplicaId, RequestKey, ShardId,
     allowance::{Advice, Earned, Earnings, Grant, PATIENCE, ceiling},
 };
 
@@ -48,7 +47,7 @@ pub struct Path {
 type Holding = (CooperativeId, ShardId);
 
 pub struct Allowances {
-    network: Arc<Network>,
+    network: LiveNetwork,
     /// By shard: the newest verified grant, and its block's height.
     grants: Vec<(u64, Grant)>,
     /// By shard: each replica's latest advice, and what they agree on.
@@ -90,7 +89,7 @@ impl Use {
 }
 
 impl Allowances {
-    pub fn new(network: Arc<Network>) -> Self {
+    pub fn new(network: LiveNetwork) -> Self {
         let grants = vec![Default::default(); network.shards().len()];
         let advice = vec![Default::default(); network.shards().len()];
         let heard = vec![Default::default(); network.shards().len()];

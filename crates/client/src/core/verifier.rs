@@ -1,27 +1,24 @@
 //! Checks certificates, each header's only once.
 
-use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use rand::CryptoRng;
 use tallyport_protocol::{
-    Certificate, Certified, Digest, Network, ProofError, ShardId, SignatureBatch,
+    Certificate, Certified, Digest, LiveNetwork, ProofError, ShardId, SignatureBatch,
 };
 
 /// How many verified headers are remembered: several seconds of a large network's blocks.
 const REMEMBERED: usize = 4_096;
 
 pub struct Verifier {
-    network: Arc<Network>,
+    network: LiveNetwork,
     /// The certificate that was verified, by its header's digest.
     verified: HashMap<Digest, Certificate>,
     oldest_first: VecDeque<Digest>,
 }
 
 impl Verifier {
-    pub fn new(network: Arc<Network>) -> Self {
+    pub fn new(network: LiveNetwork) -> Self {
         Self { network, verified: HashMap::new(), oldest_first: VecDeque::new() }
     }
 

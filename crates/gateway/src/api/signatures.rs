@@ -65,7 +65,11 @@ pub async fn sign_proposal(
     tracing::info!(%id, %submitter, "signed a proposal");
     Ok(Json(Consent {
         cooperative: own.0,
-        signature: gateway.key.sign(&request.digest(dispatcher.network())).0,
+        signature: dispatcher
+            .client
+            .cosign(dispatcher.cooperative, &request)
+            .expect("it has its own key")
+            .0,
     }))
 }
 

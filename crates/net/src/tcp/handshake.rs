@@ -13,6 +13,7 @@ use commonware_cryptography::{
     transcript::Transcript,
 };
 use commonware_cryptography_curve25519::signing::{SigningKey, VerifyingKey};
+use parking_lot::Mutex;
 use tallyport_protocol::{
     Domain, LiveNetwork, Network, PublicKey, ReplicaId, SecretKey, WIRE_VERSION,
 };
@@ -49,7 +50,7 @@ pub enum Role {
     /// The manifest lists it.
     Replica(ReplicaId),
     /// It is a session key, with these grants.
-    Client(Grants),
+    Client(Mutex<Arc<Grants>>),
 }
 
 impl Identity {
@@ -84,6 +85,7 @@ impl Identity {
 
         let mut connection = encrypt(stream, &secret, FROM_LISTENER, FROM_DIALLER);
         if let Role::Client(grants) = &self.role {
+            let grants = grants.lock().clone();
             grants.present(&mut connection.writer).await?;
         }
         connection.confirm().await

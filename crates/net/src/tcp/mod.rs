@@ -106,10 +106,14 @@ pub async fn listen(
 ///
 /// Outside a tokio runtime.
 pub fn client(network: Arc<Network>, credentials: &Credentials) -> (TcpLinks, Events) {
+    session(network, grantors(credentials))
+}
+
+fn grantors(credentials: &Credentials) -> impl Iterator<Item = (Grantor, &SecretKey)> {
     let auditor = credentials.auditor.iter().map(|key| (Grantor::Auditor, key));
     let cooperatives =
         credentials.cooperatives.iter().map(|(&id, key)| (Grantor::Cooperative(id), key));
-    session(network, auditor.chain(cooperatives))
+    auditor.chain(cooperatives)
 }
 
 /// Opens the links of whoever holds a replica's key, as a client without any [`Rights`]. Only that
@@ -125,9 +129,22 @@ fn session<'a>(
     grantors: impl Iterator<Item = (Grantor, &'a SecretKey)>,
 ) -> (TcpLinks, Events) {
     let key = SecretKey::generate(&mut rand::rng());
-    let role = Role::Client(grants::sign(&network, grantors, &key.public()));
+    let role = Role::Client(Arc::new(grants::sign(&network, grantors, &key.public())).into());
     let (endpoint, tasks, pump, events) = Endpoint::new(Identity::new(network, key, role));
     (TcpLinks::new(endpoint, tasks, pump), events)
+}
+
+/// What a client presents when it dials.
+#[derive(Clone)]
+pub struct Pass(Arc<Identity>);
+
+impl Pass {
+    /// Has these keys vouch for the links that it opens from now on.
+    pub fn renew(&self, credentials: &Credentials) {
+        if let Identity { network, key, role: Role::Client(grants), .. } = &*self.0 {
+            *grants.lock() = Arc::new(grants::sign(network, grantors(credentials), &key.public()));
+        }
+    }
 }
 
 /// One end of many links.
@@ -184,6 +201,11 @@ impl TcpLinks {
             drop(tasks);
         });
         Self { endpoint, _in_use: in_use }
+    }
+
+    /// What it presents, if it is a client's.
+    pub fn pass(&self) -> Pass {
+        Pass(self.endpoint.identity.clone())
     }
 
     /// What the runtime's thread must wait on for [`Links::coalesce_wakeups`] to have any effect. A client must

@@ -15,7 +15,7 @@ use tallyport_protocol::CooperativeId;
 use tokio::net::TcpListener;
 
 use crate::{
-    answer::{Answer, Format, Verdict, keyword},
+    answer::{Answer, Format, Verdict, keyword, warn},
     interrupt::Interrupt,
     logging,
     memory::Memory,
@@ -49,13 +49,14 @@ pub struct Args {
 pub async fn run(args: Args, format: Format) -> Result<Answer> {
     logging::start();
     let mut interrupt = Interrupt::catch()?;
+    let folder = NetworkFolder::open(&args.dir)?;
     let settings = Settings {
         hosts: args.hosts,
         audit_every: args.audit_every.map(|seconds| Duration::from_secs(seconds.into())),
-        ..settings(&NetworkFolder::open(&args.dir)?, args.only.map(CooperativeId))?
+        ..settings(&folder, args.only.map(CooperativeId))?
     };
     let tls = args.encryption.for_address(args.listen)?;
-    let Running { url, tokens, .. } = Running::start(settings, listen(args.listen)?, tls)?;
+    let Running { url, tokens, .. } = Running::start(&folder, settings, listen(args.listen)?, tls)?;
     // This may go to a log, so it has no token.
     let text = format!(
         "The console is {} at {url}. Its tokens are in {}.",
@@ -84,12 +85,18 @@ impl Running {
             None if is_usual => listen(USUAL_ADDRESS).or_else(|_| at(0))?,
             None => at(0)?,
         };
-        Self::start(settings(folder, None)?, listener, None)
+        Self::start(folder, settings(folder, None)?, listener, None)
     }
 
-    fn start(settings: Settings, listener: TcpListener, tls: Option<Tls>) -> Result<Self> {
+    fn start(
+        folder: &NetworkFolder,
+        settings: Settings,
+        listener: TcpListener,
+        tls: Option<Tls>,
+    ) -> Result<Self> {
         let (url, tokens) = (web::url(&listener, tls.as_ref())?, settings.folder.clone());
         let console = Console::open(settings)?;
+        folder.keep_current(console.client().clone(), warn)?;
         let spend_token = console.tokens().first(Scope::Spend).unwrap_or_default().to_owned();
         tokio::spawn(console.serve(listener, tls));
         Ok(Self { url, tokens, spend_token })
@@ -110,7 +117,7 @@ fn settings(folder: &NetworkFolder, only: Option<CooperativeId>) -> Result<Setti
     };
     Ok(Settings {
         folder: folder.console_path(only),
-        network: folder.network().clone(),
+        network: folder.live_network().clone(),
         credentials,
         heights: Memory::new(folder.client_path()).heights()?,
         hosts: Vec::new(),

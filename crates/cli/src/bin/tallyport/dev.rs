@@ -131,7 +131,7 @@ fn reopen(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
     let folder = NetworkFolder::open(&args.dir)?;
     let (network, asked, size) = (folder.network(), &args.network.size, folder.size());
     let accounts = size.map(|size| size.accounts_per_cooperative.into());
-    let cooperatives = network.manifest().cooperatives.len() as u64;
+    let cooperatives = network.first().manifest().cooperatives.len() as u64;
     let retention_days = args.network.retention_days.unwrap_or_default();
     let flags: [(&str, u64, Option<u64>); _] = [
         ("shards", asked.shards.into(), Some(network.shards().len() as u64)),
@@ -160,6 +160,10 @@ fn reopen(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
     ensure!(
         !args.network.successor || network.manifest().successor,
         "the network in {dir} was made without --successor: {remedy}"
+    );
+    ensure!(
+        args.network.currency.is_none() || args.network.currency == network.bylaws().currency,
+        "the network in {dir} does not have that currency: {remedy}"
     );
     let opening = &network.genesis().opening;
     if let Some(books) = args.network.opening.read(Some(opening))? {
@@ -261,7 +265,7 @@ fn describe(folder: &NetworkFolder) -> String {
     let cooperatives = network.manifest().cooperatives.len();
     let accounts = match folder.size() {
         Some(size) => {
-            let accounts = cooperatives * size.accounts_per_cooperative as usize;
+            let accounts = size.cooperatives as usize * size.accounts_per_cooperative as usize;
             format!(
                 "{} that opened with {} each",
                 count(accounts, "account"),

@@ -79,7 +79,7 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     let tls = args.encryption.for_address(address)?;
 
     let thread = Thread::start(Some(IdleHook::default()))?;
-    let (Door { url, .. }, serving) = thread.open(settings, address, None, tls).await?;
+    let (Door { url, .. }, serving) = thread.open(&folder, settings, address, None, tls).await?;
     let text = format!(
         "The gateway of cooperative {id} is {} at {url}. Its tokens are in {}.",
         keyword(Verdict::Success, "ready"),
@@ -111,7 +111,7 @@ impl Gateways {
             let settings = settings(folder, id, CACHED_ENTRIES, DISK_GIB)?;
             let any = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
             let address = if is_usual { usual_address(id) } else { any };
-            let (door, serving) = thread.open(settings, address, Some(any), None).await?;
+            let (door, serving) = thread.open(folder, settings, address, Some(any), None).await?;
             doors.push(door);
             tokio::spawn(async move {
                 if let Ok(Err(error)) = serving.await {
@@ -176,15 +176,17 @@ impl Thread {
     /// Starts a gateway at `address`, or failing that at `fallback`, and puts its URL on file.
     async fn open(
         &self,
+        folder: &NetworkFolder,
         settings: Settings,
         address: SocketAddr,
         fallback: Option<SocketAddr>,
         tls: Option<Tls>,
     ) -> Result<(Door, Serving)> {
-        let idle_hook = self.idle_hook.clone();
+        let (folder, idle_hook) = (folder.clone(), self.idle_hook.clone());
         let open = async move {
             let (cooperative, file) = (settings.cooperative, settings.folder.join("url"));
             let gateway = Gateway::open(settings).await?;
+            folder.keep_current(gateway.client().clone(), warn)?;
             if let Some(idle_hook) = idle_hook {
                 idle_hook.get_or_init(|| Box::new(gateway.idle_hook()));
             }
@@ -214,7 +216,7 @@ fn settings(
     let key = folder.credentials_of([id])?.cooperatives.remove(&id).expect("it was asked for");
     Ok(Settings {
         folder: folder.gateway_path(id),
-        network: folder.network().clone(),
+        network: folder.live_network().clone(),
         cooperative: id,
         key,
         limits: Limits { cached_entries, disk_bytes: u64::from(gib) << 30 },

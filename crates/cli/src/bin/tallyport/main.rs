@@ -1,5 +1,6 @@
 //! The `tallyport` command.
 
+mod amend;
 mod answer;
 mod archive;
 mod audit;
@@ -89,6 +90,8 @@ enum Command {
     Verify(verify::Args),
     /// Prove from certified state that all the money is there
     Audit(audit::Args),
+    /// Change a running network: admit or suspend a cooperative, or replace keys
+    Amend(amend::Args),
     /// Verify, export or prune the archive, or bring replicas back from it
     #[command(subcommand)]
     Archive(archive::Command),
@@ -146,6 +149,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Retry(args) => await_outcome(args.ask(request::retry)).map(Answer::of_sending),
         Command::Verify(args) => verify::run(&args),
         Command::Audit(args) => block_on(audit::run(args)),
+        Command::Amend(args) => block_on(amend::run(args)),
         Command::Archive(command) => archive::run(command),
         Command::Gateway(args) => block_on(gateway::run(args, format)),
         Command::Console(args) => block_on(console::run(args, format)),

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use clap::{ArgMatches, parser::ValueSource};
 use tallyport::{folder::Size, terms::Terms};
+use tallyport_protocol::Charter;
 
 use crate::opening_file::OpeningFile;
 
@@ -17,6 +18,9 @@ pub struct NewNetwork {
     /// An export's closing.csv implies this
     #[arg(long, requires = "opening_csv")]
     pub successor: bool,
+    /// The currency's ISO 4217 code, such as EUR [default: none, until the council names it]
+    #[arg(long, value_name = "CODE", value_parser = parse_currency)]
+    pub currency: Option<String>,
     /// Check the files and flags and say what they come to, but write and start nothing
     #[arg(long)]
     pub dry_run: bool,
@@ -34,9 +38,14 @@ impl NewNetwork {
             Some(books) => Terms::import(&books.balances, self.size.shards, cooperatives)?,
             None => Terms::generate(&self.size)?,
         };
+        terms.currency.clone_from(&self.currency);
         terms.successor = self.successor || books.is_some_and(|it| it.are_closing);
         Ok(self.retention_days.into_iter().fold(terms, Terms::with_retention))
     }
+}
+
+fn parse_currency(code: &str) -> Result<String, &'static str> {
+    Charter::is_currency(code).then(|| code.to_owned()).ok_or("expected three capital letters")
 }
 
 /// Whether a flag was typed, and not left to its default.

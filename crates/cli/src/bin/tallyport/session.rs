@@ -13,7 +13,7 @@ use futures::{
 };
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{Client, Config, Credentials, Error, Heights, format_mark};
-use tallyport_protocol::{AccountId, CooperativeId, Network, ShardId};
+use tallyport_protocol::{AccountId, CooperativeId, LiveNetwork, ShardId};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -94,8 +94,8 @@ impl Session {
         }
     }
 
-    pub fn network(&self) -> &Network {
-        self.folder.network()
+    pub fn network(&self) -> &LiveNetwork {
+        self.folder.live_network()
     }
 
     /// Fails if the manifest or `--as` rules out the owner of one of these accounts.
@@ -107,7 +107,7 @@ impl Session {
                 owner == only,
                 "account {account} belongs to cooperative {owner}, and --as {only} has no key for it"
             );
-            ensure!(self.network().cooperative(owner).is_some(), "there is no cooperative {owner}");
+            ensure!(self.folder.has_cooperative(owner), "there is no cooperative {owner}");
         }
         Ok(())
     }
@@ -120,7 +120,7 @@ impl Session {
 
     /// A client that may read an account: with its cooperative's key, or failing that the auditor's.
     pub fn connect_to_read(&self, account: AccountId) -> Result<Client> {
-        let is_known = self.network().cooperative(account.cooperative).is_some();
+        let is_known = self.folder.has_cooperative(account.cooperative);
         if is_known && self.only.is_none() && self.folder.only_auditor_reads(account.cooperative) {
             return self.connect_as_auditor();
         }
@@ -138,10 +138,11 @@ impl Session {
         self.connect(self.folder.auditor_credentials()?)
     }
 
-    fn connect(&self, credentials: Credentials) -> Result<Client> {
+    /// A client with these keys.
+    pub fn connect(&self, credentials: Credentials) -> Result<Client> {
         let heights = self.memory.heights()?;
         let config = Config { deadline: self.timeout, heights, ..Config::default() };
-        Ok(Client::connect(self.folder.network().clone(), credentials, config)?)
+        Ok(Client::connect(self.folder.live_network().clone(), credentials, config)?)
     }
 
     /// Fails if this machine's clock is wrong, since ids made by it could never run.
@@ -156,8 +157,9 @@ impl Session {
             .map_err(|wrong| anyhow!("this machine's {wrong}. This call sent nothing"))
     }
 
-    /// Puts the heights that `client` has seen on file. This comes before any answer is printed.
+    /// Puts the heights and the amendments that `client` has seen on file. This comes before any answer is printed.
     pub fn remember(&self, client: &Client) {
+        self.folder.save_amendments().unwrap_or_else(warn);
         let seen = client.heights();
         if seen != Heights::default()
             && let Err(error) = self.memory.raise_heights(&seen)

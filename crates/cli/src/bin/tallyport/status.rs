@@ -78,6 +78,7 @@ pub async fn run(args: Args) -> Result<Answer> {
     let verdict = if is_up { Verdict::Success } else { Verdict::Negative };
     let json = json!({
         "network": network.id(),
+        "epoch": network.epoch(),
         "serving": serving == shards.len(),
         "shards": Value::from_iter(zip(&shards, &pulses).map(to_json)),
     });
@@ -88,11 +89,12 @@ pub async fn run(args: Args) -> Result<Answer> {
         return Ok(Answer::new(verdict, headline, json).paragraph(hint));
     }
     let headline = format!(
-        "{}  {serving} of {} serving, {} of {} voting.",
+        "{}  {serving} of {} serving, {} of {} voting, in epoch {}.",
         keyword(verdict, if is_up { "Up" } else { "Impaired" }),
         count(shards.len(), "shard"),
         shards.iter().map(ShardHealth::voting).sum::<usize>(),
         count(replicas().count(), "replica"),
+        network.epoch(),
     );
     let heading = ["shard", "block", "0 1 2 3 4 5 6", ""].map(str::to_owned);
     let rows = Vec::from_iter([heading].into_iter().chain(zip(&shards, &pulses).map(row)));
@@ -157,6 +159,7 @@ fn to_json((shard, pulse): (&ShardHealth, &Option<Pulse>)) -> Value {
         "serving": pulse.is_some(),
         "clock_ahead_ms": pulse.map(|pulse| pulse.ahead_ms),
         "height": shard.height(),
+        "epoch": shard.replicas.iter().filter_map(|(_, it)| Some(it.as_ref()?.tip.as_ref()?.header.epoch())).max(),
         "voting": shard.voting(),
         "equivocations": Value::from_iter(shard.equivocations().map(equivocation::to_json)),
         "fork": shard.fork().map(fork::to_json),

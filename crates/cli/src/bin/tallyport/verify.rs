@@ -11,8 +11,8 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tallyport::folder::read_manifest;
 use tallyport_protocol::{
-    Absence, Equivocation, EquivocationError, Fork, ForkError, Network, Outcome, Receipt,
-    ReceiptError, format,
+    Absence, Equivocation, EquivocationError, Fork, ForkError, Network, Outcome, ProofError,
+    Receipt, ReceiptError, format,
 };
 
 use crate::{
@@ -48,11 +48,20 @@ pub fn run(args: &Args) -> Result<Answer> {
     };
     Ok(match proved {
         Ok(answer) => answer.field("valid", true).field("network", network.id().to_string()),
-        Err(error) => Answer::new(
-            Verdict::Negative,
-            format!("{}  {file} proves nothing: {error}.", keyword(Verdict::Negative, "Invalid")),
-            json!({ "valid": false, "error": error.to_string() }),
-        ),
+        Err(error) => {
+            let is_later =
+                matches!(error.downcast_ref(), Some(ReceiptError::Proof(ProofError::Epoch)));
+            let hint = "The manifest may lack an amendment. `tallyport amend show` brings a folder's up to date.";
+            Answer::new(
+                Verdict::Negative,
+                format!(
+                    "{}  {file} proves nothing: {error}.",
+                    keyword(Verdict::Negative, "Invalid")
+                ),
+                json!({ "valid": false, "error": error.to_string() }),
+            )
+            .paragraph(if is_later { hint } else { "" })
+        }
     })
 }
 

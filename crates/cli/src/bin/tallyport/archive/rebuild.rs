@@ -81,11 +81,15 @@ struct Lost {
 
 pub async fn run(args: Args) -> Result<Answer> {
     let session = Session::open(&args.session)?;
-    let (network, client) = (session.folder.network(), session.connect_as_auditor()?);
+    let (network, client) = (session.network(), session.connect_as_auditor()?);
     let shards = existing_shards(&session, &args.shard)?;
     let locations = args.archive.iter().map(|location| Some(location.as_str()));
     let locations = locations.chain(args.archive.is_empty().then_some(None));
     let stores = locations.map(|it| open_store(&session, it)).collect::<Result<Vec<_>>>()?;
+    for (store, &shard) in stores.iter().flat_map(|store| shards.iter().map(move |it| (store, it)))
+    {
+        Archive::new(store.clone(), network.clone(), shard).follow(&mut rand::rng()).await?;
+    }
     let receipts = args.receipt.iter().map(|path| read_receipt(network, path));
     let receipts = receipts.collect::<Result<Vec<_>>>()?;
 

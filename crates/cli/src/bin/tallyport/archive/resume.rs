@@ -59,7 +59,9 @@ pub async fn seed(SeedArgs { replica, dir, archive }: SeedArgs) -> Result<Answer
     let (id, shard) = (replica, replica.shard);
     let disk = Folder::open(&folder.replica_path(id))?.lock_disk(Purpose::Seed).await?;
     let archive = match archive {
-        Some(location) => Archive::new(open_location(&location)?, folder.network().clone(), shard),
+        Some(location) => {
+            Archive::new(open_location(&location)?, folder.live_network().clone(), shard)
+        }
         None => disk.archive().clone(),
     };
     let Some(rebuilt) = findings(&archive).await?.rebuilt else {

@@ -67,7 +67,8 @@ impl Source {
         if shards.is_empty() {
             shards.extend(session.network().shards());
         }
-        let archive = |shard| Archive::new(store.clone(), session.folder.network().clone(), shard);
+        let archive =
+            |shard| Archive::new(store.clone(), session.folder.live_network().clone(), shard);
         let archives = shards.into_iter().map(archive).collect();
         Ok(Self { session, archives, is_live: args.live })
     }

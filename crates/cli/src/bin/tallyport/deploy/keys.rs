@@ -13,7 +13,7 @@ use tallyport::{
 };
 use tallyport_protocol::CooperativeId;
 
-use super::manifest::seating;
+use super::manifest::{council, seating};
 use crate::{
     answer::{Answer, Verdict, keyword},
     layout::{count, table},
@@ -44,6 +44,12 @@ struct Holders {
     /// Make the auditor's key
     #[arg(long)]
     auditor: bool,
+    /// Make the key of this member of the council, counted from 0
+    #[arg(long, value_name = "N")]
+    council_member: Vec<u16>,
+    /// Make the settlement agent's key
+    #[arg(long)]
+    agent: bool,
 }
 
 #[derive(clap::Args)]
@@ -98,8 +104,15 @@ impl Holders {
                 "the plan has no cooperative {last}"
             );
             holders.extend(range.clone().map(CooperativeId).map(Holder::Cooperative));
+            let recovery = range.clone().map(CooperativeId).map(Holder::Recovery);
+            holders.extend(recovery.filter(|_| plan.charter.is_some()));
         }
         holders.extend(self.auditor.then_some(Holder::Auditor));
+        let members = self.council_member.iter().map(|&place| Holder::CouncilMember(place));
+        for holder in members.chain(self.agent.then_some(Holder::Agent)) {
+            ensure!(Holder::all(plan).any(|it| it == holder), "the plan has no place for {holder}");
+            holders.insert(holder);
+        }
         Ok(holders)
     }
 }
@@ -120,7 +133,7 @@ pub fn keygen(args: &KeygenArgs) -> Result<Answer> {
 }
 
 pub fn join(args: &JoinArgs) -> Result<Answer> {
-    let network = read_manifest(&args.network)?;
+    let network = read_manifest(&args.network)?.first().clone();
     let consent = party::Consent {
         accepted: &args.accept_resumes,
         withdrawn: &args.withdraw_resume,
@@ -152,6 +165,7 @@ pub fn join(args: &JoinArgs) -> Result<Answer> {
             count(retention_days as usize, "day"),
             network.timing().round_trip_ms
         ))
+        .paragraph(council(&plan))
         .paragraph(if has_unchecked_balances { unchecked } else { "" })
         .paragraph(listed("It was edited by hand:", &edits))
         .paragraph(format!(

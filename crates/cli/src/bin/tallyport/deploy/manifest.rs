@@ -6,10 +6,10 @@ use anyhow::Result;
 use clap::ArgMatches;
 use serde_json::json;
 use tallyport::{
-    deploy::{self, Change, MAX_ROUND_TRIP_MS, Machine, Plan, Survival},
+    deploy::{self, Change, MAX_ROUND_TRIP_MS, Machine, Plan, PlannedCharter, Survival},
     folder::read_manifest,
 };
-use tallyport_protocol::{Amount, Manifest, Network, Opening, Timing};
+use tallyport_protocol::{Amount, Council, Opening, Timing};
 
 use super::keys::listed;
 use crate::{
@@ -21,6 +21,7 @@ use crate::{
 
 #[derive(clap::Args)]
 #[command(mut_arg("opening_balance", |it| it.default_value("0")))]
+#[command(mut_arg("currency", |it| it.requires("council")))]
 pub struct PlanArgs {
     /// CSV with the columns `host,site`, and optionally `region` and `cores`
     #[arg(long, value_name = "FILE")]
@@ -30,6 +31,12 @@ pub struct PlanArgs {
     port: u16,
     #[command(flatten)]
     network: NewNetwork,
+    /// Give the network a council of this many members, who can amend it
+    #[arg(long, value_name = "MEMBERS", value_parser = clap::value_parser!(u16).range(1..=Council::MAX_MEMBERS as i64))]
+    council: Option<u16>,
+    /// Give it a settlement agent too
+    #[arg(long, requires = "council")]
+    agent: bool,
     /// Where to write the plan
     #[arg(long, value_name = "FILE", default_value = "plan.toml")]
     out: PathBuf,
@@ -52,12 +59,13 @@ pub struct AssembleArgs {
 }
 
 pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
-    let PlanArgs { machines, port, network, out } = args;
+    let PlanArgs { machines, port, network, council: members, agent, out } = args;
     let terms = network.terms(matches)?;
     let listed = terms.listed;
     let (list, warnings) = Machine::read_all(machines)?;
     warnings.iter().for_each(|it| warn(format_args!("{}: {it}", machines.display())));
-    let plan = Plan::new(terms, &list, *port)?;
+    let charter = members.map(|members| PlannedCharter::new(&terms, members, *agent));
+    let plan = Plan { charter, ..Plan::new(terms, &list, *port)? };
     let (total, survival) = (plan.total()?, Survival::of(&plan.replicas, &list));
     let (word, place) = if network.dry_run {
         ("Dry run", "but nothing was written".to_owned())
@@ -100,8 +108,24 @@ pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
     });
     Ok(Answer::new(Verdict::Success, headline, json)
         .paragraph(format!("{money}\n{survival}"))
+        .paragraph(council(&plan))
         .paragraph(overload(&plan, &list).unwrap_or_default())
         .paragraph(table("lll", &hosts)))
+}
+
+/// Says who can amend the network.
+pub fn council(plan: &Plan) -> String {
+    let Some(PlannedCharter { members, threshold, agent, currency, .. }) = &plan.charter else {
+        return "It has no council, until five replicas of every shard name one.".to_owned();
+    };
+    let currency =
+        currency.iter().map(|code| format!(" Its currency is {}.", code.escape_default()));
+    format!(
+        "Its council has {}, and any {threshold} can replace every cooperative's key. Hear from each by number{}.{}",
+        count((*members).into(), "member"),
+        if *agent { ", and from the settlement agent" } else { "" },
+        String::from_iter(currency)
+    )
 }
 
 /// Tells of the busiest machine, if it has more than its cores' share of the replicas, rounded up.
@@ -143,7 +167,7 @@ pub fn assemble(args: &AssembleArgs) -> Result<Answer> {
     // Only the manifest in force has the moves and the resumes since the plan.
     let in_force = read_manifest(&args.out).ok().filter(|it| it.id() == assembled.id());
     let network = match &in_force {
-        Some(it) => Network::new(Manifest { timing, ..it.manifest().clone() })?,
+        Some(it) => it.edited(|manifest| manifest.timing = timing)?,
         None => assembled,
     };
     Kind::Manifest.write(&args.out, network.to_toml().as_bytes())?;

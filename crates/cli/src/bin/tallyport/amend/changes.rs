@@ -1,0 +1,199 @@
+//! The flags of each change.
+
+use anyhow::{Context, Result, ensure};
+use tallyport::{
+    council::{incoming, limits},
+    folder::{COUNCIL_MEMBERS, NetworkFolder},
+};
+use tallyport_protocol::{Amount, Change, CooperativeId, Council, Limits, PublicKey, ShardId};
+
+/// A change as it is typed. A key that is left out is made in the folder, unless the change is only proposed.
+#[derive(clap::Subcommand)]
+pub enum Wish {
+    /// Add a cooperative, with the next number and no accounts
+    AdmitCooperative {
+        /// Where its accounts will be [default: the shard with the fewest cooperatives]
+        #[arg(long)]
+        shard: Option<u16>,
+        #[command(flatten)]
+        keys: Keys,
+        #[command(flatten)]
+        limits: LimitFlags,
+    },
+    /// Stop a cooperative's accounts from paying, being paid and changing
+    Suspend {
+        #[arg(value_name = "COOP", help = "The cooperative")]
+        cooperative: u32,
+    },
+    /// End a suspension
+    Reinstate {
+        #[arg(value_name = "COOP", help = "The cooperative")]
+        cooperative: u32,
+    },
+    /// Replace a cooperative's signing key and its recovery key
+    ReplaceKey {
+        #[arg(value_name = "COOP", help = "The cooperative")]
+        cooperative: u32,
+        #[command(flatten)]
+        keys: Keys,
+    },
+    /// Change a cooperative's limits
+    Limits {
+        #[arg(value_name = "COOP", help = "The cooperative", requires = "LimitFlags")]
+        cooperative: u32,
+        #[command(flatten)]
+        limits: LimitFlags,
+    },
+    /// Name the council, or replace it
+    Council {
+        /// Each member's public key, those who stay included
+        #[arg(long = "key", value_name = "PUBLIC", required = true)]
+        keys: Vec<PublicKey>,
+        /// How many must sign [default: the fewest that are over two thirds]
+        #[arg(long)]
+        threshold: Option<u16>,
+    },
+    /// Replace the auditor's key
+    Auditor {
+        /// The new public key
+        #[arg(long, value_name = "PUBLIC")]
+        key: Option<PublicKey>,
+    },
+    /// Name the settlement agent, or replace its key
+    Agent {
+        /// The new public key
+        #[arg(long, value_name = "PUBLIC")]
+        key: Option<PublicKey>,
+    },
+    /// Name the currency, which can be done once
+    Currency {
+        /// Its ISO 4217 code, such as EUR
+        code: String,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Keys {
+    /// The public half of its signing key
+    #[arg(long, value_name = "PUBLIC")]
+    key: Option<PublicKey>,
+    /// The public half of the key that it keeps offline
+    #[arg(long, value_name = "PUBLIC")]
+    recovery_key: Option<PublicKey>,
+}
+
+#[derive(clap::Args)]
+pub struct LimitFlags {
+    /// The most accounts that it may have
+    #[arg(long, value_name = "N")]
+    accounts: Option<u64>,
+    /// The most returns and reservations that its shard remembers
+    #[arg(long, value_name = "N")]
+    records: Option<u64>,
+    /// The most money that may be issued to it, less what it has redeemed
+    #[arg(long, value_name = "AMOUNT")]
+    issued: Option<Amount>,
+}
+
+impl LimitFlags {
+    fn or(&self, usual: Limits) -> Limits {
+        Limits {
+            accounts: self.accounts.unwrap_or(usual.accounts),
+            records: self.records.unwrap_or(usual.records),
+            issued: self.issued.unwrap_or(usual.issued),
+        }
+    }
+}
+
+impl Wish {
+    pub fn changes(&self, folder: &NetworkFolder, makes_keys: bool) -> Result<Vec<Change>> {
+        let network = folder.network();
+        let or_new = |given: &Option<PublicKey>, flag: &str| match *given {
+            None if makes_keys => incoming::key(folder, flag),
+            given => given.with_context(|| {
+                format!(
+                    "a proposal needs --{flag}. Its holder makes it with `tallyport amend keygen`"
+                )
+            }),
+        };
+        let both = |keys: &Keys| {
+            anyhow::Ok((or_new(&keys.key, "key")?, or_new(&keys.recovery_key, "recovery-key")?))
+        };
+        let member = |&number: &u32| {
+            let membership = network.membership(CooperativeId(number));
+            anyhow::Ok((
+                CooperativeId(number),
+                membership.with_context(|| format!("there is no cooperative {number}"))?,
+            ))
+        };
+        let change = match self {
+            Self::AdmitCooperative { shard, keys, limits } => {
+                let emptiest = network.shards().min_by_key(|&it| network.residents(it).len());
+                let shard = shard.map(ShardId).or(emptiest).expect("a network has a shard");
+                let ((key, recovery), limits) =
+                    (both(keys)?, limits.or(limits::of_newcomer(network)));
+                Change::Admit { shard, key, recovery, limits }
+            }
+            Self::Suspend { cooperative } => {
+                let (cooperative, membership) = member(cooperative)?;
+                ensure!(!membership.is_suspended, "cooperative {cooperative} is suspended already");
+                Change::Suspend { cooperative }
+            }
+            Self::Reinstate { cooperative } => {
+                let (cooperative, membership) = member(cooperative)?;
+                ensure!(membership.is_suspended, "cooperative {cooperative} is not suspended");
+                Change::Reinstate { cooperative }
+            }
+            Self::ReplaceKey { cooperative, keys } => {
+                let ((cooperative, _), (key, recovery)) = (member(cooperative)?, both(keys)?);
+                Change::Keys { cooperative, key, recovery }
+            }
+            Self::Limits { cooperative, limits } => {
+                let (cooperative, membership) = member(cooperative)?;
+                let present = match membership.limits {
+                    Some(stated) => stated,
+                    None => first_limits(folder)?[cooperative.0 as usize],
+                };
+                Change::Limits { cooperative, limits: limits.or(present) }
+            }
+            Self::Council { keys, threshold } => {
+                let least = Council::new(keys.clone());
+                let council = Council { threshold: threshold.unwrap_or(least.threshold), ..least };
+                return naming(folder, council);
+            }
+            Self::Auditor { key } => Change::Auditor { key: or_new(key, "key")? },
+            Self::Agent { key } => Change::Agent { key: or_new(key, "key")? },
+            Self::Currency { code } => Change::Currency { code: code.clone() },
+        };
+        Ok(vec![change])
+    }
+
+    /// What must come before it in a folder of format 1: the council and the agent that `dev` makes for a new network.
+    pub fn founding(&self, folder: &NetworkFolder) -> Result<Vec<Change>> {
+        if matches!(self, Self::Council { .. }) {
+            return Ok(Vec::new());
+        }
+        let keys =
+            (0..COUNCIL_MEMBERS).map(|place| incoming::key(folder, &format!("member-{place}")));
+        let mut changes = naming(folder, Council::new(keys.collect::<Result<_>>()?))?;
+        changes.push(Change::Agent { key: incoming::key(folder, "agent")? });
+        Ok(changes)
+    }
+}
+
+/// The changes that name a council. The first one comes with limits for every cooperative.
+fn naming(folder: &NetworkFolder, council: Council) -> Result<Vec<Change>> {
+    let is_first = folder.network().bylaws().council.is_none();
+    let limits = if is_first { first_limits(folder)? } else { Vec::new() };
+    let stated = (0..).map(CooperativeId).zip(limits);
+    let stated = stated.map(|(cooperative, limits)| Change::Limits { cooperative, limits });
+    Ok([Change::Council(council)].into_iter().chain(stated).collect())
+}
+
+/// What a charter would have given the cooperatives of a network that has none.
+fn first_limits(folder: &NetworkFolder) -> Result<Vec<Limits>> {
+    let network = folder.network();
+    let shards = network.manifest().cooperatives.iter().map(|it| it.shard);
+    let founders = Vec::from_iter(shards.zip(folder.opening_accounts()?));
+    Ok(limits::of_founders(&founders, network.genesis().total))
+}

@@ -1,0 +1,262 @@
+//! `tallyport amend`: changing a running network.
+//!
+//! | File | Is about |
+//! |---|---|
+//! | This one | The way of a proposal: it is made, shown, signed and submitted |
+//! | `changes` | The flags of each change |
+//! | `shards` | Asking the shards how far they are, and waiting for them |
+//! | `words` | Motions in plain words |
+
+mod changes;
+mod shards;
+mod words;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde_json::json;
+use tallyport::{
+    council::{Proposal, Proposed, Signer, incoming},
+    durable,
+    folder::write_key,
+};
+use tallyport_protocol::{Amendment, Change, QUORUM, REPLICAS, SecretKey, Signed};
+
+use self::{changes::Wish, shards::Round};
+use crate::{
+    answer::{Answer, Verdict, keyword, warn},
+    layout::quoted,
+    session::{self, Session},
+};
+
+#[derive(clap::Args)]
+#[command(mut_args(|it| it.global(true)))]
+pub struct Args {
+    #[command(flatten)]
+    session: session::Args,
+    /// Only write the change to a proposal, for the council to sign. If FILE is a proposal that nobody
+    /// has signed, the change is added to it
+    #[arg(long, value_name = "FILE")]
+    propose: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Change(Wish),
+    /// Give up the proposals for the next amendment, so that those who signed one can sign another
+    GiveUp,
+    /// Say in plain words what a proposal does, or else list the amendments so far
+    Show {
+        /// The proposal
+        file: Option<PathBuf>,
+    },
+    /// Add signatures to a proposal. It needs no network
+    Sign {
+        /// The proposal
+        file: PathBuf,
+        /// The key to sign with [default: each signer's key in DIR]
+        #[arg(long, value_name = "FILE")]
+        key: Option<PathBuf>,
+    },
+    /// Hand a signed proposal to the network, and wait until it is in force
+    Submit {
+        /// Copies of the proposal, whose signatures are put together
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+    /// Make a key, and print its public half
+    Keygen {
+        /// The new file for the secret
+        file: PathBuf,
+    },
+}
+
+pub async fn run(Args { session, propose, command }: Args) -> Result<Answer> {
+    let is_motion = matches!(command, Command::Change(_) | Command::GiveUp);
+    ensure!(is_motion || propose.is_none(), "--propose goes only with a change, or with give-up");
+    let open = || Session::open(&session);
+    match (command, propose) {
+        (Command::Change(wish), Some(file)) => propose_change(&open()?, &wish, &file).await,
+        (Command::Change(wish), None) => enact_wish(&open()?, &wish).await,
+        (Command::GiveUp, file) => give_up(&open()?, file.as_deref()).await,
+        (Command::Show { file: Some(file) }, _) => show(&open()?, &file),
+        (Command::Show { file: None }, _) => list(&open()?),
+        (Command::Sign { file, key }, _) => sign(&open()?, &file, key.as_deref()),
+        (Command::Submit { files }, _) => submit(&open()?, &files).await,
+        (Command::Keygen { file }, _) => keygen(&file),
+    }
+}
+
+/// Brings the folder up to date with what its network has learnt.
+fn settle(session: &Session) -> Result<()> {
+    session.folder.save_amendments().unwrap_or_else(warn);
+    incoming::install(&session.folder)
+}
+
+async fn propose_change(session: &Session, wish: &Wish, file: &Path) -> Result<Answer> {
+    let round = Round::ask(session).await?;
+    let mut changes = Vec::new();
+    if file.exists() {
+        let earlier = read_checked(session, file)?;
+        match earlier.proposed {
+            Proposed::Amendment(it) if it.signatures.is_empty() => changes = it.motion.changes,
+            _ => bail!(
+                "{} is signed or gives a round up, so nothing can be added to it",
+                file.display()
+            ),
+        }
+    }
+    changes.extend(wish.changes(&session.folder, false)?);
+    proposed(session, &draft(session, round, changes)?, file)
+}
+
+fn draft(session: &Session, round: Round, changes: Vec<Change>) -> Result<Proposal> {
+    let network = session.network();
+    ensure!(
+        !round.is_being_given_up,
+        "round {} has been given up on only some shards. Finish that first, with `tallyport amend give-up`",
+        round.number
+    );
+    let signed = Signed::by_nobody(Amendment::after(network, round.number, changes));
+    let proposal = Proposal::new(Proposed::Amendment(signed), network, round.fences);
+    proposal.check(network).context("the amendment is refused")?;
+    Ok(proposal)
+}
+
+fn proposed(session: &Session, proposal: &Proposal, file: &Path) -> Result<Answer> {
+    proposal.write(file)?;
+    let [sign, submit] = ["amend sign", "amend submit"].map(|verb| session.command(verb));
+    let file = quoted(file);
+    Ok(words::of_proposal("Proposed", proposal, session.network())?.paragraph(format!(
+        "Each signer runs\n  {sign} {file}\nand then anyone runs\n  {submit} {file}"
+    )))
+}
+
+async fn give_up(session: &Session, file: Option<&Path>) -> Result<Answer> {
+    let round = Round::ask(session).await?;
+    let fence = Amendment::after(session.network(), round.number, Vec::new()).fence();
+    let proposal =
+        Proposal::new(Proposed::Fence(Signed::by_nobody(fence)), session.network(), Vec::new());
+    let Some(file) = file else { return enact(session, proposal).await };
+    ensure!(!file.exists(), "{} exists already", file.display());
+    proposed(session, &proposal, file)
+}
+
+/// Does it all, in a folder that holds enough of the signers' keys. A network without a council gets one first.
+async fn enact_wish(session: &Session, wish: &Wish) -> Result<Answer> {
+    let round = Round::ask(session).await?;
+    signers_enough(session)?;
+    if !round.is_heard {
+        return Ok(shards::silence(session));
+    }
+    let mut changes = Vec::new();
+    if session.network().bylaws().council.is_none() {
+        changes = wish.founding(&session.folder)?;
+    }
+    changes.extend(wish.changes(&session.folder, true)?);
+    enact(session, draft(session, round, changes)?).await
+}
+
+/// Those in the folder, if nobody else need sign. A signature that leads nowhere would use up its round.
+fn signers_enough(session: &Session) -> Result<Vec<Signer>> {
+    let (network, signers) = (session.network(), Signer::at_hand(&session.folder));
+    let of_shard =
+        |shard| signers.iter().filter(|it| usize::from(it.place) / REPLICAS == shard).count();
+    let are_enough = match &network.bylaws().council {
+        Some(council) => signers.len() >= council.threshold.into(),
+        None => network.shards().all(|shard| of_shard(shard.index()) >= QUORUM),
+    };
+    ensure!(
+        are_enough,
+        "{} holds too few of the keys that sign amendments. Add --propose FILE, and have the signers sign that",
+        session.folder.path().display()
+    );
+    Ok(signers)
+}
+
+async fn enact(session: &Session, mut proposal: Proposal) -> Result<Answer> {
+    signers_enough(session)?.iter().try_for_each(|signer| signer.sign(&mut proposal))?;
+    let file = session.folder.council_path().join("proposal.toml");
+    durable::create_folder(&session.folder.council_path())?;
+    proposal.write(&file)?;
+    shards::submit(session, &proposal, &[file]).await
+}
+
+fn read_checked(session: &Session, file: &Path) -> Result<Proposal> {
+    let proposal = Proposal::read(file, session.folder.live_network())?;
+    proposal.check(session.network()).with_context(|| file.display().to_string())?;
+    Ok(proposal)
+}
+
+fn show(session: &Session, file: &Path) -> Result<Answer> {
+    words::of_proposal("Proposal", &read_checked(session, file)?, session.network())
+}
+
+fn list(session: &Session) -> Result<Answer> {
+    if !session.folder.follow() {
+        warn("no replica answered, so there may be later amendments");
+    }
+    settle(session)?;
+    Ok(words::of_network(session.network()))
+}
+
+fn sign(session: &Session, file: &Path, key: Option<&Path>) -> Result<Answer> {
+    let mut proposal = read_checked(session, file)?;
+    let signers = match key {
+        Some(key) => vec![Signer::open(key, session.network())?],
+        None => Signer::at_hand(&session.folder),
+    };
+    let dir = session.folder.path().display();
+    ensure!(
+        !signers.is_empty(),
+        "{dir} holds none of the keys that sign amendments: name one with --key"
+    );
+    signers.iter().try_for_each(|signer| signer.sign(&mut proposal))?;
+    proposal.write(file)?;
+    session.folder.save_amendments().unwrap_or_else(warn);
+    words::of_proposal("Signed", &proposal, session.network())
+}
+
+async fn submit(session: &Session, files: &[PathBuf]) -> Result<Answer> {
+    let read = |file: &PathBuf| Proposal::read(file, session.folder.live_network());
+    let mut proposal = read(&files[0])?;
+    for file in &files[1..] {
+        let copy = read(file)?;
+        let [first, other] = [&files[0], file].map(|it| it.display());
+        ensure!(copy.digest() == proposal.digest(), "{first} and {other} are different proposals");
+        copy.signatures().iter().for_each(|&endorsement| proposal.add(endorsement));
+    }
+    let round = Round::ask(session).await?;
+    let refusal = |why| anyhow!("{}: {why}", files[0].display());
+    if let Proposed::Amendment(Signed { motion, .. }) = &proposal.proposed {
+        if session
+            .network()
+            .at(motion.number)
+            .is_ok_and(|it| it.amendment_digest() == proposal.digest())
+        {
+            return Err(refusal(format!("it is in force already, as amendment {}", motion.number)));
+        } else if motion.number == session.network().epoch() + 1 && motion.round < round.number {
+            return Err(refusal(format!("its round, {}, has been given up", motion.round)));
+        }
+    }
+    match proposal.check(session.network()) {
+        Ok(None) => shards::submit(session, &proposal, files).await,
+        Ok(Some(lack)) => Err(refusal(lack.to_string())),
+        Err(flaw) => Err(refusal(format!("{flaw:#}"))),
+    }
+}
+
+fn keygen(file: &Path) -> Result<Answer> {
+    let key = SecretKey::generate(&mut rand::rng());
+    (write_key(file, &key).and_then(|()| durable::sync_folder_of(file)))
+        .with_context(|| format!("cannot create {}", file.display()))?;
+    let (word, public) = (keyword(Verdict::Success, "Made"), key.public());
+    let text = format!(
+        "{word}  a key in {}. Keep that secret. Its public half is\n  {public}",
+        file.display()
+    );
+    Ok(Answer::new(Verdict::Success, text, json!({ "key": public })))
+}

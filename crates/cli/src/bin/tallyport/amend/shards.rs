@@ -1,0 +1,143 @@
+//! Asking the shards how far they are with the council's motions, and waiting for them.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use futures::{
+    StreamExt,
+    future::{join_all, ready},
+    stream::FuturesUnordered,
+};
+use serde_json::json;
+use tallyport::council::{Proposal, Proposed};
+use tallyport_client::Client;
+use tallyport_protocol::{CertifiedBooks, QUORUM, ShardId};
+use tokio::time::{sleep, timeout};
+
+use super::{settle, words};
+use crate::{
+    answer::{Answer, Verdict, keyword, warn},
+    layout::quoted,
+    session::Session,
+};
+
+/// The pause before a shard that has not taken a motion is given it again.
+const PAUSE: Duration = Duration::from_millis(50);
+
+/// The round of the next amendment that may be signed.
+#[derive(Default)]
+pub struct Round {
+    pub number: u32,
+    /// Each shard's proof that it has given the round before up. The first round needs none.
+    pub fences: Vec<CertifiedBooks>,
+    /// Whether some shard has fenced this round too.
+    pub is_being_given_up: bool,
+    /// Whether any shard has answered.
+    pub is_heard: bool,
+}
+
+impl Round {
+    /// Asks the shards, which also brings the folder up to date.
+    pub async fn ask(session: &Session) -> Result<Self> {
+        let is_heard = session.folder.follow();
+        settle(session)?;
+        let mut keys = session.folder.each_key_at_hand();
+        let Some(key) = keys.find(|it| is_heard && it.check(session.network()).is_ok()) else {
+            warn("no replica answered, so the folder may lack the latest amendments");
+            return Ok(Self::default());
+        };
+        let client = session.connect(key)?;
+        let tips = join_all(session.network().shards().map(|shard| tip(&client, shard))).await;
+        let next = session.network().epoch() + 1;
+        let rounds = tips.iter().map(|tip| {
+            let fence = tip.as_ref().and_then(|it| it.roots.rest.fence);
+            fence.filter(|it| it.number == next).map_or(0, |it| it.round.saturating_add(1))
+        });
+        let [least, most] = [rounds.clone().min(), rounds.max()].map(Option::unwrap_or_default);
+        let is_being_given_up = least < most;
+        let fences = tips.into_iter().flatten().filter(|_| least > 0).collect();
+        Ok(Self {
+            number: most - u32::from(is_being_given_up),
+            fences,
+            is_being_given_up,
+            is_heard,
+        })
+    }
+}
+
+/// The latest final block that a quorum of a shard's replicas show.
+async fn tip(client: &Client, shard: ShardId) -> Option<CertifiedBooks> {
+    let answers = FuturesUnordered::from_iter(shard.replicas().map(|it| client.status(it)));
+    let tips = answers.filter_map(|status| ready(status.ok().and_then(|it| it.certified_books())));
+    let tips: Vec<_> = tips.take(QUORUM).collect().await;
+    tips.into_iter().max_by_key(|it| it.certified.header.height)
+}
+
+/// Hands a complete proposal to every shard, and waits until each shows it. `files` have its signatures.
+pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -> Result<Answer> {
+    let (before, step) = (session.folder.network().clone(), proposal.step());
+    let after = match &proposal.proposed {
+        Proposed::Amendment(signed) => before.amended(signed.clone().into())?.into(),
+        Proposed::Fence(_) => before.clone(),
+    };
+    let mut keys = session.folder.each_key_at_hand();
+    let key = keys.find(|it| it.check(&before).and(it.check(&after)).is_ok()).context(
+        "submitting needs a cooperative's key or the auditor's, and one that the amendment does not replace",
+    )?;
+    let client = session.connect(key)?;
+    let shows_it =
+        |tip: CertifiedBooks| match &proposal.proposed {
+            _ if tip.certified.header.epoch() > before.epoch() => true,
+            Proposed::Amendment(_) => false,
+            Proposed::Fence(signed) => tip.roots.rest.fence.is_some_and(|it| {
+                it.number == signed.motion.number && it.round >= signed.motion.round
+            }),
+        };
+    let insist = async |shard| {
+        while !tip(&client, shard).await.is_some_and(shows_it) {
+            client.offer_step(shard, &step);
+            sleep(PAUSE).await;
+        }
+    };
+    let waits = before
+        .shards()
+        .map(async |it| timeout(session.timeout, insist(it)).await.err().map(|_| it));
+    let lagging = Vec::from_iter(join_all(waits).await.into_iter().flatten());
+    settle(session).unwrap_or_else(warn);
+
+    let enacted = session.network().at(before.epoch() + 1).ok();
+    let answer = match enacted {
+        Some(network) if network.amendment_digest() == proposal.digest() => {
+            let verdict = if lagging.is_empty() { Verdict::Success } else { Verdict::Unknown };
+            words::of_enacted(verdict, "Amended", network)
+        }
+        Some(network) => words::of_enacted(Verdict::Negative, "Overtaken", network)
+            .paragraph("That amendment came first, so this proposal changes nothing."),
+        None if lagging.is_empty() => {
+            let word = keyword(Verdict::Success, "Given up");
+            let text =
+                format!("{word}  Every shard has fenced the round, so the next one is open.");
+            Answer::new(Verdict::Success, text, json!({ "epoch": before.epoch() }))
+        }
+        None => {
+            let files = Vec::from_iter(files.iter().map(|it| quoted(it))).join(" ");
+            Answer::error(
+                Verdict::Unknown,
+                "the proposal is not known to be in force, and may still take effect",
+            )
+            .paragraph(format!("To try again:\n  {} {files}", session.command("amend submit")))
+        }
+    };
+    let notes = lagging.iter().map(|shard| match enacted {
+        Some(_) => {
+            format!("Shard {shard} has not shown it yet, and will take it from the others.\n")
+        }
+        None => format!("Shard {shard} has not shown it.\n"),
+    });
+    Ok(answer.paragraph(String::from_iter(notes)).field("lagging_shards", json!(lagging)))
+}
+
+pub fn silence(session: &Session) -> Answer {
+    Answer::error(Verdict::Unknown, "no replica answers, so nothing was signed")
+        .paragraph(format!("To see what is running:\n  {}", session.command("status")))
+}

@@ -1,0 +1,157 @@
+//! Motions in plain words.
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use tallyport::council::{Proposal, Proposed};
+use tallyport_protocol::{Amendment, Change, Council, Fence, Limits, Motion, Network, Signed};
+
+use crate::{
+    answer::{Answer, Verdict, keyword},
+    layout::count,
+};
+
+/// A line for each change of the amendment that follows `network`.
+fn of_changes(changes: &[Change], network: &Network) -> String {
+    let mut numbers = network.manifest().cooperatives.len()..;
+    let most = |Limits { accounts, records, issued }: &Limits| {
+        format!(
+            "at most {accounts} accounts, {records} returns and reservations, and {issued} issued"
+        )
+    };
+    let both = |key, recovery| format!("\n      signing key  {key}\n      recovery key {recovery}");
+    let line = |change: &Change| match change {
+        Change::Council(Council { keys, threshold }) => {
+            let members =
+                keys.iter().enumerate().map(|(at, key)| format!("\n      member {at} {key}"));
+            let size = count(keys.len(), "member");
+            format!(
+                "The council becomes {size}, of whom {threshold} must sign.{}",
+                String::from_iter(members)
+            )
+        }
+        Change::Auditor { key } => {
+            format!("The auditor's key, which reads every account, becomes {key}.")
+        }
+        Change::Agent { key } => format!("The settlement agent's key becomes {key}."),
+        Change::Currency { code } => {
+            format!("The currency is {}, for good.", code.escape_default())
+        }
+        Change::Admit { shard, key, recovery, limits } => {
+            let number = numbers.next().expect("it has no end");
+            format!(
+                "Cooperative {number} joins, on shard {shard}, with {}.{}",
+                most(limits),
+                both(*key, *recovery)
+            )
+        }
+        Change::Suspend { cooperative } => {
+            format!(
+                "Cooperative {cooperative} is suspended: its accounts can neither pay, be paid nor change."
+            )
+        }
+        Change::Reinstate { cooperative } => {
+            format!("Cooperative {cooperative} is no longer suspended.")
+        }
+        Change::Keys { cooperative, key, recovery } => format!(
+            "Cooperative {cooperative} gets new keys, which can spend all its money. Its old ones stop working.{}",
+            both(*key, *recovery)
+        ),
+        Change::Limits { cooperative, limits } => {
+            format!("Cooperative {cooperative} may have {}.", most(limits))
+        }
+    };
+    changes.iter().map(line).map(|line| format!("  - {line}\n")).collect()
+}
+
+fn to_json(amendment: &Amendment) -> Value {
+    let Amendment { number, round, changes, .. } = amendment;
+    json!({ "number": number, "round": round, "digest": amendment.digest(), "changes": changes })
+}
+
+/// What a sound proposal does, and who has signed it.
+pub fn of_proposal(word: &str, proposal: &Proposal, network: &Network) -> Result<Answer> {
+    let (word, lack) = (keyword(Verdict::Success, word), proposal.check(network)?);
+    let answer = match &proposal.proposed {
+        Proposed::Amendment(Signed { motion: it @ Amendment { number, round, .. }, .. }) => {
+            let text =
+                format!("{word}  amendment {number}, round {round}, of network {}.", network.id());
+            Answer::new(Verdict::Success, text, to_json(it))
+                .paragraph(of_changes(&it.changes, network))
+        }
+        Proposed::Fence(Signed { motion: Fence { network_id, number, round }, .. }) => {
+            let text = format!(
+                "{word}  to give up round {round} of amendment {number} of network {network_id}."
+            );
+            let json =
+                json!({ "number": number, "gives_up_round": round, "digest": proposal.digest() });
+            Answer::new(Verdict::Success, text, json)
+        }
+    };
+    let places = Vec::from_iter(proposal.signatures().iter().map(|it| it.signer));
+    let name = |&place: &u16| match network.bylaws().council {
+        Some(_) => format!("member {place}"),
+        None => format!("replica {}", network.manifest().replicas[usize::from(place)].id),
+    };
+    let signers = places.iter().map(name).reduce(|all, next| format!("{all}, {next}"));
+    let state = lack.map_or("it can be submitted".to_owned(), |lack| lack.to_string());
+    Ok(answer.field("signers", places).field("complete", lack.is_none()).paragraph(format!(
+        "Its digest is {}.\nIt is signed by {}, so {state}.",
+        proposal.digest(),
+        signers.as_deref().unwrap_or("nobody"),
+    )))
+}
+
+/// The amendment that began this network's epoch, with the network before it.
+fn beginning(network: &Network) -> Option<(&Amendment, &Network)> {
+    Some((&network.amendment()?.motion, network.epochs().nth(1)?))
+}
+
+fn of_epoch(network: &Network) -> String {
+    match (network.amendment_flaw(), beginning(network)) {
+        (Some(flaw), _) => format!("  - It changed nothing, because {flaw}.\n"),
+        (None, began) => {
+            began.map(|(it, before)| of_changes(&it.changes, before)).unwrap_or_default()
+        }
+    }
+}
+
+/// What began this network's epoch.
+pub fn of_enacted(verdict: Verdict, word: &str, network: &Network) -> Answer {
+    let (amendment, before) = beginning(network).expect("it has been amended");
+    let text = format!("{}  The network is in epoch {}.", keyword(verdict, word), network.epoch());
+    let answer = Answer::new(verdict, text, to_json(amendment)).field("epoch", network.epoch());
+    let mut admitted = before.manifest().cooperatives.len()..network.manifest().cooperatives.len();
+    let answer =
+        admitted.next().into_iter().fold(answer, |it, first| it.field("cooperative", first));
+    answer.paragraph(of_epoch(network))
+}
+
+/// The council, and every amendment so far.
+pub fn of_network(network: &Network) -> Answer {
+    let (bylaws, mut epochs) = (network.bylaws(), Vec::from_iter(network.epochs()));
+    epochs.pop();
+    epochs.reverse();
+    let council = match &bylaws.council {
+        Some(it) => format!(
+            "Its council has {}, of whom {} must sign.",
+            count(it.keys.len(), "member"),
+            it.threshold
+        ),
+        None => "It has no council, until five replicas of every shard name one.".to_owned(),
+    };
+    let amendments = epochs.iter().filter_map(|it| {
+        let mut json = to_json(beginning(it)?.0);
+        json["flaw"] = it.amendment_flaw().into();
+        Some(json)
+    });
+    let suspended = bylaws.memberships.iter().enumerate().filter(|(_, it)| it.is_suspended);
+    let json = json!({
+        "network": network.id(), "epoch": network.epoch(), "council": bylaws.council,
+        "agent": bylaws.agent, "currency": bylaws.currency, "amendments": Value::from_iter(amendments),
+        "suspended": Value::from_iter(suspended.map(|(number, _)| number)),
+    });
+    let text = format!("The network is in epoch {}. {council}", network.epoch());
+    epochs.iter().fold(Answer::new(Verdict::Success, text, json), |answer, it| {
+        answer.paragraph(format!("Amendment {}:\n{}", it.epoch(), of_epoch(it)))
+    })
+}

@@ -1,0 +1,63 @@
+//! Keys that a folder makes for an amendment. They wait in `council/incoming/` until it is in force.
+//!
+//! A command that is run again finds the same keys there, and so signs the same amendment.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, Result};
+use tallyport_protocol::{CooperativeId, PublicKey, SecretKey};
+
+use crate::{
+    durable,
+    folder::{
+        AGENT_KEY, AUDITOR_KEY, NetworkFolder, cooperative_key, council_key, read_secret,
+        recovery_key,
+    },
+};
+
+fn path(folder: &NetworkFolder) -> PathBuf {
+    folder.council_path().join("incoming")
+}
+
+/// The key of this name for the next amendment, which is made if there is none.
+pub fn key(folder: &NetworkFolder, name: &str) -> Result<PublicKey> {
+    let file = path(folder).join(format!("{}-{name}.key", folder.network().epoch() + 1));
+    if !file.exists() {
+        let text = format!("{}\n", SecretKey::generate(&mut rand::rng()).reveal());
+        (durable::create_folder(&folder.council_path()))
+            .and_then(|()| durable::create_folder(&path(folder)))
+            .and_then(|()| durable::replace(&file, text.as_bytes()))
+            .with_context(|| format!("cannot write {}", file.display()))?;
+    }
+    Ok(read_secret(&file, "the newcomer")?.public())
+}
+
+/// Moves each key that the network now lists to its place, over the one that it replaces.
+pub fn install(folder: &NetworkFolder) -> Result<()> {
+    let files = fs::read_dir(path(folder)).into_iter().flatten().flatten().map(|it| it.path());
+    for file in files.filter(|it| it.extension() == Some("key".as_ref())) {
+        if let Some(place) = place_of(folder, read_secret(&file, "the newcomer")?.public()) {
+            (durable::create_folder(durable::folder_of(&place)))
+                .and_then(|()| fs::rename(&file, &place))
+                .and_then(|()| durable::sync_folder_of(&place))
+                .with_context(|| {
+                    format!("cannot move {} to {}", file.display(), place.display())
+                })?;
+        }
+    }
+    Ok(())
+}
+
+fn place_of(folder: &NetworkFolder, key: PublicKey) -> Option<PathBuf> {
+    let (dir, manifest, bylaws) =
+        (folder.path(), folder.network().manifest(), folder.network().bylaws());
+    let id = |place| CooperativeId(place as u32);
+    let signing = manifest.cooperatives.iter().position(|it| it.key == key);
+    let recovery = bylaws.memberships.iter().position(|it| it.recovery == Some(key));
+    let member = bylaws.council.as_ref()?.keys.iter().position(|&it| it == key);
+    (signing.map(|place| cooperative_key(dir, id(place))))
+        .or(recovery.map(|place| recovery_key(dir, id(place))))
+        .or(member.map(|place| council_key(dir, place as u16)))
+        .or((manifest.auditor == key).then(|| dir.join(AUDITOR_KEY)))
+        .or((bylaws.agent == Some(key)).then(|| dir.join(AGENT_KEY)))
+}

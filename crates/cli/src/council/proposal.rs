@@ -1,0 +1,134 @@
+//! The file that goes from member to member. It has all that one needs in order to judge it offline.
+
+use std::{fs, path::Path, sync::Arc};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Deserialize, Serialize};
+use tallyport_protocol::{
+    Amendment, AmendmentError, CertifiedBooks, Digest, Enactment, Endorsement, Fence, LiveNetwork,
+    Motion, Network, Signed, Step, decode, encode,
+};
+
+use crate::durable;
+
+/// A motion on its way to enough signatures.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proposal {
+    /// An encoded [`Evidence`].
+    #[serde(with = "hex")]
+    evidence: Vec<u8>,
+    /// What is proposed.
+    pub proposed: Proposed,
+}
+
+/// The amendments so far and, if a round has been given up, each shard's header that shows the fence.
+type Evidence = (Option<Enactment>, Vec<CertifiedBooks>);
+
+/// What a council can decide.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Proposed {
+    /// To change the network.
+    Amendment(Signed<Amendment>),
+    /// To give a round up.
+    Fence(Signed<Fence>),
+}
+
+impl Proposal {
+    /// A motion for this network. `fences` are needed for an amendment of any round but the first.
+    pub fn new(proposed: Proposed, network: &Network, fences: Vec<CertifiedBooks>) -> Self {
+        Self { evidence: encode(&(network.enactment(0), fences)), proposed }
+    }
+
+    /// Reads its file, and moves `network` on to the epoch that the file proves.
+    pub fn read(path: &Path, network: &LiveNetwork) -> Result<Self> {
+        let read = || {
+            let proposal: Self = toml::from_str(&fs::read_to_string(path)?)
+                .map_err(|error| anyhow!("it is not a proposal: {}", error.message()))?;
+            if let (Some(enactment), _) = proposal.evidence()? {
+                network.learn(&enactment, &mut rand::rng())?;
+            }
+            anyhow::Ok(proposal)
+        };
+        read().with_context(|| path.display().to_string())
+    }
+
+    /// Writes its file.
+    pub fn write(&self, path: &Path) -> Result<()> {
+        let text = toml::to_string(self)?;
+        durable::replace(path, text.as_bytes())
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// What members sign, and compare by word of mouth.
+    pub fn digest(&self) -> Digest {
+        match &self.proposed {
+            Proposed::Amendment(signed) => signed.motion.digest(),
+            Proposed::Fence(signed) => signed.motion.digest(),
+        }
+    }
+
+    /// Its signatures so far.
+    pub fn signatures(&self) -> &[Endorsement] {
+        match &self.proposed {
+            Proposed::Amendment(signed) => &signed.signatures,
+            Proposed::Fence(signed) => &signed.signatures,
+        }
+    }
+
+    /// Adds one.
+    pub fn add(&mut self, endorsement: Endorsement) {
+        match &mut self.proposed {
+            Proposed::Amendment(signed) => signed.add(endorsement),
+            Proposed::Fence(signed) => signed.add(endorsement),
+        }
+    }
+
+    /// What a shard is given.
+    pub fn step(&self) -> Step {
+        match self.proposed.clone() {
+            Proposed::Amendment(signed) => {
+                Step::Amendment { signed: Arc::new(signed), executed_by: None }
+            }
+            Proposed::Fence(signed) => Step::Fence(signed),
+        }
+    }
+
+    /// Fails unless a correct member could sign it. Returns what it lacks, if that is only signatures.
+    pub fn check(&self, network: &Network) -> Result<Option<AmendmentError>> {
+        let lack = match self.step().check(network, &mut rand::rng()) {
+            Err(lack @ (AmendmentError::TooFew { .. } | AmendmentError::TooFewReplicas { .. })) => {
+                Some(lack)
+            }
+            checked => checked.map(|()| None)?,
+        };
+        if let Proposed::Amendment(Signed { motion, .. }) = &self.proposed {
+            network.changed(&motion.changes).map_err(|flaw| anyhow!("it cannot apply: {flaw}"))?;
+            self.check_round_is_open(motion, network)?;
+        }
+        Ok(lack)
+    }
+
+    /// A shard that has not fenced the last round could still execute that round's amendment.
+    fn check_round_is_open(&self, amendment: &Amendment, network: &Network) -> Result<()> {
+        let Some(round) = amendment.round.checked_sub(1) else { return Ok(()) };
+        let (last, (_, fences)) = (Amendment { round, ..amendment.clone() }, self.evidence()?);
+        for shard in network.shards() {
+            let shows_it = |books: &CertifiedBooks| {
+                last.is_barred_by(books.roots.rest.fence)
+                    && books.check().is_ok()
+                    && books.certified.verify(network, shard, &mut rand::rng()).is_ok()
+            };
+            ensure!(
+                fences.get(shard.index()).is_some_and(shows_it),
+                "it does not prove that shard {shard} has given round {round} up"
+            );
+        }
+        Ok(())
+    }
+
+    fn evidence(&self) -> Result<Evidence> {
+        decode(&self.evidence).context("its evidence is damaged")
+    }
+}

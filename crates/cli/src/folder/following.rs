@@ -1,0 +1,117 @@
+//! Keeping a folder up with its network's amendments.
+//!
+//! Every client learns them from the first replica that it talks to, and shares them with the folder.
+//! They are written to `network.toml`, so that `tallyport verify` and the next command have them too.
+
+use std::{collections::BTreeSet, fs, thread, time::Duration};
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tallyport_client::{Client, Credentials};
+use tallyport_protocol::{CooperativeId, QUORUM};
+
+use super::{AUDITOR_KEY, NetworkFolder, cooperative_key, read_manifest};
+use crate::durable;
+
+/// How often a program that serves looks for new amendments and new keys.
+const WATCH_PAUSE: Duration = Duration::from_millis(500);
+
+/// How long it waits before it tries again with keys that the network does not list yet.
+const UNLISTED_PAUSE: Duration = Duration::from_secs(1);
+
+/// How many shards are asked for amendments, beside the home of the keys that ask.
+const SHARDS_ASKED: usize = 3;
+
+impl NetworkFolder {
+    /// Asks the replicas for the latest amendments, with keys that only those may list. Returns
+    /// whether any replica answered. It blocks for about two seconds at most.
+    pub fn follow_with(&self, credentials: &Credentials) -> bool {
+        let ask = async {
+            let client = Client::connect_unlisted(self.network.clone(), credentials.clone());
+            let ask = async |replica| client.status(replica).await.map(|_| replica.shard);
+            let home = credentials.cooperatives.keys().find_map(|&id| self.network.shard_of(id));
+            let shards = BTreeSet::from_iter(self.network.shards().take(SHARDS_ASKED).chain(home));
+            let mut answers =
+                FuturesUnordered::from_iter(shards.iter().flat_map(|it| it.replicas()).map(ask));
+            let mut heard = vec![0; self.network.shards().len()];
+            while !heard.contains(&QUORUM)
+                && let Some(answer) = answers.next().await
+            {
+                answer.into_iter().for_each(|shard| heard[shard.index()] += 1);
+            }
+            heard.iter().any(|&count| count > 0)
+        };
+        // The caller may be inside a runtime, which cannot run another.
+        let run = || {
+            let runtime =
+                tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
+            let has_heard = runtime.block_on(ask);
+            runtime.shutdown_background();
+            Some(has_heard)
+        };
+        thread::scope(|scope| thread::Builder::new().spawn_scoped(scope, run).ok()?.join().ok()?)
+            .unwrap_or(false)
+    }
+
+    /// The same, with the auditor's key or else a cooperative's.
+    pub fn follow(&self) -> bool {
+        self.each_key_at_hand().take(2).any(|credentials| self.follow_with(&credentials))
+    }
+
+    /// Whether there is such a cooperative. It asks the replicas before it says no.
+    pub fn has_cooperative(&self, id: CooperativeId) -> bool {
+        let is_listed = || self.network.cooperative(id).is_some();
+        is_listed() || (self.follow() && is_listed())
+    }
+
+    /// Adds to `network.toml` the amendments that it lacks.
+    pub fn save_amendments(&self) -> Result<()> {
+        let path = self.manifest_path();
+        if self.network.epoch() == 0 {
+            return Ok(());
+        }
+        // Its addresses or its timing may have changed since this program started.
+        let on_file = read_manifest(&path)?;
+        if on_file.epoch() < self.network.epoch() {
+            let amended = on_file.amended_by_all(self.network.amendments_after(on_file.epoch()))?;
+            let save = || {
+                let permissions = fs::metadata(&path)?.permissions();
+                durable::check_replaceable(&path)?;
+                durable::replace(&path, amended.to_toml().as_bytes())?;
+                fs::set_permissions(&path, permissions)
+            };
+            save().with_context(|| format!("cannot add the amendments to {}", path.display()))?;
+        }
+        Ok(())
+    }
+
+    /// From now on, saves the amendments that `client` learns, and gives it the keys that replace its own in
+    /// the folder, once the network lists them.
+    pub fn keep_current(&self, client: Client, warn: fn(anyhow::Error)) -> std::io::Result<()> {
+        let (folder, rights) = (self.clone(), client.rights());
+        let files = rights.cooperatives.iter().map(|&id| cooperative_key(&self.path, id));
+        let files =
+            Vec::from_iter(files.chain(rights.auditor.then(|| self.path.join(AUDITOR_KEY))));
+        let (mut saved_epoch, mut loaded) = (0, Vec::new());
+        let watch = move || loop {
+            thread::sleep(WATCH_PAUSE);
+            let dates = Vec::from_iter(
+                files.iter().map(|it| fs::metadata(it).and_then(|it| it.modified()).ok()),
+            );
+            if dates != loaded {
+                match folder.credentials_for(&rights) {
+                    Ok(credentials) => {
+                        client.replace_keys(credentials);
+                        loaded = dates;
+                    }
+                    Err(_) => thread::sleep(UNLISTED_PAUSE),
+                }
+            }
+            if saved_epoch < folder.network.epoch() {
+                saved_epoch = folder.network.epoch();
+                folder.save_amendments().unwrap_or_else(warn);
+            }
+        };
+        thread::Builder::new().name("folder".to_owned()).spawn(watch).map(drop)
+    }
+}

@@ -1,0 +1,34 @@
+//! What a client does about amendments, beyond learning them.
+//!
+//! It learns them without asking: it opens each link with its epoch, and the replica sends what it lacks
+//! ahead of any proof.
+
+use tallyport_net::{Credentials, Rights};
+use tallyport_protocol::{CooperativeId, Request, ShardId, Signature, Step, wire::ToReplica};
+
+use crate::Client;
+
+impl Client {
+    /// Hands a motion to each replica of a shard, once. Their [status](Self::status) shows whether it took.
+    pub fn offer_step(&self, shard: ShardId, step: &Step) {
+        self.start(|core, _| core.tell_shard(shard, &ToReplica::Step(step.clone().into())));
+    }
+
+    /// Whom it acts for.
+    pub fn rights(&self) -> Rights {
+        self.credentials.rights()
+    }
+
+    /// A cooperative's consent to another's request, by its present key.
+    pub fn cosign(&self, payer: CooperativeId, request: &Request) -> Option<Signature> {
+        let secrets = self.secrets.read().expect("no holder panics");
+        Some(secrets.cooperatives.get(&payer)?.sign(&request.digest(&self.network)))
+    }
+
+    /// Signs and dials with these keys from now on. They must be for the same [rights](Self::rights).
+    pub fn replace_keys(&self, credentials: Credentials) {
+        assert_eq!(credentials.rights(), self.rights(), "the keys are those of others");
+        self.pass.iter().for_each(|pass| pass.renew(&credentials));
+        *self.secrets.write().expect("no holder panics") = credentials;
+    }
+}
