@@ -49,7 +49,8 @@ impl Deployment {
         self.follow(GUIDE.split_once(heading).unwrap().1.split("\n## ").next().unwrap());
     }
 
-    fn follow(&mut self, text: &str) {
+    /// Runs the commands in a text.
+    pub fn follow(&mut self, text: &str) {
         for block in blocks(text, "console") {
             let mut lines = block.trim().lines().peekable();
             while let Some(line) = lines.next() {

@@ -67,7 +67,7 @@ enum Command {
         #[arg(required = true)]
         files: Vec<PathBuf>,
     },
-    /// Make a key, and print its public half
+    /// Make a key, and write its public half to FILE.pub
     Keygen {
         /// The new file for the secret
         file: PathBuf,
@@ -251,12 +251,13 @@ async fn submit(session: &Session, files: &[PathBuf]) -> Result<Answer> {
 
 fn keygen(file: &Path) -> Result<Answer> {
     let key = SecretKey::generate(&mut rand::rng());
-    (write_key(file, &key).and_then(|()| durable::sync_folder_of(file)))
-        .with_context(|| format!("cannot create {}", file.display()))?;
-    let (word, public) = (keyword(Verdict::Success, "Made"), key.public());
-    let text = format!(
-        "{word}  a key in {}. Keep that secret. Its public half is\n  {public}",
-        file.display()
-    );
+    let (public, published) = (key.public(), file.with_added_extension("pub"));
+    (write_key(file, &key)
+        .and_then(|()| durable::replace(&published, format!("{public}\n").as_bytes())))
+    .with_context(|| format!("cannot create {}", file.display()))?;
+    let (word, file, published) =
+        (keyword(Verdict::Success, "Made"), file.display(), published.display());
+    let text =
+        format!("{word}  a secret key in {file}. Its public half, in {published}, is\n  {public}");
     Ok(Answer::new(Verdict::Success, text, json!({ "key": public })))
 }
