@@ -6,9 +6,9 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
-    Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, MAX_LIFETIME_MS, Network,
-    Posting, REPLICAS, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket, allowance::Grant,
-    catalog::Catalog, merkle::Tree,
+    Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, KeptFrame, MAX_LIFETIME_MS,
+    Network, Posting, REPLICAS, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket,
+    allowance::Grant, catalog::Catalog, merkle::Tree,
 };
 
 use crate::{
@@ -63,8 +63,10 @@ pub(crate) struct Books {
     pub backdated: Vec<Option<Backdated>>,
     /// The root over the latest block's entries, which the state does not keep.
     pub extracts: Digest,
-    /// The digest of the signatures that the latest block left to history.
+    /// The digest of the frames and signatures that the latest block left to history.
     pub signatures: Digest,
+    /// The frames that have started something since history last took a block. It takes none without a decision.
+    pub frames: Vec<KeptFrame>,
     pub amending: Amending,
     /// Where history has what.
     pub catalog: Catalog,
@@ -95,6 +97,7 @@ impl Books {
             backdated: vec![None; network.residents(shard).len()],
             extracts: Digest::ZERO,
             signatures: Digest::ZERO,
+            frames: Vec::new(),
             amending: Amending::new(network),
             catalog: Catalog::default(),
             salt: Salt::default(),
@@ -185,12 +188,12 @@ impl Books {
         let rest = Rest {
             clock_ms: self.timers.witnessed_ms(),
             elapsed_ms: self.timers.elapsed_ms(),
+            frames: self.signatures,
             amendment: self.amending.in_force,
             fence: self.amending.fence,
-            signatures: self.signatures,
             catalog: self.catalog.digest(),
             counts: self.counts().root(),
-            working: WORKING.hash(&(self.working_digest(), others, self.salt)),
+            working: WORKING.hash(&(self.working_digest(), others, &self.frames, self.salt)),
         };
         BookRoots { entries: self.extracts, rest }
     }
@@ -245,6 +248,7 @@ impl Books {
             backdated: old.backdated.clone(),
             extracts: old.extracts,
             signatures: old.signatures,
+            frames: Vec::new(),
             amending: Amending::new(network),
             catalog: format_1::recode(&old.catalog),
             salt: old.salt,

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use tallyport_protocol::{
-    Decision, Digest, Fence, Header, Inputs, Network, Request, RequestId, RequestKey, ShardId,
-    SignedRequest, Verified, leaders,
+    Digest, Fence, Header, Inputs, Network, Request, RequestId, RequestKey, ShardId, SignedRequest,
+    Verified, leaders,
 };
 
 use crate::{
-    Admission, Decisions, Draft, Ledger, ShelfLife,
+    Admission, Draft, Ledger, ShelfLife,
     accounts::Workspace,
     books::Books,
     commit::{Claim, Closes, Closing, Execution},
@@ -151,14 +151,9 @@ impl<'a> Branch<'a> {
         let next_network = books.amending.end_block(network, inputs.amendment.as_deref());
         books.salt = inputs.salt.or(books.salt);
         let (accounts, ids, heads) = (accounts.seal(books.salt), ids.seal(), books.heads());
-        let mut entries = daybook.close(&mut books, &decisions);
-        books.signatures = SignedRequest::digest_of_signatures(&requests, books.salt);
-        let shard = parent.shard;
-        let filing = books.catalog.file(network, shard, time_ms, &decisions, &requests, &entries);
-        books.note_holds(network.residents(shard));
-        entries.roots = books.roots();
-        let tree = Decision::salted_tree(&decisions, books.salt);
-        let decisions = Decisions { list: decisions, tree, requests, entries, filing };
+        books.note_holds(network.residents(parent.shard));
+        let entries = daybook.close(&mut books);
+        let (decisions, roots) = books.file(network, parent, time_ms, decisions, requests, entries);
         let header = Header {
             shard: parent.shard,
             zero: 0,
@@ -173,7 +168,7 @@ impl<'a> Branch<'a> {
             parent: parent.digest(),
             inputs: inputs.digest(),
             residents: accounts.root(),
-            books: decisions.entries.roots.digest(),
+            books: roots.digest(),
             decisions: decisions.tree.root(),
             streams: heads.root(),
         };
@@ -184,6 +179,7 @@ impl<'a> Branch<'a> {
             accounts,
             ids,
             books,
+            roots,
             heads,
             decisions,
             shelf_life,

@@ -16,6 +16,7 @@ mod batch_queue;
 mod books;
 mod branch;
 pub mod commit;
+mod decisions;
 mod entries;
 mod ids;
 mod roster;
@@ -26,14 +27,15 @@ mod timers;
 use std::sync::Arc;
 
 use tallyport_protocol::{
-    Account, AccountId, BalanceProof, BlockDecisions, BlockEntries, BookRoots, Certificate,
-    Certified, CertifiedBooks, CooperativeId, CountProof, Decision, Digest, Finality, Header,
-    Message, Network, OpeningBalances, Rest, ShardId, SignedRequest, Slice, StreamHead,
-    catalog::{Catalog, Filing},
-    merkle::Tree,
+    Account, AccountId, BalanceProof, BookRoots, Certificate, Certified, CertifiedBooks,
+    CooperativeId, CountProof, Digest, Header, Message, Network, OpeningBalances, Rest, ShardId,
+    Slice, StreamHead, catalog::Catalog, merkle::Tree,
 };
 
-pub use crate::{accounts::GenesisError, branch::Branch, ids::Admission, snapshot::SnapshotError};
+pub use crate::{
+    accounts::GenesisError, branch::Branch, decisions::Decisions, ids::Admission,
+    snapshot::SnapshotError,
+};
 use crate::{
     accounts::{Changes, Table},
     books::Books,
@@ -68,6 +70,7 @@ pub struct Draft {
     /// By the cooperative's slot.
     ids: Vec<Turnover>,
     books: Books,
+    roots: BookRoots,
     heads: Tree,
     decisions: Decisions,
     shelf_life: ShelfLife,
@@ -82,29 +85,6 @@ pub struct ShelfLife {
     pub until_ms: u64,
     /// The earliest view from which one of those leases counts, or the greatest number if there is none.
     pub lease_view: u64,
-}
-
-/// What a block decided.
-#[derive(Clone, Debug)]
-pub struct Decisions {
-    /// The decisions, in order.
-    pub list: Vec<Decision>,
-    /// The tree under [`Header::decisions`].
-    pub tree: Tree,
-    /// The requests of those whose home is this shard, in the same order.
-    pub requests: Vec<SignedRequest>,
-    /// What its commits did to the accounts.
-    pub entries: BlockEntries,
-    /// Where in history the block belongs.
-    pub filing: Filing,
-}
-
-impl Decisions {
-    /// What history keeps of them, given the proof that their block is final.
-    pub fn with_finality(self, finality: Finality) -> BlockDecisions {
-        let Self { list: decisions, requests, entries, .. } = self;
-        BlockDecisions { finality, decisions, requests, entries }
-    }
 }
 
 impl Draft {
@@ -220,7 +200,7 @@ impl Ledger {
         self.ids.iter_mut().zip(draft.ids).for_each(|(ids, turnover)| ids.apply(turnover));
         (self.header, self.books, self.heads) = (draft.header, draft.books, draft.heads);
         (self.network, self.next_network) = (draft.network, draft.next_network);
-        self.roots = draft.decisions.entries.roots;
+        self.roots = draft.roots;
         draft.decisions
     }
 
@@ -266,8 +246,7 @@ impl Ledger {
     /// Without standing votes it leaves the leases out, which then say only whether a preview is ignored.
     pub fn roots_without_history(&self) -> BookRoots {
         let working = self.books.digest_without_history(self.network.rules());
-        let rest =
-            Rest { working, signatures: Digest::ZERO, catalog: Digest::ZERO, ..self.roots.rest };
+        let rest = Rest { working, frames: Digest::ZERO, catalog: Digest::ZERO, ..self.roots.rest };
         BookRoots { rest, ..self.roots }
     }
 

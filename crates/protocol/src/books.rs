@@ -20,7 +20,12 @@ pub struct BookRoots {
 impl BookRoots {
     /// [`crate::Header::books`].
     pub fn digest(&self) -> Digest {
-        BOOKS.hash(&(self.entries, self.rest.digest()))
+        Self::digest_of(self.entries, self.rest.digest())
+    }
+
+    /// The same, given only the digest of the rest.
+    pub fn digest_of(entries: Digest, rest: Digest) -> Digest {
+        BOOKS.hash(&(entries, rest))
     }
 }
 
@@ -52,9 +57,8 @@ pub struct Rest {
     pub amendment: Digest,
     /// The latest round of the next amendment that the shard has given up.
     pub fence: Option<Fence>,
-    /// The digest of the [signatures](crate::SignedRequest::digest_of_signatures) on the requests
-    /// that this block decided as their home.
-    pub signatures: Digest,
+    /// The digest of the [frames and signatures](crate::Signing) that this block left to history.
+    pub frames: Digest,
     /// The digest of the [catalog](crate::catalog) of history.
     pub catalog: Digest,
     /// The root over how many entries each of the shard's residents has had.

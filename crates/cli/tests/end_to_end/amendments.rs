@@ -40,7 +40,7 @@ fn each_change_is_one_command_and_the_gateways_follow() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(TWO_SHARDS);
     let gateway = Caller::spending(&scratch, 1);
-    gateway.pay("before", "1:0", "2:0", 1).is(201);
+    gateway.pay("before", "1:0", "2:0", 1).is(200);
     scratch.json("transfer --from 0:0=1.00 --to 1:1=1.00 --receipt old.receipt", 0);
 
     assert_eq!(scratch.json("amend suspend 2", 0)["epoch"], 1);
@@ -51,14 +51,14 @@ fn each_change_is_one_command_and_the_gateways_follow() {
     );
     assert_eq!(scratch.balance("2:0"), (OPENING + 1, 0));
     scratch.json("amend reinstate 2", 0);
-    gateway.pay("reinstated", "1:0", "2:0", 1).is(201);
+    gateway.pay("reinstated", "1:0", "2:0", 1).is(200);
 
     party(&scratch, "thief", 1);
     let _stolen = Process::start(&scratch, "--dir thief --as 1");
     let thief = Caller::with(&scratch, "thief", 1, "spend.token");
     assert_eq!(thief.balance("1:5"), OPENING);
     scratch.json("amend replace-key 1", 0);
-    gateway.pay("rekeyed", "1:0", "2:0", 1).is(201);
+    gateway.pay("rekeyed", "1:0", "2:0", 1).is(200);
     assert_ne!(thief.get("/v1/accounts/1:5").status, 200);
     assert_ne!(
         scratch.run("transfer --dir thief --timeout 2 --from 1:5=1.00 --to 3:5=1.00").code,
@@ -99,8 +99,8 @@ fn a_cooperative_joins_and_a_gateway_that_slept_through_ten_amendments_pays_it()
     let payee = Caller::with(&scratch, "newcomer", 4, "spend.token");
     scratch.json("account open 4:1", 0);
     sleeper.signal(Signal::CONT);
-    payer.pay("welcome", "3:0", "4:1", 500).is(201);
-    payee.pay("thanks", "4:1", "1:0", 200).is(201);
+    payer.pay("welcome", "3:0", "4:1", 500).is(200);
+    payee.pay("thanks", "4:1", "1:0", 200).is(200);
     assert_eq!(payee.get("/v1/entries?after=0").is(200)["data"].as_array().unwrap().len(), 2);
 
     party(&scratch, "clerk", 1);
@@ -255,7 +255,7 @@ fn an_upgraded_folder_gets_its_council_with_its_first_change() {
 
 #[test]
 fn the_manual_gives_a_deployment_a_council_a_new_member_and_a_new_key() {
-    let mut deployment = Deployment::before("## 6.");
+    let mut deployment = Deployment::before("## Upgrading");
     deployment.wait_until_all_vote();
     deployment.follow(MANUAL);
     let host = deployment.hosts[0].clone();

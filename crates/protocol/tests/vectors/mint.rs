@@ -110,7 +110,9 @@ impl Mint {
         let tree = Tree::new(block.iter().map(Decision::leaf));
         let certified = self.certify(Header { stamp: self.stamp(), ..header(shard, tree.root()) });
         let finality = Finality { ancestors: Vec::new(), certified };
-        ShardProof { finality, decision: DecisionProof::new(&block, &tree, position) }
+        let decision =
+            DecisionProof { decision: of, position: position as u32, path: tree.path(position) };
+        ShardProof { finality, decision }
     }
 
     /// Makes a proof's block final only through one more descendant.

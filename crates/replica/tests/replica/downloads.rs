@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tallyport_ledger::{Ledger, SnapshotError};
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
-    AccountId, Amount, Batch, Block, Certified, Delivery, Digest, Inputs, Message, Posting,
+    AccountId, Amount, Batch, Block, Certified, Delivery, Digest, Inputs, Memo, Message, Posting,
     REPLICAS, ShardId, Side, Ticket, Verified, decode_first, encode,
     wire::{Chunk, ChunkRequest, ToClient, ToReplica},
 };
@@ -105,7 +105,8 @@ async fn a_true_snapshot_that_outgrows_the_usual_room_is_installed_in_a_later_ro
         request: Digest::ZERO,
         shards: 2,
         postings: postings.clone().into(),
-        reference: String::new(),
+        payer: None,
+        memo: Memo::default(),
     });
     let batches = vec![Arc::new(Batch { messages: prepares.collect(), paid: 0 })];
     let delivery = Delivery {
