@@ -74,7 +74,8 @@ measurements or bugs, and decides nothing.
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | Specified |
 | [Accounts lie in pages by range, so they cost by their count](sparse-accounts.md) | Specified |
 | [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | Specified |
-| [A council gives a proposal up by fencing every shard](giving-up-a-proposal.md) | Specified |
+| [A council gives a proposal up by fencing every shard](giving-up-a-proposal.md) | In force, but for leaving a shard out |
+| [A program follows only what a shard has executed, and is told before it needs to know](following-amendments.md) | In force |
 | [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | Specified |
 
 ### The ledger

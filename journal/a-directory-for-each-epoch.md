@@ -3,7 +3,7 @@
 **Decision.** `Genesis` has what never changes: the id and the opening. A `Directory` has one epoch's members, placement and rules. A `Network` is a genesis and every
 directory up to one epoch, and dereferences to the last. Whoever acts goes by that one. Whoever checks a proof asks for `network.at(header.epoch)`.
 
-**Status.** In force. Every network still has one epoch, and only [tests](../crates/protocol/tests/vectors/epochs.rs) make a second.
+**Status.** In force. [Amendments](following-amendments.md) make the epochs. Only [tests](../crates/protocol/tests/vectors/epochs.rs) change a seat or a placement.
 
 **Key numbers.** 159 files name `Network`, and the product calls its accessors about 400 times. Ten places check a proof, and only those changed.
 
@@ -32,5 +32,4 @@ made-up parent of the newest. A chain's epochs now never fall.
 ## Left for amendments
 
 - Each directory is a whole copy, 200 KB at 5,000 cooperatives, and `at` walks back one epoch at a time. Thousands of epochs need shared lists and an index.
-- A segment's parts and the catalog's origins go by the present placement, and so do the ledger's slots. They matter only once a cooperative joins or moves.
-- Links, tag keys and clients keep the `Network` that they started with.
+- A segment's parts and the catalog's origins go by the present placement, and so do the ledger's slots. They matter only once a cooperative moves.

@@ -203,25 +203,19 @@ balances and money in flight equal to genesis plus the sum of `issued`, at any h
 
 ## Amendments
 
+Amendments, fences and the charter are built: see [the protocol](../docs/protocol.md#amendments) and [the receipt](../docs/receipt.md#epochs). These parts are not:
+
 ```text
-Step       = 0 amendment: Amendment, signatures, executed_by: Option<a certified header, with what is under its books> | 1 fence: Fence, signatures
-Amendment  = network_id, number: u32, round: u32, previous: Digest, changes: List<Change>
-Fence      = network_id, number: u32, round: u32, without: List<u16>
-Change     = 0 council: keys, threshold | 1 auditor | 2 agent | 3 currency | 4 rules | 5 timing | 6 address
-           | 7 admit: shard, key, recovery key, limits | 8 suspend | 9 reinstate | 10 cooperative's keys | 11 cooperative's limits
+Step       = … | 2 fence: Fence, without: List<u16>, signatures
+Change     = … | 4 rules | 5 timing | 6 address
            | 12 nominate: seat, key, address, site | 13 seat | 14 halt: shard | 15 resume: shard, height, view, block, 7 keys
            | 16 format | 17 add_shard: 7 replicas | 18 move: cooperative, to | 19 settle_move: cooperative, on | 20 seal: shard, digest
 Rekey      = cooperative: u32, number: u32, key: Key, the recovery key's signature on H("tallyport rekey", network_id, those three)
 ```
 
-- The previous epoch's council signs, with a threshold of over two thirds. Any leader may put the next amendment in a block, one in each. It takes effect when that block ends.
-- The next directory is a function of the last one and the amendment alone. An amendment that would make it invalid changes nothing, and uses up its number. It may give a shard at most one new seat, unless it resumes it.
-- **A member signs one amendment for each number and round.** To give a round up, the council signs its fence. A shard that has executed a fence shows it in its headers, and joins any later one to it.
-  It takes an amendment of that round or an earlier one only with the header of a shard that has executed it, and that the fence is not `without`. That shard must be one of the previous directory, and one that the amendment does not resume.
-  A fence also halts the shards that it is `without`.
-  A member signs for the next round only when every shard has shown the fence, but for those that it is `without`. The new amendment must resume those, from a block before that number.
-- The manifest carries the amendments after genesis. A new network's council, recovery keys and limits are in a `[charter]`, whose digest is its `plan`. So the network id is hashed as in format 1.
-- **A network of format 1 has no council.** Its first amendment names one, states every cooperative's limits, and is signed by five replicas of every shard, each on its operator's command. Any five of one shard can already make money, so nobody new is trusted.
+- An amendment may give a shard at most one new seat, unless it resumes it.
+- A fence may be `without` some shards, and then halts them. A shard joins any later fence to the one that it has. It yields only to a shard of the previous directory that the fence is not `without`, and that the amendment does not resume.
+  A member signs for the next round when every other shard has shown the fence. The new amendment must resume those that were left out, from a block before that number.
 - **A cooperative replaces its own key** with a `Rekey`, which has no deadline, so that it can be signed offline. Anyone may hand it to a leader, and it waits behind no frame. It needs a higher `number` than the resident's
   and takes effect when the block ends. The council's change of a cooperative's keys replaces the recovery key too, and sets the number to 0. `Rekeyed` tells the other shards, which use it only to refuse the old key's links.
 - A nominee follows its shard and has no vote. It gets its seat once it is level. Its folder begins with a whole, empty log, since it could not get a nonce into a block while two peers lie.

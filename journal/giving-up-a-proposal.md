@@ -1,9 +1,9 @@
 # A council gives a proposal up by fencing every shard
 
 **Decision.** A member signs one amendment for each number and round. The next round opens when every shard has certified that it will not take the last one's.
-A cooperative's own change of key, and issuing money, are not amendments. [Format 2](format-2.md#amendments) has the rules.
+A cooperative's own change of key, and issuing money, are not amendments. [The protocol](../docs/protocol.md#amendments) has the rules.
 
-**Status.** Specified and [modelled](../crates/protocol/tests/models/council.rs), and not built.
+**Status.** In force, and [modelled](../crates/protocol/tests/models/council.rs). A fence that leaves a dead shard out is [only specified](format-2.md#amendments).
 
 **Key numbers.** With four members, one liar and three shards, the model has 26,971 states. It broke our first rule in eight steps.
 

@@ -11,7 +11,7 @@ use futures::{
 use serde_json::json;
 use tallyport::council::{Proposal, Proposed};
 use tallyport_client::Client;
-use tallyport_protocol::{CertifiedBooks, QUORUM, ShardId};
+use tallyport_protocol::{CertifiedBooks, Enactment, QUORUM, ShardId};
 use tokio::time::{sleep, timeout};
 
 use super::{settle, words};
@@ -48,6 +48,12 @@ impl Round {
         };
         let client = session.connect(key)?;
         let tips = join_all(session.network().shards().map(|shard| tip(&client, shard))).await;
+        for proof in tips.iter().flatten().cloned() {
+            // A manifest has no proof that its amendments were executed, and a proposal must carry one.
+            _ = session
+                .network()
+                .learn(&Enactment { amendments: Vec::new(), proof }, &mut rand::rng());
+        }
         let next = session.network().epoch() + 1;
         let rounds = tips.iter().map(|tip| {
             let fence = tip.as_ref().and_then(|it| it.roots.rest.fence);

@@ -1,0 +1,156 @@
+//! Replicas that execute amendments, miss them, and lose them.
+
+use std::{sync::Arc, time::Duration};
+
+use rand::{SeedableRng, rngs::StdRng};
+use tallyport_archive::{Archive, MemoryStore};
+use tallyport_ledger::Ledger;
+use tallyport_net::{ClientId, Event, Peer};
+use tallyport_protocol::{
+    Amendment, Certificate, Change, CooperativeId, Council, Enactment, Inputs, Limits, Motion,
+    Network, REPLICAS, SecretKey, ShardId, Signed, Step, Verified, encode, wire::ToReplica,
+};
+use tokio::time::sleep;
+
+use crate::{
+    shard::{ALL, Shard},
+    wires::SHARD,
+};
+
+const OTHER: ShardId = ShardId(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn member() -> SecretKey {
+    SecretKey::generate(&mut StdRng::seed_from_u64(77))
+}
+
+impl Shard {
+    /// Signed by the council of one, or by every replica until there is one.
+    fn passed<T: Motion>(&self, network: &Network, motion: T) -> Signed<T> {
+        let keys =
+            if network.epoch() == 0 { &self.wires.keyring.replicas[..] } else { &[member()] };
+        Signed::by(motion, network, keys).unwrap()
+    }
+
+    /// The network after an amendment that names that council, and gives every cooperative room for so many accounts.
+    fn next(&self, network: &Network, accounts: u64) -> Network {
+        let limits = Limits { accounts, ..Limits::default() };
+        let cooperatives = (0..network.manifest().cooperatives.len() as u32).map(CooperativeId);
+        let mut changes =
+            Vec::from_iter(cooperatives.map(|cooperative| Change::Limits { cooperative, limits }));
+        changes.push(Change::Council(Council::new(vec![member().public()])));
+        network.amended(self.passed(network, Amendment::after(network, 0, changes)).into()).unwrap()
+    }
+
+    /// Gives a step to replica 0 alone.
+    async fn submit(&self, step: Step) {
+        let frame = encode(&ToReplica::Step(step.into())).into();
+        self.wires.deliver(0, Event::Frame(Peer::Client(ClientId(0)), frame));
+        sleep(2 * SECOND).await;
+    }
+
+    async fn amend(&self, times: u32) {
+        let mut network = (*self.wires.network).clone();
+        for _ in 0..times {
+            network = self.next(&network, 100);
+            self.submit(last_step(&network)).await;
+        }
+    }
+
+    async fn epoch(&self, index: u8) -> u32 {
+        self.status(index).await.tip.unwrap().header.epoch()
+    }
+
+    /// The other shard's word that it has executed all of a network's amendments.
+    fn enacted_elsewhere(&self, network: &Network) -> Enactment {
+        let mut ledger = Ledger::genesis(self.wires.network.clone(), OTHER, None).unwrap();
+        for epoch in 1..=network.epoch() + 1 {
+            let amendment = network.at(epoch).ok().map(|it| last_step(it).into());
+            let inputs = Inputs { amendment, ..Inputs::default() };
+            ledger.finalize(ledger.settled().execute(
+                epoch.into(),
+                1,
+                Verified::vouched_by_quorum(&inputs),
+            ));
+        }
+        let digest = ledger.header().finalize_vote().digest(network);
+        let signatures =
+            std::array::from_fn(|it| self.wires.keyring.replicas[REPLICAS + it].sign(&digest));
+        let proof = ledger.prove_books(&Certificate { signers: 31, signatures });
+        Enactment { amendments: network.amendments_after(0), proof }
+    }
+
+    /// Has one replica of the other shard tell one of ours.
+    async fn tell(&self, enactment: Enactment) {
+        let frame = encode(&tallyport_replica::messages::PeerMessage::Amended(enactment.into()));
+        self.wires.deliver(3, Event::Frame(Peer::Replica(OTHER.replica(0)), frame.into()));
+        sleep(2 * SECOND).await;
+    }
+}
+
+fn last_step(network: &Network) -> Step {
+    Step::Amendment { signed: network.amendment().unwrap().clone(), executed_by: None }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_was_cut_off_and_one_with_an_empty_disk_follow_ten_amendments() {
+    let mut shard = Shard::new(0).await;
+    shard.kill(5);
+    shard.disks[5] = Arc::default();
+    shard.wires.state().cut_off.push(6);
+    shard.amend(10).await;
+    shard.wires.state().cut_off.clear();
+    shard.start(5);
+    sleep(10 * SECOND).await;
+    [1, 2].into_iter().for_each(|index| shard.kill(index));
+    shard.must_pay(10 * SECOND).await;
+    assert_eq!([shard.epoch(5).await, shard.epoch(6).await], [10, 10]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fenced_shard_follows_another_that_won_the_race_and_no_liar_that_says_so() {
+    let shard = Shard::one_of_two().await;
+    let genesis = &shard.wires.network;
+    let first = shard.next(genesis, 100);
+    let fence = first.amendment().unwrap().motion.fence();
+    shard.submit(Step::Fence(shard.passed(genesis, fence))).await;
+    assert_eq!(shard.status(0).await.books.rest.fence, Some(fence));
+
+    shard.submit(last_step(&first)).await;
+    let truth = shard.enacted_elsewhere(&shard.next(&first, 100));
+    let hidden = shard.next(&shard.next(genesis, 200), 200).amendments_after(0);
+    shard.tell(Enactment { amendments: hidden, ..truth.clone() }).await;
+    assert_eq!(shard.epoch(0).await, 0);
+    shard.tell(truth.clone()).await;
+    assert_eq!(shard.status(0).await.books.rest.amendment, truth.proof.roots.rest.amendment);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_header_of_a_forgotten_epoch_keeps_a_shard_on_old_disks_from_voting() {
+    let mut shard = Shard::new(0).await;
+    let images = shard.disks.each_ref().map(|disk| Arc::new(disk.crash()));
+    shard.amend(1).await;
+    let tip = shard.status(0).await.tip.unwrap();
+    ALL.for_each(|index| shard.kill(index));
+    (shard.disks, shard.store) = (images, Arc::new(MemoryStore::default()));
+    ALL.for_each(|index| shard.start(index));
+    shard.ask_all(&ToReplica::Witness(tip.into()));
+    assert_eq!(shard.pay().await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_store_proves_the_amendments_and_a_spoiled_copy_is_mended() {
+    let shard = Shard::new(0).await;
+    shard.amend(3).await;
+    sleep(3 * SECOND).await;
+    let archive = || Archive::new(shard.store.clone(), shard.wires.network.clone(), SHARD);
+    let proved = async || archive().follow(&mut StdRng::seed_from_u64(0)).await.unwrap();
+    assert_eq!(proved().await, 3);
+    let name = archive().name("amendments/000003");
+    let mut bytes = shard.store.get(&name, 1 << 20).await.unwrap().unwrap().to_vec();
+    bytes[100] ^= 1;
+    shard.store.put(&name, bytes.into()).await.unwrap();
+    assert_eq!(proved().await, 0);
+    sleep(65 * SECOND).await;
+    assert_eq!(proved().await, 3);
+}
