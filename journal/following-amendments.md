@@ -42,8 +42,8 @@ A frame can be lost, so bare epoch numbers are exchanged once a second as well. 
 
 ## Wrong guesses
 
-- We first let the block that executes an amendment append the new cooperative. Its header is of the old epoch, so a verifier would have found a resident that its directory lacks. The state now grows at the start of the next block.
-- We first told the others from inside the handler of an enactment. The scheduler would have charged its sender 400 µs for each of 280 frames, and held back that correct replica's proofs for seconds.
+- We first meant to let the block that executes an amendment append the new cooperative. Its header is of the old epoch, so a verifier would have found a resident that its directory lacks. The state now grows at the start of the next block.
+- We first meant to tell the others from inside the handler of an enactment. The scheduler would have charged its sender 400 µs for each of 280 frames, and held back that correct replica's proofs for seconds.
 
 ## What is left open
 

@@ -7,7 +7,7 @@ use tallyport_net::{
     Credentials, CredentialsError, Event, Links, MAX_CLIENT_FRAME_BYTES, MAX_FRAME_BYTES, Peer,
     Rights, tcp,
 };
-use tallyport_protocol::CooperativeId;
+use tallyport_protocol::{CooperativeId, SecretKey};
 use tokio::time::{Duration, sleep};
 
 use crate::{
@@ -60,6 +60,39 @@ async fn a_wrong_key_is_named_up_front_and_refused_by_replicas() {
         assert_eq!(client.left().await, Peer::Replica(A));
     }
     replica.has_heard_nothing(&fixture, A).await;
+}
+
+#[tokio::test]
+async fn a_replaced_keys_links_close_and_only_the_new_key_opens_more() {
+    let fixture = Fixture::new();
+    let mut replica = fixture.replica(A).await;
+    let [mut owner, bystander] = [1, 2].map(|it| fixture.client(&fixture.credentials([0, it])));
+    for client in [&owner, &bystander] {
+        client.links.connect(A);
+        replica.joined().await;
+    }
+    let key = SecretKey::generate(&mut rand::rng());
+    let next = fixture.network.followed_by(|manifest, _| {
+        manifest.cooperatives[1].key = key.public();
+        Ok(())
+    });
+    replica.links.follow(&next.unwrap().into());
+    replica.left().await;
+    owner.left().await;
+    owner.send(A, "let me in");
+    owner.left().await;
+    bystander.send(A, "still here");
+    assert_eq!(replica.frame().await.1, "still here");
+
+    let mut credentials = fixture.credentials([0]);
+    credentials.cooperatives.insert(CooperativeId(1), key);
+    owner.links.pass().renew(&credentials);
+    eventually(async || {
+        owner.links.connect(A);
+        !replica.events.is_empty()
+    })
+    .await;
+    assert_eq!(replica.joined().await.1, credentials.rights());
 }
 
 #[tokio::test]

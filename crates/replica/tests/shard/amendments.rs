@@ -128,7 +128,7 @@ async fn a_fenced_shard_follows_another_that_won_the_race_and_no_liar_that_says_
 #[tokio::test(start_paused = true)]
 async fn a_header_of_a_forgotten_epoch_keeps_a_shard_on_old_disks_from_voting() {
     let mut shard = Shard::new(0).await;
-    let images = shard.disks.each_ref().map(|disk| Arc::new(disk.crash()));
+    let images = shard.disks.each_ref().map(|disk| Arc::new(disk.copy()));
     shard.amend(1).await;
     let tip = shard.status(0).await.tip.unwrap();
     ALL.for_each(|index| shard.kill(index));
