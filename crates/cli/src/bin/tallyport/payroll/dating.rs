@@ -32,7 +32,7 @@ pub fn before_opening(network: &Network, made_ms: Option<u64>, file: &Path) -> O
     let (is_doubted, evidence) = match made_ms {
         Some(made_ms) => (made_ms < opened_ms, "the payroll's key is"),
         None if manifest.successor => (true, "a payroll without a key may be"),
-        None if manifest.plan.is_none() => return None,
+        None if manifest.deployment_plan().is_none() => return None,
         None => (saved_ms(file).is_none_or(|it| it + ROUNDING_MS < opened_ms), "the file may be"),
     };
     let error = format!(
