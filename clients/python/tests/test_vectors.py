@@ -33,6 +33,7 @@ def proved(receipt: Receipt) -> Case:
     action = vars(receipt.action)
     if isinstance(receipt.action, Transfer):
         action = action | {side: legs(action[side]) for side in ("debits", "credits")}
+        action["end_to_end"] = receipt.end_to_end
     abort = {"aborted": receipt.reason, "leg": receipt.leg}
     return {
         "submitter": receipt.submitter,

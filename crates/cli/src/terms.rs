@@ -53,7 +53,12 @@ impl Terms {
             last.cooperative.0 < cooperatives,
             "the opening balances list account {last}, but there are only {cooperatives} cooperatives"
         );
-        let terms = Self::new(shards, cooperatives, members.unwrap_or(0), balances.opening())?;
+        let terms = Self::new(
+            shards,
+            cooperatives,
+            members.unwrap_or(0).try_into().unwrap_or(u32::MAX),
+            balances.opening(),
+        )?;
         Ok(Self { csv: Some(balances.to_csv()), listed: balances.balances().len(), ..terms })
     }
 

@@ -345,7 +345,7 @@ impl Client {
         account: AccountId,
     ) -> impl Future<Output = Result<Balance, Error>> + Send + 'static + use<> {
         answered(self.readable(account.cooperative).and_then(|shard| {
-            if account.member >= self.network.rules().member_limit {
+            if account.member >= self.network.rules().member_limit.into() {
                 return Err(Error::MemberLimit(account));
             }
             Ok((shard, self.start(|core, now| core.read(now, shard, account))))

@@ -17,7 +17,7 @@
 //!     debits: vec![Leg { account: payer, amount }].into(),
 //!     credits: vec![Leg { account: payee, amount }].into(),
 //!     reference: "invoice 42".to_owned(),
-//!     full_vote: false,
+//!     ..Transfer::default()
 //! }))?;
 //!
 //! // Keep `request`. If the outcome is unknown, submit it again: it applies at most once.

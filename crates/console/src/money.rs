@@ -67,7 +67,7 @@ pub async fn sign(
         debits: legs(&debits)?.into(),
         credits: legs(&credits)?.into(),
         reference,
-        full_vote: false,
+        ..Default::default()
     };
     let signed = console.client.sign(Action::Transfer(transfer))?;
     let RequestKey { submitter, id } = signed.request.key;

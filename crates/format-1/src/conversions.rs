@@ -56,7 +56,8 @@ impl From<&SignedRequest> for present::SignedRequest {
 
 impl From<&Cover> for present::Cover {
     fn from(cover: &Cover) -> Self {
-        recode(cover)
+        let runs = cover.runs.iter().map(|run| [run.first, run.end].map(u64::from));
+        recode(&(cover.cooperative, Vec::from_iter(runs)))
     }
 }
 

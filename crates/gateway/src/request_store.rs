@@ -254,7 +254,7 @@ mod tests {
         let [debits, credits] = [0, 1].map(|member| {
             vec![Leg { account: AccountId { cooperative, member }, amount: Amount(1) }].into()
         });
-        let transfer = Transfer { debits, credits, reference, full_vote: false };
+        let transfer = Transfer { debits, credits, reference, ..Default::default() };
         let request = Request::new(cooperative, id, 0, Action::Transfer(transfer));
         Record { key: id.into(), request, consents: Consents::new(), stage: Stage::Sending }.into()
     }

@@ -23,7 +23,7 @@ fn entries(numbers: RangeInclusive<u64>) -> Vec<Entry> {
         reference: String::new(),
         leg: 1,
         side: Side::Credit,
-        account: AccountId::new(0, number as u32 % 2),
+        account: AccountId::new(0, u64::from(number as u32 % 2)),
         amount: Amount(1),
         balance: Amount(number),
         previous: number.saturating_sub(2),

@@ -16,7 +16,7 @@ pub struct Account {
     /// The cooperative that keeps it.
     pub cooperative: u32,
     /// The member's number there.
-    pub member: u32,
+    pub member: u64,
 }
 
 impl fmt::Display for Account {
@@ -72,13 +72,14 @@ impl Size {
     pub fn accounts(&self) -> impl Iterator<Item = Account> + use<> {
         let members = 0..self.accounts_per_cooperative;
         (0..self.cooperatives).flat_map(move |cooperative| {
-            members.clone().map(move |member| Account { cooperative, member })
+            members.clone().map(move |member| Account { cooperative, member: member.into() })
         })
     }
 
     /// Whether the account exists.
     pub fn has(&self, account: Account) -> bool {
-        account.cooperative < self.cooperatives && account.member < self.accounts_per_cooperative
+        account.cooperative < self.cooperatives
+            && account.member < u64::from(self.accounts_per_cooperative)
     }
 
     /// The cooperatives of a shard, ascending.

@@ -45,8 +45,7 @@ pub fn action(transfer: &Transfer) -> protocol::Action {
     protocol::Action::Transfer(protocol::Transfer {
         debits: transfer.debits.iter().map(leg).collect(),
         credits: transfer.credits.iter().map(leg).collect(),
-        reference: String::new(),
-        full_vote: false,
+        ..Default::default()
     })
 }
 

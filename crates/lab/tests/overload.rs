@@ -81,7 +81,7 @@ fn play_payrolls(count: u32, speed: u32, known: bool) -> Report {
     let report = Scenario::parse_from(flags.split(' ')).play_with(size, |light| {
         let mut trace = if known { light } else { Trace::new(size)? };
         for payer in 0..count {
-            let action = payroll(Account { cooperative: 0, member: payer }, 0);
+            let action = payroll(Account { cooperative: 0, member: u64::from(payer) }, 0);
             trace.push(Operation { at_us: 2_000_000 + u64::from(payer) * 100, action })?;
         }
         Ok(trace)

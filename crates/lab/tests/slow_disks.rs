@@ -21,8 +21,8 @@ fn play(trace: &Trace, geography: Geography, trouble: Trouble, seed: u64) -> Tim
 /// Five a second for a minute. Each has a payer on three shards, and a payee on the other three.
 fn joint_transfers() -> Trace {
     let mut trace = Trace::new(size(6, 12)).unwrap();
-    for member in 0..300 {
-        let leg = |step| (Account { cooperative: (member + step) % 12, member }, 3);
+    for member in 0..300_u32 {
+        let leg = |step| (Account { cooperative: (member + step) % 12, member: member.into() }, 3);
         let [debits, credits] = [0..3, 3..6].map(|steps| steps.map(leg).collect());
         let action = Action::Transfer(Transfer { debits, credits });
         trace.push(Operation { at_us: u64::from(member) * 200_000, action }).unwrap();

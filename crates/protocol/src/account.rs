@@ -117,9 +117,9 @@ impl BalanceProof {
         let then = network.at(header.epoch())?;
         let slot = then.slot(header.shard, account.cooperative).ok_or(ProofError::Shard)?;
         let limit = then.rules().member_limit;
-        let place = Tree::blinded_position(slot) * u64::from(limit) + u64::from(account.member);
+        let place = Tree::blinded_position(slot) * u64::from(limit) + account.member;
         let root = self.path.root(self.page.leaf(), place / PAGE_ACCOUNTS as u64);
-        if account.member >= limit || root != Some(header.residents) {
+        if account.member >= limit.into() || root != Some(header.residents) {
             return Err(ProofError::Path);
         }
         Ok(self.page.0[account.member as usize % PAGE_ACCOUNTS])

@@ -131,7 +131,7 @@ pub struct Movement {
     /// Which way.
     pub side: Side,
     /// The account's number at its cooperative.
-    pub member: u32,
+    pub member: u64,
     /// How much.
     pub amount: Amount,
     /// The balance after it.

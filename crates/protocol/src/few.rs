@@ -19,6 +19,15 @@ impl<T> Few<T> {
     pub fn pop(&mut self) -> Option<T> {
         self.0.pop()
     }
+
+    /// Reads a list's length, and charges its items to the budget.
+    pub(crate) fn read_count(reader: &mut impl io::Read, budget: &mut Budget) -> io::Result<usize> {
+        let count = u32::deserialize_bounded_alloc(reader, budget)? as usize;
+        if count > 1 {
+            budget.charge_array::<T>(count.next_power_of_two())?;
+        }
+        Ok(count)
+    }
 }
 
 impl<T> Default for Few<T> {
@@ -83,12 +92,8 @@ impl<T: BorshDeserializeBounded> BorshDeserializeBounded for Few<T> {
         reader: &mut R,
         budget: &mut Budget,
     ) -> io::Result<Self> {
-        let count = u32::deserialize_bounded_alloc(reader, budget)? as usize;
-        if count > 1 {
-            budget.charge_array::<T>(count.next_power_of_two())?;
-        }
         let mut items = Self::default();
-        for _ in 0..count {
+        for _ in 0..Self::read_count(reader, budget)? {
             items.push(T::deserialize_bounded_alloc(reader, budget)?);
         }
         Ok(items)

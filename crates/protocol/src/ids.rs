@@ -98,12 +98,12 @@ pub struct AccountId {
     /// The cooperative that keeps it.
     pub cooperative: CooperativeId,
     /// The member's number at that cooperative.
-    pub member: u32,
+    pub member: u64,
 }
 
 impl AccountId {
     /// The account `cooperative:member`.
-    pub const fn new(cooperative: u32, member: u32) -> Self {
+    pub const fn new(cooperative: u32, member: u64) -> Self {
         Self { cooperative: CooperativeId(cooperative), member }
     }
 }

@@ -35,8 +35,10 @@ mod money;
 mod name;
 mod network;
 mod opening;
+mod purpose;
 mod receipt;
 mod request;
+mod request_versions;
 mod resume;
 mod salt;
 mod standing;
@@ -76,11 +78,13 @@ pub use money::{Amount, MAX_EXACT};
 pub use name::RequestName;
 pub use network::{ManifestError, Network};
 pub use opening::{Opening, OpeningBalances, OpeningError};
+pub use purpose::{MAX_END_TO_END_CHARS, Purpose};
 pub use receipt::{Receipt, ReceiptError, ShardProof};
 pub use request::{
     AccountChange, Action, Leg, MAX_LEGS, MAX_LIFETIME_MS, MAX_REFERENCE_BYTES, Malformed, Request,
     SignedRequest, Transfer,
 };
+pub use request_versions::Lasting;
 pub use resume::Resume;
 pub use salt::Salt;
 pub use standing::{Cover, Credit, StandingVote};
@@ -88,7 +92,7 @@ pub use stream::{Batch, Delivery, Slice, SliceProof, StreamHead};
 pub use tags::{TagKeys, Tagger, Tags};
 pub use work::Work;
 
-/// The version of manifests and requests. That of stored data is [`format::FORMAT`].
+/// The version of manifests. That of stored data is [`format::FORMAT`].
 pub const VERSION: u8 = 1;
 
 /// The version of all that is said on links. Programs that differ in it refuse each other, and

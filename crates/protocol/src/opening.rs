@@ -5,7 +5,7 @@ use std::fmt::Write;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, Digest, Domain};
+use crate::{AccountId, Amount, Digest, Domain, Lasting};
 
 const BALANCES: Domain = Domain::new("tallyport opening balances");
 
@@ -122,7 +122,8 @@ impl OpeningBalances {
 
     /// What a manifest says of these balances.
     pub fn opening(&self) -> Opening {
-        let digest = BALANCES.hash(&self.balances);
+        let lines = self.balances.iter().map(|(account, balance)| (Lasting(account), balance));
+        let digest = BALANCES.hash(&Vec::from_iter(lines));
         Opening::Imported { digest, total: self.total }
     }
 }

@@ -4,8 +4,9 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use smallvec::SmallVec;
 
 use crate::{
-    AccountId, Amount, CooperativeId, Digest, Domain, Few, Network, Posting, RequestId, RequestKey,
-    Salt, SecretKey, ShardId, Side, Signature, SignatureBatch, TagKeys, Tags, VERSION,
+    AccountId, Amount, CooperativeId, Digest, Domain, Few, MAX_END_TO_END_CHARS, Network, Posting,
+    Purpose, RequestId, RequestKey, Salt, SecretKey, ShardId, Side, Signature, SignatureBatch,
+    TagKeys, Tags,
 };
 
 const REQUEST: Domain = Domain::new("tallyport request");
@@ -30,7 +31,7 @@ pub struct Leg {
 }
 
 /// Money moving between accounts, on all of their shards or on none.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Transfer {
     /// The payers. The first belongs to the submitter, and its shard is the transfer's home.
     pub debits: Few<Leg>,
@@ -41,6 +42,10 @@ pub struct Transfer {
     /// Whether every shard must be asked first, even one that has given a standing vote. That takes
     /// longer, and leaves less time in which a shard's outage can catch the money in flight.
     pub full_vote: bool,
+    /// The payer's own id for the payment, which the payee gets unchanged. It may be empty.
+    pub end_to_end: String,
+    /// What kind of payment it is.
+    pub purpose: Purpose,
 }
 
 impl Transfer {
@@ -68,6 +73,9 @@ impl Transfer {
         }
         if self.reference.len() > MAX_REFERENCE_BYTES {
             return Err(Malformed::ReferenceTooLong);
+        }
+        if self.end_to_end.chars().count() > MAX_END_TO_END_CHARS {
+            return Err(Malformed::EndToEndTooLong);
         }
         if let Some(leg) = self.legs().find(|leg| leg.amount == Amount::ZERO) {
             return Err(Malformed::ZeroAmount(leg.account));
@@ -102,7 +110,7 @@ pub enum AccountChange {
 }
 
 /// What a request asks for.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Action {
     /// Move money.
     Transfer(Transfer),
@@ -111,10 +119,8 @@ pub enum Action {
 }
 
 /// The body that every payer signs.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Request {
-    /// The format's version.
-    pub version: u8,
     /// The submitter and its id for this request.
     pub key: RequestKey,
     /// After this block time home will not start on it.
@@ -127,8 +133,6 @@ pub struct Request {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its variant means")]
 pub enum Malformed {
-    #[error("format version {0} is not supported")]
-    Version(u8),
     #[error("there is no cooperative {0}")]
     UnknownSubmitter(CooperativeId),
     #[error("account {0} belongs to another cooperative")]
@@ -141,6 +145,8 @@ pub enum Malformed {
     TooManyLegs,
     #[error("a reference has at most {MAX_REFERENCE_BYTES} bytes")]
     ReferenceTooLong,
+    #[error("an end-to-end id has at most {MAX_END_TO_END_CHARS} characters")]
+    EndToEndTooLong,
     #[error("the amount for account {0} is zero")]
     ZeroAmount(AccountId),
     #[error("account {0} is named twice")]
@@ -157,9 +163,10 @@ impl Action {
     /// The [weight](Request::weight) of a request for it.
     pub fn weight(&self) -> u32 {
         match self {
-            Self::Transfer(Transfer { debits, credits, reference, .. }) => {
+            Self::Transfer(Transfer { debits, credits, reference, end_to_end, .. }) => {
                 // A preview may be malformed, and its weight must bound its size all the same.
-                let excess = reference.len().saturating_sub(MAX_REFERENCE_BYTES);
+                let excess = reference.len().saturating_sub(MAX_REFERENCE_BYTES)
+                    + end_to_end.len().saturating_sub(size_of::<char>() * MAX_END_TO_END_CHARS);
                 (debits.len() + credits.len() + excess) as u32
             }
             // Closing searches the undecided transfers for a pending credit.
@@ -170,10 +177,10 @@ impl Action {
 }
 
 impl Request {
-    /// A request in the current format, which expires `lifetime_ms` after its id's time.
+    /// A request that expires `lifetime_ms` after its id's time.
     pub fn new(submitter: CooperativeId, id: RequestId, lifetime_ms: u64, action: Action) -> Self {
         let expires_ms = id.time_ms().saturating_add(lifetime_ms);
-        Self { version: VERSION, key: RequestKey { submitter, id }, expires_ms, action }
+        Self { key: RequestKey { submitter, id }, expires_ms, action }
     }
 
     /// The same body, expired before any block. It uses up the id and can only be aborted, so the
@@ -212,9 +219,6 @@ impl Request {
     /// Checks all that can be checked without the ledger, and returns the home shard.
     pub fn check(&self, network: &Network) -> Result<ShardId, Malformed> {
         let RequestKey { submitter, id } = self.key;
-        if self.version != VERSION {
-            return Err(Malformed::Version(self.version));
-        }
         if self.expires_ms > id.time_ms() + MAX_LIFETIME_MS {
             return Err(Malformed::Lifetime);
         }

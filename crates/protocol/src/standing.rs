@@ -46,9 +46,9 @@ pub struct Cover {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 struct Run {
-    first: u32,
+    first: u64,
     /// The number after its last.
-    end: u32,
+    end: u64,
 }
 
 impl Cover {
@@ -56,7 +56,7 @@ impl Cover {
     pub const MAX_RUNS: usize = 1_024;
 
     /// These members, which are best given in ascending order.
-    pub fn new(cooperative: CooperativeId, members: impl IntoIterator<Item = u32>) -> Self {
+    pub fn new(cooperative: CooperativeId, members: impl IntoIterator<Item = u64>) -> Self {
         let mut cover = Self { cooperative, runs: Vec::new() };
         members.into_iter().for_each(|member| cover.add(member));
         cover.trim();
@@ -69,18 +69,18 @@ impl Cover {
     }
 
     /// Whether it has this member.
-    pub fn contains(&self, member: u32) -> bool {
+    pub fn contains(&self, member: u64) -> bool {
         self.runs.get(self.first_beyond(member)).is_some_and(|run| run.first <= member)
     }
 
     /// Adds a member, whose number is below the member limit.
-    pub fn insert(&mut self, member: u32) {
+    pub fn insert(&mut self, member: u64) {
         self.add(member);
         self.trim();
     }
 
     /// Takes a member out.
-    pub fn remove(&mut self, member: u32) {
+    pub fn remove(&mut self, member: u64) {
         if self.contains(member) {
             let at = self.first_beyond(member);
             let Run { first, end } = self.runs[at];
@@ -95,7 +95,7 @@ impl Cover {
         self.runs.len() as u32 / 8
     }
 
-    fn add(&mut self, member: u32) {
+    fn add(&mut self, member: u64) {
         let from = self.runs.partition_point(|run| run.end < member);
         let until = self.runs.partition_point(|run| run.first <= member + 1);
         let join = |a: Run, b: &Run| Run { first: a.first.min(b.first), end: a.end.max(b.end) };
@@ -105,7 +105,7 @@ impl Cover {
     }
 
     /// The index of the first run that ends after `member`.
-    fn first_beyond(&self, member: u32) -> usize {
+    fn first_beyond(&self, member: u64) -> usize {
         self.runs.partition_point(|run| run.end <= member)
     }
 

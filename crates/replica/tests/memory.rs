@@ -76,8 +76,7 @@ fn busy_shard() -> (Arc<Network>, Arc<Block>, Ledger) {
     let (manifest, keys) = Manifest::generate(2, 2, opening, Rules::new(2, 8), 20_000, rng);
     let network = Arc::new(Network::new(manifest).unwrap());
     let legs = |owner| vec![Leg { account: AccountId::new(owner, 0), amount: Amount(1) }].into();
-    let transfer =
-        Transfer { debits: legs(0), credits: legs(1), reference: String::new(), full_vote: false };
+    let transfer = Transfer { debits: legs(0), credits: legs(1), ..Default::default() };
     let id = RequestId::new(1_000, rng);
     let request = Request::new(CooperativeId(0), id, 60_000, Action::Transfer(transfer));
     let requests = vec![request.sign(&network, |_| Some(&keys.cooperatives[0])).unwrap()];

@@ -118,9 +118,9 @@ def account(value: object) -> str:
     """Accepts only the spelling that receipts have, which is also safe in a path."""
     wanted = "text such as '1:7'"
     text = of_type("account", value, str, wanted)
-    numbers = re.fullmatch("(0|[1-9][0-9]{0,9}):(0|[1-9][0-9]{0,9})", text)
-    if numbers is None or max(map(int, numbers.groups())) >= 2**32:
-        wanted += ", of two numbers below 2^32 with no leading zero"
+    numbers = re.fullmatch("(0|[1-9][0-9]{0,9}):(0|[1-9][0-9]{0,19})", text)
+    if numbers is None or int(numbers[1]) >= 2**32 or int(numbers[2]) >= 2**64:
+        wanted += ", of numbers below 2^32 and 2^64 with no leading zero"
         raise ValueError(must_be("account", wanted, repr(text)))
     return text
 

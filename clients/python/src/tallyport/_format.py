@@ -6,6 +6,8 @@ A value has one encoding, so one that will be hashed keeps the bytes it came fro
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from heapq import nlargest
+from itertools import islice
 from typing import TypeVar, get_args
 from uuid import UUID
 
@@ -14,7 +16,8 @@ from .requests import MAX_LEGS, Change, Reason
 
 QUORUM = 5
 
-_LEG_BYTES = 16
+_MEMBER_BITS = {1: 32, 2: 64}
+"""By the request's version."""
 _FIRST_LINE = b"tallyport receipt 1\n"
 _CHANGES: Sequence[Change] = get_args(Change)
 _REASONS: Sequence[Reason] = get_args(Reason)
@@ -43,6 +46,7 @@ class TransferAction:
     credits: list[Leg]
     reference: str
     full_vote: bool
+    end_to_end: str = ""
 
 
 @dataclass(frozen=True)
@@ -53,7 +57,6 @@ class AccountAction:
 
 @dataclass(frozen=True)
 class Request:
-    version: int
     submitter: int
     id: UUID
     expires_ms: int
@@ -164,36 +167,51 @@ class _Cursor:
 
 def _request(cursor: _Cursor) -> Request:
     start = cursor.offset
-    return Request(
-        version=cursor.uint(8),
+    version = cursor.uint(8)
+    if version not in _MEMBER_BITS:
+        raise InvalidReceipt("encoding", f"its request is of version {version}")
+    request = Request(
         submitter=cursor.uint(32),
         id=cursor.uuid(),
         expires_ms=cursor.uint(64),
-        action=_action(cursor),
+        action=_action(cursor, version),
         encoded=cursor.since(start),
     )
+    if version != _oldest_version(request.action):
+        raise InvalidReceipt("encoding", "a request that version 1 can express is in version 2")
+    return request
 
 
-def _action(cursor: _Cursor) -> TransferAction | AccountAction:
+def _oldest_version(action: TransferAction | AccountAction) -> int:
+    if isinstance(action, AccountAction):
+        accounts = [action.account]
+    elif action.end_to_end:
+        return 2
+    else:
+        accounts = [leg.account for leg in action.debits + action.credits]
+    return 2 if any(account.member >> _MEMBER_BITS[1] for account in accounts) else 1
+
+
+def _action(cursor: _Cursor, version: int) -> TransferAction | AccountAction:
     if cursor.case(["transfer", "account"]) == "account":
-        return AccountAction(_account(cursor), cursor.case(_CHANGES))
-    return TransferAction(_legs(cursor), _legs(cursor), cursor.text(), cursor.case([False, True]))
+        return AccountAction(_account(cursor, version), cursor.case(_CHANGES))
+    debits, credits = _legs(cursor, version), _legs(cursor, version)
+    reference, full_vote = cursor.text(), cursor.case([False, True])
+    if version == 1:
+        return TransferAction(debits, credits, reference, full_vote)
+    end_to_end, _purpose = cursor.text(), cursor.case(["payment"])
+    return TransferAction(debits, credits, reference, full_vote, end_to_end)
 
 
-def _legs(cursor: _Cursor) -> list[Leg]:
-    """A leg takes 13 times its bytes in memory, so a list ends as soon as it has too many."""
-    count = cursor.uint(32)
-    legs = [_leg(cursor) for _ in range(min(count, MAX_LEGS + 1))]
-    cursor.take((count - len(legs)) * _LEG_BYTES)
-    return legs
+def _legs(cursor: _Cursor, version: int) -> list[Leg]:
+    """A leg takes 13 times its bytes in memory. So of the legs that are too many, a list keeps only
+    the one with the highest member number, which may decide the version."""
+    every = (Leg(_account(cursor, version), cursor.uint(64)) for _ in range(cursor.uint(32)))
+    return [*islice(every, MAX_LEGS), *nlargest(1, every, lambda leg: leg.account.member)]
 
 
-def _leg(cursor: _Cursor) -> Leg:
-    return Leg(_account(cursor), amount=cursor.uint(64))
-
-
-def _account(cursor: _Cursor) -> Account:
-    return Account(cooperative=cursor.uint(32), member=cursor.uint(32))
+def _account(cursor: _Cursor, version: int) -> Account:
+    return Account(cooperative=cursor.uint(32), member=cursor.uint(_MEMBER_BITS[version]))
 
 
 def _proof(cursor: _Cursor) -> Proof:

@@ -22,6 +22,7 @@ from .errors import InvalidReceipt
 from .network import REPLICAS_PER_SHARD, Network, checked_network
 from .requests import AccountChange, Action, Reason, Transfer, flaw
 
+_MAX_END_TO_END_CHARACTERS = 35
 _MAX_LIFETIME_MS = 60_000
 _MAX_PATH_DIGESTS = 64
 
@@ -47,6 +48,8 @@ class Receipt:
     heights: Mapping[int, int]
     """By shard, that of the block which recorded the outcome."""
     file: bytes = field(repr=False)
+    end_to_end: str = ""
+    """The payer's own id for the payment, if it gave one."""
 
     @property
     def committed(self) -> bool:
@@ -75,12 +78,11 @@ def verify_receipt(file: bytes, network: Network) -> Receipt:
         leg=outcome.leg,
         heights={shard: proof.block.height for shard, proof in by_shard.items()},
         file=file,
+        end_to_end=request.action.end_to_end if isinstance(request.action, TransferAction) else "",
     )
 
 
 def _check_request(request: Request, network: Network) -> None:
-    if request.version != 1:
-        raise InvalidReceipt("request", f"its request is of version {request.version}")
     if network.shard_of(request.submitter) is None:
         raise InvalidReceipt("request", "its submitter is not in this network")
     if request.expires_ms > int.from_bytes(request.id.bytes[:6], "big") + _MAX_LIFETIME_MS:
@@ -92,6 +94,8 @@ def _check_request(request: Request, network: Network) -> None:
         )
         if (why := flaw(debits, credits, request.action.reference)) is not None:
             raise InvalidReceipt("request", why)
+        if len(request.action.end_to_end) > _MAX_END_TO_END_CHARACTERS:
+            raise InvalidReceipt("request", "its end-to-end id is too long")
         first = request.action.debits[0].account
     else:
         first = request.action.account

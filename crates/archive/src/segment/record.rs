@@ -108,11 +108,18 @@ impl Record {
 }
 
 fn write_request(out: &mut Writer, SignedRequest { request, signatures, .. }: &SignedRequest) {
-    out.number(request.version);
+    out.number(request.version());
     out.number(request.expires_ms.wrapping_sub(request.key.id.time_ms()));
     out.value(&request.transfer().is_some());
     match &request.action {
-        Action::Transfer(Transfer { debits, credits, reference, full_vote }) => {
+        Action::Transfer(Transfer {
+            debits,
+            credits,
+            reference,
+            full_vote,
+            end_to_end,
+            purpose,
+        }) => {
             for legs in [debits, credits] {
                 out.count(legs.len());
                 for Leg { account, amount } in legs {
@@ -122,6 +129,9 @@ fn write_request(out: &mut Writer, SignedRequest { request, signatures, .. }: &S
             }
             out.bytes(reference.as_bytes());
             out.value(full_vote);
+            if request.version() == 2 {
+                out.value(&(end_to_end, purpose));
+            }
         }
         Action::Account(account, change) => {
             write_account(out, *account);
@@ -133,17 +143,23 @@ fn write_request(out: &mut Writer, SignedRequest { request, signatures, .. }: &S
 }
 
 fn read_request(key: RequestKey, from: &mut Reader<'_>) -> Result<SignedRequest, Flaw> {
-    let (version, expires_ms) = (from.number()?, key.id.time_ms().wrapping_add(from.number()?));
+    let (version, expires_ms) =
+        (from.number::<u8>()?, key.id.time_ms().wrapping_add(from.number()?));
     let leg = |from: &mut Reader<'_>| {
         Ok(Leg { account: read_account(from)?, amount: Amount(from.number()?) })
     };
     let action = if from.value()? {
         let (debits, credits, reference) = (from.list(leg)?, from.list(leg)?, from.reference()?);
-        Action::Transfer(Transfer { debits, credits, reference, full_vote: from.value()? })
+        let full_vote = from.value()?;
+        let (end_to_end, purpose) = if version == 2 { from.value()? } else { Default::default() };
+        Action::Transfer(Transfer { debits, credits, reference, full_vote, end_to_end, purpose })
     } else {
         Action::Account(read_account(from)?, from.value()?)
     };
-    let request = Request { version, key, expires_ms, action };
+    let request = Request { key, expires_ms, action };
+    if request.version() != version {
+        return Err(Flaw::Malformed);
+    }
     Ok(SignedRequest { request, signatures: from.list(Reader::value)?, tags: None })
 }
 

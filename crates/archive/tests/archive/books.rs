@@ -136,8 +136,13 @@ impl Books {
             payees.iter().map(|&account| Leg { account, amount: Amount(amount) }).collect();
         let reference =
             if self.rng.random_ratio(1, 4) { format!("№ {amount}") } else { String::new() };
-        let transfer =
-            Transfer { debits: vec![debit].into(), credits, reference, full_vote: self.full_vote };
+        let transfer = Transfer {
+            debits: vec![debit].into(),
+            credits,
+            reference,
+            full_vote: self.full_vote,
+            ..Default::default()
+        };
         self.sign(id_ms, payer, Action::Transfer(transfer))
     }
 
@@ -160,14 +165,15 @@ impl Books {
     fn any_request(&mut self, shard: u16) -> SignedRequest {
         let (rng, half) = (&mut self.rng, MEMBERS / 2);
         let home = rng.random_range(0..COOPERATIVES / 2) * 2 + u32::from(shard);
-        let payer = AccountId::new(home, rng.random_range(0..half));
+        let payer = AccountId::new(home, u64::from(rng.random_range(0..half)));
         if rng.random_ratio(1, 30) {
             return self.sign(self.now_ms, payer, Action::Account(payer, AccountChange::Unfreeze));
         }
         let first = rng.random_range(half..MEMBERS - 3);
         let members = first..first + rng.random_range(1..=2);
-        let payees =
-            Vec::from_iter(members.map(|it| AccountId::new(rng.random_range(0..COOPERATIVES), it)));
+        let payees = Vec::from_iter(
+            members.map(|it| AccountId::new(rng.random_range(0..COOPERATIVES), u64::from(it))),
+        );
         self.transfer(self.now_ms, payer, &payees)
     }
 

@@ -21,7 +21,9 @@ fn books() -> Books {
     let mut books = Books::new(1 << 20);
     books.step(2);
     let staff = Vec::from_iter((0..9).map(|member| AccountId::new(2, member)));
-    let pay = |member: u32| books.transfer(books.now_ms, AccountId::new(0, member % 1_000), &staff);
+    let pay = |member: u32| {
+        books.transfer(books.now_ms, AccountId::new(0, u64::from(member % 1_000)), &staff)
+    };
     let payrolls = Vec::from_iter((0..3_200).map(pay));
     books.block(SHARD.0, payrolls);
     books.fill(2, 40);

@@ -101,8 +101,8 @@ fn payments(args: &Args) -> Vec<Payment> {
     while due < WARM_UP + Duration::from_secs(args.seconds) {
         let payee = if rng.random_bool(0.7) { [1, 5, 9] } else { [2, 3, 4] };
         let mut member = || rng.random_range(0..size.accounts_per_cooperative);
-        let (from, to) = (AccountId::new(PAYER.0, member()), member());
-        let to = AccountId::new(payee[rng.random_range(0..payee.len())], to);
+        let (from, to) = (AccountId::new(PAYER.0, u64::from(member())), member());
+        let to = AccountId::new(payee[rng.random_range(0..payee.len())], u64::from(to));
         if from != to {
             let (number, amount) = (payments.len(), rng.random_range(1..=100));
             payments.push(Payment { number, due, from, to, amount });
@@ -164,7 +164,7 @@ async fn pay(client: Client, Payment { number, from, to, amount, .. }: Payment) 
         debits: debits.into(),
         credits: credits.into(),
         reference: format!("invoice {number}"),
-        full_vote: false,
+        ..Default::default()
     };
     let signed = client.sign(Action::Transfer(transfer))?;
     let outcome = loop {

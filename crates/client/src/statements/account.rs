@@ -29,7 +29,7 @@ const LINKS_TIME: Duration = Duration::from_millis(250);
 /// A search for one account's entries.
 pub(super) struct Trail<'a, C> {
     sources: &'a Sources<C>,
-    member: u32,
+    member: u64,
     /// The number of the account's latest entry, or 0.
     last: u64,
     /// A cursor from which there is no way forward. Finding that out takes a quorum's answers.
@@ -37,7 +37,7 @@ pub(super) struct Trail<'a, C> {
 }
 
 impl<'a, C: Copies> Trail<'a, C> {
-    pub fn new(sources: &'a Sources<C>, member: u32, last: u64) -> Self {
+    pub fn new(sources: &'a Sources<C>, member: u64, last: u64) -> Self {
         Self { sources, member, last, too_old: None }
     }
 

@@ -38,7 +38,7 @@ const PAGE_TIME: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Selection {
     /// Only this member's.
-    pub member: Option<u32>,
+    pub member: Option<u64>,
     /// Only those after this number.
     pub after: u64,
     /// Only those whose block's time is in this range.

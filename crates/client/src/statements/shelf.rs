@@ -10,7 +10,7 @@ pub struct Shelf {
     capacity: usize,
     entries: BTreeMap<u64, Entry>,
     /// Members and numbers.
-    places: BTreeSet<(u32, u64)>,
+    places: BTreeSet<(u64, u64)>,
     arrivals: VecDeque<u64>,
 }
 
@@ -41,7 +41,7 @@ impl Shelf {
     }
 
     /// The first `limit` of a member's entries after number `after` that are here.
-    pub fn of_member(&self, member: u32, after: u64, limit: usize) -> Vec<Entry> {
+    pub fn of_member(&self, member: u64, after: u64, limit: usize) -> Vec<Entry> {
         let places = self.places.range((member, after + 1)..=(member, u64::MAX));
         places.take(limit).map(|(_, number)| self.entries[number].clone()).collect()
     }

@@ -43,7 +43,7 @@ pub trait Copies: Sync {
     /// At least the first `limit` of a member's entries after number `after` that are kept, in any order.
     fn of_member(
         &self,
-        member: u32,
+        member: u64,
         after: u64,
         limit: usize,
     ) -> impl Future<Output = Vec<Entry>> + Send;
@@ -54,7 +54,7 @@ impl Copies for () {
         Vec::new()
     }
 
-    async fn of_member(&self, _: u32, _: u64, _: usize) -> Vec<Entry> {
+    async fn of_member(&self, _: u64, _: u64, _: usize) -> Vec<Entry> {
         Vec::new()
     }
 }
@@ -120,7 +120,7 @@ impl<C: Copies> Sources<C> {
     }
 
     /// Some of a member's entries after a number, in order, without asking the network.
-    pub async fn at_hand(&self, member: u32, after: u64, limit: usize) -> Vec<Entry> {
+    pub async fn at_hand(&self, member: u64, after: u64, limit: usize) -> Vec<Entry> {
         let mut entries = self.copies.of_member(member, after, limit).await;
         entries.extend(self.memory().shelf.of_member(member, after, limit));
         entries.sort_by_key(|entry| entry.number);

@@ -202,8 +202,7 @@ pub fn payment(payer: u32, payees: &[u32]) -> Action {
     Action::Transfer(Transfer {
         debits: vec![leg(AccountId::new(payer, 0), payees.len() as u64)].into(),
         credits: credits.collect(),
-        reference: String::new(),
-        full_vote: false,
+        ..Default::default()
     })
 }
 

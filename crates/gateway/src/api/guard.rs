@@ -28,7 +28,7 @@ pub fn check_own(gateway: &Gateway, account: AccountId) -> Answer<()> {
         let detail = format!("this gateway acts for cooperative {own}, and {account} is another's");
         return Err(Kind::ForeignAccount.because(detail));
     }
-    if account.member >= limit {
+    if account.member >= limit.into() {
         return Err(Kind::NotFound.because(format!("member numbers are below {limit}")));
     }
     Ok(())

@@ -88,7 +88,7 @@ pub async fn change_account(
     Query(wait): Query<Wait>,
 ) -> Answer<Response> {
     let limit = gateway.dispatcher.network().rules().member_limit;
-    if matches!(change, Change::Open) && account.member >= limit {
+    if matches!(change, Change::Open) && account.member >= limit.into() {
         return Err(Kind::InvalidRequest.because(format!("member numbers are below {limit}")));
     }
     check_own(&gateway, account)?;

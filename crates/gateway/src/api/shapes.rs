@@ -305,7 +305,7 @@ impl TryFrom<NewTransfer> for protocol::Transfer {
         let take = |leg: Leg| protocol::Leg { account: leg.account.0, amount: Amount(leg.amount) };
         let [debits, credits] = [debits, credits].map(|legs| legs.into_iter().map(take).collect());
         let reference = reference.unwrap_or_default();
-        let transfer = Self { debits, credits, reference, full_vote };
+        let transfer = Self { debits, credits, reference, full_vote, ..Self::default() };
         transfer.check().map(|()| transfer)
     }
 }

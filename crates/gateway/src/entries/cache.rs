@@ -211,7 +211,7 @@ impl Copies for Cache {
         self.read(read).await
     }
 
-    async fn of_member(&self, member: u32, after: u64, limit: usize) -> Vec<Entry> {
+    async fn of_member(&self, member: u64, after: u64, limit: usize) -> Vec<Entry> {
         let recent = self.0.recent.lock().of_member(member, after, limit);
         let read = move |disk: &Disk, view: &Snapshot| {
             let places = place(member, after + 1)..=place(member, u64::MAX);
@@ -240,7 +240,7 @@ impl Recent {
         rest.take(until.saturating_sub(after) as usize).cloned().collect()
     }
 
-    fn of_member(&self, member: u32, after: u64, limit: usize) -> Vec<Entry> {
+    fn of_member(&self, member: u64, after: u64, limit: usize) -> Vec<Entry> {
         let is_wanted = |entry: &&Entry| entry.account.member == member && entry.number > after;
         self.0.iter().filter(is_wanted).take(limit).cloned().collect()
     }
@@ -272,9 +272,9 @@ fn numbers(after: u64, until: u64) -> Range<[u8; 8]> {
     (after + 1).to_be_bytes()..(until + 1).to_be_bytes()
 }
 
-fn place(member: u32, number: u64) -> [u8; 12] {
-    let mut key = [0; 12];
-    key[..4].copy_from_slice(&member.to_be_bytes());
-    key[4..].copy_from_slice(&number.to_be_bytes());
+fn place(member: u64, number: u64) -> [u8; 16] {
+    let mut key = [0; 16];
+    key[..8].copy_from_slice(&member.to_be_bytes());
+    key[8..].copy_from_slice(&number.to_be_bytes());
     key
 }

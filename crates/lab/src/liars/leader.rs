@@ -193,7 +193,7 @@ impl Liar {
         };
         let debits = vec![leg(submitter, 0, 1), leg(self.censored_cooperative()?, 0, 1)].into();
         let credits = vec![leg(submitter, 1, 2)].into();
-        let transfer = Transfer { debits, credits, reference: String::new(), full_vote: false };
+        let transfer = Transfer { debits, credits, ..Default::default() };
         let id = RequestId((u128::from(time_ms) << 80).to_be_bytes());
         let request = Request::new(submitter, id, MAX_LIFETIME_MS, Action::Transfer(transfer));
         let junk = SignedRequest { request, signatures: vec![SPOILED; 2].into(), tags: None };

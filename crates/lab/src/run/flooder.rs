@@ -176,7 +176,10 @@ impl Flooder {
     }
 
     fn member_of(&self, cooperative: u32) -> Account {
-        Account { cooperative, member: rand::random_range(0..self.size.accounts_per_cooperative) }
+        Account {
+            cooperative,
+            member: u64::from(rand::random_range(0..self.size.accounts_per_cooperative)),
+        }
     }
 }
 

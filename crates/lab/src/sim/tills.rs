@@ -47,7 +47,7 @@ impl<'a> Tills<'a> {
             }
             let owner = cooperatives.choose(&mut self.world.rng()).expect("there are some");
             let account = AccountId {
-                member: till(self.world, owner).member + number,
+                member: till(self.world, owner).member + u64::from(number),
                 cooperative: owner.id,
             };
             match self.commits(owner, Action::Account(account, AccountChange::Open)).await {
@@ -148,7 +148,7 @@ impl<'a> Tills<'a> {
                 let legs = transfers.iter().flat_map(|transfer| side(transfer));
                 legs.filter(|leg| leg.account == id).map(|leg| leg.amount.0).sum()
             };
-            let is_till = account.member == scenario.size.accounts_per_cooperative;
+            let is_till = account.member == u64::from(scenario.size.accounts_per_cooperative);
             let opening = if is_till { scenario.size.opening_balance } else { 0 };
             if balance + sum(|it| &it.debits) != opening + sum(|it| &it.credits)
                 || held != 0
@@ -170,7 +170,10 @@ impl<'a> Tills<'a> {
 }
 
 fn till(world: &World, cooperative: &Cooperative<'_>) -> AccountId {
-    AccountId { cooperative: cooperative.id, member: world.scenario.size.accounts_per_cooperative }
+    AccountId {
+        cooperative: cooperative.id,
+        member: u64::from(world.scenario.size.accounts_per_cooperative),
+    }
 }
 
 /// One minor unit to each payee.
@@ -179,5 +182,5 @@ fn payment(payer: AccountId, payees: impl IntoIterator<Item = AccountId>) -> Act
     let credits = Vec::from_iter(credits);
     let debits = vec![Leg { account: payer, amount: Amount(credits.len() as u64) }];
     let (debits, credits) = (debits.into(), credits.into());
-    Action::Transfer(Transfer { debits, credits, reference: String::new(), full_vote: false })
+    Action::Transfer(Transfer { debits, credits, ..Default::default() })
 }

@@ -65,7 +65,7 @@ fn transfer(accounts: &[Account], most: u64, nobody: u32, rng: &mut ChaCha8Rng) 
     let debits = legs(&accounts[..payers], unit * payees as u64);
     let mut credits = legs(&accounts[payers..][..payees], unit * payers as u64);
     if rng.random_ratio(1, 30) {
-        credits[0].0.member = nobody;
+        credits[0].0.member = u64::from(nobody);
     }
     Transfer { debits: debits.into(), credits: credits.into() }
 }

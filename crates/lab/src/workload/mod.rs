@@ -362,7 +362,7 @@ impl Generator {
             *debit += excess;
             *credit += excess;
         } else if draw < OVERDRAFTS + UNKNOWN_PAYEES {
-            payee.member += self.size.accounts_per_cooperative;
+            payee.member += u64::from(self.size.accounts_per_cooperative);
         }
     }
 

@@ -90,7 +90,9 @@ impl Nation {
                 _ => population.member_of(self.cooperatives[rng.sample(&self.payees)], rng),
             };
             let all = (0..self.size.accounts_per_cooperative).flat_map(|member| {
-                self.cooperatives.iter().map(move |&cooperative| Account { cooperative, member })
+                self.cooperatives
+                    .iter()
+                    .map(move |&cooperative| Account { cooperative, member: member.into() })
             });
             let free =
                 iter::repeat_with(draw).take(DRAWS).chain(all).find(|it| !accounts.contains(it));

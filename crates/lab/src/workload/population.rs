@@ -116,7 +116,7 @@ impl Population {
 
     fn member(&self, cooperative: u32, rank: u32) -> Account {
         let member = (u64::from(rank) * SCATTER + u64::from(cooperative)) % u64::from(self.members);
-        Account { cooperative, member: member as u32 }
+        Account { cooperative, member: u64::from(member as u32) }
     }
 }
 

@@ -242,7 +242,6 @@ pub fn payment(payer: AccountId, payees: impl IntoIterator<Item = AccountId>) ->
     Action::Transfer(Transfer {
         debits: debits.into(),
         credits: credits.into(),
-        reference: String::new(),
-        full_vote: false,
+        ..Default::default()
     })
 }

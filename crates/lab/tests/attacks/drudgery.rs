@@ -167,7 +167,9 @@ async fn attack_25_a_cooperative_fills_frame_after_frame_with_one_request() {
 /// A thousand entries for cooperative 0, each with the longest reference.
 fn long_payroll(payer: u32) -> Action {
     let payees = (2..1_000).map(|member| AccountId::new(0, member));
-    let Action::Transfer(transfer) = payment(AccountId::new(0, payer), payees) else { panic!() };
+    let Action::Transfer(transfer) = payment(AccountId::new(0, u64::from(payer)), payees) else {
+        panic!()
+    };
     Action::Transfer(Transfer { reference: "x".repeat(MAX_REFERENCE_BYTES), ..transfer })
 }
 

@@ -198,8 +198,8 @@ pub async fn serve_the_others(arena: &Arena) {
     };
     let round = async |round| {
         sleep(Duration::from_millis(50) * round).await;
-        join_all([(2, 2), (2, 3), (1, 2)].map(|route| pay(route, round))).await;
-        client.balance(AccountId::new(2, round)).await.unwrap();
+        join_all([(2, 2), (2, 3), (1, 2)].map(|route| pay(route, u64::from(round)))).await;
+        client.balance(AccountId::new(2, u64::from(round))).await.unwrap();
     };
     join_all((0..ROUNDS).map(round)).await;
 }

@@ -159,11 +159,11 @@ fn payrolls() -> Trace {
     due.sort_unstable();
     for (at_us, payees) in due {
         let home = rng.random_range(0..size.cooperatives);
-        let payer = Account { cooperative: home, member: rng.random_range(0..HALF) };
+        let payer = Account { cooperative: home, member: u64::from(rng.random_range(0..HALF)) };
         let credits = sample(&mut rng, HALF as usize, payees).into_iter().map(|member| {
             let stays = payees == 1 && rng.random();
             let cooperative = if stays { home } else { rng.random_range(0..size.cooperatives) };
-            (Account { cooperative, member: HALF + member as u32 }, 1)
+            (Account { cooperative, member: u64::from(HALF + member as u32) }, 1)
         });
         let transfer =
             Transfer { debits: [(payer, payees as u64)].into(), credits: credits.collect() };

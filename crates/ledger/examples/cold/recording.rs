@@ -87,16 +87,15 @@ fn transfer(network: &Network, time_ms: u64, rng: &mut ChaCha8Rng) -> Request {
     let mut leg = || {
         // A large prime scatters the popular accounts over cooperatives and pages.
         let number = (rng.sample(popularity) as u64 * 2_654_435_761 % accounts) as u32;
-        Leg { account: AccountId::new(number / MEMBERS, number % MEMBERS), amount: Amount(100) }
+        Leg {
+            account: AccountId::new(number / MEMBERS, u64::from(number % MEMBERS)),
+            amount: Amount(100),
+        }
     };
     let debit = leg();
     let credit = std::iter::repeat_with(leg).find(|leg| *leg != debit).unwrap();
-    let transfer = Transfer {
-        debits: vec![debit].into(),
-        credits: vec![credit].into(),
-        reference: String::new(),
-        full_vote: false,
-    };
+    let transfer =
+        Transfer { debits: vec![debit].into(), credits: vec![credit].into(), ..Default::default() };
     let id = RequestId::new(time_ms - ID_AGE_MS - rng.random_range(0..BLOCK_MS), rng);
     let submitter = debit.account.cooperative;
     Request::new(submitter, id, MAX_LIFETIME_MS, Action::Transfer(transfer))

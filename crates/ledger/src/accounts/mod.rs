@@ -75,7 +75,7 @@ impl Table {
         imported: Option<&OpeningBalances>,
     ) -> Result<Self, GenesisError> {
         let mut registers = vec![Vec::new(); network.residents(shard).len()];
-        let mut open = |slot: usize, member: u32, balance| {
+        let mut open = |slot: usize, member: u64, balance| {
             let page = grown(&mut registers[slot], member as usize / PAGE_ACCOUNTS, &Page::EMPTY);
             page.0[member as usize % PAGE_ACCOUNTS] =
                 Account { balance, status: AccountStatus::Open, ..Account::default() };
@@ -83,13 +83,14 @@ impl Table {
         match (&network.genesis().opening, imported) {
             (&Opening::Generated { accounts_per_cooperative, balance }, _) => {
                 for slot in 0..network.residents(shard).len() {
-                    (0..accounts_per_cooperative).for_each(|member| open(slot, member, balance));
+                    (0..accounts_per_cooperative)
+                        .for_each(|member| open(slot, member.into(), balance));
                 }
             }
             (opening, Some(imported)) if *opening == imported.opening() => {
                 for &(id, balance) in imported.balances() {
                     let known = network.shard_of(id.cooperative).is_some();
-                    if !known || id.member >= network.rules().member_limit {
+                    if !known || id.member >= network.rules().member_limit.into() {
                         return Err(GenesisError::OutOfRange(id));
                     }
                     if let Some(slot) = network.slot(shard, id.cooperative) {
@@ -157,7 +158,7 @@ impl Table {
     }
 
     /// A member's page and its path to the root.
-    pub fn prove(&self, slot: usize, member: u32) -> Option<(Page, Path)> {
+    pub fn prove(&self, slot: usize, member: u64) -> Option<(Page, Path)> {
         let position = self.place(slot, member)? / PAGE;
         let siblings = (0..self.depth()).map(|level| self.node(level, (position >> level) ^ 1));
         let path = Path(siblings.chain(self.top.path(slot).0).collect());
@@ -183,8 +184,8 @@ impl Table {
         self.blank.len() - 1
     }
 
-    fn place(&self, slot: usize, member: u32) -> Option<u64> {
-        let (member, limit) = (u64::from(member), PAGE << self.depth());
+    fn place(&self, slot: usize, member: u64) -> Option<u64> {
+        let (member, limit) = (member, PAGE << self.depth());
         (member < limit).then_some(slot as u64 * limit + member)
     }
 

@@ -129,7 +129,7 @@ impl Execution<'_> {
         change: AccountChange,
     ) -> Result<AccountStatus, Refusal> {
         let account = self.accounts.get(id);
-        let possible = id.member < self.network.rules().member_limit;
+        let possible = id.member < self.network.rules().member_limit.into();
         match (account.status, change) {
             (AccountStatus::Unknown, AccountChange::Open) if possible => Ok(AccountStatus::Open),
             (AccountStatus::Unknown, _) => Err(refusal(Reason::UnknownAccount)),

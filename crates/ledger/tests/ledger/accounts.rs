@@ -97,11 +97,14 @@ fn every_member_number_has_a_proof_whether_or_not_it_has_an_account() {
         world.play(&format!("send - open 3:{last} \n send - 3:9=7 -> 3:{last}=3 1:0=4"));
         let listed = Vec::from_iter(world.ledgers[0].accounts());
         assert_eq!(listed.len(), 21);
-        for id in [0, 3].into_iter().flat_map(|c| (0..=last).map(move |m| AccountId::new(c, m))) {
+        for id in [0, 3]
+            .into_iter()
+            .flat_map(|c| (0..=last).map(move |m| AccountId::new(c, u64::from(m))))
+        {
             let entry = listed.iter().find(|entry| entry.0 == id);
             assert_eq!(world.account(id), entry.map_or(Account::default(), |entry| entry.1));
         }
-        let proof = world.balance_proof(AccountId::new(3, last));
+        let proof = world.balance_proof(AccountId::new(3, u64::from(last)));
         assert_eq!(proof.certified.verify(&world.network, ShardId(0), &mut rng()), Ok(()));
     }
 }

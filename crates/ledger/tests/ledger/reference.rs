@@ -98,7 +98,7 @@ fn transfers() -> impl Strategy<Value = Action> {
             these.iter().map(|&account| Leg { account, amount }).collect()
         };
         let (debits, credits) = (legs(payers, payees), legs(payees, payers));
-        Action::Transfer(Transfer { debits, credits, reference: String::new(), full_vote: false })
+        Action::Transfer(Transfer { debits, credits, ..Default::default() })
     })
 }
 

@@ -9,7 +9,7 @@ const OWNER: CooperativeId = CooperativeId(1);
 
 proptest! {
     #[test]
-    fn a_cover_is_a_set_with_one_form(changes in vec((0..24_u32, any::<bool>()), 0..100)) {
+    fn a_cover_is_a_set_with_one_form(changes in vec((0..24_u64, any::<bool>()), 0..100)) {
         let (mut cover, mut members) = (Cover::new(OWNER, []), BTreeSet::new());
         for (member, is_added) in changes {
             match is_added {

@@ -19,7 +19,11 @@ fn an_amount_is_read_exactly_or_not_at_all() {
 
 #[test]
 fn a_name_out_of_range_is_refused() {
-    assert!(["1", "1:", "1:2:3", "1:4294967296"].iter().all(|t| t.parse::<AccountId>().is_err()));
+    assert!(
+        ["1", "1:", "1:2:3", "1:18446744073709551616"]
+            .iter()
+            .all(|t| t.parse::<AccountId>().is_err())
+    );
     assert!("3-6".parse::<ReplicaId>().is_ok() && "3-7".parse::<ReplicaId>().is_err());
 }
 
@@ -56,7 +60,7 @@ fn bad_opening_balances_are_refused_with_what_is_wrong() {
 
 proptest! {
     #[test]
-    fn what_is_printed_reads_back(units: u64, cooperative: u32, member: u32, id: [u8; 16]) {
+    fn what_is_printed_reads_back(units: u64, cooperative: u32, member: u64, id: [u8; 16]) {
         let account = AccountId::new(cooperative, member);
         prop_assert_eq!(Amount(units).to_string().parse(), Ok(Amount(units)));
         prop_assert_eq!(account.to_string().parse(), Ok(account));

@@ -1,15 +1,15 @@
 //! Receipts that prove nothing, each for one reason.
 
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, Certificate, CooperativeId, Decision, Domain, MAX_LEGS,
-    MAX_LIFETIME_MS, Outcome, Reason, Receipt, Request, ShardId, ShardProof, Signature, Vote,
-    VoteKind, encode, merkle,
+    AccountChange, AccountId, Action, Certificate, CooperativeId, Decision, Domain, Lasting,
+    MAX_LEGS, MAX_LIFETIME_MS, Outcome, Reason, Receipt, Request, ShardId, ShardProof, Signature,
+    Vote, VoteKind, encode, merkle,
 };
 
 use crate::{
     Cases,
     genuine::with_path_of,
-    mint::{Mint, crossing, crowded, filler, local, request, transfer},
+    mint::{Mint, crossing, crowded, filler, local, named, request, transfer},
 };
 
 const HOME: ShardId = ShardId(1);
@@ -74,13 +74,13 @@ fn add_files(cases: &mut Cases, mint: &Mint) {
 fn add_tags(cases: &mut Cases, mint: &Mint) {
     let open = request(Action::Account(AccountId::new(1, 7), AccountChange::Open));
     let receipt = mint.decide(open, ABORTED, &[HOME]);
-    let action = encode(&receipt.request.action);
+    let action = encode(&Lasting(&receipt.request.action));
     let decision = encode(&receipt.proofs[0].decision.decision);
     for (name, old, place, tag) in [
         ("action", &action, 0, 2),
         ("change", &action, 9, 4),
         ("outcome", &decision, 52, 2),
-        ("reason", &decision, 53, 9),
+        ("reason", &decision, 53, 99),
     ] {
         let mut new = old.clone();
         new[place] = tag;
@@ -89,6 +89,15 @@ fn add_tags(cases: &mut Cases, mint: &Mint) {
 }
 
 fn add_requests(cases: &mut Cases, mint: &Mint) {
+    let (receipt, old) = (mint.commit(named("x")), encode(&named("x")));
+    let unknown = [&[3], &old[1..]].concat();
+    cases.garbled("a request of version 3", "encoding", &spliced(&receipt, &old, &unknown));
+    let needless = [&old[..old.len() - 6], &[0; 5]].concat();
+    let name = "a request in version 2 that version 1 can express";
+    cases.garbled(name, "encoding", &spliced(&receipt, &old, &needless));
+    let aimless = [&old[..old.len() - 1], &[99]].concat();
+    cases.garbled("an unknown purpose", "encoding", &spliced(&receipt, &old, &aimless));
+
     let too_late = local().key.id.time_ms() + MAX_LIFETIME_MS + 1;
     let mut stranger = transfer("4:7=5", "1:8=5", "");
     stranger.key.submitter = CooperativeId(4);
@@ -96,7 +105,7 @@ fn add_requests(cases: &mut Cases, mint: &Mint) {
     let rounded = 1_u64 << 53;
     let too_much = |member| format!("1:{member}={} 1:{}=1", u64::MAX, member + 1);
     for (name, request) in [
-        ("another version", Request { version: 2, ..local() }),
+        ("an end-to-end id of 36 characters", named(&"x".repeat(36))),
         ("too long a lifetime", Request { expires_ms: too_late, ..local() }),
         ("an unknown submitter", stranger),
         ("another's first debit", transfer("2:7=5", "1:8=5", "")),

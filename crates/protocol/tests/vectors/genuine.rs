@@ -7,7 +7,7 @@ use tallyport_protocol::{
 
 use crate::{
     Cases,
-    mint::{Mint, crossing, crowded, filler, local, request, transfer},
+    mint::{Mint, crossing, crowded, filler, local, named, request, transfer},
 };
 
 /// The first vectors, this many, have between them every field that there is.
@@ -63,6 +63,13 @@ fn add_limits(cases: &mut Cases, mint: &Mint) {
     extreme.expires_ms = extreme.key.id.time_ms() + MAX_LIFETIME_MS;
     cases.valid("the most money, reference and lifetime", &mint.commit(extreme));
     cases.valid("the most legs", &mint.commit(crowded(MAX_LEGS)));
+    cases.valid("the longest end-to-end id", &mint.commit(named(&"月".repeat(35))));
+    for member in [u32::MAX.into(), 1 << 32, u64::MAX] {
+        let payment = transfer("1:7=5", &format!("3:{member}=5"), "");
+        cases.valid(&format!("a payment to member {member}"), &mint.commit(payment));
+    }
+    let open = Action::Account(AccountId::new(1, (1 << 53) + 1), AccountChange::Open);
+    cases.valid("a change in version 2", &mint.commit(request(open)));
     let whole_blocks = transfer("1:7=5", "1:8=5", &"x".repeat(22));
     cases.valid("a request that is hashed without padding", &mint.commit(whole_blocks));
 

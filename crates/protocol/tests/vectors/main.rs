@@ -80,6 +80,7 @@ fn proved(Receipt { request, proofs }: &Receipt) -> Value {
             "credits": legs(&transfer.credits),
             "reference": transfer.reference,
             "full_vote": transfer.full_vote,
+            "end_to_end": transfer.end_to_end,
         }),
         Action::Account(account, change) => {
             json!({ "account": account, "change": format!("{change:?}").to_lowercase() })

@@ -187,13 +187,19 @@ pub fn transfer(debits: &str, credits: &str, reference: &str) -> Request {
         debits,
         credits,
         reference: reference.to_owned(),
-        full_vote: false,
+        ..Default::default()
     }))
 }
 
 /// A transfer on shard 1 alone.
 pub fn local() -> Request {
     transfer("1:7=1250", "1:8=1250", "rent")
+}
+
+/// The same with an end-to-end id, which takes version 2.
+pub fn named(end_to_end: &str) -> Request {
+    let transfer = local().transfer().unwrap().clone();
+    request(Action::Transfer(Transfer { end_to_end: end_to_end.to_owned(), ..transfer }))
 }
 
 /// A transfer on shards 0 and 1.

@@ -294,7 +294,7 @@ mod tests {
     fn payment(payer: u32) -> SignedRequest {
         let leg = |of| vec![Leg { account: AccountId::new(of, 0), amount: Amount(1) }].into();
         let (debits, credits) = (leg(payer), leg(1 - payer));
-        let transfer = Transfer { debits, credits, reference: String::new(), full_vote: false };
+        let transfer = Transfer { debits, credits, ..Default::default() };
         let request = Request::new(
             CooperativeId(payer),
             RequestId([0; 16]),

@@ -269,7 +269,7 @@ mod tests {
         };
         let (debits, credits) =
             (vec![leg(0, 0, 1), leg(1, 0, 1)].into(), vec![leg(0, 1, 2)].into());
-        let transfer = Transfer { debits, credits, reference: String::new(), full_vote: false };
+        let transfer = Transfer { debits, credits, ..Default::default() };
         let [first, second] = [1, 2].map(|time_ms| {
             let (id, action) = (RequestId::new(time_ms, rng), Action::Transfer(transfer.clone()));
             let request = Request::new(CooperativeId(0), id, 1_000, action);

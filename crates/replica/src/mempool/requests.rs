@@ -373,9 +373,9 @@ mod tests {
         for (payer, (count, legs, age_ms)) in (0..).zip(queued) {
             let leg = |member| Leg { account: AccountId::new(payer, member), amount: Amount(1) };
             for _ in 0..count {
-                let [debits, credits] = [0..1, 1..legs].map(|members| members.map(leg).collect());
-                let transfer =
-                    Transfer { debits, credits, reference: String::new(), full_vote: false };
+                let [debits, credits] =
+                    [0..1, 1..u64::from(legs)].map(|members| members.map(leg).collect());
+                let transfer = Transfer { debits, credits, ..Default::default() };
                 let id = RequestId::new(NOW_MS - age_ms, rng);
                 let request =
                     Request::new(CooperativeId(payer), id, 60_000, Action::Transfer(transfer));

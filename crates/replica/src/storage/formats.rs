@@ -259,7 +259,13 @@ fn action(own: u32, round: u32) -> Action {
     };
     let pay = |debits: Vec<Leg>, credits: Vec<Leg>, full_vote| {
         let (debits, credits) = (debits.into(), credits.into());
-        Action::Transfer(Transfer { debits, credits, reference: format!("Nº {round}"), full_vote })
+        Action::Transfer(Transfer {
+            debits,
+            credits,
+            reference: format!("Nº {round}"),
+            full_vote,
+            ..Default::default()
+        })
     };
     let change = |member, change| Action::Account(AccountId::new(own, member), change);
     match round % 12 {
@@ -271,9 +277,9 @@ fn action(own: u32, round: u32) -> Action {
         5 => pay(vec![leg(0, 4, 1)], vec![leg(1, 5, 1)], false),
         6 => pay(vec![leg(0, 4, 1 << 20)], vec![leg(1, 4, 1 << 20)], false),
         7 => change(5, AccountChange::Unfreeze),
-        8 => change(100 + round, AccountChange::Open),
+        8 => change(u64::from(100 + round), AccountChange::Open),
         9 => pay(vec![leg(0, 6, 1)], vec![leg(2, 99, 1)], false),
-        10 => change(98 + round, AccountChange::Close),
+        10 => change(u64::from(98 + round), AccountChange::Close),
         _ => pay(vec![leg(0, 7, 2)], vec![leg(2, 7, 2)], false),
     }
 }

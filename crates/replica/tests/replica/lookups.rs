@@ -27,9 +27,13 @@ const REMEMBERED_BLOCKS: usize = 15;
 /// A payment with the longest reference. The number says which way it goes.
 pub fn payment(number: u32, id: RequestId) -> SignedRequest {
     let leg = |member| vec![Leg { account: AccountId::new(0, member), amount: Amount(1) }].into();
-    let (debits, credits) = (leg(number % 2), leg(1 - number % 2));
-    let transfer =
-        Transfer { debits, credits, reference: "x".repeat(MAX_REFERENCE_BYTES), full_vote: false };
+    let (debits, credits) = (leg(u64::from(number % 2)), leg(u64::from(1 - number % 2)));
+    let transfer = Transfer {
+        debits,
+        credits,
+        reference: "x".repeat(MAX_REFERENCE_BYTES),
+        ..Default::default()
+    };
     let request = Request::new(SUBMITTER, id, MAX_LIFETIME_MS, Action::Transfer(transfer));
     SignedRequest { request, signatures: Default::default(), tags: None }
 }

@@ -19,7 +19,7 @@ fn payment(stage: &Stage, payers: u32, payee: AccountId) -> SignedRequest {
     let debit = |payer| Leg { account: AccountId::new(payer, 0), amount: Amount(1) };
     let debits = (0..payers).map(debit).collect();
     let credits = vec![Leg { account: payee, amount: Amount(payers.into()) }].into();
-    let transfer = Transfer { debits, credits, reference: String::new(), full_vote: false };
+    let transfer = Transfer { debits, credits, ..Default::default() };
     let id = RequestId((u128::from(START_MS) << 80 | u128::from(payee.member)).to_be_bytes());
     let request = Request::new(CooperativeId(0), id, 60_000, Action::Transfer(transfer));
     request.sign(&stage.network, |payer| stage.keyring.cooperatives.get(payer.0 as usize)).unwrap()

@@ -30,7 +30,7 @@ async fn is_slowed_for(stage: &mut Stage, message: &ToReplica, times: usize) -> 
 }
 
 fn account(member: u32) -> AccountId {
-    AccountId { cooperative: OWN, member }
+    AccountId { cooperative: OWN, member: member.into() }
 }
 
 fn submission(stage: &Stage) -> ToReplica {
@@ -41,7 +41,7 @@ fn submission(stage: &Stage) -> ToReplica {
         OWN,
         id,
         5_000,
-        Action::Transfer(Transfer { debits, credits, reference: String::new(), full_vote: false }),
+        Action::Transfer(Transfer { debits, credits, ..Default::default() }),
     );
     let signed = request.sign(&stage.network, |_| stage.keyring.cooperatives.first()).unwrap();
     ToReplica::Submit(vec![signed])

@@ -117,9 +117,9 @@ pub fn transfer(
     rng: &mut StdRng,
 ) -> SignedRequest {
     let leg = |account| vec![Leg { account, amount: Amount(1) }].into();
-    let (debits, credits) = (leg(AccountId::new(from, 0)), leg(AccountId::new(to, payee)));
-    let transfer =
-        Action::Transfer(Transfer { debits, credits, reference: String::new(), full_vote: false });
+    let (debits, credits) =
+        (leg(AccountId::new(from, 0)), leg(AccountId::new(to, u64::from(payee))));
+    let transfer = Action::Transfer(Transfer { debits, credits, ..Default::default() });
     let id = RequestId::new(wires.true_date_ms(), rng);
     let secret = &wires.keyring.cooperatives[from as usize];
     let request = Request::new(CooperativeId(from), id, 60_000, transfer);

@@ -6,7 +6,7 @@
 
 use std::{fmt, str::FromStr};
 
-use tallyport_protocol::{Action, Domain, Request, RequestKey};
+use tallyport_protocol::{Action, Domain, Lasting, Request, RequestKey};
 
 const BODY: Domain = Domain::new("tallyport body fingerprint");
 
@@ -16,7 +16,9 @@ pub struct Body(u64);
 
 impl Body {
     pub fn of(action: &Action) -> Self {
-        Self(u64::from_be_bytes(*BODY.hash(action).0.first_chunk().expect("a digest is longer")))
+        Self(u64::from_be_bytes(
+            *BODY.hash(&Lasting(action)).0.first_chunk().expect("a digest is longer"),
+        ))
     }
 }
 

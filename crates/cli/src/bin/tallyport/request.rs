@@ -154,6 +154,7 @@ pub async fn transfer(args: TransferArgs) -> Result<Answer> {
         credits: args.to.into(),
         reference,
         full_vote: args.full_vote,
+        ..Default::default()
     };
     transfer.check()?;
     let payers = Vec::from_iter(transfer.debits.iter().map(|leg| leg.account));
@@ -244,7 +245,10 @@ async fn sign_and_send(
     let (session, submitter) = (&ending.session, accounts[0].cooperative);
     if let Action::Account(account, _) = action {
         let limit = session.network().rules().member_limit;
-        ensure!(account.member < limit, "this network's member numbers are below {limit}");
+        ensure!(
+            account.member < u64::from(limit),
+            "this network's member numbers are below {limit}"
+        );
     }
     let client = session.connect_for(accounts)?;
     let signed = match key {

@@ -46,7 +46,7 @@ pub struct Args {
 #[derive(Clone, Copy)]
 struct Whose {
     cooperative: CooperativeId,
-    member: Option<u32>,
+    member: Option<u64>,
 }
 
 impl FromStr for Whose {

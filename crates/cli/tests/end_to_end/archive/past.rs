@@ -157,7 +157,7 @@ pub fn transfer(payer: &str, payees: &[&str], amount: u64, reference: &str) -> A
         debits: vec![leg(payer, amount * payees.len() as u64)].into(),
         credits: payees.iter().map(|payee| leg(payee, amount)).collect(),
         reference: reference.to_owned(),
-        full_vote: false,
+        ..Default::default()
     })
 }
 

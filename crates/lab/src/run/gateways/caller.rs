@@ -171,7 +171,8 @@ impl Caller {
         let payees = u32::from(self.size.shards).min(self.size.cooperatives).min(MAX_WARMED_SHARDS);
         let gateways = self.hosted.keys().flat_map(|&c| self.doors(c).iter().map(move |d| (c, d)));
         let warmings = gateways.map(async |(cooperative, door)| {
-            let nobody = Account { cooperative, member: self.size.accounts_per_cooperative };
+            let nobody =
+                Account { cooperative, member: u64::from(self.size.accounts_per_cooperative) };
             let credits = (0..payees).map(|cooperative| (Account { cooperative, member: 0 }, 1));
             let transfer =
                 Transfer { debits: [(nobody, payees.into())].into(), credits: credits.collect() };

@@ -166,7 +166,7 @@ impl Scene {
             let volley = (0..self.scenario.flood_rate / VOLLEYS_PER_S).map(|_| {
                 let first = self.rng.random_range(0..members);
                 let [debits, credits] = [first, (first + 1) % members]
-                    .map(|member| [(Account { cooperative, member }, 1)].into());
+                    .map(|member| [(Account { cooperative, member: member.into() }, 1)].into());
                 self.sign(&Transfer { debits, credits })
             });
             let frame = Bytes::from(encode(&ToReplica::Submit(volley.collect())));

@@ -150,7 +150,9 @@ fn attack_15_a_transfer_overflows_does_not_balance_or_breaks_a_limit() {
     transfer(&mut wordy).reference = "x".repeat(141);
     let expires_ms = world.now_ms + MAX_LIFETIME_MS + 1;
     cases.push((wordy, Malformed::ReferenceTooLong));
-    cases.push((Request { version: 2, ..valid.clone() }, Malformed::Version(2)));
+    let mut named = valid.clone();
+    transfer(&mut named).end_to_end = "x".repeat(36);
+    cases.push((named, Malformed::EndToEndTooLong));
     cases.push((Request { expires_ms, ..valid.clone() }, Malformed::Lifetime));
     for (request, error) in cases {
         assert_eq!(world.try_block(HOME, &[world.sign(request)], &[]), Err(error.into()));

@@ -120,7 +120,7 @@ pub fn action(text: &str) -> Action {
             debits: legs(debits).into(),
             credits: legs(credits).into(),
             reference,
-            full_vote: false,
+            ..Default::default()
         });
     }
     let (change, account) = text.split_once(' ').unwrap();

@@ -52,12 +52,7 @@ impl Scene {
     fn transfer(&mut self, payees: &[u32]) -> (Decision, Request) {
         let leg = |cooperative| Leg { account: AccountId::new(cooperative, 0), amount: Amount(1) };
         let (debits, credits) = (vec![leg(0)].into(), payees.iter().copied().map(leg).collect());
-        let action = Action::Transfer(Transfer {
-            debits,
-            credits,
-            reference: String::new(),
-            full_vote: false,
-        });
+        let action = Action::Transfer(Transfer { debits, credits, ..Default::default() });
         let body = Request::new(CooperativeId(0), RequestId::new(1, &mut self.rng), 1, action);
         let (request, shards) =
             (body.digest(&self.network), body.shards(&self.network).len() as u16);

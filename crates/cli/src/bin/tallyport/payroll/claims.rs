@@ -179,6 +179,6 @@ fn withdrawal(payer: CooperativeId, place: Place, reference: String) -> Request 
     let side = |member| {
         vec![Leg { account: AccountId { cooperative: payer, member }, amount: Amount(1) }].into()
     };
-    let body = Transfer { debits: side(0), credits: side(1), reference, full_vote: false };
+    let body = Transfer { debits: side(0), credits: side(1), reference, ..Default::default() };
     place.request(&body).withdrawal()
 }

@@ -126,7 +126,7 @@ async fn fetch(
 /// era and transfer.
 fn body(submitter: CooperativeId, ids: &[RequestId]) -> Transfer {
     let leg = |(number, id): (u32, &RequestId)| {
-        let member = u32::from_be_bytes([id.0[6], id.0[7], id.0[14], id.0[15]]);
+        let member = u32::from_be_bytes([id.0[6], id.0[7], id.0[14], id.0[15]]).into();
         let account = AccountId { cooperative: CooperativeId(number), member };
         Leg { account, amount: Amount(id.time_ms()) }
     };
@@ -134,11 +134,16 @@ fn body(submitter: CooperativeId, ids: &[RequestId]) -> Transfer {
     let amount = Amount(credits.iter().map(|leg| leg.amount.0).sum());
     let debit = Leg { account: AccountId { cooperative: submitter, member: 0 }, amount };
     let reference = "payroll declines".to_owned();
-    Transfer { debits: vec![debit].into(), credits: credits.into(), reference, full_vote: false }
+    Transfer {
+        debits: vec![debit].into(),
+        credits: credits.into(),
+        reference,
+        ..Default::default()
+    }
 }
 
 fn id_in(name: Name, leg: &Leg) -> RequestId {
-    let [version, era, transfer @ ..] = leg.account.member.to_be_bytes();
+    let [version, era, transfer @ ..] = (leg.account.member as u32).to_be_bytes();
     let mut id = name.note(leg.amount.0, u16::from_be_bytes(transfer));
     id.0[6..8].copy_from_slice(&[version, era]);
     id

@@ -6,7 +6,9 @@ use std::{
 };
 
 use anyhow::Result;
-use tallyport_protocol::{AccountId, Amount, CooperativeId, Digest, Domain, Entry, Transfer};
+use tallyport_protocol::{
+    AccountId, Amount, CooperativeId, Digest, Domain, Entry, Lasting, Transfer,
+};
 
 use super::sheet::{Line, Sheet};
 
@@ -53,7 +55,9 @@ impl Plan {
                 .or_default()
                 .extend([(*to, amount.0.into()), (*to, *total)]);
         }
-        let (digest, payments) = (PLAN.hash(&transfers), PAYMENTS.hash(&Vec::from_iter(totals)));
+        let digest = PLAN.hash(&Vec::from_iter(transfers.iter().map(Lasting)));
+        let totals = totals.into_iter().map(|((id, text), sums)| (Lasting(id), text, sums));
+        let payments = PAYMENTS.hash(&Vec::from_iter(totals));
         let payers = sheet.lines.iter().map(|line| (line.from.cooperative, line.from)).collect();
         let accounts = sheet.lines.iter().map(|line| line.from).collect();
         let mut alike = BTreeMap::<_, Vec<_>>::new();

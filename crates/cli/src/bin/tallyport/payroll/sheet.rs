@@ -93,7 +93,7 @@ impl Sheet {
             debits: Vec::new().into(),
             credits: Vec::new().into(),
             reference,
-            full_vote: false,
+            ..Default::default()
         };
         for Line { number, from, to, amount, reference } in &self.lines[..count] {
             ensure!(*reference == transfer.reference, "line {number} has another reference");
@@ -149,7 +149,7 @@ impl Line {
             debits: side(self.from).into(),
             credits: side(self.to).into(),
             reference,
-            full_vote: false,
+            ..Default::default()
         }
     }
 }

@@ -144,7 +144,11 @@ fn payments(rng: &mut ChaCha8Rng) -> Vec<Payment> {
             cooperative: CooperativeId(rng.random_range(0..among)),
             member,
         };
-        (account(payers, 0), account(COOPERATIVES, 1 + line), Amount(rng.random_range(1..=2)))
+        (
+            account(payers, 0),
+            account(COOPERATIVES, u64::from(1 + line)),
+            Amount(rng.random_range(1..=2)),
+        )
     };
     (0..LINES).map(payment).collect()
 }
@@ -188,7 +192,11 @@ fn corrections(rng: &mut ChaCha8Rng) -> Files {
     // One transfer would make one credit of the two.
     own.extend(own.choose(rng).copied().filter(|_| by_line));
     let other = |&(from, to, amount): &Payment| {
-        (AccountId { member: 15, ..from }, AccountId { member: to.member + LINES, ..to }, amount)
+        (
+            AccountId { member: 15, ..from },
+            AccountId { member: to.member + u64::from(LINES), ..to },
+            amount,
+        )
     };
     let others = Vec::from_iter(own[..2].iter().map(other));
     let mut plans = vec![
