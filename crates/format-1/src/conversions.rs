@@ -1,6 +1,6 @@
 //! Format 1's values as the present protocol's. This is the one file here that follows the present format.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{self as present, Few, Finality, decode_within, encode_large};
@@ -25,7 +25,8 @@ impl Decisions {
 
     /// What history keeps of them, given the proof that their block is final.
     pub fn with_finality(&self, finality: Finality) -> present::BlockDecisions {
-        recode(&(finality, &self.list, &self.requests, &self.entries))
+        let requests: Few<present::SignedRequest> = each(&self.requests);
+        recode(&(finality, &self.list, requests, &self.entries))
     }
 }
 
@@ -50,7 +51,19 @@ impl From<&Posting> for present::Posting {
 impl From<&SignedRequest> for present::SignedRequest {
     /// A request keeps its encoding, and so its digest and its signatures.
     fn from(SignedRequest { request, signatures, .. }: &SignedRequest) -> Self {
-        Self { request: recode(request), signatures: signatures.clone(), tags: None }
+        Self { request: recode(request), signatures: signatures.clone() }
+    }
+}
+
+impl SignedRequest {
+    /// A request that has started, without its submitter's signature, which a frame would now have.
+    pub fn cosigned(&self) -> present::SignedRequest {
+        let present::SignedRequest { request, signatures } = self.into();
+        let debits = request.transfer().into_iter().flat_map(|transfer| &transfer.debits);
+        let payers = BTreeSet::from_iter(debits.map(|leg| leg.account.cooperative));
+        let own = payers.range(..request.key.submitter).count();
+        let others = signatures.iter().enumerate().filter(|&(at, _)| at != own);
+        present::SignedRequest { signatures: others.map(|(_, &it)| it).collect(), request }
     }
 }
 
@@ -65,24 +78,26 @@ impl From<&Message> for present::Message {
     fn from(message: &Message) -> Self {
         match *message {
             Message::Prepare { ticket, key, request, shards, ref postings, ref reference } => {
-                let (postings, reference) = (each(postings), reference.clone());
-                Self::Prepare { ticket, key, request, shards, postings, reference }
+                let (postings, memo) =
+                    (each(postings), present::Memo::of_reference(reference.clone()));
+                Self::Prepare { ticket, key, request, shards, postings, payer: None, memo }
             }
             Message::Vote { ticket, refusal } => Self::Vote { ticket, refusal: recode(&refusal) },
             Message::Commit(ticket) => Self::Commit(ticket),
             Message::Abort(ticket) => Self::Abort(ticket),
-            Message::Standing(StandingVote { number, window, ref cover }) => {
+            Message::Standing(StandingVote { number, ref cover, .. }) => {
                 let cover = Arc::new(cover.as_ref().into());
-                Self::Standing(present::StandingVote { number, window, cover })
+                Self::Standing(present::StandingVote { number, cover })
             }
             Message::Heeded(number) => Self::Heeded(number),
             Message::Credit(Credit { key, request, shards, ref postings, ref reference }) => {
-                let (postings, reference) = (each(postings), reference.clone());
-                Self::Credit(present::Credit { key, request, shards, postings, reference })
+                let (postings, memo) =
+                    (each(postings), present::Memo::of_reference(reference.clone()));
+                Self::Credit(present::Credit { key, request, shards, postings, payer: None, memo })
             }
             Message::Heartbeat => Self::Heartbeat,
             Message::Draw { ticket, ref signed } => {
-                Self::Draw { ticket, signed: Arc::new(signed.as_ref().into()) }
+                Self::Draw { ticket, signed: Arc::new(signed.cosigned()) }
             }
             Message::Pledge(request) => Self::Pledge(request),
             Message::Release(request) => Self::Release(request),

@@ -6,14 +6,15 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
-    Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, MAX_LIFETIME_MS, Network,
-    Posting, REPLICAS, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket, allowance::Grant,
-    catalog::Catalog, merkle::Tree,
+    Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, KeptFrame, MAX_LIFETIME_MS,
+    Network, Posting, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket, catalog::Catalog,
+    merkle::Tree,
 };
 
 use crate::{
     accounts::Table,
-    commit::{Closing, HomeLegs, Promise, Standing, Undecided},
+    amending::Amending,
+    commit::{Closing, Promise, Standing, Turns, Undecided, Waiting},
     ids::{self, Tally},
     roster::Roster,
     stream::Stream,
@@ -28,8 +29,10 @@ pub(crate) struct Books {
     tickets_issued: u64,
     /// Transfers whose home is here.
     pub undecided: Roster<Ticket, Undecided>,
-    /// How many legs they have here.
-    pub home_legs: HomeLegs,
+    /// How many legs they have.
+    pub waiting: Waiting,
+    /// Who is next for the last of a stream's room.
+    pub turns: Turns,
     /// Yes votes given to other homes.
     pub promises: Roster<(ShardId, Ticket), Promise>,
     /// Yes votes with a hold, given before their homes asked, by the request's digest.
@@ -43,8 +46,6 @@ pub(crate) struct Books {
     /// By [slot](ids::slots).
     pub ids: Vec<Tally>,
     pub timers: Timers,
-    /// How full each replica found the last block that it led.
-    pub fullness_percent: [u8; REPLICAS],
     /// How many entries each cooperative has had, by its slot.
     pub entry_counts: Vec<u64>,
     /// How many it had had when block time last stepped back.
@@ -62,8 +63,11 @@ pub(crate) struct Books {
     pub backdated: Vec<Option<Backdated>>,
     /// The root over the latest block's entries, which the state does not keep.
     pub extracts: Digest,
-    /// The digest of the signatures that the latest block left to history.
+    /// The digest of the frames and signatures that the latest block left to history.
     pub signatures: Digest,
+    /// The frames that have started something since history last took a block. It takes none without a decision.
+    pub frames: Vec<KeptFrame>,
+    pub amending: Amending,
     /// Where history has what.
     pub catalog: Catalog,
     /// The latest salt that a block has had.
@@ -75,7 +79,8 @@ impl Books {
         Self {
             tickets_issued: 0,
             undecided: Roster::new(),
-            home_legs: HomeLegs::default(),
+            waiting: Waiting::default(),
+            turns: Turns::default(),
             promises: Roster::new(),
             pledges: Roster::new(),
             standing: Standing::new(network, shard, accounts),
@@ -83,7 +88,6 @@ impl Books {
             streams: vec![Stream::default(); network.shards().len()],
             ids: vec![Tally::default(); ids::slots(network, shard)],
             timers: Timers::default(),
-            fullness_percent: [0; REPLICAS],
             entry_counts: vec![0; network.residents(shard).len()],
             eras: vec![0; network.residents(shard).len()],
             era: Era::default(),
@@ -93,6 +97,8 @@ impl Books {
             backdated: vec![None; network.residents(shard).len()],
             extracts: Digest::ZERO,
             signatures: Digest::ZERO,
+            frames: Vec::new(),
+            amending: Amending::new(network),
             catalog: Catalog::default(),
             salt: Salt::default(),
         }
@@ -125,14 +131,6 @@ impl Books {
     /// The promises and the pledges.
     pub fn yeses(&self) -> impl Iterator<Item = &Promise> {
         self.promises.values().chain(self.pledges.values())
-    }
-
-    /// [`tallyport_protocol::Header::grant`].
-    pub fn grant(&self, rules: &Rules) -> Grant {
-        let shards = (0..).map(ShardId).zip(&self.streams);
-        let behind = shards
-            .filter(|&(shard, stream)| stream.is_behind(rules) || self.is_short_of_window(shard));
-        Grant::new(self.fullness_percent, behind.map(|(shard, _)| shard))
     }
 
     /// The tree under [`tallyport_protocol::Header::streams`].
@@ -178,14 +176,17 @@ impl Books {
 
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
-        let others = (self.fullness_percent, self.standing.leases());
+        let earnings = Vec::from_iter(self.streams.iter().map(|it| it.window().earnings()));
+        let others = (self.standing.leases(), earnings, self.amending.next);
         let rest = Rest {
             clock_ms: self.timers.witnessed_ms(),
             elapsed_ms: self.timers.elapsed_ms(),
-            signatures: self.signatures,
+            frames: self.signatures,
+            amendment: self.amending.in_force,
+            fence: self.amending.fence,
             catalog: self.catalog.digest(),
             counts: self.counts().root(),
-            working: WORKING.hash(&(self.working_digest(), others, self.salt)),
+            working: WORKING.hash(&(self.working_digest(), others, &self.frames, self.salt)),
         };
         BookRoots { entries: self.extracts, rest }
     }
@@ -204,7 +205,7 @@ impl Books {
         let standing = (self.standing.summary(), &self.closings);
         BOOKS.hash(&(
             tickets_issued,
-            (undecided, &self.home_legs),
+            (undecided, &self.waiting, &self.turns),
             (promises, &self.pledges),
             standing,
             streams,
@@ -216,12 +217,14 @@ impl Books {
     }
 }
 
-impl From<&format_1::books::Books> for Books {
-    fn from(old: &format_1::books::Books) -> Self {
-        Self {
+impl Books {
+    /// The same books in the present format.
+    pub fn from_format_1(old: &format_1::books::Books, network: &Network) -> Self {
+        let mut books = Self {
             tickets_issued: old.tickets_issued,
             undecided: (&old.undecided).into(),
-            home_legs: format_1::recode(&old.home_legs),
+            waiting: Waiting::default(),
+            turns: Turns::default(),
             promises: (&old.promises).into(),
             pledges: (&old.pledges).into(),
             standing: (&old.standing).into(),
@@ -229,7 +232,6 @@ impl From<&format_1::books::Books> for Books {
             streams: old.streams.iter().map(From::from).collect(),
             ids: format_1::recode(&old.ids),
             timers: format_1::recode(&old.timers),
-            fullness_percent: old.fullness_percent,
             entry_counts: old.entry_counts.clone(),
             eras: old.eras.clone(),
             era: old.era,
@@ -239,8 +241,15 @@ impl From<&format_1::books::Books> for Books {
             backdated: old.backdated.clone(),
             extracts: old.extracts,
             signatures: old.signatures,
+            frames: Vec::new(),
+            amending: Amending::new(network),
             catalog: format_1::recode(&old.catalog),
             salt: old.salt,
+        };
+        books.undecided.values().for_each(|undecided| books.waiting.add(&undecided.signed));
+        for ((home, _), pledge) in books.pledges.iter() {
+            books.streams[home.index()].reserve(pledge.weight());
         }
+        books
     }
 }

@@ -10,12 +10,15 @@
 #![warn(clippy::disallowed_methods)]
 
 mod accounts;
+mod amending;
 pub mod audit;
 mod batch_queue;
 mod books;
 mod branch;
 pub mod commit;
+mod decisions;
 mod entries;
+mod forecast;
 mod ids;
 mod roster;
 mod snapshot;
@@ -25,14 +28,15 @@ mod timers;
 use std::sync::Arc;
 
 use tallyport_protocol::{
-    Account, AccountId, BalanceProof, BlockDecisions, BlockEntries, BookRoots, Certificate,
-    Certified, CooperativeId, CountProof, Decision, Digest, Finality, Header, Message, Network,
-    OpeningBalances, Rest, ShardId, SignedRequest, Slice, StreamHead,
-    catalog::{Catalog, Filing},
-    merkle::Tree,
+    Account, AccountId, BalanceProof, BookRoots, Certificate, Certified, CertifiedBooks,
+    CooperativeId, CountProof, Digest, Header, Message, Network, OpeningBalances, Rest, ShardId,
+    Slice, Stamp, StreamHead, catalog::Catalog, merkle::Tree,
 };
 
-pub use crate::{accounts::GenesisError, branch::Branch, ids::Admission, snapshot::SnapshotError};
+pub use crate::{
+    accounts::GenesisError, branch::Branch, decisions::Decisions, forecast::Forecast,
+    ids::Admission, snapshot::SnapshotError,
+};
 use crate::{
     accounts::{Changes, Table},
     books::Books,
@@ -42,7 +46,10 @@ use crate::{
 /// A shard's state as of a final block.
 #[derive(Clone)]
 pub struct Ledger {
+    /// As of the epoch in the header.
     network: Arc<Network>,
+    /// As of the next block's, which differs if this one has executed an amendment.
+    next_network: Arc<Network>,
     header: Header,
     accounts: Table,
     /// By the cooperative's slot.
@@ -57,11 +64,14 @@ pub struct Ledger {
 /// An executed block that is not final yet.
 #[derive(Clone)]
 pub struct Draft {
+    network: Arc<Network>,
+    next_network: Arc<Network>,
     header: Header,
     accounts: Changes,
     /// By the cooperative's slot.
     ids: Vec<Turnover>,
     books: Books,
+    roots: BookRoots,
     heads: Tree,
     decisions: Decisions,
     shelf_life: ShelfLife,
@@ -76,29 +86,6 @@ pub struct ShelfLife {
     pub until_ms: u64,
     /// The earliest view from which one of those leases counts, or the greatest number if there is none.
     pub lease_view: u64,
-}
-
-/// What a block decided.
-#[derive(Clone, Debug)]
-pub struct Decisions {
-    /// The decisions, in order.
-    pub list: Vec<Decision>,
-    /// The tree under [`Header::decisions`].
-    pub tree: Tree,
-    /// The requests of those whose home is this shard, in the same order.
-    pub requests: Vec<SignedRequest>,
-    /// What its commits did to the accounts.
-    pub entries: BlockEntries,
-    /// Where in history the block belongs.
-    pub filing: Filing,
-}
-
-impl Decisions {
-    /// What history keeps of them, given the proof that their block is final.
-    pub fn with_finality(self, finality: Finality) -> BlockDecisions {
-        let Self { list: decisions, requests, entries, .. } = self;
-        BlockDecisions { finality, decisions, requests, entries }
-    }
 }
 
 impl Draft {
@@ -125,6 +112,7 @@ impl Ledger {
         shard: ShardId,
         imported: Option<&OpeningBalances>,
     ) -> Result<Self, GenesisError> {
+        let network = Arc::new(network.first().clone());
         let accounts = Table::genesis(&network, shard, imported)?;
         let books = Books::new(&network, shard, &accounts);
         let (roots, heads) = (books.roots(), books.heads());
@@ -138,7 +126,7 @@ impl Ledger {
             absent: 0,
             beat_ms: 0,
             decided: 0,
-            stamp: books.grant(network.rules()).stamp(0),
+            stamp: Stamp::new(0),
             parent: network.id(),
             inputs: Digest::ZERO,
             residents: accounts.root(),
@@ -147,7 +135,16 @@ impl Ledger {
             streams: heads.root(),
         };
         let ids = vec![Used::default(); books.ids.len()];
-        Ok(Self { network, header, accounts, ids, books, roots, heads })
+        Ok(Self {
+            next_network: network.clone(),
+            network,
+            header,
+            accounts,
+            ids,
+            books,
+            roots,
+            heads,
+        })
     }
 
     /// The state after format 1's last block, in the present format.
@@ -155,8 +152,8 @@ impl Ledger {
     /// It keeps that block's header, which does not commit to it. So it can be executed on, but gives
     /// no true proof, slice or snapshot until the next block is final.
     pub fn from_format_1(old: &tallyport_format_1::Ledger) -> Self {
-        let (network, header) = (old.network.clone(), old.header().clone());
-        let books = Books::from(&old.books);
+        let (network, header) = (Arc::new(old.network.first().clone()), old.header().clone());
+        let books = Books::from_format_1(&old.books, &network);
         let accounts = Table::of(
             &network,
             header.shard,
@@ -169,12 +166,22 @@ impl Ledger {
                 .expect("the ids are their tally's")
         });
         let (ids, roots, heads) = (ids.collect(), books.roots(), books.heads());
-        Self { network, header, accounts, ids, books, roots, heads }
+        Self { next_network: network.clone(), network, header, accounts, ids, books, roots, heads }
     }
 
     /// The header of the latest final block.
     pub fn header(&self) -> &Header {
         &self.header
+    }
+
+    /// The network as of that block's epoch.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// That block with what is under its books, given its certificate.
+    pub fn prove_books(&self, certificate: &Certificate) -> CertifiedBooks {
+        CertifiedBooks { certified: self.certified(certificate), roots: self.roots }
     }
 
     /// The state after `drafts`, which descend one from another, the first from this ledger.
@@ -193,7 +200,8 @@ impl Ledger {
         self.accounts.apply(draft.accounts);
         self.ids.iter_mut().zip(draft.ids).for_each(|(ids, turnover)| ids.apply(turnover));
         (self.header, self.books, self.heads) = (draft.header, draft.books, draft.heads);
-        self.roots = draft.decisions.entries.roots;
+        (self.network, self.next_network) = (draft.network, draft.next_network);
+        self.roots = draft.roots;
         draft.decisions
     }
 
@@ -235,12 +243,11 @@ impl Ledger {
     }
 
     /// What is under [`Header::books`], but for how history was filed and in which views. Two states
-    /// that differ only in that decide everything alike, while no leader calls a view stale.
+    /// that differ only in that decide everything alike, while no leader calls a view stale and no window has to grow.
     /// Without standing votes it leaves the leases out, which then say only whether a preview is ignored.
     pub fn roots_without_history(&self) -> BookRoots {
         let working = self.books.digest_without_history(self.network.rules());
-        let rest =
-            Rest { working, signatures: Digest::ZERO, catalog: Digest::ZERO, ..self.roots.rest };
+        let rest = Rest { working, frames: Digest::ZERO, catalog: Digest::ZERO, ..self.roots.rest };
         BookRoots { rest, ..self.roots }
     }
 

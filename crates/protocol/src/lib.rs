@@ -10,31 +10,43 @@
 
 mod absence;
 mod account;
-pub mod allowance;
+mod amendment;
 mod block;
 mod books;
+mod bylaws;
 pub mod catalog;
+mod charter;
+mod credit;
 mod decision;
 mod directory;
 mod encoding;
 mod entry;
 mod equivocation;
+mod extract;
 mod few;
 mod fork;
 pub mod format;
+pub mod format_1;
+mod frame;
 mod genesis;
+pub mod group;
 mod hash;
 mod header;
+mod history;
 mod ids;
 mod keys;
+mod lapse;
 pub mod leaders;
+mod live;
 mod manifest;
+mod memo;
 pub mod merkle;
 mod message;
 mod money;
 mod name;
 mod network;
 mod opening;
+mod promise;
 mod purpose;
 mod receipt;
 mod request;
@@ -50,34 +62,46 @@ mod work;
 
 pub use absence::Absence;
 pub use account::{Account, AccountStatus, BalanceProof, EntryLink, PAGE_ACCOUNTS, Page};
+pub use amendment::{
+    Amendment, AmendmentError, Change, Enactment, Endorsement, Fence, MAX_AMENDED_BYTES,
+    MAX_AMENDMENTS, Motion, Signed, Step,
+};
 pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
-pub use books::{BookRoots, Rest};
-pub use decision::{BlockDecisions, Decision, DecisionProof, Outcome, Reason};
+pub use books::{BookRoots, CertifiedBooks, Rest};
+pub use bylaws::{Bylaws, Membership};
+pub use charter::{Charter, Council, Founder, Limits};
+pub use credit::{CreditError, CreditProof, Line, Unprovable};
+pub use decision::{Decision, DecisionProof, DecisionTree, Outcome, Reason};
 pub use directory::Directory;
 pub use encoding::{
     DecodeError, decode, decode_first, decode_within, encode, encode_large, usual_room,
     with_encoding,
 };
-pub use entry::{
-    Backdated, BlockEntries, CountProof, Entry, Extract, ExtractProof, Holds, Line, Movement,
-    PackedExtract,
-};
+pub use entry::{Backdated, CountProof, Entry, Holds};
 pub use equivocation::{Equivocation, EquivocationError, SignedVote};
+pub use extract::{Binding, Extract, ExtractLine, ExtractProof, Movement};
 pub use few::Few;
 pub use fork::{Fork, ForkError};
+pub use frame::{Frame, Item};
 pub use genesis::Genesis;
+pub use group::{GROUP_LEAVES, Seed};
 pub use hash::{Digest, Domain};
 pub use header::{Certificate, Certified, Finality, Header, ProofError, Stamp, Vote, VoteKind};
+pub use history::{BlockDecisions, BlockEntries, KeptFrame, Memos, PackedExtract, Roots, Signing};
 pub use ids::{
     AccountId, CooperativeId, Era, ParseError, ReplicaId, RequestId, RequestKey, ShardId,
 };
 pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch, signatures_checked};
+pub use lapse::{Lapse, LapseAnswer, LapseQuestion, Places};
+pub use live::LiveNetwork;
 pub use manifest::{Cooperative, Keyring, Manifest, Replica, Rules, Timing, Voting};
+pub use memo::{Memo, Particulars, Parties};
 pub use message::{Message, Posting, Refusal, Side, Ticket};
 pub use money::{Amount, MAX_EXACT};
 pub use name::RequestName;
 pub use network::{ManifestError, Network};
 pub use opening::{Opening, OpeningBalances, OpeningError};
+pub use promise::{COMMIT_BLOCKS, PROMISE};
 pub use purpose::{MAX_END_TO_END_CHARS, Purpose};
 pub use receipt::{Receipt, ReceiptError, ShardProof};
 pub use request::{

@@ -9,13 +9,17 @@
 //! A lying leader can spoil a signature and keep its tags. So a final block shows that its inputs
 //! were authorized, but the signatures in it are not evidence: nothing may check them again.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, OnceLock},
+};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use siphasher::sip::SipHasher24;
 
 use crate::{
-    CooperativeId, Digest, Domain, Network, PublicKey, REPLICAS, ReplicaId, SecretKey, ShardId,
+    Cooperative, CooperativeId, Digest, Directory, Domain, Network, PublicKey, REPLICAS, ReplicaId,
+    SecretKey, ShardId,
 };
 
 const TAG_KEY: Domain = Domain::new("tallyport tag key");
@@ -63,7 +67,8 @@ pub struct TagKeys {
     me: ReplicaId,
     key: SecretKey,
     shards: Vec<OnceLock<ShardKeys>>,
-    from_cooperatives: Vec<OnceLock<Option<TagKey>>>,
+    /// Each with the key of the cooperative that it was agreed with.
+    from_cooperatives: Mutex<BTreeMap<CooperativeId, (PublicKey, Option<TagKey>)>>,
 }
 
 /// The keys to and from each replica of one shard. Both directions come of one agreement.
@@ -92,16 +97,17 @@ impl TagKeys {
     pub fn new(network: Arc<Network>, me: ReplicaId, key: SecretKey) -> Self {
         Self {
             shards: vec![OnceLock::new(); network.shards().len()],
-            from_cooperatives: vec![OnceLock::new(); network.residents(me.shard).len()],
+            from_cooperatives: Mutex::default(),
             network,
             me,
             key,
         }
     }
 
-    /// Whether these were agreed with the keys of that epoch.
-    pub(crate) fn are_of_epoch(&self, epoch: u32) -> bool {
-        self.network.epoch() == epoch
+    /// Whether these were agreed with the keys that a shard has in some epoch.
+    pub(crate) fn are_of(&self, shard: ShardId, then: &Directory) -> bool {
+        let key = |directory: &Directory, id| directory.replica(id).map(|replica| replica.key);
+        shard.replicas().all(|id| key(&self.network, id) == key(then, id))
     }
 
     /// Agrees the keys for a shard ahead of need.
@@ -121,14 +127,26 @@ impl TagKeys {
         self.accepts(key, digest, tags)
     }
 
-    /// Whether this replica's tag shows that `sender`, which is on its shard, said `digest`.
-    pub fn is_by_cooperative(&self, sender: CooperativeId, digest: &Digest, tags: &Tags) -> bool {
+    /// Whether this replica's tag shows that `sender`, which is on its shard and now has this `entry`, said `digest`.
+    pub fn is_by_cooperative(
+        &self,
+        sender: CooperativeId,
+        entry: &Cooperative,
+        digest: &Digest,
+        tags: &Tags,
+    ) -> bool {
+        let Cooperative { shard, key: public } = entry;
+        if *shard != self.me.shard {
+            return false;
+        }
         let agree = || {
-            let sender = self.network.cooperative(sender)?.key;
-            Some(TagKey::new(&self.network, self.key.agree(&sender)?, &sender, &self.key.public()))
+            Some(TagKey::new(&self.network, self.key.agree(public)?, public, &self.key.public()))
         };
-        let slot = self.network.slot(self.me.shard, sender);
-        let key = slot.and_then(|slot| *self.from_cooperatives[slot].get_or_init(agree));
+        let mut agreed = self.from_cooperatives.lock().expect("no holder panics");
+        if agreed.get(&sender).is_none_or(|(with, _)| with != public) {
+            agreed.insert(sender, (*public, agree()));
+        }
+        let (_, key) = agreed[&sender];
         self.accepts(key, digest, tags)
     }
 

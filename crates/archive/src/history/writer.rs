@@ -116,7 +116,9 @@ impl History {
                 break;
             }
         }
-        newest.iter().any(|it| it.verify(self.network(), self.shard(), &mut self.rng()).is_err())
+        newest
+            .iter()
+            .any(|it| it.verify_in_term(self.network(), self.shard(), &mut self.rng()).is_err())
     }
 
     /// Makes all that was recorded durable. It is for when [`History::keep`] does not run.

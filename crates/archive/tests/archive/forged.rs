@@ -69,7 +69,7 @@ async fn many_questions_read_a_long_object_one_at_a_time() {
 #[tokio::test(start_paused = true)]
 async fn a_copy_is_searched_for_no_more_indexes_than_a_segment_can_carry() {
     let rig = Rig::new(17).run(0..1).await;
-    let (archive, digest) = (rig.archive(0), rig.catalog().summaries().next().unwrap().index);
+    let (archive, digest) = (rig.archive(0), rig.catalog().summaries().next().unwrap().index());
     let search = async || archive.copied_index(15, digest.unwrap()).await.unwrap();
     let (name, index) = (archive.indexes_name(15).unwrap(), search().await.unwrap());
     let padded = [vec![0; 2 << 20], encode(&index)].concat();

@@ -68,7 +68,7 @@ async fn so_does_one_whose_extracts_have_no_end() {
         if let Offer::Piece(Some(piece)) = offer
             && let Some(extract) = piece.extracts.first().cloned()
         {
-            (piece.requests, piece.references) = Default::default();
+            (piece.requests, piece.memos) = Default::default();
             piece.extracts = vec![extract.clone(); 1 + (1 << 20) / encode(&extract).len()];
             LIES.set(LIES.get().max(1));
         }
@@ -96,7 +96,7 @@ fn flood(offer: &mut Offer, fill: fn(&Piece, &mut Piece)) {
     let first = LAST_FULL.with_borrow_mut(|first| first.get_or_insert(piece.clone()).clone());
     assert!(LIES.replace(LIES.get() + 1) < 10, "the pieces have no end");
     if piece.outline.is_none() {
-        (piece.decisions, piece.requests, piece.references, piece.extracts) = Default::default();
+        (piece.decisions, piece.requests, piece.memos, piece.extracts) = Default::default();
         fill(&first, piece);
     }
 }

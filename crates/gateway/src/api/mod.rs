@@ -2,6 +2,7 @@
 
 mod accounts;
 mod batch;
+mod credits;
 mod documented;
 mod entry;
 mod feed;
@@ -84,9 +85,11 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(requests::change_account))
         .routes(routes!(requests::get_account_change))
         .routes(routes!(requests::get_receipt))
+        .routes(routes!(requests::get_lapse))
         .routes(routes!(signatures::sign_proposal))
         .routes(routes!(signatures::add_signature))
         .routes(routes!(accounts::get_account))
+        .routes(routes!(credits::get_credit_proof))
         .routes(routes!(statements::get_statement))
         .routes(routes!(statements::export_statement))
         .routes(routes!(statements::get_cooperative_statement))

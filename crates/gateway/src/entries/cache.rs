@@ -1,7 +1,7 @@
 //! The gateway's copies of entries: the latest in memory, and many more on disk.
 //!
 //! Nothing here is ever the only copy, so no write is synced. A store that cannot be opened, or is
-//! another's, is deleted, and an entry that cannot be read counts as not kept. While the disk is full
+//! another's or of another format, is deleted, and an entry that cannot be read counts as not kept. While the disk is full
 //! the store may be closed, and then only the memory has any.
 
 use std::{
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use rangemap::RangeSet;
 use tallyport_client::Copies;
-use tallyport_protocol::{CooperativeId, Digest, Entry};
+use tallyport_protocol::{CooperativeId, Digest, Entry, format::FORMAT};
 
 use crate::{
     Error,
@@ -26,6 +26,9 @@ use crate::{
 
 /// How many of the follower's entries stay in memory. They take about 2 MB.
 pub const RECENT_ENTRIES: usize = 8_192;
+
+/// How many stay while the disk has none of them. The copier would otherwise fetch them again.
+const UNSAVED_ENTRIES: usize = 65_536;
 
 /// The most entries saved or forgotten in one write. Each takes about 1 KB of memory meanwhile, and
 /// a large write spent most of its time on page faults.
@@ -36,6 +39,9 @@ type Owner = (Digest, CooperativeId);
 
 /// The one key of [`Disk::contents`].
 const CONTENTS: &str = "contents";
+
+/// The format of the entries, their owner, and [`Disk::held`] as a list. Format 1 had only the last two, which never decode as this.
+type Contents = (u32, Owner, Vec<Range<u64>>);
 
 /// Clones share it. Only one task may save and forget.
 #[derive(Clone)]
@@ -60,8 +66,7 @@ struct Disk {
     entries: Table<Entry>,
     /// Numbers, by member and then by number.
     accounts: Table<u64>,
-    /// The owner, and `held` as a list.
-    contents: Table<(Owner, Vec<Range<u64>>)>,
+    contents: Table<Contents>,
     /// The cursors between which every entry is here.
     held: Mutex<RangeSet<u64>>,
 }
@@ -111,8 +116,9 @@ impl Cache {
 
     /// Keeps new entries in memory.
     pub fn note(&self, entries: Vec<Entry>) {
+        let saved = self.held().last().map_or(0, |run| run.end);
         let mut recent = self.0.recent.lock();
-        entries.into_iter().for_each(|entry| recent.put(entry));
+        entries.into_iter().for_each(|entry| recent.put(entry, saved));
     }
 
     /// The stretches between these cursors that are not on disk, in order.
@@ -175,7 +181,7 @@ impl Cache {
         let open = self.0.disk.get()?;
         let (disk, list) = (open.clone(), held.iter().cloned().collect());
         let write = move |transaction: &mut Transaction| {
-            disk.contents.put(transaction, CONTENTS, &(disk.owner, list));
+            disk.contents.put(transaction, CONTENTS, &(FORMAT, disk.owner, list));
             change(&disk, transaction)
         };
         open.store.write(write).await?;
@@ -224,11 +230,14 @@ impl Copies for Cache {
 }
 
 impl Recent {
-    /// An entry that is not the next begins a new run.
-    fn put(&mut self, entry: Entry) {
+    /// An entry that is not the next begins a new run. `saved` is the latest on disk.
+    fn put(&mut self, entry: Entry, saved: u64) {
         if self.0.back().is_some_and(|last| last.number + 1 != entry.number) {
             self.0.clear();
-        } else if self.0.len() == RECENT_ENTRIES {
+        }
+        let most =
+            |oldest: &Entry| if oldest.number <= saved { RECENT_ENTRIES } else { UNSAVED_ENTRIES };
+        while self.0.front().is_some_and(|oldest| self.0.len() >= most(oldest)) {
             self.0.pop_front();
         }
         self.0.push_back(entry);
@@ -250,10 +259,10 @@ impl Disk {
     async fn open(path: &Path, owner: Owner, timer: Histogram) -> Result<Self, Error> {
         let store = Store::open(path, Keeping::Unsynced, timer)?;
         let contents = store.table("contents")?;
-        let reader = store.table::<(Owner, Vec<Range<u64>>)>("contents")?;
+        let reader = store.table::<Contents>("contents")?;
         let found = store.read(move |view| reader.get(view, CONTENTS)).await?;
-        let (found, held) = found.unwrap_or((owner, Vec::new()));
-        if found != owner {
+        let (format, found, held) = found.unwrap_or((FORMAT, owner, Vec::new()));
+        if (format, found) != (FORMAT, owner) {
             return Err(Error::Foreign(path.to_owned()));
         }
         Ok(Self {

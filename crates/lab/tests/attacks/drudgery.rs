@@ -13,9 +13,8 @@ use tallyport::folder::NetworkFolder;
 use tallyport_client::{Client, Config};
 use tallyport_net::{Event, Events, Links, Peer, tcp};
 use tallyport_protocol::{
-    AccountId, Action, Batch, Block, Certificate, CooperativeId, Delivery, Digest, Header, Inputs,
-    MAX_REFERENCE_BYTES, Message, ShardId, SignedRequest, Ticket, Transfer, decode, encode,
-    leaders,
+    AccountId, Action, Batch, Block, Certificate, CooperativeId, Delivery, Digest, Frame, Header,
+    Inputs, MAX_REFERENCE_BYTES, Message, ShardId, Ticket, Transfer, decode, encode, leaders,
     wire::{EntriesRequest, ToClient, ToReplica},
 };
 use tallyport_replica::messages::PeerMessage;
@@ -27,7 +26,7 @@ use tokio::{
 };
 
 use crate::{
-    arena::{Arena, HOME, LIARS, PATIENCE, Setup, payment},
+    arena::{Arena, HOME, LIARS, PATIENCE, Setup, clock_offset_ms, payment, start_by_ms},
     floods::serve_the_others,
 };
 
@@ -113,7 +112,12 @@ async fn attack_25_a_cooperative_follows_its_decisions_on_every_connection_that_
     }
     let client = arena.client();
     let pay = |_| client.sign(payment(AccountId::new(0, 1), [AccountId::new(0, 2)])).unwrap();
-    let frame = encode(&ToReplica::Submit((0..TRANSFERS).map(pay).collect()));
+    let (key, offset_ms) =
+        (&keys.cooperatives[&CooperativeId(0)], clock_offset_ms(network, &keys).await);
+    let sign = |lot| Frame::sign(network, key, None, start_by_ms(offset_ms), lot);
+    let frame = encode(&ToReplica::Frames(
+        Frame::lots((0..TRANSFERS).map(pay)).into_iter().map(sign).collect(),
+    ));
     followers[0].0.send(replica, frame.into());
 
     // By block: how many decisions it had, and how many the replica proved of it in all.
@@ -126,11 +130,7 @@ async fn attack_25_a_cooperative_follows_its_decisions_on_every_connection_that_
         while (number > 0 || blocks.values().map(|block| block.0).sum::<usize>() < TRANSFERS)
             && let Some(Event::Frame(_, frame)) = timeout(PATIENCE, events.recv()).await.unwrap()
         {
-            let (finality, proofs) = match decode(&frame).unwrap() {
-                ToClient::Decisions { finality, proofs } => (finality, proofs),
-                ToClient::Advice(_) => continue,
-                _ => break,
-            };
+            let ToClient::Decisions { finality, proofs } = decode(&frame).unwrap() else { break };
             let (decided, proved) = blocks.entry(finality.header().height).or_default();
             *decided += if number == 0 { proofs.len() } else { 0 };
             *proved += proofs.len();
@@ -150,8 +150,11 @@ async fn attack_25_a_cooperative_fills_frame_after_frame_with_one_request() {
             (folder.credentials_of([CooperativeId(0)]).unwrap(), folder.network());
         let client = Client::connect(network.clone(), keys.clone(), Config::default()).unwrap();
         let signed = client.sign(long_payroll(0)).unwrap();
-        let unsigned = SignedRequest { signatures: Default::default(), tags: None, ..signed };
-        let frame = encode(&ToReplica::Submit(vec![unsigned; 64])).into();
+        let (key, offset_ms) =
+            (&keys.cooperatives[&CooperativeId(0)], clock_offset_ms(network, &keys).await);
+        let mut unsigned = Frame::sign(network, key, None, start_by_ms(offset_ms), [signed]);
+        unsigned.signature.0[40] ^= 1;
+        let frame = encode(&ToReplica::Frames(vec![unsigned; 64])).into();
         let senders = repeat_with(|| drain(tcp::client(network.clone(), &keys)));
         let senders = Vec::from_iter(senders.take(60));
         begin.send(()).unwrap();
@@ -239,8 +242,15 @@ fn bloated_plan(tip: &Header, bytes: usize) -> [Vec<PeerMessage>; 2] {
     let messages = vec![Message::Abort(Ticket(1)); Batch::MAX_WEIGHT as usize];
     let batch = Arc::new(Batch { messages, paid: 0 });
     let batches = vec![batch.clone(); bytes / encode(&batch).len()];
-    let delivery =
-        Delivery { source: ShardId(1), first: 0, batches, acknowledged: 0, sent: 1, view: 0 };
+    let delivery = Delivery {
+        epoch: 0,
+        source: ShardId(1),
+        first: 0,
+        batches,
+        acknowledged: 0,
+        sent: 1,
+        view: 0,
+    };
     let inputs = Inputs { deliveries: vec![delivery], ..Inputs::default() };
     let [plan, _] = PeerMessage::proposal(Block { header: tip.clone(), inputs }, Vec::new());
     [vec![PeerMessage::Pruned], vec![plan]]

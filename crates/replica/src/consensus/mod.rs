@@ -41,7 +41,6 @@ use self::{
 };
 use crate::{
     Proposer, Signer,
-    admission::AdmissionControl,
     chain::{Chain, Gap},
     host::Host,
     mempool::Mempool,
@@ -84,7 +83,6 @@ pub(crate) struct Context<'a> {
     pub mempool: &'a mut Mempool,
     pub pacemaker: &'a mut Pacemaker,
     pub relay: &'a mut Relay,
-    pub admission: &'a mut AdmissionControl,
     pub rng: &'a mut ChaCha20Rng,
 }
 
@@ -138,7 +136,7 @@ impl Consensus {
 
     fn start_engine(&mut self, cx: &mut Context<'_>) -> BoxFuture<'static, ()> {
         let setup = engine::Setup {
-            network: cx.host.network.clone(),
+            network: cx.host.network.latest().clone(),
             me: cx.host.me,
             signer: self.signer.clone(),
             clock: cx.host.clock.clone(),

@@ -179,7 +179,8 @@ impl Folder {
             .block_on(async {
                 let mut interrupt = signal(SignalKind::interrupt())?;
                 let mut terminate = signal(SignalKind::terminate())?;
-                let (links, events) = tcp::listen(network.clone(), key.clone()).await?;
+                let (links, events) =
+                    tcp::listen(network.first().clone().into(), key.clone()).await?;
                 let announce = || fs::write(path.join("pid"), format!("{}\n", std::process::id()));
                 let marker = MarkerFile::open(&path, &network, &key.public(), announce)?;
                 _ = coalescer.set(links.coalescer());

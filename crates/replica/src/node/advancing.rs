@@ -20,6 +20,7 @@ impl Node {
     pub(super) fn advance(&mut self) -> Duration {
         let now = self.host.clock.elapsed();
         self.pacemaker.ran(now);
+        self.follow_tip();
         self.check_tip_for_lost_vote();
         if self.next_tick <= now {
             self.next_tick = now + TICK;
@@ -165,12 +166,6 @@ impl Node {
             self.chores.start_in_background(found.map(move |it| Ok(Done::Looked(look, it.into()))));
         }
         self.post.deliver(self.pacemaker.retell_clock(&*self.host.clock, now));
-        self.service.advise(
-            &self.host,
-            &self.post,
-            self.chain.tip().grant(),
-            self.pacemaker.pace(),
-        );
         self.admission.allow_for_waits(self.pacemaker.pace().wait_for_core());
         self.relay.allow_for_lag(self.pacemaker.pace().leeway());
         self.with_service(|service, cx| {
@@ -183,6 +178,7 @@ impl Node {
         self.post.deliver(self.sync.tend_download(now));
         self.sync.expire_exports(now);
         self.mempool.tick(now);
+        self.remind_of_epoch(now);
         let (limits, is_past) = (&self.host.limits, self.sync.is_past_lost_votes());
         if let Some(save) = self.storage.checkpoint_if_due(&mut self.chain, limits, is_past) {
             self.chores.start(save.map_ok(Done::Checkpoint));
@@ -202,6 +198,7 @@ impl Node {
             match self.chain.finalize(Some(self.storage.log())) {
                 Ok(blocks) if blocks.is_empty() => break None,
                 Ok(blocks) => {
+                    self.follow_tip();
                     if let Some(tip) = self.chain.certified().filter(|_| self.consensus.is_voting())
                     {
                         let now = self.host.clock.elapsed();
@@ -227,7 +224,6 @@ impl Node {
                 post.deliver(self.relay.publish(host, decided));
                 self.relay.decided(host, decisions, &mut self.rng);
             }
-            self.service.count_earnings(block.inputs.weight(), host.clock.elapsed());
             self.inspection.count_work(&finalized, host.clock.unix_ms());
             self.pacemaker.score(&block.header, block.inputs.weight(), host.clock.elapsed());
         }
@@ -246,7 +242,7 @@ impl Node {
             post.deliver(relay.slices(host, chain, schedule, turnout, rng));
         }
         self.with_service(|service, cx| service.answer_waiting(cx));
-        let date_ms = self.schedule().date_ms();
-        self.mempool.sweep(&self.host, self.chain.ledger().settled(), date_ms);
+        self.mempool.await_clock(self.service.awaited_clock_ms());
+        self.mempool.sweep(&self.host, self.chain.ledger().settled());
     }
 }

@@ -3,12 +3,12 @@
 use futures::FutureExt;
 use tallyport_archive::history::{Custody, Offer, Reach, Want};
 use tallyport_net::Peer;
-use tallyport_protocol::{Digest, ReplicaId, SignedRequest, Slice, decode, wire::Chunk};
+use tallyport_protocol::{Digest, Frame, ReplicaId, SignedRequest, Slice, decode, wire::Chunk};
 
 use super::{Done, Node, forks};
 use crate::{
     admission::Account,
-    mempool::{Arrived, Via},
+    mempool::Arrived,
     messages::{Envelope, PeerMessage, SLICE_BYTES},
     relay,
     sync::{self, Sequel},
@@ -19,6 +19,8 @@ impl Node {
     pub(super) fn on_replica(&mut self, sender: ReplicaId, frame: &[u8]) {
         let is_peer = sender.shard == self.host.me.shard;
         match (is_peer || frame.len() <= SLICE_BYTES).then(|| decode(frame)) {
+            Some(Ok(PeerMessage::Epoch(epoch))) => self.on_epoch(sender, epoch),
+            Some(Ok(PeerMessage::Amended(enactment))) => self.on_amended(sender, &enactment),
             Some(Ok(message)) if !is_peer => self.on_outsider(sender, message, frame.len()),
             Some(Ok(message)) if sender != self.host.me => {
                 self.on_peer(sender, message, frame.len())
@@ -75,18 +77,21 @@ impl Node {
                 pacemaker.heard_clock(peer, unix_ms, reached_ms, &*host.clock)
             }
 
-            Requests(requests) => self.on_requests(Via::Peer(peer), requests),
-            SecondHand(requests) => self.on_requests(Via::SecondHand(peer), requests),
+            Frames(frames) => self.on_frames(peer, frames),
             Previews(previews) => self.on_previews(sender, previews),
             Slice(slice) => self.on_slice(sender, slice, frame_bytes),
             Tags(view, tags) => self.relay.keep_tags(peer, view, tags),
-            Subscribe(_) | Proofs(_) | WantReach(_) | Seen(_) => {}
+            Step(step) => _ = mempool.steps.take(&step, rng),
+            Subscribe(_) | Proofs(_) | WantReach(_) | Seen(_) | Epoch(_) | Amended(_) => {}
 
             Rejoin(nonce) => {
                 if sync.on_rejoining(peer) {
                     storage.marker().withdraw();
                 }
                 mempool.take_nonce(peer, nonce);
+                if host.network.epoch() > 0 {
+                    post.to_peers([peer], &Epoch(host.network.epoch()));
+                }
                 pacemaker.peer_is_rejoining(now);
                 if let Some(notarization) = chain.notarization() {
                     post.to_peers([peer], &Notarized(notarization.clone().into()));
@@ -146,8 +151,9 @@ impl Node {
         )]);
     }
 
-    fn on_requests(&mut self, via: Via, requests: Vec<SignedRequest>) {
-        self.mempool.take_requests(&self.host, self.chain.ledger().settled(), via, requests);
+    fn on_frames(&mut self, peer: u8, frames: Vec<Frame>) {
+        let now = (self.chain.ledger().settled(), self.schedule().date_ms());
+        self.mempool.take_frames(&self.host, now, peer, frames, &mut self.rng);
     }
 
     fn on_previews(&mut self, sender: ReplicaId, previews: Vec<SignedRequest>) {
@@ -157,6 +163,9 @@ impl Node {
     }
 
     fn on_slice(&mut self, sender: ReplicaId, slice: Box<Slice>, frame_bytes: usize) {
+        if slice.delivery.epoch > self.host.network.epoch() {
+            return self.tell_epoch(sender);
+        }
         let Self { host, post, chain, mempool, rng, .. } = self;
         let arrived = Arrived { sender, slice, frame_bytes, when: host.clock.elapsed() };
         if mempool.hears_slice(host, &arrived) {
@@ -176,7 +185,10 @@ impl Node {
         match self.sync.on_chunk(&self.host, &mut self.chain, peer, chunk, &mut self.rng) {
             Sequel::Nothing => {}
             Sequel::Ask(next) => self.post.to_peers([peer], &PeerMessage::WantChunk(next)),
-            Sequel::Jumped => self.storage.jumped(&self.chain),
+            Sequel::Jumped => {
+                self.follow_tip();
+                self.storage.jumped(&self.chain);
+            }
         }
     }
 

@@ -6,17 +6,15 @@
 //! | File | Answers |
 //! |---|---|
 //! | This one | Reads of balances and of blocks, and those who follow decisions |
-//! | `advising` | Nothing. It tells each client how much to hold back |
-//! | `turns` | Whether a heavy request may overdraw its allowance |
 //! | `lookups` | Questions about a request's id |
+//! | `lapses` | Whether attempts have lapsed |
 //! | `statements` | Questions about entries |
 //! | `pulse` | Whether the shard would decide a request |
 
-mod advising;
+mod lapses;
 mod lookups;
 mod pulse;
 mod statements;
-mod turns;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -29,16 +27,13 @@ use tallyport_archive::history::{Entries, History, Lookup, Reach};
 use tallyport_ledger::Decisions;
 use tallyport_net::{ClientId, Rights, Setbacks};
 use tallyport_protocol::{
-    AccountId, Certified, DecisionProof, Finality, RequestKey,
-    allowance::Advice,
-    decode,
+    AccountId, Certified, DecisionProof, Finality, LapseQuestion, Network, RequestKey, decode,
     wire::{MAX_ITEMS, Serial, ToClient},
 };
 use tallyport_store::Log;
 
 pub(crate) use self::lookups::Bodies;
 use self::{
-    advising::Adviser,
     lookups::{LOOKUPS, Search, Waiting},
     pulse::Pulse,
     statements::{Readers, Reading},
@@ -70,8 +65,6 @@ pub(crate) struct Service {
     sessions: BTreeMap<ClientId, Session>,
     pulse: Pulse,
     signer: Arc<dyn Signer>,
-    adviser: Adviser,
-    turns: turns::Turns,
 }
 
 /// All that the service works on besides its own state. The loop lends it for one call.
@@ -96,6 +89,8 @@ pub(crate) enum Finished {
 
 struct Session {
     rights: Rights,
+    /// The epoch that it has, or has been sent. None until it has spoken.
+    epoch: Option<u32>,
     follows: bool,
     lookups: usize,
     waiting: Waiting,
@@ -103,8 +98,8 @@ struct Session {
     attestations: VecDeque<(RequestKey, Serial)>,
     reads: Vec<Read>,
     readers: Readers,
-    /// What it was last told, if anything.
-    advice: Option<Advice>,
+    /// Its questions that wait for the ledger's clock.
+    lapses: BTreeMap<Serial, LapseQuestion>,
 }
 
 struct Read {
@@ -116,36 +111,53 @@ struct Read {
 
 impl Service {
     pub fn new(index: u8, signer: Arc<dyn Signer>) -> Self {
-        Self {
-            sessions: BTreeMap::new(),
-            pulse: Pulse::new(index),
-            signer,
-            adviser: Adviser::default(),
-            turns: Default::default(),
+        Self { sessions: BTreeMap::new(), pulse: Pulse::new(index), signer }
+    }
+
+    /// Sends a client the amendments that it lacks, by what it has just `claimed` or else by what it has been sent.
+    pub fn tell_of_epoch(
+        &mut self,
+        network: &Network,
+        post: &Post,
+        client: ClientId,
+        claimed: Option<u32>,
+    ) {
+        let Some(session) = self.sessions.get_mut(&client) else { return };
+        let its = claimed.or(session.epoch.replace(network.epoch())).unwrap_or(0);
+        if its < network.epoch()
+            && let Some(news) = network.enactment(its)
+        {
+            post.to_client(client, &ToClient::Amended(news.into()));
+        }
+    }
+
+    /// The same for each client that has spoken.
+    pub fn tell_all_of_epoch(&mut self, network: &Network, post: &Post) {
+        let spoken = self.sessions.iter().filter(|(_, session)| session.epoch.is_some());
+        for client in Vec::from_iter(spoken.map(|(&client, _)| client)) {
+            self.tell_of_epoch(network, post, client, None);
         }
     }
 
     pub fn joined(&mut self, client: ClientId, rights: Rights) {
-        let (waiting, attestations, reads, readers, advice) = Default::default();
+        let (waiting, attestations, reads, readers, lapses) = Default::default();
         let session = Session {
             rights,
+            epoch: None,
             follows: false,
             lookups: 0,
             waiting,
             attestations,
             reads,
             readers,
-            advice,
+            lapses,
         };
         self.sessions.insert(client, session);
-        self.adviser.sessions_changed();
     }
 
     pub fn left(&mut self, client: ClientId) {
         self.sessions.remove(&client);
         self.pulse.left(client);
-        self.turns.left(client);
-        self.adviser.sessions_changed();
     }
 
     /// What a client may do, while it is connected.
@@ -196,6 +208,7 @@ impl Service {
             });
         }
         self.answer_waiting_readers(cx);
+        self.answer_waiting_lapses(cx);
     }
 
     /// Whether the client may have one more read with the disk.

@@ -98,7 +98,7 @@ pub(crate) async fn end_format_1(host: &Host, loan: Loan<'_, impl Links>) -> Res
     let archive = Archive::new(store.clone(), network.clone(), me.shard);
     let (history, _) = recovery::open_history(&archive, *me, limits, disk, clock, &mut rng).await?;
     let disk::Replayed { chain, mut sections, votes, rest } =
-        disk::replay(network, *me, opening, limits, disk, &history, &mut rng).await?;
+        disk::replay(network.latest(), *me, opening, limits, disk, &history, &mut rng).await?;
     if !is_named {
         identity.claim(disk, &history).await?;
     }
@@ -225,7 +225,7 @@ impl Upgrade<'_> {
             && let is_later = self.latest.as_ref().is_none_or(|it| it.header.view < header.view)
             && (is_later || self.chain.leads_to(header.digest()))
             && header.format() == 1
-            && certified.verify(network, me.shard, rng).is_ok()
+            && certified.verify_in_term(network, me.shard, rng).is_ok()
         {
             let proved = self.chain.finalize(header.digest(), certified.certificate.clone());
             recovery::record(&self.history, proved);
@@ -293,7 +293,7 @@ impl Upgrade<'_> {
             Message::WantHandover(_) => {}
             Message::Handover(offset, part) => {
                 let whole = self.download.take(&self.post, peer, offset, part, clock.elapsed())?;
-                let handover = Handover::decode(network, me.shard, &whole, &mut self.rng)?;
+                let handover = Handover::decode(network.latest(), me.shard, &whole, &mut self.rng)?;
                 let is_ours = handover.ending.last == self.sound_ending()?.last;
                 self.learn((handover.base.and_then(|it| it.certified()), None));
                 return is_ours.then_some(whole);

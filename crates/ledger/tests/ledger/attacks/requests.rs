@@ -1,12 +1,12 @@
 //! Attacks by cooperatives, on ids, signatures and limits.
 
-use std::{env, process::Command, thread};
+use std::{env, process::Command, slice, thread};
 
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, Action, Amount, Block, CooperativeId, Inputs, InvalidInputs, MAX_LIFETIME_MS,
-    Malformed, ProofError, Receipt, ReceiptError, Request, ShardId, SignedRequest, Slice, Transfer,
-    decode, encode,
+    AccountId, Action, Amount, Block, CooperativeId, Frame, Inputs, InvalidInputs, Item,
+    MAX_LIFETIME_MS, Malformed, Outcome, ProofError, Reason, Receipt, ReceiptError, Request,
+    ShardId, SignedRequest, Slice, Transfer, decode, encode,
     wire::{Chunk, ToClient, ToReplica},
 };
 
@@ -20,11 +20,19 @@ fn twin(world: &World, text: &str) -> Request {
     Request { action: action(text), ..world.named["a"].request.clone() }
 }
 
-/// Signs with exactly these cooperatives' keys.
+/// Co-signs with exactly these cooperatives' keys.
 fn signed_by(world: &World, request: Request, signers: &[usize]) -> [SignedRequest; 1] {
     let digest = request.digest(&world.network);
     let signatures = signers.iter().map(|&c| world.keys.cooperatives[c].sign(&digest)).collect();
-    [SignedRequest { request, signatures, tags: None }]
+    [SignedRequest { request, signatures }]
+}
+
+/// Submits a transfer whose second debit has a false signature.
+fn assert_not_signed(world: &mut World, signed: SignedRequest) {
+    let key = signed.request.key;
+    world.submit(&[signed]);
+    let outcome = world.play("settle").outcome(key);
+    assert_eq!(outcome, Some(Outcome::Aborted { reason: Reason::NotSigned, leg: 1 }));
 }
 
 #[test]
@@ -43,7 +51,9 @@ fn attack_13_two_bodies_share_one_id() {
     let moved = [world.sign(twin(&world, "1:0=5 0:0=5 -> 2:0=10"))];
     for shard in world.network.shards() {
         let foreign = Malformed::ForeignAccount(AccountId::new(1, 0));
-        assert_eq!(world.try_block(shard, &moved, &[]), Err(foreign.into()));
+        let error =
+            if shard == HOME { foreign } else { Malformed::Frame("its home is another shard") };
+        assert_eq!(world.try_block(shard, &moved, &[]), Err(error.into()));
     }
     world.aftermath();
 }
@@ -52,8 +62,15 @@ fn attack_13_two_bodies_share_one_id() {
 fn attack_13_another_cooperatives_id_is_squatted() {
     let mut world = World::new();
     world.play("sign a 0:0=10 -> 1:0=10");
-    let in_its_name = signed_by(&world, twin(&world, "0:0=999 -> 3:0=999"), &[3]);
-    assert_eq!(world.try_block(HOME, &in_its_name, &[]), BAD_SIGNATURE);
+    let theft = SignedRequest::from(twin(&world, "0:0=999 -> 3:0=999"));
+    let (key, start_by_ms) =
+        (&world.keys.cooperatives[3], world.frames(slice::from_ref(&theft))[0].start_by_ms);
+    let in_its_name = Frame::sign(&world.network, key, None, start_by_ms, [theft]);
+    let mut in_own_frame = Frame { submitter: CooperativeId(3), ..in_its_name.clone() };
+    in_own_frame.signature = key.sign(&in_own_frame.digest(&world.network));
+    assert_eq!(world.try_frames(&[in_its_name]), BAD_SIGNATURE);
+    let foreign = Malformed::Frame("it has another cooperative's request");
+    assert_eq!(world.try_frames(&[in_own_frame]), Err(foreign.into()));
 
     let mut in_own_name = twin(&world, "3:0=1 -> 3:1=1");
     in_own_name.key.submitter = CooperativeId(3);
@@ -70,13 +87,17 @@ fn attack_13_a_debit_lacks_its_owners_signature() {
         world.try_block(HOME, &signed, &[])
     };
     assert_eq!(offer(&[]), Err(Malformed::Signatures.into()));
-    assert_eq!(offer(&[0]), Err(Malformed::Signatures.into()));
-    assert_eq!(offer(&[0, 0]), BAD_SIGNATURE);
-    assert_eq!(offer(&[0, 4]), BAD_SIGNATURE);
+    assert_eq!(offer(&[0, 0]), Err(Malformed::Signatures.into()));
+    // The victim's own shard checks, whether that is home or another.
+    for (victim, signer) in [(1, 0), (1, 4), (3, 0), (3, 4)] {
+        let theft = world.request(action(&format!("0:0=1 {victim}:0=99 -> 0:1=100")));
+        let [signed] = signed_by(&world, theft, &[signer]);
+        assert_not_signed(&mut world, signed);
+    }
 
     let freeze = Request { action: action("freeze 3:0"), ..theft };
     let foreign = Malformed::ForeignAccount(AccountId::new(3, 0));
-    assert_eq!(world.try_block(HOME, &signed_by(&world, freeze, &[0]), &[]), Err(foreign.into()));
+    assert_eq!(world.try_block(HOME, &signed_by(&world, freeze, &[]), &[]), Err(foreign.into()));
     world.play("settle \n expect 1:0 has 100 \n expect 3:0 has 100").aftermath();
 }
 
@@ -94,16 +115,17 @@ fn attack_13_a_co_payers_signature_is_reused_or_corrupted() {
         referenced,
     ];
     for other in others {
-        let mut reused = signed_by(&world, other, &[0]);
-        reused[0].signatures.push(genuine.signatures[1]);
-        assert_eq!(world.try_block(HOME, &reused, &[]), BAD_SIGNATURE);
+        assert_not_signed(&mut world.clone(), SignedRequest { request: other, ..genuine.clone() });
     }
     let mut same_keys = World::with(|manifest| manifest.rules.id_lead_ms += 1);
-    assert_eq!(same_keys.try_block(HOME, std::slice::from_ref(&genuine), &[]), BAD_SIGNATURE);
+    assert_eq!(same_keys.try_frames(&world.frames(slice::from_ref(&genuine))), BAD_SIGNATURE);
+    assert_not_signed(&mut same_keys, genuine.clone());
 
-    let mut corrupted = genuine;
-    corrupted.signatures[1].0[5] ^= 1;
-    assert_eq!(world.try_block(HOME, &[corrupted], &[]), BAD_SIGNATURE);
+    // The frame covers the co-signature, so no leader can get the transfer aborted.
+    let mut frames = world.frames(&[genuine]);
+    let Item::Whole(corrupted) = &mut frames[0].items[0] else { panic!("it is whole") };
+    corrupted.signatures[0].0[5] ^= 1;
+    assert_eq!(world.try_frames(&frames), BAD_SIGNATURE);
     world.play("submit a \n settle \n expect a committed").aftermath();
 }
 
@@ -113,7 +135,7 @@ fn attack_13_a_withdrawal_lacks_a_co_payers_signature_and_only_uses_up_its_id() 
     world.play("sign a 0:0=1 1:0=9 -> 2:0=10");
     let withdrawal = world.named["a"].request.clone().withdrawal();
     assert!(withdrawal.has_expired(0), "a shard whose clocks have all been reset would pay it");
-    let signed = signed_by(&world, withdrawal, &[0]);
+    let signed = signed_by(&world, withdrawal, &[]);
     world.submit(&signed);
     world.play("settle \n submit a \n settle \n expect 1:0 has 100 \n expect 2:0 has 100");
     world.aftermath();
@@ -200,9 +222,9 @@ fn attack_15_a_length_prefix_claims_gigabytes() {
     // With true items after it, a claim also finds a decoder that is wary only at first. Many of
     // these are valid, since most bytes are no length.
     let previews = vec![signed.clone()];
-    let (deliveries, requests) = (vec![slice.delivery.clone()], vec![signed.clone()]);
+    let (deliveries, frames) = (vec![slice.delivery.clone()], world.frames(&[signed]));
     let inputs =
-        Inputs { deliveries, requests, previews, nonces: vec![[0; 16]], ..Inputs::default() };
+        Inputs { deliveries, frames, previews, nonces: vec![[0; 16]], ..Inputs::default() };
     let chunk = Chunk { certified: busy.clone(), total_bytes: 9, offset: 0, bytes: vec![0; 9] };
     let chunk = ToClient::Snapshot(0, Box::new(chunk));
     claims(encode(&inputs)).for_each(|bytes| drop(decode::<Inputs>(&bytes)));
@@ -215,7 +237,7 @@ fn attack_15_a_length_prefix_claims_gigabytes() {
 
     let claim = |encoding: &[u8], at: usize| [&encoding[..at], &[0xff; 4]].concat();
 
-    assert!(decode::<ToReplica>(&claim(&encode(&ToReplica::Submit(vec![signed])), 1)).is_err());
+    assert!(decode::<ToReplica>(&claim(&encode(&ToReplica::Frames(inputs.frames)), 1)).is_err());
     assert!(decode::<ToClient>(&claim(&[0], 1)).is_err());
     let (header, slice, file) =
         (encode(&world.tip(HOME).header), encode(&slice), receipt.to_file());
