@@ -29,6 +29,8 @@ impl Client {
     pub fn replace_keys(&self, credentials: Credentials) {
         assert_eq!(credentials.rights(), self.rights(), "the keys are those of others");
         self.pass.iter().for_each(|pass| pass.renew(&credentials));
+        let credentials = Arc::new(credentials);
+        self.start(|core, _| core.replace_keys(credentials.clone()));
         *self.secrets.write().expect("no holder panics") = credentials;
     }
 }

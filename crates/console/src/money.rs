@@ -67,7 +67,7 @@ pub async fn sign(
         debits: legs(&debits)?.into(),
         credits: legs(&credits)?.into(),
         reference,
-        full_vote: false,
+        ..Default::default()
     };
     let signed = console.client.sign(Action::Transfer(transfer))?;
     let RequestKey { submitter, id } = signed.request.key;
@@ -83,7 +83,9 @@ pub async fn send(
         Ok(decided) => Ok(Json(Verdict::new(decided.outcome(), &signed.request))),
         Err(Error::NeverDecided(_)) => Ok(Json(Verdict::NeverDecided)),
         // An earlier console may have sent what this one refuses.
-        Err(Error::Unknown { .. } | Error::Refused) => Ok(Json(Verdict::Unknown)),
+        Err(Error::Unknown { .. } | Error::Refused | Error::Lapsed { .. }) => {
+            Ok(Json(Verdict::Unknown))
+        }
         Err(Error::InFlight { shards, .. }) => Ok(Json(Verdict::InFlight { shards })),
         Err(error) => Err(error.into()),
     }

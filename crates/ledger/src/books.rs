@@ -7,14 +7,14 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
     Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, KeptFrame, MAX_LIFETIME_MS,
-    Network, Posting, REPLICAS, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket,
-    allowance::Grant, catalog::Catalog, merkle::Tree,
+    Network, Posting, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket, catalog::Catalog,
+    merkle::Tree,
 };
 
 use crate::{
     accounts::Table,
     amending::Amending,
-    commit::{Closing, HomeLegs, Promise, Standing, Undecided},
+    commit::{Closing, Promise, Standing, Turns, Undecided, Waiting},
     ids::{self, Tally},
     roster::Roster,
     stream::Stream,
@@ -29,8 +29,10 @@ pub(crate) struct Books {
     tickets_issued: u64,
     /// Transfers whose home is here.
     pub undecided: Roster<Ticket, Undecided>,
-    /// How many legs they have here.
-    pub home_legs: HomeLegs,
+    /// How many legs they have.
+    pub waiting: Waiting,
+    /// Who is next for the last of a stream's room.
+    pub turns: Turns,
     /// Yes votes given to other homes.
     pub promises: Roster<(ShardId, Ticket), Promise>,
     /// Yes votes with a hold, given before their homes asked, by the request's digest.
@@ -44,8 +46,6 @@ pub(crate) struct Books {
     /// By [slot](ids::slots).
     pub ids: Vec<Tally>,
     pub timers: Timers,
-    /// How full each replica found the last block that it led.
-    pub fullness_percent: [u8; REPLICAS],
     /// How many entries each cooperative has had, by its slot.
     pub entry_counts: Vec<u64>,
     /// How many it had had when block time last stepped back.
@@ -79,7 +79,8 @@ impl Books {
         Self {
             tickets_issued: 0,
             undecided: Roster::new(),
-            home_legs: HomeLegs::default(),
+            waiting: Waiting::default(),
+            turns: Turns::default(),
             promises: Roster::new(),
             pledges: Roster::new(),
             standing: Standing::new(network, shard, accounts),
@@ -87,7 +88,6 @@ impl Books {
             streams: vec![Stream::default(); network.shards().len()],
             ids: vec![Tally::default(); ids::slots(network, shard)],
             timers: Timers::default(),
-            fullness_percent: [0; REPLICAS],
             entry_counts: vec![0; network.residents(shard).len()],
             eras: vec![0; network.residents(shard).len()],
             era: Era::default(),
@@ -133,14 +133,6 @@ impl Books {
         self.promises.values().chain(self.pledges.values())
     }
 
-    /// [`tallyport_protocol::Header::grant`].
-    pub fn grant(&self, rules: &Rules) -> Grant {
-        let shards = (0..).map(ShardId).zip(&self.streams);
-        let behind = shards
-            .filter(|&(shard, stream)| stream.is_behind(rules) || self.is_short_of_window(shard));
-        Grant::new(self.fullness_percent, behind.map(|(shard, _)| shard))
-    }
-
     /// The tree under [`tallyport_protocol::Header::streams`].
     pub fn heads(&self) -> Tree {
         Tree::new(StreamHead::leaves(self.sealed_heads()))
@@ -184,7 +176,8 @@ impl Books {
 
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
-        let others = (self.fullness_percent, self.standing.leases(), self.amending.next);
+        let earnings = Vec::from_iter(self.streams.iter().map(|it| it.window().earnings()));
+        let others = (self.standing.leases(), earnings, self.amending.next);
         let rest = Rest {
             clock_ms: self.timers.witnessed_ms(),
             elapsed_ms: self.timers.elapsed_ms(),
@@ -212,7 +205,7 @@ impl Books {
         let standing = (self.standing.summary(), &self.closings);
         BOOKS.hash(&(
             tickets_issued,
-            (undecided, &self.home_legs),
+            (undecided, &self.waiting, &self.turns),
             (promises, &self.pledges),
             standing,
             streams,
@@ -227,10 +220,11 @@ impl Books {
 impl Books {
     /// The same books in the present format.
     pub fn from_format_1(old: &format_1::books::Books, network: &Network) -> Self {
-        Self {
+        let mut books = Self {
             tickets_issued: old.tickets_issued,
             undecided: (&old.undecided).into(),
-            home_legs: format_1::recode(&old.home_legs),
+            waiting: Waiting::default(),
+            turns: Turns::default(),
             promises: (&old.promises).into(),
             pledges: (&old.pledges).into(),
             standing: (&old.standing).into(),
@@ -238,7 +232,6 @@ impl Books {
             streams: old.streams.iter().map(From::from).collect(),
             ids: format_1::recode(&old.ids),
             timers: format_1::recode(&old.timers),
-            fullness_percent: old.fullness_percent,
             entry_counts: old.entry_counts.clone(),
             eras: old.eras.clone(),
             era: old.era,
@@ -252,6 +245,11 @@ impl Books {
             amending: Amending::new(network),
             catalog: format_1::recode(&old.catalog),
             salt: old.salt,
+        };
+        books.undecided.values().for_each(|undecided| books.waiting.add(&undecided.signed));
+        for ((home, _), pledge) in books.pledges.iter() {
+            books.streams[home.index()].reserve(pledge.weight());
         }
+        books
     }
 }

@@ -122,8 +122,7 @@ impl Contents {
 
     pub fn unpack(self) -> io::Result<(Vec<SignedRequest>, BlockEntries)> {
         let Self { requests, roots, extracts, leaves, references, salt } = self;
-        let request =
-            |(request, signatures, Tags::None)| SignedRequest { request, signatures, tags: None };
+        let request = |(request, signatures, Tags::None)| SignedRequest { request, signatures };
         let extract = |PackedExtract { cooperative, first, era, movements }| crate::PackedExtract {
             cooperative,
             first,

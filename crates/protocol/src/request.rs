@@ -1,11 +1,13 @@
 //! What a cooperative signs: a transfer, or a change to one of its accounts.
 
+use std::cell::LazyCell;
+
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use smallvec::SmallVec;
 
 use crate::{
-    AccountId, Amount, CooperativeId, Digest, Domain, Few, Network, Posting, RequestId, RequestKey,
-    SecretKey, ShardId, Side, Signature, SignatureBatch, TagKeys, Tags, VERSION,
+    AccountId, Amount, CooperativeId, Digest, Domain, Few, MAX_END_TO_END_CHARS, Network, Posting,
+    Purpose, RequestId, RequestKey, SecretKey, ShardId, Side, Signature, frame::present_key,
 };
 
 const REQUEST: Domain = Domain::new("tallyport request");
@@ -29,7 +31,7 @@ pub struct Leg {
 }
 
 /// Money moving between accounts, on all of their shards or on none.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Transfer {
     /// The payers. The first belongs to the submitter, and its shard is the transfer's home.
     pub debits: Few<Leg>,
@@ -40,6 +42,10 @@ pub struct Transfer {
     /// Whether every shard must be asked first, even one that has given a standing vote. That takes
     /// longer, and leaves less time in which a shard's outage can catch the money in flight.
     pub full_vote: bool,
+    /// The payer's own id for the payment, which the payee gets unchanged. It may be empty.
+    pub end_to_end: String,
+    /// What kind of payment it is.
+    pub purpose: Purpose,
 }
 
 impl Transfer {
@@ -67,6 +73,9 @@ impl Transfer {
         }
         if self.reference.len() > MAX_REFERENCE_BYTES {
             return Err(Malformed::ReferenceTooLong);
+        }
+        if self.end_to_end.chars().count() > MAX_END_TO_END_CHARS {
+            return Err(Malformed::EndToEndTooLong);
         }
         if let Some(leg) = self.legs().find(|leg| leg.amount == Amount::ZERO) {
             return Err(Malformed::ZeroAmount(leg.account));
@@ -101,7 +110,7 @@ pub enum AccountChange {
 }
 
 /// What a request asks for.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Action {
     /// Move money.
     Transfer(Transfer),
@@ -110,10 +119,8 @@ pub enum Action {
 }
 
 /// The body that every payer signs.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Request {
-    /// The format's version.
-    pub version: u8,
     /// The submitter and its id for this request.
     pub key: RequestKey,
     /// After this block time home will not start on it.
@@ -126,8 +133,6 @@ pub struct Request {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its variant means")]
 pub enum Malformed {
-    #[error("format version {0} is not supported")]
-    Version(u8),
     #[error("there is no cooperative {0}")]
     UnknownSubmitter(CooperativeId),
     #[error("account {0} belongs to another cooperative")]
@@ -140,6 +145,8 @@ pub enum Malformed {
     TooManyLegs,
     #[error("a reference has at most {MAX_REFERENCE_BYTES} bytes")]
     ReferenceTooLong,
+    #[error("an end-to-end id has at most {MAX_END_TO_END_CHARS} characters")]
+    EndToEndTooLong,
     #[error("the amount for account {0} is zero")]
     ZeroAmount(AccountId),
     #[error("account {0} is named twice")]
@@ -148,17 +155,20 @@ pub enum Malformed {
     Overflow,
     #[error("the transfer does not balance: {debits} is debited and {credits} credited")]
     Unbalanced { debits: Amount, credits: Amount },
-    #[error("it needs exactly one signature from each payer's cooperative")]
+    #[error("it needs exactly one signature from each co-payer's cooperative")]
     Signatures,
+    #[error("the frame is malformed: {0}")]
+    Frame(&'static str),
 }
 
 impl Action {
     /// The [weight](Request::weight) of a request for it.
     pub fn weight(&self) -> u32 {
         match self {
-            Self::Transfer(Transfer { debits, credits, reference, .. }) => {
+            Self::Transfer(Transfer { debits, credits, reference, end_to_end, .. }) => {
                 // A preview may be malformed, and its weight must bound its size all the same.
-                let excess = reference.len().saturating_sub(MAX_REFERENCE_BYTES);
+                let excess = reference.len().saturating_sub(MAX_REFERENCE_BYTES)
+                    + end_to_end.len().saturating_sub(size_of::<char>() * MAX_END_TO_END_CHARS);
                 (debits.len() + credits.len() + excess) as u32
             }
             // Closing searches the undecided transfers for a pending credit.
@@ -169,10 +179,10 @@ impl Action {
 }
 
 impl Request {
-    /// A request in the current format, which expires `lifetime_ms` after its id's time.
+    /// A request that expires `lifetime_ms` after its id's time.
     pub fn new(submitter: CooperativeId, id: RequestId, lifetime_ms: u64, action: Action) -> Self {
         let expires_ms = id.time_ms().saturating_add(lifetime_ms);
-        Self { version: VERSION, key: RequestKey { submitter, id }, expires_ms, action }
+        Self { key: RequestKey { submitter, id }, expires_ms, action }
     }
 
     /// The same body, expired before any block. It uses up the id and can only be aborted, so the
@@ -211,9 +221,6 @@ impl Request {
     /// Checks all that can be checked without the ledger, and returns the home shard.
     pub fn check(&self, network: &Network) -> Result<ShardId, Malformed> {
         let RequestKey { submitter, id } = self.key;
-        if self.version != VERSION {
-            return Err(Malformed::Version(self.version));
-        }
         if self.expires_ms > id.time_ms() + MAX_LIFETIME_MS {
             return Err(Malformed::Lifetime);
         }
@@ -233,7 +240,12 @@ impl Request {
         ascending(self.payers(network))
     }
 
-    /// The same in any order, and perhaps repeated.
+    /// Those of them that sign the request itself. The submitter signs its [frame](crate::Frame).
+    pub fn cosigners(&self, network: &Network) -> Vec<CooperativeId> {
+        ascending(self.payers(network).filter(|&payer| payer != self.key.submitter))
+    }
+
+    /// The signers in any order, and perhaps repeated.
     fn payers(&self, network: &Network) -> impl Iterator<Item = CooperativeId> {
         let transfer = self.transfer().filter(|_| !self.is_withdrawal());
         let debits = transfer.map_or(&[][..], |transfer| &transfer.debits);
@@ -285,17 +297,17 @@ impl Request {
         self.action.weight()
     }
 
-    /// Signs with every payer's key. Fails with the first cooperative whose key is not at hand.
+    /// Signs with every co-payer's key. Fails with the first cooperative whose key is not at hand.
     pub fn sign<'a>(
         self,
         network: &Network,
         key_of: impl Fn(CooperativeId) -> Option<&'a SecretKey>,
     ) -> Result<SignedRequest, CooperativeId> {
-        let digest = self.digest(network);
-        let signers = self.signers(network).into_iter();
+        let digest = LazyCell::new(|| self.digest(network));
+        let signers = self.cosigners(network).into_iter();
         let signatures = signers.map(|signer| Ok(key_of(signer).ok_or(signer)?.sign(&digest)));
         let signatures = signatures.collect::<Result<_, _>>()?;
-        Ok(SignedRequest { request: self, signatures, tags: None })
+        Ok(SignedRequest { request: self, signatures })
     }
 }
 
@@ -306,74 +318,40 @@ fn ascending<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
     items
 }
 
-/// A request with its payers' signatures.
+/// A request with its co-payers' signatures. The submitter signs the [frame](crate::Frame) around it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct SignedRequest {
     /// The body.
     pub request: Request,
-    /// One for each of [`Request::signers`], in that order.
+    /// One for each of [`Request::cosigners`], in that order.
     pub signatures: Few<Signature>,
-    /// The submitter's tags on the digest, for home. They count only if it is the one signer.
-    pub tags: Option<Tags>,
+}
+
+/// A request that needs no co-signature.
+impl From<Request> for SignedRequest {
+    fn from(request: Request) -> Self {
+        Self { request, signatures: Few::default() }
+    }
 }
 
 impl SignedRequest {
-    /// The request as history keeps it. Tags convince only the replicas that first receive them.
-    pub fn without_tags(&self) -> Self {
-        Self { request: self.request.clone(), signatures: self.signatures.clone(), tags: None }
-    }
-
     /// What it costs to carry to another shard, in legs.
     pub fn weight(&self) -> u32 {
         self.request.weight().saturating_add(self.signatures.len() as u32)
     }
 
-    /// Whether each of its signers on `shard` has signed `digest`, which must be the body's.
-    pub fn is_signed_on(&self, network: &Network, shard: ShardId, digest: &Digest) -> bool {
-        let signers = self.request.signers(network);
-        signers.len() == self.signatures.len()
-            && signers.into_iter().zip(&self.signatures).all(|(signer, signature)| {
-                network.shard_of(signer) != Some(shard)
-                    || network
-                        .cooperative(signer)
-                        .is_some_and(|it| it.key.signed(digest, signature))
-            })
-    }
-
-    /// Checks the body, leaves the signatures to `batch`, and returns the home shard.
-    pub fn check(
-        &self,
-        network: &Network,
-        batch: &mut SignatureBatch,
-    ) -> Result<ShardId, Malformed> {
-        self.check_tagged(network, self.request.digest(network), None, batch)
-    }
-
-    /// The same, given the body's digest. It takes a true tag in place of the signature.
-    pub(crate) fn check_tagged(
-        &self,
-        network: &Network,
-        digest: Digest,
-        keys: Option<&TagKeys>,
-        batch: &mut SignatureBatch,
-    ) -> Result<ShardId, Malformed> {
-        let home = self.request.check(network)?;
-        let submitter = self.request.key.submitter;
-        if let (Some(keys), Some(tags), [_]) = (keys, &self.tags, &self.signatures[..])
-            && self.request.payers(network).all(|payer| payer == submitter)
-            && let Some(entry) = network.cooperative(submitter)
-            && keys.is_by_cooperative(submitter, entry, &digest, tags)
-        {
-            return Ok(home);
-        }
-        let signers = self.request.signers(network);
-        if signers.len() != self.signatures.len() {
-            return Err(Malformed::Signatures);
-        }
-        for (signer, signature) in signers.into_iter().zip(&self.signatures) {
-            let cooperative = network.cooperative(signer).ok_or(Malformed::Signatures)?;
-            batch.push(&cooperative.key, digest, signature);
-        }
-        Ok(home)
+    /// The first debit on `shard` whose co-payer has not signed `digest`, which must be the body's. Only a
+    /// cooperative's own shard checks its signature, since only that knows its present key.
+    pub fn unsigned_leg(&self, network: &Network, shard: ShardId, digest: &Digest) -> Option<u16> {
+        let signers = self.request.cosigners(network);
+        let has_signed = |at: usize| {
+            signers.len() == self.signatures.len()
+                && present_key(network, signers[at])
+                    .is_some_and(|(_, key)| key.signed(digest, &self.signatures[at]))
+        };
+        let is_here = |&at: &usize| network.shard_of(signers[at]) == Some(shard);
+        let payer = signers[(0..signers.len()).filter(is_here).find(|&at| !has_signed(at))?];
+        let mut debits = (0..).zip(&self.request.transfer()?.debits);
+        debits.find(|(_, leg)| leg.account.cooperative == payer).map(|(number, _)| number)
     }
 }

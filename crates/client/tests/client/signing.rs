@@ -1,9 +1,7 @@
 //! Bad input gets a clear error, and nothing is sent.
 
 use tallyport_client::{Client, Config, Credentials, Error};
-use tallyport_protocol::{
-    AccountId, Action, Amount, CooperativeId, Leg, Malformed, ShardId, SignatureBatch, Transfer,
-};
+use tallyport_protocol::{AccountId, Action, Amount, CooperativeId, Leg, Malformed, Transfer};
 
 use crate::{
     shards::Shards,
@@ -16,19 +14,25 @@ fn transfer(payers: &[u32], credited: u64) -> Action {
     Action::Transfer(Transfer {
         debits: payers.iter().map(|&payer| leg(payer, 1)).collect(),
         credits: vec![leg(5, credited)].into(),
-        reference: String::new(),
-        full_vote: false,
+        ..Default::default()
     })
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_request_is_signed_by_every_payer_under_a_fresh_id() {
+async fn a_request_is_signed_by_every_co_payer_under_a_fresh_id() {
     let stage = Stage::new();
     let [first, second] = [(); 2].map(|()| stage.client.sign(transfer(&[2, 0], 2)).unwrap());
     assert_ne!(first.request.key, second.request.key);
-    let mut batch = SignatureBatch::default();
-    assert_eq!(first.check(&stage.shards.network, &mut batch), Ok(ShardId(2)));
-    assert!(batch.verify(&mut rand::rng()));
+    let (network, [signature]) = (&stage.shards.network, &first.signatures[..]) else {
+        panic!("it has one co-payer")
+    };
+    assert!(
+        network
+            .cooperative(CooperativeId(0))
+            .unwrap()
+            .key
+            .signed(&first.request.digest(network), signature)
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -48,7 +52,7 @@ async fn what_could_never_be_answered_is_not_sent() {
     let stage = Stage::acting_for(credentials, shards, Config::default(), 0);
     let client = &stage.client;
     let mut unsigned = client.sign(transfer(&[1], 1)).unwrap();
-    unsigned.signatures.pop();
+    unsigned.request.action = transfer(&[1, 2], 2);
 
     assert!(matches!(client.submit(unsigned).await, Err(Error::Malformed(Malformed::Signatures))));
     assert!(matches!(client.lookup(others.request.key).await, Err(Error::NoKey(_))));
@@ -56,7 +60,7 @@ async fn what_could_never_be_answered_is_not_sent() {
     let read = |cooperative, member| client.balance(AccountId::new(cooperative, member));
     assert!(matches!(read(0, 0).await, Err(Error::NoKey(CooperativeId(0)))));
     assert!(matches!(read(6, 0).await, Err(Error::NoSuchCooperative(CooperativeId(6)))));
-    assert!(matches!(read(1, u32::MAX).await, Err(Error::MemberLimit(_))));
+    assert!(matches!(read(1, u64::from(u32::MAX)).await, Err(Error::MemberLimit(_))));
     assert!(matches!(client.status(HOME.replica(7)).await, Err(Error::NoSuchReplica)));
     assert!(matches!(client.state(HOME).await, Err(Error::NotAuditor)));
     assert_eq!(stage.heard_after(1_000).await.0, []);

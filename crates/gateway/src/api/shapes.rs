@@ -191,7 +191,7 @@ impl Request {
                 ..pending
             },
             Stage::Sending => pending,
-            Stage::Forgotten => Self {
+            Stage::Forgotten | Stage::Lapsed(_) => Self {
                 status: Status::Unknown,
                 network_opened_ms: network
                     .manifest()
@@ -305,7 +305,7 @@ impl TryFrom<NewTransfer> for protocol::Transfer {
         let take = |leg: Leg| protocol::Leg { account: leg.account.0, amount: Amount(leg.amount) };
         let [debits, credits] = [debits, credits].map(|legs| legs.into_iter().map(take).collect());
         let reference = reference.unwrap_or_default();
-        let transfer = Self { debits, credits, reference, full_vote };
+        let transfer = Self { debits, credits, reference, full_vote, ..Self::default() };
         transfer.check().map(|()| transfer)
     }
 }

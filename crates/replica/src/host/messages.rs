@@ -10,8 +10,8 @@ use tallyport_archive::history::{Custody, Piece, Progress};
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
     Block, BlockDecisions, Certificate, CooperativeId, DecisionProof, Digest, Enactment, Finality,
-    Header, Network, Nonce, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest, SignedVote,
-    Slice, SliceProof, Step, Tags,
+    Frame, Header, Network, Nonce, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest,
+    SignedVote, Slice, SliceProof, Step, Tags,
     catalog::Index,
     encode,
     wire::{Chunk, ChunkRequest, ToClient},
@@ -64,8 +64,8 @@ pub enum PeerMessage {
     Proposal(Box<Header>),
     /// Part of a stream, from its source or passed on within the receiving shard.
     Slice(Box<Slice>),
-    /// Requests, passed on to a replica that will propose soon.
-    Requests(Vec<SignedRequest>),
+    /// Frames, passed on unchecked to a replica that will propose soon.
+    Frames(Vec<Frame>),
     /// The sender has started, and will vote once this nonce is in a final block.
     Rejoin(Nonce),
     /// The answer to that: the view of the sender's latest final block.
@@ -113,8 +113,6 @@ pub enum PeerMessage {
     Subscribe(Subscription),
     /// Some of those proofs.
     Proofs(Vec<Proofs>),
-    /// Requests that a full block has left out, and that its leader had from peers.
-    SecondHand(Vec<SignedRequest>),
     /// Asks how much of this stretch of history the receiver holds. `Custody` is the answer.
     WantCustody(Custody),
     /// Asks for more of the long block whose first decision has this number.

@@ -213,12 +213,14 @@ impl Script {
         let others = self.ledgers.iter().filter(|it| it.header().shard != shard);
         let slices = others.map(|it| it.slice(shard, u32::MAX, &self.certify(it.header())));
         let deliveries = slices.map(|slice| slice.delivery).collect();
-        let mut inputs =
-            Inputs { deliveries, requests: vec![signed.unwrap()], ..Inputs::default() };
+        let (requests, home) = (vec![signed.unwrap()], self.ledgers[place].settled());
+        let frames =
+            self.keys.frames(&self.network, home.elapsed_ms(self.now_ms), requests.clone());
+        let mut inputs = Inputs { deliveries, frames, ..Inputs::default() };
         if round >= PREVIEWS_FROM {
             // The next shard pledges on a copy. Every other such request never reaches its home.
-            inputs.previews = std::mem::replace(&mut self.previews, inputs.requests.clone());
-            inputs.requests.retain(|_| (round / 12).is_multiple_of(2));
+            inputs.previews = std::mem::replace(&mut self.previews, requests);
+            inputs.frames.retain(|_| (round / 12).is_multiple_of(2));
         }
         let (ledger, verified) = (&self.ledgers[place], Verified::vouched_by_quorum(&inputs));
         let draft = ledger.settled().execute(ledger.header().view + 1, self.now_ms, verified);
@@ -259,7 +261,13 @@ fn action(own: u32, round: u32) -> Action {
     };
     let pay = |debits: Vec<Leg>, credits: Vec<Leg>, full_vote| {
         let (debits, credits) = (debits.into(), credits.into());
-        Action::Transfer(Transfer { debits, credits, reference: format!("Nº {round}"), full_vote })
+        Action::Transfer(Transfer {
+            debits,
+            credits,
+            reference: format!("Nº {round}"),
+            full_vote,
+            ..Default::default()
+        })
     };
     let change = |member, change| Action::Account(AccountId::new(own, member), change);
     match round % 12 {
@@ -271,9 +279,9 @@ fn action(own: u32, round: u32) -> Action {
         5 => pay(vec![leg(0, 4, 1)], vec![leg(1, 5, 1)], false),
         6 => pay(vec![leg(0, 4, 1 << 20)], vec![leg(1, 4, 1 << 20)], false),
         7 => change(5, AccountChange::Unfreeze),
-        8 => change(100 + round, AccountChange::Open),
+        8 => change(u64::from(100 + round), AccountChange::Open),
         9 => pay(vec![leg(0, 6, 1)], vec![leg(2, 99, 1)], false),
-        10 => change(98 + round, AccountChange::Close),
+        10 => change(u64::from(98 + round), AccountChange::Close),
         _ => pay(vec![leg(0, 7, 2)], vec![leg(2, 7, 2)], false),
     }
 }

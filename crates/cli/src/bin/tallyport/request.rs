@@ -7,7 +7,7 @@ use clap::{
     ValueEnum,
     error::{ContextKind, ErrorKind},
 };
-use tallyport_client::{Client, Error, IdempotencyKey, KeyError, Patience, unix_ms};
+use tallyport_client::{Client, Error, IdempotencyKey, KeyError, unix_ms};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Leg, Receipt, RequestName, SignedRequest, Transfer,
 };
@@ -154,6 +154,7 @@ pub async fn transfer(args: TransferArgs) -> Result<Answer> {
         credits: args.to.into(),
         reference,
         full_vote: args.full_vote,
+        ..Default::default()
     };
     transfer.check()?;
     let payers = Vec::from_iter(transfer.debits.iter().map(|leg| leg.account));
@@ -244,7 +245,10 @@ async fn sign_and_send(
     let (session, submitter) = (&ending.session, accounts[0].cooperative);
     if let Action::Account(account, _) = action {
         let limit = session.network().rules().member_limit;
-        ensure!(account.member < limit, "this network's member numbers are below {limit}");
+        ensure!(
+            account.member < u64::from(limit),
+            "this network's member numbers are below {limit}"
+        );
     }
     let client = session.connect_for(accounts)?;
     let signed = match key {
@@ -306,13 +310,23 @@ async fn send(
     let (request, withdrawal) = (signed.request.clone(), signed.request.clone().withdrawal());
     let withdrawn = async {
         client.until_misdated(withdrawal.key, taken_ms).await;
-        client.settle(client.sign_request(withdrawal, &BTreeMap::new())?, Patience::default()).await
+        client.settle(client.sign_request(withdrawal, &BTreeMap::new())?).await
+    };
+    let sent = async {
+        loop {
+            // Home takes no request before its key's time, so a lapse until then is no sign of overload.
+            let is_early = unix_ms() < request.key.id.time_ms();
+            match client.settle(signed.clone()).await {
+                Err(Error::Lapsed { .. }) if is_early => {}
+                settled => return settled,
+            }
+        }
     };
     let settled = async {
         tokio::select! {
             biased;
             Ok(receipt) = withdrawn => Ok(receipt),
-            settled = client.settle(signed, Patience::default()) => settled,
+            settled = sent => settled,
         }
     };
     let decided = interrupt.unless_raised(ending.session.deadline.unless_passed(settled)).await;

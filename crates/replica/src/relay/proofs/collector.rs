@@ -18,9 +18,8 @@ use std::{
 use rand::CryptoRng;
 use tallyport_net::{ClientId, Setbacks};
 use tallyport_protocol::{
-    CooperativeId, Decision, DecisionProof, Finality, LiveNetwork, ProofError, ReplicaId, Request,
-    RequestKey, ShardId,
-    allowance::PROMISE,
+    CooperativeId, Decision, DecisionProof, Finality, LiveNetwork, PROMISE, ProofError, ReplicaId,
+    Request, RequestKey, ShardId,
     wire::{MAX_ITEMS, WARY_FOR},
 };
 
