@@ -115,8 +115,13 @@ impl Client {
         let shared = Shared::new(core, clock);
         let (bell, rung) = mpsc::channel(1);
         let setbacks = links.setbacks();
-        let driver =
-            Driver { shared: shared.clone(), links, events, bell: rung, greeted: BTreeSet::new() };
+        let driver = Driver {
+            shared: shared.clone(),
+            links,
+            events,
+            bell: rung,
+            greeted: Default::default(),
+        };
         let client = Self {
             setbacks,
             network,

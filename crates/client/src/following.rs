@@ -3,6 +3,8 @@
 //! It learns them without asking: it opens each link with its epoch, and the replica sends what it lacks
 //! ahead of any proof.
 
+use std::sync::Arc;
+
 use tallyport_net::{Credentials, Rights};
 use tallyport_protocol::{CooperativeId, Request, ShardId, Signature, Step, wire::ToReplica};
 

@@ -12,7 +12,8 @@ use std::{
 };
 
 use tallyport_protocol::{
-    CooperativeId, Decision, Few, Lapse, LiveNetwork, ReplicaId, Request, RequestKey, ShardId,
+    CooperativeId, Decision, Few, Lapse, LiveNetwork, Network, ReplicaId, Request, RequestKey,
+    ShardId,
 };
 
 use super::{
