@@ -43,7 +43,7 @@ impl Shard {
     }
 
     /// Gives a step to replica 0 alone.
-    async fn submit(&self, step: Step) {
+    async fn offer(&self, step: Step) {
         let frame = encode(&ToReplica::Step(step.into())).into();
         self.wires.deliver(0, Event::Frame(Peer::Client(ClientId(0)), frame));
         sleep(2 * SECOND).await;
@@ -53,7 +53,7 @@ impl Shard {
         let mut network = (*self.wires.network).clone();
         for _ in 0..times {
             network = self.next(&network, 100);
-            self.submit(last_step(&network)).await;
+            self.offer(last_step(&network)).await;
         }
     }
 
@@ -113,10 +113,10 @@ async fn a_fenced_shard_follows_another_that_won_the_race_and_no_liar_that_says_
     let genesis = &shard.wires.network;
     let first = shard.next(genesis, 100);
     let fence = first.amendment().unwrap().motion.fence();
-    shard.submit(Step::Fence(shard.passed(genesis, fence))).await;
+    shard.offer(Step::Fence(shard.passed(genesis, fence))).await;
     assert_eq!(shard.status(0).await.books.rest.fence, Some(fence));
 
-    shard.submit(last_step(&first)).await;
+    shard.offer(last_step(&first)).await;
     let truth = shard.enacted_elsewhere(&shard.next(&first, 100));
     let hidden = shard.next(&shard.next(genesis, 200), 200).amendments_after(0);
     shard.tell(Enactment { amendments: hidden, ..truth.clone() }).await;
