@@ -23,7 +23,7 @@ pub struct Line {
     pub request: Digest,
     pub leg: u16,
     pub side: Side,
-    pub member: u32,
+    pub member: u64,
     pub amount: Amount,
     pub other: Option<AccountId>,
     pub memo: Memo,

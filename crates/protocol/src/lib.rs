@@ -50,6 +50,7 @@ mod promise;
 mod purpose;
 mod receipt;
 mod request;
+mod request_versions;
 mod resume;
 mod salt;
 mod standing;
@@ -107,6 +108,7 @@ pub use request::{
     AccountChange, Action, Leg, MAX_LEGS, MAX_LIFETIME_MS, MAX_REFERENCE_BYTES, Malformed, Request,
     SignedRequest, Transfer,
 };
+pub use request_versions::Lasting;
 pub use resume::Resume;
 pub use salt::Salt;
 pub use standing::{Cover, Credit, StandingVote};
@@ -114,7 +116,7 @@ pub use stream::{Batch, Delivery, Slice, SliceProof, StreamHead};
 pub use tags::{TagKeys, Tagger, Tags};
 pub use work::Work;
 
-/// The version of manifests and requests. That of stored data is [`format::FORMAT`].
+/// The version of manifests. That of stored data is [`format::FORMAT`].
 pub const VERSION: u8 = 1;
 
 /// The version of all that is said on links. Programs that differ in it refuse each other, and

@@ -36,13 +36,11 @@ pub(crate) struct Speculated {
     pub digest: Digest,
     /// The weight of its requests and deliveries.
     pub weight: u32,
-    /// When it had been executed.
-    pub ready: Duration,
 }
 
 impl Speculated {
-    pub fn new(draft: Draft, weight: u32, ready: Duration) -> Self {
-        Self { digest: draft.header().digest(), draft, weight, ready }
+    pub fn new(draft: Draft, weight: u32) -> Self {
+        Self { digest: draft.header().digest(), draft, weight }
     }
 }
 

@@ -28,7 +28,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 
 use tallyport_protocol::{REPLICAS, Vote, VoteKind, Voting, leaders};
 
-use super::{Consensus, Context, engine::Phase};
+use super::{Consensus, Context, engine::Phase, resending::send_tip};
 use crate::{
     messages::{Channel, PeerMessage, Waiting},
     relay::Turnout,
@@ -159,8 +159,11 @@ impl Consensus {
         // The leader's vote is what names its proposal. A replica that has missed its turn must be
         // heard by all before its next, or it will be skipped again.
         let names_proposal = leader == cx.host.me.index && phase == Phase::Notarize;
-        let is_ours = |ahead| leaders::leader(cx.host.me.shard, vote.view + ahead) == cx.host.me.index;
-        let is_thought_absent = is_absent(cx, cx.host.me.index) && phase == Phase::Notarize && (is_ours(1) || is_ours(2) || is_ours(3));
+        let is_ours =
+            |ahead| leaders::leader(cx.host.me.shard, vote.view + ahead) == cx.host.me.index;
+        let is_thought_absent = is_absent(cx, cx.host.me.index)
+            && phase == Phase::Notarize
+            && (is_ours(1) || is_ours(2) || is_ours(3));
         if names_proposal {
             self.send_riders(cx, vote.view);
         }
@@ -323,6 +326,9 @@ impl Consensus {
     /// Takes a peer's word on how it waits.
     pub fn on_waiting(&self, cx: &mut Context<'_>, peer: u8, waiting: Waiting) {
         cx.pacemaker.heard_waiting(peer, waiting, &*cx.host.clock);
+        if waiting.view < cx.chain.tip().view {
+            send_tip(cx, peer);
+        }
         self.send_held(cx, peer, (waiting.view, Phase::Notarize));
     }
 
@@ -348,7 +354,9 @@ fn save_notarization(cx: &Context<'_>, view: u64) {
 /// Who collects the votes to nullify `view`, if its leader is expected to be skipped.
 fn stand_in(cx: &Context<'_>, view: u64) -> Option<u8> {
     let shard = cx.host.me.shard;
-    let is_expected = is_collected(cx) && is_absent(cx, leaders::leader(shard, view)) && crate::pacemaker::knob!("STANDIN", 1) == 1;
+    let is_expected = is_collected(cx)
+        && is_absent(cx, leaders::leader(shard, view))
+        && crate::pacemaker::knob!("STANDIN", 1) == 1;
     leaders::upcoming(shard, view + 1, cx.chain.tip().absent).next().filter(|_| is_expected)
 }
 

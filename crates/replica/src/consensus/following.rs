@@ -18,9 +18,8 @@ impl Consensus {
             if let Some(draft) = cx.chain.speculate(&plan, &cx.host.tag_keys, cx.rng, overhear) {
                 let weight = plan.inputs.weight();
                 clock.worked(weight, 0);
-                let ready = clock.elapsed();
-                cx.pacemaker.executed(weight, ready - began);
-                done = Some(Speculated::new(draft, weight, ready));
+                cx.pacemaker.executed(weight, clock.elapsed() - began);
+                done = Some(Speculated::new(draft, weight));
             }
         }
         cx.chain.add_plan(peer, Arc::unwrap_or_clone(plan), frame_bytes, done);

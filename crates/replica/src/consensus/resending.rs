@@ -39,10 +39,7 @@ impl Resending {
 
 impl Consensus {
     pub fn on_back(&mut self, cx: &mut Context<'_>, peer: u8) {
-        if let Some(certificate) = cx.chain.certificate() {
-            let bytes = write_finalization(cx.chain.tip(), certificate);
-            cx.post.to_peers([peer], &PeerMessage::Engine(Channel::Certificates, bytes));
-        }
+        send_tip(cx, peer);
         self.send_held(cx, peer, (cx.chain.tip().view + 1, Phase::Notarize));
         self.on_want_proposal(cx, peer, self.view);
         self.ballots.open_votes(cx.chain.tip().view).for_each(|it| cx.post.to_peers([peer], it));
@@ -68,5 +65,13 @@ impl Consensus {
             cx.post.to_peers([peer], &PeerMessage::Plan(plan.clone()));
             cx.post.to_peers([peer], &PeerMessage::Proposal(Box::new(header.clone())));
         }
+    }
+}
+
+/// Sends a peer the certificate of our final tip. One that we started from is not among those that are held.
+pub(super) fn send_tip(cx: &Context<'_>, peer: u8) {
+    if let Some(certificate) = cx.chain.certificate() {
+        let bytes = write_finalization(cx.chain.tip(), certificate);
+        cx.post.to_peers([peer], &PeerMessage::Engine(Channel::Certificates, bytes));
     }
 }

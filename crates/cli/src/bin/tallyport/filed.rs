@@ -58,7 +58,8 @@ mod tests {
                 .collect()
         };
         let (debits, credits, reference) = (legs(&[5, 9, 2]), legs(&[6, 7, 8]), String::new());
-        let action = Action::Transfer(Transfer { debits, credits, reference, full_vote: false });
+        let action =
+            Action::Transfer(Transfer { debits, credits, reference, ..Default::default() });
         let request = Request::new(CooperativeId(5), RequestId([1; 16]), 1, action);
         let [two, five, nine] = [2, 5, 9].map(|payer| Signature([payer; 64]));
         for tags in [None, Some(Tags([7; _]))] {

@@ -54,12 +54,7 @@ impl Bench {
             payees.iter().flat_map(|&of| (1..=members).map(move |it| leg(of, it, 1))),
         );
         let (debits, credits) = (vec![leg(payer, 0, credits.len() as u64)].into(), credits.into());
-        let action = Action::Transfer(Transfer {
-            debits,
-            credits,
-            reference: String::new(),
-            full_vote: false,
-        });
+        let action = Action::Transfer(Transfer { debits, credits, ..Default::default() });
         let ids = (0..count).map(|_| RequestId::new(self.date_ms, &mut self.rng));
         let requests = Vec::from_iter(
             ids.map(|id| Request::new(CooperativeId(payer), id, 60_000, action.clone())),
