@@ -40,7 +40,7 @@ pub(crate) use knob;
 use std::{sync::Arc, time::Duration};
 
 use tallyport_net::Clock;
-use tallyport_protocol::{Header, Network, ReplicaId, leaders};
+use tallyport_protocol::{Header, Network, ReplicaId};
 
 use self::{clocks::Clocks, reputation::Reputation, timer::Timer, view_ages::ViewAges};
 pub(crate) use self::{

@@ -28,30 +28,6 @@ async fn warm_shard(send_takes: Duration) -> Shard {
     }
 }
 
-<<<<<<< HEAD
-||||||| 5d263771
-fn payroll(stage: &Stage, payees: u32) -> SignedRequest {
-    let leg = |member, amount| Leg { account: AccountId::new(0, member), amount: Amount(amount) };
-    let debits = vec![leg(0, payees.into())].into();
-    let credits = (1..=payees).map(|member| leg(member, 1)).collect();
-    let transfer = Transfer { debits, credits, reference: String::new(), full_vote: false };
-    let id = RequestId((u128::from(START_MS) << 80).to_be_bytes());
-    let request = Request::new(CooperativeId(0), id, 60_000, Action::Transfer(transfer));
-    request.sign(&stage.network, |_| stage.keyring.cooperatives.first()).unwrap()
-}
-
-=======
-fn payroll(stage: &Stage, payees: u32) -> SignedRequest {
-    let leg = |member, amount| Leg { account: AccountId::new(0, member), amount: Amount(amount) };
-    let debits = vec![leg(0, payees.into())].into();
-    let credits = (1..=payees).map(|member| leg(u64::from(member), 1)).collect();
-    let transfer = Transfer { debits, credits, ..Default::default() };
-    let id = RequestId((u128::from(START_MS) << 80).to_be_bytes());
-    let request = Request::new(CooperativeId(0), id, 60_000, Action::Transfer(transfer));
-    request.sign(&stage.network, |_| stage.keyring.cooperatives.first()).unwrap()
-}
-
->>>>>>> f5c2a672d58644667f223f3829e59f7c73faa9fa
 #[tokio::test(start_paused = true)]
 async fn a_leader_whose_queue_never_empties_proposes_all_the_same() {
     let mut waits_ms = Vec::new();
