@@ -103,7 +103,8 @@ impl Attempt {
         signer: &mut Signer,
     ) -> bool {
         let left_ms = self.ends.saturating_sub(running).as_millis() as u64;
-        let start_by_ms = elapsed_ms + left_ms.min(Frame::START_WITHIN_MS);
+        let last_ms = self.until_ms.max(elapsed_ms + left_ms);
+        let start_by_ms = last_ms.min(elapsed_ms + Frame::START_WITHIN_MS);
         if start_by_ms.abs_diff(self.frame.start_by_ms) < LEAST_RENEWAL_MS {
             return false;
         }

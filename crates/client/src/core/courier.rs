@@ -10,25 +10,25 @@
 //! | Has reached up to f proposers | With any departure to another one, and with one of its own once it is late |
 //! | Has reached f + 1, of which one is correct | To one more replica at doubling intervals, as far as home's [progress](super::progress) allows |
 //! | Would go again, and is half way to its deadline | As a new attempt, to two proposers |
-//! | Was made before a stall of home ended, or its clock leapt | Again at once |
-//! | Has used up its [patience](super::attempt::PATIENCE) | To [`Lapses`] |
+//! | Was made before an outage of home ended, or its clock leapt | Again at once |
+//! | Has used up its [patience](super::attempt::PATIENCE), or has passed its deadline while others lapse | To [`Lapses`] |
+//!
+//! The more home lags, the [rarer](Routes::calm) all departures are, and past [`LAGGING`] an attempt goes to one proposer only.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
-    ops::RangeInclusive,
     time::Duration,
 };
 
 use tallyport_protocol::{FAULTS, Network, ReplicaId, ShardId, Timing, wire::ToReplica};
 
 use super::{
-    attempt::{Attempt, Entrant},
+    attempt::{Attempt, Entrant, LEAST_RENEWAL_MS},
     lapses::Lapses,
     replica_set::ReplicaSet,
     routes::Routes,
     signer::Signer,
-    timetable,
     waits::Waits,
 };
 use crate::clock::{Moment, on_tick};
@@ -42,9 +42,11 @@ const RECHECK: Duration = Duration::from_millis(100);
 /// Two forecasts that are this close are of one block.
 const SAME_SLOT_MS: u64 = 10;
 
-/// Departures that are not timed are this part of a block's time apart, within these bounds.
-const DEPARTURES_PER_BLOCK: u32 = 6;
-const SPACING_MS: RangeInclusive<u32> = 3..=100;
+/// The least time between two departures of new requests.
+const LEAST_SPACING: Duration = Duration::from_millis(3);
+
+/// With this much [calm](Routes::calm), copies in advance would only add to what home must read.
+const LAGGING: Duration = Duration::from_millis(200);
 
 /// What a courier uses of the core.
 pub struct Depot<'a> {
@@ -53,6 +55,14 @@ pub struct Depot<'a> {
     pub routes: &'a mut Routes,
     pub signer: &'a mut Signer,
     pub lapses: &'a mut Lapses,
+}
+
+impl Depot<'_> {
+    /// Whether an attempt has had its chance, and a new one would only take the place of a newer request.
+    fn is_overloaded(&mut self, now: Moment, Attempt { frame, signed_at, .. }: &Attempt) -> bool {
+        self.lapses.are_frequent(now, frame.submitter)
+            && self.routes.progress(frame.home).has_run_since(now, *signed_at)
+    }
 }
 
 pub struct Courier {
@@ -67,6 +77,8 @@ pub struct Courier {
     /// When new requests last left, and the slot of the last block that had its departure.
     left_at: Option<Moment>,
     served_ms: u64,
+    /// When anything last left.
+    sent_at: Moment,
     next_departure: Option<Moment>,
 }
 
@@ -94,9 +106,19 @@ struct Departure {
 
 impl Courier {
     pub fn new(home: ShardId) -> Self {
-        let (entrants, is_urgent, riding, resting, left_at, served_ms, next_departure) =
+        let (entrants, is_urgent, riding, resting, left_at, served_ms, sent_at, next_departure) =
             Default::default();
-        Self { home, entrants, is_urgent, riding, resting, left_at, served_ms, next_departure }
+        Self {
+            home,
+            entrants,
+            is_urgent,
+            riding,
+            resting,
+            left_at,
+            served_ms,
+            sent_at,
+            next_departure,
+        }
     }
 
     pub fn take(&mut self, now: Moment, entrant: Entrant) {
@@ -138,6 +160,11 @@ impl Courier {
             if self.entrants.is_empty() && self.riding.is_empty() {
                 return;
             }
+            let calm = self.sent_at + depot.routes.calm(now, self.home);
+            if now < calm {
+                self.next_departure = Some(calm.min(on_tick(now + LEAST_SPACING)));
+                return;
+            }
             match (self.plan(now, depot.routes), depot.routes.times(now, self.home)) {
                 (Some(next), Some(_)) if now < next.at => self.next_departure = Some(next.at),
                 (Some(next), Some(times)) => {
@@ -147,7 +174,9 @@ impl Courier {
                 _ => {
                     depot.routes.worry(now, self.home);
                     let later = on_tick(now + RECHECK);
-                    mem::take(&mut self.riding).into_iter().for_each(|trip| self.rest(later, trip));
+                    mem::take(&mut self.riding)
+                        .into_iter()
+                        .for_each(|trip| self.rest(now, RECHECK, trip));
                     self.next_departure = (!self.entrants.is_empty()).then_some(later);
                 }
             }
@@ -161,8 +190,14 @@ impl Courier {
             return;
         }
         depot.routes.worry(now, self.home);
+        // Home's clock stands still when its date is put back. Until an attempt can lapse, it may as well start.
+        let times = depot.routes.times(now, self.home);
+        let can_lapse =
+            times.is_none_or(|(elapsed_ms, _)| until_ms < elapsed_ms + LEAST_RENEWAL_MS);
         let progress = depot.routes.progress(self.home);
-        if ends <= progress.running_time(now) {
+        let is_overloaded = depot.is_overloaded(now, &trip.attempt);
+        let has_passed = times.is_some_and(|(elapsed_ms, _)| until_ms <= elapsed_ms);
+        if (can_lapse && ends <= progress.running_time(now)) || (is_overloaded && has_passed) {
             let open = trip.attempt.calls().filter(|&id| depot.waits.needs_home(id));
             open.for_each(|id| depot.lapses.add(now, self.home, id, until_ms));
         } else if progress.allows_retry(now, place, trip.attempt.calls().count(), now - signed_at) {
@@ -170,26 +205,20 @@ impl Courier {
             self.riding.push(trip);
             self.next_departure = Some(now);
         } else {
-            self.rest(on_tick(now + RECHECK), trip);
+            self.rest(now, RECHECK, trip);
         }
     }
 
-    fn rest(&mut self, until: Moment, trip: Trip) {
-        self.resting.entry(until).or_default().push(trip);
+    fn rest(&mut self, now: Moment, length: Duration, trip: Trip) {
+        assert!(!length.is_zero(), "a frame would be sent again without end");
+        self.resting.entry(on_tick(now + length)).or_default().push(trip);
     }
 
-    /// The least time between two departures of new requests, where they are not timed. It grows with a slow
-    /// shard's blocks, so that it is spared packets. An idle shard's are as far apart, but nothing is late there.
-    fn spacing(&self, routes: &Routes) -> Duration {
-        let timing = routes.timing();
-        let block_ms = match routes.tip(self.home) {
-            Some(tip) if timetable::is_steady(tip, timing) => timing.block_interval_ms,
-            Some(tip) if !self.resting.is_empty() => tip.beat_ms.into(),
-            _ => 0,
-        };
-        let spacing_ms =
-            (block_ms / DEPARTURES_PER_BLOCK).clamp(*SPACING_MS.start(), *SPACING_MS.end());
-        Duration::from_millis(spacing_ms.into())
+    /// The least time between two departures of new requests, where they are not timed. An idle shard
+    /// proposes as soon as it has work.
+    fn spacing(&self, now: Moment, routes: &Routes) -> Duration {
+        let part = Duration::from_millis((routes.timing().block_interval_ms / 6).into());
+        if routes.is_steady(now, self.home) { part.max(LEAST_SPACING) } else { LEAST_SPACING }
     }
 
     /// The departures for the blocks after the last that has had one.
@@ -231,11 +260,13 @@ impl Courier {
                 timed
             });
         }
-        let spaced =
-            self.left_at.filter(|_| !self.is_urgent).map_or(now, |at| at + self.spacing(routes));
+        let spaced = self
+            .left_at
+            .filter(|_| !self.is_urgent)
+            .map_or(now, |at| at + self.spacing(now, routes));
         // The second proposer has a whole block to wait, so its copies can share fewer packets.
         let late =
-            [Duration::from_millis(timing.block_interval_ms.into()) / 2, first_pause(timing)];
+            [Duration::from_millis((timing.block_interval_ms / 2).into()), first_pause(timing)];
         let untimed = proposers.iter().enumerate().filter_map(|(rank, &to)| {
             let entering = (has_entrants && rank == 0).then_some(spaced);
             let at = wanted_from(to).into_iter().chain(entering).min()?.max(now);
@@ -252,29 +283,31 @@ impl Courier {
         times: (u64, Duration),
         depot: &mut Depot<'_>,
     ) {
-        let Depot { network, waits, routes, signer, .. } = depot;
+        let Depot { network, waits, .. } = *depot;
+        let is_lagging = depot.routes.calm(now, self.home) >= LAGGING;
         let Departure { to, at, late, due_ms } = departure;
         // New requests go to the very next proposer, and not with a copy for the one after.
-        let is_next =
-            self.next_slot(now, routes).is_some() || routes.proposers(now, self.home)[0] == to;
-        self.served_ms = due_ms.unwrap_or(self.served_ms);
+        let is_next = self.next_slot(now, depot.routes).is_some()
+            || depot.routes.proposers(now, self.home)[0] == to;
+        (self.sent_at, self.served_ms) = (now, due_ms.unwrap_or(self.served_ms));
         if is_next && !self.entrants.is_empty() {
             (self.left_at, self.is_urgent) = (Some(now), false);
             let entrants = self.entrants.drain(..).filter(|it| waits.needs_home(it.id)).collect();
-            let (sent, pause) = (ReplicaSet::default(), first_pause(routes.timing()));
+            let (sent, pause) = (ReplicaSet::default(), first_pause(depot.routes.timing()));
             let trip = |attempt| Trip { attempt, sent, copies: vec![at], is_new: true, pause };
             self.riding.extend(
-                Attempt::first(now, times, entrants, network, signer).into_iter().map(trip),
+                Attempt::first(now, times, entrants, network, depot.signer).into_iter().map(trip),
             );
         }
 
         let [mut wanted, mut spares, mut withdrawals, mut co_paid] = Default::default();
         for mut trip in Vec::from_iter(self.riding.extract_if(.., |trip| trip.sent.insert(to))) {
+            let is_overloaded = depot.is_overloaded(now, &trip.attempt);
             let Trip { attempt, copies, is_new, pause, .. } = &mut trip;
             attempt.keep_only(network, |id| waits.needs_home(id));
             let is_spare =
                 copies.pop().is_some_and(|from| at.max(now) < from) && attempt.place.is_some();
-            let is_renewed = attempt.renew(now, times, network, signer);
+            let is_renewed = !is_overloaded && attempt.renew(now, times, network, depot.signer);
             if is_renewed || *is_new {
                 // A renewal is most likely for a queue, which more copies would only lengthen.
                 let more = if mem::take(is_new) { &late[..] } else { &late[..1] };
@@ -289,21 +322,22 @@ impl Courier {
                 (false, false) => &mut wanted,
             };
             frames.push(attempt.frame.clone());
-            if copies.is_empty() {
-                let until = on_tick(now + (*pause).min(attempt.ends.saturating_sub(times.1)));
+            if copies.is_empty() || is_lagging {
+                let left = Some(attempt.ends.saturating_sub(times.1)).filter(|it| !it.is_zero());
+                let length = left.unwrap_or(*pause).min(*pause);
                 *pause = (*pause * 2).min(LONGEST_PAUSE);
-                self.rest(until, trip);
+                self.rest(now, length, trip);
             } else {
                 self.riding.push(trip);
             }
         }
-        routes.outbox.send_frames(to, spares, ToReplica::SpareFrames);
-        routes.outbox.send_frames(to, wanted, ToReplica::Frames);
-        routes.outbox.send_frames(to, withdrawals, ToReplica::Withdrawals);
+        depot.routes.outbox.send_frames(to, spares, ToReplica::SpareFrames);
+        depot.routes.outbox.send_frames(to, wanted, ToReplica::Frames);
+        depot.routes.outbox.send_frames(to, withdrawals, ToReplica::Withdrawals);
         if !co_paid.is_empty()
-            && let Some(awake) = routes.awake(now, self.home)
+            && let Some(awake) = depot.routes.awake(now, self.home)
         {
-            routes.outbox.send_frames(awake, co_paid, ToReplica::SpareFrames);
+            depot.routes.outbox.send_frames(awake, co_paid, ToReplica::SpareFrames);
         }
     }
 }

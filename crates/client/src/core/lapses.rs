@@ -12,8 +12,8 @@ use std::{
 };
 
 use tallyport_protocol::{
-    CooperativeId, Lapse, LapseAnswer, LapseQuestion, Network, ProofError, QUORUM, ReplicaId,
-    ShardId,
+    CooperativeId, FAULTS, Lapse, LapseAnswer, LapseQuestion, Network, ProofError, QUORUM,
+    ReplicaId, ShardId,
     wire::{Serial, ToReplica},
 };
 
@@ -23,7 +23,10 @@ use crate::clock::{Moment, round_up};
 const GATHERING: Duration = Duration::from_millis(250);
 
 /// How often a replica that has not answered is asked. It may have been away, or had no room for the question.
-const ROUND: Duration = Duration::from_millis(500);
+const ROUND: Duration = Duration::from_millis(1_500);
+
+/// For how long after it has given up on a call a cooperative counts as overloaded.
+const OVERLOAD_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Lapses {
@@ -34,6 +37,8 @@ pub struct Lapses {
     /// When each is asked next, the earliest first.
     rounds: VecDeque<(Moment, Serial)>,
     last_serial: Serial,
+    /// When each cooperative last gave up on a call.
+    gave_up_at: BTreeMap<CooperativeId, Moment>,
 }
 
 struct Inquiry {
@@ -49,6 +54,12 @@ impl Lapses {
     pub fn add(&mut self, now: Moment, home: ShardId, id: WaitId, until_ms: u64) {
         self.gathered.entry((id.0.submitter, home)).or_default().push((id, until_ms));
         self.gathered_until.get_or_insert(round_up(now, GATHERING));
+        self.gave_up_at.insert(id.0.submitter, now);
+    }
+
+    /// Whether a cooperative is giving up on calls, so that home has no room for all that it sends.
+    pub fn are_frequent(&self, now: Moment, submitter: CooperativeId) -> bool {
+        self.gave_up_at.get(&submitter).is_some_and(|&at| now < at + OVERLOAD_LASTS)
     }
 
     pub fn next_due(&self) -> Option<Moment> {
@@ -69,7 +80,7 @@ impl Lapses {
         }
         while let Some((_, serial)) = self.rounds.pop_front_if(|(due, _)| *due <= now) {
             let inquiry = self.open.get(&serial);
-            let Some(Inquiry { question, answers, .. }) =
+            let Some(Inquiry { question, answers, calls }) =
                 inquiry.filter(|it| it.calls.iter().any(|&(_, id)| is_open(id)))
             else {
                 self.open.remove(&serial);
@@ -78,6 +89,14 @@ impl Lapses {
             let message = ToReplica::AskLapse(serial, question.clone());
             let silent = question.home.replicas().filter(|it| !answers.contains_key(&it.index));
             silent.for_each(|replica| outbox.send(replica, &message));
+            // Whoever calls an id used sends its decision too, but that may have been lost.
+            for &(place, (key, _)) in calls.iter().filter(|&&(_, id)| is_open(id)) {
+                let knowing = answers.iter().filter(|(_, it)| !it.unused.contains(place));
+                if knowing.clone().count() > FAULTS {
+                    knowing
+                        .for_each(|(&index, _)| outbox.lookup(question.home.replica(index), key));
+                }
+            }
             self.rounds.push_back((now + ROUND, serial));
         }
     }

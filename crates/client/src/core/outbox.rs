@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use tallyport_net::MAX_CLIENT_FRAME_BYTES;
 use tallyport_protocol::{
-    Frame, ReplicaId, RequestKey, encode,
+    Frame, ReplicaId, RequestKey, ShardId, encode,
     wire::{MAX_ITEMS, ToReplica},
 };
 
@@ -101,12 +101,12 @@ impl Outbox {
         self.schedule.first().map(|&(due, _)| due)
     }
 
-    /// Takes all that may go now.
-    pub fn flush(&mut self, now: Moment) -> Vec<Output> {
+    /// Takes all that may go now. A shard may need a longer `spacing`.
+    pub fn flush(&mut self, now: Moment, spacing: impl Fn(ShardId) -> Duration) -> Vec<Output> {
         while self.next_due().is_some_and(|due| due <= now)
             && let Some((_, to)) = self.schedule.pop_first()
         {
-            let next = Batch { keys: Vec::new(), not_before: now + SPACING };
+            let next = Batch { keys: Vec::new(), not_before: now + spacing(to.shard).max(SPACING) };
             for keys in self.batches.insert(to, next).unwrap_or_default().keys.chunks(MAX_ITEMS) {
                 self.send(to, &ToReplica::Lookup(keys.to_vec()));
             }

@@ -6,13 +6,13 @@
 //!
 //! | It is | Because |
 //! |---|---|
-//! | Overtaken by a later one, and there is credit | It is not just waiting its turn. Each answer earns one retry, so an overloaded shard gets no storm |
+//! | Overtaken by a later one, or unasked for [`LONGEST_SILENCE`], and there is credit | It is not just waiting its turn. Each answer earns one retry, so an overloaded shard gets no storm |
 //! | The last one awaited, or a probe | Its answer overtakes all that were lost before it |
-//! | A repeat, or unasked for [`LONGEST_SILENCE`], unless the shard is silent | Nothing may ever overtake it |
+//! | A repeat, or older than the end of a stall, unless the shard is silent | Nothing says that it is in a queue |
 
-use std::time::Duration;
+use std::{collections::VecDeque, mem, time::Duration};
 
-use crate::clock::Moment;
+use crate::clock::{Moment, on_tick};
 
 /// A shard has *stalled* once this long has passed without a new header. That is more than a failed leader costs.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
@@ -20,8 +20,11 @@ const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// It leaves a second in which to replace an attempt before that lapses.
 const LONGEST_SILENCE: Duration = Duration::from_secs(2);
 
-/// The most retries that answers can earn in advance.
-const MOST_CREDIT: i64 = 1_024;
+/// No [lag](Progress::lag) counts as longer.
+const LONGEST_LAG: Duration = Duration::from_secs(2);
+
+/// Credit fades in about this time, so it is for no more than the shard can do in that.
+const CREDIT_LASTS: Duration = Duration::from_secs(2);
 
 /// The pause after a probe is the first, or the second for each of its requests if that is longer.
 const PROBE_PAUSE: Duration = Duration::from_millis(100);
@@ -37,26 +40,43 @@ pub struct Progress {
     /// The latest place whose decision has come.
     answered: Place,
     answered_at: Moment,
-    /// How much of [`MOST_CREDIT`] has been spent.
-    spent: i64,
+    /// The places beyond that: for each [tick](on_tick) in which any were given, the last one.
+    front: VecDeque<(Moment, Place)>,
+    /// How many retries the answers had earned by then.
+    credit: f64,
     next_probe: Moment,
     /// When the latest header came.
     advanced_at: Moment,
     /// The [running time](Self::running_time) at that moment.
     ran_for: Duration,
+    /// When its last stall ended, and whether a link to it has closed since the latest header.
+    resumed_at: Moment,
+    has_lost_link: bool,
 }
 
 impl Progress {
     /// Gives a place to a decision that is the shard's to make from now on.
-    pub fn expect(&mut self) -> Place {
+    pub fn expect(&mut self, now: Moment) -> Place {
         self.awaited.0 += 1;
+        while self.front.pop_front_if(|(since, _)| *since + LONGEST_LAG < now).is_some() {}
+        self.front.pop_back_if(|(since, _)| *since == on_tick(now));
+        self.front.push_back((on_tick(now), self.awaited));
         self.awaited
     }
 
     /// Notes that an awaited decision has come. A repeat has no place, since it may have had its turn.
     pub fn answered(&mut self, now: Moment, place: Option<Place>) {
         self.answered = self.answered.max(place.unwrap_or_default());
-        (self.answered_at, self.spent) = (now, (self.spent - 1).max(0));
+        while self.front.pop_front_if(|(_, last)| *last <= self.answered).is_some() {}
+        let faded = self.silence(now).div_duration_f64(CREDIT_LASTS).min(1.0);
+        (self.answered_at, self.credit) = (now, self.credit * (1.0 - faded) + 1.0);
+    }
+
+    /// How long the oldest decision that nothing has overtaken has been awaited. Stragglers do not count.
+    pub fn lag(&self, now: Moment) -> Duration {
+        self.front
+            .front()
+            .map_or(Duration::ZERO, |(since, _)| now.saturating_sub(*since).min(LONGEST_LAG))
     }
 
     /// For how long no awaited decision has come.
@@ -64,15 +84,28 @@ impl Progress {
         now - self.answered_at
     }
 
-    /// Notes a new header. Returns whether that ends a stall.
+    pub fn lost_link(&mut self) {
+        self.has_lost_link = true;
+    }
+
+    /// Notes a new header. Returns whether that ends an *outage*: a stall in which links closed, so that the
+    /// replicas may have lost all that they had been sent.
     pub fn advanced(&mut self, now: Moment) -> bool {
         let was_stalled = self.is_stalled(now);
         (self.ran_for, self.advanced_at) = (self.running_time(now), now);
-        was_stalled
+        if was_stalled {
+            self.resumed_at = now;
+        }
+        mem::take(&mut self.has_lost_link) && was_stalled
     }
 
     pub fn is_stalled(&self, now: Moment) -> bool {
         self.advanced_at + STALLED_AFTER <= now
+    }
+
+    /// Whether it has not been stalled at any time since then.
+    pub fn has_run_since(&self, now: Moment, then: Moment) -> bool {
+        !self.is_stalled(now) && self.resumed_at <= then
     }
 
     /// A clock that stands still while the shard is stalled.
@@ -94,12 +127,14 @@ impl Progress {
     ) -> bool {
         let is_silent = self.is_stalled(now) && self.silence(now) >= STALLED_AFTER;
         if place == Some(self.awaited)
-            || (!is_silent && (place.is_none() || unasked_for >= LONGEST_SILENCE))
+            || (!is_silent && (place.is_none() || now < self.resumed_at + unasked_for))
         {
             return true;
         }
-        if place.is_some_and(|it| self.is_overtaken(it)) && self.spent < MOST_CREDIT {
-            self.spent += count as i64;
+        let is_suspect =
+            place.is_some_and(|it| self.is_overtaken(it)) || unasked_for >= LONGEST_SILENCE;
+        if is_suspect && !is_silent && self.credit > 0.0 {
+            self.credit -= count as f64;
         } else if self.next_probe <= now {
             self.next_probe = now + PROBE_PAUSE.max(PROBE_PAUSE_EACH * count as u32);
         } else {

@@ -3,7 +3,7 @@
 //! | Figure | For | Why no liar can spoil it |
 //! |---|---|---|
 //! | The date on a replica's clock when a message reaches it | [Timing](super::timetable) a frame | It counts only near the median |
-//! | The shard's elapsed time | A frame's deadline | It is what a certified header proves, or more than f replicas say |
+//! | The shard's elapsed time | A frame's deadline | It is what a certified header proves, and up to 2 s more if more than f replicas say so |
 
 use std::time::Duration;
 
@@ -20,6 +20,10 @@ pub const SHORT_PERIOD: Duration = Duration::from_millis(400);
 
 /// The elapsed time is not run on for longer than this, or drifting clocks could give an attempt a far deadline.
 const GOOD_FOR: Duration = Duration::from_secs(60);
+
+/// How much later than their latest block the replicas' clocks are believed to be. That covers an idle shard.
+/// Beyond it they may all be wrong, and a deadline that is far off could not lapse in time.
+const MOST_UNPROVED_MS: u64 = 2_000;
 
 #[derive(Default)]
 pub struct Soundings {
@@ -59,11 +63,11 @@ impl Soundings {
     }
 
     /// The same for a shard that decides nothing.
-    pub fn extra_ping(&mut self, now: Moment) -> Option<Serial> {
-        (self.pinged_at + SHORT_PERIOD <= now).then(|| self.ping(now))
+    pub fn extra_ping(&mut self, now: Moment, period: Duration) -> Option<Serial> {
+        (self.pinged_at + period <= now).then(|| self.ping(now))
     }
 
-    fn ping(&mut self, now: Moment) -> Serial {
+    pub fn ping(&mut self, now: Moment) -> Serial {
         (self.serial, self.pinged_at) = (self.serial + 1, now);
         self.serial
     }
@@ -85,7 +89,8 @@ impl Soundings {
     ) {
         let less = |time_ms: u64, at: Moment| time_ms.min(1 << 60) as i64 - at.as_millis() as i64;
         let elapsed_ms = tip.map(|tip| {
-            let present_ms = tip.elapsed_ms.saturating_add(date_ms.saturating_sub(tip.date_ms));
+            let present_ms =
+                tip.elapsed_ms + date_ms.saturating_sub(tip.date_ms).min(MOST_UNPROVED_MS);
             (less(tip.elapsed_ms, now), less(present_ms, now))
         });
         let date_ms = less(date_ms, if serial == self.serial { self.pinged_at } else { now });

@@ -1,7 +1,7 @@
 //! One call's wait for its [proofs](super::proofs): whom it asks for those that are overdue, and when.
 //!
 //! Decisions come unasked, from the followed replicas of each shard or from the [relay](super::relay). Until
-//! home has decided a submission, the [courier](super::courier) does the asking. Otherwise one more replica
+//! home has decided a submission, the [courier](super::courier) and then [`lapses`](super::lapses) do the asking. Otherwise one more replica
 //! is asked, then f at a time at growing intervals, as far as the shard's [progress](super::progress) allows.
 //! The other shards' turn comes after home's, since until home commits they have nothing to say.
 //!
@@ -40,9 +40,6 @@ const SLACK: Duration = Duration::from_millis(200);
 /// The interval between retries grows by this, up to [`LONGEST_INTERVAL`].
 const INTERVAL_STEP: Duration = Duration::from_millis(250);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
-
-/// By then a submission has usually lapsed, or else has started, and its decision may have been missed.
-const LOOK_UP_AFTER: Duration = Duration::from_millis(6_500);
 
 /// How long after home's decision a lookup asks for the request, if that has not come.
 const BODY_PATIENCE: Duration = Duration::from_millis(40);
@@ -122,7 +119,7 @@ impl Wait {
         routes: &mut Routes,
     ) -> Box<Self> {
         proofs.lacking().for_each(|shard| routes.follow(now, shard));
-        let place = (call == Call::New).then(|| (home, routes.progress(home).expect()));
+        let place = (call == Call::New).then(|| (home, routes.progress(home).expect(now)));
         let mut wait = Box::new(Self {
             key,
             home,
@@ -149,7 +146,7 @@ impl Wait {
             let late = now + Duration::from_millis(routes.timing().decision_delay_ms());
             wait.due = late.min(wait.deadline);
         } else {
-            wait.sleep_until(now + LOOK_UP_AFTER);
+            wait.due = wait.deadline;
         }
         wait
     }
@@ -193,7 +190,7 @@ impl Wait {
         };
         let is_new = self.call == Call::New;
         let turns = self.proofs.lacking().filter(|_| is_new);
-        self.places = turns.map(|shard| (shard, routes.progress(shard).expect())).collect();
+        self.places = turns.map(|shard| (shard, routes.progress(shard).expect(now))).collect();
         (self.asked_at, self.retries) = (now, 0);
         if !routes.stays_home() {
             self.sleep_until(now + overdue_after(routes.timing()));
@@ -227,14 +224,14 @@ impl Wait {
     /// Asks again for what is overdue, and sets when it is next due. Returns the shards to which it needs a link.
     pub fn wake(&mut self, now: Moment, routes: &mut Routes) -> Vec<ShardId> {
         let lacks_home = self.proofs.lacks(self.home);
-        if lacks_home && !self.is_lookup() && now < self.began + LOOK_UP_AFTER {
+        if lacks_home && !self.is_lookup() {
             // The relay may have failed. But if home has decided a later request, this one may await another shard's vote.
             let is_overtaken =
                 self.place(self.home).is_some_and(|it| routes.progress(self.home).is_overtaken(it));
             if self.abroad.is_empty() || !is_overtaken {
                 routes.alert(now);
             }
-            self.sleep_until(self.began + LOOK_UP_AFTER);
+            self.due = self.deadline;
             return Vec::new();
         }
         let mut turns = match lacks_home || self.proofs.lacks_body() {

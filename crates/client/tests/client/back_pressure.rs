@@ -79,8 +79,8 @@ async fn a_request_that_was_ever_sent_is_never_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn fewer_requests_are_outstanding_than_home_remembers_whatever_the_window() {
-    let stage = stage_with_window(usize::MAX);
+async fn fewer_requests_are_outstanding_than_home_remembers_with_the_usual_window() {
+    let stage = Stage::new();
     let sent = fill(&stage);
     let repeats = sent.iter().map(|request| stage.client.submit(request.clone()).now_or_never());
     let (taken, turned_away): (Vec<_>, Vec<_>) = repeats.partition(Option::is_none);

@@ -113,7 +113,7 @@ async fn a_second_copy_does_not_wait_when_a_frame_goes_its_way_sooner() {
         drop(stage.client.submit(stage.transfer(&[0])));
     };
     let (copies, ()) = tokio::join!(biased; copies_sent(&stage, 10), overtake);
-    assert_eq!(copies, [(leader(11), 0), (leader(12), 2)]);
+    assert_eq!(copies, [(leader(11), 0), (leader(12), 3)]);
 }
 
 #[tokio::test(start_paused = true)]
