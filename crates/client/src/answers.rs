@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_protocol::{
-    Account, Backdated, BalanceProof, Decision, DecisionProof, Entry, Era, Finality, Holds,
-    Outcome, Receipt, Request, ShardId, ShardProof,
+    Account, Backdated, BalanceProof, Decision, DecisionProof, Entry, Era, ExtractProof, Finality,
+    Holds, Outcome, Receipt, Request, ShardId, ShardProof,
 };
 
 /// A verified [`ShardProof`] that shares its headers with the block's other decisions.
@@ -88,6 +88,8 @@ pub struct Balance {
 pub struct Statement {
     /// Consecutive entries. There are more already if the last one's number is below `latest`.
     pub entries: Vec<Entry>,
+    /// The verified extracts that they are from. The first may begin with earlier entries.
+    pub extracts: Vec<ExtractProof>,
     /// The number of the cooperative's latest entry, or 0.
     pub latest: u64,
     /// The block as of which that was the latest.

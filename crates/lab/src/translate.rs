@@ -132,7 +132,7 @@ fn with_error(record: Record, error: &Error) -> Record {
     Record { outcome: Outcome::Refused, reason: Some(reason), lapsed, ..record }
 }
 
-/// A reason that no transfer can have gets no name, and the checker reports the abort.
+/// A reason that no transfer of a trace can have gets no name, and the checker reports the abort.
 fn name(reason: protocol::Reason) -> Option<Reason> {
     match reason {
         protocol::Reason::InsufficientFunds => Some(Reason::InsufficientFunds),
@@ -144,6 +144,7 @@ fn name(reason: protocol::Reason) -> Option<Reason> {
         protocol::Reason::ShardUnavailable => Some(Reason::ShardUnavailable),
         protocol::Reason::AccountExists
         | protocol::Reason::AccountInUse
-        | protocol::Reason::NotSigned => None,
+        | protocol::Reason::NotSigned
+        | protocol::Reason::CooperativeSuspended => None,
     }
 }

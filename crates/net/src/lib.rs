@@ -9,7 +9,7 @@ mod credentials;
 mod setbacks;
 pub mod tcp;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyport_protocol::{CooperativeId, Network, ReplicaId, ShardId};
@@ -97,6 +97,9 @@ pub trait Links: Clone + Send + Sync + 'static {
     /// Says that for this long, or until the next call, only frames from the caller's own shard
     /// are worth waking it for. The others may be late, and are not lost.
     fn coalesce_wakeups(&self, _duration: Duration) {}
+
+    /// Admits clients by a later epoch's keys, and closes the links that replaced keys have opened.
+    fn follow(&self, _network: &Arc<Network>) {}
 
     /// Where the links count what they drop and defer.
     fn setbacks(&self) -> Setbacks {

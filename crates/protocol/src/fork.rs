@@ -73,7 +73,7 @@ impl Fork {
             return Err(ForkError::NoConflict);
         }
         for finality in &self.0 {
-            finality.certified.verify(network, one.shard, rng)?;
+            finality.certified.verify_in_term(network, one.shard, rng)?;
             finality.check_chain()?;
         }
         Ok(())

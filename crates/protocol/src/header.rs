@@ -20,7 +20,7 @@ pub struct Header {
     pub height: u64,
     /// The consensus view in which it was proposed.
     pub view: u64,
-    /// Its parent's view.
+    /// Its parent's view, or its [term](crate::term)'s first view if that is later.
     pub parent_view: u64,
     /// Block time, since the Unix epoch. It is the date by its leader's and voters' clocks, and
     /// steps back when wrong clocks are put right. Only the height orders blocks.
@@ -302,6 +302,22 @@ impl Certified {
         let mut batch = SignatureBatch::default();
         self.check(network, shard, &mut batch)?;
         if batch.verify(rng) { Ok(()) } else { Err(ProofError::Signature) }
+    }
+
+    /// The same, but by the keys of its view's [term]. So a replica can tell its own shard's blocks
+    /// before it has the amendments in them.
+    pub fn verify_in_term(
+        &self,
+        network: &Network,
+        shard: ShardId,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), ProofError> {
+        if self.header.shard != shard {
+            return Err(ProofError::Shard);
+        }
+        let mut batch = SignatureBatch::default();
+        self.certificate.check(network, &self.header.finalize_vote(), &mut batch)?;
+        batch.verify(rng).then_some(()).ok_or(ProofError::Signature)
     }
 }
 

@@ -1,7 +1,9 @@
 //! Terms: the runs of a shard's views, each under one set of keys and one format.
 //!
 //! No two terms share a view, so a vote's view says whose keys count for it. A network's first term
-//! begins at view 0.
+//! begins at view 0. Nobody votes in a term's first view: the term's genesis counts as final in it.
+
+use crate::Header;
 
 /// A term has 2^36 views, which is 136 years of blocks.
 const VIEW_BITS: u32 = 36;
@@ -14,4 +16,14 @@ pub fn first_view(epoch: u32) -> u64 {
 /// The epoch in which the term of `view` began.
 pub fn epoch_of_view(view: u64) -> u32 {
     ((view >> VIEW_BITS) as u32).saturating_sub(1)
+}
+
+/// The first view of the term that `view` is in.
+pub fn start_of(view: u64) -> u64 {
+    view >> VIEW_BITS << VIEW_BITS
+}
+
+/// [`Header::parent_view`] for a child of `parent` in `view`.
+pub fn parent_view(parent: &Header, view: u64) -> u64 {
+    parent.view.max(start_of(view))
 }

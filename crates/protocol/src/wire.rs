@@ -7,10 +7,10 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
-    AccountId, BalanceProof, Block, Certified, ClockProof, CooperativeId, CountProof,
-    DecisionProof, DecodeError, Digest, Equivocation, ExtractProof, Finality, Fork, Frame, Item,
-    LapseAnswer, LapseQuestion, Network, ProofError, RequestKey, Signature, SignedRequest,
-    StreamHead, Work, decode_within, merkle::Tree, with_encoding,
+    AccountId, BalanceProof, Block, BookRoots, Certified, CertifiedBooks, CooperativeId,
+    CountProof, DecisionProof, DecodeError, Digest, Enactment, Equivocation, ExtractProof,
+    Finality, Fork, Frame, Item, LapseAnswer, LapseQuestion, Network, ProofError, RequestKey,
+    Signature, SignedRequest, Step, StreamHead, Work, decode_within, merkle::Tree, with_encoding,
 };
 
 /// The most requests or keys in one message.
@@ -86,6 +86,10 @@ pub enum ToReplica {
     /// Asks for this replica's part of a [`crate::Lapse`], which it gives once its final block's clock is past
     /// the question's time. It also answers like a lookup for the ids that are used.
     AskLapse(Serial, LapseQuestion),
+    /// The client's epoch. It opens each link with this, unless that is 0.
+    Epoch(u32),
+    /// A motion with enough signatures, for the next block. The shard's [`Status`] shows whether it took it.
+    Step(Box<Step>),
 }
 
 impl ToReplica {
@@ -141,13 +145,15 @@ pub enum ToClient {
     Unused(Serial, u64),
     /// The answer to a ping, with the date by which this replica would time a block, and its latest
     /// final block unless that is genesis.
-    Pong(Serial, u64, Option<Box<ClockProof>>),
+    Pong(Serial, u64, Option<Box<CertifiedBooks>>),
     /// This replica's part of the [certificate](crate::Absence) that was [asked for](ToReplica::AttestAbsence).
     Absent(Serial, Signature),
     /// This replica has been [shown a block](ToReplica::Witness), and votes. One that does not vote says nothing.
     Witnessed,
     /// The answer to a [question about a lapse](ToReplica::AskLapse).
     Lapsed(Serial, LapseAnswer),
+    /// The amendments that the client lacks. They come before any proof that needs them.
+    Amended(Box<Enactment>),
 }
 
 /// Which entries are wanted.
@@ -198,6 +204,8 @@ pub struct Status {
     pub tip: Option<Certified>,
     /// The leaves under that block's [`crate::Header::streams`], or none.
     pub streams: Vec<StreamHead>,
+    /// What is under that block's [`crate::Header::books`].
+    pub books: BookRoots,
     /// The view that it is in.
     pub view: u64,
     /// Whether it has caught up and takes part in consensus.
@@ -245,6 +253,12 @@ impl Hindrance {
 }
 
 impl Status {
+    /// Its tip with `books`, unless those are false.
+    pub fn certified_books(&self) -> Option<CertifiedBooks> {
+        let books = CertifiedBooks { certified: self.tip.clone()?, roots: self.books };
+        books.check().is_ok().then_some(books)
+    }
+
     /// Whether one of its lists is longer than a correct replica's can be.
     pub fn is_padded(&self, network: &Network) -> bool {
         self.held_back.len() > network.manifest().cooperatives.len() * Hindrance::KINDS

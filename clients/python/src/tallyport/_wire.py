@@ -26,6 +26,10 @@ class Problem(BaseModel):
     resume_after: int | None = None
 
 
+class Network(BaseModel):
+    manifest: str
+
+
 class Abort(BaseModel):
     request: Request
 

@@ -129,7 +129,8 @@ impl History {
     pub async fn open(mut setup: Setup) -> Result<(Self, Wants), StoreError> {
         let Setup { archive, clock, .. } = &setup;
         let store = Arc::new(Impatient::new(archive.store().clone(), clock.clone()));
-        setup.archive = Archive::new(store.clone(), archive.network().clone(), archive.shard());
+        setup.archive =
+            Archive::new(store.clone(), archive.live_network().clone(), archive.shard());
         let (wants, wanted) = mpsc::unbounded();
         let shared = Shared {
             holdings: Mutex::new(writer::recover(&*setup.disk, &*setup.clock).await?),
@@ -158,6 +159,7 @@ impl History {
             error = self.salvage() => error,
             never = self.report() => match never {},
             never = self.upload() => match never {},
+            never = self.archive_amendments() => match never {},
             never = self.refill() => match never {},
             never = self.search_slow_store() => match never {},
             never = self.scrub() => match never {},
@@ -207,7 +209,8 @@ impl History {
         self.0.holdings.lock()
     }
 
-    fn archive(&self) -> &Archive {
+    /// The shard's part of the store.
+    pub fn archive(&self) -> &Archive {
         &self.0.setup.archive
     }
 

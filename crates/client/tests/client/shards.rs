@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, Amount, BalanceProof, BookRoots, Certificate, Certified, ClockProof, Decision,
+    AccountId, Amount, BalanceProof, BookRoots, Certificate, Certified, CertifiedBooks, Decision,
     DecisionProof, Finality, Frame, Header, Inputs, Keyring, LapseAnswer, LapseQuestion, Manifest,
     Network, Opening, Outcome, QUORUM, REPLICAS, ReplicaId, RequestKey, Rules, ShardId,
     SignedRequest, Timing, Verified, wire::ToClient,
@@ -81,11 +81,11 @@ impl Shards {
     }
 
     /// The clock of a block whose date and elapsed time are both `time_ms`.
-    pub fn clock(&self, shard: ShardId, height: u64, time_ms: u64) -> Option<Box<ClockProof>> {
+    pub fn clock(&self, shard: ShardId, height: u64, time_ms: u64) -> Option<Box<CertifiedBooks>> {
         let (mut roots, genesis) = (BookRoots::default(), self.ledger(shard, 0).header().clone());
         roots.rest.elapsed_ms = time_ms;
         let header = Header { height, view: height, time_ms, books: roots.digest(), ..genesis };
-        Some(ClockProof { certified: self.certify(header), roots }.into())
+        Some(CertifiedBooks { certified: self.certify(header), roots }.into())
     }
 
     pub fn lapse_answer(

@@ -12,7 +12,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use tallyport_client::{Client, Config, Credentials, TokioClock};
 use tallyport_net::{Event, Links, MAX_CLIENT_FRAME_BYTES, Peer};
 use tallyport_protocol::{
-    AccountId, Action, Amount, ClockProof, CooperativeId, Frame, Leg, ReplicaId, ShardId,
+    AccountId, Action, Amount, CertifiedBooks, CooperativeId, Frame, Leg, ReplicaId, ShardId,
     SignedRequest, Transfer, decode, encode,
     wire::{ToClient, ToReplica},
 };
@@ -41,7 +41,7 @@ struct Clock {
     shards: Shards,
     began: Instant,
     leapt_ms: u64,
-    tips: BTreeMap<ShardId, Option<Box<ClockProof>>>,
+    tips: BTreeMap<ShardId, Option<Box<CertifiedBooks>>>,
 }
 
 impl Clock {

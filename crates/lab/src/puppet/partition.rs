@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyport_net::{ClientId, Links, Peer};
-use tallyport_protocol::ReplicaId;
+use tallyport_protocol::{Network, ReplicaId};
 use tallyport_replica::Parts;
 
 use super::Role;
@@ -87,6 +87,10 @@ impl<L: Links> Links for CutLinks<L> {
 
     fn disconnect(&self, peer: Peer) {
         self.links.disconnect(peer);
+    }
+
+    fn follow(&self, network: &Arc<Network>) {
+        self.links.follow(network);
     }
 
     fn slow(&self, client: ClientId, by: Duration) {

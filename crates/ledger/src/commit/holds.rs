@@ -3,12 +3,32 @@
 //! Such a leg is a [`Posting`]. Postings are checked, then held, then either applied or released.
 //! Credits commute, so they need no hold, and a hot payee is never contended.
 
-use tallyport_protocol::{Account, AccountStatus, Posting, Reason, Refusal, Side};
+use tallyport_protocol::{Account, AccountId, AccountStatus, Posting, Reason, Refusal, Side};
 
+use super::Execution;
 use crate::accounts::Workspace;
 
+impl Execution<'_> {
+    /// This shard's vote on its own legs.
+    pub(super) fn check(&self, postings: &[Posting]) -> Result<(), Refusal> {
+        postings.iter().try_for_each(|it| self.check_membership(it.account, it.leg))?;
+        self.accounts.check(postings)
+    }
+
+    /// Refuses an account of a suspended cooperative, whichever shard it is on. So a suspension withdraws
+    /// no standing vote: no home could take that message before it had the amendment itself.
+    pub(super) fn check_membership(&self, account: AccountId, leg: u16) -> Result<(), Refusal> {
+        let is_suspended = self.network.is_suspended(account.cooperative);
+        if is_suspended {
+            Err(Refusal { reason: Reason::CooperativeSuspended, leg })
+        } else {
+            Ok(())
+        }
+    }
+}
+
 impl Workspace<'_> {
-    /// This shard's vote. A transfer names each account once, so each posting stands alone.
+    /// What the accounts allow. A transfer names each account once, so each posting stands alone.
     pub(super) fn check(&self, postings: &[Posting]) -> Result<(), Refusal> {
         postings.iter().try_for_each(|&Posting { leg, side, account, amount }| {
             let account = self.get(account);

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
-    Credit, Decision, Digest, Few, Frame, Message, Posting, Reason, Refusal, RequestKey, ShardId,
-    Side, SignedRequest, Ticket, Transfer,
+    Credit, Decision, Digest, Few, Frame, Memo, Message, Parties, Posting, Reason, Refusal,
+    RequestKey, ShardId, Side, SignedRequest, Ticket, Transfer,
 };
 
 use super::{Execution, outcome_of};
@@ -61,8 +61,8 @@ impl Undecided {
             return Message::Draw { ticket, signed: self.signed.clone() };
         }
         let (key, request, shards) = (self.key, self.request, self.shards());
-        let (postings, reference) = (postings.clone(), self.transfer().reference.clone());
-        Message::Prepare { ticket, key, request, shards, postings, reference }
+        let (payer, memo) = (Parties::of(self.transfer()).payer, Memo::of(self.transfer()));
+        Message::Prepare { ticket, key, request, shards, postings: postings.clone(), payer, memo }
     }
 }
 
@@ -96,10 +96,11 @@ impl Execution<'_> {
         let shards = 1 + elsewhere.len() as u16;
         elsewhere.keys().for_each(|&shard| self.keep_warm(shard));
         if is_covered {
-            self.post(&postings, &transfer.reference);
+            let (parties, memo) = (Parties::of(transfer), Memo::of(transfer));
+            self.post(&postings, parties, &memo);
             for (shard, postings) in elsewhere {
-                let reference = transfer.reference.clone();
-                self.credit(shard, Credit { key, request, shards, postings, reference });
+                let (payer, memo) = (parties.payer, memo.clone());
+                self.credit(shard, Credit { key, request, shards, postings, payer, memo });
             }
             return Ok(Started::Committed { shards });
         }
@@ -192,16 +193,17 @@ impl Execution<'_> {
         let (key, request, transfer) = (undecided.key, undecided.request, undecided.transfer());
         self.books.waiting.remove(&undecided.signed);
         let shards = if verdict.is_ok() { undecided.shards() } else { 1 };
+        let (parties, memo) = (Parties::of(transfer), Memo::of(transfer));
         match verdict {
-            Ok(()) => self.post(&undecided.postings, &transfer.reference),
+            Ok(()) => self.post(&undecided.postings, parties, &memo),
             Err(_) => self.accounts.release(&undecided.postings),
         }
         for Participant { shard, postings, vote } in &undecided.participants {
             let stream = &mut self.books.streams[shard.index()];
             match (verdict, vote) {
                 (Ok(()), Vote::Unasked) => {
-                    let (postings, reference) = (postings.clone(), transfer.reference.clone());
-                    self.credit(*shard, Credit { key, request, shards, postings, reference });
+                    let (postings, payer, memo) = (postings.clone(), parties.payer, memo.clone());
+                    self.credit(*shard, Credit { key, request, shards, postings, payer, memo });
                 }
                 (Ok(()), _) => stream.send(Message::Commit(ticket), postings.iter().map(net).sum()),
                 (Err(_), Vote::Unasked) => {}
@@ -216,6 +218,7 @@ impl Execution<'_> {
     fn split(&self, transfer: &Transfer) -> Result<(Few<Posting>, ByShard), Refusal> {
         let (mut own, mut elsewhere) = (Few::default(), ByShard::new());
         for posting @ Posting { leg, account, .. } in transfer.postings() {
+            self.check_membership(account, leg)?;
             match self.network.shard_of(account.cooperative) {
                 None => return Err(Refusal { reason: Reason::UnknownAccount, leg }),
                 Some(shard) if shard == self.shard => own.push(posting),

@@ -6,8 +6,8 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
-    Backdated, Decision, Digest, Few, Message, Outcome, Posting, Reason, Refusal, RequestKey,
-    ShardId, Side, SignedRequest, Ticket,
+    Backdated, Decision, Digest, Few, Memo, Message, Outcome, Parties, Posting, Reason, Refusal,
+    RequestKey, ShardId, Side, SignedRequest, Ticket,
 };
 
 use super::{
@@ -24,7 +24,8 @@ pub(crate) struct Promise {
     pub shards: u16,
     /// This shard's legs, which it holds.
     pub postings: Few<Posting>,
-    pub reference: String,
+    pub parties: Parties,
+    pub memo: Memo,
 }
 
 impl Promise {
@@ -57,7 +58,7 @@ impl Execution<'_> {
             Some(Refusal { reason: Reason::NotSigned, leg })
         } else {
             self.remember(&claim, Seen::Drawn);
-            self.accounts.check(&claim.promise.postings).err()
+            self.check(&claim.promise.postings).err()
         };
         if refusal.is_none() {
             self.accounts.hold(&claim.promise.postings);
@@ -70,7 +71,7 @@ impl Execution<'_> {
     pub(super) fn vote(&mut self, home: ShardId, ticket: Ticket, promise: Promise) {
         let refusal = match promise.postings.iter().find(|posting| posting.side == Side::Debit) {
             Some(debit) => no_consent(debit.leg),
-            None => self.accounts.check(&promise.postings).err(),
+            None => self.check(&promise.postings).err(),
         };
         if refusal.is_none() {
             self.books.promises.insert((home, ticket), promise);
@@ -85,7 +86,7 @@ impl Execution<'_> {
     pub(super) fn obey_commit(&mut self, home: ShardId, ticket: Ticket) {
         if let Some(promise) = self.books.promises.remove(&(home, ticket)) {
             self.note_if_backdated(&promise);
-            self.post(&promise.postings, &promise.reference);
+            self.post(&promise.postings, promise.parties, &promise.memo);
             let Promise { key, request, shards, .. } = promise;
             self.decisions.push(Decision { key, request, outcome: Outcome::Committed, shards });
         }
@@ -120,7 +121,8 @@ impl From<&format_1::commit::participant::Promise> for Promise {
             request: old.request,
             shards: old.shards,
             postings: old.postings.iter().map(Posting::from).collect(),
-            reference: old.reference.clone(),
+            parties: Parties::default(),
+            memo: Memo::of_reference(old.reference.clone()),
         }
     }
 }

@@ -45,9 +45,8 @@ fn shown(world: &World) -> BTreeSet<Digest> {
     let own_levels = (world.network.rules().member_limit as usize / PAGE_ACCOUNTS).ilog2() as usize;
     let paths = [&balance.path.0[own_levels..], &count.path.0, &extract.path.0, &decision.path.0];
     let roots = [header.inputs, header.residents, header.books, header.decisions, header.streams];
-    let BookRoots { entries: extracts, rest: Rest { working, counts, signatures, .. } } =
-        count.roots;
-    let books = [working, counts, extracts, signatures];
+    let BookRoots { entries: extracts, rest: Rest { working, counts, frames, .. } } = count.roots;
+    let books = [working, counts, extracts, frames];
     let links = world.ledgers[HOME.index()].stream_heads().map(|head| head.link);
     paths.concat().into_iter().chain(roots).chain(books).chain(links).collect()
 }

@@ -1,6 +1,9 @@
 //! Each applied leg is an entry, and a header accepts no other.
 
-use tallyport_protocol::{BlockDecisions, CooperativeId, Extract, ExtractProof, ShardId, Side};
+use tallyport_protocol::{
+    AccountId, Binding, BlockDecisions, BlockEntries, CooperativeId, EntryLink, ExtractProof,
+    GROUP_LEAVES, Memo, ShardId, Side,
+};
 
 use crate::harness::World;
 
@@ -36,7 +39,7 @@ fn a_leg_becomes_an_entry_when_it_is_applied_and_an_abort_makes_none() {
 fn a_block_with_many_entries_for_one_cooperative_makes_several_extracts() {
     let mut world = World::new();
     let transfers = ["0:0=1 -> 0:1=1", "0:1=1 -> 0:0=1"].into_iter().cycle();
-    let signed = Vec::from_iter(transfers.take(Extract::MAX_LINES + 1).map(|t| world.signed(t)));
+    let signed = Vec::from_iter(transfers.take(GROUP_LEAVES + 1).map(|t| world.signed(t)));
     world.submit(&signed);
     assert_eq!(world.history[0].last().unwrap().entries.extracts.len(), 3);
     assert_eq!(statement(&world, 0).len(), 2 * signed.len());
@@ -52,15 +55,25 @@ fn paid() -> (World, BlockDecisions) {
 #[test]
 fn an_extract_with_an_entry_hidden_moved_changed_or_invented_is_refused() {
     let (world, _) = paid();
-    let forgeries: [fn(&mut ExtractProof); 9] = [
+    let forgeries: [fn(&mut ExtractProof); 16] = [
         |proof| drop(proof.extract.lines.pop()),
         |proof| proof.extract.lines.reverse(),
         |proof| proof.extract.lines.push(proof.extract.lines[1].clone()),
         |proof| proof.extract.lines[0].movement.amount.0 += 1,
-        |proof| proof.extract.lines[0].reference.clear(),
+        |proof| proof.extract.lines[0].memo = Memo::default(),
+        |proof| proof.extract.lines[0].movement.balance.0 += 1,
+        |proof| proof.extract.lines[0].movement.previous = EntryLink::to(1).unwrap(),
+        |proof| proof.extract.lines[0].movement.other = Some(AccountId::new(0, 1)),
+        |proof| proof.extract.lines[1].movement.other = None,
+        |proof| proof.extract.lines.clear(),
+        |proof| proof.extract.era += 1,
+        |proof| proof.extract.first = u64::MAX,
         |proof| proof.extract.first += 1,
         |proof| proof.extract.cooperative = CooperativeId(3),
-        |proof| proof.roots.rest.working.0[0] ^= 1,
+        |proof| {
+            let Binding::Group { rest, .. } = &mut proof.binding else { return };
+            rest.0[0] ^= 1;
+        },
         |proof| proof.finality.ancestors.push(proof.finality.header().clone()),
     ];
     for (index, forge) in forgeries.iter().enumerate() {
@@ -94,9 +107,9 @@ fn a_block_of_history_with_any_of_its_entries_changed_is_refused() {
         |block| block.entries.extracts[1].movements[0].0 = 9,
         |block| drop(block.entries.extracts.pop()),
         |block| drop((block.entries.extracts.pop(), block.entries.leaves.pop())),
-        |block| block.entries.references.clear(),
-        |block| drop(block.entries.references.insert(9, "padding".to_owned())),
-        |block| block.entries = Default::default(),
+        |block| block.entries.memos.clear(),
+        |block| drop(block.entries.memos.insert(9, Memo::of_reference("padding".to_owned()))),
+        |block| block.entries = BlockEntries::empty(block.entries.roots, block.entries.salt),
     ];
     let check = |b: &BlockDecisions| b.entries.check(b.finality.header(), &b.decisions);
     let (_, genuine) = paid();

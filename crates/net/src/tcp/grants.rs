@@ -10,7 +10,7 @@
 //! to the first grantor (`vetting.rs`). No grantor may be named twice, and each batch is no larger than
 //! what has already proved true. So a dial costs at most twice as many checks as its sender has keys.
 
-use std::{collections::BTreeSet, io};
+use std::{collections::BTreeMap, io};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
@@ -39,19 +39,25 @@ pub enum Grantor {
     Operator(ReplicaId),
 }
 
-/// All those who have vouched for one session.
-pub type Grantors = BTreeSet<Grantor>;
+/// All those who have vouched for one session, each with the key that it did so with.
+pub type Grantors = BTreeMap<Grantor, PublicKey>;
 
 impl Grantor {
-    /// Its key, as far as a replica of `shard` is concerned.
-    fn key(self, network: &Network, shard: ShardId) -> io::Result<&PublicKey> {
+    /// Its key in the network's latest epoch.
+    pub fn listed_key(self, network: &Network) -> Option<&PublicKey> {
         match self {
             Self::Auditor => Some(&network.manifest().auditor),
             Self::Cooperative(id) => network.cooperative(id).map(|cooperative| &cooperative.key),
-            // Otherwise the liars of all shards together could take every seat.
-            Self::Operator(id) => network.replica(id).filter(|_| id.shard == shard).map(|r| &r.key),
+            Self::Operator(id) => network.replica(id).map(|replica| &replica.key),
         }
-        .ok_or_else(|| refused("a grant names nobody who may connect"))
+    }
+
+    /// The same, as far as a replica of `shard` is concerned.
+    fn key(self, network: &Network, shard: ShardId) -> io::Result<&PublicKey> {
+        // Otherwise the liars of all shards together could take every seat.
+        let is_foreign = matches!(self, Self::Operator(id) if id.shard != shard);
+        let key = self.listed_key(network).filter(|_| !is_foreign);
+        key.ok_or_else(|| refused("a grant names nobody who may connect"))
     }
 
     fn statement(self, network: &Network, session: &PublicKey) -> Digest {
@@ -122,11 +128,12 @@ fn verify_others(
     session: &PublicKey,
 ) -> io::Result<Grantors> {
     let others: Vec<Grant> = decode(frame).map_err(refused)?;
-    let (mut unchecked, mut grantors) = (others.iter(), Grantors::from([first]));
+    let (mut unchecked, mut grantors) =
+        (others.iter(), Grantors::from([(first, *first.key(network, shard)?)]));
     while unchecked.len() > 0 {
         let mut batch = SignatureBatch::default();
         for &Grant { grantor, ref signature } in unchecked.by_ref().take(grantors.len()) {
-            if !grantors.insert(grantor) {
+            if grantors.insert(grantor, *grantor.key(network, shard)?).is_some() {
                 return Err(refused("a grantor is named twice"));
             }
             batch.push(
@@ -145,7 +152,7 @@ fn verify_others(
 /// What these grantors let a session do.
 pub fn rights(grantors: &Grantors) -> Rights {
     let mut rights = Rights::default();
-    for &grantor in grantors {
+    for &grantor in grantors.keys() {
         match grantor {
             Grantor::Auditor => rights.auditor = true,
             Grantor::Cooperative(id) => _ = rights.cooperatives.insert(id),

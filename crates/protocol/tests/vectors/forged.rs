@@ -80,7 +80,7 @@ fn add_tags(cases: &mut Cases, mint: &Mint) {
         ("action", &action, 0, 2),
         ("change", &action, 9, 4),
         ("outcome", &decision, 52, 2),
-        ("reason", &decision, 53, 9),
+        ("reason", &decision, 53, 200),
     ] {
         let mut new = old.clone();
         new[place] = tag;

@@ -1,7 +1,5 @@
 //! Certifies whatever it is asked to, true or not.
 
-use std::sync::Arc;
-
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tallyport_protocol::{
@@ -77,7 +75,15 @@ impl Mint {
             replica.key = key.public();
         }
         edit(&mut manifest);
-        Self { network: Arc::new(self.network.clone()).followed_by(manifest).unwrap(), keyring }
+        Self { network: self.followed_by(manifest).unwrap(), keyring }
+    }
+
+    /// The next epoch, in which `manifest` stands. No amendment can change seats or placement yet.
+    pub fn followed_by(&self, manifest: Manifest) -> Result<Network, String> {
+        self.network.followed_by(|standing, _| {
+            *standing = manifest;
+            Ok(())
+        })
     }
 
     pub fn key(&self, shard: ShardId, index: usize) -> &SecretKey {
@@ -104,7 +110,9 @@ impl Mint {
         let tree = Tree::new(block.iter().map(Decision::leaf));
         let certified = self.certify(Header { stamp: self.stamp(), ..header(shard, tree.root()) });
         let finality = Finality { ancestors: Vec::new(), certified };
-        ShardProof { finality, decision: DecisionProof::new(&block, &tree, position) }
+        let decision =
+            DecisionProof { decision: of, position: position as u32, path: tree.path(position) };
+        ShardProof { finality, decision }
     }
 
     /// Makes a proof's block final only through one more descendant.

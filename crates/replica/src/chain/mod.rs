@@ -10,6 +10,7 @@
 //! | [`finality`] | Gets its certificate, and becomes part of the final state |
 //! | [`forks`] | Is held against the final chain, if another says that it is final |
 //! | [`reach`] | Is notarized, and accounts for what other shards have seen of this one |
+//! | [`terms`] | Is the last of its term, and the genesis of the next |
 
 mod candidates;
 mod execution;
@@ -19,6 +20,7 @@ pub(crate) mod pending;
 mod piles;
 mod reach;
 mod speculation;
+mod terms;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -27,7 +29,7 @@ use std::{
 
 use tallyport_ledger::{Branch, Draft, Ledger};
 use tallyport_protocol::{
-    Block, Certificate, Certified, Digest, Header, Inputs, Network, REPLICAS,
+    Block, Certificate, Certified, CertifiedBooks, Digest, Header, Inputs, LiveNetwork, REPLICAS,
 };
 
 pub use self::reach::{Notarization, Reach};
@@ -36,6 +38,7 @@ pub(crate) use self::{
     candidates::Sighting,
     finality::{Finalized, Logged},
     speculation::Speculated,
+    terms::{Floor, Proved, TermStart, Unproved, prove},
 };
 
 /// How far beyond the final tip a block with any work or nonce in it may be. While more than f replicas fail,
@@ -43,12 +46,14 @@ pub(crate) use self::{
 pub(crate) const WORKING_DEPTH: u64 = 64;
 
 pub(crate) struct Chain {
-    network: Arc<Network>,
     ledger: Ledger,
     /// The digest of the ledger's header.
     tip: Digest,
-    /// Its certificate. Genesis has none.
+    /// Its certificate. A term's genesis has none.
     certificate: Option<Certificate>,
+    /// The first view of the term that this chain has begun, or 0.
+    first_view: u64,
+    unproved: Vec<Unproved>,
     /// What the pace goes by.
     sighting: Sighting,
     candidates: BTreeMap<Digest, Candidate>,
@@ -78,12 +83,13 @@ pub(crate) enum Gap {
 }
 
 impl Chain {
-    pub fn new(network: Arc<Network>, ledger: Ledger, certificate: Option<Certificate>) -> Self {
+    pub fn new(ledger: Ledger, certificate: Option<Certificate>) -> Self {
         Self {
-            network,
             tip: ledger.header().digest(),
             ledger,
             certificate,
+            first_view: 0,
+            unproved: Vec::new(),
             sighting: Sighting::default(),
             candidates: BTreeMap::new(),
             proposals: BTreeMap::new(),
@@ -113,6 +119,19 @@ impl Chain {
 
     pub fn certified(&self) -> Option<Certified> {
         Some(Certified { header: self.tip().clone(), certificate: self.certificate.clone()? })
+    }
+
+    pub fn certified_books(&self) -> Option<CertifiedBooks> {
+        Some(self.ledger.prove_books(self.certificate.as_ref()?))
+    }
+
+    /// Moves `known` on to the tip's epoch, if it is behind.
+    pub fn share_epoch(&self, known: &LiveNetwork) {
+        if self.tip().epoch() > known.epoch()
+            && let Some(proof) = self.certified_books()
+        {
+            known.adopt(&Arc::new(self.ledger.network().proved_by(proof)));
+        }
     }
 
     /// Whether a block has work or a nonce in it, and is [too far](WORKING_DEPTH) from the tip for that.
@@ -182,4 +201,5 @@ pub(crate) fn needs_finality(inputs: &Inputs) -> bool {
 
 fn has_work(inputs: &Inputs) -> bool {
     !(inputs.frames.is_empty() && inputs.deliveries.is_empty() && inputs.previews.is_empty())
+        || inputs.amendment.is_some()
 }

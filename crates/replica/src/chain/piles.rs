@@ -92,7 +92,7 @@ mod tests {
         let (manifest, _) = Manifest::generate(1, 1, opening, Rules::new(1, 1), 1, &mut rng);
         let network = Arc::new(Network::new(manifest).unwrap());
         let ledger = Ledger::genesis(network.clone(), ShardId(0), None).unwrap();
-        let mut chain = Chain::new(network, ledger, None);
+        let mut chain = Chain::new(ledger, None);
         let (log, _writer) = Log::create(MemoryDisk::new(), LogConfig::default()).await.unwrap();
         let mut propose = |view| {
             let inputs = Inputs::default();
@@ -115,7 +115,7 @@ mod tests {
         let (manifest, _) = Manifest::generate(1, 1, opening, Rules::new(1, 1), 1, &mut rng);
         let network = Arc::new(Network::new(manifest).unwrap());
         let ledger = Ledger::genesis(network.clone(), ShardId(0), None).unwrap();
-        let chain = Chain::new(network, ledger, None);
+        let chain = Chain::new(ledger, None);
         let waits = |height, nonces| {
             let header = Header { height, ..chain.tip().clone() };
             chain.awaits_finality(&Block { header, inputs: Inputs { nonces, ..Inputs::default() } })

@@ -160,7 +160,9 @@ impl Consensus {
             cx.post.to_shard(&PeerMessage::Plan(plan.clone()));
             yield_now().await;
         }
-        let Host { network, me, clock, tag_keys, .. } = cx.host;
+        let Host { me, clock, tag_keys, .. } = cx.host;
+        let network =
+            &cx.chain.on_speculative_branch(plan.parent, |it| it.next_network().clone())?;
         let takes_tags = self.trust.takes_tags(clock.elapsed());
         let keys = takes_tags.then_some(tag_keys);
         let inputs = plan.inputs.verify_as_leader(network, me.shard, &plan.proofs, keys, cx.rng);

@@ -9,9 +9,9 @@ use strum::{EnumDiscriminants, FromRepr};
 use tallyport_archive::history::{Custody, Piece, Progress};
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
-    Block, BlockDecisions, Certificate, CooperativeId, DecisionProof, Digest, Finality, Frame,
-    Header, Nonce, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest, SignedVote, Slice,
-    SliceProof, Tags,
+    Block, BlockDecisions, Certificate, CooperativeId, DecisionProof, Digest, Enactment, Finality,
+    Frame, Header, Network, Nonce, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest,
+    SignedVote, Slice, SliceProof, Step, Tags,
     catalog::Index,
     encode,
     wire::{Chunk, ChunkRequest, ToClient},
@@ -21,6 +21,7 @@ use crate::Plan;
 pub use crate::{
     chain::{Notarization, Reach},
     consensus::engine::{read_vote, write_vote},
+    upgrade::messages as upgrade,
 };
 
 /// How a replica waits for the view that it is in.
@@ -134,6 +135,14 @@ pub enum PeerMessage {
     Notarized(Box<Notarization>),
     /// The sender has started, and votes already. It has missed how the present view began.
     Back,
+    /// About the end of format 1.
+    Upgrade(upgrade::Message),
+    /// The sender's epoch. Whoever is behind answers with its own.
+    Epoch(u32),
+    /// Amendments that the receiver may lack.
+    Amended(Box<Enactment>),
+    /// A motion that a client has submitted to the sender.
+    Step(Box<Step>),
 }
 
 /// Which of a shard's proofs a relay wants.
@@ -212,6 +221,7 @@ pub(crate) struct Post {
     sent: Arc<Mutex<Traffic>>,
     send: Arc<dyn Fn(Peer, Bytes) + Send + Sync>,
     connect: Arc<dyn Fn(ReplicaId) + Send + Sync>,
+    follow: Arc<dyn Fn(Arc<Network>) + Send + Sync>,
     slow: Arc<dyn Fn(ClientId, Duration) + Send + Sync>,
     coalesce_wakeups: Arc<dyn Fn(Duration) + Send + Sync>,
 }
@@ -227,6 +237,7 @@ impl Post {
             drop(count);
             sender.send(to, frame);
         });
+        let follower = links.clone();
         let connect = Arc::new(move |to| dialler.connect(to));
         let slow = Arc::new(move |client, by| slower.slow(client, by));
         Self {
@@ -235,6 +246,7 @@ impl Post {
             send,
             connect,
             slow,
+            follow: Arc::new(move |network| follower.follow(&network)),
             coalesce_wakeups: Arc::new(move |duration| links.coalesce_wakeups(duration)),
         }
     }
@@ -247,6 +259,11 @@ impl Post {
     /// See [`Links::connect`].
     pub fn connect(&self, to: ReplicaId) {
         (self.connect)(to);
+    }
+
+    /// See [`Links::follow`].
+    pub fn follow(&self, network: &Arc<Network>) {
+        (self.follow)(network.clone());
     }
 
     /// See [`Links::slow`].

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use tallyport_protocol::{
-    Amount, Batch, Cover, Credit, Delivery, Digest, Inputs, Manifest, Message, Opening, Posting,
-    ShardId, Side, Verified,
+    Amount, Batch, Cover, Credit, Delivery, Digest, Inputs, Manifest, Memo, Message, Opening,
+    Posting, ShardId, Side, Verified,
 };
 
 use crate::{
@@ -216,8 +216,11 @@ fn a_captured_home_can_neither_debit_by_a_credit_nor_stop_the_giver() {
     let applied = |side, account: &str| {
         let posting =
             Posting { leg: 1, side, account: account.parse().unwrap(), amount: Amount(1) };
-        let (request, postings, reference) = (Digest::ZERO, vec![posting].into(), String::new());
-        captured(&world, Message::Credit(Credit { key, request, shards: 2, postings, reference }))
+        let (request, postings, memo) = (Digest::ZERO, vec![posting].into(), Memo::default());
+        captured(
+            &world,
+            Message::Credit(Credit { key, request, shards: 2, postings, payer: None, memo }),
+        )
     };
     assert_eq!(applied(Side::Credit, "1:0"), 1);
     assert_eq!(applied(Side::Debit, "1:0"), 0);
@@ -270,7 +273,7 @@ fn leaders_that_keep_the_date_ahead_do_not_keep_a_lease_from_being_renewed() {
     world.aftermath();
 }
 
-/// Shard 0 has four cooperatives and a window of 4,000 legs at shard 1.
+/// Shard 0 has four cooperatives and a window of 500 at shard 1.
 fn with_payrolls() -> World {
     let mut world = World::among(12, |manifest: &mut Manifest| {
         with_standing_votes(manifest);
@@ -288,12 +291,15 @@ fn payees(count: u32) -> String {
 }
 
 #[test]
-fn a_flood_that_waits_for_a_third_shard_takes_no_more_of_a_window_than_any_other() {
+fn a_flood_that_waits_for_a_third_shard_counts_against_the_window_once_it_is_sent() {
     let mut world = with_payrolls();
     for payer in 10..15 {
         world.play(&format!("send p 0:{payer}=899 2:{payer}=1 -> {}", payees(900)));
     }
     world.play("settle 0 2");
+    world.play("send small 3:0=1 -> 1:0=1 \n expect small committed");
+    world.play(&format!("send p 0:15=899 2:15=1 -> {} \n expect 0:15 has 1000", payees(900)));
+    world.play("deliver 0>1 1>0 0>1 1>0");
     world.play(&format!("send neighbour 3:0=700 -> {} \n expect neighbour committed", payees(700)));
     world.aftermath();
 }
@@ -312,7 +318,8 @@ fn captured(world: &World, message: Message) -> u64 {
     let (source, state) = (ShardId(0), world.ledgers[1].settled());
     let (first, batches) =
         (state.received(source), vec![Arc::new(Batch { messages: vec![message], paid: 0 })]);
-    let delivery = Delivery { source, first, batches, acknowledged: 0, sent: first + 1, view: 0 };
+    let delivery =
+        Delivery { source, first, batches, acknowledged: 0, sent: first + 1, view: 0, epoch: 0 };
     let inputs = Inputs { deliveries: vec![delivery], ..Inputs::default() };
     let header = state.header();
     let draft = state.execute(header.view + 1, world.now_ms, Verified::vouched_by_quorum(&inputs));

@@ -1,0 +1,83 @@
+//! The network's amendments in a shard's part of a store, so that genesis alone can verify all the rest.
+//!
+//! `amendments/EPOCH` is an [`Enactment`] of all of them up to that epoch. Each epoch has a name of its
+//! own, so a replica that lags replaces nothing newer.
+
+use std::{collections::BTreeSet, future::ready, sync::atomic::Ordering};
+
+use futures::{StreamExt, TryStreamExt};
+use rand::CryptoRng;
+use tallyport_protocol::{Enactment, MAX_AMENDED_BYTES, MAX_AMENDMENTS, Network, decode, encode};
+
+use crate::{Archive, StoreFailure};
+
+const FOLDER: &str = "amendments";
+
+/// The amendments, and ample room for their proof.
+const MAX_BYTES: u64 = MAX_AMENDED_BYTES as u64 + (4 << 10);
+
+impl Archive {
+    /// Moves its network on to the latest epoch that the store proves. Returns that epoch.
+    pub async fn follow(&self, rng: &mut impl CryptoRng) -> Result<u32, StoreFailure> {
+        for epoch in self.listed_epochs().await?.into_iter().rev() {
+            if let Some(network) = self.stored_epoch(epoch, rng).await? {
+                self.live_network().adopt(&network.into());
+                return Ok(epoch);
+            }
+        }
+        Ok(0)
+    }
+
+    /// Sees to it that the store proves the network's epoch, and then deletes what that makes needless.
+    /// Unless it `doubts` the store, it looks only once for each epoch.
+    pub async fn keep_amendments(
+        &self,
+        doubts: bool,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), StoreFailure> {
+        let network = self.network().clone();
+        let epoch = network.epoch();
+        let kept = if doubts { 0 } else { self.kept_epoch.load(Ordering::Relaxed) };
+        if epoch > kept && self.follow(rng).await? < epoch {
+            let Some(enactment) = network.enactment(0) else { return Ok(()) };
+            self.store().put(&self.epoch_name(epoch), encode(&enactment).into()).await?;
+            if self.follow(rng).await? < epoch {
+                let why = "the amendments did not read back as they were written";
+                return Err(StoreFailure::Failed(why.to_owned()));
+            }
+            for &older in self.listed_epochs().await?.range(..epoch) {
+                // One that stays does no harm.
+                _ = self.store().delete(&self.epoch_name(older)).await;
+            }
+        }
+        self.kept_epoch.fetch_max(epoch, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// The network of this epoch, if its object proves all of it from genesis.
+    async fn stored_epoch(
+        &self,
+        epoch: u32,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Option<Network>, StoreFailure> {
+        let bytes = match self.store().get(&self.epoch_name(epoch), MAX_BYTES).await {
+            Err(StoreFailure::BrokenOff(_)) => None,
+            bytes => bytes?,
+        };
+        let enactment = bytes.and_then(|bytes| decode::<Enactment>(&bytes).ok());
+        let network = enactment.and_then(|it| self.network().first().enacted(&it, rng).ok());
+        Ok(network.filter(|network| network.epoch() == epoch))
+    }
+
+    async fn listed_epochs(&self) -> Result<BTreeSet<u32>, StoreFailure> {
+        let epochs = self.store().list(&self.name(FOLDER)).try_filter_map(|(name, _)| {
+            let epoch = name.rsplit('/').next().and_then(|last| last.parse().ok());
+            ready(Ok(epoch.filter(|&it| it <= MAX_AMENDMENTS && self.epoch_name(it) == name)))
+        });
+        epochs.take(MAX_AMENDMENTS as usize + 1).try_collect().await
+    }
+
+    fn epoch_name(&self, epoch: u32) -> String {
+        self.name(&format!("{FOLDER}/{epoch:06}"))
+    }
+}

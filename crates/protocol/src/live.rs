@@ -1,0 +1,70 @@
+//! The network as far as one program has followed it.
+
+use std::{
+    ops::Deref,
+    sync::{Arc, Mutex},
+};
+
+use rand::CryptoRng;
+
+use crate::{AmendmentError, Enactment, Network};
+
+/// A handle that dereferences to the latest [`Network`] that any of its clones has been given.
+///
+/// It is for whoever routes, admits or checks proofs. A ledger must go by what it has executed, and
+/// so holds a plain [`Network`].
+#[derive(Clone, Debug)]
+pub struct LiveNetwork(Arc<Adopted>);
+
+#[derive(Debug)]
+struct Adopted {
+    /// Oldest first. None is ever dropped, so a reader needs no lock.
+    networks: boxcar::Vec<Arc<Network>>,
+    writer: Mutex<()>,
+}
+
+impl LiveNetwork {
+    /// The network as it is now.
+    pub fn latest(&self) -> &Arc<Network> {
+        &self.0.networks[self.0.networks.count() - 1]
+    }
+
+    /// Moves on to `network`, if that continues the latest or adds its proof.
+    pub fn adopt(&self, network: &Arc<Network>) {
+        let _alone = self.0.writer.lock().expect("no holder panics");
+        if self.is_behind(network.epoch(), network.is_proved()) && network.continues(self) {
+            self.0.networks.push(network.clone());
+        }
+    }
+
+    /// Moves on as far as anyone's enactment proves. One that says nothing new is not checked.
+    pub fn learn(
+        &self,
+        enactment: &Enactment,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), AmendmentError> {
+        if self.is_behind(enactment.proof.certified.header.epoch(), true) {
+            self.adopt(&Arc::new(self.enacted(enactment, rng)?));
+        }
+        Ok(())
+    }
+
+    fn is_behind(&self, epoch: u32, is_proved: bool) -> bool {
+        let latest = self.latest();
+        (latest.epoch(), latest.is_proved()) < (epoch, is_proved)
+    }
+}
+
+impl From<Arc<Network>> for LiveNetwork {
+    fn from(network: Arc<Network>) -> Self {
+        Self(Arc::new(Adopted { networks: boxcar::vec![network], writer: Mutex::new(()) }))
+    }
+}
+
+impl Deref for LiveNetwork {
+    type Target = Network;
+
+    fn deref(&self) -> &Network {
+        self.latest()
+    }
+}
