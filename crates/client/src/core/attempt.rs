@@ -20,6 +20,8 @@ pub struct Entrant {
     /// Its place at home, unless it is a repeat.
     pub place: Option<Place>,
     pub signed: SignedRequest,
+    /// Home's running time when it was submitted.
+    pub submitted: Duration,
 }
 
 pub struct Attempt {
@@ -37,10 +39,10 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    /// The first attempts of these requests, in as few frames as can be. Home has this elapsed and this running time.
+    /// The first attempts of these requests, in as few frames as can be. Home has this elapsed time.
     pub fn first(
         now: Moment,
-        (elapsed_ms, running): (u64, Duration),
+        elapsed_ms: u64,
         mut entrants: Vec<Entrant>,
         network: &Network,
         signer: &mut Signer,
@@ -51,6 +53,7 @@ impl Attempt {
         entrants.sort_by_cached_key(kind);
         let (mut entrants, mut attempts) = (entrants.into_iter().peekable(), Vec::new());
         while let Some(first @ (_, are_withdrawals, _)) = entrants.peek().map(kind) {
+            let ends = entrants.peek().map_or(PATIENCE, |it| it.submitted + PATIENCE);
             let (mut calls, mut requests, mut place, mut weight) =
                 (Vec::new(), Vec::new(), None, 0);
             while let Some(next) = entrants.next_if(|it| {
@@ -62,7 +65,7 @@ impl Attempt {
                 place = next.place;
             }
             let until_ms = elapsed_ms + Frame::START_WITHIN_MS;
-            let (frame, ends) = (signer.sign(network, until_ms, requests), running + PATIENCE);
+            let frame = signer.sign(network, until_ms, requests);
             attempts.push(Self {
                 frame,
                 calls,

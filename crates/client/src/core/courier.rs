@@ -194,13 +194,17 @@ impl Courier {
         let times = depot.routes.times(now, self.home);
         let can_lapse =
             times.is_none_or(|(elapsed_ms, _)| until_ms < elapsed_ms + LEAST_RENEWAL_MS);
-        let progress = depot.routes.progress(self.home);
         let is_overloaded = depot.is_overloaded(now, &trip.attempt);
+        let calm = depot.routes.calm(now, self.home);
+        let progress = depot.routes.progress(self.home);
+        let left = ends.saturating_sub(progress.running_time(now));
         let has_passed = times.is_some_and(|(elapsed_ms, _)| until_ms <= elapsed_ms);
-        if (can_lapse && ends <= progress.running_time(now)) || (is_overloaded && has_passed) {
+        if (can_lapse && left.is_zero()) || (is_overloaded && has_passed) {
             let open = trip.attempt.calls().filter(|&id| depot.waits.needs_home(id));
             open.for_each(|id| depot.lapses.add(now, self.home, id, until_ms));
-        } else if progress.allows_retry(now, place, trip.attempt.calls().count(), now - signed_at) {
+        } else if (calm < left || !can_lapse)
+            && progress.allows_retry(now, place, trip.attempt.calls().count(), now - signed_at)
+        {
             trip.copies = vec![now];
             self.riding.push(trip);
             self.next_departure = Some(now);
@@ -296,7 +300,7 @@ impl Courier {
             let (sent, pause) = (ReplicaSet::default(), first_pause(depot.routes.timing()));
             let trip = |attempt| Trip { attempt, sent, copies: vec![at], is_new: true, pause };
             self.riding.extend(
-                Attempt::first(now, times, entrants, network, depot.signer).into_iter().map(trip),
+                Attempt::first(now, times.0, entrants, network, depot.signer).into_iter().map(trip),
             );
         }
 

@@ -20,7 +20,7 @@ const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// It leaves a second in which to replace an attempt before that lapses.
 const LONGEST_SILENCE: Duration = Duration::from_secs(2);
 
-/// No [lag](Progress::lag) counts as longer.
+/// A decision that has been awaited for longer says nothing of the present [lag](Progress::lag).
 const LONGEST_LAG: Duration = Duration::from_secs(2);
 
 /// Credit fades in about this time, so it is for no more than the shard can do in that.
@@ -72,11 +72,12 @@ impl Progress {
         (self.answered_at, self.credit) = (now, self.credit * (1.0 - faded) + 1.0);
     }
 
-    /// How long the oldest decision that nothing has overtaken has been awaited. Stragglers do not count.
+    /// How long the oldest recent decision that nothing has overtaken has been awaited, since any stall ended.
+    /// So stragglers do not count.
     pub fn lag(&self, now: Moment) -> Duration {
-        self.front
-            .front()
-            .map_or(Duration::ZERO, |(since, _)| now.saturating_sub(*since).min(LONGEST_LAG))
+        let oldest =
+            self.front.get(self.front.partition_point(|(since, _)| *since + LONGEST_LAG < now));
+        oldest.map_or(Duration::ZERO, |&(since, _)| now.saturating_sub(since.max(self.resumed_at)))
     }
 
     /// For how long no awaited decision has come.

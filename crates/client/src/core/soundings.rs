@@ -63,8 +63,8 @@ impl Soundings {
     }
 
     /// The same for a shard that decides nothing.
-    pub fn extra_ping(&mut self, now: Moment, period: Duration) -> Option<Serial> {
-        (self.pinged_at + period <= now).then(|| self.ping(now))
+    pub fn extra_ping(&mut self, now: Moment) -> Option<Serial> {
+        (self.pinged_at + SHORT_PERIOD <= now).then(|| self.ping(now))
     }
 
     pub fn ping(&mut self, now: Moment) -> Serial {

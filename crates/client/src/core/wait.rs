@@ -224,7 +224,8 @@ impl Wait {
     /// Asks again for what is overdue, and sets when it is next due. Returns the shards to which it needs a link.
     pub fn wake(&mut self, now: Moment, routes: &mut Routes) -> Vec<ShardId> {
         let lacks_home = self.proofs.lacks(self.home);
-        if lacks_home && !self.is_lookup() {
+        let is_offered = self.talks.get(&self.home).is_some_and(|talk| talk.offers.is_some());
+        if lacks_home && !self.is_lookup() && !is_offered {
             // The relay may have failed. But if home has decided a later request, this one may await another shard's vote.
             let is_overtaken =
                 self.place(self.home).is_some_and(|it| routes.progress(self.home).is_overtaken(it));
@@ -327,6 +328,7 @@ impl Wait {
         let offers = self.hear(from)?.offers.get_or_insert_with(|| Offers::new(now).into());
         let (is_news, merit) = (offers.note(from, ancestors), offers.merit(now, ancestors));
         if is_news && merit.is_none() {
+            self.due = self.due.min(on_tick(now + INTERVAL_STEP));
             self.ask_next(now, from.shard, routes);
         }
         merit

@@ -3,6 +3,7 @@
 use futures::FutureExt;
 use tallyport_client::{Config, Error};
 use tallyport_protocol::{Outcome, SignedRequest, wire::ToReplica};
+use tokio::task::unconstrained;
 
 use crate::stage::{HOME, Stage, pass, payment, requests_in};
 
@@ -11,7 +12,10 @@ fn stage_with_window(window: usize) -> Stage {
 }
 
 fn is_refused(stage: &Stage, request: &SignedRequest) -> bool {
-    matches!(stage.client.submit(request.clone()).now_or_never(), Some(Err(Error::Refused)))
+    matches!(
+        unconstrained(stage.client.submit(request.clone())).now_or_never(),
+        Some(Err(Error::Refused))
+    )
 }
 
 /// Submits until one is refused, and returns those that were not.
@@ -82,7 +86,9 @@ async fn a_request_that_was_ever_sent_is_never_refused() {
 async fn fewer_requests_are_outstanding_than_home_remembers_with_the_usual_window() {
     let stage = Stage::new();
     let sent = fill(&stage);
-    let repeats = sent.iter().map(|request| stage.client.submit(request.clone()).now_or_never());
+    let repeats = sent
+        .iter()
+        .map(|request| unconstrained(stage.client.submit(request.clone())).now_or_never());
     let (taken, turned_away): (Vec<_>, Vec<_>) = repeats.partition(Option::is_none);
     assert!(sent.len() + taken.len() < stage.shards.network.rules().remembered_ids as usize);
     assert!(turned_away.iter().all(|answer| matches!(answer, Some(Err(Error::Unknown { .. })))));

@@ -58,7 +58,7 @@ async fn a_lapse_needs_the_true_signatures_of_a_quorum_of_home() {
     asked.answer(HOME.replica(5), |_| false);
     assert!(still_waits(&asked.calls[0]).await);
 
-    let heard = asked.stage.heard_after(500).await;
+    let heard = asked.stage.heard_after(1_500).await;
     assert_eq!(heard.submitted(&asked.requests[0]), [], "no attempt follows the question");
     assert_eq!(
         heard.by(|it| matches!(it, ToReplica::AskLapse(..))),
