@@ -12,7 +12,8 @@ use std::{
 };
 
 use tallyport_protocol::{
-    CooperativeId, Decision, Few, Lapse, Network, ReplicaId, Request, RequestKey, ShardId,
+    CooperativeId, Decision, Few, Lapse, LiveNetwork, Network, ReplicaId, Request, RequestKey,
+    ShardId,
 };
 
 use super::{
@@ -28,7 +29,7 @@ use crate::{Error, answers::Evidence, clock::Moment};
 const MAX_LOOKUPS: usize = 65_536;
 
 pub struct Waits {
-    network: Arc<Network>,
+    network: LiveNetwork,
     waits: BTreeMap<WaitId, Box<Wait>>,
     schedule: BTreeSet<(Moment, WaitId)>,
     /// For each shard that is followed.
@@ -50,7 +51,7 @@ struct Roll {
 }
 
 impl Waits {
-    pub fn new(network: Arc<Network>, window_size: usize) -> Self {
+    pub fn new(network: LiveNetwork, window_size: usize) -> Self {
         let (waits, schedule, involved, visit_queue, leftovers, windows, calls, lookups) =
             Default::default();
         Self {
