@@ -11,7 +11,7 @@
 //! | Has reached f + 1, of which one is correct | To one more replica at doubling intervals, as far as home's [progress](super::progress) allows |
 //! | Would go again, and is half way to its deadline | As a new attempt, to two proposers |
 //! | Was made before an outage of home ended, or its clock leapt | Again at once |
-//! | Has used up its [patience](super::attempt::PATIENCE), or has passed its deadline while others lapse | To [`Lapses`] |
+//! | Has used up its [patience](super::attempt::PATIENCE), or has passed its deadline under [overload](super::progress::Progress::is_overloaded) | To [`Lapses`] |
 //!
 //! The more home lags, the [rarer](Routes::calm) all departures are, and past [`LAGGING`] an attempt goes to one proposer only.
 
@@ -60,8 +60,13 @@ pub struct Depot<'a> {
 impl Depot<'_> {
     /// Whether an attempt has had its chance, and a new one would only take the place of a newer request.
     fn is_overloaded(&mut self, now: Moment, Attempt { frame, signed_at, .. }: &Attempt) -> bool {
-        self.lapses.are_frequent(now, frame.submitter)
-            && self.routes.progress(frame.home).has_run_since(now, *signed_at)
+        // The first header after a time of no calls looks like the end of a pause.
+        let since = *signed_at + first_pause(self.routes.timing());
+        self.routes.progress(frame.home).is_overloaded(
+            now,
+            since,
+            self.waits.outstanding(frame.submitter),
+        )
     }
 }
 
@@ -162,6 +167,7 @@ impl Courier {
             }
             let calm = self.sent_at + depot.routes.calm(now, self.home);
             if now < calm {
+                depot.routes.worry(now, self.home);
                 self.next_departure = Some(calm.min(on_tick(now + LEAST_SPACING)));
                 return;
             }
@@ -273,10 +279,12 @@ impl Courier {
             [Duration::from_millis((timing.block_interval_ms / 2).into()), first_pause(timing)];
         let untimed = proposers.iter().enumerate().filter_map(|(rank, &to)| {
             let entering = (has_entrants && rank == 0).then_some(spaced);
-            let at = wanted_from(to).into_iter().chain(entering).min()?.max(now);
-            Some(Departure { to, at, late: late.map(|it| at + it), due_ms: None })
+            let from = wanted_from(to).into_iter().chain(entering).min()?;
+            Some((from, to))
         });
-        untimed.min_by_key(|it| it.at)
+        let (from, to) = untimed.min_by_key(|&(from, _)| from)?;
+        let at = from.max(now);
+        Some(Departure { to, at, late: late.map(|it| at + it), due_ms: None })
     }
 
     /// Sends a proposer every frame that has a copy to come, and that it has not had.
@@ -290,11 +298,11 @@ impl Courier {
         let Depot { network, waits, .. } = *depot;
         let is_lagging = depot.routes.calm(now, self.home) >= LAGGING;
         let Departure { to, at, late, due_ms } = departure;
-        // New requests go to the very next proposer, and not with a copy for the one after.
+        // New requests go to the very next proposer, and not with a copy for the one after, unless packets are rare.
         let is_next = self.next_slot(now, depot.routes).is_some()
             || depot.routes.proposers(now, self.home)[0] == to;
         (self.sent_at, self.served_ms) = (now, due_ms.unwrap_or(self.served_ms));
-        if is_next && !self.entrants.is_empty() {
+        if (is_next || is_lagging) && !self.entrants.is_empty() {
             (self.left_at, self.is_urgent) = (Some(now), false);
             let entrants = self.entrants.drain(..).filter(|it| waits.needs_home(it.id)).collect();
             let (sent, pause) = (ReplicaSet::default(), first_pause(depot.routes.timing()));

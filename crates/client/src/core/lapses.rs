@@ -25,9 +25,6 @@ const GATHERING: Duration = Duration::from_millis(250);
 /// How often a replica that has not answered is asked. It may have been away, or had no room for the question.
 const ROUND: Duration = Duration::from_millis(1_500);
 
-/// For how long after it has given up on a call a cooperative counts as overloaded.
-const OVERLOAD_LASTS: Duration = Duration::from_secs(1);
-
 #[derive(Default)]
 pub struct Lapses {
     /// The calls that have yet to be asked about, each with the deadline of its last attempt.
@@ -37,8 +34,6 @@ pub struct Lapses {
     /// When each is asked next, the earliest first.
     rounds: VecDeque<(Moment, Serial)>,
     last_serial: Serial,
-    /// When each cooperative last gave up on a call.
-    gave_up_at: BTreeMap<CooperativeId, Moment>,
 }
 
 struct Inquiry {
@@ -54,12 +49,6 @@ impl Lapses {
     pub fn add(&mut self, now: Moment, home: ShardId, id: WaitId, until_ms: u64) {
         self.gathered.entry((id.0.submitter, home)).or_default().push((id, until_ms));
         self.gathered_until.get_or_insert(round_up(now, GATHERING));
-        self.gave_up_at.insert(id.0.submitter, now);
-    }
-
-    /// Whether a cooperative is giving up on calls, so that home has no room for all that it sends.
-    pub fn are_frequent(&self, now: Moment, submitter: CooperativeId) -> bool {
-        self.gave_up_at.get(&submitter).is_some_and(|&at| now < at + OVERLOAD_LASTS)
     }
 
     pub fn next_due(&self) -> Option<Moment> {

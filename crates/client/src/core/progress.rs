@@ -26,6 +26,12 @@ const LONGEST_LAG: Duration = Duration::from_secs(2);
 /// Credit fades in about this time, so it is for no more than the shard can do in that.
 const CREDIT_LASTS: Duration = Duration::from_secs(2);
 
+/// A longer time between two blocks is a *pause*, such as a fault makes. Pings show the blocks more often than this.
+const PAUSE: Duration = Duration::from_millis(500);
+
+/// So many late requests are no sign of overload.
+const STRAGGLERS: f64 = 16.0;
+
 /// The pause after a probe is the first, or the second for each of its requests if that is longer.
 const PROBE_PAUSE: Duration = Duration::from_millis(100);
 const PROBE_PAUSE_EACH: Duration = Duration::from_millis(4);
@@ -42,8 +48,9 @@ pub struct Progress {
     answered_at: Moment,
     /// The places beyond that: for each [tick](on_tick) in which any were given, the last one.
     front: VecDeque<(Moment, Place)>,
-    /// How many retries the answers had earned by then.
-    credit: f64,
+    /// How many answers had lately come by then, and how many retries they have paid for. Both fade.
+    answers: f64,
+    retries: f64,
     next_probe: Moment,
     /// When the latest header came.
     advanced_at: Moment,
@@ -52,6 +59,8 @@ pub struct Progress {
     /// When its last stall ended, and whether a link to it has closed since the latest header.
     resumed_at: Moment,
     has_lost_link: bool,
+    /// When a header last ended a [pause](PAUSE).
+    paused_at: Moment,
 }
 
 impl Progress {
@@ -68,8 +77,9 @@ impl Progress {
     pub fn answered(&mut self, now: Moment, place: Option<Place>) {
         self.answered = self.answered.max(place.unwrap_or_default());
         while self.front.pop_front_if(|(_, last)| *last <= self.answered).is_some() {}
-        let faded = self.silence(now).div_duration_f64(CREDIT_LASTS).min(1.0);
-        (self.answered_at, self.credit) = (now, self.credit * (1.0 - faded) + 1.0);
+        let kept = 1.0 - self.silence(now).div_duration_f64(CREDIT_LASTS).min(1.0);
+        (self.answers, self.retries) = (self.answers * kept + 1.0, self.retries * kept);
+        self.answered_at = now;
     }
 
     /// How long the oldest recent decision that nothing has overtaken has been awaited, since any stall ended.
@@ -89,9 +99,12 @@ impl Progress {
         self.has_lost_link = true;
     }
 
-    /// Notes a new header. Returns whether that ends an *outage*: a stall in which links closed, so that the
+    /// Notes a header that is so many `blocks` newer. Returns whether that ends an *outage*: a stall in which links closed, so that the
     /// replicas may have lost all that they had been sent.
-    pub fn advanced(&mut self, now: Moment) -> bool {
+    pub fn advanced(&mut self, now: Moment, blocks: u64) -> bool {
+        if now - self.advanced_at > PAUSE * blocks.min(2) as u32 {
+            self.paused_at = now;
+        }
         let was_stalled = self.is_stalled(now);
         (self.ran_for, self.advanced_at) = (self.running_time(now), now);
         if was_stalled {
@@ -104,9 +117,11 @@ impl Progress {
         self.advanced_at + STALLED_AFTER <= now
     }
 
-    /// Whether it has not been stalled at any time since then.
-    pub fn has_run_since(&self, now: Moment, then: Moment) -> bool {
-        !self.is_stalled(now) && self.resumed_at <= then
+    /// Whether it has made blocks without a pause since then, and yet `backlog` is more than it answers in
+    /// the time that [credit lasts](CREDIT_LASTS).
+    pub fn is_overloaded(&self, now: Moment, since: Moment, backlog: usize) -> bool {
+        let is_smooth = self.paused_at <= since && now < self.advanced_at + 2 * PAUSE;
+        is_smooth && backlog as f64 > self.answers + STRAGGLERS
     }
 
     /// A clock that stands still while the shard is stalled.
@@ -134,8 +149,8 @@ impl Progress {
         }
         let is_suspect =
             place.is_some_and(|it| self.is_overtaken(it)) || unasked_for >= LONGEST_SILENCE;
-        if is_suspect && !is_silent && self.credit > 0.0 {
-            self.credit -= count as f64;
+        if is_suspect && !is_silent && self.retries < self.answers {
+            self.retries += count as f64;
         } else if self.next_probe <= now {
             self.next_probe = now + PROBE_PAUSE.max(PROBE_PAUSE_EACH * count as u32);
         } else {

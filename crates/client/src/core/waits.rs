@@ -72,6 +72,10 @@ impl Waits {
         self.windows.entry(submitter).or_insert_with(|| Window::new(self.window_size))
     }
 
+    pub fn outstanding(&self, submitter: CooperativeId) -> usize {
+        self.windows.get(&submitter).map_or(0, Window::outstanding)
+    }
+
     pub fn has_room_for_a_lookup(&self) -> bool {
         self.lookups < MAX_LOOKUPS
     }

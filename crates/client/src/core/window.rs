@@ -39,6 +39,10 @@ impl Window {
         }
     }
 
+    pub fn outstanding(&self) -> usize {
+        self.outstanding
+    }
+
     pub fn may_have_sent(&self, id: RequestId) -> bool {
         Some(id) <= self.newest_forgotten || self.sent.contains(&id)
     }
