@@ -31,7 +31,7 @@ impl OldChain {
         shard: ShardId,
         opening: Option<&OpeningBalances>,
     ) -> Result<Self, Error> {
-        let ledger = OldLedger::genesis(network.clone(), shard, opening)?;
+        let ledger = OldLedger::genesis(unamended(network), shard, opening)?;
         Ok(Self { ledger, certificate: None, blocks: BTreeMap::new() })
     }
 
@@ -46,7 +46,7 @@ impl OldChain {
         let certified: Certified = decode_first(&mut bytes).ok()?;
         certified.verify(network, shard, rng).ok().filter(|()| certified.header.format() == 1)?;
         let ledger =
-            OldLedger::restore_within(network.clone(), certified.header, bytes, room_bytes);
+            OldLedger::restore_within(unamended(network), certified.header, bytes, room_bytes);
         let certificate = Some(certified.certificate);
         Some(Self { ledger: ledger.ok()?, certificate, blocks: BTreeMap::new() })
     }
@@ -145,4 +145,9 @@ impl OldChain {
         self.blocks.retain(|_, block| block.header.height > height);
         executed
     }
+}
+
+/// Format 1 ended before the first amendment, whatever the manifest has by now.
+fn unamended(network: &Network) -> Arc<Network> {
+    Arc::new(network.first().clone())
 }
