@@ -1,13 +1,13 @@
 //! What a new network is, before anyone has a key or an address in it.
 
 use anyhow::{Context, Result, ensure};
-use tallyport_protocol::{Amount, Opening, OpeningBalances, Rules};
+use tallyport_protocol::{Amount, Limits, Opening, OpeningBalances, Rules};
 
 use crate::folder::Size;
 
 const MAX_SHARDS: u16 = 4_096;
 const MAX_COOPERATIVES: u32 = 65_536;
-const MAX_MEMBERS: u32 = 1 << 26;
+const MAX_MEMBERS: u32 = Limits::SHARD_ROOM as u32;
 
 /// A network's size and money, within the limits. Cooperative `c` is on shard `c mod shards`.
 #[derive(Clone, Debug)]
@@ -46,7 +46,11 @@ impl Terms {
         cooperatives: Option<u32>,
     ) -> Result<Self> {
         let accounts = balances.balances().iter().map(|&(account, _)| account);
-        let members = accounts.clone().map(|account| account.member.saturating_add(1)).max();
+        let members = balances
+            .balances()
+            .chunk_by(|a, b| a.0.cooperative == b.0.cooperative)
+            .map(<[_]>::len)
+            .max();
         let last = accounts.max().context("no account is listed")?;
         let cooperatives = cooperatives.unwrap_or(last.cooperative.0.saturating_add(1));
         ensure!(

@@ -16,7 +16,7 @@ use tallyport_ledger::{
     audit::{self, Position, Totals},
 };
 use tallyport_protocol::{
-    FAULTS, Header, Network, PAGE_ACCOUNTS, Page, REPLICAS, ReplicaId, ShardId, encode, usual_room,
+    FAULTS, Header, Limits, Network, REPLICAS, ReplicaId, ShardId, usual_room,
     wire::{CHUNK_BYTES, ChunkRequest, MAX_SNAPSHOT_BYTES},
 };
 
@@ -36,6 +36,9 @@ const SHARDS_AT_ONCE: usize = 4;
 
 /// What a snapshot may need besides its accounts, before anyone has to vouch for its size.
 const BOOKS_BYTES: u64 = 32 << 20;
+
+/// What an account takes in a snapshot, if its number follows another's.
+const ACCOUNT_BYTES: u64 = 24;
 
 /// Why a replica's snapshot is of no use.
 enum Failure {
@@ -58,9 +61,10 @@ struct Budget {
 
 impl Budget {
     fn new(network: &Network, shard: ShardId) -> Self {
-        let pages = u64::from(network.rules().member_limit) / PAGE_ACCOUNTS as u64;
-        let register_bytes = pages * encode(&Page::EMPTY).len() as u64;
-        let likely_bytes = network.residents(shard).len() as u64 * register_bytes + BOOKS_BYTES;
+        let unstated = network.rules().member_limit.into();
+        let limit = |&it| network.limits(it).map_or(unstated, |limits| limits.accounts);
+        let accounts = network.residents(shard).iter().map(limit).sum::<u64>();
+        let likely_bytes = accounts.min(Limits::SHARD_ROOM) * ACCOUNT_BYTES + BOOKS_BYTES;
         Self { likely_bytes, claims: [0; REPLICAS], rooms: 1, cramped: BTreeSet::new() }
     }
 

@@ -313,12 +313,11 @@ impl Client {
         &self,
         account: AccountId,
     ) -> impl Future<Output = Result<Balance, Error>> + Send + 'static + use<> {
-        answered(self.readable(account.cooperative).and_then(|shard| {
-            if account.member >= self.network.rules().member_limit.into() {
-                return Err(Error::MemberLimit(account));
-            }
-            Ok((shard, self.start(|core, now| core.read(now, shard, account))))
-        }))
+        answered(
+            self.readable(account.cooperative).and_then(|shard| {
+                Ok((shard, self.start(|core, now| core.read(now, shard, account))))
+            }),
+        )
     }
 
     /// Asks one replica how it is doing, and waits two seconds at most. The tip, its streams and the

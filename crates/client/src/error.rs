@@ -67,9 +67,6 @@ pub enum Error {
     /// The manifest has no such shard, or no such replica in it.
     #[error("there is no such shard or replica")]
     NoSuchReplica,
-    /// The member number is beyond the network's limit, so there is nothing to prove.
-    #[error("there can be no account {0}: member numbers do not go that high")]
-    MemberLimit(AccountId),
     /// A question got no verified answer in time. Nothing has changed.
     #[error("shard {0} gave no verified answer in time")]
     Unavailable(ShardId),

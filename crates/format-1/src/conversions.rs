@@ -69,8 +69,8 @@ impl SignedRequest {
 
 impl From<&Cover> for present::Cover {
     fn from(cover: &Cover) -> Self {
-        let runs = cover.runs.iter().map(|run| [run.first, run.end].map(u64::from));
-        recode(&(cover.cooperative, Vec::from_iter(runs)))
+        let runs = cover.runs.iter().map(|run| [run.first, run.end - 1].map(u64::from));
+        Self::of_runs(cover.cooperative, runs)
     }
 }
 

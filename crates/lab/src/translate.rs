@@ -121,9 +121,9 @@ pub fn with_balance(record: Record, answer: Result<client::Balance, Error>) -> R
 fn with_error(record: Record, error: &Error) -> Record {
     let reason = match error {
         Error::Refused | Error::Lapsed { .. } => Reason::Overloaded,
-        Error::Malformed(Malformed::UnknownSubmitter(_))
-        | Error::NoSuchCooperative(_)
-        | Error::MemberLimit(_) => Reason::UnknownAccount,
+        Error::Malformed(Malformed::UnknownSubmitter(_)) | Error::NoSuchCooperative(_) => {
+            Reason::UnknownAccount
+        }
         Error::Malformed(_) => Reason::Malformed,
         _ => return record,
     };
@@ -144,6 +144,7 @@ fn name(reason: protocol::Reason) -> Option<Reason> {
         protocol::Reason::AccountExists
         | protocol::Reason::AccountInUse
         | protocol::Reason::NotSigned
+        | protocol::Reason::LimitReached
         | protocol::Reason::CooperativeSuspended => None,
     }
 }

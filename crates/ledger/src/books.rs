@@ -6,13 +6,13 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
-    Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, KeptFrame, MAX_LIFETIME_MS,
-    Network, Posting, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket, catalog::Catalog,
-    merkle::Tree,
+    Amount, Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, KeptFrame,
+    MAX_LIFETIME_MS, Network, Posting, Resident, Rest, Rules, Salt, ShardId, Side, StreamHead,
+    Ticket, catalog::Catalog, merkle::Tree,
 };
 
 use crate::{
-    accounts::Table,
+    accounts::{Summary, Table},
     amending::Amending,
     commit::{Closing, Promise, Standing, Turns, Undecided, Waiting},
     ids::{self, Tally},
@@ -46,6 +46,8 @@ pub(crate) struct Books {
     /// By [slot](ids::slots).
     pub ids: Vec<Tally>,
     pub timers: Timers,
+    /// The most accounts of each cooperative that has no stated limits, by slot. No admitted one is such.
+    pub default_limits: Vec<u64>,
     /// How many entries each cooperative has had, by its slot.
     pub entry_counts: Vec<u64>,
     /// How many it had had when block time last stepped back.
@@ -88,6 +90,7 @@ impl Books {
             streams: vec![Stream::default(); network.shards().len()],
             ids: vec![Tally::default(); ids::slots(network, shard)],
             timers: Timers::default(),
+            default_limits: accounts.default_limits(network),
             entry_counts: vec![0; network.residents(shard).len()],
             eras: vec![0; network.residents(shard).len()],
             era: Era::default(),
@@ -102,6 +105,18 @@ impl Books {
             catalog: Catalog::default(),
             salt: Salt::default(),
         }
+    }
+
+    /// Begins the books of each cooperative that is new in `network`. Residents are only ever appended.
+    pub fn admit(&mut self, network: &Network, shard: ShardId) {
+        for &cooperative in &network.residents(shard)[self.entry_counts.len()..] {
+            self.entry_counts.push(0);
+            self.eras.push(0);
+            self.holds.push(None);
+            self.backdated.push(None);
+            self.standing.admit(cooperative);
+        }
+        self.ids.resize_with(ids::slots(network, shard), Tally::default);
     }
 
     /// No input sets this counter, so only 2^64 transfers could overflow it.
@@ -163,15 +178,25 @@ impl Books {
         self.holds = holds;
     }
 
-    /// The tree under [`Rest::counts`].
-    pub fn counts(&self) -> Tree {
-        BookRoots::tree_of_counts(
-            &self.entry_counts,
-            self.era,
-            &self.holds,
-            &self.backdated,
-            self.salt,
-        )
+    /// The leaf of the cooperative in a slot.
+    pub fn resident(&self, slot: usize, cooperative: CooperativeId, summary: &Summary) -> Resident {
+        Resident {
+            cooperative,
+            index: summary.index,
+            accounts: summary.accounts,
+            account_count: summary.account_count.into(),
+            total: Amount(summary.total),
+            entries: self.entry_counts[slot],
+            era: self.era,
+            holds: self.holds[slot],
+            backdated: self.backdated[slot],
+        }
+    }
+
+    /// The tree under [`tallyport_protocol::Header::residents`].
+    pub fn residents(&self, cooperatives: &[CooperativeId], summaries: &[Summary]) -> Tree {
+        let each = cooperatives.iter().zip(summaries).enumerate();
+        Resident::tree(each.map(|(slot, (&id, it))| self.resident(slot, id, it)), self.salt)
     }
 
     /// What is under [`tallyport_protocol::Header::books`].
@@ -185,7 +210,6 @@ impl Books {
             amendment: self.amending.in_force,
             fence: self.amending.fence,
             catalog: self.catalog.digest(),
-            counts: self.counts().root(),
             working: WORKING.hash(&(self.working_digest(), others, &self.frames, self.salt)),
         };
         BookRoots { entries: self.extracts, rest }
@@ -211,7 +235,7 @@ impl Books {
             streams,
             ids,
             timers,
-            eras,
+            (eras, &self.default_limits),
             (era, self.furthest_ms, self.ambiguous_until_ms),
         ))
     }
@@ -219,7 +243,11 @@ impl Books {
 
 impl Books {
     /// The same books in the present format.
-    pub fn from_format_1(old: &format_1::books::Books, network: &Network) -> Self {
+    pub fn from_format_1(
+        old: &format_1::books::Books,
+        network: &Network,
+        accounts: &Table,
+    ) -> Self {
         let mut books = Self {
             tickets_issued: old.tickets_issued,
             undecided: (&old.undecided).into(),
@@ -230,8 +258,9 @@ impl Books {
             standing: (&old.standing).into(),
             closings: old.closings.iter().map(From::from).collect(),
             streams: old.streams.iter().map(From::from).collect(),
-            ids: format_1::recode(&old.ids),
+            ids: ids::from_format_1(&old.ids),
             timers: format_1::recode(&old.timers),
+            default_limits: accounts.default_limits(network),
             entry_counts: old.entry_counts.clone(),
             eras: old.eras.clone(),
             era: old.era,

@@ -52,14 +52,14 @@ impl<'a> Branch<'a> {
 
     /// What a block at `time_ms` would make of this id. `None` if its home is another shard.
     pub fn admission(&self, key: RequestKey, time_ms: u64) -> Option<Admission> {
-        let slot = self.ledger.network.slot(self.header.shard, key.submitter)?;
+        let slot = ids::slot_of_ids(&self.ledger.network, self.header.shard, key.submitter)?;
         Some(self.admission_at(slot, key.id, time_ms))
     }
 
     /// The same for a request, which [may be early](Request::may_be_early).
     pub fn admission_of(&self, request: &Request, time_ms: u64) -> Option<Admission> {
         let network = &self.ledger.network;
-        let slot = network.slot(self.header.shard, request.key.submitter)?;
+        let slot = ids::slot_of_ids(network, self.header.shard, request.key.submitter)?;
         Some(self.ids(slot).admission_of(&self.books.ids[slot], request, time_ms, network.rules()))
     }
 
@@ -154,6 +154,8 @@ impl<'a> Branch<'a> {
         let time_ms = Header::child_time_ms(parent.time_ms, time_ms);
         let earlier = self.drafts.iter().map(|draft| &draft.accounts).collect();
         let turnovers = self.drafts.iter().map(|draft| &draft.ids[..]).collect();
+        let mut books = self.books.clone();
+        books.admit(network, parent.shard);
         let mut execution = Execution {
             network,
             shard: parent.shard,
@@ -161,8 +163,8 @@ impl<'a> Branch<'a> {
             view,
             stale_view: inputs.stale_view,
             accounts: Workspace::new(network, parent.shard, &ledger.accounts, earlier),
-            ids: ids::Workspace::new(&ledger.ids, turnovers),
-            books: self.books.clone(),
+            ids: ids::Workspace::new(books.ids.len(), &ledger.ids, turnovers),
+            books,
             decisions: Vec::new(),
             requests: Vec::with_capacity(inputs.requests().count()),
             daybook: Daybook::new(network.residents(parent.shard)),
@@ -176,10 +178,11 @@ impl<'a> Branch<'a> {
         let Execution { accounts, ids, mut books, decisions, requests, daybook, .. } = execution;
         let next_network = books.amending.end_block(network, inputs.amendment.as_deref());
         books.salt = inputs.salt.or(books.salt);
-        let (accounts, ids, heads) = (accounts.seal(books.salt), ids.seal(), books.heads());
+        let (accounts, ids, heads) = (accounts.seal(), ids.seal(), books.heads());
         books.note_holds(network.residents(parent.shard));
         let entries = daybook.close(&mut books);
         let (decisions, roots) = books.file(network, parent, time_ms, decisions, requests, entries);
+        let residents = books.residents(network.residents(parent.shard), &accounts.summaries);
         let header = Header {
             shard: parent.shard,
             zero: 0,
@@ -193,7 +196,7 @@ impl<'a> Branch<'a> {
             stamp: Stamp::new(network.epoch()),
             parent: parent.digest(),
             inputs: inputs.digest(),
-            residents: accounts.root(),
+            residents: residents.root(),
             books: roots.digest(),
             decisions: decisions.tree.root(),
             streams: heads.root(),
@@ -206,6 +209,7 @@ impl<'a> Branch<'a> {
             ids,
             books,
             roots,
+            residents,
             heads,
             decisions,
             shelf_life,

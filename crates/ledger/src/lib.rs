@@ -29,8 +29,10 @@ use std::sync::Arc;
 
 use tallyport_protocol::{
     Account, AccountId, BalanceProof, BookRoots, Certificate, Certified, CertifiedBooks,
-    CooperativeId, CountProof, Digest, Header, Message, Network, OpeningBalances, Rest, ShardId,
-    Slice, Stamp, StreamHead, catalog::Catalog, merkle::Tree,
+    CooperativeId, CountProof, Digest, Header, Message, Network, OpeningBalances, Resident, Rest,
+    ShardId, Slice, Stamp, StreamHead,
+    catalog::Catalog,
+    merkle::{Place, Tree},
 };
 
 pub use crate::{
@@ -52,11 +54,13 @@ pub struct Ledger {
     next_network: Arc<Network>,
     header: Header,
     accounts: Table,
-    /// By the cooperative's slot.
+    /// By [slot](ids::slots).
     ids: Vec<Used>,
     books: Books,
     /// What is under [`Header::books`].
     roots: BookRoots,
+    /// The tree under [`Header::residents`].
+    residents: Tree,
     /// The tree under [`Header::streams`].
     heads: Tree,
 }
@@ -68,10 +72,11 @@ pub struct Draft {
     next_network: Arc<Network>,
     header: Header,
     accounts: Changes,
-    /// By the cooperative's slot.
+    /// By [slot](ids::slots).
     ids: Vec<Turnover>,
     books: Books,
     roots: BookRoots,
+    residents: Tree,
     heads: Tree,
     decisions: Decisions,
     shelf_life: ShelfLife,
@@ -116,6 +121,7 @@ impl Ledger {
         let accounts = Table::genesis(&network, shard, imported)?;
         let books = Books::new(&network, shard, &accounts);
         let (roots, heads) = (books.roots(), books.heads());
+        let residents = books.residents(network.residents(shard), accounts.summaries());
         let header = Header {
             shard,
             zero: 0,
@@ -129,7 +135,7 @@ impl Ledger {
             stamp: Stamp::new(0),
             parent: network.id(),
             inputs: Digest::ZERO,
-            residents: accounts.root(),
+            residents: residents.root(),
             books: roots.digest(),
             decisions: Digest::ZERO,
             streams: heads.root(),
@@ -143,6 +149,7 @@ impl Ledger {
             ids,
             books,
             roots,
+            residents,
             heads,
         })
     }
@@ -153,20 +160,25 @@ impl Ledger {
     /// no true proof, slice or snapshot until the next block is final.
     pub fn from_format_1(old: &tallyport_format_1::Ledger) -> Self {
         let (network, header) = (Arc::new(old.network.first().clone()), old.header().clone());
-        let books = Books::from_format_1(&old.books, &network);
-        let accounts = Table::of(
-            &network,
-            header.shard,
-            old.accounts().map(|(id, it)| (id.into(), it.into())),
-            books.salt,
-        );
-        let ids = old.ids.iter().zip(&books.ids).map(|(ids, tally)| {
-            tallyport_format_1::recode::<Used>(ids)
-                .restore(tally)
-                .expect("the ids are their tally's")
-        });
+        let cooperatives = network.residents(header.shard);
+        let accounts =
+            Table::of(cooperatives, old.accounts().map(|(id, it)| (id.into(), it.into())));
+        let books = Books::from_format_1(&old.books, &network, &accounts);
+        let residents = books.residents(cooperatives, accounts.summaries());
+        let ids = ids::from_format_1::<Used>(&old.ids).into_iter().zip(&books.ids);
+        let ids = ids.map(|(ids, tally)| ids.restore(tally).expect("the ids are their tally's"));
         let (ids, roots, heads) = (ids.collect(), books.roots(), books.heads());
-        Self { next_network: network.clone(), network, header, accounts, ids, books, roots, heads }
+        Self {
+            next_network: network.clone(),
+            network,
+            header,
+            accounts,
+            ids,
+            books,
+            roots,
+            residents,
+            heads,
+        }
     }
 
     /// The header of the latest final block.
@@ -198,10 +210,11 @@ impl Ledger {
     pub fn finalize(&mut self, draft: Draft) -> Decisions {
         assert_eq!(draft.header.parent, self.header.digest(), "a final block has another parent");
         self.accounts.apply(draft.accounts);
+        self.ids.resize_with(draft.ids.len(), Used::default);
         self.ids.iter_mut().zip(draft.ids).for_each(|(ids, turnover)| ids.apply(turnover));
         (self.header, self.books, self.heads) = (draft.header, draft.books, draft.heads);
         (self.network, self.next_network) = (draft.network, draft.next_network);
-        self.roots = draft.roots;
+        (self.roots, self.residents) = (draft.roots, draft.residents);
         draft.decisions
     }
 
@@ -210,12 +223,13 @@ impl Ledger {
         self.accounts.iter(self.network.residents(self.header.shard))
     }
 
-    /// The proof of an account's state, given the latest block's certificate. `None` if the account
-    /// could never be on this shard.
+    /// The proof of an account's state, given the latest block's certificate. `None` if its cooperative
+    /// is not on this shard.
     pub fn prove(&self, account: AccountId, certificate: &Certificate) -> Option<BalanceProof> {
         let slot = self.network.slot(self.header.shard, account.cooperative)?;
-        let (page, path) = self.accounts.prove(slot, account.member)?;
-        Some(BalanceProof { certified: self.certified(certificate), page, path })
+        let (index, page) = self.accounts.prove(slot, account.member);
+        let (certified, resident) = (self.certified(certificate), self.resident(slot));
+        Some(BalanceProof { certified, resident, index, page })
     }
 
     /// The number of a cooperative's latest entry, if it is on this shard.
@@ -230,16 +244,15 @@ impl Ledger {
         certificate: &Certificate,
     ) -> Option<CountProof> {
         let slot = self.network.slot(self.header.shard, cooperative)?;
-        let books = &self.books;
-        Some(CountProof {
-            certified: self.certified(certificate),
-            roots: self.roots,
-            count: books.entry_counts[slot],
-            era: books.era,
-            holds: books.holds[slot],
-            backdated: books.backdated[slot],
-            path: books.counts().path(slot),
-        })
+        let (resident, place) = self.resident(slot);
+        Some(CountProof { certified: self.certified(certificate), resident, place })
+    }
+
+    fn resident(&self, slot: usize) -> (Resident, Place) {
+        let cooperative = self.network.residents(self.header.shard)[slot];
+        let resident = self.books.resident(slot, cooperative, &self.accounts.summaries()[slot]);
+        let (position, path) = (self.residents.position(slot) as u32, self.residents.path(slot));
+        (resident, Place { position, path })
     }
 
     /// What is under [`Header::books`], but for how history was filed and in which views. Two states

@@ -3,13 +3,11 @@
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-use tallyport_protocol::{
-    DecodeError, Header, Network, PAGE_ACCOUNTS, Page, decode_within, encode_large, usual_room,
-};
+use tallyport_protocol::{DecodeError, Header, Network, decode_within, encode_large, usual_room};
 
 use crate::{
     Ledger,
-    accounts::Table,
+    accounts::{Register, Table},
     books::Books,
     ids::{self, Used},
 };
@@ -37,7 +35,7 @@ impl Ledger {
     /// The same, after the encoding of something else.
     pub fn snapshot_after(&self, prefix: &impl BorshSerialize) -> Vec<u8> {
         let amendments = self.next_network.amendments_after(0);
-        encode_large(&(prefix, self.accounts.pages(), &self.books, &self.ids, amendments))
+        encode_large(&(prefix, self.accounts.registers(), &self.books, &self.ids, amendments))
     }
 
     /// Rebuilds the state that `header` commits to. The bytes may come from anyone.
@@ -65,13 +63,10 @@ impl Ledger {
         snapshot: &[u8],
         room_bytes: usize,
     ) -> Result<Self, SnapshotError> {
-        let (registers, books, ids, amendments): (Vec<Vec<Page>>, Books, Vec<Used>, Vec<_>) =
+        let (registers, books, ids, amendments): (Vec<Register>, Books, Vec<Used>, Vec<_>) =
             decode_within(snapshot, room_bytes)?;
         let [network, next_network] =
             books.amending.restore(&network, amendments).ok_or(SnapshotError::Mismatch)?;
-        let page_limit = network.rules().member_limit as usize / PAGE_ACCOUNTS;
-        // Empty pages at the end hash like none at all, so the root would not notice them.
-        let is_padded = |pages: &[Page]| pages.last() == Some(&Page::default());
         // Hashing takes memory too, so the lengths that the manifest fixes come first.
         let residents = network.residents(header.shard).len();
         if [registers.len(), books.entry_counts.len(), books.holds.len()] != [residents; 3]
@@ -79,7 +74,6 @@ impl Ledger {
             || [ids.len(), books.ids.len()] != [ids::slots(&network, header.shard); 2]
             || books.streams.len() != network.shards().len()
             || !books.standing.fits(network.shards().len())
-            || registers.iter().any(|pages| pages.len() > page_limit || is_padded(pages))
         {
             return Err(SnapshotError::Mismatch);
         }
@@ -87,12 +81,13 @@ impl Ledger {
         if roots.digest() != header.books {
             return Err(SnapshotError::Mismatch);
         }
-        let (accounts, heads) = (Table::new(&network, registers, books.salt), books.heads());
-        if accounts.root() != header.residents || heads.root() != header.streams {
+        let (accounts, heads) = (Table::new(registers), books.heads());
+        let residents = books.residents(network.residents(header.shard), accounts.summaries());
+        if residents.root() != header.residents || heads.root() != header.streams {
             return Err(SnapshotError::Mismatch);
         }
         let ids = ids.into_iter().zip(&books.ids).map(|(ids, tally)| ids.restore(tally));
         let ids = ids.collect::<Option<_>>().ok_or(SnapshotError::Mismatch)?;
-        Ok(Self { network, next_network, header, accounts, ids, books, roots, heads })
+        Ok(Self { network, next_network, header, accounts, ids, books, roots, residents, heads })
     }
 }

@@ -1,16 +1,14 @@
 //! Accounts, as shards keep and prove them.
 //!
-//! A cooperative's accounts lie in pages, under a tree of `member_limit / 8` leaves. The roots of
-//! those trees, in the order of the shard's residents, are the [blinded](crate::Salt) leaves under
-//! [`Header::residents`](crate::Header::residents). A member who never opened an account has a place
-//! in a page all the same, so "no such account" is proved like any balance.
+//! A cooperative's accounts lie in pages, in the order of opening, and its [index](IndexPage) says which
+//! number has which row. The roots of both are in its [`Resident`].
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::Serialize;
 
 use crate::{
-    AccountId, Amount, Certified, Digest, Domain, Network, ProofError,
-    merkle::{Path, Tree},
+    AccountId, Amount, Certified, Digest, Domain, IndexPage, Network, ProofError, Resident,
+    merkle::Place,
 };
 
 const PAGE: Domain = Domain::new("tallyport page");
@@ -51,8 +49,7 @@ pub struct Account {
 
 /// The number of an entry, or 0 for none.
 ///
-/// It has seven bytes. That many fit in an [`Account`]'s padding, and in that of a [`Page`]'s hash,
-/// so a link takes no memory and no hashing.
+/// It has seven bytes. With the status it fills one word of an [`Account`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct EntryLink([u8; 7]);
 
@@ -76,18 +73,11 @@ impl EntryLink {
     }
 }
 
-/// The accounts of eight consecutive members of one cooperative.
+/// The accounts in eight consecutive rows. Those beyond the last row are unknown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Page(pub [Account; PAGE_ACCOUNTS]);
 
 impl Page {
-    /// A page of unknown accounts.
-    pub const EMPTY: Self = {
-        let (none, status) = (Amount::ZERO, AccountStatus::Unknown);
-        let last_entry = EntryLink([0; 7]);
-        Self([Account { balance: none, held: none, status, last_entry }; PAGE_ACCOUNTS])
-    };
-
     /// The page's leaf.
     pub fn leaf(&self) -> Digest {
         PAGE.hash(self)
@@ -104,24 +94,28 @@ impl Page {
 pub struct BalanceProof {
     /// The block.
     pub certified: Certified,
-    /// The page that has the account.
-    pub page: Page,
-    /// The page's path to its cooperative's root, and on to the header.
-    pub path: Path,
+    /// The account's cooperative, under the header's `residents`.
+    pub resident: (Resident, Place),
+    /// The page that answers for the account's number, under [`Resident::index`].
+    pub index: (IndexPage, Place),
+    /// The page that has its row, under [`Resident::accounts`], unless there is no such account.
+    pub page: Option<(Page, Place)>,
 }
 
 impl BalanceProof {
     /// The state that this proves of `account`, once the caller has also verified `certified`.
     pub fn check(&self, network: &Network, account: AccountId) -> Result<Account, ProofError> {
-        let header = &self.certified.header;
-        let then = network.at(header.epoch())?;
-        let slot = then.slot(header.shard, account.cooperative).ok_or(ProofError::Shard)?;
-        let limit = then.rules().member_limit;
-        let place = Tree::blinded_position(slot) * u64::from(limit) + account.member;
-        let root = self.path.root(self.page.leaf(), place / PAGE_ACCOUNTS as u64);
-        if account.member >= limit.into() || root != Some(header.residents) {
-            return Err(ProofError::Path);
+        let Self { certified, resident: (resident, place), index: (index, index_place), page } =
+            self;
+        resident.check(network, account.cooperative, place, &certified.header)?;
+        index_place.check(index.leaf(), resident.index)?;
+        match (index.row(account.member), page) {
+            (None, None) if index.answers_for(account.member) => Ok(Account::default()),
+            (Some(row), Some((page, place))) if place.position == row / PAGE_ACCOUNTS as u32 => {
+                place.check(page.leaf(), resident.accounts)?;
+                Ok(page.0[row as usize % PAGE_ACCOUNTS])
+            }
+            _ => Err(ProofError::Path),
         }
-        Ok(self.page.0[account.member as usize % PAGE_ACCOUNTS])
     }
 }

@@ -67,8 +67,6 @@ pub struct Rest {
     pub frames: Digest,
     /// The digest of the [catalog](crate::catalog) of history.
     pub catalog: Digest,
-    /// The root over how many entries each of the shard's residents has had.
-    pub counts: Digest,
     /// The digest of the undecided transfers, the remembered ids and the streams' counters.
     pub working: Digest,
 }

@@ -39,6 +39,8 @@ pub enum Reason {
     ShardUnavailable,
     /// The council has suspended the account's cooperative.
     CooperativeSuspended,
+    /// The cooperative has as many accounts as its limit allows.
+    LimitReached,
     /// A co-payer's signature is false.
     NotSigned = 13,
 }

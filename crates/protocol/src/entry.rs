@@ -2,7 +2,7 @@
 //!
 //! Each leg that a shard applies is an **entry** of its account's cooperative, and has that
 //! cooperative's next number, from 1. So whoever holds entry `n` can tell whether what comes next is
-//! `n + 1`, and a [`CountProof`] says whether anything has come next.
+//! `n + 1`, and a [`CountProof`](crate::CountProof) says whether anything has come next.
 //!
 //! The entries that one block gives one cooperative are sent together, as an [`Extract`](crate::Extract). Any one
 //! credit also has a [proof of its own](crate::CreditProof).
@@ -13,13 +13,7 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{
-    AccountId, Amount, BookRoots, Certified, CooperativeId, Digest, Domain, Era, Memo, Network,
-    ProofError, RequestKey, Salt, Side,
-    merkle::{Path, Tree},
-};
-
-const COUNT: Domain = Domain::new("tallyport entry count");
+use crate::{AccountId, Amount, Digest, Memo, RequestKey, Side};
 
 /// A debit or a credit that has been applied.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -55,21 +49,6 @@ pub struct Entry {
     pub era: u64,
 }
 
-impl BookRoots {
-    /// The tree under [`crate::Rest::counts`].
-    pub fn tree_of_counts(
-        counts: &[u64],
-        era: Era,
-        holds: &[Option<Holds>],
-        backdated: &[Option<Backdated>],
-        salt: Salt,
-    ) -> Tree {
-        let each = counts.iter().zip(holds).zip(backdated);
-        let leaves = each.map(|((count, holds), backdated)| (count, era, holds, backdated));
-        salt.tree(COUNT.hash_each(leaves))
-    }
-}
-
 /// The times of the ids that are bound to an era, and for whose transfers a shard holds debits of one
 /// cooperative. Each of those may yet make an entry, whatever the date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -88,36 +67,4 @@ pub struct Backdated {
     pub after: u64,
     /// The latest time of their ids.
     pub latest_ms: u64,
-}
-
-/// How many entries a cooperative has had, as of a final block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
-pub struct CountProof {
-    /// The block.
-    pub certified: Certified,
-    /// What is under its [`Header::books`].
-    pub roots: BookRoots,
-    /// The number of the latest entry, or 0.
-    pub count: u64,
-    /// The block's era.
-    pub era: Era,
-    /// What the block holds of the cooperative's money for ids that are bound to an era, if anything.
-    pub holds: Option<Holds>,
-    /// Its debits for such ids that a search by date would miss, if there have ever been any.
-    pub backdated: Option<Backdated>,
-    /// The path of those four to [`crate::Rest::counts`].
-    pub path: Path,
-}
-
-impl CountProof {
-    /// Checks that the count is this cooperative's. The caller must also verify `certified`.
-    pub fn check(&self, network: &Network, cooperative: CooperativeId) -> Result<(), ProofError> {
-        let header = &self.certified.header;
-        let then = network.at(header.epoch())?;
-        let slot = then.slot(header.shard, cooperative).ok_or(ProofError::Shard)?;
-        let leaf = COUNT.hash(&(self.count, self.era, self.holds, self.backdated));
-        let root = self.path.root(leaf, Tree::blinded_position(slot));
-        let leads = root == Some(self.roots.rest.counts) && self.roots.digest() == header.books;
-        if leads { Ok(()) } else { Err(ProofError::Path) }
-    }
 }

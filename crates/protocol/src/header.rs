@@ -37,7 +37,7 @@ pub struct Header {
     pub parent: Digest,
     /// The digest of the block's [`crate::Inputs`].
     pub inputs: Digest,
-    /// The root over every [`crate::Page`] of accounts.
+    /// The root over each cooperative's [`crate::Resident`].
     pub residents: Digest,
     /// The digest of the [`crate::BookRoots`]: the rest of the state, and this block's entries.
     pub books: Digest,

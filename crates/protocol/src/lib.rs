@@ -16,6 +16,7 @@ mod books;
 mod bylaws;
 pub mod catalog;
 mod charter;
+mod cover;
 mod credit;
 mod decision;
 mod directory;
@@ -34,6 +35,7 @@ mod hash;
 mod header;
 mod history;
 mod ids;
+mod index;
 mod keys;
 mod lapse;
 pub mod leaders;
@@ -45,12 +47,14 @@ mod message;
 mod money;
 mod name;
 mod network;
+mod numbering;
 mod opening;
 mod promise;
 mod purpose;
 mod receipt;
 mod request;
 mod request_versions;
+mod resident;
 mod resume;
 mod salt;
 mod standing;
@@ -70,6 +74,7 @@ pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
 pub use books::{BookRoots, CertifiedBooks, Rest};
 pub use bylaws::{Bylaws, Membership};
 pub use charter::{Charter, Council, Founder, Limits};
+pub use cover::Cover;
 pub use credit::{CreditError, CreditProof, Line, Unprovable};
 pub use decision::{Decision, DecisionProof, DecisionTree, Outcome, Reason};
 pub use directory::Directory;
@@ -77,7 +82,7 @@ pub use encoding::{
     DecodeError, decode, decode_first, decode_within, encode, encode_large, usual_room,
     with_encoding,
 };
-pub use entry::{Backdated, CountProof, Entry, Holds};
+pub use entry::{Backdated, Entry, Holds};
 pub use equivocation::{Equivocation, EquivocationError, SignedVote};
 pub use extract::{Binding, Extract, ExtractLine, ExtractProof, Movement};
 pub use few::Few;
@@ -91,6 +96,7 @@ pub use history::{BlockDecisions, BlockEntries, KeptFrame, Memos, PackedExtract,
 pub use ids::{
     AccountId, CooperativeId, Era, ParseError, ReplicaId, RequestId, RequestKey, ShardId,
 };
+pub use index::IndexPage;
 pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch, signatures_checked};
 pub use lapse::{Lapse, LapseAnswer, LapseQuestion, Places};
 pub use live::LiveNetwork;
@@ -109,9 +115,10 @@ pub use request::{
     SignedRequest, Transfer,
 };
 pub use request_versions::Lasting;
+pub use resident::{CountProof, Resident};
 pub use resume::Resume;
 pub use salt::Salt;
-pub use standing::{Cover, Credit, StandingVote};
+pub use standing::{Credit, StandingVote};
 pub use stream::{Batch, Delivery, Slice, SliceProof, StreamHead};
 pub use tags::{TagKeys, Tagger, Tags};
 pub use work::Work;

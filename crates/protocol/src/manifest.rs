@@ -77,7 +77,7 @@ pub struct Replica {
 #[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rules {
-    /// Member numbers are below this power of two.
+    /// The most accounts of a cooperative whose limits no council has stated. It is a power of two.
     pub member_limit: u32,
     /// The most weight of requests in a block, and separately the most weight of deliveries.
     pub block_weight: u32,

@@ -8,7 +8,7 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{Digest, Domain};
+use crate::{Digest, Domain, ProofError};
 
 const NODE: Domain = Domain::new("tallyport node");
 
@@ -51,6 +51,23 @@ impl Path {
     /// `node` and its sibling, in order, at one level of the way up from `position`.
     fn pair(&self, level: usize, node: Digest, position: u64) -> [Digest; 2] {
         if position >> level & 1 == 0 { [node, self.0[level]] } else { [self.0[level], node] }
+    }
+}
+
+/// Where a leaf is in its tree.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Place {
+    /// Its position in the lowest level.
+    pub position: u32,
+    /// Its path to the root.
+    pub path: Path,
+}
+
+impl Place {
+    /// Checks that the tree with this root has `leaf` here.
+    pub fn check(&self, leaf: Digest, root: Digest) -> Result<(), ProofError> {
+        let leads = self.path.root(leaf, self.position.into()) == Some(root);
+        if leads { Ok(()) } else { Err(ProofError::Path) }
     }
 }
 

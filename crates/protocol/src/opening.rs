@@ -5,7 +5,7 @@ use std::fmt::Write;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, Digest, Domain, Lasting};
+use crate::{AccountId, Amount, CooperativeId, Digest, Domain, Lasting};
 
 const BALANCES: Domain = Domain::new("tallyport opening balances");
 
@@ -118,6 +118,13 @@ impl OpeningBalances {
     /// Every account and its balance.
     pub fn balances(&self) -> &[(AccountId, Amount)] {
         &self.balances
+    }
+
+    /// Those of one cooperative.
+    pub fn of(&self, cooperative: CooperativeId) -> &[(AccountId, Amount)] {
+        let first = self.balances.partition_point(|(id, _)| id.cooperative < cooperative);
+        let end = self.balances.partition_point(|(id, _)| id.cooperative <= cooperative);
+        &self.balances[first..end]
     }
 
     /// What a manifest says of these balances.

@@ -189,7 +189,7 @@ impl Excerpt {
         let end = last.map(|it| it.first.saturating_add(it.lines.len() as u64).saturating_sub(1));
         let after = end.unwrap_or(0).max(request.after);
         let sequels = request.sequels.checked_sub(1)?;
-        (request.wait && after >= self.latest.count).then_some(EntriesRequest {
+        (request.wait && after >= self.latest.resident.entries).then_some(EntriesRequest {
             after,
             sequels,
             ..request

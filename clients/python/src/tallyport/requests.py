@@ -20,6 +20,7 @@ Reason = Literal[
     "expired",
     "shard_unavailable",
     "cooperative_suspended",
+    "limit_reached",
 ]
 
 

@@ -33,7 +33,7 @@ fn answer_reads(stage: &Stage, proofs: impl IntoIterator<Item = Box<BalanceProof
 #[tokio::test(start_paused = true)]
 async fn a_balance_is_proved_and_so_is_the_lack_of_an_account() {
     let stage = Stage::new();
-    let nobody = AccountId::new(0, 5_000);
+    let nobody = AccountId::new(0, u64::MAX);
     answer_reads(&stage, [stage.shards.balance(ACCOUNT, 2), stage.shards.balance(nobody, 3)]);
     let balance = stage.client.balance(ACCOUNT).await.unwrap();
     assert_eq!((balance.account.balance, balance.height), (OPENING_BALANCE, 2));
@@ -80,7 +80,7 @@ async fn a_block_seen_after_a_read_began_does_not_make_its_answer_stale() {
 async fn no_forged_balance_is_believed() {
     let stage = Stage::new();
     let [mut inflated, mut uncertified] = [1, 2].map(|at| stage.shards.balance(ACCOUNT, at));
-    inflated.page.0[3].balance = Amount(1_000_000);
+    inflated.page.as_mut().unwrap().0.0[3].balance = Amount(1_000_000);
     uncertified.certified.certificate.signatures.swap(0, 1);
     let other_page = stage.shards.balance(AccountId::new(0, 5_003), 3);
     let other_shard = stage.shards.balance(AccountId::new(1, 3), 4);

@@ -20,16 +20,12 @@ pub fn let_in(gateway: &Gateway, method: &Method, headers: &HeaderMap) -> Answer
     }
 }
 
-/// Refuses another cooperative's account, and a member number that can have none.
+/// Refuses another cooperative's account.
 pub fn check_own(gateway: &Gateway, account: AccountId) -> Answer<()> {
-    let (own, limit) =
-        (gateway.dispatcher.cooperative, gateway.dispatcher.network().rules().member_limit);
+    let own = gateway.dispatcher.cooperative;
     if account.cooperative != own {
         let detail = format!("this gateway acts for cooperative {own}, and {account} is another's");
         return Err(Kind::ForeignAccount.because(detail));
-    }
-    if account.member >= limit.into() {
-        return Err(Kind::NotFound.because(format!("member numbers are below {limit}")));
     }
     Ok(())
 }

@@ -215,6 +215,9 @@ fn advice(reason: AbortReason) -> &'static str {
             "A co-payer's signature was not by its present key. Collect it again, with a new key."
         }
         Reason::Expired => LATE,
+        Reason::LimitReached => {
+            "The cooperative may have no more accounts. Have its limit raised, and then use a new key."
+        }
         Reason::CooperativeSuspended => {
             "This key will never apply. Wait until the account's cooperative is reinstated, and only then use a new key."
         }

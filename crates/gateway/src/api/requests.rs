@@ -87,10 +87,6 @@ pub async fn change_account(
     key: IdempotencyKey,
     Query(wait): Query<Wait>,
 ) -> Answer<Response> {
-    let limit = gateway.dispatcher.network().rules().member_limit;
-    if matches!(change, Change::Open) && account.member >= limit.into() {
-        return Err(Kind::InvalidRequest.because(format!("member numbers are below {limit}")));
-    }
     check_own(&gateway, account)?;
     submit(&gateway, key, Action::Account(account, change.into()), wait.or(USUAL_WAIT)?, None).await
 }

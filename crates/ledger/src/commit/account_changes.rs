@@ -18,8 +18,8 @@ use std::{
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
-    AccountChange, AccountId, AccountStatus, Action, Amount, Decision, Digest, Posting, Reason,
-    Refusal, RequestKey, ShardId, SignedRequest,
+    AccountChange, AccountId, AccountStatus, Action, Amount, CooperativeId, Decision, Digest,
+    Posting, Reason, Refusal, RequestKey, ShardId, SignedRequest,
 };
 
 use super::{Execution, Started, outcome_of};
@@ -85,7 +85,7 @@ impl Execution<'_> {
             self.keep_waiting(Closing { account, awaited, deadline_ms, request, signed });
             return Ok(Started::Waiting);
         }
-        self.accounts.edit(account).status = status;
+        self.accounts.set_status(account, status);
         self.offer_if_open(account);
         Ok(Started::Committed { shards: 1 })
     }
@@ -114,7 +114,7 @@ impl Execution<'_> {
             };
             *decided += 1;
             match verdict {
-                Ok(status) => self.accounts.edit(account).status = status,
+                Ok(status) => self.accounts.set_status(account, status),
                 Err(_) => reprieved.push(account),
             }
             let outcome = outcome_of(verdict.map(drop));
@@ -130,9 +130,11 @@ impl Execution<'_> {
         change: AccountChange,
     ) -> Result<AccountStatus, Refusal> {
         let account = self.accounts.get(id);
-        let possible = id.member < self.network.rules().member_limit.into();
         match (account.status, change) {
-            (AccountStatus::Unknown, AccountChange::Open) if possible => Ok(AccountStatus::Open),
+            (AccountStatus::Unknown, AccountChange::Open) if self.may_open(id.cooperative) => {
+                Ok(AccountStatus::Open)
+            }
+            (AccountStatus::Unknown, AccountChange::Open) => Err(refusal(Reason::LimitReached)),
             (AccountStatus::Unknown, _) => Err(refusal(Reason::UnknownAccount)),
             (AccountStatus::Closed, _) => Err(refusal(Reason::AccountClosed)),
             (_, AccountChange::Open) => Err(refusal(Reason::AccountExists)),
@@ -147,6 +149,13 @@ impl Execution<'_> {
                 Ok(AccountStatus::Closed)
             }
         }
+    }
+
+    /// Whether a resident may open one more account.
+    fn may_open(&self, cooperative: CooperativeId) -> bool {
+        let slot = self.network.slot(self.shard, cooperative).expect("inputs are verified");
+        let stated = self.network.limits(cooperative).map(|limits| limits.accounts);
+        self.accounts.count(slot) < stated.unwrap_or_else(|| self.books.default_limits[slot])
     }
 
     /// Whether a yes vote names this account.

@@ -62,7 +62,13 @@ impl<'a> Claim<'a> {
             parties: Parties::of(transfer),
             memo: Memo::of(transfer),
         };
-        Some(Self { signed, home, promise, slots, own_slot: network.slot(shard, payer)? })
+        Some(Self {
+            signed,
+            home,
+            promise,
+            slots,
+            own_slot: ids::slot_of_ids(network, shard, payer)?,
+        })
     }
 
     pub fn mark(&self, seen: Seen) -> RequestId {

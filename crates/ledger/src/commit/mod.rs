@@ -221,7 +221,8 @@ impl Execution<'_> {
         if Room::find(self.network, self.shard, taken, signed) > Room::InTurn {
             return false;
         }
-        let slot = self.network.slot(self.shard, key.submitter).expect("inputs are verified");
+        let slot =
+            ids::slot_of_ids(self.network, self.shard, key.submitter).expect("inputs are verified");
         let (tally, rules) = (&mut self.books.ids[slot], self.network.rules());
         if self.ids.of(slot).admission_of(tally, &signed.request, self.now_ms, rules)
             != Admission::Fresh

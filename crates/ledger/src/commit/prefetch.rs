@@ -7,14 +7,15 @@ use tallyport_protocol::{Inputs, Message, Posting, ShardId, Transfer};
 use super::Execution;
 
 impl Execution<'_> {
-    pub(super) fn prefetch(&self, inputs: &Inputs) {
+    pub(super) fn prefetch(&mut self, inputs: &Inputs) {
         let transfers = inputs.requests().filter_map(|signed| signed.request.transfer());
         let postings = inputs.deliveries.iter().flat_map(|delivery| {
             let messages = delivery.batches.iter().flat_map(|batch| &batch.messages);
             messages.filter_map(|message| self.postings(delivery.source, message)).flatten()
         });
         let requested = transfers.flat_map(Transfer::legs).map(|leg| leg.account);
-        self.accounts.prefetch(requested.chain(postings.map(|p| p.account)));
+        let ids = Vec::from_iter(requested.chain(postings.map(|p| p.account)));
+        self.accounts.prefetch(&ids);
     }
 
     /// The legs on this shard that a message is about.

@@ -46,10 +46,21 @@ fn long_queue(rules: &Rules) -> u32 {
     rules.id_limit / 16
 }
 
-/// How many queues a shard has. Each cooperative has one at its slot for its own ids, and one after
-/// all of those for the marks of requests that it has co-signed (`../commit/consent.rs`).
+/// How many queues a shard has. Each cooperative has one for its own ids, and next to it
+/// one for the marks of requests that it has co-signed (`../commit/consent.rs`).
 pub(crate) fn slots(network: &Network, shard: ShardId) -> usize {
     2 * network.residents(shard).len()
+}
+
+/// Where a cooperative's own ids are, if it is on this shard.
+pub(crate) fn slot_of_ids(network: &Network, shard: ShardId, id: CooperativeId) -> Option<usize> {
+    Some(2 * network.slot(shard, id)?)
+}
+
+/// Format 1's queues or their tallies, where all marks came after all ids, in the present order.
+pub(crate) fn from_format_1<T: BorshDeserializeBounded>(old: &[impl BorshSerialize]) -> Vec<T> {
+    let (ids, marks) = old.split_at(old.len() / 2);
+    ids.iter().zip(marks).flat_map(<[_; 2]>::from).map(tallyport_format_1::recode).collect()
 }
 
 /// Where a cooperative's marks are, if it is on this shard.
@@ -58,7 +69,7 @@ pub(crate) fn slot_of_marks(
     shard: ShardId,
     payer: CooperativeId,
 ) -> Option<usize> {
-    Some(network.residents(shard).len() + network.slot(shard, payer)?)
+    Some(slot_of_ids(network, shard, payer)? + 1)
 }
 
 /// What home makes of an id.
@@ -264,16 +275,19 @@ pub(crate) struct Workspace<'a> {
     /// Oldest first.
     ancestors: Vec<&'a [Turnover]>,
     own: Vec<Turnover>,
+    /// Stands for the queues of a cooperative that no final block has yet.
+    unused: Used,
 }
 
 impl<'a> Workspace<'a> {
-    pub fn new(settled: &'a [Used], ancestors: Vec<&'a [Turnover]>) -> Self {
-        Self { settled, ancestors, own: vec![Turnover::default(); settled.len()] }
+    pub fn new(slots: usize, settled: &'a [Used], ancestors: Vec<&'a [Turnover]>) -> Self {
+        Self { settled, ancestors, own: vec![Turnover::default(); slots], unused: Used::default() }
     }
 
     pub fn of(&self, slot: usize) -> Ids<'_, impl Iterator<Item = &Turnover> + Clone> {
         let blocks = self.ancestors.iter().copied().chain([&self.own[..]]);
-        Ids { settled: &self.settled[slot], since: blocks.map(move |block| &block[slot]) }
+        let settled = self.settled.get(slot).unwrap_or(&self.unused);
+        Ids { settled, since: blocks.filter_map(move |block| block.get(slot)) }
     }
 
     pub fn remember(&mut self, slot: usize, tally: &mut Tally, id: RequestId) {

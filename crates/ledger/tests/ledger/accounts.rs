@@ -118,10 +118,9 @@ fn a_proof_says_nothing_of_another_page() {
     };
     assert_eq!(check("0:16", "0:0"), Err(ProofError::Path), "an account was proved absent");
     assert_eq!(check("0:0", "3:0"), Err(ProofError::Path));
-    assert_eq!(check("3:0", "0:64"), Err(ProofError::Path), "a member ran into the next register");
+    assert_eq!(check("3:64", "0:64"), Err(ProofError::Path), "a neighbour's index was taken");
     assert_eq!(check("0:0", "1:0"), Err(ProofError::Shard));
     let certificate = &world.tip(ShardId(0)).certificate;
-    assert_eq!(world.ledgers[0].prove(AccountId::new(0, 64), certificate), None);
     assert_eq!(world.ledgers[0].prove(AccountId::new(1, 0), certificate), None);
 }
 
@@ -145,7 +144,8 @@ fn an_imported_genesis_has_the_listed_accounts_of_its_shard_and_no_others() {
 fn balances_that_do_not_fit_the_manifest_are_refused() {
     assert!(matches!(import("0:0,5", None), Err(GenesisError::OtherBalances)));
     assert!(matches!(import("0:0,5", Some("0:1,5")), Err(GenesisError::OtherBalances)));
-    for lines in ["1:64,5", "6:0,5"] {
-        assert!(matches!(import(lines, Some(lines)), Err(GenesisError::OutOfRange(_))));
-    }
+    assert!(matches!(import("6:0,5", Some("6:0,5")), Err(GenesisError::OutOfRange(_))));
+    let lines = |count| String::from_iter((0..count).map(|it| format!("1:{it}000000000,5\n")));
+    assert!(import(&lines(64), Some(&lines(64))).is_ok());
+    assert!(matches!(import(&lines(65), Some(&lines(65))), Err(GenesisError::OverLimit(_))));
 }

@@ -292,7 +292,6 @@ fn a_replaced_key_signs_nothing_more_even_if_it_signed_beforehand() {
 }
 
 #[test]
-#[ignore = "the state does not grow yet"]
 fn an_admitted_cooperative_opens_accounts_is_paid_and_pays() {
     let mut world = chartered();
     world.play("send early 0:0=5 -> 6:0=5 \n send drawn 0:1=5 4:0=5 -> 0:2=10 \n deliver 0>1");
@@ -317,7 +316,6 @@ fn an_admitted_cooperative_opens_accounts_is_paid_and_pays() {
 }
 
 #[test]
-#[ignore = "the state does not grow yet"]
 fn a_shard_that_lags_pledges_nothing_for_a_transfer_to_a_cooperative_that_it_lacks() {
     let mut world = chartered();
     world.admit(&[0, 1]).play("send opens open 6:0 \n send a 0:0=5 2:0=5 -> 6:0=10 \n preview a");

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, BookRoots, CooperativeId, DecisionProof, Digest, Inputs, PAGE_ACCOUNTS, Rest, Salt,
-    ShardId, SignatureBatch, Verified,
+    AccountId, BookRoots, CooperativeId, DecisionProof, Digest, Inputs, Rest, Salt, ShardId,
+    SignatureBatch, Verified,
 };
 
 use crate::harness::World;
@@ -42,11 +42,12 @@ fn shown(world: &World) -> BTreeSet<Digest> {
     extract.check().unwrap();
     decision.check(header).unwrap();
 
-    let own_levels = (world.network.rules().member_limit as usize / PAGE_ACCOUNTS).ilog2() as usize;
-    let paths = [&balance.path.0[own_levels..], &count.path.0, &extract.path.0, &decision.path.0];
+    let paths =
+        [&balance.resident.1.path.0[..], &count.place.path.0, &extract.path.0, &decision.path.0];
     let roots = [header.inputs, header.residents, header.books, header.decisions, header.streams];
-    let BookRoots { entries: extracts, rest: Rest { working, counts, frames, .. } } = count.roots;
-    let books = [working, counts, extracts, frames];
+    let BookRoots { entries: extracts, rest: Rest { working, frames, .. } } =
+        world.ledgers[HOME.index()].prove_books(&count.certified.certificate).roots;
+    let books = [working, extracts, frames];
     let links = world.ledgers[HOME.index()].stream_heads().map(|head| head.link);
     paths.concat().into_iter().chain(roots).chain(books).chain(links).collect()
 }
@@ -80,7 +81,7 @@ fn a_block_without_a_salt_keeps_its_parents() {
     let [one, other] = [SECRET, Salt([8; 16])].map(|salt| {
         let mut world = paid(salt);
         add(&mut world, Inputs::default());
-        world.balance_proof(AccountId::new(0, 0)).path.0.pop()
+        world.balance_proof(AccountId::new(0, 0)).resident.1.path.0.pop()
     });
     assert_ne!(one, other);
 }

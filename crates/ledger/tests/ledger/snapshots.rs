@@ -1,7 +1,7 @@
 //! A snapshot is the whole state, and a header accepts exactly one.
 
 use tallyport_ledger::{Ledger, SnapshotError};
-use tallyport_protocol::{PAGE_ACCOUNTS, Page, Ticket, encode};
+use tallyport_protocol::{Account, Ticket, encode};
 
 use crate::harness::{World, with_standing_votes};
 
@@ -105,16 +105,16 @@ fn a_snapshot_of_another_height_or_shard_is_refused() {
     assert!(matches!(restore(&world, &world.ledgers[1].snapshot()), Err(SnapshotError::Mismatch)));
 }
 
-/// A page of unknown accounts hashes like no page at all, so the roots alone would accept it.
+/// A page hashes alike with an unknown account or without, so only the count in the leaf refuses it.
 #[test]
-fn a_snapshot_padded_with_an_empty_page_is_refused() {
+fn a_snapshot_padded_with_an_unknown_account_is_refused() {
     let world = World::new();
     let mut snapshot = world.ledgers[0].snapshot();
-    let (empty, pages) = (encode(&Page::default()), 10_usize.div_ceil(PAGE_ACCOUNTS));
-    // It starts with the number of registers, and then the first one's number of pages.
-    assert_eq!(usize::from(snapshot[4]), pages);
+    let (empty, rows) = (encode(&Account::default()), 10);
+    // It starts with the number of registers, and then the first one's number of rows.
+    assert_eq!(usize::from(snapshot[4]), rows);
     snapshot[4] += 1;
-    let end = 8 + pages * empty.len();
+    let end = 8 + rows * empty.len();
     snapshot.splice(end..end, empty);
     assert!(matches!(restore(&world, &snapshot), Err(SnapshotError::Mismatch)));
 }

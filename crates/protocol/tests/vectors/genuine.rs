@@ -54,6 +54,8 @@ pub fn add(cases: &mut Cases, mint: &Mint) {
     cases.valid("an unknown cooperative adds no shard", &mint.commit(stranger()));
     let opened_twice = abort(change(AccountChange::Open), Reason::AccountExists, 0);
     cases.valid("an account opened twice", &opened_twice);
+    cases
+        .valid("an account too many", &abort(change(AccountChange::Open), Reason::LimitReached, 0));
     add_limits(cases, mint);
 }
 

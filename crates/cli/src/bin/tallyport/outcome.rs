@@ -133,6 +133,9 @@ fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -> St
         Reason::NotSigned => {
             format!("the cooperative of {it} has not signed it with its present key.")
         }
+        Reason::LimitReached => {
+            "the cooperative has as many accounts as its limit allows.".to_owned()
+        }
         Reason::CooperativeSuspended => {
             format!("the council has suspended the cooperative of {it}.")
         }

@@ -243,13 +243,6 @@ async fn sign_and_send(
 ) -> Result<Answer> {
     let ending = Ending::for_request(ending)?;
     let (session, submitter) = (&ending.session, accounts[0].cooperative);
-    if let Action::Account(account, _) = action {
-        let limit = session.network().rules().member_limit;
-        ensure!(
-            account.member < u64::from(limit),
-            "this network's member numbers are below {limit}"
-        );
-    }
     let client = session.connect_for(accounts)?;
     let signed = match key {
         Some(key) => client.sign_request(key.request(submitter, action), &BTreeMap::new())?,

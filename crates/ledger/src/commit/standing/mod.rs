@@ -28,7 +28,7 @@ mod relying;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
-use tallyport_protocol::{AccountId, AccountStatus, Cover, Network, ShardId};
+use tallyport_protocol::{AccountId, AccountStatus, CooperativeId, Cover, Network, ShardId};
 
 use self::{covers::Covers, giving::Given, relying::Held};
 use crate::accounts::Table;
@@ -56,6 +56,11 @@ impl Standing {
             offer.replace(Cover::new(cooperative, members).into());
         }
         Self { offer, given: vec![Given::default(); shards], held: vec![Held::default(); shards] }
+    }
+
+    /// Begins the offer of a cooperative that has no account yet.
+    pub fn admit(&mut self, cooperative: CooperativeId) {
+        self.offer.replace(Cover::new(cooperative, []).into());
     }
 
     /// Whether it is for a network of this many shards.

@@ -41,7 +41,7 @@ pub const TABLE: &str = "balances.parquet";
 const BALANCES: [(&str, Kind); 10] = [
     ("account", Text),
     ("cooperative", Number),
-    ("member", Number),
+    ("member", Kind::Unsigned),
     ("balance", Number),
     ("held", Number),
     ("status", Text),

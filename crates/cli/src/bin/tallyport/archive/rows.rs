@@ -19,7 +19,7 @@ const ENTRIES: [(&str, Kind); 18] = [
     ("number", Number),
     ("time", Time),
     ("account", Text),
-    ("member", Number),
+    ("member", Kind::Unsigned),
     ("side", Text),
     ("amount", Number),
     ("balance", Number),

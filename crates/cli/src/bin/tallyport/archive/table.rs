@@ -40,6 +40,8 @@ pub fn format_of(path: &Path) -> Option<u32> {
 pub enum Kind {
     /// Below 2^63, as every amount and count is.
     Number,
+    /// Any number of 64 bits.
+    Unsigned,
     /// A number of milliseconds since the Unix epoch.
     Time,
     Text,
@@ -88,6 +90,7 @@ impl<const COLUMNS: usize> Table<COLUMNS> {
     ) -> Result<Self> {
         let fields = columns.map(|(name, kind)| match kind {
             Kind::Number => format!("optional int64 {name};"),
+            Kind::Unsigned => format!("optional int64 {name} (integer(64, false));"),
             Kind::Time => format!("optional int64 {name} (timestamp(millis, true));"),
             Kind::Text => format!("optional binary {name} (string);"),
         });

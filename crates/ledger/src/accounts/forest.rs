@@ -1,0 +1,125 @@
+//! A Merkle tree for each of a shard's cooperatives. A block rehashes them all together, a level at a time.
+//!
+//! A *position* numbers one level's nodes of all the trees in a row. Each tree has room for 2^32 leaves,
+//! but is only as high as its leaves need.
+
+use tallyport_protocol::{
+    Digest,
+    merkle::{self, Path, Place},
+};
+
+use super::put;
+
+const LEAF_BITS: usize = 32;
+
+/// By slot, then by level from the leaves up.
+#[derive(Clone)]
+pub(super) struct Forest(Vec<Vec<Vec<Digest>>>);
+
+/// The nodes that one block changed, by level and then by position.
+#[derive(Clone)]
+pub(super) struct Rehashed(Vec<Vec<(u64, Digest)>>);
+
+/// The position of a tree's leaf.
+pub(super) fn position(slot: usize, leaf: u32) -> u64 {
+    (slot as u64) << LEAF_BITS | u64::from(leaf)
+}
+
+/// The slot of the tree that has a node, and the node's index in its level.
+pub(super) fn locate(level: usize, position: u64) -> (usize, usize) {
+    let bits = LEAF_BITS - level;
+    ((position >> bits) as usize, (position & ((1 << bits) - 1)) as usize)
+}
+
+impl Forest {
+    pub fn new(leaves: impl Iterator<Item = Vec<Digest>>) -> Self {
+        let above = |nodes: &Vec<Digest>| {
+            (nodes.len() > 1).then(|| merkle::level_above(nodes, &Digest::ZERO))
+        };
+        Self(leaves.map(|leaves| std::iter::successors(Some(leaves), above).collect()).collect())
+    }
+
+    /// A tree's root, which is zero if it has no leaves.
+    pub fn root(&self, slot: usize) -> Digest {
+        self.0[slot].last().and_then(|top| top.first().copied()).unwrap_or_default()
+    }
+
+    pub fn place(&self, slot: usize, leaf: u32) -> Place {
+        let sibling = |level| {
+            let position = position(slot, leaf) >> level;
+            self.pair(level, position / 2)[1 - position as usize % 2]
+        };
+        Place { position: leaf, path: Path((0..self.0[slot].len() - 1).map(sibling).collect()) }
+    }
+
+    /// Hashes changed leaves, which ascend, up to their roots. `earlier` has the unfinalized ancestors'
+    /// changes, oldest first, and `leaf_count` each tree's size. Also returns the new roots, with their slots.
+    pub fn rehash<'a>(
+        &self,
+        earlier: impl Iterator<Item = &'a Rehashed> + Clone,
+        mut changed: Vec<(u64, Digest)>,
+        leaf_count: impl Fn(usize) -> u32,
+    ) -> (Rehashed, Vec<(usize, Digest)>) {
+        let (mut levels, mut roots) = (Vec::new(), Vec::new());
+        while !changed.is_empty() {
+            let (level, mut parents) = (levels.len(), Vec::with_capacity(changed.len()));
+            for (position, node) in &changed {
+                let (slot, _) = locate(level, *position);
+                if u64::from(leaf_count(slot)) <= 1 << level {
+                    roots.push((slot, *node));
+                } else if parents.last() != Some(&(position / 2)) {
+                    parents.push(position / 2);
+                }
+            }
+            let mut pairs = Vec::from_iter(parents.iter().map(|&at| self.pair(level, at)));
+            for layer in earlier.clone().filter_map(|it| it.0.get(level)) {
+                overlay(&parents, &mut pairs, layer);
+            }
+            overlay(&parents, &mut pairs, &changed);
+            levels.push(changed);
+            changed = parents.into_iter().zip(merkle::parents(&pairs)).collect();
+        }
+        (Rehashed(levels), roots)
+    }
+
+    /// Takes on a final block's changes, after which there are this many trees.
+    pub fn apply(&mut self, trees: usize, changes: Rehashed) {
+        self.0.resize_with(trees, || vec![Vec::new()]);
+        for (level, nodes) in changes.0.into_iter().enumerate() {
+            for (position, node) in nodes {
+                let (slot, index) = locate(level, position);
+                match self.0[slot].get_mut(level) {
+                    Some(nodes) => put(nodes, index, node),
+                    None => self.0[slot].push(vec![node]),
+                }
+            }
+        }
+    }
+
+    /// The two nodes of `level` that are under the node at `parent` of the next.
+    #[inline]
+    fn pair(&self, level: usize, parent: u64) -> [Digest; 2] {
+        let (slot, index) = locate(level, 2 * parent);
+        let nodes =
+            self.0.get(slot).and_then(|tree| tree.get(level)).map_or(&[][..], Vec::as_slice);
+        let node = |index| *nodes.get(index).unwrap_or(&Digest::ZERO);
+        [node(index), node(index + 1)]
+    }
+}
+
+/// Writes a layer of changes over the children of the nodes at the positions `parents`.
+pub(super) fn overlay<T: Copy, const N: usize>(
+    parents: &[u64],
+    children: &mut [[T; N]],
+    layer: &[(u64, T)],
+) {
+    // Both lists ascend, so one pass over each finds what they have in common.
+    let mut family = 0;
+    for &(at, child) in layer {
+        let parent = at / N as u64;
+        family += parents[family..].iter().take_while(|&&other| other < parent).count();
+        if parents.get(family) == Some(&parent) {
+            children[family][at as usize % N] = child;
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! A cooperative's state on its shard: one [blinded](crate::Salt) leaf under [`Header::residents`].
+//!
+//! The leaf names its cooperative, so no proof depends on where in the tree it lies.
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+
+use crate::{
+    Amount, Backdated, Certified, CooperativeId, Digest, Domain, Era, Header, Holds, Network,
+    ProofError, Salt,
+    merkle::{Place, Tree},
+};
+
+const RESIDENT: Domain = Domain::new("tallyport resident");
+
+/// What a shard certifies of one cooperative.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Resident {
+    /// Which one.
+    pub cooperative: CooperativeId,
+    /// The root over its [index pages](crate::IndexPage), in the order in which they were made.
+    pub index: Digest,
+    /// The root over its [pages](crate::Page) of accounts.
+    pub accounts: Digest,
+    /// How many accounts it has, closed ones included.
+    pub account_count: u64,
+    /// The sum of their balances.
+    pub total: Amount,
+    /// The number of its latest entry, or 0.
+    pub entries: u64,
+    /// The block's era.
+    pub era: Era,
+    /// What the block holds of its money for ids that are bound to an era, if anything.
+    pub holds: Option<Holds>,
+    /// Its debits for such ids that a search by date would miss, if there have ever been any.
+    pub backdated: Option<Backdated>,
+}
+
+impl Resident {
+    /// The tree under [`Header::residents`].
+    pub fn tree(residents: impl Iterator<Item = Self>, salt: Salt) -> Tree {
+        salt.tree(RESIDENT.hash_each(residents))
+    }
+
+    /// Checks that it is the leaf of `cooperative`, in a header of that cooperative's shard.
+    pub(crate) fn check(
+        &self,
+        network: &Network,
+        cooperative: CooperativeId,
+        place: &Place,
+        header: &Header,
+    ) -> Result<(), ProofError> {
+        if network.at(header.epoch())?.shard_of(cooperative) != Some(header.shard) {
+            return Err(ProofError::Shard);
+        }
+        if self.cooperative != cooperative {
+            return Err(ProofError::Path);
+        }
+        place.check(RESIDENT.hash(self), header.residents)
+    }
+}
+
+/// How many entries and accounts a cooperative has, as of a final block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct CountProof {
+    /// The block.
+    pub certified: Certified,
+    /// The cooperative's leaf.
+    pub resident: Resident,
+    /// Where that is under [`Header::residents`].
+    pub place: Place,
+}
+
+impl CountProof {
+    /// Checks that the counts are this cooperative's. The caller must also verify `certified`.
+    pub fn check(&self, network: &Network, cooperative: CooperativeId) -> Result<(), ProofError> {
+        self.resident.check(network, cooperative, &self.place, &self.certified.header)
+    }
+}
