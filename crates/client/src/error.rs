@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tallyport_ledger::audit::AuditError;
 use tallyport_net::CredentialsError;
-use tallyport_protocol::{AccountId, Action, CooperativeId, Lapse, Malformed, RequestKey, ShardId};
+use tallyport_protocol::{Action, CooperativeId, Lapse, Malformed, RequestKey, ShardId};
 
 /// Why there is no certified answer. An abort is an answer, not an error.
 #[derive(Debug, thiserror::Error)]

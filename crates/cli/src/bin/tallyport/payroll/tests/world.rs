@@ -17,10 +17,10 @@ use rand_chacha::ChaCha8Rng;
 use tallyport_client::{Error, Page, Selection, Statement};
 use tallyport_ledger::{Admission, Ledger};
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, Amount, Certificate, Certified, CooperativeId, CountProof,
-    DecisionProof, Digest, Entry, Finality, Frame, Inputs, Item, Keyring, Manifest, Network,
-    Opening, Outcome, Receipt, Request, RequestId, RequestKey, Rules, ShardId, ShardProof, Side,
-    Signature, SignedRequest, Transfer, Verified,
+    AccountChange, AccountId, Action, Amount, Certificate, Certified, CooperativeId, DecisionProof,
+    Digest, Entry, Finality, Frame, Inputs, Item, Keyring, Manifest, Network, Opening, Outcome,
+    Receipt, Request, RequestId, RequestKey, Resident, Rules, ShardId, ShardProof, Side, Signature,
+    SignedRequest, Transfer, Verified,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -326,7 +326,7 @@ impl World {
                 feed.extend(proof.entries());
             }
             let proof = ledger.prove_entry_count(cooperative, &self.certificate).unwrap();
-            let CountProof { count: latest, era, holds, backdated, .. } = proof;
+            let Resident { entries: latest, era, holds, backdated, .. } = proof.resident;
             (
                 cooperative,
                 Statement {
