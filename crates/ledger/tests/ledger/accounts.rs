@@ -14,7 +14,7 @@ fn each_change_is_allowed_only_where_it_makes_sense() {
     let table = "
         open 0:10     | committed                | 0:10 has 0
         open 0:63     | committed                | 0:63 has 0
-        open 0:64     | unknown_account at leg 0 | 0:0 has 100
+        open 0:64     | committed                | 0:64 has 0
         open 0:0      | account_exists at leg 0  | 0:0 has 100
         freeze 0:11   | unknown_account at leg 0 | 0:11 has 0 unknown
         unfreeze 0:11 | unknown_account at leg 0 | 0:11 has 0 unknown

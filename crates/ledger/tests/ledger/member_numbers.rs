@@ -10,7 +10,7 @@ use tallyport_protocol::{
     Verified,
 };
 
-use crate::harness::World;
+use crate::harness::{World, with_standing_votes};
 
 const HOME: ShardId = ShardId(0);
 
@@ -31,7 +31,7 @@ fn an_account_with_a_high_number_costs_no_more_than_any_other() {
 
 #[test]
 fn the_highest_number_is_paid_on_a_standing_vote_and_frozen() {
-    let (mut world, last) = (World::new(), u64::MAX);
+    let (mut world, last) = (World::with(with_standing_votes), u64::MAX);
     world.play(&format!(
         "send - open 1:{last}
         send - 0:0=5 -> 1:{last}=5

@@ -51,7 +51,7 @@ fn with_mod_97(serial: u64) -> u64 {
 fn numbers_with_check_digits_are_all_covered_and_no_mistyped_one_is() {
     assert_eq!(with_luhn(7_992_739_871), 79_927_398_713);
     let mut members = BTreeSet::from_iter(0..100);
-    for branch in 1..=20 {
+    for branch in 11..=30 {
         let serials = (0..2_500).map(|it| branch * 10_000_000 + it);
         members.extend(serials.map(if branch % 2 == 0 { with_luhn } else { with_mod_97 }));
     }

@@ -53,7 +53,9 @@ fn the_slices_that_are_mutated_have_every_kind_of_message() {
     let messages = [1, 2].map(|source| WORLD.said(source, VICTIM.0)).concat();
     let kinds = BTreeSet::from_iter(messages.iter().map(|message| encode(message)[0]));
     let is_kind = |&tag: &u8| {
-        (0..256).any(|length| decode::<Message>(&[vec![tag], vec![0; length]].concat()).is_ok())
+        // A request begins with its version, which follows a draw's ticket.
+        let bytes = [&[tag][..], &[0; 8], &[1], &[0; 256]].concat();
+        (0..bytes.len()).any(|length| decode::<Message>(&bytes[..length]).is_ok())
     };
     assert_eq!(kinds, (0..32).filter(is_kind).collect(), "{messages:?}");
 }
