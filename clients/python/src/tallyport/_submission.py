@@ -177,7 +177,8 @@ def fetch_receipt(
 
 
 def fetch_lapse(http: httpx.Client, network: Network, patience: Patience, id: UUID | str) -> Lapse:
-    lapse = verify_lapse(call(http, patience, "GET", f"/v1/lapses/{id}").content, network)
+    file = call(http, patience, "GET", f"/v1/lapses/{id}").content
+    lapse = verify_following(verify_lapse, file, http, network, patience)
     if str(id).removeprefix(f"{lapse.submitter}.") not in map(str, lapse.ids):
         raise InvalidReceipt("request", f"it does not show that {id} has lapsed")
     return lapse

@@ -44,11 +44,11 @@ def verify_lapse(file: bytes, network: Network) -> Lapse:
     if len(question) != _QUESTION.size + 16 * count:
         raise InvalidReceipt("encoding", "it is cut short, or too long")
     epoch, signers, *answers = _ANSWERS.unpack(file[-_ANSWERS.size :])
-    if epoch != 0:
+    if epoch > network.epoch:
         raise InvalidReceipt("epoch", f"this manifest has no epoch {epoch}")
     if count > _MAX_IDS:
         raise InvalidReceipt("not_a_receipt", f"it has over {_MAX_IDS} ids")
-    if network.shard_of(submitter) != home:
+    if network.shard_of(submitter, epoch) != home:
         raise InvalidReceipt("shard", f"shard {home} is not its submitter's home")
     if signers.bit_count() != QUORUM or signers >> REPLICAS_PER_SHARD:
         raise InvalidReceipt("signers", f"its signers are not {QUORUM} of shard {home}'s replicas")

@@ -6,6 +6,7 @@ mod audit;
 mod back_pressure;
 mod decisions;
 mod early_proofs;
+mod epochs;
 mod feeds;
 mod home;
 mod inspection;

@@ -14,7 +14,7 @@ use crate::{
     mint::{Mint, crossing, filler, local, transfer},
 };
 
-const AMENDED: &str = "a charter and two amendments";
+pub const AMENDED: &str = "a charter and two amendments";
 
 const LIMITS: Limits = Limits { accounts: 5_000, records: 600, issued: Amount(70_000) };
 
@@ -60,7 +60,7 @@ fn passed(network: &Network, changes: Vec<Change>) -> Signed<Amendment> {
 }
 
 /// Epochs 0 to 2. Between them the amendments have every kind of change, and cooperative 4 joins shard 2 in the first.
-fn epochs(plain: &Mint) -> [Mint; 3] {
+pub fn epochs(plain: &Mint) -> [Mint; 3] {
     let cooperative = CooperativeId(2);
     let zeroth = chartered(plain).network;
     let council = Council { keys: vec![public(4), public(1)], threshold: 2 };

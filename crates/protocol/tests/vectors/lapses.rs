@@ -5,7 +5,7 @@ use tallyport_protocol::{
     CooperativeId, Lapse, LapseAnswer, LapseQuestion, Network, Places, REPLICAS, RequestId, ShardId,
 };
 
-use crate::{Cases, assert_is_current, manifests, mint::Mint, resumes, step};
+use crate::{Cases, amendments, assert_is_current, manifests, mint::Mint, resumes, step};
 
 /// Replicas 0, 1, 3, 4 and 6 answer. The `n`th of them calls used the ids at the places `used(n)`.
 fn signed(mint: &Mint, question: LapseQuestion, used: fn(usize) -> Vec<usize>) -> Lapse {
@@ -82,6 +82,18 @@ fn generate() -> Vec<Value> {
         "signature",
         &unanimous(question(resumed.0.into(), 2)).to_file(),
     );
+    cases.manifest = amendments::AMENDED;
+    let [.., amended] = amendments::epochs(&mint);
+    let admitted =
+        signed(&amended, LapseQuestion { home: ShardId(2), ..question(4, 1) }, |_| vec![]);
+    let file = |epoch| Lapse { epoch, ..admitted.clone() }.to_file();
+    cases.add(
+        "an admitted cooperative's",
+        &file(1),
+        "proves",
+        proved(&admitted.question, vec![id(0)]),
+    );
+    cases.garbled("an epoch before its submitter was admitted", "shard", &file(0));
     cases.list
 }
 

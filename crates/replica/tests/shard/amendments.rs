@@ -1,6 +1,12 @@
 //! Replicas that execute amendments, miss them, and lose them.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::{Archive, MemoryStore};
@@ -10,6 +16,7 @@ use tallyport_protocol::{
     Amendment, Certificate, Change, CooperativeId, Council, Enactment, Inputs, Limits, Motion,
     Network, REPLICAS, SecretKey, ShardId, Signed, Step, Verified, encode, wire::ToReplica,
 };
+use tallyport_replica::messages::PeerMessage;
 use tokio::time::sleep;
 
 use crate::{
@@ -82,7 +89,7 @@ impl Shard {
 
     /// Has one replica of the other shard tell one of ours.
     async fn tell(&self, enactment: Enactment) {
-        let frame = encode(&tallyport_replica::messages::PeerMessage::Amended(enactment.into()));
+        let frame = encode(&PeerMessage::Amended(enactment.into()));
         self.wires.deliver(3, Event::Frame(Peer::Replica(OTHER.replica(0)), frame.into()));
         sleep(2 * SECOND).await;
     }
@@ -105,6 +112,31 @@ async fn a_replica_that_was_cut_off_and_one_with_an_empty_disk_follow_ten_amendm
     [1, 2].into_iter().for_each(|index| shard.kill(index));
     shard.must_pay(10 * SECOND).await;
     assert_eq!([shard.epoch(5).await, shard.epoch(6).await], [10, 10]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn amendments_outlast_the_log_in_snapshots_that_are_loaded_and_downloaded() {
+    let short = tallyport_replica::Limits {
+        snapshot_interval_bytes: 256 << 10,
+        log_segment_bytes: 64 << 10,
+        ..Default::default()
+    };
+    let mut shard = Shard::with(0, short, Arc::new(MemoryStore::default())).await;
+    shard.kill(6);
+    shard.amend(2).await;
+    sleep(240 * SECOND).await;
+    (0..6).for_each(|index| shard.kill(index));
+    let has_downloaded = Arc::new(AtomicBool::new(false));
+    let seen = has_downloaded.clone();
+    shard.wires.tap(move |_, _, to, message| {
+        seen.fetch_or(to == 6 && matches!(message, PeerMessage::Chunk(Some(_))), Relaxed);
+        true
+    });
+    ALL.for_each(|index| shard.start(index));
+    sleep(10 * SECOND).await;
+    [0, 1].into_iter().for_each(|index| shard.kill(index));
+    shard.must_pay(10 * SECOND).await;
+    assert_eq!((has_downloaded.load(Relaxed), shard.epoch(6).await), (true, 2));
 }
 
 #[tokio::test(start_paused = true)]

@@ -161,6 +161,36 @@ fn a_shard_that_lost_all_seven_disks_comes_back_with_all_that_it_certified() {
     scratch.json("archive verify --live", 0);
 }
 
+#[test]
+fn a_resumed_shard_has_its_amendments_and_takes_those_that_it_missed() {
+    let scratch = Scratch::new();
+    let folder = create(&scratch, &[]);
+    let _dev = scratch.dev("--no-gateways");
+    let mut load = Load::start(&folder);
+    scratch.json("amend suspend 2", 0);
+    load.commit(100);
+    load.stop();
+    scratch.json("account freeze 0:99 --receipt last.receipt", 0);
+    settle(&folder);
+    lose_every_disk(&scratch, &folder);
+    scratch.json("amend --timeout 4 suspend 3", 3);
+    fs::write(folder.manifest_path(), folder.network().first().to_toml()).unwrap();
+
+    let last = rebuild(&scratch, &mut load);
+    follow(&scratch, "resume", &format!("HEIGHT={last}")).exits(0);
+    let replicas = scratch.replicas();
+    LOST.replicas().for_each(|id| replicas.restart(id).unwrap());
+    eventually("it is in epoch 2", || {
+        scratch.run("status --json").json()["shards"][0]["epoch"] == 2
+    });
+    for payee in ["2:1", "3:1"] {
+        let reason = scratch.abort_reason(&format!("transfer --from 0:1=1.00 --to {payee}=1.00"));
+        assert_eq!(reason, "cooperative_suspended");
+    }
+    load.assert_nothing_is_lost();
+    scratch.json("archive verify --live", 0);
+}
+
 fn install_manifest(scratch: &Scratch) {
     scratch.shell("cp rebuilt/network.toml tallyport-dev").exits(0);
 }
