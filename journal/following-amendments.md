@@ -5,7 +5,7 @@ A replica sends that on every link ahead of any proof of the new epoch. [The pro
 
 **Status.** In force.
 
-**Key numbers.** NUMBERS
+**Key numbers.** An amendment is in force on four shards 0.15 to 0.40 s after its command starts. Ten under load failed none of 7,413 transfers. Each epoch costs a program 118 KB at 40 shards and 400 cooperatives.
 
 ## The problem
 
@@ -29,6 +29,26 @@ These were compared by reasoning, and only the chosen ones were built.
 | **The sender tells first, and links keep their order** | Each replica tells all others once, which is 78,120 small frames at 40 shards. Each receiver checks only the first |
 
 A frame can be lost, so bare epoch numbers are exchanged once a second as well. A client opens each link with its epoch. In epoch 0 nobody sends anything.
+
+## What it costs
+
+These are single runs of a test build, on a machine that was busy with other work, so only the counts are firm.
+
+`tallyport-lab run --dir DIR --workload clearing --rate 500 --seconds 15` ran twice on a `dev` network of four shards, all on four cores. During the second run `tallyport amend agent` ran ten times.
+
+| Run | p50 | p99 | Failed | Violations |
+|---|--:|--:|--:|--:|
+| No amendment | 45 ms | 178 ms | 0 | 0 |
+| Ten amendments | 59 ms | 211 ms | 0 | 0 |
+
+A scratch test amended a network of 40 shards and 400 cooperatives, and timed `Network::from_toml` on its manifest.
+
+| Amendments | Manifest | Time to read it | Memory of the process |
+|--:|--:|--:|--:|
+| 0 | 153 KB | 14 ms | 5 MB |
+| 100 | 236 KB | 60 ms | 17 MB |
+| 1,000 | 978 KB | 337 ms | 123 MB |
+| 4,000 | 3,456 KB | 1,252 ms | 476 MB |
 
 ## Where the specification was wrong, or was left
 

@@ -10,7 +10,7 @@ use crate::{
     deployment::Deployment,
     format_1,
     gateway::caller::{Caller, Process},
-    harness::{ONE_SHARD, OPENING, Scratch, TWO_SHARDS, eventually, replica},
+    harness::{Dev, ONE_SHARD, OPENING, Scratch, TWO_SHARDS, eventually, replica},
 };
 
 const MANUAL: &str = include_str!("../../../../docs/amendments.md");
@@ -26,6 +26,14 @@ fn party(scratch: &Scratch, name: &str, cooperative: u32) {
     fs::write(scratch.path(&format!("{name}/network.toml")), genesis).unwrap();
 }
 
+/// The console that `dev` runs.
+fn console(scratch: &Scratch, dev: &Dev) -> Caller {
+    let output = dev.output();
+    let link = output.lines().find_map(|line| line.strip_prefix("The console is at ")).unwrap();
+    let (url, token) = link.split_once("/#token=").unwrap();
+    Caller { url: url.into(), token: Some(token.into()), ..Caller::spending(scratch, 1) }
+}
+
 fn all_vote_in_epoch(scratch: &Scratch, epoch: u64) {
     eventually("every replica votes in the epoch", || {
         let status = scratch.run("status --json").json();
@@ -38,7 +46,7 @@ fn all_vote_in_epoch(scratch: &Scratch, epoch: u64) {
 #[test]
 fn each_change_is_one_command_and_the_gateways_follow() {
     let scratch = Scratch::new();
-    let _dev = scratch.dev(TWO_SHARDS);
+    let dev = scratch.dev(TWO_SHARDS);
     let gateway = Caller::spending(&scratch, 1);
     gateway.pay("before", "1:0", "2:0", 1).is(200);
     scratch.json("transfer --from 0:0=1.00 --to 1:1=1.00 --receipt old.receipt", 0);
@@ -67,6 +75,7 @@ fn each_change_is_one_command_and_the_gateways_follow() {
     assert_eq!(scratch.balance("1:5"), (OPENING, 0));
 
     scratch.json("amend auditor", 0);
+    console(&scratch, &dev).get("/api/accounts/1:5").is(200);
     scratch.json("amend currency EUR", 0);
     scratch.run("amend currency CHF").exits(2).says("EUR for good");
     scratch.json("audit", 0);
@@ -85,7 +94,7 @@ fn each_change_is_one_command_and_the_gateways_follow() {
 #[test]
 fn a_cooperative_joins_and_a_gateway_that_slept_through_ten_amendments_pays_it() {
     let scratch = Scratch::new();
-    let _dev = scratch.dev(TWO_SHARDS);
+    let dev = scratch.dev(TWO_SHARDS);
     party(&scratch, "sleeper", 3);
     let sleeper = Process::start(&scratch, "--dir sleeper --as 3");
     let payer = Caller::with(&scratch, "sleeper", 3, "spend.token");
@@ -107,6 +116,7 @@ fn a_cooperative_joins_and_a_gateway_that_slept_through_ten_amendments_pays_it()
     scratch.json("transfer --dir clerk --from 1:1=1.00 --to 4:1=1.00 --receipt paid.receipt", 0);
     scratch.json("verify --network clerk/network.toml paid.receipt", 0);
     assert_eq!(scratch.balance("4:1"), (400, 0));
+    console(&scratch, &dev).get("/api/accounts/4:1").is(200);
     scratch.json("audit", 0);
 }
 
