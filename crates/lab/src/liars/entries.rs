@@ -29,7 +29,9 @@ impl Liar {
         let lies = [Lie::StallFeeds, Lie::FalseTooOld, Lie::HideEntries, Lie::ForgeEntries];
         let drawn = self.own(&lies).choose(&mut self.rng).copied();
         let answer = match (drawn, self.entries.counts.get(&asked.cooperative).cloned()) {
-            (Some(lie @ Lie::StallFeeds), Some(latest)) if latest.count <= asked.after => {
+            (Some(lie @ Lie::StallFeeds), Some(latest))
+                if latest.resident.entries <= asked.after =>
+            {
                 self.count(lie);
                 ToClient::Entries(serial, Box::new(Excerpt { latest, extracts: Vec::new() }))
             }
@@ -60,7 +62,7 @@ impl Liar {
             1 => drop(extracts[0].extract.lines.pop()),
             2 => extracts.clear(),
             _ => {
-                latest.count = extracts[0].extract.first - 1;
+                latest.resident.entries = extracts[0].extract.first - 1;
                 extracts.clear();
             }
         }
@@ -74,7 +76,7 @@ impl Liar {
             2 if lines.len() > 1 => lines.reverse(),
             _ => {
                 lines.push(lines[0].clone());
-                latest.count += 1;
+                latest.resident.entries += 1;
             }
         }
     }

@@ -6,7 +6,7 @@ use rand::RngExt;
 use tallyport_net::ClientId;
 use tallyport_protocol::{
     AccountId, BalanceProof, Decision, DecisionProof, Finality, Frame, LapseAnswer, LapseQuestion,
-    Outcome, Reason, RequestKey, Signature, SignedRequest,
+    Outcome, Page, Reason, RequestKey, Signature, SignedRequest,
     wire::{Serial, ToClient, ToReplica},
 };
 
@@ -99,7 +99,9 @@ impl Liar {
                     remember(&mut self.outcomes.proofs, account, proof.clone(), READS);
                 }
                 if self.tells(Lie::FalseBalances) {
-                    proof.page.0.iter_mut().for_each(|account| account.balance.0 |= 1 << 60);
+                    let invented = (Page::default(), proof.index.1.clone());
+                    let (page, _) = proof.page.get_or_insert(invented);
+                    page.0.iter_mut().for_each(|account| account.balance.0 |= 1 << 60);
                 }
             }
             ToClient::Status(_, status) if self.tells(Lie::InflatedView) => {

@@ -102,7 +102,7 @@ fn attack_11_a_leaf_is_offered_as_an_inner_node() {
     let inner = Domain::new("tallyport node");
     let blinded = |proof: &DecisionProof| inner.hash(&(proof.decision.leaf(), proof.path.0[0]));
     assert_eq!(inner.hash(&(blinded(&a), blinded(&b))), header.decisions);
-    let page = world.balance_proof("0:0".parse().unwrap()).page;
+    let page = world.balance_proof("0:0".parse().unwrap()).page.unwrap().0;
     let head = StreamHead::default();
     assert_ne!(inner.hash(&a.decision), a.decision.leaf());
     assert_ne!(inner.hash(&page), page.leaf());
