@@ -25,8 +25,7 @@ impl Decisions {
 
     /// What history keeps of them, given the proof that their block is final.
     pub fn with_finality(&self, finality: Finality) -> present::BlockDecisions {
-        let requests: Few<present::SignedRequest> = each(&self.requests);
-        recode(&(finality, &self.list, requests, &self.entries))
+        recode(&(finality, &self.list, &self.requests, &self.entries))
     }
 }
 
