@@ -2,6 +2,7 @@
 
 import json
 from contextlib import closing
+from dataclasses import replace
 from datetime import date, datetime, timedelta, timezone
 from itertools import islice
 from uuid import UUID
@@ -10,7 +11,7 @@ import pytest
 from harness import OPENING, Gateway, Meddler, eventually, fresh
 from httpx import Response
 
-from tallyport import Client, Committed, Refused, Unavailable, new_key
+from tallyport import Client, Committed, InvalidReceipt, Refused, Unavailable, new_key
 
 
 def pay(client: Client, payer: str, payee: str, amount: int) -> UUID:
@@ -28,6 +29,20 @@ def test_a_statement_is_the_same_in_pages_of_any_size(client: Client, page_size:
     assert {(entry.account, entry.side) for entry in entries} == {(payee, "credit")}
     assert entries[-1].balance == OPENING + 15
     assert list(client.statement(payee, after=entries[2].cursor)) == entries[3:]
+
+
+def test_entries_name_the_other_party_and_a_credit_has_a_proof(client: Client) -> None:
+    payer, payee = fresh(1), fresh(1)
+    id = pay(client, payer, payee, 7)
+    [debit], [entry] = client.statement(payer), client.statement(payee)
+    assert (debit.payer, debit.payee, entry.payer, entry.payee) == (None, payee, payer, None)
+    credit = client.credit(entry)
+    assert (credit.account, credit.amount, credit.payer, credit.id) == (payee, 7, payer, id)
+    assert (credit.height, credit.time_ms) == (entry.height, entry.time_ms)
+    with pytest.raises(Refused, match="it is a debit"):
+        client.credit(debit)
+    with pytest.raises(InvalidReceipt, match=f"to {payee}"):
+        client.credit(replace(entry, account=payer))
 
 
 def test_a_statement_of_some_dates_has_only_their_entries(client: Client) -> None:

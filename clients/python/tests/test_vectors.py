@@ -7,7 +7,7 @@ from typing import Any
 
 import pytest
 
-from tallyport import InvalidManifest, InvalidReceipt, Network, Receipt, Transfer, verify_receipt
+from tallyport import InvalidManifest, InvalidReceipt, Network, Receipt, Transfer, verify_credit, verify_receipt
 
 Case = dict[str, Any]
 
@@ -15,6 +15,7 @@ VECTORS = json.loads((Path(__file__).parents[3] / "vectors/receipts.json").read_
 MANIFESTS: dict[str, str] = {case["name"]: case["toml"] for case in VECTORS["manifests"]}
 VALID = [case for case in VECTORS["receipts"] if "proves" in case]
 FORGED = [case for case in VECTORS["receipts"] if "fails" in case]
+CREDITS = json.loads((Path(__file__).parents[3] / "vectors/credits.json").read_bytes())["credits"]
 
 
 def each(cases: list[Case]) -> pytest.MarkDecorator:
@@ -102,3 +103,24 @@ def test_no_receipt_survives_a_cut_or_a_changed_bit(case: Case) -> None:
         for spoiled in (file[:place], changed):
             with pytest.raises(InvalidReceipt):
                 verify_receipt(spoiled, network)
+
+
+@each(CREDITS)
+def test_a_proof_of_a_credit_gets_its_stated_verdict(case: Case) -> None:
+    try:
+        credit = verify_credit(*load(case))
+    except InvalidReceipt as failure:
+        verdict: Case = {"fails": failure.step}
+    else:
+        proves = {name: value for name, value in vars(credit).items() if name != "file"}
+        verdict = {"proves": proves | {"id": str(credit.id)}}
+    assert verdict == {name: case[name] for name in ("fails", "proves") if name in case}
+
+
+def test_no_proof_of_a_credit_survives_a_cut_or_a_changed_bit() -> None:
+    file, network = load(CREDITS[0])
+    for place, byte in enumerate(file):
+        changed = file[:place] + bytes([byte ^ 1 << place % 8]) + file[place + 1 :]
+        for spoiled in (file[:place], changed):
+            with pytest.raises(InvalidReceipt):
+                verify_credit(spoiled, network)

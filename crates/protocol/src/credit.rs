@@ -92,14 +92,19 @@ impl CreditProof {
         Ok(decode(bytes.strip_prefix(MAGIC).ok_or(CreditError::NotAProof)?)?)
     }
 
+    /// The [`Header::books`](crate::Header::books) that it leads to.
+    pub fn books(&self) -> Option<Digest> {
+        let entries = self.path.root(LINE.hash(&self.line), self.position.into())?;
+        Some(BookRoots::digest_of(entries, self.rest))
+    }
+
     /// Checks that the shard of the line's cooperative applied this credit.
     pub fn verify(&self, network: &Network, rng: &mut impl CryptoRng) -> Result<(), CreditError> {
-        let Self { finality, line, position, path, rest } = self;
+        let Self { finality, line, .. } = self;
         let header = finality.header();
         let shard = network.at(header.epoch())?.shard_of(line.cooperative);
         let shard = shard.filter(|_| line.side == Side::Credit).ok_or(CreditError::Line)?;
-        let root = path.root(LINE.hash(line), (*position).into());
-        if root.map(|entries| BookRoots::digest_of(entries, *rest)) != Some(header.books) {
+        if self.books() != Some(header.books) {
             return Err(ProofError::Path.into());
         }
         finality.check_chain()?;

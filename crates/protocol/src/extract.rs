@@ -133,7 +133,7 @@ impl ExtractProof {
     }
 
     /// The [`Header::books`] that it leads to.
-    pub fn books(&self) -> Option<Digest> {
+    fn books(&self) -> Option<Digest> {
         let climb = |leaf| self.path.root(leaf, self.position.into());
         match self.binding {
             Binding::Format1(roots) => {

@@ -6,6 +6,7 @@ An account is `"COOP:MEMBER"`, amounts are whole minor units, and times are mill
 from .absence import Absence, verify_absence
 from .books import Account, Entry, Progress
 from .client import Client
+from .credit import Credit, verify_credit
 from .errors import InvalidManifest, InvalidReceipt, Refused, TallyportError, Unavailable
 from .keys import dated_key, new_key
 from .network import Network
@@ -23,6 +24,7 @@ __all__ = [
     "Client",
     "Committed",
     "Consent",
+    "Credit",
     "Entry",
     "InvalidManifest",
     "InvalidReceipt",
@@ -40,5 +42,6 @@ __all__ = [
     "dated_key",
     "new_key",
     "verify_absence",
+    "verify_credit",
     "verify_receipt",
 ]

@@ -16,6 +16,7 @@ QUORUM = 5
 
 _LEG_BYTES = 16
 _FIRST_LINE = b"tallyport receipt 1\n"
+_CREDITS_FIRST_LINE = b"tallyport credit 1\n"
 _CHANGES: Sequence[Change] = get_args(Change)
 _REASONS: Sequence[Reason] = get_args(Reason)
 
@@ -71,7 +72,9 @@ class Header:
     height: int
     view: int
     parent_view: int
+    time_ms: int
     parent: bytes
+    books: bytes
     decisions: bytes
     encoded: bytes
 
@@ -95,19 +98,62 @@ class Decision:
 
 
 @dataclass(frozen=True)
-class Proof:
+class Finality:
     ancestors: list[Header]
     certified: Header
     signers: int
     signatures: list[bytes]
+
+    @property
+    def block(self) -> Header:
+        """The one that is said to be final."""
+        return self.ancestors[0] if self.ancestors else self.certified
+
+
+@dataclass(frozen=True)
+class Proof(Finality):
     decision: Decision
     position: int
     path: list[bytes]
 
-    @property
-    def block(self) -> Header:
-        """The one that is said to hold the decision."""
-        return self.ancestors[0] if self.ancestors else self.certified
+
+@dataclass(frozen=True)
+class Line:
+    account: Account
+    number: int
+    submitter: int
+    id: UUID
+    leg: int
+    side: str
+    amount: int
+    other: Account | None
+    reference: str
+    end_to_end: str
+    purpose: str
+    encoded: bytes
+
+
+@dataclass(frozen=True)
+class CreditProof(Finality):
+    line: Line
+    position: int
+    path: list[bytes]
+    rest: bytes
+
+
+def parse_credit(file: bytes) -> CreditProof:
+    if not file.startswith(_CREDITS_FIRST_LINE):
+        raise InvalidReceipt("not_a_receipt", "it is not the proof of a credit")
+    cursor = _Cursor(file, len(_CREDITS_FIRST_LINE))
+    proof = CreditProof(
+        **vars(_finality(cursor)),
+        line=_line(cursor),
+        position=cursor.uint(32),
+        path=cursor.list_of(_Cursor.digest),
+        rest=cursor.digest(),
+    )
+    cursor.end()
+    return proof
 
 
 def parse(file: bytes) -> tuple[Request, list[Proof]]:
@@ -115,8 +161,7 @@ def parse(file: bytes) -> tuple[Request, list[Proof]]:
         raise InvalidReceipt("not_a_receipt", "it does not begin as a receipt does")
     cursor = _Cursor(file, len(_FIRST_LINE))
     request, proofs = _request(cursor), cursor.list_of(_proof)
-    if cursor.offset != len(file):
-        raise InvalidReceipt("encoding", "there are bytes after its end")
+    cursor.end()
     return request, proofs
 
 
@@ -133,6 +178,10 @@ class _Cursor:
             raise InvalidReceipt("encoding", "it is cut short")
         self.offset += count
         return self.since(start)
+
+    def end(self) -> None:
+        if self.offset != len(self.file):
+            raise InvalidReceipt("encoding", "there are bytes after its end")
 
     def since(self, start: int) -> bytes:
         return self.file[start : self.offset]
@@ -197,12 +246,18 @@ def _account(cursor: _Cursor) -> Account:
     return Account(cooperative=cursor.uint(32), member=cursor.uint(32))
 
 
-def _proof(cursor: _Cursor) -> Proof:
-    return Proof(
+def _finality(cursor: _Cursor) -> Finality:
+    return Finality(
         ancestors=cursor.list_of(_header),
         certified=_header(cursor),
         signers=cursor.uint(8),
         signatures=[cursor.take(64) for _ in range(QUORUM)],
+    )
+
+
+def _proof(cursor: _Cursor) -> Proof:
+    return Proof(
+        **vars(_finality(cursor)),
         decision=_decision(cursor),
         position=cursor.uint(32),
         path=cursor.list_of(_Cursor.digest),
@@ -212,13 +267,13 @@ def _proof(cursor: _Cursor) -> Proof:
 def _header(cursor: _Cursor) -> Header:
     start = cursor.offset
     shard, zero, height, view, parent_view = map(cursor.uint, (16, 32, 64, 64, 64))
-    _time_ms, _absent, _beat_ms, _decided = map(cursor.uint, (64, 8, 16, 64))
+    time_ms, _absent, _beat_ms, _decided = map(cursor.uint, (64, 8, 16, 64))
     stamp, epoch, _spare = map(cursor.uint, (8, 32, 32))
     # Format 1 has a percentage there, and then other figures.
     epoch = epoch if stamp >= 128 else 0
-    parent, _inputs, _accounts, _books, decisions, _streams = (cursor.digest() for _ in range(6))
+    parent, _inputs, _accounts, books, decisions, _streams = (cursor.digest() for _ in range(6))
     return Header(
-        shard, zero, epoch, height, view, parent_view, parent, decisions, cursor.since(start)
+        shard, zero, epoch, height, view, parent_view, time_ms, parent, books, decisions, cursor.since(start)
     )
 
 
@@ -238,3 +293,29 @@ def _outcome(cursor: _Cursor) -> Outcome:
     if cursor.case(["committed", "aborted"]) == "committed":
         return Outcome()
     return Outcome(reason=cursor.case(_REASONS), leg=cursor.uint(16))
+
+
+def _line(cursor: _Cursor) -> Line:
+    start = cursor.offset
+    cooperative, number, submitter = map(cursor.uint, (32, 64, 32))
+    id, _request, leg = cursor.uuid(), cursor.digest(), cursor.uint(16)
+    line = Line(
+        number=number,
+        submitter=submitter,
+        id=id,
+        leg=leg,
+        side=cursor.case(["debit", "credit"]),
+        account=Account(cooperative, member=cursor.uint(64)),
+        amount=cursor.uint(64),
+        other=_account(cursor, version=2) if cursor.case([False, True]) else None,
+        reference=cursor.text(),
+        end_to_end=cursor.text(),
+        purpose=cursor.case(["payment"]),
+        encoded=cursor.since(start),
+    )
+    if (
+        len(line.reference.encode()) > MAX_REFERENCE_BYTES
+        or len(line.end_to_end) > MAX_END_TO_END_CHARS
+    ):
+        raise InvalidReceipt("encoding", "a text of its line is too long")
+    return line

@@ -52,8 +52,9 @@ class Page(BaseModel):
 
 
 def entries(after: int | None) -> dict[str, int | str]:
-    """The query for the entries after a cursor, with their transfers' names."""
-    return {"names": "true"} if after is None else {"names": "true", "after": after}
+    """The query for the entries after a cursor, with all their fields."""
+    fields: dict[str, int | str] = {"names": "true", "details": "true"}
+    return fields if after is None else fields | {"after": after}
 
 
 def first_ms(moment: datetime) -> int:

@@ -38,6 +38,11 @@ class Entry:
     time_ms: int
     name: str = ""
     """`SUBMITTER.ID`, with the id that the submitter knows. A gateway always gives it."""
+    payer: str | None = None
+    """The account that paid a credit, unless there were several, or it is from before format 2."""
+    payee: str | None = None
+    """The account that a debit paid, likewise."""
+    end_to_end: str = ""
 
 
 @dataclass(frozen=True)

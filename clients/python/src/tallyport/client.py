@@ -16,7 +16,8 @@ from ._arguments import Legs, must_be, natural, of_type
 from ._http import Patience, Seen, call
 from ._submission import Submission, fetch_receipt
 from .books import Account, Entry, Progress
-from .errors import Refused, Unavailable
+from .credit import Credit, verify_credit
+from .errors import InvalidReceipt, Refused, Unavailable
 from .keys import may_be_dated, request_id, unquoted
 from .network import Network, checked_network
 from .outcomes import AwaitingSignatures, Consent, Outcome, Proposal
@@ -164,6 +165,19 @@ class Client:
         """
         id = _arguments.request_name("id", id)
         return fetch_receipt(self._http, self.network, Patience(self.timeout), id)
+
+    def credit(self, entry: Entry) -> Credit:
+        """Downloads and verifies the proof of a credit, whose `file` its payee can show to anyone.
+
+        For a debit, or an entry from before format 2, this raises `Refused`, as `not_found`.
+        """
+        entry = _arguments.of_type("entry", entry, Entry, "an Entry")
+        path = f"/v1/entries/{natural('entry.cursor', entry.cursor)}/proof"
+        file = call(self._http, Patience(self.timeout), "GET", path).content
+        credit = verify_credit(file, self.network)
+        if (credit.account, credit.cursor) != (entry.account, entry.cursor):
+            raise InvalidReceipt("line", f"it is of entry {credit.cursor}, to {credit.account}")
+        return credit
 
     def account(self, account: str) -> Account:
         """Its balance and status, which reflect every outcome that this client has been shown."""

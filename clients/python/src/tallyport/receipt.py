@@ -10,6 +10,7 @@ from . import _arguments
 from ._format import (
     QUORUM,
     AccountAction,
+    Finality,
     Header,
     Outcome,
     Proof,
@@ -59,17 +60,17 @@ def verify_receipt(file: bytes, network: Network) -> Receipt:
     request, proofs = parse(file)
     # No shard hears of a decision in an earlier epoch than home took it in.
     epoch = min((proof.block.epoch for proof in proofs), default=network.epoch)
-    _check_epoch(epoch, network)
+    check_epoch(epoch, network)
     _check_request(request, network, epoch)
     outcome, by_shard = _pair_with_shards(request, proofs, network, epoch)
     digest = keyed_hash("tallyport request", bytes.fromhex(network.id), request.encoded)
     for shard, proof in by_shard.items():
         _check_decision(proof, request, digest, outcome, len(by_shard))
         _check_path(proof)
-        _check_chain(proof)
-        _check_certificate(proof, shard, network)
+        check_chain(proof)
+        check_certificate(proof, shard, network)
     for proof in proofs:
-        _check_signatures(proof, network)
+        check_signatures(proof, network)
     return Receipt(
         submitter=request.submitter,
         id=request.id,
@@ -81,7 +82,7 @@ def verify_receipt(file: bytes, network: Network) -> Receipt:
     )
 
 
-def _check_epoch(epoch: int, network: Network) -> None:
+def check_epoch(epoch: int, network: Network) -> None:
     if epoch > network.epoch:
         raise InvalidReceipt("epoch", f"it needs a manifest that has amendment {epoch}")
 
@@ -142,36 +143,41 @@ def _check_decision(
 
 
 def _check_path(proof: Proof) -> None:
-    if len(proof.path) > _MAX_PATH_DIGESTS:
-        raise InvalidReceipt("path", f"a path has over {_MAX_PATH_DIGESTS} digests")
-    if proof.position >= 2 ** len(proof.path):
-        raise InvalidReceipt("path", "a position is beyond its tree")
-    node = keyed_hash("tallyport decision", proof.decision.encoded)
-    for place, sibling in enumerate(proof.path):
-        left, right = (sibling, node) if proof.position >> place & 1 else (node, sibling)
-        node = keyed_hash("tallyport node", left, right)
-    if node != proof.block.decisions:
+    leaf = keyed_hash("tallyport decision", proof.decision.encoded)
+    if climb(leaf, proof.position, proof.path) != proof.block.decisions:
         raise InvalidReceipt("path", "a decision is not in its block")
 
 
-def _check_chain(proof: Proof) -> None:
+def climb(node: bytes, position: int, path: list[bytes]) -> bytes:
+    """The root that a path reaches from a leaf."""
+    if len(path) > _MAX_PATH_DIGESTS:
+        raise InvalidReceipt("path", f"a path has over {_MAX_PATH_DIGESTS} digests")
+    if position >= 2 ** len(path):
+        raise InvalidReceipt("path", "a position is beyond its tree")
+    for place, sibling in enumerate(path):
+        left, right = (sibling, node) if position >> place & 1 else (node, sibling)
+        node = keyed_hash("tallyport node", left, right)
+    return node
+
+
+def check_chain(proof: Finality) -> None:
     for parent, child in pairwise([*proof.ancestors, proof.certified]):
         if child.parent != _digest(parent) or child.epoch < parent.epoch:
             raise InvalidReceipt("chain", "a block does not lead to the one that is certified")
 
 
-def _check_certificate(proof: Proof, shard: int, network: Network) -> None:
+def check_certificate(proof: Finality, shard: int, network: Network) -> None:
     """All but its signatures, which cost the most and so come last."""
     if proof.certified.shard != shard:
         raise InvalidReceipt("shard", f"shard {shard}'s proof is by shard {proof.certified.shard}")
     if proof.certified.zero != 0:
         raise InvalidReceipt("epoch", f"shard {shard}'s header has a `zero` that is not 0")
-    _check_epoch(proof.certified.epoch, network)
+    check_epoch(proof.certified.epoch, network)
     if proof.signers.bit_count() != QUORUM or proof.signers >> REPLICAS_PER_SHARD:
         raise InvalidReceipt("signers", f"shard {shard}'s signers are not {QUORUM} of its replicas")
 
 
-def _check_signatures(proof: Proof, network: Network) -> None:
+def check_signatures(proof: Finality, network: Network) -> None:
     header = proof.certified
     vote = struct.pack(
         "<HQQBQ", header.shard, header.zero, header.view, _FINALIZE, header.parent_view

@@ -31,7 +31,7 @@ pub struct Books {
     pub blocks: Vec<(Filing, BlockDecisions)>,
     /// Whether new transfers ask every shard first.
     pub full_vote: bool,
-    keys: Keyring,
+    pub keys: Keyring,
     rng: ChaCha8Rng,
 }
 

@@ -16,6 +16,7 @@ fn data_of_a_later_format_is_named_as_that_and_never_touched() {
     let later =
         |folder: &str, file: &str| format!("touch {folder}/format-3; echo new >{folder}/{file}");
     let renumber = |file: &str| format!("sed -i '1s/ 1$/ 3/' {file}");
+    let segment = format!("{shard}/segments/000000/000/000");
     let cases = [
         (
             later(&format!("{dev}/replicas/0-0/data"), "snapshot"),
@@ -27,7 +28,14 @@ fn data_of_a_later_format_is_named_as_that_and_never_touched() {
         (later(&format!("{dev}/client/payrolls/bonus.csv"), "plan"), "transfer --csv bonus.csv"),
         (renumber("commit.receipt"), "verify commit.receipt"),
         ("true".to_owned(), "archive rebuild --shard 0 --out rebuilt --receipt commit.receipt"),
-        (renumber(&format!("{shard}/segments/000000/000/000")), "archive verify"),
+        // Its checksum covers its format's number. With the old checksum, a 3 is a 1 with a flipped bit.
+        (
+            format!(
+                "{}; printf 3333 | dd of={segment} bs=1 seek=24 conv=notrunc",
+                renumber(&segment)
+            ),
+            "archive verify",
+        ),
         ("true".to_owned(), "archive export --out ."),
         (later(&format!("{shard}/backup"), "head"), "archive rebuild --shard 0 --out rebuilt"),
         ("true".to_owned(), "archive seed 0-1"),

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, BookRoots, CooperativeId, DecisionProof, Digest, Inputs, PAGE_ACCOUNTS, Rest, Salt,
-    ShardId, SignatureBatch, Verified,
+    AccountId, BookRoots, CooperativeId, Decision, DecisionProof, Digest, GROUP_LEAVES, Inputs,
+    PAGE_ACCOUNTS, Rest, Salt, ShardId, SignatureBatch, Verified,
 };
 
 use crate::harness::World;
@@ -71,6 +71,36 @@ fn a_root_is_the_same_with_or_without_its_tree() {
     for count in [0, 1, 2, 3, 1_024, 2_500] {
         let leaves = vec![Digest([1; 32]); count];
         assert_eq!(SECRET.root(leaves.clone()), SECRET.tree(leaves).root());
+    }
+}
+
+#[test]
+fn whoever_is_shown_a_credit_can_check_no_guess_at_its_balance_or_its_neighbours() {
+    let [truth, guess] = [SECRET, Salt([8; 16])].map(|salt| {
+        let proof = paid(salt).extract(CooperativeId(3), 1).unwrap().credit(1).unwrap();
+        BTreeSet::from_iter(proof.path.0.into_iter().chain([proof.rest]))
+    });
+    assert!(truth.len() > 3 && truth.is_disjoint(&guess));
+}
+
+#[test]
+fn every_decision_of_every_group_has_a_path_and_a_blind_of_its_own() {
+    let block = paid(SECRET).history[HOME.index()].pop().unwrap();
+    for count in [0, 1, 2, 7, 2 * GROUP_LEAVES, 2 * GROUP_LEAVES + 1, 5 * GROUP_LEAVES] {
+        let decisions = Vec::from_iter((1..=count).map(|number| {
+            let mut decision = Decision { shards: number as u16, ..block.decisions[0] };
+            decision.key.submitter = CooperativeId(number.trailing_zeros());
+            decision
+        }));
+        let (tree, mut blinds) = (Decision::salted_tree(&decisions, SECRET), BTreeSet::new());
+        for place in 0..count {
+            let DecisionProof { decision, position, path } =
+                DecisionProof::new(&decisions, &tree, place);
+            assert_eq!(path.root(decision.leaf(), position.into()), Some(tree.root()));
+            assert!(blinds.insert(path.0[0]));
+        }
+        let leaves = decisions.iter().map(|it| (it.key.submitter, it.leaf())).collect();
+        assert_eq!(block.entries.roots.root_of_decisions(leaves, SECRET), tree.root());
     }
 }
 

@@ -1,8 +1,8 @@
 //! Each applied leg is an entry, and a header accepts no other.
 
 use tallyport_protocol::{
-    AccountId, Binding, BlockDecisions, BlockEntries, CooperativeId, EntryLink, ExtractProof,
-    GROUP_LEAVES, Memo, ShardId, Side,
+    AccountId, Binding, BlockDecisions, BlockEntries, CooperativeId, CreditProof, EntryLink,
+    ExtractProof, GROUP_LEAVES, Memo, ShardId, Side, Unprovable, encode,
 };
 
 use crate::harness::World;
@@ -43,6 +43,38 @@ fn a_block_with_many_entries_for_one_cooperative_makes_several_extracts() {
     world.submit(&signed);
     assert_eq!(world.history[0].last().unwrap().entries.extracts.len(), 3);
     assert_eq!(statement(&world, 0).len(), 2 * signed.len());
+}
+
+#[test]
+fn each_credit_has_a_proof_that_shows_no_balance_and_no_other_line() {
+    let mut world = World::new();
+    let payrolls = ["0:0=36 -> 0:1=11 0:2=12 1:1=13", "0:1=11 0:2=12 -> 0:0=23"];
+    let filling = ["0:4=1 -> 0:5=1", "0:5=1 -> 0:4=1"].into_iter().cycle().take(GROUP_LEAVES);
+    let signed = Vec::from_iter(payrolls.into_iter().chain(filling).map(|it| world.signed(it)));
+    world.submit(&signed);
+    world.aftermath();
+    for entry in [0, 1].into_iter().flat_map(|it| world.entries(CooperativeId(it))) {
+        let proof =
+            world.extract(entry.account.cooperative, entry.number).unwrap().credit(entry.number);
+        if entry.side == Side::Debit {
+            assert_eq!(proof, Err(Unprovable::Debit));
+            continue;
+        }
+        let proof = CreditProof::from_file(&proof.unwrap().to_file()).unwrap();
+        proof.verify(&world.network, &mut rand::rng()).unwrap();
+        let CreditProof { line, path, rest, .. } = &proof;
+        assert_eq!(
+            (line.account(), line.amount, line.other),
+            (entry.account, entry.amount, entry.other)
+        );
+        if (11..=13).contains(&entry.amount.0) {
+            let shown = encode(&(line, path, rest));
+            for secret in [11, 12, 13, 36, entry.balance.0] {
+                let is_shown = shown.windows(8).any(|bytes| bytes == secret.to_le_bytes());
+                assert_eq!(is_shown, secret == entry.amount.0, "{secret}");
+            }
+        }
+    }
 }
 
 fn paid() -> (World, BlockDecisions) {

@@ -5,6 +5,7 @@
 //! its verdict; none is computed by the verifier under test.
 
 mod amendments;
+mod credits;
 mod epochs;
 mod forged;
 mod genuine;
@@ -101,13 +102,19 @@ fn verify(network: &Network, file: &[u8]) -> Result<Value, &'static str> {
         ReceiptError::Malformed(_) => "request",
         ReceiptError::Shards => "shards",
         ReceiptError::OtherDecision(_) => "decision",
-        ReceiptError::Proof(ProofError::Path) => "path",
-        ReceiptError::Proof(ProofError::Chain) => "chain",
-        ReceiptError::Proof(ProofError::Shard) => "shard",
-        ReceiptError::Proof(ProofError::Epoch) => "epoch",
-        ReceiptError::Proof(ProofError::Signers) => "signers",
-        ReceiptError::Proof(ProofError::Signature) => "signature",
+        ReceiptError::Proof(error) => step_of(error),
     })
+}
+
+fn step_of(error: ProofError) -> &'static str {
+    match error {
+        ProofError::Path => "path",
+        ProofError::Chain => "chain",
+        ProofError::Shard => "shard",
+        ProofError::Epoch => "epoch",
+        ProofError::Signers => "signers",
+        ProofError::Signature => "signature",
+    }
 }
 
 /// Each receipt among the vectors, with its network and its file.
