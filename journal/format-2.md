@@ -42,7 +42,7 @@ rest   = H("tallyport rest", clock_ms: u64, elapsed_ms: u64, amendment: Digest, 
   So a vote's keys go by its view's [term](#terms), and a certificate's by its header's epoch. Today's code reads the epoch from `zero`, and must stop.
 - `epoch` counts the amendments of **earlier** blocks, which are numbered from 1. That epoch's directory has the keys that sign the header. `amendment` is the digest of the latest of them, or the network id.
 - `clock_ms` is the ledger's witnessed time, and `elapsed_ms` the sum of the date's forward steps, both as in format 1's timers. A replica's answer to a ping has its latest certified header with what is under `books`, which shows them.
-- Each summary in the catalog gains `blocks`, a hash chain over the height, time, `decisions` and `entries` of its segment's blocks. So a recent header commits to every
+- Each segment's summary in the catalog has [a hash chain over its blocks](../docs/archive.md#how-it-works), which is [built](one-history-in-two-formats.md). So a recent header commits to every
   earlier decision of format 2. A receipt that retired keys have forged is refuted by that header, the catalog's indexes down to the segment with the receipt's `decided`, and that segment's chain.
   Format 1's summaries have no such chain, so a `seal` amendment records one over each shard's whole archive of format 1. Until then only the archive's copy speaks against a forgery in that format.
 
@@ -133,12 +133,7 @@ batches, and its own five to seven tags. It asks the leader for the header, path
 
 ## Groups
 
-`decisions` and `entries` are each a blinded tree over **groups**. A group is up to 256 consecutive decisions of one submitter, or entries or notices of one cooperative, in the order of the block.
-Groups are ordered by kind, cooperative and number.
-It is a tree in which each leaf's sibling is `H("tallyport blind 2", seed, place: u32, private)`, where `seed = H("tallyport seed", salt, kind: u8, cooperative: u32, group: u32)`.
-`private` is empty for a decision. For an entry it is the balance after it and the link to the previous entry.
-
-So a gateway gets one seed and one path for all of a block's decisions, and builds each receipt's path itself. To a verifier it is a path like any other.
+Built: see [the protocol](../docs/protocol.md#groups), and [what changed on the way](hashing-in-groups.md). Notices will be groups of a third kind, after the entries.
 
 ## Accounts
 
@@ -163,15 +158,14 @@ Standing votes keep their runs, with wider numbers. [What that costs scattered n
 
 ## Entries and notices
 
+`Line` and `CreditProof` are built: see [proofs of credit](../docs/receipt.md#proofs-of-credit). Notices are not.
+
 ```text
-Line        = cooperative: u32, number: u64, transfer: Name, request: Digest, leg: u16, side: Side, member: u64, amount: u64,
-              other: Option<Account>, reference: Text, end_to_end: Text, purpose: Purpose
 Notice      = cooperative: u32, number: u64, of: Name, kind: 0 reserved | 1 rejected | 2 lapsed | 3 changed: Change,
               member: u64, other: Option<Account>, amount: u64, seconds: u32, reference: Text, end_to_end: Text
-CreditProof = "tallyport credit 1\n", ancestors, certified, signers, signatures, line: Line, position: u32, path: List<Digest>, rest: Digest
 ```
 
-A leaf is `H("tallyport line", Line)` or `H("tallyport notice", Notice)`. `other` is a credit's payer or a debit's payee, if there is only one. A credit's proof shows neither the balance nor any other line. Entries of format 1 keep their extracts, and have no `other`.
+A notice's leaf is `H("tallyport notice", Notice)`.
 
 **Notices** are a second numbered series of each cooperative, for what moves no money: a reservation that is made, rejected or lapsed, and a change to an account. So whoever adds up the feed's entries is still right.
 

@@ -66,7 +66,7 @@ pub struct Extract<Text = String> {
 }
 
 impl Extract {
-    pub(crate) const MAX_LINES: usize = 512;
+    pub const MAX_LINES: usize = 512;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -93,7 +93,7 @@ pub struct BlockEntries {
 }
 
 impl BlockEntries {
-    pub(crate) fn new(
+    pub fn new(
         extracts: Vec<PackedExtract>,
         references: BTreeMap<u32, String>,
         decisions: &[Decision],

@@ -252,7 +252,7 @@ impl SignedRequest {
             })
     }
 
-    pub(crate) fn digest_of_signatures(requests: &[Self], salt: Salt) -> Digest {
+    pub fn digest_of_signatures(requests: &[Self], salt: Salt) -> Digest {
         SIGNATURES.hash(&(salt, Vec::from_iter(requests.iter().map(|signed| &signed.signatures))))
     }
 }

@@ -9,9 +9,9 @@ use rand_chacha::ChaCha8Rng;
 use rustix::time::{ClockId, clock_gettime};
 use tallyport_format_1::data as old;
 use tallyport_protocol::{
-    AccountChange, AccountId, Amount, CooperativeId, Decision, Digest, EntryLink, GROUP_LEAVES,
-    KeptFrame, Memos, Movement, Outcome, PackedExtract, RequestId, RequestKey, Salt, Side,
-    Signature, Signing, merkle::Tree,
+    AccountChange, AccountId, Amount, CooperativeId, Decision, Digest, Domain, EntryLink,
+    GROUP_LEAVES, KeptFrame, Memos, Movement, Outcome, PackedExtract, RequestId, RequestKey, Salt,
+    Side, Signature, Signing, merkle::Tree,
 };
 
 const SALT: Salt = Salt([7; 16]);
@@ -82,7 +82,7 @@ fn measure(transfers: u32, foreign: u32, residents: u32) -> [[u128; 3]; 2] {
 
     let mut old_extracts = Some(old_extracts);
     let mut steps: [&mut dyn FnMut() -> Digest; 6] = [
-        &mut || old::salted_tree(&decisions, SALT).root(),
+        &mut || SALT.tree(Domain::new("tallyport decision").hash_each(&decisions)).root(),
         &mut || {
             let entries = old::BlockEntries::new(
                 old_extracts.take().unwrap(),
