@@ -75,8 +75,8 @@ measurements or bugs, and decides nothing.
 | [Accounts lie in pages by range, so they cost by their count](sparse-accounts.md) | Specified |
 | [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | Specified |
 | [A council gives a proposal up by fencing every shard](giving-up-a-proposal.md) | Specified |
-| [Decisions and entries are hashed in groups](hashing-in-groups.md) | Built |
-| [One history has blocks of two formats](one-history-in-two-formats.md) | Built |
+| [Decisions and entries are hashed in groups](hashing-in-groups.md) | In force |
+| [One history has blocks of two formats](one-history-in-two-formats.md) | In force |
 | [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | Specified |
 
 ### The ledger
