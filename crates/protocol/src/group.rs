@@ -54,7 +54,13 @@ impl Seed {
     pub(crate) fn blinds<Private: BorshSerialize>(
         leaves: impl IntoIterator<Item = (Self, u32, Private)>,
     ) -> Vec<Digest> {
-        BLIND.hash_each(leaves)
+        // Each is one block, so it needs no buffer and no sorting by length.
+        let mut blocks = Vec::new();
+        leaves.into_iter().for_each(|(Self(seed), place, private)| {
+            let [_, half] = blocks.push_mut([seed, Digest::ZERO]);
+            (place, private).serialize(&mut &mut half.0[..]).expect("they fit in 32 bytes");
+        });
+        BLIND.hash_pairs(&blocks)
     }
 }
 
