@@ -99,9 +99,15 @@ impl Decision {
             order.chunk_by(|a, b| a >> 32 == b >> 32).flat_map(|it| it.chunks(GROUP_LEAVES));
         let (owners, sizes): (Vec<_>, Vec<_>) =
             groups.map(|group| (CooperativeId((group[0] >> 32) as u32), group.len())).unzip();
-        let seeds = Seed::of_each(salt, Kind::Decisions, owners).into_iter().zip(&sizes);
-        let blinds = Seed::blinds(seeds.flat_map(|(seed, &size)| blinding(seed, size)));
-        DecisionTree::new(Groups::new(&leaves, &blinds, sizes), places)
+        let seeds = Seed::of_each(salt, Kind::Decisions, owners);
+        let blinds =
+            Seed::blinds(seeds.iter().zip(&sizes).flat_map(|(&seed, &size)| blinding(seed, size)));
+        let order = order.into_iter().map(|key| key as u32).collect();
+        DecisionTree {
+            seeds,
+            order,
+            ..DecisionTree::new(Groups::new(&leaves, &blinds, sizes), places)
+        }
     }
 
     /// The same, in a shard that has had no salt.
@@ -123,11 +129,39 @@ pub struct DecisionTree {
     top: Tree,
     /// Each decision's place among the groups' leaves.
     places: Vec<u32>,
+    /// Each leaf's place among the decisions, and each group's seed. Format 1 has neither.
+    order: Vec<u32>,
+    seeds: Vec<Seed>,
 }
 
 impl DecisionTree {
     pub(crate) fn new(groups: Groups, places: Vec<u32>) -> Self {
-        Self { top: Tree::new(groups.roots().iter().copied()), groups, places }
+        Self {
+            top: Tree::new(groups.roots().iter().copied()),
+            groups,
+            places,
+            order: Vec::new(),
+            seeds: Vec::new(),
+        }
+    }
+
+    /// The groups of the submitters that are wanted, given the decisions that the tree is over.
+    pub fn groups(
+        &self,
+        decisions: &[Decision],
+        is_wanted: impl Fn(CooperativeId) -> bool,
+    ) -> impl Iterator<Item = DecisionGroup> {
+        let whose = |&at: &u32| decisions[at as usize].key.submitter;
+        let members = self
+            .order
+            .chunk_by(move |a, b| whose(a) == whose(b))
+            .flat_map(|it| it.chunks(GROUP_LEAVES));
+        let wanted = members.enumerate().filter(move |(_, members)| is_wanted(whose(&members[0])));
+        wanted.map(|(place, members)| {
+            let decisions = members.iter().map(|&at| decisions[at as usize]).collect();
+            let (position, path) = group::prove(&self.top, place);
+            DecisionGroup { decisions, seed: self.seeds[place], position, path }
+        })
     }
 
     /// The root, which is zero if there are no decisions.
@@ -172,5 +206,41 @@ impl DecisionProof {
     pub fn check(&self, header: &Header) -> Result<(), ProofError> {
         let root = self.path.root(self.decision.leaf(), self.position.into());
         if root == Some(header.decisions) { Ok(()) } else { Err(ProofError::Path) }
+    }
+}
+
+/// One whole group of a block's decisions, from which their submitter builds the proof of each.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct DecisionGroup {
+    /// The decisions.
+    pub decisions: Vec<Decision>,
+    /// The group's seed.
+    pub seed: Seed,
+    /// Its position among the block's groups.
+    pub position: u32,
+    /// Its path to [`Header::decisions`].
+    pub path: Path,
+}
+
+impl DecisionGroup {
+    /// A decision's position has 32 bits, of which its own group takes up to 9.
+    const MAX_PATH: usize = 23;
+
+    /// The proof of each decision in these groups, unchecked. `None` if no block could have such a group.
+    pub fn proofs(all: &[Self]) -> Option<Vec<DecisionProof>> {
+        let fits = |it: &Self| {
+            (1..=GROUP_LEAVES).contains(&it.decisions.len()) && it.path.0.len() <= Self::MAX_PATH
+        };
+        all.iter().all(fits).then_some(())?;
+        let decisions = all.iter().flat_map(|group| &group.decisions);
+        let blinds = Seed::blinds(all.iter().flat_map(|it| blinding(it.seed, it.decisions.len())));
+        let sizes = all.iter().map(|group| group.decisions.len());
+        let groups = Groups::new(&Decision::leaves(decisions.clone()), &blinds, sizes);
+        let prove = |(place, &decision)| {
+            let (position, path) =
+                groups.prove(place, |at| (all[at].position, all[at].path.clone()));
+            DecisionProof { decision, position, path }
+        };
+        Some(decisions.enumerate().map(prove).collect())
     }
 }

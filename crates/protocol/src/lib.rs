@@ -68,7 +68,7 @@ pub use books::{BookRoots, CertifiedBooks, Rest};
 pub use bylaws::{Bylaws, Membership};
 pub use charter::{Charter, Council, Founder, Limits};
 pub use credit::{CreditError, CreditProof, Line, Unprovable};
-pub use decision::{Decision, DecisionProof, DecisionTree, Outcome, Reason};
+pub use decision::{Decision, DecisionGroup, DecisionProof, DecisionTree, Outcome, Reason};
 pub use directory::Directory;
 pub use encoding::{
     DecodeError, decode, decode_first, decode_within, encode, encode_large, usual_room,

@@ -2,15 +2,15 @@
 //!
 //! Nothing that a replica says is believed unless it comes with a proof. The rest is advice.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     AccountId, BalanceProof, Block, BookRoots, Certified, CertifiedBooks, CooperativeId,
-    CountProof, DecisionProof, DecodeError, Digest, Enactment, Equivocation, ExtractProof,
-    Finality, Fork, Network, ProofError, RequestKey, Signature, SignedRequest, Step, StreamHead,
-    Work, allowance::Advice, decode_within, merkle::Tree,
+    CountProof, DecisionGroup, DecisionProof, DecodeError, Digest, Enactment, Equivocation,
+    ExtractProof, Finality, Fork, Network, ProofError, RequestKey, Signature, SignedRequest, Step,
+    StreamHead, Work, allowance::Advice, decode, decode_within, merkle::Tree,
 };
 
 /// The most requests or keys in one message.
@@ -158,6 +158,27 @@ pub enum ToClient {
     Witnessed,
     /// The amendments that the client lacks. They come before any proof that needs them.
     Amended(Box<Enactment>),
+    /// A new block's decisions for the cooperatives that this client follows. It is [read](Self::from_frame) as [`Self::Decisions`].
+    Groups {
+        /// Proof that the block is final.
+        finality: Finality,
+        /// At most [`MAX_ITEMS`] decisions in all.
+        groups: Vec<DecisionGroup>,
+    },
+}
+
+impl ToClient {
+    /// Decodes a replica's frame. In place of groups it gives each of their decisions with a path of its own.
+    pub fn from_frame(frame: &[u8]) -> Result<Self, DecodeError> {
+        let (finality, groups) = match decode(frame)? {
+            Self::Groups { finality, groups } => (finality, groups),
+            other => return Ok(other),
+        };
+        let fits = groups.iter().map(|group| group.decisions.len()).sum::<usize>() <= MAX_ITEMS;
+        let proofs = fits.then(|| DecisionGroup::proofs(&groups)).flatten();
+        let proofs = proofs.ok_or_else(|| io::Error::other("no block has such groups"))?;
+        Ok(Self::Decisions { finality, proofs })
+    }
 }
 
 /// Which entries are wanted.

@@ -59,7 +59,7 @@ impl Books {
                     followed.clone().for_each(|id| links.send(Peer::Replica(id), follow.clone()));
                 }
                 Some(event) = events.recv() => {
-                    if let Event::Frame(_, frame) = event && let Ok(answer) = decode(&frame) {
+                    if let Event::Frame(_, frame) = event && let Ok(answer) = ToClient::from_frame(&frame) {
                         books.enter(network, answer, clock);
                     }
                 }

@@ -126,7 +126,7 @@ async fn attack_25_a_cooperative_follows_its_decisions_on_every_connection_that_
         while (number > 0 || blocks.values().map(|block| block.0).sum::<usize>() < TRANSFERS)
             && let Some(Event::Frame(_, frame)) = timeout(PATIENCE, events.recv()).await.unwrap()
         {
-            let (finality, proofs) = match decode(&frame).unwrap() {
+            let (finality, proofs) = match ToClient::from_frame(&frame).unwrap() {
                 ToClient::Decisions { finality, proofs } => (finality, proofs),
                 ToClient::Advice(_) => continue,
                 _ => break,

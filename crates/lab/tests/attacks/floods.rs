@@ -137,7 +137,7 @@ impl Flood {
         loop {
             tokio::select! {
                 _ = &mut stop => break,
-                Some(Event::Frame(_, frame)) = events.recv() => toll.note(decode(&frame).unwrap()),
+                Some(Event::Frame(_, frame)) = events.recv() => toll.note(ToClient::from_frame(&frame).unwrap()),
                 _ = beat.tick() => {
                     volley.iter().for_each(send);
                     toll.volleys += 1;
@@ -151,7 +151,7 @@ impl Flood {
         let refusal = async {
             while matches!(self, Self::Payrolls) && toll.committed == toll.decided {
                 tokio::select! {
-                    Some(Event::Frame(_, frame)) = events.recv() => toll.note(decode(&frame).unwrap()),
+                    Some(Event::Frame(_, frame)) = events.recv() => toll.note(ToClient::from_frame(&frame).unwrap()),
                     _ = beat.tick() => self.volley(network, key, OLD_MS).iter().for_each(send),
                 }
             }
@@ -160,7 +160,7 @@ impl Flood {
         // A flooder that is short of CPU falls behind with its answers.
         while let Ok(Some(event)) = timeout(QUIET, events.recv()).await {
             if let Event::Frame(_, frame) = event {
-                toll.note(decode(&frame).unwrap());
+                toll.note(ToClient::from_frame(&frame).unwrap());
             }
         }
         toll

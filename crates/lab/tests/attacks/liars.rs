@@ -250,7 +250,9 @@ async fn look_up(arena: &Arena, replica: ReplicaId, key: RequestKey) -> Option<D
     links.send(Peer::Replica(replica), encode(&ToReplica::Lookup(vec![key])).into());
     let event = timeout(Duration::from_millis(500), events.recv()).await.ok()??;
     let Event::Frame(_, frame) = event else { return None };
-    let ToClient::Decisions { proofs, .. } = decode(&frame).unwrap() else { return None };
+    let ToClient::Decisions { proofs, .. } = ToClient::from_frame(&frame).unwrap() else {
+        return None;
+    };
     Some(proofs[0].decision)
 }
 

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, BookRoots, CooperativeId, Decision, DecisionProof, Digest, GROUP_LEAVES, Inputs,
-    PAGE_ACCOUNTS, Rest, Salt, ShardId, SignatureBatch, Verified,
+    AccountId, BookRoots, CooperativeId, Decision, DecisionGroup, DecisionProof, Digest,
+    GROUP_LEAVES, Inputs, PAGE_ACCOUNTS, Rest, Salt, ShardId, SignatureBatch, Verified, encode,
+    wire::ToClient,
 };
 
 use crate::harness::World;
@@ -101,6 +102,31 @@ fn every_decision_of_every_group_has_a_path_and_a_blind_of_its_own() {
         }
         let leaves = decisions.iter().map(|it| (it.key.submitter, it.leaf())).collect();
         assert_eq!(block.entries.roots.root_of_decisions(leaves, SECRET), tree.root());
+    }
+}
+
+#[test]
+fn a_submitter_builds_the_path_of_each_decision_from_one_seed_and_one_path() {
+    let block = paid(SECRET).history[HOME.index()].pop().unwrap();
+    let decisions = Vec::from_iter(block.decisions.iter().copied().cycle().take(900));
+    let tree = Decision::salted_tree(&decisions, SECRET);
+    let groups = Vec::from_iter(tree.groups(&decisions, |submitter| submitter == OWN));
+    let frame = |groups| encode(&ToClient::Groups { finality: block.finality.clone(), groups });
+    let proofs = (0..900).step_by(3).map(|at| DecisionProof::new(&decisions, &tree, at)).collect();
+    let each = ToClient::Decisions { finality: block.finality.clone(), proofs };
+    assert_eq!(ToClient::from_frame(&frame(groups.clone())).unwrap(), each);
+    assert!(7 * frame(groups.clone()).len() < encode(&each).len());
+
+    let impossible: [fn(&mut Vec<DecisionGroup>); 4] = [
+        |groups| groups[0].decisions.clear(),
+        |groups| groups[0].decisions.extend_from_within(..1),
+        |groups| groups[0].path.0.resize(24, Digest::ZERO),
+        |groups| *groups = vec![groups[0].clone(); 5],
+    ];
+    for spoil in impossible {
+        let mut groups = groups.clone();
+        spoil(&mut groups);
+        assert!(ToClient::from_frame(&frame(groups)).is_err());
     }
 }
 

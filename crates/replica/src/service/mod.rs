@@ -29,7 +29,7 @@ use tallyport_archive::history::{Entries, History, Lookup, Reach};
 use tallyport_ledger::Decisions;
 use tallyport_net::{ClientId, Rights, Setbacks};
 use tallyport_protocol::{
-    AccountId, Certified, DecisionProof, Finality, Network, RequestKey,
+    AccountId, Certified, Finality, Network, RequestKey,
     allowance::Advice,
     decode,
     wire::{MAX_ITEMS, Serial, ToClient},
@@ -310,14 +310,15 @@ impl Service {
             if *proved >= ANNOUNCED_PROOFS {
                 continue;
             }
-            let own = decisions.list.iter().enumerate().filter(|(_, decision)| {
-                session.rights.cooperatives.contains(&decision.key.submitter)
-            });
-            let prove = |(at, _)| DecisionProof::new(&decisions.list, &decisions.tree, at);
-            for proofs in Vec::from_iter(own.map(prove)).chunks(MAX_ITEMS) {
-                *proved += proofs.len();
-                let (finality, proofs) = (finality.clone(), proofs.to_vec());
-                post.to_client(client, &ToClient::Decisions { finality, proofs });
+            let is_own = |submitter| session.rights.cooperatives.contains(&submitter);
+            let mut own = decisions.tree.groups(&decisions.list, is_own).peekable();
+            while own.peek().is_some() {
+                let (mut groups, mut count) = (Vec::new(), 0);
+                while let Some(group) = own.next_if(|it| count + it.decisions.len() <= MAX_ITEMS) {
+                    count += groups.push_mut(group).decisions.len();
+                }
+                *proved += count;
+                post.to_client(client, &ToClient::Groups { finality: finality.clone(), groups });
             }
         }
     }

@@ -239,7 +239,7 @@ impl Stage {
         let (end, mut answers) = (Instant::now() + duration, Vec::new());
         while let Ok(sent) = timeout_at(end, self.sent.recv()).await {
             match sent.expect("the replica has stopped") {
-                (Peer::Client(_), frame) => answers.push(decode(&frame).unwrap()),
+                (Peer::Client(_), frame) => answers.push(ToClient::from_frame(&frame).unwrap()),
                 (Peer::Replica(to), frame) if to.shard == ME.shard => {
                     if let Some(answer) = script(to.index, decode(&frame).unwrap()) {
                         self.say(to.index, &answer);

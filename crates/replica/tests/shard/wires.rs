@@ -190,7 +190,7 @@ impl Links for End {
             },
             Peer::Replica(_) if wires.lies(*index) && wires.helps_the_shard(&frame) => {}
             Peer::Replica(to) => wires.post(*index, to.index, frame),
-            Peer::Client(_) => match decode(&frame).unwrap() {
+            Peer::Client(_) => match ToClient::from_frame(&frame).unwrap() {
                 ToClient::Status(_, status) => {
                     wires.state().statuses[usize::from(*index)] = Some(*status);
                 }

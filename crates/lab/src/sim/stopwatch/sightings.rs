@@ -151,7 +151,10 @@ impl Sightings {
                 }
             }
             (_, Peer::Client(_)) => {
-                let Ok(ToClient::Decisions { finality, proofs }) = decode(frame) else { return };
+                let Ok(ToClient::Decisions { finality, proofs }) = ToClient::from_frame(frame)
+                else {
+                    return;
+                };
                 let (shard, height) = (finality.header().shard, finality.header().height);
                 for proof in proofs {
                     let known = self.proofs.entry(proof.decision.request).or_default();

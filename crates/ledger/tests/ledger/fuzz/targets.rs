@@ -128,7 +128,7 @@ pub fn to_replica(bytes: &[u8]) -> bool {
 
 /// What a replica answers.
 pub fn to_client(bytes: &[u8]) -> bool {
-    match canonical(bytes) {
+    match canonical::<ToClient>(bytes).and(ToClient::from_frame(bytes).ok()) {
         Some(ToClient::Decisions { finality, proofs }) => {
             proofs.iter().all(|proof| is_decided(&finality, proof))
         }
