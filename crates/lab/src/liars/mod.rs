@@ -240,7 +240,7 @@ impl Liar {
         self.add_noise(to, frame);
         match to {
             Peer::Client(client) => {
-                let mut message = decode(frame).expect("the replica encoded it");
+                let mut message = ToClient::from_frame(frame).expect("the replica encoded it");
                 let fate = self.intercept_answer(&mut message);
                 self.dispatch(fate, |liar| liar.speak_to_client(client, message));
             }
@@ -248,7 +248,7 @@ impl Liar {
                 self.confide(to, &decode(frame).expect("the replica encoded it"));
             }
             Peer::Replica(to) => {
-                let mut message = ToClient::from_frame(frame).expect("the replica encoded it");
+                let mut message = decode(frame).expect("the replica encoded it");
                 let fate = self
                     .manoeuvre(to, &mut message)
                     .unwrap_or_else(|| self.intercept(to, &mut message));
