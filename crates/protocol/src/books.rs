@@ -39,6 +39,12 @@ pub struct CertifiedBooks {
 }
 
 impl CertifiedBooks {
+    /// What turns a date into the shard's elapsed time, until the date steps back. The reader must verify the header.
+    pub fn offset_ms(&self) -> Result<i64, ProofError> {
+        self.check()?;
+        Ok(self.roots.rest.elapsed_ms.wrapping_sub(self.certified.header.time_ms) as i64)
+    }
+
     /// Checks that the roots are those of `certified`, which the caller must also verify.
     pub fn check(&self) -> Result<(), ProofError> {
         let are_its = self.roots.digest() == self.certified.header.books;

@@ -9,6 +9,7 @@ from .client import Client
 from .credit import Credit, verify_credit
 from .errors import InvalidManifest, InvalidReceipt, Refused, TallyportError, Unavailable
 from .keys import dated_key, new_key
+from .lapse import Lapse, verify_lapse
 from .network import Network
 from .outcomes import Aborted, AwaitingSignatures, Committed, Consent, Outcome, Proposal, Unknown
 from .receipt import Receipt, verify_receipt
@@ -28,6 +29,7 @@ __all__ = [
     "Entry",
     "InvalidManifest",
     "InvalidReceipt",
+    "Lapse",
     "Network",
     "Outcome",
     "Progress",
@@ -43,5 +45,6 @@ __all__ = [
     "new_key",
     "verify_absence",
     "verify_credit",
+    "verify_lapse",
     "verify_receipt",
 ]

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::{
     shards::Shards,
-    stage::{HOME, Stage, pass},
+    stage::{HOME, Stage, pass, requests_in},
 };
 
 const INTERVAL_MS: u64 = 40;
@@ -40,15 +40,16 @@ async fn gateway(skews_ms: [i64; REPLICAS], beat_ms: u16) -> (Stage, Receiver<Fr
     let credentials = Credentials { cooperatives, auditor: None };
     let stage = Stage::acting_for(credentials, shards, Config::default(), 0);
     let (start, (frames, received)) = (Instant::now(), mpsc::channel());
+    let clock = stage.shards.clock(HOME, 0, START_MS);
     stage.script(move |replica, message| {
         let (to, elapsed_ms) = (replica.index, start.elapsed().as_millis() as u64);
         let date_ms = (START_MS + elapsed_ms).saturating_add_signed(skews_ms[usize::from(to)]);
-        match message.clone() {
-            ToReplica::Ping(serial) => return Some(ToClient::Pong(serial, date_ms)),
-            ToReplica::Submit(requests) | ToReplica::Spares(requests) => {
-                frames.send(Frame { to, date_ms, requests }).unwrap()
-            }
-            _ => {}
+        if let &ToReplica::Ping(serial) = message {
+            return Some(ToClient::Pong(serial, date_ms, clock.clone()));
+        }
+        let requests = requests_in(message);
+        if !requests.is_empty() {
+            frames.send(Frame { to, date_ms, requests }).unwrap();
         }
         None
     });
@@ -113,7 +114,7 @@ async fn a_request_that_is_put_off_for_a_lull_still_makes_the_same_block() {
     let mut reached = Vec::new();
     for is_put_off in [false, true] {
         let (stage, frames) = gateway(SKEWS_MS, INTERVAL_MS as u16).await;
-        let (mut views, mut lulls_ms) = (Vec::new(), Vec::new());
+        let (mut leaders, mut lulls_ms) = (Vec::new(), Vec::new());
         for _ in 0..10 {
             let (request, lull) = (stage.transfer(&[0]), stage.client.lull(HOME));
             let lull_ms = lull.unwrap_or_default().as_millis() as u64;
@@ -122,13 +123,13 @@ async fn a_request_that_is_put_off_for_a_lull_still_makes_the_same_block() {
             drop(stage.client.submit(request.clone()));
             pass(INTERVAL_MS * 2 + 7 - delay_ms).await;
             let first = frames.try_iter().find(|frame| frame.requests.contains(&request));
-            views.push(target(&first.unwrap()).0);
+            leaders.push(first.unwrap().to);
             lulls_ms.push(lull_ms);
             decide(&stage, &request, INTERVAL_MS as u16);
             pass(1).await;
         }
         assert!(lulls_ms.iter().any(|&lull_ms| lull_ms > INTERVAL_MS / 2), "{lulls_ms:?}");
-        reached.push(views);
+        reached.push(leaders);
     }
     assert_eq!(reached[0], reached[1]);
 }

@@ -59,8 +59,8 @@ fn questions() -> Vec<Fields> {
     let signed = Vec::from_iter(WORLD.named.values().take(4).cloned());
     let questions = [
         ToReplica::Lookup(signed.iter().map(|signed| signed.request.key).collect()),
-        ToReplica::Submit(vec![WORLD.named["unsent"].clone()]),
-        ToReplica::Submit(signed),
+        ToReplica::Frames(WORLD.frames(&[WORLD.named["unsent"].clone()])),
+        ToReplica::Frames(WORLD.frames(&signed)),
         ToReplica::Follow(true),
         ToReplica::Read { serial: 1, account: AccountId::new(0, 0), min_height: 2 },
         ToReplica::Entries(
@@ -101,7 +101,7 @@ fn answers() -> Vec<Fields> {
         ToClient::Snapshot(1, chunk.into()),
         ToClient::TooOld(vec![key]),
         ToClient::Never(vec![key]),
-        ToClient::Busy(vec![key]),
+        ToClient::Never(vec![key]),
         ToClient::Unavailable(1),
     ];
     answers.iter().map(fields).collect()
@@ -155,10 +155,9 @@ fn blocks() -> Vec<Fields> {
     let inputs = Inputs {
         amendment: None,
         deliveries,
-        requests,
+        frames: WORLD.frames(&requests),
         previews: previews(),
         nonces: vec![[7; 16]],
-        fullness_percent: 0,
         ahead_ms: 0,
         stale_view: 1,
         salt: Default::default(),
