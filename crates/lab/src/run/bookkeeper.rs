@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use tallyport_net::{Credentials, Event, Links, Peer, tcp};
 use tallyport_protocol::{
-    Decision, FAULTS, Header, Network, RequestKey, ShardId, decode, encode,
+    Decision, FAULTS, Header, Network, RequestKey, ShardId, encode,
     wire::{ToClient, ToReplica},
 };
 use tokio::time::{interval, sleep_until};

@@ -14,7 +14,7 @@ use tallyport_client::{Client, Config};
 use tallyport_net::{Event, Events, Links, Peer, tcp};
 use tallyport_protocol::{
     AccountId, Action, Batch, Block, Certificate, CooperativeId, Delivery, Digest, Frame, Header,
-    Inputs, MAX_REFERENCE_BYTES, Message, ShardId, Ticket, Transfer, decode, encode, leaders,
+    Inputs, MAX_REFERENCE_BYTES, Message, ShardId, Ticket, Transfer, encode, leaders,
     wire::{EntriesRequest, ToClient, ToReplica},
 };
 use tallyport_replica::messages::PeerMessage;

@@ -13,7 +13,7 @@ use tallyport_client::{Client, Config};
 use tallyport_net::{Credentials, Event, Links, Peer, tcp};
 use tallyport_protocol::{
     AccountId, Action, Amount, CooperativeId, Frame, Leg, Network, Outcome, Request, RequestId,
-    SecretKey, Signature, SignedRequest, decode, encode,
+    SecretKey, Signature, SignedRequest, encode,
     wire::{MAX_ITEMS, ToClient, ToReplica},
 };
 use tokio::{

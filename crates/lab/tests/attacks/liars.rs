@@ -10,7 +10,7 @@ use tallyport_lab::{
 };
 use tallyport_net::{Event, Links, Peer, tcp};
 use tallyport_protocol::{
-    AccountId, Decision, Outcome, ReplicaId, RequestKey, decode, encode,
+    AccountId, Decision, Outcome, ReplicaId, RequestKey, encode,
     wire::{ToClient, ToReplica},
 };
 use tokio::time::{Duration, timeout};
