@@ -69,7 +69,8 @@ impl SignedRequest {
 
 impl From<&Cover> for present::Cover {
     fn from(cover: &Cover) -> Self {
-        recode(cover)
+        let runs = cover.runs.iter().map(|run| [run.first, run.end].map(u64::from));
+        recode(&(cover.cooperative, Vec::from_iter(runs)))
     }
 }
 

@@ -31,8 +31,9 @@ impl Memo {
     }
 
     /// That of a well-formed transfer.
-    pub fn of(Transfer { debits: _, credits: _, reference, full_vote: _ }: &Transfer) -> Self {
-        Self::of_reference(reference.clone())
+    pub fn of(Transfer { reference, end_to_end, purpose, .. }: &Transfer) -> Self {
+        let (reference, end_to_end) = (reference.clone(), end_to_end.clone());
+        Self::unchecked(Particulars { reference, end_to_end, purpose: *purpose })
     }
 
     /// That of a well-formed payment which has only a reference.
