@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 
 use borsh::BorshSerialize;
 use tallyport_archive::history::{Offer, Piece};
-use tallyport_protocol::{AccountId, encode};
+use tallyport_protocol::{AccountId, CooperativeId, KeptFrame, Signature, encode};
 
 use crate::{
     books::{Books, SHARD},
@@ -68,7 +68,7 @@ async fn so_does_one_whose_extracts_have_no_end() {
         if let Offer::Piece(Some(piece)) = offer
             && let Some(extract) = piece.extracts.first().cloned()
         {
-            (piece.requests, piece.memos) = Default::default();
+            (piece.requests, piece.frames, piece.memos) = Default::default();
             piece.extracts = vec![extract.clone(); 1 + (1 << 20) / encode(&extract).len()];
             LIES.set(LIES.get().max(1));
         }
@@ -96,7 +96,8 @@ fn flood(offer: &mut Offer, fill: fn(&Piece, &mut Piece)) {
     let first = LAST_FULL.with_borrow_mut(|first| first.get_or_insert(piece.clone()).clone());
     assert!(LIES.replace(LIES.get() + 1) < 10, "the pieces have no end");
     if piece.outline.is_none() {
-        (piece.decisions, piece.requests, piece.memos, piece.extracts) = Default::default();
+        (piece.decisions, piece.requests, piece.frames, piece.memos, piece.extracts) =
+            Default::default();
         fill(&first, piece);
     }
 }
@@ -115,5 +116,17 @@ async fn so_does_one_that_sends_nothing_but_more_decisions() {
 #[tokio::test(start_paused = true)]
 async fn so_does_one_that_sends_nothing_but_more_requests() {
     let lie = |offer: &mut _| flood(offer, |first, next| next.requests = copies(&first.requests));
+    assert_refilled_beside(lie).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_that_sends_nothing_but_empty_frames() {
+    let lie = |offer: &mut _| {
+        flood(offer, |_, next| {
+            let (submitter, items, signature) = (CooperativeId(0), Vec::new(), Signature([0; 64]));
+            next.frames =
+                copies(&[KeptFrame { submitter, key_number: 0, start_by_ms: 0, items, signature }]);
+        })
+    };
     assert_refilled_beside(lie).await;
 }

@@ -5,8 +5,8 @@ use tallyport_archive::{
     segment::{self, Part},
 };
 use tallyport_protocol::{
-    AccountId, Action, Amount, BlockDecisions, CooperativeId, MAX_REFERENCE_BYTES, Outcome,
-    ProofError, ShardId,
+    AccountId, Action, Amount, BlockDecisions, CooperativeId, Frame, Item, KeptFrame,
+    MAX_REFERENCE_BYTES, Outcome, ProofError, ShardId,
     catalog::{Catalog, FANOUT, SEGMENT_AGE_MS},
 };
 
@@ -50,6 +50,29 @@ fn a_quiet_segment_ends_by_age_and_an_empty_one_never() {
         books.now_ms += later_ms;
         books.block(0, Vec::new());
         assert_eq!(books.ledgers[0].catalog().open_segment(), ended);
+    }
+}
+
+#[test]
+fn a_frame_that_decides_nothing_is_kept_with_the_next_decision_and_its_signature_holds() {
+    let mut books = Books::new(1);
+    books.full_vote = true;
+    let request = books.transfer(books.now_ms, AccountId::new(0, 1), &[AccountId::new(1, 1)]);
+    let digest = request.request.digest(&books.network);
+    books.block(0, vec![request]);
+    assert_eq!(books.blocks[0].1.decisions, []);
+    let neighbours = books.transfer(books.now_ms, AccountId::new(2, 1), &[AccountId::new(2, 2)]);
+    books.block(0, vec![neighbours]);
+
+    let block = books.segment(0).prove(&books.network, &mut rng()).unwrap().blocks.remove(0);
+    let items = Vec::from_iter(block.frames.iter().map(|frame| &frame.items[..]));
+    assert_eq!(items, [[digest], [block.decisions[0].request]]);
+    for KeptFrame { submitter, key_number, start_by_ms, items, signature } in block.frames {
+        let items = items.into_iter().map(Item::LeftOut).collect();
+        let frame =
+            Frame { submitter, home: SHARD, key_number, start_by_ms, items, signature, tags: None };
+        let key = books.network.cooperative(submitter).unwrap().key;
+        assert!(key.signed(&frame.digest(&books.network), &signature));
     }
 }
 

@@ -79,10 +79,10 @@ impl BorshSerialize for BlockDecisions {
         let Self { finality, decisions, requests, frames, entries } = self;
         (finality, decisions).serialize(writer)?;
         match entries.roots {
-            Roots::Format1(roots) => {
+            Roots::Format1(roots) if finality.header().format() == 1 => {
                 format_1::Contents::of(requests, roots, entries).serialize(writer)
             }
-            Roots::Format2(_) => (requests, frames, entries).serialize(writer),
+            _ => (requests, frames, entries).serialize(writer),
         }
     }
 }
