@@ -7,7 +7,16 @@ from typing import Any
 
 import pytest
 
-from tallyport import InvalidManifest, InvalidReceipt, Network, Receipt, Transfer, verify_credit, verify_lapse, verify_receipt
+from tallyport import (
+    InvalidManifest,
+    InvalidReceipt,
+    Network,
+    Receipt,
+    Transfer,
+    verify_credit,
+    verify_lapse,
+    verify_receipt,
+)
 
 Case = dict[str, Any]
 

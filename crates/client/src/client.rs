@@ -1,12 +1,16 @@
 //! The handle that applications hold.
 
-use std::{cell::LazyCell, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, RwLock},
+    time::Duration,
+};
 
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use tallyport_net::{Credentials, Events, Links, Setbacks, tcp};
 use tallyport_protocol::{
-    AccountId, Action, Certified, CooperativeId, Few, Malformed, Network, Receipt, ReplicaId,
-    Request, RequestKey, SecretKey, ShardId, Signature, SignedRequest, wire::Status,
+    AccountId, Action, Certified, CooperativeId, Few, LiveNetwork, Malformed, Network, Receipt,
+    ReplicaId, Request, RequestKey, SecretKey, ShardId, Signature, SignedRequest, wire::Status,
 };
 use tokio::{
     runtime::Handle,
@@ -30,8 +34,11 @@ const WINDOW_FULL: &str = "window_full";
 /// future is first polled, and dropping the future does not call a request back.
 #[derive(Clone)]
 pub struct Client {
-    pub(crate) network: Arc<Network>,
+    pub(crate) network: LiveNetwork,
     pub(crate) credentials: Arc<Credentials>,
+    /// The same, but with any keys that have replaced those.
+    pub(crate) secrets: Arc<RwLock<Arc<Credentials>>>,
+    pub(crate) pass: Option<tcp::Pass>,
     pub(crate) shared: Arc<Shared>,
     pub(crate) takings: Arc<Takings>,
     pub(crate) deadline: Duration,
@@ -50,25 +57,32 @@ impl Client {
     ///
     /// Outside a tokio runtime.
     pub fn connect(
-        network: Arc<Network>,
+        network: impl Into<LiveNetwork>,
         credentials: Credentials,
         config: Config,
     ) -> Result<Self, Error> {
+        let network = network.into();
         credentials.check(&network)?;
-        let links = tcp::client(network.clone(), &credentials);
+        let links = tcp::client(network.latest().clone(), &credentials);
         Ok(Self::spawn(network, credentials, config, links))
+    }
+
+    /// Like [`Self::connect`], with keys that only a later amendment may list.
+    pub fn connect_unlisted(network: LiveNetwork, credentials: Credentials) -> Self {
+        let links = tcp::client(network.latest().clone(), &credentials);
+        Self::spawn(network, credentials, Config::default(), links)
     }
 
     /// Like [`Self::connect`], for whoever holds a replica's key. It can ask for the
     /// [status](Self::status) of that shard's replicas and for its [pulse](Self::pulse), and do nothing else.
     pub fn connect_as_operator(network: Arc<Network>, replica: ReplicaId, key: &SecretKey) -> Self {
         let links = tcp::operator(network.clone(), replica, key);
-        Self::spawn(network, Credentials::default(), Config::default(), links)
+        Self::spawn(network.into(), Credentials::default(), Config::default(), links)
     }
 
     #[expect(clippy::disallowed_methods, reason = "this plugs the real world in")]
     fn spawn(
-        network: Arc<Network>,
+        network: LiveNetwork,
         credentials: Credentials,
         config: Config,
         (links, events): (tcp::TcpLinks, Events),
@@ -76,22 +90,24 @@ impl Client {
         let (clock, rng) = (TokioClock::default(), rand::rng());
         let coalescer = (config.coalesces_wakeups && network.timing().read_ahead_ms > 0)
             .then(|| links.coalescer());
+        let pass = Some(links.pass());
         let (client, driver) = Self::over(network, credentials, config, links, events, clock, rng);
         tokio::spawn(driver);
-        Self { runtime: Some(Handle::current()), coalescer, ..client }
+        Self { runtime: Some(Handle::current()), coalescer, pass, ..client }
     }
 
     /// Makes a client over any links and clock, and the future that drives it. That future ends
     /// when the last clone is gone and nothing is outstanding.
-    pub fn over<L: Links, C: Clock, R: CryptoRng>(
-        network: Arc<Network>,
+    pub fn over<N: Into<LiveNetwork>, L: Links, C: Clock, R: CryptoRng>(
+        network: N,
         credentials: Credentials,
         config: Config,
         links: L,
         events: Events,
         clock: C,
         mut rng: R,
-    ) -> (Self, impl Future<Output = ()> + Send + 'static + use<L, C, R>) {
+    ) -> (Self, impl Future<Output = ()> + Send + 'static + use<N, L, C, R>) {
+        let network = network.into();
         let (deadline, lifetime) = (config.deadline, config.lifetime);
         let credentials = Arc::new(credentials);
         let core =
@@ -99,10 +115,18 @@ impl Client {
         let shared = Shared::new(core, clock);
         let (bell, rung) = mpsc::channel(1);
         let setbacks = links.setbacks();
-        let driver = Driver { shared: shared.clone(), links, events, bell: rung };
+        let driver = Driver {
+            shared: shared.clone(),
+            links,
+            events,
+            bell: rung,
+            greeted: Default::default(),
+        };
         let client = Self {
             setbacks,
             network,
+            secrets: Arc::new(credentials.clone().into()),
+            pass: None,
             credentials,
             shared,
             takings: Arc::default(),
@@ -115,9 +139,9 @@ impl Client {
         (client, driver.run())
     }
 
-    /// The network that this client belongs to.
+    /// The network that this client belongs to, as far as it has followed the amendments.
     pub fn network(&self) -> &Arc<Network> {
-        &self.network
+        self.network.latest()
     }
 
     /// For how long the client has nothing to do, and a new request for `home` can be put off and
@@ -209,10 +233,8 @@ impl Client {
         consents: &BTreeMap<CooperativeId, Signature>,
     ) -> Result<SignedRequest, Error> {
         request.check(&self.network)?;
-        let (keys, digest) =
-            (&self.credentials.cooperatives, LazyCell::new(|| request.digest(&self.network)));
         let sign = |payer| {
-            let own = || keys.get(&payer).map(|key| key.sign(&digest));
+            let own = || self.cosign(payer, &request);
             consents.get(&payer).copied().or_else(own).ok_or(Error::NoKey(payer))
         };
         let signatures = request.cosigners(&self.network).into_iter().map(sign);
@@ -313,12 +335,11 @@ impl Client {
         &self,
         account: AccountId,
     ) -> impl Future<Output = Result<Balance, Error>> + Send + 'static + use<> {
-        answered(self.readable(account.cooperative).and_then(|shard| {
-            if account.member >= self.network.rules().member_limit.into() {
-                return Err(Error::MemberLimit(account));
-            }
-            Ok((shard, self.start(|core, now| core.read(now, shard, account))))
-        }))
+        answered(
+            self.readable(account.cooperative).and_then(|shard| {
+                Ok((shard, self.start(|core, now| core.read(now, shard, account))))
+            }),
+        )
     }
 
     /// Asks one replica how it is doing, and waits two seconds at most. The tip, its streams and the

@@ -12,7 +12,7 @@ from typing import TypeVar, get_args
 from uuid import UUID
 
 from .errors import InvalidReceipt
-from .requests import MAX_LEGS, Change, Reason
+from .requests import MAX_END_TO_END_CHARACTERS, MAX_LEGS, MAX_REFERENCE_BYTES, Change, Reason
 
 QUORUM = 5
 
@@ -291,7 +291,17 @@ def _header(cursor: _Cursor) -> Header:
     epoch = epoch if stamp >= 128 else 0
     parent, _inputs, _accounts, books, decisions, _streams = (cursor.digest() for _ in range(6))
     return Header(
-        shard, zero, epoch, height, view, parent_view, time_ms, parent, books, decisions, cursor.since(start)
+        shard,
+        zero,
+        epoch,
+        height,
+        view,
+        parent_view,
+        time_ms,
+        parent,
+        books,
+        decisions,
+        cursor.since(start),
     )
 
 
@@ -333,7 +343,7 @@ def _line(cursor: _Cursor) -> Line:
     )
     if (
         len(line.reference.encode()) > MAX_REFERENCE_BYTES
-        or len(line.end_to_end) > MAX_END_TO_END_CHARS
+        or len(line.end_to_end) > MAX_END_TO_END_CHARACTERS
     ):
         raise InvalidReceipt("encoding", "a text of its line is too long")
     return line

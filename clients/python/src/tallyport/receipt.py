@@ -22,9 +22,8 @@ from ._primitives import MESSAGE_PREFIX, keyed_hash, signature_is_valid
 from ._tables import REPLICAS_PER_SHARD
 from .errors import InvalidReceipt
 from .network import Network, checked_network
-from .requests import AccountChange, Action, Reason, Transfer, flaw
+from .requests import MAX_END_TO_END_CHARACTERS, AccountChange, Action, Reason, Transfer, flaw
 
-_MAX_END_TO_END_CHARACTERS = 35
 _MAX_LIFETIME_MS = 60_000
 _MAX_PATH_DIGESTS = 64
 
@@ -103,7 +102,7 @@ def _check_request(request: Request, network: Network, epoch: int) -> None:
         )
         if (why := flaw(debits, credits, request.action.reference)) is not None:
             raise InvalidReceipt("request", why)
-        if len(request.action.end_to_end) > _MAX_END_TO_END_CHARACTERS:
+        if len(request.action.end_to_end) > MAX_END_TO_END_CHARACTERS:
             raise InvalidReceipt("request", "its end-to-end id is too long")
         first = request.action.debits[0].account
     else:

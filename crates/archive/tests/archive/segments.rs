@@ -6,7 +6,7 @@ use tallyport_archive::{
 };
 use tallyport_protocol::{
     AccountId, Action, Amount, BlockDecisions, CooperativeId, Frame, Item, KeptFrame,
-    MAX_REFERENCE_BYTES, Outcome, ProofError, ShardId,
+    MAX_REFERENCE_BYTES, Outcome, ProofError, ShardId, Signature,
     catalog::{Catalog, FANOUT, SEGMENT_AGE_MS},
 };
 
@@ -117,14 +117,18 @@ fn a_changed_byte_a_cut_or_a_wrong_place_is_noticed_without_any_proof() {
 #[test]
 fn a_forgery_with_true_checksums_is_not_proved() {
     type Forgery = fn(&mut Vec<BlockDecisions>);
-    let forgeries: [(&str, Forgery); 6] = [
+    let forgeries: [(&str, Forgery); 8] = [
         ("a block left out", |blocks| _ = blocks.remove(1)),
         ("an outcome", |blocks| {
             let outcome = Outcome::Aborted { reason: tallyport_protocol::Reason::Expired, leg: 0 };
             blocks[0].decisions[0].outcome = outcome;
         }),
         ("a body", |blocks| blocks[0].requests[0].request.expires_ms += 1),
-        ("a payer's signature", |blocks| blocks[0].requests[0].signatures[0].0[0] ^= 1),
+        ("a submitter's signature", |blocks| blocks[0].frames[0].signature.0[0] ^= 1),
+        ("a co-payer's signature", |blocks| {
+            blocks[0].requests[0].signatures.push(Signature([1; 64]))
+        }),
+        ("a frame left out", |blocks| _ = blocks[0].frames.pop()),
         ("a balance", |blocks| blocks[0].entries.extracts[0].movements[0].1.balance = Amount(1)),
         ("a vote", |blocks| blocks[0].finality.certified.certificate.signatures[0].0[40] ^= 1),
     ];

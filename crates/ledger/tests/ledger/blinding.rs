@@ -6,8 +6,7 @@ use std::collections::BTreeSet;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, BookRoots, CooperativeId, Decision, DecisionGroup, DecisionProof, Digest,
-    GROUP_LEAVES, Inputs, PAGE_ACCOUNTS, Rest, Salt, ShardId, SignatureBatch, Verified, encode,
-    wire::ToClient,
+    GROUP_LEAVES, Inputs, Rest, Salt, ShardId, SignatureBatch, Verified, encode, wire::ToClient,
 };
 
 use crate::harness::World;
@@ -43,11 +42,12 @@ fn shown(world: &World) -> BTreeSet<Digest> {
     extract.check().unwrap();
     decision.check(header).unwrap();
 
-    let own_levels = (world.network.rules().member_limit as usize / PAGE_ACCOUNTS).ilog2() as usize;
-    let paths = [&balance.path.0[own_levels..], &count.path.0, &extract.path.0, &decision.path.0];
+    let paths =
+        [&balance.resident.1.path.0[..], &count.place.path.0, &extract.path.0, &decision.path.0];
     let roots = [header.inputs, header.residents, header.books, header.decisions, header.streams];
-    let BookRoots { entries: extracts, rest: Rest { working, counts, frames, .. } } = count.roots;
-    let books = [working, counts, extracts, frames];
+    let BookRoots { entries: extracts, rest: Rest { working, frames, .. } } =
+        world.ledgers[HOME.index()].prove_books(&count.certified.certificate).roots;
+    let books = [working, extracts, frames];
     let links = world.ledgers[HOME.index()].stream_heads().map(|head| head.link);
     paths.concat().into_iter().chain(roots).chain(books).chain(links).collect()
 }
@@ -113,7 +113,10 @@ fn a_submitter_builds_the_path_of_each_decision_from_one_seed_and_one_path() {
     let tree = Decision::salted_tree(&decisions, SECRET);
     let groups = Vec::from_iter(tree.groups(&decisions, |submitter| submitter == OWN));
     let frame = |groups| encode(&ToClient::Groups { finality: block.finality.clone(), groups });
-    let proofs = (0..900).step_by(3).map(|at| DecisionProof::new(&decisions, &tree, at)).collect();
+    let proofs = (0..900)
+        .filter(|&at| decisions[at].key.submitter == OWN)
+        .map(|at| DecisionProof::new(&decisions, &tree, at))
+        .collect();
     let each = ToClient::Decisions { finality: block.finality.clone(), proofs };
     assert_eq!(ToClient::from_frame(&frame(groups.clone())).unwrap(), each);
     assert!(7 * frame(groups.clone()).len() < encode(&each).len());
@@ -136,7 +139,7 @@ fn a_block_without_a_salt_keeps_its_parents() {
     let [one, other] = [SECRET, Salt([8; 16])].map(|salt| {
         let mut world = paid(salt);
         add(&mut world, Inputs::default());
-        world.balance_proof(AccountId::new(0, 0)).path.0.pop()
+        world.balance_proof(AccountId::new(0, 0)).resident.1.path.0.pop()
     });
     assert_ne!(one, other);
 }

@@ -87,7 +87,7 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     let tls = args.encryption.for_address(address)?;
 
     let Server { doors, work, threads: _threads } =
-        Server::start(settings, || listen(address), tls).await?;
+        Server::start(&folder, settings, || listen(address), tls).await?;
     let (id, url, ready) = (ids[0], &doors[0].url, keyword(Verdict::Success, "ready"));
     let tokens = folder.gateway_path(id);
     let text = match ids.len() {
@@ -127,7 +127,7 @@ impl Gateways {
             let any = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
             let address = if is_usual { usual_address(id) } else { any };
             let listen = || listen(address).or_else(|_| listen(any));
-            let server = Server::start(vec![settings], listen, None).await?;
+            let server = Server::start(folder, vec![settings], listen, None).await?;
             doors.extend(server.doors);
             threads.extend(server.threads);
             tokio::spawn(async move {
@@ -171,6 +171,7 @@ struct Server {
 impl Server {
     /// Opens each cooperative's gateway, listens, and puts the URL on file for each.
     async fn start(
+        folder: &NetworkFolder,
         settings: Vec<Settings>,
         listen: impl FnOnce() -> Result<TcpListener>,
         tls: Option<Tls>,
@@ -178,7 +179,12 @@ impl Server {
         let opened = try_join_all(settings.into_iter().map(async |settings| {
             let (thread, cooperative) = (Thread::start()?, settings.cooperative);
             let url_file = settings.folder.join("url");
-            anyhow::Ok((cooperative, url_file, thread.open(settings).await?, thread))
+            anyhow::Ok((
+                cooperative,
+                url_file,
+                thread.open(folder.clone(), settings).await?,
+                thread,
+            ))
         }));
         let (opened, listener) = (opened.await?, listen()?);
         let url = web::url(&listener, tls.as_ref())?;
@@ -226,10 +232,15 @@ impl Thread {
         Ok(Self { runtime: handle, idle_hook, _alive })
     }
 
-    async fn open(&self, settings: Settings) -> Result<(Tenant, Tokens, JoinHandle<Error>)> {
+    async fn open(
+        &self,
+        folder: NetworkFolder,
+        settings: Settings,
+    ) -> Result<(Tenant, Tokens, JoinHandle<Error>)> {
         let idle_hook = self.idle_hook.clone();
         let open = async move {
             let gateway = Gateway::open(settings).await?;
+            folder.keep_current(gateway.client().clone(), warn)?;
             idle_hook.get_or_init(|| Box::new(gateway.idle_hook()));
             let tokens = gateway.tokens().clone();
             let (tenant, work) = gateway.start();
@@ -248,7 +259,7 @@ fn settings(
     let key = folder.credentials_of([id])?.cooperatives.remove(&id).expect("it was asked for");
     Ok(Settings {
         folder: folder.gateway_path(id),
-        network: folder.network().clone(),
+        network: folder.live_network().clone(),
         cooperative: id,
         key,
         limits: Limits { cached_entries, disk_bytes: u64::from(gib) << 30 },

@@ -1,0 +1,92 @@
+//! The memory that an account takes on a replica, however it came by its number. `--no-capture` prints it.
+//!
+//! It is a program of its own because it replaces the allocator.
+
+use std::sync::Arc;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tallyport_ledger::Ledger;
+use tallyport_protocol::{
+    AccountChange, AccountId, Action, Amount, CooperativeId, Inputs, Keyring, Manifest, Network,
+    OpeningBalances, Request, RequestId, Rules, ShardId, SignedRequest, Verified,
+};
+
+const MOST_MEMORY_BYTES: f64 = 50.0;
+const MOST_SNAPSHOT_BYTES: f64 = 41.0;
+
+const NOW_MS: u64 = 1_800_000_000_000;
+
+fn numberings(count: u64) -> [(&'static str, Vec<u64>); 5] {
+    let (rng, all) = (&mut ChaCha8Rng::seed_from_u64(0), || 1..=count);
+    [
+        ("consecutive", all().collect()),
+        ("every tenth", all().map(|it| it * 10).collect()),
+        ("descending", all().map(|it| u64::MAX - it).collect()),
+        ("200 branches in turn", all().map(|it| it % 200 * 1_000_000_000 + it / 200).collect()),
+        ("random", all().map(|_| rng.random()).collect()),
+    ]
+}
+
+/// A shard with member 0 and these.
+fn imported(members: &[u64]) -> (Ledger, Keyring) {
+    let lines = members.iter().chain(&[0]).map(|&member| (AccountId::new(0, member), Amount(1)));
+    let balances = OpeningBalances::new(lines.collect()).unwrap();
+    let (rules, rng) = (Rules::new(1, 1 << 20), &mut ChaCha8Rng::seed_from_u64(0));
+    let (manifest, keyring) = Manifest::generate(1, 1, balances.opening(), rules, 7_000, rng);
+    let network = Arc::new(Network::new(manifest).unwrap());
+    (Ledger::genesis(network, ShardId(0), Some(&balances)).unwrap(), keyring)
+}
+
+/// A shard with member 0, after a request for this change to each of these.
+fn changed(members: &[u64], change: AccountChange) -> Ledger {
+    let ((mut ledger, keyring), rng) = (imported(&[]), &mut ChaCha8Rng::seed_from_u64(0));
+    for (members, view) in members.chunks(1_000).zip(1..) {
+        let requests = Vec::from_iter(members.iter().map(|&member| {
+            let action = Action::Account(AccountId::new(0, member), change);
+            SignedRequest::from(Request::new(
+                CooperativeId(0),
+                RequestId::new(NOW_MS, rng),
+                1,
+                action,
+            ))
+        }));
+        let state = ledger.settled();
+        let frames = keyring.frames(ledger.network(), state.elapsed_ms(NOW_MS), requests);
+        let inputs = Inputs { frames, ..Inputs::default() };
+        ledger.finalize(state.execute(view, NOW_MS, Verified::vouched_by_quorum(&inputs)));
+    }
+    ledger
+}
+
+/// Checks what each of `count` accounts takes that one ledger has and the other lacks.
+fn check(what: &str, count: u64, with: Ledger, without: Ledger) {
+    assert_eq!(with.accounts().count() - without.accounts().count(), count as usize);
+    let [with, without] = [with, without].map(|ledger| {
+        let snapshot = ledger.snapshot().len() as f64;
+        [-allocation_counter::measure(|| drop(ledger)).bytes_current as f64, snapshot]
+    });
+    let [memory, snapshot] = [0, 1].map(|it| (with[it] - without[it]) / count as f64);
+    println!("{count} {what}: {memory:.1} bytes in memory, {snapshot:.1} in a snapshot");
+    assert!((16.0..=MOST_MEMORY_BYTES).contains(&memory) && snapshot <= MOST_SNAPSHOT_BYTES);
+}
+
+#[test]
+fn an_imported_account_takes_at_most_50_bytes() {
+    for count in [50_000, 1_000_000] {
+        for (name, members) in numberings(count) {
+            check(&format!("imported, {name}"), count, imported(&members).0, imported(&[]).0);
+        }
+    }
+}
+
+/// The freezes are all aborted, and leave as many ids to remember as the opens do.
+#[test]
+fn an_opened_account_takes_at_most_50_bytes() {
+    let count = 50_000;
+    for (name, members) in numberings(count) {
+        let [with, without] =
+            [AccountChange::Open, AccountChange::Freeze].map(|change| changed(&members, change));
+        check(&format!("opened, {name}"), count, with, without);
+    }
+}
