@@ -143,7 +143,7 @@ impl Gathering {
         decisions.extend(&piece.decisions);
         (decisions.len() as u64 <= self.count).then_some(())?;
         if decisions.len() as u64 == self.count && !piece.decisions.is_empty() {
-            let tree = Decision::salted_tree(decisions, entries.salt);
+            let tree = entries.roots.tree(decisions, entries.salt);
             (tree.root() == finality.header().decisions).then_some(())?;
             let then = network.at(finality.header().epoch()).ok()?;
             let own = decisions.iter().filter(|it| then.shard_of(it.key.submitter) == Some(shard));
