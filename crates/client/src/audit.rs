@@ -88,7 +88,7 @@ impl Client {
         self.network.replica(shard.replica(0)).ok_or(Error::NoSuchReplica)?;
         let clock = &self.shared.clock;
         let deadline = clock.elapsed().saturating_add(self.deadline);
-        let min_height = self.shared.with_core(|core, _| core.heights().get(shard));
+        let min_height = self.height(shard);
         let mut budget = Budget::new(&self.network, shard);
         loop {
             for replica in self.shared.with_core(|core, now| core.ranked(now, shard)) {

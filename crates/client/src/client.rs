@@ -139,7 +139,7 @@ impl Client {
 
     /// The highest height that this client has seen of each shard.
     pub fn heights(&self) -> Heights {
-        self.shared.with_core(|core, _| core.heights().clone())
+        self.shared.sightings.heights()
     }
 
     /// The shards that have yet to certify a transfer which home has committed, as far as the calls
@@ -150,12 +150,12 @@ impl Client {
 
     /// The highest height that this client has seen of one shard.
     pub fn height(&self, shard: ShardId) -> u64 {
-        self.shared.with_core(|core, _| core.heights().get(shard))
+        self.shared.sightings.height(shard)
     }
 
     /// The highest certified header that this client has of one shard. See [`Config::headers`].
     pub fn latest(&self, shard: ShardId) -> Option<Certified> {
-        self.shared.with_core(|core, _| core.latest(shard).cloned())
+        self.shared.sightings.latest(shard)
     }
 
     /// Dials and follows the shards that it talks to, so that no request waits for a handshake. If its
@@ -177,9 +177,10 @@ impl Client {
             .into_iter()
             .flatten()
             .filter_map(|leg| self.network.shard_of(leg.account.cooperative));
-        if self
-            .shared
-            .with_core(|core, _| core.has_room(submitter, shards.filter(|&it| it != home)))
+        if self.shared.has_sure_room()
+            || self
+                .shared
+                .with_core(|core, _| core.has_room(submitter, shards.filter(|&it| it != home)))
         {
             return Ok(());
         }
@@ -237,8 +238,7 @@ impl Client {
             self.check_opened(key)?;
             let now_ms = self.shared.clock.unix_ms();
             // A request that joins others in the next frame needs no turn of its own.
-            let ((), is_due) = self.shared.give(|core, now| core.submit(now, now_ms, submission));
-            if is_due {
+            if self.shared.submit(now_ms, submission) {
                 self.ring();
             }
             Ok(answer)

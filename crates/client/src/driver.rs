@@ -1,11 +1,12 @@
 //! Joins the core to links and a clock.
 //!
 //! Callers put their work straight into the core, under its lock, and wake the driver if its alarm
-//! would be too late. So there is no queue in front of the window, and a call takes effect when it is made.
+//! would be too late. A submission does not wait for that lock. It is left in an inbox, which whoever has the
+//! lock next empties first. So calls take effect in the order in which they are made.
 
 use std::{
-    iter,
-    sync::{Arc, Mutex},
+    iter, mem,
+    sync::{Arc, Mutex, MutexGuard},
 };
 
 use futures::{FutureExt, future};
@@ -15,7 +16,7 @@ use tokio::sync::mpsc;
 use crate::{
     Clock,
     clock::Moment,
-    core::{Core, Output},
+    core::{Core, Output, Sightings, Submission},
 };
 
 /// The most events in one turn, which bounds how long callers wait for the lock.
@@ -27,7 +28,18 @@ const TURN_BYTES: usize = 4 << 20;
 /// What the driver and the handles have in common.
 pub(crate) struct Shared {
     pub clock: Box<dyn Clock>,
+    pub sightings: Sightings,
     state: Mutex<State>,
+    inbox: Mutex<Inbox>,
+}
+
+#[derive(Default)]
+struct Inbox {
+    /// With their dates.
+    submissions: Vec<(u64, Submission)>,
+    /// How many more the core would surely send. It bounds the inbox.
+    room: usize,
+    is_closed: bool,
 }
 
 struct State {
@@ -38,23 +50,50 @@ struct State {
 
 impl Shared {
     pub fn new(core: Core, clock: impl Clock) -> Arc<Self> {
-        Arc::new(Self { clock: Box::new(clock), state: Mutex::new(State { core, alarm_at: None }) })
+        Arc::new(Self {
+            clock: Box::new(clock),
+            sightings: core.sightings.clone(),
+            inbox: Mutex::default(),
+            state: Mutex::new(State { core, alarm_at: None }),
+        })
     }
 
     pub fn with_core<T>(&self, act: impl FnOnce(&mut Core, Moment) -> T) -> T {
         self.with_state(|state, now| act(&mut state.core, now))
     }
 
-    /// The same, and whether the driver must be woken for what was done.
-    pub fn give<T>(&self, act: impl FnOnce(&mut Core, Moment) -> T) -> (T, bool) {
+    /// Whether any new request would be sent. If not, only the core can say.
+    pub fn has_sure_room(&self) -> bool {
+        self.inbox().room > 0
+    }
+
+    /// Returns whether the driver must be woken.
+    pub fn submit(&self, now_ms: u64, submission: Submission) -> bool {
+        if self.state.try_lock().is_err()
+            && let Inbox { submissions, room: room @ 1.., is_closed: false } = &mut *self.inbox()
+        {
+            *room -= 1;
+            submissions.push((now_ms, submission));
+            return submissions.len() == 1;
+        }
         self.with_state(|State { core, alarm_at }, now| {
-            (act(core, now), core.is_due_before(*alarm_at))
+            core.submit(now, now_ms, submission);
+            core.is_due_before(*alarm_at)
         })
     }
 
     fn with_state<T>(&self, act: impl FnOnce(&mut State, Moment) -> T) -> T {
         let mut state = self.state.lock().expect("the client's core has panicked");
-        act(&mut state, self.clock.elapsed())
+        let (now, left) = (self.clock.elapsed(), mem::take(&mut self.inbox().submissions));
+        left.into_iter().for_each(|(now_ms, it)| state.core.submit(now, now_ms, it));
+        let result = act(&mut state, now);
+        let mut inbox = self.inbox();
+        inbox.room = state.core.sure_room().saturating_sub(inbox.submissions.len());
+        result
+    }
+
+    fn inbox(&self) -> MutexGuard<'_, Inbox> {
+        self.inbox.lock().expect("nothing panics under this lock")
     }
 }
 
@@ -136,6 +175,7 @@ fn one_turn(events: impl Iterator<Item = Event>) -> impl Iterator<Item = Event> 
 
 impl<L> Drop for Driver<L> {
     fn drop(&mut self) {
+        *self.shared.inbox() = Inbox { is_closed: true, ..Inbox::default() };
         self.shared.state.lock().unwrap_or_else(|poisoned| poisoned.into_inner()).core.stop();
     }
 }

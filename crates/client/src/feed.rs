@@ -104,7 +104,7 @@ impl Client {
             cursor: after,
             until: u64::MAX,
             latest: 0,
-            height: self.shared.with_core(|core, _| core.heights().get(shard)),
+            height: self.height(shard),
             has_answered: false,
             favourite: None,
             rematch: Moment::ZERO,

@@ -71,6 +71,10 @@ impl Waits {
         self.windows.entry(submitter).or_insert_with(|| Window::new(self.window_size))
     }
 
+    pub fn sure_room(&self) -> usize {
+        Window::sure_size(self.window_size).saturating_sub(self.waits.len() - self.lookups)
+    }
+
     pub fn has_room_for_a_lookup(&self) -> bool {
         self.lookups < MAX_LOOKUPS
     }

@@ -39,6 +39,11 @@ impl Window {
         }
     }
 
+    /// A window of this size has room for so many requests, even if all visit one shard.
+    pub fn sure_size(size: usize) -> usize {
+        size / (SHARE + 1) * SHARE
+    }
+
     pub fn may_have_sent(&self, id: RequestId) -> bool {
         Some(id) <= self.newest_forgotten || self.sent.contains(&id)
     }

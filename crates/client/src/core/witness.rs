@@ -15,7 +15,7 @@ use std::{
 
 use tallyport_protocol::{Certified, ReplicaId, ShardId, encode, wire::ToReplica};
 
-use super::outbox::Output;
+use super::{Sightings, outbox::Output};
 use crate::clock::Moment;
 
 /// Each frame dials if need be, so this is also how often a replica that is down is dialled. The
@@ -26,7 +26,7 @@ const PERIOD: Duration = Duration::from_millis(150);
 pub struct Witness {
     /// The shard for which it stands witness.
     home: Option<ShardId>,
-    latest: BTreeMap<ShardId, Certified>,
+    sightings: Sightings,
     /// The links that the rest of the client has used since they last closed.
     used: BTreeSet<ReplicaId>,
     /// The header that was the latest when each debt arose, and when to send again.
@@ -34,21 +34,14 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn new(home: Option<ShardId>) -> Self {
-        Self { home, ..Self::default() }
-    }
-
-    pub fn latest(&self, shard: ShardId) -> Option<&Certified> {
-        self.latest.get(&shard)
+    pub fn new(home: Option<ShardId>, sightings: Sightings) -> Self {
+        Self { home, sightings, ..Self::default() }
     }
 
     /// Takes a verified header.
     pub fn saw(&mut self, certified: &Certified) {
-        let shard = certified.header.shard;
-        if self.latest(shard).is_none_or(|it| it.header.height < certified.header.height)
-            && self.latest.insert(shard, certified.clone()).is_none()
-        {
-            shard.replicas().for_each(|replica| self.owe(replica));
+        if self.sightings.keep(certified) {
+            certified.header.shard.replicas().for_each(|replica| self.owe(replica));
         }
     }
 
@@ -81,12 +74,12 @@ impl Witness {
         }
         let mut shown = Vec::new();
         for replica in due {
-            let Some(latest) = self.latest.get(&replica.shard) else { continue };
+            let Some(latest) = self.sightings.latest(replica.shard) else { continue };
             let earlier = self.owed.get_mut(&replica).map(|(earlier, due)| {
                 *due = now + PERIOD;
                 &*earlier
             });
-            for certified in earlier.filter(|&it| it != latest).into_iter().chain([latest]) {
+            for certified in earlier.filter(|&it| it != &latest).into_iter().chain([&latest]) {
                 let frame = encode(&ToReplica::Witness(certified.clone().into()));
                 shown.push(Output::Send(replica, frame.into()));
             }
@@ -96,10 +89,10 @@ impl Witness {
     }
 
     fn owe(&mut self, replica: ReplicaId) {
-        if let Some(latest) = self.latest.get(&replica.shard)
+        if let Some(latest) = self.sightings.latest(replica.shard)
             && self.home == Some(replica.shard)
         {
-            self.owed.entry(replica).or_insert_with(|| (latest.clone(), Moment::ZERO));
+            self.owed.entry(replica).or_insert((latest, Moment::ZERO));
         }
     }
 }

@@ -98,3 +98,28 @@ async fn a_withdrawal_goes_beyond_a_full_window_in_a_frame_of_its_own() {
     let sent = heard.iter().find(|(_, it)| matches!(it, ToReplica::Withdrawals(_))).unwrap();
     assert_eq!(requests_in(&sent.1), [withdrawal]);
 }
+
+/// They meet at the core's lock, so many are left in its inbox.
+#[tokio::test(start_paused = true)]
+async fn threads_that_submit_at_once_fill_the_window_exactly_and_all_of_that_is_sent() {
+    let stage = stage_with_window(1_500);
+    let requests = Vec::from_iter((0..2_000).map(|_| stage.transfer(&[0])));
+    let client = &stage.client;
+    let answers = std::thread::scope(|scope| {
+        let submit = |some: &[SignedRequest]| {
+            Vec::from_iter(some.iter().map(|it| client.submit(it.clone())))
+        };
+        let threads =
+            Vec::from_iter(requests.chunks(250).map(|some| scope.spawn(move || submit(some))));
+        Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()))
+    });
+    let heard = stage.heard_after(100).await;
+    let mut refused = 0;
+    for (request, answer) in requests.iter().zip(answers) {
+        let is_refused =
+            matches!(tokio::task::unconstrained(answer).now_or_never(), Some(Err(Error::Refused)));
+        assert_eq!(heard.submitted(request).is_empty(), is_refused);
+        refused += usize::from(is_refused);
+    }
+    assert_eq!(refused, 500);
+}

@@ -2,16 +2,32 @@
 //!
 //! So a request stays on its caller's thread, except while the client has it. All lanes share the
 //! [cases](super::cases), so an id has one pursuit whichever threads its repeats come to.
+//!
+//! Every request also needs the gateway's own thread, which runs the client. So a busy worker stands in that
+//! thread's line now and then, and takes nothing new while that line is behind.
 
 use std::{
     cell::Cell,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
-use futures::{StreamExt, channel::mpsc, future::join};
-use tokio::task::unconstrained;
+use futures::{
+    StreamExt,
+    channel::mpsc,
+    future::{OptionFuture, join3},
+};
+use tallyport_client::Clock;
+use tokio::{sync::Notify, task::unconstrained};
 
-use super::{Dispatcher, cases::Case, line::Line};
+use super::{
+    Dispatcher,
+    cases::Case,
+    line::{Behind, Line},
+};
+
+/// How often a busy worker stands in the line of the gateway's own thread.
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 
 thread_local! {
     /// A worker serves only one dispatcher.
@@ -51,6 +67,14 @@ impl Lanes {
         self.0[lane.0].get().or(self.0[0].get()).expect("a dispatcher opens its own lane")
     }
 
+    /// Waits for a turn on this thread, unless it or the gateway's own is behind.
+    pub async fn pass(&self, clock: &dyn Clock) -> Result<(), Behind> {
+        if CURRENT.get() != LaneId::OWN && self.get(LaneId::OWN).line.is_behind(clock.elapsed()) {
+            return Err(Behind);
+        }
+        self.current().line.pass(clock).await
+    }
+
     pub fn current(&self) -> &Lane {
         self.get(CURRENT.get())
     }
@@ -64,9 +88,27 @@ impl Dispatcher {
         let dispatcher = self.clone();
         async move {
             CURRENT.set(lane);
-            let pursue = |(case, taken_ms)| dispatcher.clone().pursue(case, taken_ms);
+            let has_work = Notify::new();
+            let pursue = |(case, taken_ms)| {
+                has_work.notify_one();
+                dispatcher.clone().pursue(case, taken_ms)
+            };
             // Tokio lets a task take 128 answers in a turn, and all the others would be polled in vain.
-            join(unconstrained(cases.for_each_concurrent(None, pursue)), moving).await;
+            let pursuits = unconstrained(cases.for_each_concurrent(None, pursue));
+            let probing =
+                OptionFuture::from(lane.worker().map(|_| dispatcher.probe_own_lane(&has_work)));
+            join3(pursuits, moving, probing).await;
+        }
+    }
+
+    async fn probe_own_lane(&self, has_work: &Notify) {
+        let line = &self.lanes.get(LaneId::OWN).line;
+        loop {
+            has_work.notified().await;
+            let waiting = line.stand(self.clock.elapsed());
+            line.turn().await;
+            drop(waiting);
+            self.sleep(PROBE_INTERVAL).await;
         }
     }
 }

@@ -442,7 +442,7 @@ impl Dispatcher {
         if READER.try_with(|()| ()).is_ok() {
             return Ok(());
         }
-        let Err(Behind) = self.line().pass(&*self.clock).await else { return Ok(()) };
+        let Err(Behind) = self.lanes.pass(&*self.clock).await else { return Ok(()) };
         Err(self.refuse_for_cpu().await)
     }
 
@@ -474,7 +474,7 @@ impl Dispatcher {
         key: &IdempotencyKey,
         request: &Request,
     ) -> Result<(Arc<Case>, bool), Refusal> {
-        if let Err(Behind) = self.line().pass(&*self.clock).await {
+        if let Err(Behind) = self.lanes.pass(&*self.clock).await {
             return Ok((Box::pin(self.find_repeat(key.id())).await?, false));
         }
         let mut now = self.now().await;
