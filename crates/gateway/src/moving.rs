@@ -66,11 +66,17 @@ pub struct Socket {
     stream: Option<TcpStream>,
     mover: Arc<Mover>,
     moves: usize,
+    lulled: Arc<crate::dispatcher::coalescing::Lulled>,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream, mover: Arc<Mover>) -> Self {
-        Self { stream: Some(stream), moves: mover.moves.load(SeqCst), mover }
+        Self {
+            stream: Some(stream),
+            moves: mover.moves.load(SeqCst),
+            mover,
+            lulled: Arc::default(),
+        }
     }
 
     fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
@@ -88,7 +94,9 @@ impl AsyncRead for Socket {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.get_mut().stream()?.poll_read(cx, buffer)
+        self.lulled.0.register(cx.waker());
+        let waker = self.lulled.clone().into();
+        self.get_mut().stream()?.poll_read(&mut Context::from_waker(&waker), buffer)
     }
 }
 

@@ -29,7 +29,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod cases;
-mod coalescing;
+pub(crate) mod coalescing;
 pub(crate) mod lane;
 #[doc(hidden)]
 pub mod line;
