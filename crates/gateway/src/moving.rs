@@ -66,17 +66,11 @@ pub struct Socket {
     stream: Option<TcpStream>,
     mover: Arc<Mover>,
     moves: usize,
-    lulled: Arc<crate::dispatcher::coalescing::Lulled>,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream, mover: Arc<Mover>) -> Self {
-        Self {
-            stream: Some(stream),
-            moves: mover.moves.load(SeqCst),
-            mover,
-            lulled: Arc::default(),
-        }
+        Self { stream: Some(stream), moves: mover.moves.load(SeqCst), mover }
     }
 
     fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
@@ -94,9 +88,7 @@ impl AsyncRead for Socket {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.lulled.0.register(cx.waker());
-        let waker = self.lulled.clone().into();
-        self.get_mut().stream()?.poll_read(&mut Context::from_waker(&waker), buffer)
+        self.get_mut().stream()?.poll_read(cx, buffer)
     }
 }
 

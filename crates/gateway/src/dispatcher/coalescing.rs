@@ -6,14 +6,9 @@
 //!
 //! That delays no plain transfer. Any other call may wait, for less than one block.
 
-use futures::task::AtomicWaker;
 use std::{
-    cell::RefCell,
     ops::RangeInclusive,
-    sync::Arc,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
-    task::{Wake, Waker},
-    time::Instant,
 };
 
 use super::Dispatcher;
@@ -46,47 +41,8 @@ impl Dispatcher {
     /// Blocks the thread for as long as that delays no transfer.
     pub(crate) fn coalesce_wakeups(&self) {
         let open = self.cases.lock().open_count();
-        let may_wait = OPEN_REQUESTS.contains(&open) && self.vigils.0.load(Relaxed) == 0;
-        let until =
-            may_wait.then(|| self.client.lull(self.shard)).flatten().map(|it| Instant::now() + it);
-        if until.is_some() {
+        if OPEN_REQUESTS.contains(&open) && self.vigils.0.load(Relaxed) == 0 {
             self.client.coalesce_wakeups(self.shard);
         }
-        UNREAD.with_borrow_mut(|unread| {
-            unread.until = until;
-            unread.wake_if_due();
-        });
-    }
-}
-
-thread_local! {
-    static UNREAD: RefCell<Unread> = RefCell::default();
-}
-
-/// The connections that have something to read, which are not woken with the links to replicas.
-#[derive(Default)]
-struct Unread {
-    until: Option<Instant>,
-    wakers: Vec<Waker>,
-}
-
-impl Unread {
-    fn wake_if_due(&mut self) {
-        if self.until.is_none_or(|until| until <= Instant::now()) {
-            self.wakers.drain(..).for_each(Waker::wake);
-        }
-    }
-}
-
-/// Wakes a connection once its thread's lull is over.
-#[derive(Default)]
-pub struct Lulled(pub AtomicWaker);
-
-impl Wake for Lulled {
-    fn wake(self: Arc<Self>) {
-        UNREAD.with_borrow_mut(|unread| {
-            unread.wakers.extend(self.0.take());
-            unread.wake_if_due();
-        });
     }
 }

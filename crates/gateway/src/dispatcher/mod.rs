@@ -29,7 +29,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod cases;
-pub(crate) mod coalescing;
+mod coalescing;
 pub(crate) mod lane;
 #[doc(hidden)]
 pub mod line;
