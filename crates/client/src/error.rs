@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tallyport_ledger::audit::AuditError;
 use tallyport_net::CredentialsError;
-use tallyport_protocol::{AccountId, Action, CooperativeId, Lapse, Malformed, RequestKey, ShardId};
+use tallyport_protocol::{Action, CooperativeId, Lapse, Malformed, RequestKey, ShardId};
 
 /// Why there is no certified answer. An abort is an answer, not an error.
 #[derive(Debug, thiserror::Error)]
@@ -67,9 +67,6 @@ pub enum Error {
     /// The manifest has no such shard, or no such replica in it.
     #[error("there is no such shard or replica")]
     NoSuchReplica,
-    /// The member number is beyond the network's limit, so there is nothing to prove.
-    #[error("there can be no account {0}: member numbers do not go that high")]
-    MemberLimit(AccountId),
     /// A question got no verified answer in time. Nothing has changed.
     #[error("shard {0} gave no verified answer in time")]
     Unavailable(ShardId),

@@ -89,14 +89,14 @@ fn a_count_is_proved_for_one_cooperative_and_one_block() {
     let (mut world, _) = paid();
     let (own, other) = (CooperativeId(0), CooperativeId(3));
     let old = world.entry_count(own);
-    assert_eq!((old.count, old.check(&world.network, own)), (2, Ok(())));
+    assert_eq!((old.resident.entries, old.check(&world.network, own)), (2, Ok(())));
     assert!(old.check(&world.network, other).is_err());
     assert!(old.check(&world.network, CooperativeId(1)).is_err());
 
     world.play("send b 0:0=1 -> 3:0=1");
     let (mut redated, mut lowered) = (old, world.entry_count(own));
     redated.certified = world.tip(ShardId(0)).clone();
-    lowered.count -= 1;
+    lowered.resident.entries -= 1;
     assert!([redated, lowered].iter().all(|proof| proof.check(&world.network, own).is_err()));
 }
 
