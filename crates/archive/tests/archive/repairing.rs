@@ -115,8 +115,8 @@ async fn a_replica_with_nothing_gets_everything_although_two_peers_lie() {
         },
         |offer| {
             let Offer::Blocks(blocks) = offer else { return };
-            let requests = blocks.iter_mut().flat_map(|block| &mut block.requests);
-            requests.for_each(|signed| signed.signatures[0].0[0] ^= 1);
+            let frames = blocks.iter_mut().flat_map(|block| &mut block.frames);
+            frames.for_each(|frame| frame.signature.0[0] ^= 1);
         },
         |offer| {
             let Offer::Blocks(blocks) = offer else { return };

@@ -5,8 +5,8 @@ use tallyport_archive::{
     segment::{self, Part},
 };
 use tallyport_protocol::{
-    AccountId, Action, Amount, BlockDecisions, CooperativeId, MAX_REFERENCE_BYTES, Outcome,
-    ProofError, ShardId,
+    AccountId, Action, Amount, BlockDecisions, CooperativeId, Frame, Item, KeptFrame,
+    MAX_REFERENCE_BYTES, Outcome, ProofError, ShardId, Signature,
     catalog::{Catalog, FANOUT, SEGMENT_AGE_MS},
 };
 
@@ -54,6 +54,29 @@ fn a_quiet_segment_ends_by_age_and_an_empty_one_never() {
 }
 
 #[test]
+fn a_frame_that_decides_nothing_is_kept_with_the_next_decision_and_its_signature_holds() {
+    let mut books = Books::new(1);
+    books.full_vote = true;
+    let request = books.transfer(books.now_ms, AccountId::new(0, 1), &[AccountId::new(1, 1)]);
+    let digest = request.request.digest(&books.network);
+    books.block(0, vec![request]);
+    assert_eq!(books.blocks[0].1.decisions, []);
+    let neighbours = books.transfer(books.now_ms, AccountId::new(2, 1), &[AccountId::new(2, 2)]);
+    books.block(0, vec![neighbours]);
+
+    let block = books.segment(0).prove(&books.network, &mut rng()).unwrap().blocks.remove(0);
+    let items = Vec::from_iter(block.frames.iter().map(|frame| &frame.items[..]));
+    assert_eq!(items, [[digest], [block.decisions[0].request]]);
+    for KeptFrame { submitter, key_number, start_by_ms, items, signature } in block.frames {
+        let items = items.into_iter().map(Item::LeftOut).collect();
+        let frame =
+            Frame { submitter, home: SHARD, key_number, start_by_ms, items, signature, tags: None };
+        let key = books.network.cooperative(submitter).unwrap().key;
+        assert!(key.signed(&frame.digest(&books.network), &signature));
+    }
+}
+
+#[test]
 fn a_cooperatives_entries_are_proved_from_its_own_part() {
     let (books, cooperative) = (books(), CooperativeId(2));
     let segment = books.segment(0);
@@ -94,14 +117,18 @@ fn a_changed_byte_a_cut_or_a_wrong_place_is_noticed_without_any_proof() {
 #[test]
 fn a_forgery_with_true_checksums_is_not_proved() {
     type Forgery = fn(&mut Vec<BlockDecisions>);
-    let forgeries: [(&str, Forgery); 6] = [
+    let forgeries: [(&str, Forgery); 8] = [
         ("a block left out", |blocks| _ = blocks.remove(1)),
         ("an outcome", |blocks| {
             let outcome = Outcome::Aborted { reason: tallyport_protocol::Reason::Expired, leg: 0 };
             blocks[0].decisions[0].outcome = outcome;
         }),
         ("a body", |blocks| blocks[0].requests[0].request.expires_ms += 1),
-        ("a payer's signature", |blocks| blocks[0].requests[0].signatures[0].0[0] ^= 1),
+        ("a submitter's signature", |blocks| blocks[0].frames[0].signature.0[0] ^= 1),
+        ("a co-payer's signature", |blocks| {
+            blocks[0].requests[0].signatures.push(Signature([1; 64]))
+        }),
+        ("a frame left out", |blocks| _ = blocks[0].frames.pop()),
         ("a balance", |blocks| blocks[0].entries.extracts[0].movements[0].1.balance = Amount(1)),
         ("a vote", |blocks| blocks[0].finality.certified.certificate.signatures[0].0[40] ^= 1),
     ];

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use tallyport_net::{Credentials, Event, Links, Peer, tcp};
 use tallyport_protocol::{
-    Decision, FAULTS, Header, Network, RequestKey, ShardId, decode, encode,
+    Decision, FAULTS, Header, Network, RequestKey, ShardId, encode,
     wire::{ToClient, ToReplica},
 };
 use tokio::time::{interval, sleep_until};
@@ -59,7 +59,7 @@ impl Books {
                     followed.clone().for_each(|id| links.send(Peer::Replica(id), follow.clone()));
                 }
                 Some(event) = events.recv() => {
-                    if let Event::Frame(_, frame) = event && let Ok(answer) = decode(&frame) {
+                    if let Event::Frame(_, frame) = event && let Ok(answer) = ToClient::from_frame(&frame) {
                         books.enter(network, answer, clock);
                     }
                 }

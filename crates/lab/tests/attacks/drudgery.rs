@@ -14,7 +14,7 @@ use tallyport_client::{Client, Config};
 use tallyport_net::{Event, Events, Links, Peer, tcp};
 use tallyport_protocol::{
     AccountId, Action, Batch, Block, Certificate, CooperativeId, Delivery, Digest, Frame, Header,
-    Inputs, MAX_REFERENCE_BYTES, Message, ShardId, Ticket, Transfer, decode, encode, leaders,
+    Inputs, MAX_REFERENCE_BYTES, Message, ShardId, Ticket, Transfer, encode, leaders,
     wire::{EntriesRequest, ToClient, ToReplica},
 };
 use tallyport_replica::messages::PeerMessage;
@@ -130,7 +130,10 @@ async fn attack_25_a_cooperative_follows_its_decisions_on_every_connection_that_
         while (number > 0 || blocks.values().map(|block| block.0).sum::<usize>() < TRANSFERS)
             && let Some(Event::Frame(_, frame)) = timeout(PATIENCE, events.recv()).await.unwrap()
         {
-            let ToClient::Decisions { finality, proofs } = decode(&frame).unwrap() else { break };
+            let ToClient::Decisions { finality, proofs } = ToClient::from_frame(&frame).unwrap()
+            else {
+                break;
+            };
             let (decided, proved) = blocks.entry(finality.header().height).or_default();
             *decided += if number == 0 { proofs.len() } else { 0 };
             *proved += proofs.len();
