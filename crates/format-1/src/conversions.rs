@@ -25,8 +25,7 @@ impl Decisions {
 
     /// What history keeps of them, given the proof that their block is final.
     pub fn with_finality(&self, finality: Finality) -> present::BlockDecisions {
-        let requests: Few<present::SignedRequest> = each(&self.requests);
-        recode(&(finality, &self.list, requests, &self.entries))
+        recode(&(finality, &self.list, &self.requests, &self.entries))
     }
 }
 
@@ -69,8 +68,8 @@ impl SignedRequest {
 
 impl From<&Cover> for present::Cover {
     fn from(cover: &Cover) -> Self {
-        let runs = cover.runs.iter().map(|run| [run.first, run.end].map(u64::from));
-        recode(&(cover.cooperative, Vec::from_iter(runs)))
+        let runs = cover.runs.iter().map(|run| [run.first, run.end - 1].map(u64::from));
+        Self::of_runs(cover.cooperative, runs)
     }
 }
 

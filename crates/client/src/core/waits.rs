@@ -76,6 +76,10 @@ impl Waits {
         self.windows.get(&submitter).map_or(0, Window::outstanding)
     }
 
+    pub fn sure_room(&self) -> usize {
+        Window::sure_size(self.window_size).saturating_sub(self.waits.len() - self.lookups)
+    }
+
     pub fn has_room_for_a_lookup(&self) -> bool {
         self.lookups < MAX_LOOKUPS
     }

@@ -116,7 +116,7 @@ async fn no_liar_can_hide_reorder_or_invent_an_entry() {
         |_, excerpt| drop(excerpt.extracts.remove(1)),
         |_, excerpt| excerpt.extracts.swap(1, 2),
         |_, excerpt| excerpt.extracts.clear(),
-        |_, excerpt| (excerpt.latest.count, excerpt.extracts) = (0, Vec::new()),
+        |_, excerpt| (excerpt.latest.resident.entries, excerpt.extracts) = (0, Vec::new()),
         |_, excerpt| excerpt.extracts[1].extract.lines[0].movement.amount.0 += 1,
         |_, excerpt| excerpt.extracts[0].finality.certified.header.height += 1,
         |books, excerpt| excerpt.extracts[0] = books.0[0].1[1].clone(),

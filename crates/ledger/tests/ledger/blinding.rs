@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, BookRoots, CooperativeId, DecisionProof, Digest, Inputs, PAGE_ACCOUNTS, Rest, Salt,
-    ShardId, SignatureBatch, Verified,
+    AccountId, BookRoots, CooperativeId, Decision, DecisionGroup, DecisionProof, Digest,
+    GROUP_LEAVES, Inputs, Rest, Salt, ShardId, SignatureBatch, Verified, encode, wire::ToClient,
 };
 
 use crate::harness::World;
@@ -42,11 +42,12 @@ fn shown(world: &World) -> BTreeSet<Digest> {
     extract.check().unwrap();
     decision.check(header).unwrap();
 
-    let own_levels = (world.network.rules().member_limit as usize / PAGE_ACCOUNTS).ilog2() as usize;
-    let paths = [&balance.path.0[own_levels..], &count.path.0, &extract.path.0, &decision.path.0];
+    let paths =
+        [&balance.resident.1.path.0[..], &count.place.path.0, &extract.path.0, &decision.path.0];
     let roots = [header.inputs, header.residents, header.books, header.decisions, header.streams];
-    let BookRoots { entries: extracts, rest: Rest { working, counts, frames, .. } } = count.roots;
-    let books = [working, counts, extracts, frames];
+    let BookRoots { entries: extracts, rest: Rest { working, frames, .. } } =
+        world.ledgers[HOME.index()].prove_books(&count.certified.certificate).roots;
+    let books = [working, extracts, frames];
     let links = world.ledgers[HOME.index()].stream_heads().map(|head| head.link);
     paths.concat().into_iter().chain(roots).chain(books).chain(links).collect()
 }
@@ -76,11 +77,69 @@ fn a_root_is_the_same_with_or_without_its_tree() {
 }
 
 #[test]
+fn whoever_is_shown_a_credit_can_check_no_guess_at_its_balance_or_its_neighbours() {
+    let [truth, guess] = [SECRET, Salt([8; 16])].map(|salt| {
+        let proof = paid(salt).extract(CooperativeId(3), 1).unwrap().credit(1).unwrap();
+        BTreeSet::from_iter(proof.path.0.into_iter().chain([proof.rest]))
+    });
+    assert!(truth.len() > 3 && truth.is_disjoint(&guess));
+}
+
+#[test]
+fn every_decision_of_every_group_has_a_path_and_a_blind_of_its_own() {
+    let block = paid(SECRET).history[HOME.index()].pop().unwrap();
+    for count in [0, 1, 2, 7, 2 * GROUP_LEAVES, 2 * GROUP_LEAVES + 1, 5 * GROUP_LEAVES] {
+        let decisions = Vec::from_iter((1..=count).map(|number| {
+            let mut decision = Decision { shards: number as u16, ..block.decisions[0] };
+            decision.key.submitter = CooperativeId(number.trailing_zeros());
+            decision
+        }));
+        let (tree, mut blinds) = (Decision::salted_tree(&decisions, SECRET), BTreeSet::new());
+        for place in 0..count {
+            let DecisionProof { decision, position, path } =
+                DecisionProof::new(&decisions, &tree, place);
+            assert_eq!(path.root(decision.leaf(), position.into()), Some(tree.root()));
+            assert!(blinds.insert(path.0[0]));
+        }
+        let leaves = decisions.iter().map(|it| (it.key.submitter, it.leaf())).collect();
+        assert_eq!(block.entries.roots.root_of_decisions(leaves, SECRET), tree.root());
+    }
+}
+
+#[test]
+fn a_submitter_builds_the_path_of_each_decision_from_one_seed_and_one_path() {
+    let block = paid(SECRET).history[HOME.index()].pop().unwrap();
+    let decisions = Vec::from_iter(block.decisions.iter().copied().cycle().take(900));
+    let tree = Decision::salted_tree(&decisions, SECRET);
+    let groups = Vec::from_iter(tree.groups(&decisions, |submitter| submitter == OWN));
+    let frame = |groups| encode(&ToClient::Groups { finality: block.finality.clone(), groups });
+    let proofs = (0..900)
+        .filter(|&at| decisions[at].key.submitter == OWN)
+        .map(|at| DecisionProof::new(&decisions, &tree, at))
+        .collect();
+    let each = ToClient::Decisions { finality: block.finality.clone(), proofs };
+    assert_eq!(ToClient::from_frame(&frame(groups.clone())).unwrap(), each);
+    assert!(7 * frame(groups.clone()).len() < encode(&each).len());
+
+    let impossible: [fn(&mut Vec<DecisionGroup>); 4] = [
+        |groups| groups[0].decisions.clear(),
+        |groups| groups[0].decisions.extend_from_within(..1),
+        |groups| groups[0].path.0.resize(24, Digest::ZERO),
+        |groups| *groups = vec![groups[0].clone(); 5],
+    ];
+    for spoil in impossible {
+        let mut groups = groups.clone();
+        spoil(&mut groups);
+        assert!(ToClient::from_frame(&frame(groups)).is_err());
+    }
+}
+
+#[test]
 fn a_block_without_a_salt_keeps_its_parents() {
     let [one, other] = [SECRET, Salt([8; 16])].map(|salt| {
         let mut world = paid(salt);
         add(&mut world, Inputs::default());
-        world.balance_proof(AccountId::new(0, 0)).path.0.pop()
+        world.balance_proof(AccountId::new(0, 0)).resident.1.path.0.pop()
     });
     assert_ne!(one, other);
 }
