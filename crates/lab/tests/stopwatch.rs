@@ -128,9 +128,9 @@ fn under_steady_load_work_goes_straight_to_its_proposer_in_one_frame_a_block() {
     let timed = time_under(conditions, geography, &trace, 1).unwrap();
     let count = |class, kind| timed.costs.frames[&class].get(kind).map_or(0, |it| it.count);
     let (slices, submits) =
-        (count(LinkClass::BetweenShards, "Slice"), count(LinkClass::FromClient, "Submit"));
+        (count(LinkClass::BetweenShards, "Slice"), count(LinkClass::FromClient, "Frames"));
     assert!(count(LinkClass::InShard, "Slice") < slices / 8, "{timed}");
-    assert!(count(LinkClass::InShard, "Requests") < submits / 8, "{timed}");
+    assert!(count(LinkClass::InShard, "Frames") < submits / 8, "{timed}");
     let blocks = 1_000 / timed.timing.block_interval_ms;
     assert!(submits < u64::from(size.cooperatives * blocks) * 5 / 4, "{timed}");
 }

@@ -7,7 +7,7 @@
 //! | It is | Because |
 //! |---|---|
 //! | Overtaken by a later one, or unasked for [`LONGEST_SILENCE`], and there is credit | It is not just waiting its turn. Each answer earns one retry, so an overloaded shard gets no storm |
-//! | The last one awaited, or a probe | Its answer overtakes all that were lost before it |
+//! | The last one awaited, or a probe, and its queue is not moving | Its answer overtakes all that were lost before it |
 //! | A repeat, or older than the end of a stall, unless the shard is silent | Nothing says that it is in a queue |
 
 use std::{collections::VecDeque, mem, time::Duration};
@@ -142,20 +142,20 @@ impl Progress {
         unasked_for: Duration,
     ) -> bool {
         let is_silent = self.is_stalled(now) && self.silence(now) >= STALLED_AFTER;
-        if place == Some(self.awaited)
-            || (!is_silent && (place.is_none() || now < self.resumed_at + unasked_for))
-        {
+        if !is_silent && (place.is_none() || now < self.resumed_at + unasked_for) {
             return true;
         }
         let is_suspect =
             place.is_some_and(|it| self.is_overtaken(it)) || unasked_for >= LONGEST_SILENCE;
         if is_suspect && !is_silent && self.retries < self.answers {
             self.retries += count as f64;
-        } else if self.next_probe <= now {
-            self.next_probe = now + PROBE_PAUSE.max(PROBE_PAUSE_EACH * count as u32);
-        } else {
-            return false;
+            return true;
         }
-        true
+        let may_probe = is_suspect || self.silence(now) >= 2 * PROBE_PAUSE;
+        if may_probe && place != Some(self.awaited) && self.next_probe <= now {
+            self.next_probe = now + PROBE_PAUSE.max(PROBE_PAUSE_EACH * count as u32);
+            return true;
+        }
+        may_probe && place == Some(self.awaited)
     }
 }
