@@ -18,8 +18,10 @@ def test_a_client_pays_a_cooperative_that_joined_after_it_started(tmp_path: Path
         for arguments in ("amend admit-cooperative", "account open 4:1", "amend suspend 3"):
             run(arguments)
         paid = client.transfer({"2:0": 5}, {"4:1": 5}, idempotency_key=new_key())
-        assert isinstance(paid, Committed) and client.network.epoch == 2
+        assert isinstance(paid, Committed)
+        assert client.network.epoch == 2
         declined = client.transfer({"2:0": 5}, {"3:0": 5}, idempotency_key=new_key())
-        assert isinstance(declined, Aborted) and declined.reason == "cooperative_suspended"
+        assert isinstance(declined, Aborted)
+        assert declined.reason == "cooperative_suspended"
         with pytest.raises(InvalidReceipt, match="amendment 2"):
             verify_receipt(paid.receipt.file, genesis)

@@ -14,7 +14,7 @@ from pydantic import TypeAdapter, ValidationError
 from . import _arguments, _batch, _feed, _wire
 from ._arguments import Legs, must_be, natural, of_type
 from ._http import Patience, Seen, call
-from ._submission import Submission, fetch_lapse, fetch_receipt
+from ._submission import Submission, fetch_lapse, fetch_receipt, verify_following
 from .books import Account, Entry, Progress
 from .credit import Credit, verify_credit
 from .errors import InvalidReceipt, Refused, Unavailable
@@ -175,7 +175,9 @@ class Client:
         entry = _arguments.of_type("entry", entry, Entry, "an Entry")
         path = f"/v1/entries/{natural('entry.cursor', entry.cursor)}/proof"
         file = call(self._http, Patience(self.timeout), "GET", path).content
-        credit = verify_credit(file, self.network)
+        credit = verify_following(
+            verify_credit, file, self._http, self.network, Patience(self.timeout)
+        )
         if (credit.account, credit.cursor) != (entry.account, entry.cursor):
             raise InvalidReceipt("line", f"it is of entry {credit.cursor}, to {credit.account}")
         return credit

@@ -6,10 +6,10 @@ from uuid import UUID
 
 from . import _arguments
 from ._format import QUORUM
-from ._primitives import keyed_hash, signature_is_valid
+from ._primitives import MESSAGE_PREFIX, keyed_hash, signature_is_valid
+from ._tables import REPLICAS_PER_SHARD
 from .errors import InvalidReceipt
-from .network import REPLICAS_PER_SHARD, Network, checked_network
-from .receipt import MESSAGE_PREFIX
+from .network import Network, checked_network
 
 _MAGIC = b"tallyport lapse 1\n"
 _QUESTION = struct.Struct("<IHQI")

@@ -110,7 +110,7 @@ fn a_cooperative_joins_and_a_gateway_that_slept_through_ten_amendments_pays_it()
     sleeper.signal(Signal::CONT);
     payer.pay("welcome", "3:0", "4:1", 500).is(200);
     payee.pay("thanks", "4:1", "1:0", 200).is(200);
-    assert_eq!(payee.get("/v1/entries?after=0").is(200)["data"].as_array().unwrap().len(), 2);
+    assert_eq!(payee.get("/v1/statement").is(200)["data"].as_array().unwrap().len(), 2);
 
     party(&scratch, "clerk", 1);
     scratch.json("transfer --dir clerk --from 1:1=1.00 --to 4:1=1.00 --receipt paid.receipt", 0);
