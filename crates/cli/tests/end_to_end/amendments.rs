@@ -261,6 +261,8 @@ fn an_upgraded_folder_gets_its_council_with_its_first_change() {
     assert_eq!((&shown["epoch"], &shown["council"]["threshold"]), (&json!(2), &json!(3)));
     scratch.run("verify commit.receipt").exits(0);
     scratch.json("audit", 0);
+    // The backup still has a snapshot of format 1, which knows nothing of the newcomer.
+    scratch.json("archive verify --live", 0);
 }
 
 #[test]

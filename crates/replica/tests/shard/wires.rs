@@ -234,6 +234,12 @@ impl Links for End {
                 ToClient::Lapsed(_, answer) => {
                     wires.state().lapses[usize::from(*index)] = Some(answer)
                 }
+                ToClient::Pong(_, _, Some(books)) => {
+                    let (header, mut state) = (&books.certified.header, wires.state());
+                    let times = [header.time_ms, books.roots.rest.elapsed_ms, header.time_ms];
+                    state.proposed.insert(header.digest(), times);
+                    state.extended = header.digest();
+                }
                 ToClient::Decisions { proofs, .. } => {
                     wires.state().decisions.extend(proofs.iter().map(|proof| proof.decision));
                 }
