@@ -12,8 +12,8 @@ use std::{
 };
 
 use tallyport_protocol::{
-    CooperativeId, Lapse, LapseAnswer, LapseQuestion, Network, ProofError, QUORUM, ReplicaId,
-    ShardId,
+    CooperativeId, FAULTS, Lapse, LapseAnswer, LapseQuestion, Network, ProofError, QUORUM,
+    ReplicaId, ShardId,
     wire::{Serial, ToReplica},
 };
 
@@ -23,7 +23,7 @@ use crate::clock::{Moment, round_up};
 const GATHERING: Duration = Duration::from_millis(250);
 
 /// How often a replica that has not answered is asked. It may have been away, or had no room for the question.
-const ROUND: Duration = Duration::from_millis(500);
+const ROUND: Duration = Duration::from_millis(1_500);
 
 #[derive(Default)]
 pub struct Lapses {
@@ -69,7 +69,7 @@ impl Lapses {
         }
         while let Some((_, serial)) = self.rounds.pop_front_if(|(due, _)| *due <= now) {
             let inquiry = self.open.get(&serial);
-            let Some(Inquiry { question, answers, .. }) =
+            let Some(Inquiry { question, answers, calls }) =
                 inquiry.filter(|it| it.calls.iter().any(|&(_, id)| is_open(id)))
             else {
                 self.open.remove(&serial);
@@ -78,6 +78,14 @@ impl Lapses {
             let message = ToReplica::AskLapse(serial, question.clone());
             let silent = question.home.replicas().filter(|it| !answers.contains_key(&it.index));
             silent.for_each(|replica| outbox.send(replica, &message));
+            // Whoever calls an id used sends its decision too, but that may have been lost.
+            for &(place, (key, _)) in calls.iter().filter(|&&(_, id)| is_open(id)) {
+                let knowing = answers.iter().filter(|(_, it)| !it.unused.contains(place));
+                if knowing.clone().count() > FAULTS {
+                    knowing
+                        .for_each(|(&index, _)| outbox.lookup(question.home.replica(index), key));
+                }
+            }
             self.rounds.push_back((now + ROUND, serial));
         }
     }

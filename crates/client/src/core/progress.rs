@@ -6,13 +6,13 @@
 //!
 //! | It is | Because |
 //! |---|---|
-//! | Overtaken by a later one, and there is credit | It is not just waiting its turn. Each answer earns one retry, so an overloaded shard gets no storm |
-//! | The last one awaited, or a probe | Its answer overtakes all that were lost before it |
-//! | A repeat, or unasked for [`LONGEST_SILENCE`], unless the shard is silent | Nothing may ever overtake it |
+//! | Overtaken by a later one, or unasked for [`LONGEST_SILENCE`], and there is credit | It is not just waiting its turn. Each answer earns one retry, so an overloaded shard gets no storm |
+//! | The last one awaited, or a probe, and its queue is not moving | Its answer overtakes all that were lost before it |
+//! | A repeat, or older than the end of a stall, unless the shard is silent | Nothing says that it is in a queue |
 
-use std::time::Duration;
+use std::{collections::VecDeque, mem, time::Duration};
 
-use crate::clock::Moment;
+use crate::clock::{Moment, on_tick};
 
 /// A shard has *stalled* once this long has passed without a new header. That is more than a failed leader costs.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
@@ -20,8 +20,17 @@ const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// It leaves a second in which to replace an attempt before that lapses.
 const LONGEST_SILENCE: Duration = Duration::from_secs(2);
 
-/// The most retries that answers can earn in advance.
-const MOST_CREDIT: i64 = 1_024;
+/// A decision that has been awaited for longer says nothing of the present [lag](Progress::lag).
+const LONGEST_LAG: Duration = Duration::from_secs(2);
+
+/// Credit fades in about this time, so it is for no more than the shard can do in that.
+const CREDIT_LASTS: Duration = Duration::from_secs(2);
+
+/// A longer time between two blocks is a *pause*, such as a fault makes. Pings show the blocks more often than this.
+const PAUSE: Duration = Duration::from_millis(500);
+
+/// So many late requests are no sign of overload.
+const STRAGGLERS: f64 = 16.0;
 
 /// The pause after a probe is the first, or the second for each of its requests if that is longer.
 const PROBE_PAUSE: Duration = Duration::from_millis(100);
@@ -37,26 +46,48 @@ pub struct Progress {
     /// The latest place whose decision has come.
     answered: Place,
     answered_at: Moment,
-    /// How much of [`MOST_CREDIT`] has been spent.
-    spent: i64,
+    /// The places beyond that: for each [tick](on_tick) in which any were given, the last one.
+    front: VecDeque<(Moment, Place)>,
+    /// How many answers had lately come by then, and how many retries they have paid for. Both fade.
+    answers: f64,
+    retries: f64,
     next_probe: Moment,
     /// When the latest header came.
     advanced_at: Moment,
     /// The [running time](Self::running_time) at that moment.
     ran_for: Duration,
+    /// When its last stall ended, and whether a link to it has closed since the latest header.
+    resumed_at: Moment,
+    has_lost_link: bool,
+    /// When a header last ended a [pause](PAUSE).
+    paused_at: Moment,
 }
 
 impl Progress {
     /// Gives a place to a decision that is the shard's to make from now on.
-    pub fn expect(&mut self) -> Place {
+    pub fn expect(&mut self, now: Moment) -> Place {
         self.awaited.0 += 1;
+        while self.front.pop_front_if(|(since, _)| *since + LONGEST_LAG < now).is_some() {}
+        self.front.pop_back_if(|(since, _)| *since == on_tick(now));
+        self.front.push_back((on_tick(now), self.awaited));
         self.awaited
     }
 
     /// Notes that an awaited decision has come. A repeat has no place, since it may have had its turn.
     pub fn answered(&mut self, now: Moment, place: Option<Place>) {
         self.answered = self.answered.max(place.unwrap_or_default());
-        (self.answered_at, self.spent) = (now, (self.spent - 1).max(0));
+        while self.front.pop_front_if(|(_, last)| *last <= self.answered).is_some() {}
+        let kept = 1.0 - self.silence(now).div_duration_f64(CREDIT_LASTS).min(1.0);
+        (self.answers, self.retries) = (self.answers * kept + 1.0, self.retries * kept);
+        self.answered_at = now;
+    }
+
+    /// How long the oldest recent decision that nothing has overtaken has been awaited, since any stall ended.
+    /// So stragglers do not count.
+    pub fn lag(&self, now: Moment) -> Duration {
+        let oldest =
+            self.front.get(self.front.partition_point(|(since, _)| *since + LONGEST_LAG < now));
+        oldest.map_or(Duration::ZERO, |&(since, _)| now.saturating_sub(since.max(self.resumed_at)))
     }
 
     /// For how long no awaited decision has come.
@@ -64,15 +95,33 @@ impl Progress {
         now - self.answered_at
     }
 
-    /// Notes a new header. Returns whether that ends a stall.
-    pub fn advanced(&mut self, now: Moment) -> bool {
+    pub fn lost_link(&mut self) {
+        self.has_lost_link = true;
+    }
+
+    /// Notes a header that is so many `blocks` newer. Returns whether that ends an *outage*: a stall in which links closed, so that the
+    /// replicas may have lost all that they had been sent.
+    pub fn advanced(&mut self, now: Moment, blocks: u64) -> bool {
+        if now - self.advanced_at > PAUSE * blocks.min(2) as u32 {
+            self.paused_at = now;
+        }
         let was_stalled = self.is_stalled(now);
         (self.ran_for, self.advanced_at) = (self.running_time(now), now);
-        was_stalled
+        if was_stalled {
+            self.resumed_at = now;
+        }
+        mem::take(&mut self.has_lost_link) && was_stalled
     }
 
     pub fn is_stalled(&self, now: Moment) -> bool {
         self.advanced_at + STALLED_AFTER <= now
+    }
+
+    /// Whether it has made blocks without a pause since then, and yet `backlog` is more than it answers in
+    /// the time that [credit lasts](CREDIT_LASTS).
+    pub fn is_overloaded(&self, now: Moment, since: Moment, backlog: usize) -> bool {
+        let is_smooth = self.paused_at <= since && now < self.advanced_at + 2 * PAUSE;
+        is_smooth && backlog as f64 > self.answers + STRAGGLERS
     }
 
     /// A clock that stands still while the shard is stalled.
@@ -93,18 +142,20 @@ impl Progress {
         unasked_for: Duration,
     ) -> bool {
         let is_silent = self.is_stalled(now) && self.silence(now) >= STALLED_AFTER;
-        if place == Some(self.awaited)
-            || (!is_silent && (place.is_none() || unasked_for >= LONGEST_SILENCE))
-        {
+        if !is_silent && (place.is_none() || now < self.resumed_at + unasked_for) {
             return true;
         }
-        if place.is_some_and(|it| self.is_overtaken(it)) && self.spent < MOST_CREDIT {
-            self.spent += count as i64;
-        } else if self.next_probe <= now {
-            self.next_probe = now + PROBE_PAUSE.max(PROBE_PAUSE_EACH * count as u32);
-        } else {
-            return false;
+        let is_suspect =
+            place.is_some_and(|it| self.is_overtaken(it)) || unasked_for >= LONGEST_SILENCE;
+        if is_suspect && !is_silent && self.retries < self.answers {
+            self.retries += count as f64;
+            return true;
         }
-        true
+        let may_probe = is_suspect || self.silence(now) >= 2 * PROBE_PAUSE;
+        if may_probe && place != Some(self.awaited) && self.next_probe <= now {
+            self.next_probe = now + PROBE_PAUSE.max(PROBE_PAUSE_EACH * count as u32);
+            return true;
+        }
+        may_probe && place == Some(self.awaited)
     }
 }

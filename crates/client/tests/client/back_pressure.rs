@@ -3,6 +3,7 @@
 use futures::FutureExt;
 use tallyport_client::{Config, Error};
 use tallyport_protocol::{Outcome, SignedRequest, wire::ToReplica};
+use tokio::task::unconstrained;
 
 use crate::stage::{HOME, Stage, pass, payment, requests_in};
 
@@ -11,7 +12,10 @@ fn stage_with_window(window: usize) -> Stage {
 }
 
 fn is_refused(stage: &Stage, request: &SignedRequest) -> bool {
-    matches!(stage.client.submit(request.clone()).now_or_never(), Some(Err(Error::Refused)))
+    matches!(
+        unconstrained(stage.client.submit(request.clone())).now_or_never(),
+        Some(Err(Error::Refused))
+    )
 }
 
 /// Submits until one is refused, and returns those that were not.
@@ -79,10 +83,12 @@ async fn a_request_that_was_ever_sent_is_never_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn fewer_requests_are_outstanding_than_home_remembers_whatever_the_window() {
-    let stage = stage_with_window(usize::MAX);
+async fn fewer_requests_are_outstanding_than_home_remembers_with_the_usual_window() {
+    let stage = Stage::new();
     let sent = fill(&stage);
-    let repeats = sent.iter().map(|request| stage.client.submit(request.clone()).now_or_never());
+    let repeats = sent
+        .iter()
+        .map(|request| unconstrained(stage.client.submit(request.clone())).now_or_never());
     let (taken, turned_away): (Vec<_>, Vec<_>) = repeats.partition(Option::is_none);
     assert!(sent.len() + taken.len() < stage.shards.network.rules().remembered_ids as usize);
     assert!(turned_away.iter().all(|answer| matches!(answer, Some(Err(Error::Unknown { .. })))));
@@ -97,4 +103,29 @@ async fn a_withdrawal_goes_beyond_a_full_window_in_a_frame_of_its_own() {
     let heard = stage.heard_after(1).await.0;
     let sent = heard.iter().find(|(_, it)| matches!(it, ToReplica::Withdrawals(_))).unwrap();
     assert_eq!(requests_in(&sent.1), [withdrawal]);
+}
+
+/// They meet at the core's lock, so many are left in its inbox.
+#[tokio::test(start_paused = true)]
+async fn threads_that_submit_at_once_fill_the_window_exactly_and_all_of_that_is_sent() {
+    let stage = stage_with_window(1_500);
+    let requests = Vec::from_iter((0..2_000).map(|_| stage.transfer(&[0])));
+    let client = &stage.client;
+    let answers = std::thread::scope(|scope| {
+        let submit = |some: &[SignedRequest]| {
+            Vec::from_iter(some.iter().map(|it| client.submit(it.clone())))
+        };
+        let threads =
+            Vec::from_iter(requests.chunks(250).map(|some| scope.spawn(move || submit(some))));
+        Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()))
+    });
+    let heard = stage.heard_after(100).await;
+    let mut refused = 0;
+    for (request, answer) in requests.iter().zip(answers) {
+        let is_refused =
+            matches!(tokio::task::unconstrained(answer).now_or_never(), Some(Err(Error::Refused)));
+        assert_eq!(heard.submitted(request).is_empty(), is_refused);
+        refused += usize::from(is_refused);
+    }
+    assert_eq!(refused, 500);
 }

@@ -13,7 +13,7 @@ use tallyport_client::{Client, Config};
 use tallyport_net::{Credentials, Event, Links, Peer, tcp};
 use tallyport_protocol::{
     AccountId, Action, Amount, CooperativeId, Frame, Leg, Network, Outcome, Request, RequestId,
-    SecretKey, Signature, SignedRequest, decode, encode,
+    SecretKey, Signature, SignedRequest, encode,
     wire::{MAX_ITEMS, ToClient, ToReplica},
 };
 use tokio::{
@@ -126,7 +126,7 @@ impl Flood {
         loop {
             tokio::select! {
                 _ = &mut stop => break,
-                Some(Event::Frame(_, frame)) = events.recv() => toll.note(decode(&frame).unwrap()),
+                Some(Event::Frame(_, frame)) = events.recv() => toll.note(ToClient::from_frame(&frame).unwrap()),
                 _ = beat.tick() => {
                     volley.iter().for_each(send);
                     toll.volleys += 1;
@@ -139,7 +139,7 @@ impl Flood {
         // A flooder that is short of CPU falls behind with its answers.
         while let Ok(Some(event)) = timeout(QUIET, events.recv()).await {
             if let Event::Frame(_, frame) = event {
-                toll.note(decode(&frame).unwrap());
+                toll.note(ToClient::from_frame(&frame).unwrap());
             }
         }
         toll

@@ -1,10 +1,13 @@
 //! What a block costs a replica whose caches other replicas have emptied.
 //!
-//! `cargo run --release -p tallyport-ledger --example cold -- [SHARDS [TRANSFERS_PER_S [BLOCKS]]]`
+//! `cargo run --release -p tallyport-ledger --example cold -- [SHARDS [TRANSFERS_PER_S [BLOCKS [MEMBERS [NUMBERING]]]]]`
 //!
 //! It records a network's blocks, and then has every replica take them in step, each on a thread
 //! and so on a heap of its own. Tags stand in for every signature. Confine it to a few cores
 //! with `taskset`, so that the replicas evict each other as they do on one machine.
+//!
+//! Each cooperative has `MEMBERS` accounts. Their numbers are consecutive if `NUMBERING` is 0, end in
+//! two check digits if it is 1, and are scattered over 64 bits if it is 2.
 
 mod recording;
 
@@ -14,7 +17,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tallyport_ledger::Draft;
 use tallyport_protocol::{Block, REPLICAS, ReplicaId, ShardId, SliceProof, decode, encode};
 
-use crate::recording::{BLOCK_MS, Recording};
+use crate::recording::{BLOCK_MS, Members, Recording};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -22,13 +25,24 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Blocks that are not timed, while streams fill and ids begin to be forgotten.
 const WARM_UP_BLOCKS: usize = 40;
 
+const NUMBERINGS: [fn(u64) -> u64; 3] = [
+    |serial| serial,
+    |serial| {
+        let shifted = (10_000_000 + serial) * 100;
+        shifted + 98 - shifted % 97
+    },
+    |serial| serial.wrapping_mul(0x9e37_79b9_7f4a_7c15),
+];
+
 const STEPS: [&str; 5] = ["decode", "verify", "execute", "encode", "commit"];
 
 fn main() {
     let mut arguments = std::env::args().skip(1).map(|text| text.parse().expect("a number"));
-    let [shards, rate, blocks] = [40, 48_000, 60].map(|usual| arguments.next().unwrap_or(usual));
+    let [shards, rate, blocks, members, numbering] =
+        [40, 48_000, 60, 50_000, 0].map(|usual| arguments.next().unwrap_or(usual));
     let per_block = rate * BLOCK_MS as usize / 1_000;
-    let recording = Recording::new(shards as u16, per_block, WARM_UP_BLOCKS + blocks);
+    let members = Members { count: members as u32, number: NUMBERINGS[numbering] };
+    let recording = Recording::new(shards as u16, members, per_block, WARM_UP_BLOCKS + blocks);
 
     let in_step = Barrier::new(shards * REPLICAS);
     let spent = thread::scope(|scope| {

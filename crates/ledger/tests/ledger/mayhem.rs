@@ -60,7 +60,7 @@ impl Mayhem {
             (0, _) => request = request.withdrawal(),
             (1, Some(other)) => request = other.request.clone().withdrawal(),
             (2 | 3, _) => {
-                let era = self.world.entry_count(request.key.submitter).era;
+                let era = self.world.entry_count(request.key.submitter).resident.era;
                 request.key.id = era.bind(request.key.id);
             }
             _ => {}

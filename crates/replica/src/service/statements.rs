@@ -113,7 +113,7 @@ impl Service {
         let Some(latest) = cx.chain.certificate().and_then(prove) else {
             return cx.decline(client, serial, "block_not_reached");
         };
-        let wanted = after.saturating_add(1)..latest.count.min(until) + 1;
+        let wanted = after.saturating_add(1)..latest.resident.entries.min(until) + 1;
         let (catalog, reach) = (cx.chain.ledger().catalog().clone(), Reach::Memory);
         let entries =
             cx.history.entries(&catalog, cooperative, wanted.clone(), reach).now_or_never();

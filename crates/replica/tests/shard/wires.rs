@@ -227,12 +227,18 @@ impl Links for End {
             },
             Peer::Replica(_) if wires.lies(*index) && wires.helps_the_shard(&frame) => {}
             Peer::Replica(to) => wires.post(*index, to.index, frame),
-            Peer::Client(_) => match decode(&frame).unwrap() {
+            Peer::Client(_) => match ToClient::from_frame(&frame).unwrap() {
                 ToClient::Status(_, status) => {
                     wires.state().statuses[usize::from(*index)] = Some(*status);
                 }
                 ToClient::Lapsed(_, answer) => {
                     wires.state().lapses[usize::from(*index)] = Some(answer)
+                }
+                ToClient::Pong(_, _, Some(books)) => {
+                    let (header, mut state) = (&books.certified.header, wires.state());
+                    let times = [header.time_ms, books.roots.rest.elapsed_ms, header.time_ms];
+                    state.proposed.insert(header.digest(), times);
+                    state.extended = header.digest();
                 }
                 ToClient::Decisions { proofs, .. } => {
                     wires.state().decisions.extend(proofs.iter().map(|proof| proof.decision));
