@@ -123,7 +123,7 @@ impl Pacemaker {
 
     /// See [`Reputation::score`].
     pub fn score(&mut self, header: &Header, weight: u32, now: Duration) {
-        self.reputation.score(header, weight, now);
+        self.reputation.score(header, weight, |peer| self.timer.is_gone(peer), now);
     }
 
     /// Notes how much a peer would add to the block interval.

@@ -77,13 +77,29 @@ impl Reputation {
 
     /// Scores the leaders of a block that has just become final, and of the views since its parent's.
     /// While most leaders fail the fault is not theirs.
-    pub fn score(&mut self, header: &Header, weight: u32, now: Duration) {
+    pub fn score(
+        &mut self,
+        header: &Header,
+        weight: u32,
+        is_gone: impl Fn(u8) -> bool,
+        now: Duration,
+    ) {
         let leader = |view| usize::from(leaders::leader(header.shard, view));
+        let failing = header.absent.count_ones() as usize;
         for view in (header.parent_view + 1..header.view).take(REPLICAS) {
-            let do_most_fail = header.absent.count_ones() as usize > REPLICAS / 2;
-            if !do_most_fail && self.passed_over[leader(view)] < view {
-                self.blame(leader(view), WASTE);
+            let points = match failing {
+                _ if is_gone(leader(view) as u8) => POOR,
+                ..=FAULTS => super::knob!("WASTE", 4) as u8,
+                _ => WASTE,
+            };
+            if failing <= REPLICAS / 2 && self.passed_over[leader(view)] < view {
+                self.blame(leader(view), points);
             }
+        }
+        // The first leaders to fail may only have been the first of many.
+        for (score, sat_out) in self.scores.iter_mut().zip(self.passed_over) {
+            let is_new = *score == BAD && sat_out + (REPLICAS as u64) < header.view;
+            *score -= u8::from(is_new && failing > REPLICAS / 2);
         }
         // A header tells of each leader's last turn, so a replica that has just started agrees with its peers.
         for view in (0..=header.view).rev().take(REPLICAS) {

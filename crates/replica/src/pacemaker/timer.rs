@@ -190,14 +190,15 @@ impl Timer {
     /// Notes how the present view has ended, whose block was due or came at `began`.
     pub fn end(&mut self, is_notarized: bool, began: Duration, now: Duration) {
         // What goes beyond this is an outage, and says nothing of the next block.
-        let most = self.waits.wait() + MARGIN;
+        let most = self.waits.wait() + MARGIN * knob!("MOST", 2) as u32;
         let since = |then: Duration| now.saturating_sub(then).min(most);
         let (index, has_won) = (self.leader_index(), is_notarized && self.gave_up.is_none());
         let leader = &mut self.peers[index];
         leader.has_won = has_won;
-        leader.is_gone |= !is_notarized && leader.level_in < self.view;
+        leader.is_gone |= !is_notarized && leader.level_in < self.view && began < now;
         match has_won {
             true => self.waits.won(index, since(began)),
+            false if leader.is_gone => self.waits.lost(index, Duration::ZERO),
             false => self.waits.lost(index, since(began)),
         }
         for (index, peer) in self.peers.iter().enumerate() {

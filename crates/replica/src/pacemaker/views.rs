@@ -29,7 +29,10 @@ impl Pacemaker {
         let facts = Facts {
             due: self.due(chain),
             block: self.proposal(chain, clock),
-            is_benched: leader != self.me.index && self.reputation.is_benched(leader, view),
+            is_benched: leader != self.me.index
+                && (0..REPLICAS as u8).filter(|&it| self.timer.is_gone(it)).count()
+                    < super::knob!("GONE", 2) as usize
+                && self.reputation.is_benched(leader, view),
             is_bench_proven: self.reputation.have_five_led(2 * REPLICAS as u64, view),
             can_show_entry,
         };

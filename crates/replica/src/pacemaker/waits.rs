@@ -16,7 +16,10 @@ use tallyport_protocol::REPLICAS;
 use super::{knob, reputation::usual};
 
 /// The most that is allowed without evidence: beyond the time that a block took, or beyond a peer's share.
-pub(super) const MARGIN: Duration = Duration::from_millis(500);
+pub(super) const MARGIN: Duration = Duration::from_millis(250);
+
+/// A need doubles up to this, and from there grows by a sixteenth.
+const DOUBLED: Duration = Duration::from_secs(30);
 
 /// A share grows by one part in so many of the time for which its peer is present. The wait grows by about one in four.
 const SHARE_PARTS: u32 = 3;
@@ -31,7 +34,7 @@ pub(super) struct Waits {
 
 impl Waits {
     pub fn new(slack: Duration) -> Self {
-        Self { slack, needs: [MARGIN / 2; REPLICAS], shares: [Duration::ZERO; REPLICAS] }
+        Self { slack, needs: [MARGIN; REPLICAS], shares: [Duration::ZERO; REPLICAS] }
     }
 
     /// How long after it is due a block is waited for.
@@ -41,18 +44,18 @@ impl Waits {
 
     /// The most that it is waited for once this peer is present.
     pub fn wait_beside(&self, peer: usize) -> Duration {
-        self.slack + Duration::from_millis(knob!("BESIDE", 250)) + self.shares[peer]
+        self.slack + MARGIN + self.shares[peer]
     }
 
     /// Notes that a view's block had its quorum so long after it was due.
     pub fn won(&mut self, leader: usize, took: Duration) {
-        self.needs[leader] = took + (took * knob!("FACTOR", 1) as u32).min(MARGIN);
+        self.needs[leader] = took + (took * knob!("FACTOR", 0) as u32).min(MARGIN);
     }
 
     /// Notes that a view ended without that. One that was skipped took no time, and leaves the need that it found, within the margin.
     pub fn lost(&mut self, leader: usize, took: Duration) {
-        self.needs[leader] = (took + took.min(super::timer::LIMIT).max(took / 16))
-            .max(self.needs[leader].min(MARGIN));
+        let grown = (took * 2).min(DOUBLED).max(took + took / 16);
+        self.needs[leader] = grown.max(self.needs[leader].min(MARGIN));
     }
 
     /// Notes for how long a peer was present in the view that has just ended.
