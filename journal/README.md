@@ -18,7 +18,7 @@ These twelve entries explain today's design, in reading order.
 7. [What a block costs](cost-of-a-block.md). Why blocks come every 60 ms, and no faster.
 8. [The caller's key is the id](the-key-is-the-id.md). Why a retry never pays twice, at any gateway.
 9. [A gateway talks only to its own shard](only-home.md). How 400 gateways get every shard's proofs.
-10. [Allowances](allowances.md). How the promise of an answer within 10 s survives overload.
+10. [Queues that may drop](a-queue-for-each-cooperative.md). How the promise of an answer within 10 s survives overload.
 11. [The archive's index is certified](a-catalog-in-the-ledger.md). How ten years of history are kept and searched.
 12. [Liars that collude](an-adversary-that-aims.md). How all of it is tested, and what the tests excuse.
 
@@ -59,7 +59,8 @@ measurements or bugs, and decides nothing.
 | [Streams are hash chains, and a slice repeats all that is unacknowledged](streams-as-hash-chains.md) | In force |
 | [A stream is repeated to a random replica once its oldest batch is overdue](streams-among-liars.md) | In force |
 | [A shard with nothing to send acknowledges messages unasked](acknowledging-unasked.md) | In force |
-| [The second half of a stream is reserved for cooperatives that use little of it](sharing-a-stream.md) | In force |
+| [The second half of a stream is reserved for cooperatives that use little of it](sharing-a-stream.md) | Superseded |
+| [A stream's window is a second of what its receiver has acknowledged, and its last place goes in turn](a-window-of-one-second.md) | In force |
 
 ### Format 2
 
@@ -70,7 +71,7 @@ measurements or bugs, and decides nothing.
 | [Format 2: one change for lapses, epochs, sparse accounts and richer payments](format-2.md) | Specified |
 | [A network is its genesis and a directory for each epoch](a-directory-for-each-epoch.md) | In force |
 | [What verifiers read does not change](a-receipt-keeps-its-layout.md) | Specified |
-| [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | Specified |
+| [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | In force |
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | Specified |
 | [Accounts lie in pages by range, so they cost by their count](sparse-accounts.md) | Specified |
 | [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | Specified |
@@ -151,7 +152,8 @@ measurements or bugs, and decides nothing.
 
 | Entry | Status |
 |---|---|
-| [A shard grants each cooperative an allowance, and clients send within it](allowances.md) | In force |
+| [Each cooperative has one queue, and a shard drops what it cannot start](a-queue-for-each-cooperative.md) | In force |
+| [A shard grants each cooperative an allowance, and clients send within it](allowances.md) | Superseded |
 | [A queue of requests must not slow the shard that drains it](a-queue-must-not-slow-the-shard.md) | In force |
 | [The first rules for overload: refuse by measured delay, and protect the busiest shard](overload.md) | Partly superseded |
 | [A client kept its last known rate for 2 s, so that a short stall was not taken for overload](a-stumble-is-not-a-surge.md) | Superseded |
@@ -160,7 +162,7 @@ measurements or bugs, and decides nothing.
 | [Each cooperative had a quota of reads, and a flooder's connections are read more slowly](a-flood-at-the-door.md) | Partly superseded |
 | [Senders were rate-limited by the time that their work took](charging-by-the-clock.md) | Partly superseded |
 | [A gateway refuses new calls once its own queue is too slow](a-gateway-sheds-load.md) | In force |
-| [The older rules for overload stay, and overload control has grown](the-size-of-overload-control.md) | In force |
+| [The older rules for overload stay, and overload control has grown](the-size-of-overload-control.md) | Superseded |
 
 ### Gateways and clients
 
@@ -314,7 +316,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [S11. One cooperative filled a stream with the prepares of aborted payrolls](bug-s11-aborted-prepares.md) | Fixed |
 | [S12. The coordinator chose the timing, and nobody checked it](bug-s12-coordinator-chooses-the-timing.md) | Fixed |
 | [S13. The proof of one's own balance gave away a neighbour's payment](bug-s13-guessable-neighbours.md) | Fixed |
-| [S14. Several cooperatives together keep a neighbour's transfers out](bug-s14-cartels.md) | Open |
+| [S14. Several cooperatives together keep a neighbour's transfers out](bug-s14-cartels.md) | Fixed |
 | [S16. The Python client gave its token to `HTTP_PROXY`](bug-s16-token-at-a-proxy.md) | Fixed |
 | [T1. When CPU falls in a surge, repeats and lookups choke the shard](bug-t1-the-slump.md) | Open |
 | [T2. What is admitted is not tied to the floor of speed](bug-t2-the-floor.md) | Open |

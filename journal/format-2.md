@@ -79,42 +79,11 @@ The submitter owns the first debit, or the credit of an acceptance, a rejection 
 
 ## Frames and lapses
 
-```text
-Frame   = submitter: u32, home: u16, key_number: u32, start_by_ms: u64, items: List<Item>, signature: [64], tags: Option<7 × u64>
-Item    = 0 whole: request: Request, cosignatures: List<[64]>, evidence: Option<CreditProof>
-        | 1 left_out: Digest
-item    = the request's digest, or H("tallyport item", that digest, cosignatures, evidence) if it has either
-frame   = H("tallyport frame", network_id, submitter, home, key_number, start_by_ms, List<item>)
-Inputs  = amendment: Option<Step>, deliveries: List<Delivery>, rekeys: List<Rekey>, frames: List<Frame>, previews, nonces, ahead_ms, stale_view, salt
-```
+Built: [the protocol](../docs/protocol.md#frames-and-lapses) has frames and the rules, and [receipts](../docs/receipt.md#lapses) the proof. [What changed in building it](a-queue-for-each-cooperative.md#where-the-specification-changed). These parts are left:
 
-A frame has at most 256 items and 2,000 legs. The submitter signs and tags `frame`, and nothing else. Co-payers sign the request's digest, as before. A leader may leave any item out, and
-the signature still holds, so it can serve cooperatives in turn by the request. An item that is left out weighs one leg.
-History keeps the frames that started something, less their tags, and `frames` in the header is the salted digest of those. A decision of a later block keeps its request again, without signatures.
-
-- **A block is invalid** if a frame is malformed, names another home, or is not signed by the submitter's present key.
-- **An item starts** only if `clock_ms ≤ start_by_ms ≤ elapsed_ms + 10,000` in that block, its id is fresh, and its streams have room. Otherwise it has no effect, and may come again.
-  Votes on it are late 2 s after `start_by_ms`, or after that block's `elapsed_ms` if that is later, as it is after a stall. The request's own expiry still goes by the date.
-- **Each shard checks only its own cooperatives' signatures,** since only it knows their latest keys. A false one aborts as `not_signed`. No leader can cause that, because the frame covers it.
-  A draw's mark is kept for **each** of its payers on the shard, and must be fresh for all, so that one who moves cannot be drawn on again.
-- A client sets `start_by_ms` to the shard's present date, plus the latest `elapsed_ms − time_ms` that it has seen, plus 3 s. That difference changes only when the date steps back, so a liar's old header does no harm.
-  It does not go by `clock_ms`, which is two heartbeats old on an idle shard.
-  A new attempt needs no proof that the last has lapsed, since an id starts once.
-
-A replica whose **final** block has `clock_ms > until_ms` says which of up to 256 ids are unused there. It asks history about those that the ledger has forgotten, and answers only for a cooperative that is resident in that block.
-A question that waits for the clock counts as work, so that a quiet shard makes blocks for it.
-
-```text
-Lapse   = "tallyport lapse 1\n", submitter: u32, home: u16, epoch: u32, until_ms: u64, ids: List<[16]>, signers: u8, 5 × (unused: [32], [64])
-message = 09, "tallyport", H("tallyport lapse", network_id, submitter, home, until_ms, ids, unused)
-```
-
-`unused` has a bit for each id. An id **has lapsed** if all five have set its bit: no attempt on it with `start_by_ms ≤ until_ms` has started, or ever will. `epoch` only says whose keys to use.
-A later resume of home voids the file. From the first amendment on, a certificate of absence is such a file with `until_ms` of 2⁶⁴ − 1, which a replica signs only for ids that can never start.
-One of format 1 goes by the keys of genesis. **A lapse ends attempts and not the key**, so it is a 429 with `same_key`, exit 3 or `Unknown`. Only a withdrawal or a certificate of absence ends a key.
-Replicas queue withdrawals and these questions apart from a cooperative's other frames.
-
-`Grant` and `fullness_percent` go. A giver's windows add up to about a second of the legs that it has lately applied. Deliveries may take the whole of a block's weight before any frame.
+- A whole item gains `evidence: Option<CreditProof>` for [returns](#returns). Its digest is then `H("tallyport item", the request's digest, cosignatures, evidence)` if it has either.
+- `Inputs` gains `rekeys: List<Rekey>`. Until then `key_number` is 0.
+- Once an amendment can change a replica's key, a certificate of absence needs an epoch. It can be a lapse with `until_ms` of 2⁶⁴ − 1, which a replica signs only for ids that can never start. One of format 1 goes by the keys of genesis.
 
 ## Slices
 
