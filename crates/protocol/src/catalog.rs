@@ -163,7 +163,8 @@ impl<'a> Filed<'a> {
     /// About what the block adds to a segment. It decides the cuts, so it must not follow the encoding.
     pub fn estimated_bytes(&self) -> u64 {
         let request = |signed: &SignedRequest| {
-            let body = |it: &Transfer| 8 * it.legs().count() + it.reference.len();
+            let body =
+                |it: &Transfer| 8 * it.legs().count() + it.reference.len() + it.end_to_end.len();
             signed.request.transfer().map_or(0, body) + 64 * signed.signatures.len()
         };
         let frames = self.frames.iter().map(|frame| 80 + 32 * frame.items.len());
