@@ -161,7 +161,7 @@ pub struct Timing {
     pub leader_timeout_ms: u32,
     /// How far ahead of its own clock a replica lets block time go.
     pub clock_tolerance_ms: u32,
-    /// The least that a shard is assumed to do, in legs of requests, while all the others are busy too.
+    /// It has no effect. Manifests and plans of format 1 have it.
     #[serde(default = "usual_least_legs_per_s")]
     pub least_legs_per_s: u32,
     /// The longest usual round trip between two machines. Senders aim this much ahead.

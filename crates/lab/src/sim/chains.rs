@@ -170,6 +170,10 @@ impl Chains {
             }
         }
         let decisions = ledger.finalize(draft).list;
+        let mut forecast = ledger.settled().forecast(view + 1, time_ms, &Inputs::default());
+        if inputs.requests().next().is_some_and(|signed| !forecast.take(signed)) {
+            self.findings.reached(RarePath::FullStream);
+        }
         let undecided = ledger.settled().undecided();
         let started = BTreeSet::from_iter(decisions.iter().map(|it| it.key).chain(undecided));
         fresh.retain(|key, _| started.contains(key));
@@ -211,11 +215,9 @@ impl Chains {
             return Err(format!("{id} has another outcome on shard {shard}"));
         }
         let Outcome::Aborted { reason, .. } = decision.outcome else { return Ok(()) };
-        let rules = self.network.rules();
         self.findings.reached(match reason {
             Reason::ShardUnavailable if !at_once => RarePath::TimeoutAbort,
-            Reason::ShardUnavailable if rules.silence_limit_ms == AMPLE => RarePath::FullStream,
-            Reason::ShardUnavailable if rules.stream_weight == AMPLE => RarePath::SilentShard,
+            Reason::ShardUnavailable => RarePath::SilentShard,
             Reason::Expired => RarePath::Expired,
             Reason::FundsHeld => RarePath::FundsHeld,
             _ => return Ok(()),

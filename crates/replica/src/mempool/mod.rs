@@ -104,13 +104,13 @@ impl Mempool {
     /// Whether anything waits for a child of `parent`. A request that has no room in a stream
     /// does, since a block must take the acknowledgement that makes some.
     pub fn has_work(&self, parent: Branch<'_>, (time_ms, now): (u64, Duration)) -> bool {
-        let is_alive = |(_, frame): (Via, &Frame)| {
+        let is_alive = |frame: &Frame| {
             !parent.has_passed(frame.start_by_ms)
                 && frame.requests().any(|signed| is_fresh(parent, &signed.request, time_ms))
         };
         let has_come =
             |until_ms| (parent.clock_ms()..parent.elapsed_ms(time_ms)).contains(&until_ms);
-        self.queues.lines(now).into_iter().flatten().any(is_alive)
+        self.queues.frames().any(is_alive)
             || self.inbox.has_batches(parent)
             || self.previews.any(now)
             || self.steps.has_work(parent)

@@ -14,9 +14,8 @@ use std::{
     time::Duration,
 };
 
-use itertools::kmerge_by;
 use tallyport_ledger::Branch;
-use tallyport_protocol::{CooperativeId, Frame, Item, Network, wire::Hindrance};
+use tallyport_protocol::{CooperativeId, Frame, Item, Network, RequestId, wire::Hindrance};
 
 /// For how long a sender of a false signature is a suspect.
 const SUSPICION: Duration = Duration::from_secs(60);
@@ -64,6 +63,11 @@ type Name = (u64, [u8; 16]);
 
 fn name(frame: &Frame) -> Name {
     (frame.start_by_ms, *frame.signature.0.first_chunk().expect("a signature is longer"))
+}
+
+/// What says how old a frame is. A new attempt has a new deadline, and keeps its ids.
+pub(super) fn first_id(frame: &Frame) -> Option<RequestId> {
+    frame.requests().next().map(|signed| signed.request.key.id)
 }
 
 fn withdraws(frame: &Frame) -> bool {
@@ -130,6 +134,12 @@ impl Queues {
                 Arrival::Repeated
             }
         }
+    }
+
+    /// All frames, in no order.
+    pub fn frames(&self) -> impl Iterator<Item = &Frame> {
+        let lanes = self.queues.values().flat_map(|queue| queue.lanes.values());
+        lanes.flat_map(|lane| lane.frames.values()).map(|(frame, _)| frame)
     }
 
     /// Each cooperative's frames, in the order in which they are served. Withdrawals go first, and then the oldest.
@@ -207,16 +217,15 @@ impl Queues {
 impl Queue {
     fn line(&self, now: Duration) -> impl Iterator<Item = (Via, &Frame)> {
         let stands = self.overloaded.get(&Hindrance::BlocksFull).is_some_and(|&until| now < until);
-        let lanes = self.lanes.iter().map(move |(&(via, withdraws), lane)| {
-            let mut frames = lane.frames.values();
-            let next = move || if stands { frames.next_back() } else { frames.next() };
-            std::iter::from_fn(next).map(move |(frame, _)| {
-                let rank = if stands { !frame.start_by_ms } else { frame.start_by_ms };
-                ((!withdraws, rank, via), frame)
+        let frames = self.lanes.iter().flat_map(|(&(via, withdraws), lane)| {
+            lane.frames.values().map(move |(frame, _)| {
+                let age = first_id(frame).map_or(0, |id| id.time_ms());
+                ((!withdraws, if stands { !age } else { age }, via), frame)
             })
         });
-        let merged = kmerge_by(lanes, |a: &((bool, u64, Via), _), b: &(_, _)| a.0 < b.0);
-        merged.map(|((_, _, via), frame)| (via, frame))
+        let mut frames = Vec::from_iter(frames);
+        frames.sort_by_key(|&(rank, _)| rank);
+        frames.into_iter().map(|((_, _, via), frame)| (via, frame))
     }
 }
 

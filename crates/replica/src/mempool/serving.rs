@@ -15,7 +15,7 @@ use std::{
 use tallyport_ledger::Forecast;
 use tallyport_protocol::{Frame, MAX_LEGS, Network, Places, Request, RequestId};
 
-use super::Via;
+use super::{Via, queues::first_id};
 
 /// A cooperative gets no more of a block once its frames there [cost](Pick::cost) this. Without it one flood
 /// would fill every block, and a shard that is short of CPU would take seconds over each for everyone.
@@ -119,7 +119,6 @@ impl<'a> Serving<'a> {
                 ranks.extend(rank(at, &mut lines[at]));
             }
         }
-        let first_id = |frame: &Frame| frame.requests().next().map(|it| it.request.key.id);
         this.picks.sort_by_key(|pick| (pick.frame.start_by_ms, first_id(pick.frame)));
         this.give_turns(lines.into_iter().filter_map(|line| line.claim).collect());
         this
