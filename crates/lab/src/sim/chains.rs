@@ -23,7 +23,7 @@ use tallyport_protocol::{
 use super::{
     findings::{Findings, RarePath},
     hosts::Host,
-    scenario::{AMPLE, Scenario},
+    scenario::Scenario,
     time::Time,
 };
 
