@@ -60,6 +60,11 @@ impl<'a> Forecast<'a> {
         is_enough
     }
 
+    /// Whether a request that was not [taken](Self::take) could start in a turn.
+    pub fn needs_turn(&self, signed: &SignedRequest) -> bool {
+        self.room(signed) != Room::None
+    }
+
     /// A cooperative's place in the line for [turns](Self::take_in_turn).
     pub fn place_in_line(&self, cooperative: CooperativeId) -> usize {
         self.turns.place(cooperative)

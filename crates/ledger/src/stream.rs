@@ -79,6 +79,10 @@ impl Stream {
         timers: &Timers,
     ) -> &'a [Arc<Batch>] {
         let before = (self.counts.acknowledged, self.counts.received);
+        if self.counts.acknowledged < delivery.acknowledged {
+            let views = delivery.view.saturating_sub(self.counts.seen_view);
+            self.window.fade(timers.witnessed_ms(), views);
+        }
         while self.counts.acknowledged < delivery.acknowledged
             && let Some(link) = self.unacknowledged.pop()
         {
@@ -87,7 +91,7 @@ impl Stream {
             let (owed, is_light) = (self.batches().len(), self.counts.load < light_load);
             self.counts.silence_ms = remaining_ms(self.counts.silence_ms, owed, is_light);
             self.counts.load -= u64::from(link.weight);
-            self.window.acknowledge(&link.batch, timers.witnessed_ms());
+            self.window.acknowledge(&link.batch);
         }
         let seen = self.counts.received.checked_sub(delivery.first);
         let fresh = seen.and_then(|seen| delivery.batches.get(seen as usize..)).unwrap_or_default();

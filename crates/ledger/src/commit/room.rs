@@ -11,7 +11,7 @@
 //! |---|---|
 //! | Within its window | Any transfer. The last may overfill it |
 //! | Within a cooperative's *reserve*, which is its equal part of a quarter more | That cooperative's small transfers |
-//! | For one transfer more, of any weight | The cooperative whose [turn](Turns) it is |
+//! | For one transfer more, of those that no reserve could hold | The cooperative whose [turn](Turns) it is |
 //!
 //! Home's own legs are in no stream, nor are those of a shard that has not been asked yet. Every block copies the
 //! transfers that wait for votes, so each cooperative has a [limit](Waiting) for them too.
@@ -29,8 +29,8 @@ use crate::{books::Books, stream::Stream};
 /// What has been acknowledged counts for about this long.
 const HORIZON_MS: u64 = 1_000;
 
-/// Or for this many acknowledgements, if they take longer. Slow blocks are no queue, and a round trip takes up to four.
-const HORIZON_ACKNOWLEDGEMENTS: u64 = 4;
+/// Or for this many of the other shard's views, if they take longer. Slow blocks are no queue, and a round trip takes up to four.
+const HORIZON_VIEWS: u64 = 4;
 
 /// The room that a transfer finds, from the most to the least.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -121,11 +121,16 @@ impl Window {
         self.by_submitter.add(submitter, weight);
     }
 
-    /// Frees the room of a batch that has been acknowledged, given the ledger's clock.
-    pub fn acknowledge(&mut self, batch: &Batch, clock_ms: u64) {
-        let since_ms = (clock_ms - self.earned_ms).min(HORIZON_MS / HORIZON_ACKNOWLEDGEMENTS);
+    /// Fades what was earned before an acknowledgement that comes so many of the other shard's views after the last.
+    pub fn fade(&mut self, clock_ms: u64, views: u64) {
+        let since_ms =
+            (clock_ms - self.earned_ms).min(views.saturating_mul(HORIZON_MS / HORIZON_VIEWS));
         self.earned = (u64::from(self.earned) * HORIZON_MS / (HORIZON_MS + since_ms)) as u32;
         self.earned_ms = clock_ms;
+    }
+
+    /// Frees the room of a batch that has been acknowledged.
+    pub fn acknowledge(&mut self, batch: &Batch) {
         for message in &batch.messages {
             let (Some(submitter), weight) = (submitter(message), message.weight()) else {
                 continue;
@@ -160,10 +165,10 @@ impl Window {
             return Room::Enough;
         }
         let reserves = size / 4;
-        if self.by_submitter.of(submitter) + weight
-            <= reserves / network.residents(home).len() as u32
-        {
-            return Room::Enough;
+        let reserve = reserves / network.residents(home).len() as u32;
+        if weight <= reserve {
+            let fits = self.by_submitter.of(submitter) + weight <= reserve;
+            return if fits { Room::Enough } else { Room::None };
         }
         // Without a turn, neither the transfer that overfills the window nor the reserves reach this.
         let top = (size + reserves + Batch::MAX_WEIGHT).min(rules.stream_weight);
@@ -198,7 +203,7 @@ impl Execution<'_> {
         let (submitter, Books { streams, turns, .. }) =
             (signed.request.key.submitter, &mut self.books);
         let is_taken = |&(shard, _): &(ShardId, u32)| {
-            streams[shard.index()].window().room(self.network, self.shard, submitter, 0)
+            streams[shard.index()].window().room(self.network, self.shard, submitter, u32::MAX)
                 == Room::Taken
         };
         if demands(self.network, self.shard, signed).iter().any(is_taken) {

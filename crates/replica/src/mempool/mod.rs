@@ -146,8 +146,8 @@ impl Mempool {
             let weights = [left, network.rules().block_weight].map(|weight| weight * blocks);
             Serving::new(queues.lines(now), (forecast, &is_wanted), view, weights)
         };
-        let Serving { picks, mut unserved, is_full, .. } = serve(1);
-        host.setbacks.deferred("window_full", unserved.len());
+        let Serving { picks, mut unserved, is_full, stayed, .. } = serve(1);
+        host.setbacks.deferred("window_full", stayed);
         if is_full {
             let taken =
                 BTreeMap::from_iter(picks.iter().map(|it| (ptr::from_ref(it.frame), it.places)));

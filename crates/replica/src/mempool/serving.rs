@@ -3,7 +3,7 @@
 //! 1. One cooperative, another in each view, goes first with one frame. So a heavy request fits some block.
 //! 2. Then goes whichever would have had the least of the block after its next frame. So a light cooperative
 //!    gets all that it asks for, and the heavy ones share the rest equally.
-//! 3. Requests that found no room in a stream stay behind. The first of each cooperative's claims a
+//! 3. Requests that found no room in a stream stay behind. Each cooperative's first that is too heavy for its reserve claims a
 //!    [turn](Forecast::take_in_turn) there.
 
 use std::{
@@ -69,6 +69,8 @@ pub(super) struct Serving<'a> {
     pub unserved: Vec<Pick<'a>>,
     /// Whether some request has found no room in the block.
     pub is_full: bool,
+    /// How many have found none in a stream.
+    pub stayed: usize,
 }
 
 /// One cooperative's waiting frames, and what it has had of the block.
@@ -77,7 +79,7 @@ struct Line<'a, Frames: Iterator> {
     cost: u32,
     /// Two copies of a frame, or two attempts, may have the same id.
     ids: BTreeSet<RequestId>,
-    /// Its first request that found no room in a stream.
+    /// Its first request that needs a turn in a stream.
     claim: Option<(Via, &'a Frame, usize)>,
 }
 
@@ -89,8 +91,8 @@ impl<'a> Serving<'a> {
         view: u64,
         [mut room, limit]: [u32; 2],
     ) -> Self {
-        let (picks, unserved, is_full) = Default::default();
-        let mut this = Self { forecast, is_wanted, limit, picks, unserved, is_full };
+        let (picks, unserved, is_full, stayed) = Default::default();
+        let mut this = Self { forecast, is_wanted, limit, picks, unserved, is_full, stayed };
         if lines.is_empty() || room == 0 {
             return this;
         }
@@ -153,7 +155,10 @@ impl<'a> Serving<'a> {
                 line.ids.insert(request.key.id);
                 (pick, most) = (Some(more), most.saturating_sub(request.weight()));
             } else {
-                line.claim.get_or_insert((via, frame, place));
+                self.stayed += 1;
+                if line.claim.is_none() && self.forecast.needs_turn(signed) {
+                    line.claim = Some((via, frame, place));
+                }
             }
         }
         if let Some(pick) = pick {
