@@ -84,21 +84,25 @@ impl Core {
             self.accept(now, from.shard, &mut proof.finality.certified)?;
             let (whose, first) = (proof.extract.cooperative, proof.extract.first);
             let last = first - 1 + proof.extract.lines.len() as u64;
-            if whose != cooperative || !(first - 1..last).contains(&cursor) || last > latest.count {
+            if whose != cooperative
+                || !(first - 1..last).contains(&cursor)
+                || last > latest.resident.entries
+            {
                 return Err(Lie::Gap);
             }
             entries.extend(proof.entries().filter(|entry| entry.number > cursor));
             cursor = last;
         }
-        if entries.is_empty() && latest.count > after {
+        if entries.is_empty() && latest.resident.entries > after {
             return Err(Lie::Gap);
         }
         let Header { height, time_ms, .. } = latest.certified.header;
-        let (era, holds, backdated) = (latest.era, latest.holds, latest.backdated);
+        let (era, holds, backdated) =
+            (latest.resident.era, latest.resident.holds, latest.resident.backdated);
         Ok(Statement {
             entries,
             extracts,
-            latest: latest.count,
+            latest: latest.resident.entries,
             height,
             time_ms,
             era,

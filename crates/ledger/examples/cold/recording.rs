@@ -8,14 +8,14 @@ use rand_distr::Zipf;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, Action, Amount, Certificate, Frame, Inputs, Keyring, Leg, MAX_LIFETIME_MS, Manifest,
-    Network, Opening, QUORUM, REPLICAS, ReplicaId, Request, RequestId, Rules, SecretKey, ShardId,
-    Signature, SignedRequest, Slice, TagKeys, Tagger, Transfer, Verified, encode,
+    Network, Opening, OpeningBalances, QUORUM, REPLICAS, ReplicaId, Request, RequestId, Rules,
+    SecretKey, ShardId, Signature, SignedRequest, Slice, TagKeys, Tagger, Transfer, Verified,
+    encode,
 };
 
 pub const BLOCK_MS: u64 = 50;
 
 const COOPERATIVES_PER_SHARD: u32 = 10;
-const MEMBERS: u32 = 50_000;
 
 /// Ids are dated this far back, and few are kept, so that forgetting starts within the warm-up.
 const ID_AGE_MS: u64 = MAX_LIFETIME_MS - 1_500;
@@ -24,6 +24,21 @@ const REMEMBERED_IDS: u32 = 64;
 const UNSIGNED: Signature = Signature([0; 64]);
 const UNCERTIFIED: Certificate =
     Certificate { signers: (1 << QUORUM) - 1, signatures: [UNSIGNED; QUORUM] };
+
+/// The accounts of each cooperative.
+#[derive(Clone, Copy)]
+pub struct Members {
+    pub count: u32,
+    /// Makes a member number of a serial number.
+    pub number: fn(u64) -> u64,
+}
+
+impl Members {
+    /// The account at this place among all cooperatives'.
+    fn account(self, place: u32) -> AccountId {
+        AccountId::new(place / self.count, (self.number)((place % self.count).into()))
+    }
+}
 
 pub struct Recording {
     pub network: Arc<Network>,
@@ -35,11 +50,14 @@ pub struct Recording {
 impl Recording {
     /// All shards together take `transfers` in each round of blocks. A slice is taken two rounds
     /// after the block that it comes from.
-    pub fn new(shards: u16, transfers: usize, rounds: usize) -> Self {
+    pub fn new(shards: u16, members: Members, transfers: usize, rounds: usize) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(0);
-        let (manifest, keyring) = manifest(shards, rng);
+        let places = 0..u32::from(shards) * COOPERATIVES_PER_SHARD * members.count;
+        let lines = places.map(|place| (members.account(place), Amount(100_000_000)));
+        let balances = OpeningBalances::new(lines.collect()).unwrap();
+        let (manifest, keyring) = manifest(shards, members.count, balances.opening(), rng);
         let network = &Arc::new(Network::new(manifest).unwrap());
-        let genesis = |shard| Ledger::genesis(network.clone(), shard, None).unwrap();
+        let genesis = |shard| Ledger::genesis(network.clone(), shard, Some(&balances)).unwrap();
         let mut ledgers = Vec::from_iter(network.shards().map(genesis));
         let shards = ledgers.iter().map(|ledger| (ledger.clone(), Vec::new())).collect();
         let mut recording = Self { network: network.clone(), keyring, shards };
@@ -54,7 +72,7 @@ impl Recording {
         let mut in_flight = VecDeque::from([vec![Vec::new(); ledgers.len()]]);
         for view in 1..=rounds as u64 {
             let time_ms = 1_800_000_000_000 + view * BLOCK_MS;
-            let requests = (0..transfers).map(|_| transfer(network, time_ms, rng));
+            let requests = (0..transfers).map(|_| transfer(network, members, time_ms, rng));
             let inputs =
                 submit(network, &taggers, ledgers[0].settled().elapsed_ms(time_ms), requests);
             let sent = network.shards().map(|shard| slices(network, &replicas, &ledgers, shard));
@@ -74,25 +92,25 @@ impl Recording {
     }
 }
 
-fn manifest(shards: u16, rng: &mut ChaCha8Rng) -> (Manifest, Keyring) {
-    let opening =
-        Opening::Generated { accounts_per_cooperative: MEMBERS, balance: Amount(100_000_000) };
+fn manifest(
+    shards: u16,
+    members: u32,
+    opening: Opening,
+    rng: &mut ChaCha8Rng,
+) -> (Manifest, Keyring) {
     let rules =
-        Rules { remembered_ids: REMEMBERED_IDS, outage_grace_ms: 0, ..Rules::new(shards, MEMBERS) };
+        Rules { remembered_ids: REMEMBERED_IDS, outage_grace_ms: 0, ..Rules::new(shards, members) };
     let cooperatives = u32::from(shards) * COOPERATIVES_PER_SHARD;
     Manifest::generate(shards, cooperatives, opening, rules, 20_000, rng)
 }
 
-fn transfer(network: &Network, time_ms: u64, rng: &mut ChaCha8Rng) -> Request {
-    let accounts = network.manifest().cooperatives.len() as u64 * u64::from(MEMBERS);
+fn transfer(network: &Network, members: Members, time_ms: u64, rng: &mut ChaCha8Rng) -> Request {
+    let accounts = network.manifest().cooperatives.len() as u64 * u64::from(members.count);
     let popularity = Zipf::new(accounts as f64, 0.9).unwrap();
     let mut leg = || {
         // A large prime scatters the popular accounts over cooperatives and pages.
         let number = (rng.sample(popularity) as u64 * 2_654_435_761 % accounts) as u32;
-        Leg {
-            account: AccountId::new(number / MEMBERS, u64::from(number % MEMBERS)),
-            amount: Amount(100),
-        }
+        Leg { account: members.account(number), amount: Amount(100) }
     };
     let debit = leg();
     let credit = std::iter::repeat_with(leg).find(|leg| *leg != debit).unwrap();
