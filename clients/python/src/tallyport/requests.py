@@ -5,7 +5,8 @@ from dataclasses import dataclass
 from typing import Literal
 
 MAX_LEGS = 1_000
-_MAX_REFERENCE_BYTES = 140
+MAX_REFERENCE_BYTES = 140
+MAX_END_TO_END_CHARACTERS = 35
 
 # The order of both is that of their tags in a receipt.
 Change = Literal["open", "freeze", "unfreeze", "close"]
@@ -53,8 +54,8 @@ def flaw(
     flaws = {
         "its transfer lacks a debit or a credit": not debits or not credits,
         f"its transfer has over {MAX_LEGS} legs": len(legs) > MAX_LEGS,
-        f"its reference has over {_MAX_REFERENCE_BYTES} bytes": (
-            len(reference.encode()) > _MAX_REFERENCE_BYTES
+        f"its reference has over {MAX_REFERENCE_BYTES} bytes": (
+            len(reference.encode()) > MAX_REFERENCE_BYTES
         ),
         "its transfer has an amount below 1": any(amount < 1 for _, amount in legs),
         "its transfer names an account twice": len(dict(legs)) != len(legs),

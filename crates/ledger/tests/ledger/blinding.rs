@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, BookRoots, CooperativeId, DecisionProof, Digest, Inputs, Rest, Salt, ShardId,
-    SignatureBatch, Verified,
+    AccountId, BookRoots, CooperativeId, Decision, DecisionGroup, DecisionProof, Digest,
+    GROUP_LEAVES, Inputs, Rest, Salt, ShardId, SignatureBatch, Verified, encode, wire::ToClient,
 };
 
 use crate::harness::World;
@@ -73,6 +73,64 @@ fn a_root_is_the_same_with_or_without_its_tree() {
     for count in [0, 1, 2, 3, 1_024, 2_500] {
         let leaves = vec![Digest([1; 32]); count];
         assert_eq!(SECRET.root(leaves.clone()), SECRET.tree(leaves).root());
+    }
+}
+
+#[test]
+fn whoever_is_shown_a_credit_can_check_no_guess_at_its_balance_or_its_neighbours() {
+    let [truth, guess] = [SECRET, Salt([8; 16])].map(|salt| {
+        let proof = paid(salt).extract(CooperativeId(3), 1).unwrap().credit(1).unwrap();
+        BTreeSet::from_iter(proof.path.0.into_iter().chain([proof.rest]))
+    });
+    assert!(truth.len() > 3 && truth.is_disjoint(&guess));
+}
+
+#[test]
+fn every_decision_of_every_group_has_a_path_and_a_blind_of_its_own() {
+    let block = paid(SECRET).history[HOME.index()].pop().unwrap();
+    for count in [0, 1, 2, 7, 2 * GROUP_LEAVES, 2 * GROUP_LEAVES + 1, 5 * GROUP_LEAVES] {
+        let decisions = Vec::from_iter((1..=count).map(|number| {
+            let mut decision = Decision { shards: number as u16, ..block.decisions[0] };
+            decision.key.submitter = CooperativeId(number.trailing_zeros());
+            decision
+        }));
+        let (tree, mut blinds) = (Decision::salted_tree(&decisions, SECRET), BTreeSet::new());
+        for place in 0..count {
+            let DecisionProof { decision, position, path } =
+                DecisionProof::new(&decisions, &tree, place);
+            assert_eq!(path.root(decision.leaf(), position.into()), Some(tree.root()));
+            assert!(blinds.insert(path.0[0]));
+        }
+        let leaves = decisions.iter().map(|it| (it.key.submitter, it.leaf())).collect();
+        assert_eq!(block.entries.roots.root_of_decisions(leaves, SECRET), tree.root());
+    }
+}
+
+#[test]
+fn a_submitter_builds_the_path_of_each_decision_from_one_seed_and_one_path() {
+    let block = paid(SECRET).history[HOME.index()].pop().unwrap();
+    let decisions = Vec::from_iter(block.decisions.iter().copied().cycle().take(900));
+    let tree = Decision::salted_tree(&decisions, SECRET);
+    let groups = Vec::from_iter(tree.groups(&decisions, |submitter| submitter == OWN));
+    let frame = |groups| encode(&ToClient::Groups { finality: block.finality.clone(), groups });
+    let proofs = (0..900)
+        .filter(|&at| decisions[at].key.submitter == OWN)
+        .map(|at| DecisionProof::new(&decisions, &tree, at))
+        .collect();
+    let each = ToClient::Decisions { finality: block.finality.clone(), proofs };
+    assert_eq!(ToClient::from_frame(&frame(groups.clone())).unwrap(), each);
+    assert!(7 * frame(groups.clone()).len() < encode(&each).len());
+
+    let impossible: [fn(&mut Vec<DecisionGroup>); 4] = [
+        |groups| groups[0].decisions.clear(),
+        |groups| groups[0].decisions.extend_from_within(..1),
+        |groups| groups[0].path.0.resize(24, Digest::ZERO),
+        |groups| *groups = vec![groups[0].clone(); 5],
+    ];
+    for spoil in impossible {
+        let mut groups = groups.clone();
+        spoil(&mut groups);
+        assert!(ToClient::from_frame(&frame(groups)).is_err());
     }
 }
 
