@@ -21,6 +21,10 @@ use crate::{batch_queue::BatchQueue, commit::Window, timers::Timers};
 /// our outage, or a leader's jump in time, and says nothing about the other shard.
 const MAX_SILENCE_STEP_MS: u64 = 1_000;
 
+/// A batch ends before it passes this weight, unless it has one message. A shard that is saturated makes small
+/// blocks, and a batch that fits none of them has to wait until its source goes first.
+const BATCH_WEIGHT: u32 = 500;
+
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Stream {
     counts: Counts,
@@ -119,7 +123,7 @@ impl Stream {
     /// Queues a message that adds `net` to the other shard's accounts.
     pub fn send(&mut self, message: Message, net: i128) {
         let weight = message.weight();
-        if self.open.1 + weight > Batch::MAX_WEIGHT {
+        if self.open.1 + weight > BATCH_WEIGHT {
             Self::flush(slice::from_mut(self));
         }
         self.counts.load += u64::from(weight);

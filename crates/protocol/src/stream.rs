@@ -31,7 +31,7 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// A block that sends more than this starts another batch, so any batch fits any block.
+    /// No batch weighs more, so any batch fits any block.
     pub const MAX_WEIGHT: u32 = 2_000;
 
     /// The batch's digest.

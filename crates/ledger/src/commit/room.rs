@@ -4,13 +4,13 @@
 //! effect: it may come again, or lapse.
 //!
 //! What has started cannot lapse, so each stream has a [`Window`]: the weight of credits, prepares and draws that may
-//! be unacknowledged. That is a fixed base, plus what the other shard has acknowledged in about the last second. So the
-//! windows of all homes add up to about a second of that shard's real speed, and each doubles in a round trip while it keeps up.
+//! be unacknowledged. That is a fixed base, plus what the other shard has acknowledged in about the last half second. So all
+//! that homes may send a shard is about a second of its real speed, and a window nearly doubles in a round trip while it keeps up.
 //!
 //! | A stream has room | For |
 //! |---|---|
 //! | Within its window | Any transfer. The last may overfill it |
-//! | Within a cooperative's *reserve*, which is its equal part of a quarter more | That cooperative's small transfers |
+//! | Within a cooperative's *reserve*, which is its equal part of a quarter more, or of the base | That cooperative's small transfers |
 //! | For one transfer more, of those that no reserve could hold | The cooperative whose [turn](Turns) it is |
 //!
 //! Home's own legs are in no stream, nor are those of a shard that has not been asked yet. Every block copies the
@@ -26,11 +26,12 @@ use tallyport_protocol::{
 use super::Execution;
 use crate::{books::Books, stream::Stream};
 
-/// What has been acknowledged counts for about this long.
-const HORIZON_MS: u64 = 1_000;
+/// What has been acknowledged counts for about this long. With twice as much, a saturated shard's queue outlasts
+/// the lease of its standing votes, and the full vote then triples its load.
+const HORIZON_MS: u64 = 500;
 
 /// Or for this many of the other shard's views, if they take longer. Slow blocks are no queue, and a round trip takes up to four.
-const HORIZON_VIEWS: u64 = 4;
+const HORIZON_VIEWS: u64 = 5;
 
 /// The room that a transfer finds, from the most to the least.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -159,12 +160,12 @@ impl Window {
         weight: u32,
     ) -> Room {
         let (rules, homes) = (network.rules(), network.shards().len() as u32 - 1);
-        let base = (rules.block_weight / 2).div_ceil(homes);
+        let base = rules.block_weight / (8 * homes.min(8));
         let size = base.saturating_add(self.earned).min(rules.stream_weight / 2);
         if self.used < size {
             return Room::Enough;
         }
-        let reserves = size / 4;
+        let reserves = (size / 4).max(base).min(rules.stream_weight / 8);
         let reserve = reserves / network.residents(home).len() as u32;
         if weight <= reserve {
             let fits = self.by_submitter.of(submitter) + weight <= reserve;

@@ -262,7 +262,7 @@ fn a_home_that_is_away_is_told_once_however_many_accounts_are_frozen() {
     world.aftermath();
 }
 
-/// Each home's window is 500, and cooperative 0 has just taken all the room in shard 0's stream to shard 1.
+/// Each home's window is 125, and cooperative 0 has just taken all the room in shard 0's stream to shard 1.
 fn flooded() -> World {
     flooded_under(|rules| rules.block_weight = 2_000)
 }
@@ -327,7 +327,7 @@ fn no_window_lets_a_stream_outgrow_its_weight() {
 }
 
 /// Home starts all that it has room for in each of `rounds` round trips, in each of which shard 1 takes at most
-/// `speed`. Returns the weight that was under way in each. A window starts at 500, with room for 2,100 more in turns.
+/// `speed`. Returns the weight that was under way in each. A window starts at 125, with room for 2,000 more in turns.
 fn under_way_at(speed: u32, round_trip_ms: u64, rounds: usize) -> Vec<u32> {
     let mut world = World::with(|manifest| {
         (manifest.rules.standing_vote_ms, manifest.rules.block_weight) = (600_000, 2_000);
@@ -371,7 +371,7 @@ fn it_grows_too_if_each_round_trip_takes_seconds() {
 #[test]
 fn it_settles_at_about_a_second_of_the_shards_real_speed() {
     let weights = under_way_at(2_000, 100, 50);
-    assert!(weights[40..].iter().all(|it| (25_000..32_000).contains(it)), "{weights:?}");
+    assert!(weights[40..].iter().all(|it| (14_000..20_000).contains(it)), "{weights:?}");
 }
 
 #[test]

@@ -167,7 +167,7 @@ fn a_block_that_sends_much_splits_it_into_batches_that_fit_any_block() {
     let requests = Vec::from_iter((0..5).map(|_| world.signed(&transfer)));
     world.submit(&requests);
     let batches = world.slice(ShardId(0), ShardId(1)).delivery.batches;
-    assert_eq!(Vec::from_iter(batches.iter().map(|batch| batch.weight())), [2_000, 2_000, 1_000]);
+    assert_eq!(Vec::from_iter(batches.iter().map(|batch| batch.weight())), [1_000; 5]);
     world.aftermath();
 }
 

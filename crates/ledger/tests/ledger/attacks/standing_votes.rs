@@ -273,7 +273,7 @@ fn leaders_that_keep_the_date_ahead_do_not_keep_a_lease_from_being_renewed() {
     world.aftermath();
 }
 
-/// Shard 0 has four cooperatives and a window of 500 at shard 1.
+/// Shard 0 has four cooperatives and a window of 125 at shard 1.
 fn with_payrolls() -> World {
     let mut world = World::among(12, |manifest: &mut Manifest| {
         with_standing_votes(manifest);
