@@ -6,7 +6,7 @@ grant. A request beyond the allowance waits in the client for up to 2 s, and not
 [`allowance.rs`](../crates/protocol/src/allowance.rs) has the rule, and
 [the protocol](../docs/protocol.md#ten-seconds-under-overload) the argument.
 
-**Status.** In force. It replaced [the client's guesses](a-queue-in-the-client.md), which are in `596128d`. **The promise of
+**Status.** Superseded by [queues that may drop](a-queue-for-each-cooperative.md). The code is in `02298fda`. It replaced [the client's guesses](a-queue-in-the-client.md), which are in `596128d`. **The promise of
 10 s still breaks** when a full shard falls to a tenth of its rate or less, and on the most starved machines. A flood that fills
 a shard gets its neighbours refused. Allowances have since got [a ceiling](bug-t2-the-floor.md), and the figures here are from before that.
 

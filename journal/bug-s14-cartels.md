@@ -1,6 +1,7 @@
 # S14: several cooperatives together keep a neighbour's transfers out
 
-**Status.** Open. It is fixed for transfers that fit a reserve, and not for large payrolls or for turns.
+**Status.** Fixed. A transfer that outgrows its reserve now [waits for its turn](a-window-of-one-second.md#turns), and the clients' turns have gone with the allowances. `cartels::nor_its_payroll` and the replica's
+`a_cartel_that_keeps_two_streams_full_costs_a_neighbour_no_transfer_of_any_size` test that. The rest of this entry is about the first fix.
 
 **How it showed.** Every shard was healthy, and had the rules of 40 shards. Nine cooperatives filled their stream to another shard in one block, with payrolls of 1,000 legs.
 All 100 simple transfers of the tenth were aborted as `shard_unavailable`.

@@ -4,7 +4,7 @@
 second half is only for cooperatives that have less than an eighth of the stream. So one cooperative's flood cannot get its
 neighbours' transfers aborted.
 
-**Status.** In force. Credits on [standing votes](standing-votes.md#what-went-wrong) now count in a cooperative's share too. The
+**Status.** Superseded by [windows and turns](a-window-of-one-second.md). The code is in `02298fda`. Credits on [standing votes](standing-votes.md#what-went-wrong) now count in a cooperative's share too. The
 last paragraph is about notices, which were removed. Each cooperative now also has a [reserve](bug-s14-cartels.md), against several that collude.
 
 **Key numbers.** A stream of a 40-shard network holds 16,384 legs, which one cooperative's payrolls filled within one block. The

@@ -3,7 +3,7 @@
 **Decision.** The older rules for overload that [allowances](allowances.md) and [one scheduler](one-scheduler.md) did not
 replace all stay, since each still has a job.
 
-**Status.** In force. The aim was to make overload control smaller, and that is **missed**.
+**Status.** Superseded by [queues that may drop](a-queue-for-each-cooperative.md). The aim was to make overload control smaller, and that is **missed**.
 
 **Key numbers.** Overload control has grown from 2,306 lines and 76 constants at `1a76bef` to 3,189 lines and 85 constants at
 `67ce951`.

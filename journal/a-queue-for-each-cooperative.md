@@ -1,0 +1,31 @@
+# Each cooperative has one queue, and a shard drops what it cannot start
+
+**Decision.** A replica keeps one bounded queue of frames for each cooperative, and a leader serves the queues in turn. What finds no room, or no block by its deadline, is dropped without a word, and [lapses](a-quorum-signs-a-lapse.md).
+[The protocol](../docs/protocol.md#ten-seconds-under-overload) has the rules. They replace [allowances](allowances.md), advice and turns, which are in `02298fda`.
+
+**Status.** In force. The figures are simulated unless they say otherwise. Nothing here was measured on a release build at full size.
+
+## The problem
+
+Nothing that was sent could be dropped, so each client predicted its shard's capacity. Whatever slowed a shard became a refusal while cores were idle.
+
+## Choices
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Cooperatives take turns by the frame, and the one that would have had least goes first | Turns by the request | A frame that is cut carries 33 bytes for each item that it leaves out. Twenty frames of 256, cut to fit a block of 500 legs, would weigh 5,000. A light cooperative still goes first |
+| A queue turns to its newest once a frame has lapsed in it | Turning when its oldest is 1 s old | After a stall of 2 s at half load, oldest first ends every wait within 2 s, and newest first within 4 s. A lapse shows that the queue loses work either way. This is reasoned, and not measured |
+| A frame's age is its first id's | Its deadline | A new attempt has a new deadline, so old requests passed for the newest. Under `one-merchant` on two shards the median in the second after the surge fell from 4,433 to 460 ms, and 23,492 transfers failed in place of 14,567 |
+| A sender of a false signature has its frames checked on arrival for a minute | Closing a peer's queue, and separate queues for copies at second hand | Nobody is shut out, so a liar gains nothing by having a correct peer pass a forgery on |
+| Frames get an eighth of a block beyond its deliveries | Deliveries first, with no limit | Other shards' cooperatives could otherwise shut out a shard's own |
+| A drop for a full queue does not slow the client's link | Charging it as waste | The same link carries the withdrawals and the questions about lapses |
+
+A full block's leader still hands what it left out to the next. Without that, the surge at three times the sustainable rate failed 3,735 transfers in place of 6,596.
+It stays because after a stall a backlog may be with only two replicas, a case that was not measured.
+
+## Where the specification changed
+
+- **A lapse never speaks of a forgotten id.** The specification had the replica ask history first, so one slow read would have held up the answer on 255 other ids. Such an id is looked up, and gets its decision or a certificate of absence.
+- **A vote is never awaited for over `vote_deadline_ms`.** "2 s after the deadline" let a submitter hold a co-payer's money for 12 s, by a deadline that was 10 s off.
+- **A transfer to a shard that has been silent for 5.5 s is still aborted**, and does not wait to lapse. Its caller learns at once which shard is down.
+- **Replicas still say which cooperatives they hold back**, since operators find a flood by that. It is read from the queues.
