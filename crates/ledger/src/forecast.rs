@@ -62,7 +62,7 @@ impl<'a> Forecast<'a> {
 
     /// Whether a request that was not [taken](Self::take) could start in a turn.
     pub fn needs_turn(&self, signed: &SignedRequest) -> bool {
-        self.room(signed) != Room::None
+        matches!(self.room(signed), Room::InTurn | Room::Taken)
     }
 
     /// A cooperative's place in the line for [turns](Self::take_in_turn).
@@ -76,7 +76,7 @@ impl<'a> Forecast<'a> {
         let demands = demands(self.network, self.shard, signed);
         let mut shards = demands.iter().map(|&(shard, _)| shard);
         match self.room(signed) {
-            Room::Enough | Room::InTurn if !shards.any(|it| self.kept.contains(&it)) => {
+            Room::InTurn if !shards.any(|it| self.kept.contains(&it)) => {
                 self.fill(signed);
                 return true;
             }

@@ -38,11 +38,13 @@ const HORIZON_VIEWS: u64 = 5;
 pub(crate) enum Room {
     /// It can start, or be aborted at once.
     Enough,
+    /// It can start, but a correct leader leaves it for the window, since turns are for heavier transfers.
+    Spare,
     /// It can start, but a correct leader proposes it only in its cooperative's turn.
     InTurn,
     /// It must wait for another cooperative's turn to end.
     Taken,
-    /// It must wait for a shard that is late, or for its own cooperative's transfers.
+    /// It must wait for acknowledgements, or for its own cooperative's transfers to be decided.
     None,
 }
 
@@ -167,13 +169,17 @@ impl Window {
         }
         let reserves = (size / 4).max(base).min(rules.stream_weight / 8);
         let reserve = reserves / network.residents(home).len() as u32;
-        if weight <= reserve {
-            let fits = self.by_submitter.of(submitter) + weight <= reserve;
-            return if fits { Room::Enough } else { Room::None };
+        if self.by_submitter.of(submitter).saturating_add(weight) <= reserve {
+            return Room::Enough;
         }
         // Without a turn, neither the transfer that overfills the window nor the reserves reach this.
         let top = (size + reserves + Batch::MAX_WEIGHT).min(rules.stream_weight);
-        if self.used < top { Room::InTurn } else { Room::Taken }
+        match (self.used < top, weight > reserve) {
+            (true, false) => Room::Spare,
+            (true, true) => Room::InTurn,
+            (false, true) => Room::Taken,
+            (false, false) => Room::None,
+        }
     }
 }
 

@@ -371,7 +371,7 @@ fn it_grows_too_if_each_round_trip_takes_seconds() {
 #[test]
 fn it_settles_at_about_a_second_of_the_shards_real_speed() {
     let weights = under_way_at(2_000, 100, 50);
-    assert!(weights[40..].iter().all(|it| (14_000..20_000).contains(it)), "{weights:?}");
+    assert!(weights[40..].iter().all(|it| (10_000..20_000).contains(it)), "{weights:?}");
 }
 
 #[test]

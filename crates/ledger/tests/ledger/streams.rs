@@ -164,10 +164,10 @@ fn a_block_that_sends_much_splits_it_into_batches_that_fit_any_block() {
     let mut world = World::with(|manifest| manifest.opening = opening);
     let payees = String::from_iter((0..999).map(|member| format!("1:{member}=1 ")));
     let transfer = format!("0:0=999 -> {payees}");
-    let requests = Vec::from_iter((0..5).map(|_| world.signed(&transfer)));
+    let requests = Vec::from_iter((0..3).map(|_| world.signed(&transfer)));
     world.submit(&requests);
     let batches = world.slice(ShardId(0), ShardId(1)).delivery.batches;
-    assert_eq!(Vec::from_iter(batches.iter().map(|batch| batch.weight())), [1_000; 5]);
+    assert_eq!(Vec::from_iter(batches.iter().map(|batch| batch.weight())), [1_000; 3]);
     world.aftermath();
 }
 

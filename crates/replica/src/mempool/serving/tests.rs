@@ -163,8 +163,8 @@ fn one_flood_has_only_a_share_of_a_block() {
 #[test]
 fn a_cartel_that_keeps_two_streams_full_costs_a_neighbour_no_transfer_of_any_size() {
     let mut bench = Bench::new();
-    (0..60).for_each(|_| _ = bench.flood());
     for _ in 0..3 {
+        (0..60).for_each(|_| _ = bench.flood());
         assert_eq!(bench.blocks_for(&[1], 1), Some(1), "it fits its reserve");
         assert!(bench.blocks_for(&[1], 999).is_some_and(|blocks| blocks <= 20));
         assert!(bench.blocks_for(&[1, 2], 499).is_some_and(|blocks| blocks <= 20));
