@@ -110,7 +110,7 @@ fn a_cooperative_joins_and_a_gateway_that_slept_through_ten_amendments_pays_it()
     sleeper.signal(Signal::CONT);
     payer.pay("welcome", "3:0", "4:1", 500).is(200);
     payee.pay("thanks", "4:1", "1:0", 200).is(200);
-    assert_eq!(payee.get("/v1/entries?after=0").is(200)["data"].as_array().unwrap().len(), 2);
+    assert_eq!(payee.get("/v1/statement").is(200)["data"].as_array().unwrap().len(), 2);
 
     party(&scratch, "clerk", 1);
     scratch.json("transfer --dir clerk --from 1:1=1.00 --to 4:1=1.00 --receipt paid.receipt", 0);
@@ -261,6 +261,8 @@ fn an_upgraded_folder_gets_its_council_with_its_first_change() {
     assert_eq!((&shown["epoch"], &shown["council"]["threshold"]), (&json!(2), &json!(3)));
     scratch.run("verify commit.receipt").exits(0);
     scratch.json("audit", 0);
+    // The backup still has a snapshot of format 1, which knows nothing of the newcomer.
+    scratch.json("archive verify --live", 0);
 }
 
 #[test]

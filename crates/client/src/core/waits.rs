@@ -72,6 +72,10 @@ impl Waits {
         self.windows.entry(submitter).or_insert_with(|| Window::new(self.window_size))
     }
 
+    pub fn outstanding(&self, submitter: CooperativeId) -> usize {
+        self.windows.get(&submitter).map_or(0, Window::outstanding)
+    }
+
     pub fn sure_room(&self) -> usize {
         Window::sure_size(self.window_size).saturating_sub(self.waits.len() - self.lookups)
     }
