@@ -3,7 +3,7 @@
 **Decision.** Every block header says how much room its shard has to spare. From that, and from what the shard has lately
 decided for it, a client computes its *allowance*: how much work it may have outstanding. This is flow control by the receiver's
 grant. A request beyond the allowance waits in the client for up to 2 s, and nothing is refused until one has waited that long.
-[`allowance.rs`](../crates/protocol/src/allowance.rs) has the rule, and
+`allowance.rs` has the rule, and
 [the protocol](../docs/protocol.md#ten-seconds-under-overload) the argument.
 
 **Status.** Superseded by [queues that may drop](a-queue-for-each-cooperative.md). The code is in `02298fda`. It replaced [the client's guesses](a-queue-in-the-client.md), which are in `596128d`. **The promise of
