@@ -46,7 +46,7 @@ rest   = H("tallyport rest", clock_ms: u64, elapsed_ms: u64, amendment: Digest, 
   earlier decision of format 2. A receipt that retired keys have forged is refuted by that header, the catalog's indexes down to the segment with the receipt's `decided`, and that segment's chain.
   Format 1's summaries have no such chain, so a `seal` amendment records one over each shard's whole archive of format 1. Until then only the archive's copy speaks against a forgery in that format.
 
-**Verifying a receipt** changes in four steps, of which the first three hold for every proof.
+**Verifying a receipt** changes in four steps, of which the first three hold for every proof. All but the third are [built](../docs/receipt.md#verifying).
 
 1. Along each chain of headers the epoch never falls.
 2. A certificate goes by the epoch of the header that it signs.
@@ -110,7 +110,7 @@ message = 09, "tallyport", H("tallyport lapse", network_id, submitter, home, unt
 ```
 
 `unused` has a bit for each id. An id **has lapsed** if all five have set its bit: no attempt on it with `start_by_ms ≤ until_ms` has started, or ever will. `epoch` only says whose keys to use.
-A later resume of home voids the file. From the first amendment on, a certificate of absence is such a file with `until_ms` of 2⁶⁴ − 1, which a replica signs only for ids that can never start.
+A later resume of home voids the file. From the first change of a seat on, a certificate of absence is such a file with `until_ms` of 2⁶⁴ − 1, which a replica signs only for ids that can never start.
 One of format 1 goes by the keys of genesis. **A lapse ends attempts and not the key**, so it is a 429 with `same_key`, exit 3 or `Unknown`. Only a withdrawal or a certificate of absence ends a key.
 Replicas queue withdrawals and these questions apart from a cooperative's other frames.
 

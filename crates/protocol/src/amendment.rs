@@ -159,7 +159,7 @@ pub struct Signed<T> {
 #[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Endorsement {
-    /// The signer's place among the [signers](Network::amendment_signers).
+    /// The signer's place among the [signers](crate::Directory::amendment_signers).
     pub signer: u16,
     /// On the motion's digest.
     pub signature: Signature,

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, fs, thread, time::Duration};
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tallyport_client::{Client, Credentials};
-use tallyport_protocol::{CooperativeId, QUORUM};
+use tallyport_protocol::{CooperativeId, QUORUM, ShardId};
 
 use super::{AUDITOR_KEY, NetworkFolder, cooperative_key, read_manifest};
 use crate::durable;
@@ -58,10 +58,10 @@ impl NetworkFolder {
         self.each_key_at_hand().take(2).any(|credentials| self.follow_with(&credentials))
     }
 
-    /// Whether there is such a cooperative. It asks the replicas before it says no.
-    pub fn has_cooperative(&self, id: CooperativeId) -> bool {
-        let is_listed = || self.network.cooperative(id).is_some();
-        is_listed() || (self.follow() && is_listed())
+    /// A cooperative's shard. It asks the replicas before it says that there is no such cooperative.
+    pub fn home_of(&self, id: CooperativeId) -> Option<ShardId> {
+        let listed = || self.network.shard_of(id);
+        listed().or_else(|| self.follow().then(listed)?)
     }
 
     /// Adds to `network.toml` the amendments that it lacks.

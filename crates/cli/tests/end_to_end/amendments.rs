@@ -117,7 +117,16 @@ fn a_cooperative_joins_and_a_gateway_that_slept_through_ten_amendments_pays_it()
     scratch.json("verify --network clerk/network.toml paid.receipt", 0);
     assert_eq!(scratch.balance("4:1"), (400, 0));
     console(&scratch, &dev).get("/api/accounts/4:1").is(200);
-    scratch.json("audit", 0);
+    for command in [
+        "statement 4",
+        "balance 4:1",
+        "audit",
+        "archive export --balances-only --live --archive tallyport-dev/archive --out out",
+    ] {
+        party(&scratch, "auditor", 0);
+        scratch.shell("cp tallyport-dev/auditor.key auditor").exits(0);
+        scratch.json(&format!("{command} --dir auditor"), 0);
+    }
 }
 
 #[test]

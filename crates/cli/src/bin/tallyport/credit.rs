@@ -31,7 +31,7 @@ pub async fn run(Args { cooperative, entry, out, session }: Args) -> Result<Answ
     let (session, cooperative) = (Session::open(&session)?, CooperativeId(cooperative));
     Kind::Credit.check(&out)?;
     let client = session.connect_to_read(AccountId { cooperative, member: 0 })?;
-    let shard = session.network().shard_of(cooperative);
+    let shard = session.folder.home_of(cooperative);
     let shard = shard.ok_or(Error::NoSuchCooperative(cooperative))?;
     let asking = async {
         match client.credit(cooperative, entry.get()).await? {

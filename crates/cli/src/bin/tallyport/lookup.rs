@@ -113,7 +113,7 @@ fn asker(session: &Session, name: RequestName) -> Result<CooperativeId> {
 
 /// The cooperative that asks, if the session has no key with which to look up `submitter`'s requests.
 fn outsider(session: &Session, submitter: CooperativeId) -> Result<Option<CooperativeId>> {
-    session.network().cooperative(submitter).ok_or(Error::NoSuchCooperative(submitter))?;
+    session.folder.home_of(submitter).ok_or(Error::NoSuchCooperative(submitter))?;
     if let Some(only) = session.only {
         return Ok((only != submitter).then_some(only));
     }

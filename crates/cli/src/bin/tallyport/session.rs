@@ -107,7 +107,7 @@ impl Session {
                 owner == only,
                 "account {account} belongs to cooperative {owner}, and --as {only} has no key for it"
             );
-            ensure!(self.folder.has_cooperative(owner), "there is no cooperative {owner}");
+            ensure!(self.folder.home_of(owner).is_some(), "there is no cooperative {owner}");
         }
         Ok(())
     }
@@ -120,7 +120,7 @@ impl Session {
 
     /// A client that may read an account: with its cooperative's key, or failing that the auditor's.
     pub fn connect_to_read(&self, account: AccountId) -> Result<Client> {
-        let is_known = self.folder.has_cooperative(account.cooperative);
+        let is_known = self.folder.home_of(account.cooperative).is_some();
         if is_known && self.only.is_none() && self.folder.only_auditor_reads(account.cooperative) {
             return self.connect_as_auditor();
         }

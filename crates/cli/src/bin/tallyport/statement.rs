@@ -85,7 +85,7 @@ pub async fn run(Args { whose, after, from, before, limit, session }: Args) -> R
     let dates = String::from_iter([("from", from), ("before", before)].into_iter().flat_map(flag));
     let command = session.command(&format!("statement {name}{dates}"));
     let again = |after| format!("{command} --after {after}");
-    let shard = session.network().shard_of(whose.cooperative);
+    let shard = session.folder.home_of(whose.cooperative);
     let shard = shard.ok_or(Error::NoSuchCooperative(whose.cooperative))?;
     let pulse = async {
         while client.pulse(shard).await.is_err() {

@@ -94,7 +94,7 @@ pub async fn run(args: Args) -> Result<Answer> {
     );
     let only = args.cooperative.map(CooperativeId);
     if let Some(id) = only {
-        let home = source.session.network().shard_of(id);
+        let home = source.session.folder.home_of(id);
         let home = home.with_context(|| format!("there is no cooperative {id}"))?;
         source.archives.retain(|archive| archive.shard() == home);
         let dir = source.session.folder.path().display();
