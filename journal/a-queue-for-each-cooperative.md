@@ -18,6 +18,7 @@ Nothing that was sent could be dropped, so each client predicted its shard's cap
 | A frame's age is its first id's | Its deadline | A new attempt has a new deadline, so old requests passed for the newest. Under `one-merchant` on two shards the median in the second after the surge fell from 4,433 to 460 ms, and 23,492 transfers failed in place of 14,567 |
 | A sender of a false signature has its frames checked on arrival for a minute | Closing a peer's queue, and separate queues for copies at second hand | Nobody is shut out, so a liar gains nothing by having a correct peer pass a forgery on |
 | Frames get an eighth of a block beyond its deliveries | Deliveries first, with no limit | Other shards' cooperatives could otherwise shut out a shard's own |
+| A cooperative's share of a block stays at 4,000 legs | 8,000, since frames save signatures | On a slow shard one block of 8,000 took 1.5 s, and under 20 of 180 payrolls started. With 4,000, at least 20 do |
 | A drop for a full queue does not slow the client's link | Charging it as waste | The same link carries the withdrawals and the questions about lapses |
 
 A full block's leader still hands what it left out to the next. Without that, the surge at three times the sustainable rate failed 3,735 transfers in place of 6,596.

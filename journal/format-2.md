@@ -46,7 +46,7 @@ rest   = H("tallyport rest", clock_ms: u64, elapsed_ms: u64, amendment: Digest, 
   earlier decision of format 2. A receipt that retired keys have forged is refuted by that header, the catalog's indexes down to the segment with the receipt's `decided`, and that segment's chain.
   Format 1's summaries have no such chain, so a `seal` amendment records one over each shard's whole archive of format 1. Until then only the archive's copy speaks against a forgery in that format.
 
-**Verifying a receipt** changes in four steps, of which the first three hold for every proof.
+**Verifying a receipt** changes in four steps, of which the first three hold for every proof. All but the third are [built](../docs/receipt.md#verifying).
 
 1. Along each chain of headers the epoch never falls.
 2. A certificate goes by the epoch of the header that it signs.

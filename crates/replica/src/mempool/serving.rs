@@ -19,7 +19,7 @@ use super::{Via, queues::first_id};
 
 /// A cooperative gets no more of a block once its frames there [cost](Pick::cost) this. Without it one flood
 /// would fill every block, and a shard that is short of CPU would take seconds over each for everyone.
-const SHARE: u32 = 8 * MAX_LEGS as u32;
+const SHARE: u32 = 4 * MAX_LEGS as u32;
 
 /// What a frame's signature costs a leader, and a co-signature every replica, in legs.
 const SIGNATURE_COSTS: [u32; 2] = [4, 16];
