@@ -73,7 +73,7 @@ measurements or bugs, and decides nothing.
 | [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | Specified |
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | Specified |
 | [Accounts lie in pages by range, so they cost by their count](sparse-accounts.md) | Specified |
-| [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | Specified |
+| [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for the upgrade |
 | [A council gives a proposal up by fencing every shard](giving-up-a-proposal.md) | Specified |
 | [Decisions and entries are hashed in groups](hashing-in-groups.md) | In force |
 | [One history has blocks of two formats](one-history-in-two-formats.md) | In force |

@@ -146,7 +146,7 @@ async fn two_liars_can_neither_end_format_1_early_nor_hold_it_up() {
         let (signers, others) = signers(&receipt);
         let (liars, correct) = ([signers[0], signers[1]], [&signers[2..], &others[..]].concat());
         let Certified { header, certificate } = earlier.clone();
-        let (view, parent_view, block) = (header.view, header.parent_view, header.digest());
+        let (view, parent_view) = (header.view, header.parent_view);
         let standing = Standing {
             latest: None,
             your_vote: Some((
@@ -158,21 +158,13 @@ async fn two_liars_can_neither_end_format_1_early_nor_hold_it_up() {
         };
         shard.wires.tap(move |wires, from, to, message| {
             let say = |message: Message| wires.say(to, from, &message.into(), Duration::ZERO);
-            match (message, old_vote(message)) {
+            match message {
                 _ if !liars.contains(&to) => {}
-                (PeerMessage::Upgrade(Message::WantStanding), _) => {
+                PeerMessage::Upgrade(Message::WantStanding) => {
                     say(Message::Standing(standing.clone().into()));
                 }
-                (&PeerMessage::Upgrade(Message::WantHandover(at)), _) => {
+                &PeerMessage::Upgrade(Message::WantHandover(at)) => {
                     say(Message::Handover(at, vec![0; 1_000]));
-                }
-                // In its own view it proposes the earlier block again, as the child of the latest.
-                (_, Some(vote)) if leaders::leader(SHARD, vote.view + 1) == to => {
-                    let kind = VoteKind::Notarize { parent_view: vote.view, block };
-                    let vote = Vote { view: vote.view + 1, kind, ..vote };
-                    let key = &wires.keyring.replicas[usize::from(to)];
-                    let bytes = write_vote(to, &vote, key.sign(&vote.digest(&wires.network)));
-                    say(Message::Engine(Channel::Votes, bytes));
                 }
                 _ => {}
             }
@@ -185,6 +177,35 @@ async fn two_liars_can_neither_end_format_1_early_nor_hold_it_up() {
         assert_eq!(proved.last().unwrap().finality.certified.header.format(), 2);
         correct.iter().for_each(|&index| shard.kill(index));
     }
+}
+
+/// A quorum for it would pass for a repeat of that block, and end format 1 before a final one.
+#[tokio::test(start_paused = true)]
+async fn a_liar_that_proposes_an_earlier_block_again_gets_no_vote() {
+    let stopped = Stopped::unpack().await;
+    let block = stopped.deciding_blocks().into_iter().nth_back(3).unwrap().header.digest();
+    let (mut shard, receipt) = with_a_receipt(&stopped).await;
+    let kind = VoteKind::Notarize { parent_view: receipt.header.view, block };
+    let turns = Arc::new(Mutex::new(0));
+    let counted = turns.clone();
+    // No correct leader's proposal arrives, so the liar's turn comes.
+    shard.wires.tap(move |wires, from, to, message| {
+        let Some(vote) = old_vote(message) else { return true };
+        assert_ne!(vote.kind, kind, "replica {from} has voted for it");
+        if to == 6 && leaders::leader(SHARD, vote.view + 1) == to {
+            let vote = Vote { view: vote.view + 1, kind, ..vote };
+            let signature = wires.keyring.replicas[6].sign(&vote.digest(&wires.network));
+            let proposal = Message::Engine(Channel::Votes, write_vote(to, &vote, signature));
+            wires.say(to, from, &proposal.into(), MOMENT * 200);
+            *counted.lock().unwrap() += 1;
+        }
+        vote.kind == VoteKind::Nullify
+    });
+    (0..6).for_each(|index| shard.start(index));
+    sleep(PAUSE * 2).await;
+    shard.wires.untap();
+    assert!(*turns.lock().unwrap() > 0);
+    assert_goes_on(&mut shard, 0..6, &receipt).await;
 }
 
 #[tokio::test(start_paused = true)]
