@@ -193,7 +193,7 @@ impl Chain {
         let is_new = header.height > tip.height && header.view > tip.view;
         // A draft's header was made from these inputs.
         let is_whole = || candidate.draft.is_some() || header.inputs == inputs.digest();
-        if !is_new || (header.shard, header.format().into()) != (tip.shard, FORMAT) || !is_whole() {
+        if !is_new || (header.shard, header.format()) != (tip.shard, FORMAT) || !is_whole() {
             return None;
         }
         let digest = header.digest();
