@@ -6,7 +6,7 @@ leaders, who had to fetch it and proposed too late. Only the liars' blocks becam
 **Cause.** Any final block counted as progress. So the waits never grew, and the bench and the skipping of silent leaders stayed in force. A
 leader also counted its interval from when the parent reached it, and its followers from when it reached them.
 
-**Fix.** [Plain mode](../docs/protocol.md#plain-mode), in `pacemaker/plain.rs`. The shortcuts apply only while four different leaders have final blocks
+**Fix.** Plain mode, in `pacemaker/plain.rs`. The shortcuts apply only while four different leaders have final blocks
 in the last 8 views, and five in the last 15. A leader now counts its interval from when its turn came, at the latest.
 
 | Choice | Why |

@@ -6,7 +6,7 @@ With two down it was enough that each leader had one such link.
 **Cause.** A replica waited at most 950 ms for a block. Two things could lengthen that, and neither saw the delay. A leader was timed by its vote, which was prompt, or else came after the quick votes to nullify had ended the view.
 [Overtime](bug-h9-slow-votes.md) applied only to a replica that had the block and had voted for it.
 
-**Fix.** [Overtime](../docs/protocol.md#plain-mode) now applies to the whole view, and a late block makes it grow as a late vote does. Liars could already have it spent, by showing a block to three replicas.
+**Fix.** Overtime now applies to the whole view, and a late block makes it grow as a late vote does. Liars could already have it spent, by showing a block to three replicas.
 It counts from the leader's last vote, so a dead leader gets none. It doubles the plain 1.5 s, and no longer multiplies the waits that late leaders have lengthened.
 
 **Tests.** The first four of `thin_links::`. Each failed without the fix.

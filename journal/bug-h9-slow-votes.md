@@ -4,7 +4,7 @@
 
 **Cause.** The wait for votes had a cap, so that liars could not make it grow and then spend it. The four prompt replicas gave up on every view before the fifth vote came.
 
-**Fix.** [Overtime](../docs/protocol.md#plain-mode). While votes come late and hardly any block becomes final, a replica that has voted doubles its wait, without limit. A peer
+**Fix.** Overtime. While votes come late and hardly any block becomes final, a replica that has voted doubles its wait, without limit. A peer
 that comes back cancels that, and less of it each time. The longer eighth view is gone.
 
 | Option, not built | Why not |

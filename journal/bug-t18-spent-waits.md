@@ -2,7 +2,7 @@
 
 **Status.** Open. A rule that cured the case which was first seen let liars stop a slow shard for hours, and was undone.
 
-**How it shows.** Two liars lead just as five correct replicas are connected and quick again, and each of their views lasts all of [overtime](../docs/protocol.md#plain-mode).
+**How it shows.** Two liars lead just as five correct replicas are connected and quick again, and each of their views lasts all of overtime.
 
 | Before that | A transfer took | Test |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **How it showed.** While blocks took 4 s to arrive, every third transfer took 38 s, or about 60 s with two replicas down. Nobody lied.
 
-**Cause.** A pulse took all [overtime](../docs/protocol.md#plain-mode) away, although its blocks had become final only thanks to it. The shard then lost 18 views or more while overtime grew again.
+**Cause.** A pulse took all overtime away, although its blocks had become final only thanks to it. The shard then lost 18 views or more while overtime grew again.
 
 **Fix.** Each replica notes how much overtime each leader's latest view needed. A pulse cuts overtime down to what five of its leaders needed, and plain mode lasts until that is none.
 Five correct leaders that are quick take it away in one rotation, so liars cannot keep it. A shard that needs only one or two slow leaders keeps it too.

@@ -16,7 +16,7 @@
 
 With votes of 8 s such liars kept a shard from a final block for 2,066 s, as T18's entry records. A deployment allows round trips of 200 ms at most. But the promise asks only for five correct, connected replicas, and each row has them.
 
-**Cause.** [Overtime](../docs/protocol.md#plain-mode) doubles only after 9 views that were too short, and a peer that seems to come back cancels some of it. Once it has grown, the views of replicas that are down can last longer too.
+**Cause.** Overtime doubles only after 9 views that were too short, and a peer that seems to come back cancels some of it. Once it has grown, the views of replicas that are down can last longer too.
 
 **Attempts.** None was made under this id. Waits that grow sooner, or that returns cancel less, are waits that liars can [spend](bug-t18-spent-waits.md) on quick links. That entry has the rules for returns that were tried: none cured these stalls, and one made them hours long.
 No rule can keep the 10 s on every link, since a transfer needs a block and two rounds of votes.

@@ -22,7 +22,7 @@ from the return to the transfer's outcome, in an optimized debug build on a busy
 
 So beyond a few thousand views the work grew at least with the square of the views. In a profile of the end of the hour at 20 ms, most of it is searches of ordered maps, and not the checking of signatures.
 
-**Fix.** A stall now has few views. Once 64 views have passed with no notarized block, or 256 with no final one, and while some peer is out, [overtime](../docs/protocol.md#plain-mode) doubles after every 9 views.
+**Fix.** A stall now has few views. Once 64 views have passed with no notarized block, or 256 with no final one, and while some peer is out, overtime doubles after every 9 views.
 Liars can notarize a block at once, so a leader on a pile also pauses for half of overtime. The peer's return cancels both, and so does a return after a closed link.
 
 Overtime now doubles only after a round that took at least as long as it allows. Liars could otherwise have doubled it in every round of quick views, up to years.

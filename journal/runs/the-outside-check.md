@@ -555,7 +555,7 @@ All three are [known issues](../../README.md#known-issues).
 
 - **The count is noisy**, so these runs could miss even a doubling. The machine was busy with other work. The judge also takes the recorder's own stalls off each wait,
   and they ranged from none to nearly all of the slump. That is why the runs of seed 17 passed, and they show nothing. Without that deduction the ten runs' sums are 13,730 and 12,857.
-- **[Plain mode](../../docs/protocol.md#plain-mode) may cost something here.** With it switched off, 8,250 transfers were late in ten runs (five without the bound on a view's time too), against 14,420 in the runs beside them.
+- **Plain mode may cost something here.** With it switched off, 8,250 transfers were late in ten runs (five without the bound on a view's time too), against 14,420 in the runs beside them.
   Eight of the ten had fewer, one of them by a single transfer. That is no proof, and the mode stays, since [liars can stop a shard without it](../bug-h1-late-parents.md).
 - **The late calls of P11 are T1 too.** Both commits have them. All 152 that were examined overlapped the slump, and were answered within 2 s of its end at the latest.
 - The extra lookups of T6 and T14, the round trip of W8 and the syncs of history were not tried apart.

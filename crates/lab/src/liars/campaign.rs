@@ -10,7 +10,7 @@ use tallyport_protocol::{
 };
 use tallyport_replica::{
     Plan,
-    messages::{Channel, PeerMessage, read_vote, write_vote},
+    messages::{Channel, PeerMessage, Waiting, read_vote, write_vote},
 };
 
 use super::{Liar, Strategy, colluder::Fate, leader::HOUR_MS, remember};
@@ -34,6 +34,8 @@ pub(super) struct Memory {
     quitters: BTreeMap<u64, BTreeMap<u8, Signature>>,
     /// The latest view in which the replica has voted to finalize.
     finalized_in: u64,
+    /// The latest view for which it has said that it is out of time.
+    hurried: u64,
     /// The replica's latest view as leader, and who is not shown its block.
     unshown: (u64, Vec<u8>),
     /// The height from which their headers have called every correct leader absent.
@@ -50,7 +52,8 @@ impl Liar {
         if from.shard != self.me.shard {
             return true;
         }
-        if self.vote_in(message).is_some() {
+        if let Some(vote) = self.vote_in(message) {
+            self.hurry(vote.view + 1);
             self.campaign.heard_at[usize::from(from.index)] = self.clock.elapsed();
         }
         match message {
@@ -89,6 +92,9 @@ impl Liar {
         let vote = self.vote_in(message);
         if let Some(Vote { view, kind: VoteKind::Finalize { .. }, .. }) = vote {
             self.campaign.finalized_in = self.campaign.finalized_in.max(view);
+        }
+        if let PeerMessage::Waiting(waiting) = message {
+            waiting.is_out_of_time &= !self.plays(Strategy::HoldOut);
         }
         if let PeerMessage::Proposal(header) = message
             && self.script.follows(Strategy::Race)
@@ -143,7 +149,7 @@ impl Liar {
     /// Makes its own plan one that decides nothing, and whose child is due as early as followers may
     /// expect it, and as late as its leader may think.
     pub(super) fn weight_down(&mut self, plan: &mut Plan) {
-        if self.hides_blocks() {
+        if self.hides_blocks() && !self.script.follows(Strategy::Smear) {
             (plan.inputs, plan.proofs) = Default::default();
             plan.inputs.frames.extend(self.campaign.ballast.clone());
             plan.time_ms += AHEAD_MS;
@@ -151,7 +157,15 @@ impl Liar {
     }
 
     fn hides_blocks(&mut self) -> bool {
-        self.plays(Strategy::Eclipse) || self.plays(Strategy::Ration)
+        self.plays(Strategy::Eclipse) || self.plays(Strategy::Ration) || self.plays(Strategy::Smear)
+    }
+
+    /// Says that a correct leader's view is over before it has begun.
+    fn hurry(&mut self, view: u64) {
+        if self.campaign.hurried < view && !self.is_ours(view) && self.plays(Strategy::Smear) {
+            self.campaign.hurried = view;
+            self.send_to_shard(&PeerMessage::Waiting(Waiting { view, is_out_of_time: true }));
+        }
     }
 
     /// With one replica out, a block needs the votes of all the rest.

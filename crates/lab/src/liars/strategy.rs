@@ -39,7 +39,7 @@ pub enum Strategy {
     /// Keep their blocks from the next two correct leaders, who then lead too late, and give up every
     /// correct leader's view as soon as anyone does. Their own blocks become final, and decide nothing.
     Eclipse,
-    /// Eclipse only so many leaders that the shard keeps its pulse, and with it its shortcuts.
+    /// Eclipse only so many leaders that four in each rotation get their blocks.
     Ration,
     /// Filibuster until the headers call every correct leader absent. Then end each view at its third correct
     /// vote, so that views pass faster than correct replicas hear of each other.
@@ -47,6 +47,11 @@ pub enum Strategy {
     /// Stall, and vote for each block once it has been given up on, as a slow replica would. The waits grow
     /// while a correct replica is out, to be spent when it is back.
     Straggle,
+    /// Eclipse, but with full blocks, and say at once that each correct leader is out of time. So two correct
+    /// leaders may take their places on the bench.
+    Smear,
+    /// Stall, and never admit to being out of time, so that a view ends only when every correct replica agrees.
+    HoldOut,
 }
 
 impl Strategy {
@@ -57,14 +62,14 @@ impl Strategy {
 
     /// Those that must be kept up for long, and through a correct replica's absence.
     pub fn lasting() -> Vec<Self> {
-        vec![Self::Eclipse, Self::Ration, Self::Race, Self::Straggle]
+        vec![Self::Eclipse, Self::Ration, Self::Race, Self::Straggle, Self::Smear, Self::HoldOut]
     }
 
     /// The strategy that is in force along with this one.
     pub(super) fn builds_on(self) -> Option<Self> {
         match self {
             Self::Race => Some(Self::Filibuster),
-            Self::Straggle => Some(Self::Stall),
+            Self::Straggle | Self::HoldOut => Some(Self::Stall),
             _ => None,
         }
     }

@@ -2,22 +2,23 @@
 //!
 //! The engine would send each to everyone: 168 packets a block. Instead votes go to the view's
 //! leader, which has just shown that it is alive, and only the leader sends the certificates that it
-//! makes of them: 30 packets. A light block travels with its leader's vote, and adds none.
+//! makes of them: 30 packets. A light block travels with its leader's vote, and adds none. The votes to skip
+//! a leader that missed its last turn go likewise to the next that did not, its *stand-in*.
 //!
 //! Over a distance that detour costs more than packets do. So [by the manifest](Voting), every vote
 //! goes to everyone, and each replica makes the certificates for itself: 84 packets. The latest
 //! certificate travels with the next proposal, for replicas that have fallen behind.
 //!
 //! Nothing depends on the leader. A replica whose vote brings no certificate in good time
-//! sends it to everyone, along with the certificates that it holds, and so does one that gives up on
-//! a view. In trouble, then, everyone hears everything, as the engine expects.
+//! sends it to everyone, along with the certificates that it holds, and so does one whose view
+//! is late. In trouble, then, everyone hears everything, as the engine expects.
 //!
 //! Liars can complete a quorum for only some replicas, and so leave the next leader behind. Two rules
 //! bring all correct replicas into a view together:
 //!
 //! | A view that is | Ends for everyone, because |
 //! |---|---|
-//! | Nullified | Each correct replica tells everyone its own vote to nullify, or else the certificate |
+//! | Nullified | A correct replica that has no certificate tells everyone its vote to nullify, and one that cast none tells the certificate |
 //! | Notarized | A peer that gives up on it is sent the certificate |
 //!
 //! The second takes as long as that peer waits. So a leader whose block is a little late is sent the certificates
@@ -26,7 +27,7 @@
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use tallyport_protocol::{REPLICAS, Vote, VoteKind, Voting, leaders};
+use tallyport_protocol::{FAULTS, REPLICAS, Vote, VoteKind, Voting, leaders};
 
 use super::{Consensus, Context, engine::Phase, resending::send_tip};
 use crate::{
@@ -163,7 +164,7 @@ impl Consensus {
             |ahead| leaders::leader(cx.host.me.shard, vote.view + ahead) == cx.host.me.index;
         let is_thought_absent = is_absent(cx, cx.host.me.index)
             && phase == Phase::Notarize
-            && (is_ours(1) || is_ours(2) || is_ours(3));
+            && (1..=FAULTS as u64 + 1).any(is_ours);
         if names_proposal {
             self.send_riders(cx, vote.view);
         }
@@ -354,9 +355,7 @@ fn save_notarization(cx: &Context<'_>, view: u64) {
 /// Who collects the votes to nullify `view`, if its leader is expected to be skipped.
 fn stand_in(cx: &Context<'_>, view: u64) -> Option<u8> {
     let shard = cx.host.me.shard;
-    let is_expected = is_collected(cx)
-        && is_absent(cx, leaders::leader(shard, view))
-        && crate::pacemaker::knob!("STANDIN", 1) == 1;
+    let is_expected = is_collected(cx) && is_absent(cx, leaders::leader(shard, view));
     leaders::upcoming(shard, view + 1, cx.chain.tip().absent).next().filter(|_| is_expected)
 }
 

@@ -4,7 +4,7 @@
 //!
 //! | File | Is about |
 //! |---|---|
-//! | `timer` | When a view ends. Start here |
+//! | `timer` | When a view ends. Start here. `scenarios/` has examples |
 //! | `waits` | How long a block is waited for |
 //! | `views` | What the timer is told of the chain and the peers |
 //! | `pace` | The interval between blocks, and their size |
@@ -20,22 +20,13 @@ mod pace;
 mod pressure;
 mod reputation;
 mod schedule;
+#[cfg(test)]
+mod tests;
 mod timer;
 mod typical;
 mod view_ages;
 mod views;
 mod waits;
-
-/// A temporary switch, for measuring variants.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("PM_", $name)).map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-pub(crate) use knob;
 
 use std::{sync::Arc, time::Duration};
 

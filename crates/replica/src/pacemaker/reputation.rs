@@ -22,7 +22,7 @@ use tallyport_protocol::{FAULTS, Header, QUORUM, REPLICAS, Timing, leaders};
 const WASTE: u8 = 3;
 const POOR: u8 = 2;
 
-/// The score from which a leader sits out. One accident does not reach it.
+/// The score from which a leader sits out. One wasted turn reaches it only if its leader was there, and at most f leaders fail.
 const BAD: u8 = WASTE + 1;
 
 const WORST: u8 = 4 * WASTE;
@@ -76,7 +76,7 @@ impl Reputation {
     }
 
     /// Scores the leaders of a block that has just become final, and of the views since its parent's.
-    /// While most leaders fail the fault is not theirs.
+    /// While most leaders fail the fault is not theirs, and a leader that is gone is skipped anyway.
     pub fn score(
         &mut self,
         header: &Header,
@@ -89,7 +89,7 @@ impl Reputation {
         for view in (header.parent_view + 1..header.view).take(REPLICAS) {
             let points = match failing {
                 _ if is_gone(leader(view) as u8) => POOR,
-                ..=FAULTS => super::knob!("WASTE", 4) as u8,
+                ..=FAULTS => BAD,
                 _ => WASTE,
             };
             if failing <= REPLICAS / 2 && self.passed_over[leader(view)] < view {

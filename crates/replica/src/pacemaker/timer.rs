@@ -6,16 +6,20 @@
 
 use std::time::Duration;
 
-use tallyport_protocol::{FAULTS, QUORUM, REPLICAS, ReplicaId, Timing, Voting, leaders};
-
-use super::{
-    knob,
-    waits::{MARGIN, Waits},
+use tallyport_protocol::{
+    COMMIT_BLOCKS, FAULTS, PROMISE, QUORUM, REPLICAS, ReplicaId, Timing, Voting, leaders,
 };
+
+use super::waits::{MARGIN, Waits};
 use crate::messages::Waiting;
 
 /// How long a view can last when nothing shows that the shard needs longer.
 pub(super) const LIMIT: Duration = Duration::from_millis(2_500);
+
+// When a quorum comes back the view under way may be lost already, and each liar may lead one more.
+const _: () = assert!(
+    (FAULTS as u128 + 1) * LIMIT.as_millis() + COMMIT_BLOCKS.as_millis() <= PROMISE.as_millis()
+);
 
 /// What the chain and the engine know of the present view.
 #[derive(Clone, Copy, Debug, Default)]
@@ -88,12 +92,12 @@ struct Peer {
 
 impl Timer {
     pub fn verdict(&self, facts: Facts, now: Duration) -> Verdict {
-        let is_skipped = self.leader().is_gone
-            || (facts.is_benched && (facts.is_bench_proven || knob!("ALONE", 0) == 1));
+        assert!(facts.due >= self.entered, "no block is due before its view");
+        let is_skipped = self.leader().is_gone || (facts.is_benched && facts.is_bench_proven);
         let is_lost = self.count(|peer| peer.quit_in == self.view) > FAULTS
             || facts.block == Proposal::Refused
             || (facts.block == Proposal::Missing && is_skipped);
-        let (deadline, limit) = (self.deadline(facts), self.entered + LIMIT);
+        let (deadline, limit) = (self.deadline(facts), self.limit(facts));
         // Beyond the limit, silence counts as agreement.
         let holds_out = |peer: &Peer| {
             let is_waiting = peer.waited_in + u64::from(facts.can_show_entry) >= self.view;
@@ -117,7 +121,7 @@ impl Timer {
             Proposal::Missing if facts.is_benched => return self.entered,
             Proposal::Missing if self.is_behind(self.leader()) => slack / 2,
             Proposal::Missing => wait,
-            _ => wait + (wait * knob!("BEGUN", 1) as u32).min(MARGIN),
+            _ => wait + wait.min(MARGIN),
         };
         let shares = self.peers.iter().enumerate().filter_map(|(index, peer)| {
             Some(peer.present_since?.max(facts.due) + self.waits.wait_beside(index))
@@ -125,17 +129,22 @@ impl Timer {
         let is_doubtful = self.count(|peer| peer.timed_out_in == self.view) > FAULTS
             || facts.block == Proposal::Overdue
             || (facts.block == Proposal::Missing && !self.has_proposed(self.leader()));
-        let limit = is_doubtful.then_some(self.entered + LIMIT);
+        let limit = is_doubtful.then_some(self.limit(facts));
         let deadline = shares.chain(limit).fold(facts.due + wait, Duration::min);
         // Our own vote has time to come back. To agree takes a crossing, which the slack allows for.
         deadline.max(self.voted + slack)
             - Duration::from_millis(self.timing.crossing_ms()).min(slack)
     }
 
+    /// The [`LIMIT`], unless the manifest declares longer views.
+    fn limit(&self, facts: Facts) -> Duration {
+        (self.entered + LIMIT).max(facts.due + self.waits.slack)
+    }
+
     /// How late we may propose a block that is `due` then, to spare a peer that is gone the blocks that it would have to fetch.
     pub fn last_moment(&self, due: Duration) -> Duration {
         let wait = self.deadline(Facts { due, ..Facts::default() }).saturating_sub(due);
-        if self.count(|peer| peer.is_gone) > 0 { due + wait - (wait / 4).min(MARGIN) } else { due }
+        if self.gone() > 0 { due + wait - (wait / 4).min(MARGIN) } else { due }
     }
 
     fn leader(&self) -> &Peer {
@@ -189,8 +198,9 @@ impl Timer {
 
     /// Notes how the present view has ended, whose block was due or came at `began`.
     pub fn end(&mut self, is_notarized: bool, began: Duration, now: Duration) {
+        assert!(began >= self.entered, "a view is timed from within it");
         // What goes beyond this is an outage, and says nothing of the next block.
-        let most = self.waits.wait() + MARGIN * knob!("MOST", 2) as u32;
+        let most = self.waits.wait() + MARGIN * 2;
         let since = |then: Duration| now.saturating_sub(then).min(most);
         let (index, has_won) = (self.leader_index(), is_notarized && self.gave_up.is_none());
         let leader = &mut self.peers[index];
@@ -198,6 +208,7 @@ impl Timer {
         leader.is_gone |= !is_notarized && leader.level_in < self.view && began < now;
         match has_won {
             true => self.waits.won(index, since(began)),
+            // A longer wait would not have helped.
             false if leader.is_gone => self.waits.lost(index, Duration::ZERO),
             false => self.waits.lost(index, since(began)),
         }
@@ -241,6 +252,11 @@ impl Timer {
 
     pub fn hung_up(&mut self, peer: u8) {
         self.peers[usize::from(peer)].is_gone = peer != self.me.index;
+    }
+
+    /// How many peers are gone.
+    pub fn gone(&self) -> usize {
+        self.count(|peer| peer.is_gone)
     }
 
     pub fn is_gone(&self, peer: u8) -> bool {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyport_net::Clock;
-use tallyport_protocol::{REPLICAS, Vote, VoteKind, leaders};
+use tallyport_protocol::{FAULTS, Vote, VoteKind, leaders};
 
 use super::{
     Pacemaker, Progress, Verdict,
@@ -26,13 +26,12 @@ impl Pacemaker {
         // An engine that was still starting did not hear us. One that did just repeats its vote.
         let again = self.timer.gave_up.map(|then| then + self.pace.heartbeat() * 2);
         let leader = leaders::leader(self.me.shard, view);
+        // Two that are gone are all the faults that a shard may have.
+        let may_lie = leader != self.me.index && self.timer.gone() < FAULTS;
         let facts = Facts {
             due: self.due(chain),
             block: self.proposal(chain, clock),
-            is_benched: leader != self.me.index
-                && (0..REPLICAS as u8).filter(|&it| self.timer.is_gone(it)).count()
-                    < super::knob!("GONE", 2) as usize
-                && self.reputation.is_benched(leader, view),
+            is_benched: may_lie && self.reputation.is_benched(leader, view),
             is_bench_proven: self.reputation.have_five_led(2 * REPLICAS as u64, view),
             can_show_entry,
         };
@@ -91,7 +90,7 @@ impl Pacemaker {
 
     /// Whether a view may last long enough for a peer to ask for its block again.
     pub fn may_resend(&self) -> bool {
-        self.timer.waits.wait() > MARGIN || (0..REPLICAS as u8).any(|it| self.timer.is_gone(it))
+        self.timer.waits.wait() > MARGIN || self.timer.gone() > 0
     }
 
     /// Notes that the engine has started, in this view.

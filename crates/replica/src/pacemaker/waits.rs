@@ -1,8 +1,8 @@
-//! How long a block is waited for: about twice what recent views took.
+//! How long a block is waited for: the slack, and what recent views took.
 //!
 //! Each leader's latest view leaves a *need*, and the wait is the third highest of the seven, so two liars can
 //! neither raise it above the correct leaders' needs nor keep it below them all. A lost view needs twice the time that
-//! it took. So the wait doubles with every three lost views, without limit, and a shard that is slower than declared goes on.
+//! it took. So the wait doubles with every three lost views, has no limit, and a shard that is slower than declared goes on.
 //!
 //! Liars can lose views on purpose while a correct replica is out, to spend the long wait when it is back. But a
 //! wait that grew without a peer says nothing of a quorum that has it. So each peer has a *share* of the wait, which
@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use tallyport_protocol::REPLICAS;
 
-use super::{knob, reputation::usual};
+use super::reputation::usual;
 
-/// The most that is allowed without evidence: beyond the time that a block took, or beyond a peer's share.
+/// The most that is allowed without evidence: to a block that has begun, or beyond a peer's share.
 pub(super) const MARGIN: Duration = Duration::from_millis(250);
 
 /// A need doubles up to this, and from there grows by a sixteenth.
@@ -39,7 +39,7 @@ impl Waits {
 
     /// How long after it is due a block is waited for.
     pub fn wait(&self) -> Duration {
-        self.slack + usual(self.needs).max(Duration::from_millis(knob!("FLOOR", 0)))
+        self.slack + usual(self.needs)
     }
 
     /// The most that it is waited for once this peer is present.
@@ -49,7 +49,7 @@ impl Waits {
 
     /// Notes that a view's block had its quorum so long after it was due.
     pub fn won(&mut self, leader: usize, took: Duration) {
-        self.needs[leader] = took + (took * knob!("FACTOR", 0) as u32).min(MARGIN);
+        self.needs[leader] = took;
     }
 
     /// Notes that a view ended without that. One that was skipped took no time, and leaves the need that it found, within the margin.

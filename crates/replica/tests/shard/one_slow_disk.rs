@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tallyport_known_issue::known_issue;
 use tokio::time::sleep;
 
 use crate::shard::Shard;
@@ -22,7 +21,6 @@ async fn slowed_shard() -> Shard {
 }
 
 #[tokio::test(start_paused = true)]
-#[known_issue(T27)]
 async fn a_transfer_is_in_time_just_after_the_disk_has_turned_slow() {
     slowed_shard().await.must_pay(Duration::from_secs(60)).await;
 }

@@ -371,16 +371,12 @@ async fn assert_not_spent_after(absences: usize, last: u64) {
     shard.must_pay(LIMIT).await;
 }
 
-/// Each return cancels less overtime.
 #[tokio::test(start_paused = true)]
-#[known_issue(T18)]
 async fn liars_cannot_spend_waits_that_grew_while_a_replica_came_and_went() {
     assert_not_spent_after(3, 28).await;
 }
 
-/// Overtime has not grown far enough for the last return to cancel it.
 #[tokio::test(start_paused = true)]
-#[known_issue(T18)]
 async fn nor_if_its_last_absence_was_shorter_than_the_others() {
     assert_not_spent_after(4, 14).await;
 }
@@ -414,7 +410,6 @@ async fn so_is_each_once_the_waits_have_grown() {
     }
 }
 
-/// Without the liars it takes 41 s.
 #[tokio::test(start_paused = true)]
 #[known_issue(T26)]
 async fn so_is_one_while_liars_keep_the_waits_from_growing() {

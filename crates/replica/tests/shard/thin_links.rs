@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Outcome::Committed, REPLICAS, VoteKind, leaders};
 use tallyport_replica::messages::PeerMessage;
 use tokio::time::{sleep, timeout};
@@ -110,7 +109,6 @@ async fn a_shard_whose_blocks_stay_slow_does_not_stall_again_and_again() {
 
 /// The links turn quick as the first of two liars' turns begins. They vote as ever, but send no block.
 #[tokio::test(start_paused = true)]
-#[known_issue(T18)]
 async fn liars_cannot_spend_waits_that_grew_for_links_which_have_turned_quick() {
     const LIARS: [u8; 2] = [0, 1];
     let mut shard = Shard::new(0).await;
@@ -132,5 +130,18 @@ async fn liars_cannot_spend_waits_that_grew_for_links_which_have_turned_quick() 
         !LIARS.contains(&from)
             || !matches!(message, PeerMessage::Plan(_) | PeerMessage::Proposal(_))
     });
+    shard.must_pay(LIMIT).await;
+}
+
+/// Here they send their blocks for as long as the links are slow, so nothing tells them from the others.
+#[tokio::test(start_paused = true)]
+async fn nor_can_liars_that_have_sent_their_blocks_until_then() {
+    let mut shard = Shard::new(0).await;
+    thin_out(&shard, MS * 4_000, false, |_, _| true);
+    sleep(LIMIT * 3).await;
+    for is_their_turn in [false, true] {
+        while shard.status(2).await.view.is_multiple_of(REPLICAS as u64) != is_their_turn {}
+    }
+    shard.wires.tap(|_, from, _, message| from > 1 || !matches!(message, PeerMessage::Proposal(_)));
     shard.must_pay(LIMIT).await;
 }
