@@ -140,8 +140,7 @@ impl Reputation {
         // Nobody aimed at a leader that was absent, and one that follows a failure had to wait for it.
         let was_expected = were_absent & (1 << leaders::leader(header.shard, header.view)) == 0;
         let had_its_slot = header.absent & !were_absent == 0;
-        let is_steady =
-            weight >= BUSY_WEIGHT && took <= self.interval * super::knob!("STEADY", 3) as u32 / 2;
+        let is_steady = weight >= BUSY_WEIGHT && took <= self.interval * 3 / 2;
         is_steady
             && ((was_expected && turn.weight < weight / 8)
                 || (had_its_slot && turn.took > took * 5 / 3))

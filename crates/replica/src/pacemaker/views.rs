@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyport_net::Clock;
-use tallyport_protocol::{FAULTS, Vote, VoteKind, leaders};
+use tallyport_protocol::{FAULTS, REPLICAS, Vote, VoteKind, leaders};
 
 use super::{
     Pacemaker, Progress, Verdict,
