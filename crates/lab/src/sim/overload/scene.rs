@@ -89,7 +89,8 @@ impl Scene {
                 clock: Arc::new(processor.clone()),
                 seed: rng.random(),
             });
-            let serving = processor.clone().run(serving).instrument(error_span!("replica", %id));
+            let serving =
+                processor.clone().run(serving.boxed()).instrument(error_span!("replica", %id));
             time.spawn(serving.map(move |error| panic!("replica {id} stopped: {error}")));
             processors.push(processor);
         }
