@@ -6,7 +6,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
     sync::Arc,
     time::Duration,
 };
@@ -21,6 +20,7 @@ use super::{
     long_proofs::Merit,
     routes::Routes,
     wait::{Wait, WaitId},
+    wait_table::WaitTable,
     window::Window,
 };
 use crate::{Error, answers::Evidence, clock::Moment};
@@ -30,7 +30,7 @@ const MAX_LOOKUPS: usize = 65_536;
 
 pub struct Waits {
     network: LiveNetwork,
-    waits: BTreeMap<WaitId, Box<Wait>>,
+    waits: WaitTable,
     schedule: BTreeSet<(Moment, WaitId)>,
     /// For each shard that is followed.
     involved: BTreeMap<ShardId, Roll>,
@@ -73,7 +73,7 @@ impl Waits {
     }
 
     pub fn sure_room(&self) -> usize {
-        Window::sure_size(self.window_size).saturating_sub(self.waits.len() - self.lookups)
+        Window::sure_size(self.window_size).saturating_sub(self.waits.count() - self.lookups)
     }
 
     pub fn has_room_for_a_lookup(&self) -> bool {
@@ -81,7 +81,7 @@ impl Waits {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waits.is_empty()
+        self.waits.count() == 0
     }
 
     /// Takes a wait that has begun.
@@ -96,7 +96,7 @@ impl Waits {
         for &shard in wait.abroad.iter().chain([&wait.home]).filter(|&&it| !routes.is_abroad(it)) {
             let Roll { ids, clear_at } = self.involved.entry(shard).or_default();
             if ids.len() >= *clear_at {
-                ids.retain(|id| self.waits.contains_key(id));
+                ids.retain(|&id| self.waits.get(id).is_some());
                 *clear_at = 2 * ids.len() + 64;
             }
             ids.push(id);
@@ -108,7 +108,7 @@ impl Waits {
 
     /// Whether this call still waits for home's decision.
     pub fn needs_home(&self, id: WaitId) -> bool {
-        self.waits.get(&id).is_some_and(|wait| wait.proofs.lacks(wait.home))
+        self.waits.get(id).is_some_and(|wait| wait.proofs.lacks(wait.home))
     }
 
     /// Whether any wait needs this decision from `shard`.
@@ -207,8 +207,8 @@ impl Waits {
 
     /// Ends the lookups of an id that nobody awaits, and that have nothing from home.
     pub fn end_dropped_lookups(&mut self, key: RequestKey) {
-        let dropped = self.waits.range(all_on(key)).filter(|(_, wait)| wait.is_dropped_lookup());
-        for id in Vec::from_iter(dropped.map(|(&id, _)| id)) {
+        let dropped = self.waits.on(key).filter(|(_, wait)| wait.is_dropped_lookup());
+        for id in Vec::from_iter(dropped.map(|(id, _)| id)) {
             self.remove(id);
         }
     }
@@ -217,7 +217,7 @@ impl Waits {
         while let Some(&(due, id)) = self.schedule.first()
             && due <= now
         {
-            let wait = self.waits.get_mut(&id).expect("only waits are scheduled");
+            let wait = self.waits.get_mut(id).expect("only waits are scheduled");
             if wait.deadline <= now {
                 if routes.stays_home() {
                     self.leftovers.keep(id.0, &wait.proofs);
@@ -254,7 +254,7 @@ impl Waits {
     fn ask_replacements(&self, routes: &mut Routes) {
         for (shard, replicas) in routes.take_replacements() {
             let (ids, relay) = (self.involved.get(&shard).into_iter(), routes.relay());
-            for wait in ids.flat_map(|roll| &roll.ids).filter_map(|id| self.waits.get(id)) {
+            for wait in ids.flat_map(|roll| &roll.ids).filter_map(|&id| self.waits.get(id)) {
                 let able =
                     replicas.iter().filter(|&&it| wait.proofs.lacks(shard) || Some(it) == relay);
                 able.for_each(|&replica| routes.outbox.lookup(replica, wait.key));
@@ -268,13 +268,15 @@ impl Waits {
         while !self.visit_queue.is_empty() && routes.visits.room_at() <= now {
             let ((shard, ids), mut host) = (self.visit_queue.remove(0), None);
             for id in ids {
-                self.waits.entry(id).and_modify(|wait| wait.visit(now, shard, &mut host, routes));
+                if let Some(wait) = self.waits.get_mut(id) {
+                    wait.visit(now, shard, &mut host, routes);
+                }
             }
         }
     }
 
     fn on(&self, key: RequestKey) -> impl Iterator<Item = &Wait> {
-        self.waits.range(all_on(key)).map(|(_, wait)| &**wait)
+        self.waits.on(key).map(|(_, wait)| wait)
     }
 
     /// Changes every wait on an id, keeps the schedule true, and ends those that are then over.
@@ -284,7 +286,7 @@ impl Waits {
         mut change: impl FnMut(&mut Wait, &Network, &Leftovers),
     ) {
         let mut over = Few::default();
-        for (&id, wait) in self.waits.range_mut(all_on(key)) {
+        for (id, wait) in self.waits.on_mut(key) {
             let due = wait.due;
             change(wait, &self.network, &self.leftovers);
             if wait.due != due {
@@ -299,7 +301,7 @@ impl Waits {
     }
 
     fn remove(&mut self, id: WaitId) -> Box<Wait> {
-        let wait = self.waits.remove(&id).expect("a wait ends once");
+        let wait = self.waits.remove(id).expect("a wait ends once");
         self.schedule.remove(&(wait.due, id));
         if wait.is_lookup() {
             self.lookups -= 1;
@@ -308,8 +310,4 @@ impl Waits {
         }
         wait
     }
-}
-
-fn all_on(key: RequestKey) -> RangeInclusive<WaitId> {
-    (key, 0)..=(key, u64::MAX)
 }
