@@ -14,9 +14,10 @@ from pydantic import TypeAdapter, ValidationError
 from . import _arguments, _batch, _feed, _wire
 from ._arguments import Legs, must_be, natural, of_type
 from ._http import Patience, Seen, call
-from ._submission import Submission, fetch_lapse, fetch_receipt
+from ._submission import Submission, fetch_lapse, fetch_receipt, verify_following
 from .books import Account, Entry, Progress
-from .errors import Refused, Unavailable
+from .credit import Credit, verify_credit
+from .errors import InvalidReceipt, Refused, Unavailable
 from .keys import may_be_dated, request_id, unquoted
 from .lapse import Lapse
 from .network import Network, checked_network
@@ -165,6 +166,21 @@ class Client:
         """
         id = _arguments.request_name("id", id)
         return fetch_receipt(self._http, self.network, Patience(self.timeout), id)
+
+    def credit(self, entry: Entry) -> Credit:
+        """Downloads and verifies the proof of a credit, whose `file` its payee can show to anyone.
+
+        For a debit, or an entry from before format 2, this raises `Refused`, as `not_found`.
+        """
+        entry = _arguments.of_type("entry", entry, Entry, "an Entry")
+        path = f"/v1/entries/{natural('entry.cursor', entry.cursor)}/proof"
+        file = call(self._http, Patience(self.timeout), "GET", path).content
+        credit = verify_following(
+            verify_credit, file, self._http, self.network, Patience(self.timeout)
+        )
+        if (credit.account, credit.cursor) != (entry.account, entry.cursor):
+            raise InvalidReceipt("line", f"it is of entry {credit.cursor}, to {credit.account}")
+        return credit
 
     def lapse(self, id: UUID | str) -> Lapse:
         """Downloads and verifies the proof that this gateway's attempts on a request have lapsed.

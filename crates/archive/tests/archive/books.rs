@@ -31,7 +31,7 @@ pub struct Books {
     pub blocks: Vec<(Filing, BlockDecisions)>,
     /// Whether new transfers ask every shard first.
     pub full_vote: bool,
-    keys: Keyring,
+    pub keys: Keyring,
     rng: ChaCha8Rng,
 }
 
@@ -143,6 +143,7 @@ impl Books {
             credits,
             reference,
             full_vote: self.full_vote,
+            end_to_end: if amount % 7 == 0 { "é".repeat(35) } else { String::new() },
             ..Default::default()
         };
         self.sign(id_ms, payer, Action::Transfer(transfer))

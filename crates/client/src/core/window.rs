@@ -39,6 +39,10 @@ impl Window {
         }
     }
 
+    pub fn outstanding(&self) -> usize {
+        self.outstanding
+    }
+
     /// A window of this size has room for so many requests, even if all visit one shard.
     pub fn sure_size(size: usize) -> usize {
         size / (SHARE + 1) * SHARE
