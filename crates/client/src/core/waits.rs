@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     sync::Arc,
     time::Duration,
 };
@@ -20,7 +21,6 @@ use super::{
     long_proofs::Merit,
     routes::Routes,
     wait::{Wait, WaitId},
-    wait_table::WaitTable,
     window::Window,
 };
 use crate::{Error, answers::Evidence, clock::Moment};
@@ -30,7 +30,7 @@ const MAX_LOOKUPS: usize = 65_536;
 
 pub struct Waits {
     network: LiveNetwork,
-    waits: WaitTable,
+    waits: BTreeMap<WaitId, Box<Wait>>,
     schedule: BTreeSet<(Moment, WaitId)>,
     /// For each shard that is followed.
     involved: BTreeMap<ShardId, Roll>,
@@ -77,7 +77,7 @@ impl Waits {
     }
 
     pub fn sure_room(&self) -> usize {
-        Window::sure_size(self.window_size).saturating_sub(self.waits.count() - self.lookups)
+        Window::sure_size(self.window_size).saturating_sub(self.waits.len() - self.lookups)
     }
 
     pub fn has_room_for_a_lookup(&self) -> bool {
@@ -85,7 +85,7 @@ impl Waits {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waits.count() == 0
+        self.waits.is_empty()
     }
 
     /// Takes a wait that has begun.
@@ -100,7 +100,7 @@ impl Waits {
         for &shard in wait.abroad.iter().chain([&wait.home]).filter(|&&it| !routes.is_abroad(it)) {
             let Roll { ids, clear_at } = self.involved.entry(shard).or_default();
             if ids.len() >= *clear_at {
-                ids.retain(|&id| self.waits.get(id).is_some());
+                ids.retain(|id| self.waits.contains_key(id));
                 *clear_at = 2 * ids.len() + 64;
             }
             ids.push(id);
@@ -112,7 +112,7 @@ impl Waits {
 
     /// Whether this call still waits for home's decision.
     pub fn needs_home(&self, id: WaitId) -> bool {
-        self.waits.get(id).is_some_and(|wait| wait.proofs.lacks(wait.home))
+        self.waits.get(&id).is_some_and(|wait| wait.proofs.lacks(wait.home))
     }
 
     /// Whether any wait needs this decision from `shard`.
@@ -211,8 +211,8 @@ impl Waits {
 
     /// Ends the lookups of an id that nobody awaits, and that have nothing from home.
     pub fn end_dropped_lookups(&mut self, key: RequestKey) {
-        let dropped = self.waits.on(key).filter(|(_, wait)| wait.is_dropped_lookup());
-        for id in Vec::from_iter(dropped.map(|(id, _)| id)) {
+        let dropped = self.waits.range(all_on(key)).filter(|(_, wait)| wait.is_dropped_lookup());
+        for id in Vec::from_iter(dropped.map(|(&id, _)| id)) {
             self.remove(id);
         }
     }
@@ -221,7 +221,7 @@ impl Waits {
         while let Some(&(due, id)) = self.schedule.first()
             && due <= now
         {
-            let wait = self.waits.get_mut(id).expect("only waits are scheduled");
+            let wait = self.waits.get_mut(&id).expect("only waits are scheduled");
             if wait.deadline <= now {
                 if routes.stays_home() {
                     self.leftovers.keep(id.0, &wait.proofs);
@@ -258,7 +258,7 @@ impl Waits {
     fn ask_replacements(&self, routes: &mut Routes) {
         for (shard, replicas) in routes.take_replacements() {
             let (ids, relay) = (self.involved.get(&shard).into_iter(), routes.relay());
-            for wait in ids.flat_map(|roll| &roll.ids).filter_map(|&id| self.waits.get(id)) {
+            for wait in ids.flat_map(|roll| &roll.ids).filter_map(|id| self.waits.get(id)) {
                 let able =
                     replicas.iter().filter(|&&it| wait.proofs.lacks(shard) || Some(it) == relay);
                 able.for_each(|&replica| routes.outbox.lookup(replica, wait.key));
@@ -272,15 +272,13 @@ impl Waits {
         while !self.visit_queue.is_empty() && routes.visits.room_at() <= now {
             let ((shard, ids), mut host) = (self.visit_queue.remove(0), None);
             for id in ids {
-                if let Some(wait) = self.waits.get_mut(id) {
-                    wait.visit(now, shard, &mut host, routes);
-                }
+                self.waits.entry(id).and_modify(|wait| wait.visit(now, shard, &mut host, routes));
             }
         }
     }
 
     fn on(&self, key: RequestKey) -> impl Iterator<Item = &Wait> {
-        self.waits.on(key).map(|(_, wait)| wait)
+        self.waits.range(all_on(key)).map(|(_, wait)| &**wait)
     }
 
     /// Changes every wait on an id, keeps the schedule true, and ends those that are then over.
@@ -290,7 +288,7 @@ impl Waits {
         mut change: impl FnMut(&mut Wait, &Network, &Leftovers),
     ) {
         let mut over = Few::default();
-        for (id, wait) in self.waits.on_mut(key) {
+        for (&id, wait) in self.waits.range_mut(all_on(key)) {
             let due = wait.due;
             change(wait, &self.network, &self.leftovers);
             if wait.due != due {
@@ -305,7 +303,7 @@ impl Waits {
     }
 
     fn remove(&mut self, id: WaitId) -> Box<Wait> {
-        let wait = self.waits.remove(id).expect("a wait ends once");
+        let wait = self.waits.remove(&id).expect("a wait ends once");
         self.schedule.remove(&(wait.due, id));
         if wait.is_lookup() {
             self.lookups -= 1;
@@ -314,4 +312,8 @@ impl Waits {
         }
         wait
     }
+}
+
+fn all_on(key: RequestKey) -> RangeInclusive<WaitId> {
+    (key, 0)..=(key, u64::MAX)
 }
