@@ -52,6 +52,13 @@ pub struct Limits {
     pub cached_entries: u64,
     /// While its open requests take more than this, it refuses new ones.
     pub disk_bytes: u64,
+    /// So it does while this many have been sent and have no outcome.
+    pub pending_requests: usize,
+}
+
+impl Limits {
+    /// The most that `pending_requests` can be.
+    pub const MAX_PENDING: usize = MAX_OPEN;
 }
 
 /// One cooperative's gateway.
@@ -113,7 +120,7 @@ impl Gateway {
             headers: Vec::from_iter(header),
             stands_witness: true,
             coalesces_wakeups: true,
-            window: MAX_OPEN,
+            window: limits.pending_requests.min(MAX_OPEN),
             ..Config::default()
         };
         let (dispatcher, work) = Dispatcher::open(Parts {

@@ -39,6 +39,7 @@ const BASE_PORT: u32 = 8400;
 /// About 1.5 GB.
 const CACHED_ENTRIES: u64 = 20_000_000;
 const DISK_GIB: u32 = 64;
+const PENDING: u32 = Limits::MAX_PENDING as u32;
 
 /// Those of the README's payer and its first payee.
 const DEV_GATEWAYS: [u32; 2] = [1, 2];
@@ -62,6 +63,9 @@ pub struct Args {
     /// Refuse new requests while the open ones take more disk than this
     #[arg(long, value_name = "GIB", default_value_t = DISK_GIB)]
     max_disk_gib: u32,
+    /// Refuse new requests while this many have been sent and have no outcome
+    #[arg(long, value_name = "N", default_value_t = PENDING, value_parser = clap::value_parser!(u32).range(1..=PENDING.into()))]
+    max_pending: u32,
 }
 
 #[derive(clap::Args)]
@@ -80,8 +84,9 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     let folder = NetworkFolder::open(&args.dir)?;
     let ids = Vec::from_iter(args.cooperatives.into_iter().map(CooperativeId));
     ensure!(BTreeSet::from_iter(&ids).len() == ids.len(), "--as names a cooperative twice");
-    let settings =
-        ids.iter().map(|&id| settings(&folder, id, args.cached_entries, args.max_disk_gib));
+    let settings = ids
+        .iter()
+        .map(|&id| settings(&folder, id, args.cached_entries, args.max_disk_gib, args.max_pending));
     let settings = settings.collect::<Result<_>>()?;
     let address = args.listen.unwrap_or(usual_address(ids[0]));
     let tls = args.encryption.for_address(address)?;
@@ -123,7 +128,7 @@ impl Gateways {
         let usual = DEV_GATEWAYS.into_iter().filter(exists).filter(|_| !args.no_gateways);
         let (mut threads, mut doors) = (Vec::new(), Vec::new());
         for id in args.gateways.clone().unwrap_or(usual.collect()).into_iter().map(CooperativeId) {
-            let settings = settings(folder, id, CACHED_ENTRIES, DISK_GIB)?;
+            let settings = settings(folder, id, CACHED_ENTRIES, DISK_GIB, PENDING)?;
             let any = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
             let address = if is_usual { usual_address(id) } else { any };
             let listen = || listen(address).or_else(|_| listen(any));
@@ -255,6 +260,7 @@ fn settings(
     id: CooperativeId,
     cached_entries: u64,
     gib: u32,
+    pending: u32,
 ) -> Result<Settings> {
     let key = folder.credentials_of([id])?.cooperatives.remove(&id).expect("it was asked for");
     Ok(Settings {
@@ -262,7 +268,11 @@ fn settings(
         network: folder.live_network().clone(),
         cooperative: id,
         key,
-        limits: Limits { cached_entries, disk_bytes: u64::from(gib) << 30 },
+        limits: Limits {
+            cached_entries,
+            disk_bytes: u64::from(gib) << 30,
+            pending_requests: pending as usize,
+        },
     })
 }
 

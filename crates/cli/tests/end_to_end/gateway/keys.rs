@@ -16,6 +16,12 @@ pub fn new_gateway(scratch: &Scratch, dir: &str) -> (Process, Caller) {
     (gateway, Caller::with(scratch, dir, 1, "spend.token"))
 }
 
+pub fn gateway_with_little_room(scratch: &Scratch) -> (Process, Caller) {
+    new_folder(scratch, "new");
+    let gateway = Process::start(scratch, "--as 1 --dir new --max-pending 3");
+    (gateway, Caller::with(scratch, "new", 1, "spend.token"))
+}
+
 pub fn new_folder(scratch: &Scratch, dir: &str) {
     let copy = format!(
         "mkdir -p {dir}/cooperatives && cp tallyport-dev/network.toml {dir} && \
@@ -409,7 +415,7 @@ fn a_repeat_of_a_decided_key_does_not_wait_for_room_behind_undecided_ones() {
     let (live_key, live_body) = (uuid(-3), payment("1:2", "2:1", 100));
     let paid = Caller::spending(&scratch, 1).post("/v1/transfers", &live_key, &live_body).is(200);
 
-    let (_new, caller) = new_gateway(&scratch, "new");
+    let (_new, caller) = gateway_with_little_room(&scratch);
     assert_eq!(caller.balance("1:1"), OPENING);
     let (replicas, silent) = (scratch.replicas(), ["0-0", "0-1", "0-2"].map(replica));
     silent.iter().for_each(|&id| replicas.pause(id).unwrap());
