@@ -21,6 +21,10 @@ use crate::{batch_queue::BatchQueue, commit::Window, timers::Timers};
 /// our outage, or a leader's jump in time, and says nothing about the other shard.
 const MAX_SILENCE_STEP_MS: u64 = 1_000;
 
+/// A batch ends before it passes this weight, unless it has one message. A shard that is saturated makes small
+/// blocks, and a batch that fits none of them has to wait until its source goes first.
+const BATCH_WEIGHT: u32 = 500;
+
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Stream {
     counts: Counts,
@@ -79,6 +83,10 @@ impl Stream {
         timers: &Timers,
     ) -> &'a [Arc<Batch>] {
         let before = (self.counts.acknowledged, self.counts.received);
+        if self.counts.acknowledged < delivery.acknowledged {
+            let views = delivery.view.saturating_sub(self.counts.seen_view);
+            self.window.fade(timers.witnessed_ms(), views);
+        }
         while self.counts.acknowledged < delivery.acknowledged
             && let Some(link) = self.unacknowledged.pop()
         {
@@ -87,7 +95,7 @@ impl Stream {
             let (owed, is_light) = (self.batches().len(), self.counts.load < light_load);
             self.counts.silence_ms = remaining_ms(self.counts.silence_ms, owed, is_light);
             self.counts.load -= u64::from(link.weight);
-            self.window.acknowledge(&link.batch, timers.witnessed_ms());
+            self.window.acknowledge(&link.batch);
         }
         let seen = self.counts.received.checked_sub(delivery.first);
         let fresh = seen.and_then(|seen| delivery.batches.get(seen as usize..)).unwrap_or_default();
@@ -115,7 +123,7 @@ impl Stream {
     /// Queues a message that adds `net` to the other shard's accounts.
     pub fn send(&mut self, message: Message, net: i128) {
         let weight = message.weight();
-        if self.open.1 + weight > Batch::MAX_WEIGHT {
+        if self.open.1 + weight > BATCH_WEIGHT {
             Self::flush(slice::from_mut(self));
         }
         self.counts.load += u64::from(weight);
