@@ -21,8 +21,20 @@ Nothing that was sent could be dropped, so each client predicted its shard's cap
 | A cooperative's share of a block stays at 4,000 legs | 8,000, since frames save signatures | On a slow shard one block of 8,000 took 1.5 s, and under 20 of 180 payrolls started. With 4,000, at least 20 do |
 | A drop for a full queue does not slow the client's link | Charging it as waste | The same link carries the withdrawals and the questions about lapses |
 
-A full block's leader still hands what it left out to the next. Without that, the surge at three times the sustainable rate failed 3,735 transfers in place of 6,596.
-It stays because after a stall a backlog may be with only two replicas, a case that was not measured.
+## Just beyond the highest rate
+
+Each row is one simulated run of `tallyport-lab overload --shards 2 --cooperatives 40 --accounts-per-cooperative 1000 --rate 8500 --until 12 --seconds 12`. At 7,000 a second none fails.
+
+| Version | Failed, of 101,893 |
+|---|---|
+| Allowances | 22,073 |
+| Queues, with a full block's leader handing a block of what it left out to the next, as before | 20,565 |
+| The same, but not while a queue stands | 18,802 |
+| No handing on, since clients now send a late frame to three leaders | 10,342 |
+| **That, and an item that is left out takes a quarter of a leg of the leader's room** | **4,837** |
+| Handing on, and no block made smaller than 1,500 legs in place of 500 | 0 |
+
+The last row is the pacemaker's to use, and is not in force by this decision. Most of the loss comes from blocks that shrink once a shard is full.
 
 ## Where the specification changed
 

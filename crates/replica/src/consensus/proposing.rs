@@ -180,8 +180,8 @@ impl Consensus {
     }
 }
 
-/// Gives the next leader the frames that are next in line. Each is with only two replicas, so it could
-/// otherwise wait a whole round while other leaders had nothing to propose.
+/// Gives the next leader the frames that wait for a turn in a stream. Each is with only a few replicas, so
+/// its turn could otherwise come while a leader lacked it.
 fn hand_over(cx: &Context<'_>, view: u64, frames: Vec<Frame>) {
     let next = leaders::upcoming(cx.host.me.shard, view + 1, cx.chain.tip().absent).next();
     let mut frames = frames.into_iter().peekable();

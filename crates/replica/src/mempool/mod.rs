@@ -21,7 +21,7 @@ mod serving;
 mod steps;
 mod submissions;
 
-use std::{collections::BTreeMap, ptr, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::CryptoRng;
 use tallyport_ledger::{Admission, Branch};
@@ -34,7 +34,7 @@ pub(crate) use self::{inbox::Arrived, submissions::Submitted};
 use self::{
     inbox::Inbox,
     queues::{Queues, Via},
-    serving::{Pick, Serving},
+    serving::Serving,
 };
 use crate::{Plan, admission::Throttle, host::Host};
 
@@ -117,8 +117,7 @@ impl Mempool {
             || self.awaited_clock_ms.is_some_and(has_come)
     }
 
-    /// Chooses the inputs of a child of `parent`. Returns the frames that are next in line: up to a block of
-    /// those that it had no room for, and those that wait for a turn in a stream.
+    /// Chooses the inputs of a child of `parent`. Returns the frames that wait for a turn in a stream.
     pub fn fill(
         &mut self,
         host: &Host,
@@ -141,23 +140,12 @@ impl Mempool {
 
         let is_wanted =
             |request: &Request| is_fresh(parent, request, time_ms) && !is_risky(request);
-        let serve = |blocks: u32| {
-            let forecast = parent.forecast(view, time_ms, &plan.inputs);
-            let weights = [left, network.rules().block_weight].map(|weight| weight * blocks);
-            Serving::new(queues.lines(now), (forecast, &is_wanted), view, weights)
-        };
-        let Serving { picks, mut unserved, is_full, stayed, .. } = serve(1);
+        let forecast = parent.forecast(view, time_ms, &plan.inputs);
+        let weights = [left, network.rules().block_weight];
+        let Serving { picks, unserved, is_full, stayed, .. } =
+            Serving::new(queues.lines(now), (forecast, &is_wanted), view, weights);
         host.setbacks.deferred("window_full", stayed);
-        if is_full {
-            let taken =
-                BTreeMap::from_iter(picks.iter().map(|it| (ptr::from_ref(it.frame), it.places)));
-            let is_left_out =
-                |it: &Pick<'_>| taken.get(&ptr::from_ref(it.frame)) != Some(&it.places);
-            let left_out = Vec::from_iter(serve(2).picks.into_iter().filter(is_left_out));
-            host.setbacks
-                .deferred("block_full", left_out.iter().flat_map(|it| it.frame.requests()).count());
-            unserved.extend(left_out);
-        }
+        host.setbacks.deferred("block_full", is_full.into());
         let next = Vec::from_iter(unserved.iter().map(|pick| pick.frame.clone()));
         let mut frames =
             Vec::from_iter(picks.iter().map(|pick| (pick.via, pick.to_frame(network))));

@@ -51,6 +51,12 @@ impl<'a> Pick<'a> {
         self
     }
 
+    /// What it takes of a leader's room. An item that is left out needs no execution, and counts a quarter.
+    fn room(&self) -> u32 {
+        let left_out = (0..self.frame.items.len()).filter(|&it| !self.places.contains(it)).count();
+        self.weight - left_out as u32 * 3 / 4
+    }
+
     pub fn to_frame(self, network: &Network) -> Frame {
         self.frame.only(network, |place, _| self.places.contains(place))
     }
@@ -162,7 +168,7 @@ impl<'a> Serving<'a> {
             }
         }
         if let Some(pick) = pick {
-            (line.cost, *room) = (line.cost + pick.cost, room.saturating_sub(pick.weight));
+            (line.cost, *room) = (line.cost + pick.cost, room.saturating_sub(pick.room()));
             self.add(pick);
         }
         self.is_full |= !fits;
