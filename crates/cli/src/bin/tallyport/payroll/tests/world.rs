@@ -282,7 +282,7 @@ impl World {
                 && tip.admission_of(request, now_ms).is_some_and(|it| it != Admission::Premature)
         };
         // Like a client, it makes attempts until the id is used.
-        waiting.retain(|(_, signed)| tip.is_unused(signed.request.key));
+        waiting.retain(|(_, it)| self.home(it.request.key) != id || tip.is_unused(it.request.key));
         let attempt = |(_, signed): &(_, SignedRequest)| {
             let (submitter, start_by_ms) =
                 (signed.request.key.submitter, tip.elapsed_ms(now_ms) + Frame::START_WITHIN_MS);
