@@ -103,7 +103,7 @@ pub enum Status {
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AbortReason {
-    /// Home certified the withdrawal of a transfer with co-payers.
+    /// Home certified the withdrawal of a transfer with co-payers, or that one of their signatures is false.
     Unsigned,
     /// Home never decided it, and never will.
     TooLate,
@@ -262,7 +262,7 @@ impl Request {
         let at_fault = request.account_of(leg).filter(|_| reason != Reason::Expired);
         let silent = request.unavailable_shard(network, leg);
         let silent = silent.filter(|_| reason == Reason::ShardUnavailable);
-        let reason = match record.is_unsigned() {
+        let reason = match record.is_unsigned() || reason == Reason::NotSigned {
             true => AbortReason::Unsigned,
             false => AbortReason::Certified(reason),
         };

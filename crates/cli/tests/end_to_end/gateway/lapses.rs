@@ -1,0 +1,55 @@
+//! A lapse ends an attempt and not its key, at a gateway, in a command and in a payroll.
+
+use std::{
+    fs, thread,
+    time::{Duration, Instant},
+};
+
+use tallyport_protocol::{PROMISE, ShardId};
+
+use super::{caller::Caller, keys::uuid};
+use crate::harness::Scratch;
+
+#[test]
+fn a_lapse_is_proved_in_time_is_no_outcome_and_leaves_the_key_to_pay_once() {
+    // Home starts nothing for a shard that is silent, and here takes a minute to give it up.
+    let scratch = Scratch::new();
+    scratch.create_shards(2, |rules| (rules.silence_limit_ms, rules.vote_deadline_ms) = (1_500, 120_000));
+    let _dev = scratch.dev("");
+    let (caller, replicas) = (Caller::spending(&scratch, 2), scratch.replicas());
+    let before = scratch.balance("1:1").0;
+    ShardId(1).replicas().for_each(|id| replicas.pause(id).unwrap());
+    scratch.json("transfer --from 2:1=0.01 --to 1:2=0.01 --timeout 3", 3);
+
+    let (keys, began) = ([uuid(0), uuid(0)], Instant::now());
+    let transfer = format!("transfer --from 2:2=0.10 --to 1:1=0.10 --key {}", keys[1]);
+    let (posted, ran) = thread::scope(|scope| {
+        let ran = scope.spawn(|| scratch.json(&transfer, 3));
+        (caller.pay(&keys[0], "2:1", "1:1", 1), ran.join().unwrap())
+    });
+    assert!(began.elapsed() < PROMISE);
+    assert_eq!(posted.is_problem(429, "overloaded")["retry"], "same_key");
+    assert_eq!([&ran["outcome"], &ran["doubt"]], ["unknown", "lapsed"]);
+
+    let route = format!("/v1/lapses/{}", keys[0]);
+    assert!(posted.text().contains(&route));
+    fs::write(scratch.path("fetched"), caller.get(&route).body).unwrap();
+    caller.get(&format!("/v1/lapses/{}", uuid(0))).is_problem(404, "not_found");
+    for (file, key) in ["fetched", ran["lapse"].as_str().unwrap()].into_iter().zip(&keys) {
+        let verdict = scratch.json(&format!("verify {file}"), 3);
+        assert!(verdict["valid"] == true && verdict["lapsed"][0] == format!("2.{key}"), "{verdict}");
+    }
+
+    fs::write(scratch.path("pay.csv"), "from,to,amount\n2:3,1:1,100\n").unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| scratch.json("transfer --csv pay.csv --timeout 30", 0));
+        // Its first attempts lapse meanwhile.
+        thread::sleep(Duration::from_secs(9));
+        ShardId(1).replicas().for_each(|id| replicas.resume(id).unwrap());
+    });
+    for _ in 0..2 {
+        assert_eq!(caller.pay(&keys[0], "2:1", "1:1", 1).is(200)["status"], "committed");
+        assert_eq!(scratch.json(&transfer, 0)["outcome"], "committed");
+    }
+    assert_eq!(scratch.balance("1:1").0, before + 111);
+}
