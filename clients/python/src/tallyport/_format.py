@@ -21,7 +21,8 @@ _MEMBER_BITS = {1: 32, 2: 64}
 _FIRST_LINE = b"tallyport receipt 1\n"
 _CREDITS_FIRST_LINE = b"tallyport credit 1\n"
 _CHANGES: Sequence[Change] = get_args(Change)
-_REASONS: Sequence[Reason] = get_args(Reason)
+# No reason has the tags 11 and 12 yet.
+_REASONS: dict[int, Reason] = dict(zip([*range(11), 13], get_args(Reason), strict=True))
 
 _T = TypeVar("_T")
 
@@ -320,7 +321,9 @@ def _decision(cursor: _Cursor) -> Decision:
 def _outcome(cursor: _Cursor) -> Outcome:
     if cursor.case(["committed", "aborted"]) == "committed":
         return Outcome()
-    return Outcome(reason=cursor.case(_REASONS), leg=cursor.uint(16))
+    if (reason := _REASONS.get(cursor.uint(8))) is None:
+        raise InvalidReceipt("encoding", f"byte {cursor.offset - 1} is an unknown tag")
+    return Outcome(reason=reason, leg=cursor.uint(16))
 
 
 def _line(cursor: _Cursor) -> Line:

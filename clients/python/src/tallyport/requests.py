@@ -22,6 +22,7 @@ Reason = Literal[
     "shard_unavailable",
     "cooperative_suspended",
     "limit_reached",
+    "not_signed",
 ]
 
 

@@ -56,6 +56,7 @@ pub fn add(cases: &mut Cases, mint: &Mint) {
     cases.valid("an account opened twice", &opened_twice);
     cases
         .valid("an account too many", &abort(change(AccountChange::Open), Reason::LimitReached, 0));
+    cases.valid("a false co-signature", &abort(crossing(), Reason::NotSigned, 0));
     add_limits(cases, mint);
 }
 

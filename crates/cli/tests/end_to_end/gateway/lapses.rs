@@ -14,7 +14,9 @@ use crate::harness::Scratch;
 fn a_lapse_is_proved_in_time_is_no_outcome_and_leaves_the_key_to_pay_once() {
     // Home starts nothing for a shard that is silent, and here takes a minute to give it up.
     let scratch = Scratch::new();
-    scratch.create_shards(2, |rules| (rules.silence_limit_ms, rules.vote_deadline_ms) = (1_500, 120_000));
+    scratch.create_shards(2, |rules| {
+        (rules.silence_limit_ms, rules.vote_deadline_ms) = (1_500, 120_000)
+    });
     let _dev = scratch.dev("");
     let (caller, replicas) = (Caller::spending(&scratch, 2), scratch.replicas());
     let before = scratch.balance("1:1").0;
@@ -37,7 +39,10 @@ fn a_lapse_is_proved_in_time_is_no_outcome_and_leaves_the_key_to_pay_once() {
     caller.get(&format!("/v1/lapses/{}", uuid(0))).is_problem(404, "not_found");
     for (file, key) in ["fetched", ran["lapse"].as_str().unwrap()].into_iter().zip(&keys) {
         let verdict = scratch.json(&format!("verify {file}"), 3);
-        assert!(verdict["valid"] == true && verdict["lapsed"][0] == format!("2.{key}"), "{verdict}");
+        assert!(
+            verdict["valid"] == true && verdict["lapsed"][0] == format!("2.{key}"),
+            "{verdict}"
+        );
     }
 
     fs::write(scratch.path("pay.csv"), "from,to,amount\n2:3,1:1,100\n").unwrap();
