@@ -205,13 +205,13 @@ impl Timer {
         let (index, has_won) = (self.leader_index(), is_notarized && self.gave_up.is_none());
         let leader = &mut self.peers[index];
         leader.has_won = has_won;
-        leader.is_gone |= !is_notarized && leader.level_in < self.view && began < now;
         match has_won {
             true => self.waits.won(index, since(began)),
-            // A longer wait would not have helped.
+            // It was not waited for.
             false if leader.is_gone => self.waits.lost(index, Duration::ZERO),
             false => self.waits.lost(index, since(began)),
         }
+        leader.is_gone |= !is_notarized && leader.level_in < self.view && began < now;
         for (index, peer) in self.peers.iter().enumerate() {
             self.waits.was_present(index, peer.present_since.map(since).unwrap_or_default());
         }

@@ -15,7 +15,7 @@ use tallyport_protocol::REPLICAS;
 
 use super::reputation::usual;
 
-/// The most that is allowed without evidence: to a block that has begun, or beyond a peer's share.
+/// The most that is allowed without evidence: beyond what a view took, to a block that has begun, or beyond a peer's share.
 pub(super) const MARGIN: Duration = Duration::from_millis(250);
 
 /// A need doubles up to this, and from there grows by a sixteenth.
@@ -49,7 +49,7 @@ impl Waits {
 
     /// Notes that a view's block had its quorum so long after it was due.
     pub fn won(&mut self, leader: usize, took: Duration) {
-        self.needs[leader] = took;
+        self.needs[leader] = took + (took / 4).min(MARGIN);
     }
 
     /// Notes that a view ended without that. One that was skipped took no time, and leaves the need that it found, within the margin.
