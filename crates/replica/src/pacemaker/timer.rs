@@ -119,7 +119,7 @@ impl Timer {
         let (wait, slack) = (self.waits.wait(), self.waits.slack);
         let wait = match facts.block {
             Proposal::Missing if facts.is_benched => return self.entered,
-            Proposal::Missing if self.is_behind(self.leader()) => slack / 2,
+            Proposal::Missing if self.is_behind(self.leader()) => wait - slack * 3 / 4,
             Proposal::Missing => wait,
             _ => wait + wait.min(MARGIN),
         };
