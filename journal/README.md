@@ -178,7 +178,10 @@ measurements or bugs, and decides nothing.
 | [The client follows two replicas and sends to two](client-redundancy.md) | Partly superseded |
 | [A gateway sends its requests in one packet for each block, just in time](just-in-time.md) | In force |
 | [A gateway runs on one thread, and sleeps between its packets](a-gateways-cpu.md) | In force |
-| [A gateway takes batches, and HTTP/2 calls that each go where their token says](batches-and-http2.md) | In force |
+| [A gateway takes batches, and HTTP/2 calls that each go where their token says](batches-and-http2.md) | Partly superseded |
+| [A busy gateway keeps each request on its caller's thread](a-lane-for-each-thread.md) | In force |
+| [Cooperatives that share a gateway share only its door](a-gateway-of-several.md) | In force |
+| [The gateway keeps its requests in fjall, since redb and SQLite need help too](keeping-fjall.md) | In force |
 | [A client that is short of CPU asks again less often, and reads answers first](a-client-that-falls-behind.md) | In force |
 | [Each entry points to its account's previous one, so that a statement is provably complete](statements-by-links.md) | In force |
 | [The API's schemas are flat, so that generated clients can read them](flat-schemas.md) | In force |

@@ -3,7 +3,7 @@
 **Decision.** A batch is an envelope for single calls: each of its transfers is a task that runs the single call's code. Each
 HTTP/2 stream is a task on the threads that its own token decides, and holds a place among its kind.
 
-**Status.** In force. The aims of 30,000 a second singly and 60,000 in batches **have not been shown**.
+**Status.** Partly superseded. [Lanes](a-lane-for-each-thread.md) now decide where a spender's calls run, a batch is one task, and strangers' memory is bounded.
 
 **Key numbers.** At 4,000 a second a transfer costs the gateway 105 to 114 µs in batches, against 166 to 187 µs before. Singly, HTTP/2
 saves connections and memory, and no CPU: it costs 184 to 204 µs.

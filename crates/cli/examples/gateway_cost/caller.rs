@@ -3,6 +3,7 @@
 use std::{
     cell::{Cell, RefCell},
     rc::Rc,
+    sync::Once,
     time::Duration,
 };
 
@@ -38,6 +39,11 @@ const STREAMS: usize = 512;
 const GATHERING: Duration = Duration::from_millis(10);
 
 const BATCH_TRANSFERS: usize = 1_000;
+
+const ROUTE: &str = "/v1/transfers?wait=60";
+
+const REPEATS: usize = 40;
+const REPEAT_PAUSE: Duration = Duration::from_secs(1);
 
 const READ_PAUSE: Duration = Duration::from_millis(100);
 const READ_PATIENCE: Duration = Duration::from_secs(60);
@@ -85,7 +91,7 @@ impl Caller {
         Ok(Rc::new(caller))
     }
 
-    /// Whether this very payment was committed. It fails on anything but that or a refusal.
+    /// Whether this very payment was committed. After any answer but that or a refusal, it says so and repeats it.
     pub async fn pay(self: Rc<Self>, payment: Payment) -> Result<bool> {
         let Payment { number, from, to, amount, .. } = payment;
         let (key, reference) =
@@ -93,19 +99,38 @@ impl Caller {
         let fields = format!(
             r#""debits":[{{"account":"{from}","amount":{amount}}}],"credits":[{{"account":"{to}","amount":{amount}}}],"reference":"{reference}""#
         );
-        let text = if self.way == Way::Batches {
-            self.join_batch(format!(r#"{{"idempotency_key":"{key}",{fields}}}"#)).await?
-        } else {
-            let Ok(_room) = self.room.try_acquire() else { return Ok(false) };
-            let request = Request::post(self.url("/v1/transfers?wait=60"));
-            self.call(request.header("idempotency-key", key.to_string()), format!("{{{fields}}}"))
-                .await?
-                .into_body()
+        let post = |url: String| Request::post(url).header("idempotency-key", key.to_string());
+        let is_paid = |text: Bytes| {
+            let answer: Answer = serde_json::from_slice(&text)?;
+            let is_paid = answer.status == "committed" && answer.reference == Some(&reference);
+            ensure!(is_paid || answer.status == 429, "{}", String::from_utf8_lossy(&text));
+            Ok(is_paid)
         };
-        let answer: Answer = serde_json::from_slice(&text)?;
-        let is_paid = answer.status == "committed" && answer.reference == Some(&reference);
-        ensure!(is_paid || answer.status == 429, "{}", String::from_utf8_lossy(&text));
-        Ok(is_paid)
+        let first = async {
+            if self.way == Way::Batches {
+                let transfer = format!(r#"{{"idempotency_key":"{key}",{fields}}}"#);
+                return is_paid(self.join_batch(transfer).await?);
+            }
+            let Ok(_room) = self.room.try_acquire() else { return Ok(false) };
+            is_paid(self.call(post(self.url(ROUTE)), format!("{{{fields}}}")).await?.into_body())
+        };
+        let trouble = match first.await {
+            Ok(is_paid) => return Ok(is_paid),
+            Err(trouble) => trouble,
+        };
+        static TOLD: Once = Once::new();
+        TOLD.call_once(|| eprintln!("Some transfers are repeated, the first after: {trouble:#}"));
+        // It may have paid, so a refusal no longer ends it.
+        for _ in 0..REPEATS {
+            sleep(REPEAT_PAUSE).await;
+            let _room = self.room.acquire().await?;
+            let answer =
+                Box::pin(self.call_alone(post(ROUTE.into()), format!("{{{fields}}}"))).await;
+            if answer.and_then(|it| is_paid(it.into_body())).unwrap_or(false) {
+                return Ok(true);
+            }
+        }
+        Err(trouble)
     }
 
     pub async fn balance(&self, account: AccountId) -> Result<u64> {
@@ -144,7 +169,6 @@ impl Caller {
         line
     }
 
-    /// A transfer that gets no line fails the run.
     async fn send_batch(self: Rc<Self>, batch: Vec<Gathered>) -> Result<()> {
         #[derive(Deserialize)]
         struct Line {
@@ -193,6 +217,11 @@ impl Caller {
         if self.way != Way::Http1 {
             return whole(self.send(request, body).await?).await;
         }
+        self.call_alone(request, body).await
+    }
+
+    /// Over HTTP/1.1.
+    async fn call_alone(&self, request: Builder, body: String) -> Result<Response<Bytes>> {
         let request = request.header("host", &self.address);
         let request = request.header("authorization", &self.authorization).body(body)?;
         let idle = self.idle.borrow_mut().pop();
