@@ -69,10 +69,11 @@ measurements or bugs, and decides nothing.
 |---|---|
 | [Format 2: one change for lapses, epochs, sparse accounts and richer payments](format-2.md) | Specified |
 | [A network is its genesis and a directory for each epoch](a-directory-for-each-epoch.md) | In force |
-| [What verifiers read does not change](a-receipt-keeps-its-layout.md) | Specified |
+| [What verifiers read does not change](a-receipt-keeps-its-layout.md) | In force |
 | [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | Specified |
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | Specified |
-| [Accounts lie in pages by range, so they cost by their count](sparse-accounts.md) | Specified |
+| [Accounts lie in rows under an index, so they cost by their count](sparse-accounts.md) | In force |
+| [Standing votes see through check digits](standing-votes-and-check-digits.md) | In force |
 | [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | Specified |
 | [A council gives a proposal up by fencing every shard](giving-up-a-proposal.md) | Specified |
 | [Decisions and entries are hashed in groups](hashing-in-groups.md) | In force |

@@ -3,7 +3,7 @@
 **Decision.** [Format 2](format-2.md#the-header) keeps the header's 250 bytes, the vote, the decision and the receipt's file. It freezes the fields that a verifier names, and gives the
 rest to the format. A request is encoded as version 1 whenever that can express it.
 
-**Status.** Specified, and not built.
+**Status.** In force.
 
 **Key numbers.** A smaller header would save 83 of about 900 bytes in each of a receipt's proofs, and would stop every verifier of format 1 at the upgrade. These are counted.
 
@@ -32,6 +32,9 @@ amendment would have had to restart consensus on every shard. So that field stay
 | Version 2 for all, and a repeat tries both digests | Every lookup, co-signature and payroll's claim has two cases for ever. A half-signed transfer loses its signatures |
 | Version 1 for keys dated before the upgrade | Shards upgrade at different moments, and a wiped gateway must learn the date |
 | **The oldest version that can express it** | The encoder has two cases. Nothing else knows |
+
+"Nothing else knows" was wrong. Four digests outside requests hash an account or a transfer: of the opening balances, which is in the network id, of a payroll's plan and its payments, and a body's fingerprint.
+Wider numbers would have changed all four silently. So `Transfer` and `Action` have no encoding of their own, and those digests go through `Lasting`.
 
 ## A wrong guess
 

@@ -17,7 +17,7 @@ a shard has executed. *Term*: a run of a shard's views under one set of keys and
 | [The header](#the-header), [requests](#requests) | [What verifiers read does not change](a-receipt-keeps-its-layout.md) |
 | [Frames and lapses](#frames-and-lapses) | [A quorum signs a lapse](a-quorum-signs-a-lapse.md) |
 | [Slices](#slices), [groups](#groups) | [Fewer bytes for each transfer](proofs-for-one-reader.md) |
-| [Accounts](#accounts) | [Pages by range](sparse-accounts.md) |
+| [Accounts](#accounts) | [Rows under an index](sparse-accounts.md) |
 | [Terms](#terms), [the upgrade](#the-upgrade) | [One boundary for seats, resumes and formats](a-term-ends-at-one-block.md) |
 | [Amendments](#amendments) | [Giving a proposal up](giving-up-a-proposal.md) |
 | [Entries](#entries-and-notices), [returns](#returns), [reservations](#reservations), [money](#issuing-and-redeeming) | [What the ledger must enforce](what-a-payment-needs-of-the-ledger.md) |
@@ -55,14 +55,9 @@ rest   = H("tallyport rest", clock_ms: u64, elapsed_ms: u64, amendment: Digest, 
 
 ## Requests
 
-**A request has one encoding: version 1 if that can express it, and otherwise version 2.** So a key and a body give the digest that they gave in format 1, and
-co-payers' signatures, payrolls' claims and pending requests stay good. Keys derive the same ids. Eras and permits are unchanged.
+Built, with `payment` as the only purpose: see [docs/receipt.md](../docs/receipt.md#the-file). These purposes and reasons come with their features.
 
 ```text
-Request  = 2: u8, submitter: u32, id: [16], expires_ms: u64, action: Action
-Account  = cooperative: u32, member: u64
-Action   = 0 transfer: debits: List<Leg>, credits: List<Leg>, reference: Text, full_vote: Bool, end_to_end: Text, purpose: Purpose
-         | 1 account:  account: Account, change: Change
 Purpose  = 0 payment
          | 1 return:  of: Name, entry: u64, reason: [4]
          | 2 reserve: seconds: u32
@@ -74,7 +69,7 @@ Name     = submitter: u32, id: [16]
 Reason   = … | 9 cooperative_suspended | 10 limit_reached | 11 not_returnable | 12 no_such_reservation | 13 not_signed
 ```
 
-`end_to_end` has at most 35 characters, and `reason` is an ISO 20022 code. Purposes 1 to 4 have one debit and one credit. An issue has one credit and no debit, and a redemption the reverse.
+`reason` is an ISO 20022 code. Purposes 1 to 4 have one debit and one credit. An issue has one credit and no debit, and a redemption the reverse.
 The submitter owns the first debit, or the credit of an acceptance, a rejection or an issue.
 
 ## Frames and lapses
@@ -137,24 +132,11 @@ Built: see [the protocol](../docs/protocol.md#groups), and [what changed on the 
 
 ## Accounts
 
-`residents` is a blinded tree with one leaf for each cooperative of the shard. The leaf names its cooperative, so no proof depends on a slot.
+Built, with an index beside the pages: see [docs/protocol.md](../docs/protocol.md#accounts). `Resident` gains these fields with their features.
 
 ```text
-Resident = cooperative: u32, accounts: Digest, account_count: u64, total: u64, issued: i64,
-           entries: u64, notices: u64, era, holds, backdated, key_number: u32, key: Key,
-           returns: Digest, returnable_after: u64, reservations: Digest
-Page     = cooperative: u32, from: u64, last: u64, accounts: List<member: u64, balance: u64, held: u64, status: u8, last_entry: [7]>
+issued: i64, notices: u64, key_number: u32, key: Key, returns: Digest, returnable_after: u64, reservations: Digest
 ```
-
-A page has up to 8 accounts, ascending, and answers for every number from `from` to `last`. So it also proves that there is no such account. `accounts` is the tree over the pages **in the order in which they were made**,
-and no page ever moves. An import fills them in order. An account that opens in a full page:
-
-1. If it is above all of the page's, goes to the page of the next range if that has room, and otherwise starts a page. Either now begins at its number.
-2. Otherwise moves the page's upper four to a new page, which begins at the lowest of them.
-
-An open is aborted as `limit_reached` at the cooperative's limit. `member_limit` goes. A cooperative has limits of its own for accounts, and for returns and reservations together.
-At 64 bytes for each, a shard's limits add up to at most 3.5 GiB, so that a snapshot always fits. That sum counts the highest limit that each cooperative has had, so the directory can judge it alone.
-Standing votes keep their runs, with wider numbers. [What that costs scattered numbers](sparse-accounts.md#what-is-left-open) is open.
 
 ## Entries and notices
 

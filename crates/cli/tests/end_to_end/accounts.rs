@@ -57,3 +57,23 @@ fn a_network_opens_with_the_balances_of_a_csv_file() {
     assert_eq!(audit["total"], 125_001);
     assert_eq!(audit["accounts"], 3);
 }
+
+/// Neither a double nor a signed word holds the second number or the third.
+#[test]
+fn a_banks_own_numbers_keep_every_digit() {
+    let scratch = Scratch::new();
+    let [own, odd, last] = ["0:79927398713", "1:9223372036854775809", "1:18446744073709551615"];
+    fs::write(scratch.path("opening.csv"), format!("account,balance\n{own},900\n{odd},0\n"))
+        .unwrap();
+    let mut dev = scratch.dev("--shards 2 --opening-csv opening.csv");
+    assert_eq!(scratch.json(&format!("balance {last}"), 1)["status"], "unknown");
+    scratch.json(&format!("account open {last}"), 0);
+    scratch.json(&format!("transfer --from {own}=3.00 --to {odd}=1.00 --to {last}=2.00"), 0);
+    dev.end(Signal::TERM);
+    drop(dev);
+
+    let _dev = scratch.dev("");
+    assert_eq!([own, odd, last].map(|account| scratch.balance(account).0), [600, 100, 200]);
+    assert_eq!(scratch.json(&format!("statement {last}"), 0)["entries"][0]["account"], last);
+    assert_eq!(scratch.json("audit", 0)["accounts"], 3);
+}

@@ -179,7 +179,7 @@ fn a_hand_written_trace_gets_the_answers_that_it_should() {
         (r#""read":"2:0","by":0"#, Read, None),
         (r#""read":"2:0","by":77"#, Read, None),
         (r#""read":"2:300","by":2"#, Read, Some(UnknownAccount)),
-        (r#""read":"2:999999","by":2"#, Refused, Some(UnknownAccount)),
+        (r#""read":"2:18446744073709551615","by":2"#, Read, Some(UnknownAccount)),
         (r#""read":"6:0","by":6"#, Refused, Some(UnknownAccount)),
         (r#""retry":1"#, Committed, None),
         (r#""retry":2"#, Aborted, Some(UnknownAccount)),

@@ -82,6 +82,19 @@ fn a_period_has_exactly_its_entries_outcomes_and_legs() {
 }
 
 #[test]
+fn the_highest_member_number_is_exported_whole() {
+    let (scratch, account) = (Scratch::new(), format!("2:{}", u64::MAX));
+    let mut past = Past::new(&scratch);
+    past.block(MARCH_MS, [Action::Account(account.parse().unwrap(), AccountChange::Open)]);
+    past.block(MARCH_MS + 1, [transfer("1:7", &[&account], 5, "")]);
+    past.block(MARCH_MS + DAY_MS, []);
+    past.snapshot();
+    scratch.json("archive export --out all", 0);
+    let sql = "select account, member from entries where cooperative = 2";
+    assert_eq!(query(&scratch, "all", sql), json!([[account, u64::MAX]]));
+}
+
+#[test]
 fn an_export_of_several_row_groups_has_every_row_once() {
     let scratch = Scratch::new();
     let mut past = Past::new(&scratch);
