@@ -110,14 +110,23 @@ fn a_cooperative_joins_and_a_gateway_that_slept_through_ten_amendments_pays_it()
     sleeper.signal(Signal::CONT);
     payer.pay("welcome", "3:0", "4:1", 500).is(200);
     payee.pay("thanks", "4:1", "1:0", 200).is(200);
-    assert_eq!(payee.get("/v1/entries?after=0").is(200)["data"].as_array().unwrap().len(), 2);
+    assert_eq!(payee.get("/v1/statement").is(200)["data"].as_array().unwrap().len(), 2);
 
     party(&scratch, "clerk", 1);
     scratch.json("transfer --dir clerk --from 1:1=1.00 --to 4:1=1.00 --receipt paid.receipt", 0);
     scratch.json("verify --network clerk/network.toml paid.receipt", 0);
     assert_eq!(scratch.balance("4:1"), (400, 0));
     console(&scratch, &dev).get("/api/accounts/4:1").is(200);
-    scratch.json("audit", 0);
+    for command in [
+        "statement 4",
+        "balance 4:1",
+        "audit",
+        "archive export --balances-only --live --archive tallyport-dev/archive --out out",
+    ] {
+        party(&scratch, "auditor", 0);
+        scratch.shell("cp tallyport-dev/auditor.key auditor").exits(0);
+        scratch.json(&format!("{command} --dir auditor"), 0);
+    }
 }
 
 #[test]
