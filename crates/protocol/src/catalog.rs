@@ -35,6 +35,9 @@ const INDEX: Domain = Domain::new("tallyport index");
 /// How many summaries an index has.
 pub const FANOUT: usize = 16;
 
+/// No catalog has more summaries, since it has fewer than [`FANOUT`] of each width.
+pub const MAX_SUMMARIES: usize = FANOUT * (u64::BITS / FANOUT.ilog2()) as usize;
+
 /// A segment ends when block time is this far from that of its first block, however little it has.
 pub const SEGMENT_AGE_MS: u64 = 10_000;
 

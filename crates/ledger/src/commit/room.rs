@@ -4,14 +4,14 @@
 //! effect: it may come again, or lapse.
 //!
 //! What has started cannot lapse, so each stream has a [`Window`]: the weight of credits, prepares and draws that may
-//! be unacknowledged. That is a fixed base, plus what the other shard has acknowledged in about the last second. So the
-//! windows of all homes add up to about a second of that shard's real speed, and each doubles in a round trip while it keeps up.
+//! be unacknowledged. That is a fixed base, plus what the other shard has acknowledged in about the last half second. So all
+//! that homes may send a shard is about a second of its real speed, and a window nearly doubles in a round trip while it keeps up.
 //!
 //! | A stream has room | For |
 //! |---|---|
 //! | Within its window | Any transfer. The last may overfill it |
-//! | Within a cooperative's *reserve*, which is its equal part of a quarter more | That cooperative's small transfers |
-//! | For one transfer more, of any weight | The cooperative whose [turn](Turns) it is |
+//! | Within a cooperative's *reserve*, which is its equal part of a quarter more, or of the base | That cooperative's small transfers |
+//! | For one transfer more, of those that no reserve could hold | The cooperative whose [turn](Turns) it is |
 //!
 //! Home's own legs are in no stream, nor are those of a shard that has not been asked yet. Every block copies the
 //! transfers that wait for votes, so each cooperative has a [limit](Waiting) for them too.
@@ -26,22 +26,25 @@ use tallyport_protocol::{
 use super::Execution;
 use crate::{books::Books, stream::Stream};
 
-/// What has been acknowledged counts for about this long.
-const HORIZON_MS: u64 = 1_000;
+/// What has been acknowledged counts for about this long. With twice as much, a saturated shard's queue outlasts
+/// the lease of its standing votes, and the full vote then triples its load.
+const HORIZON_MS: u64 = 500;
 
-/// Or for this many acknowledgements, if they take longer. Slow blocks are no queue, and a round trip takes up to four.
-const HORIZON_ACKNOWLEDGEMENTS: u64 = 4;
+/// Or for this many of the other shard's views, if they take longer. Slow blocks are no queue, and a round trip takes up to four.
+const HORIZON_VIEWS: u64 = 5;
 
 /// The room that a transfer finds, from the most to the least.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Room {
     /// It can start, or be aborted at once.
     Enough,
+    /// It can start, but a correct leader leaves it for the window, since turns are for heavier transfers.
+    Spare,
     /// It can start, but a correct leader proposes it only in its cooperative's turn.
     InTurn,
     /// It must wait for another cooperative's turn to end.
     Taken,
-    /// It must wait for a shard that is late, or for its own cooperative's transfers.
+    /// It must wait for acknowledgements, or for its own cooperative's transfers to be decided.
     None,
 }
 
@@ -121,11 +124,16 @@ impl Window {
         self.by_submitter.add(submitter, weight);
     }
 
-    /// Frees the room of a batch that has been acknowledged, given the ledger's clock.
-    pub fn acknowledge(&mut self, batch: &Batch, clock_ms: u64) {
-        let since_ms = (clock_ms - self.earned_ms).min(HORIZON_MS / HORIZON_ACKNOWLEDGEMENTS);
+    /// Fades what was earned before an acknowledgement that comes so many of the other shard's views after the last.
+    pub fn fade(&mut self, clock_ms: u64, views: u64) {
+        let since_ms =
+            (clock_ms - self.earned_ms).min(views.saturating_mul(HORIZON_MS / HORIZON_VIEWS));
         self.earned = (u64::from(self.earned) * HORIZON_MS / (HORIZON_MS + since_ms)) as u32;
         self.earned_ms = clock_ms;
+    }
+
+    /// Frees the room of a batch that has been acknowledged.
+    pub fn acknowledge(&mut self, batch: &Batch) {
         for message in &batch.messages {
             let (Some(submitter), weight) = (submitter(message), message.weight()) else {
                 continue;
@@ -154,20 +162,24 @@ impl Window {
         weight: u32,
     ) -> Room {
         let (rules, homes) = (network.rules(), network.shards().len() as u32 - 1);
-        let base = (rules.block_weight / 2).div_ceil(homes);
+        let base = rules.block_weight / (8 * homes.min(8));
         let size = base.saturating_add(self.earned).min(rules.stream_weight / 2);
         if self.used < size {
             return Room::Enough;
         }
-        let reserves = size / 4;
-        if self.by_submitter.of(submitter) + weight
-            <= reserves / network.residents(home).len() as u32
-        {
+        let reserves = (size / 4).max(base).min(rules.stream_weight / 8);
+        let reserve = reserves / network.residents(home).len() as u32;
+        if self.by_submitter.of(submitter).saturating_add(weight) <= reserve {
             return Room::Enough;
         }
         // Without a turn, neither the transfer that overfills the window nor the reserves reach this.
         let top = (size + reserves + Batch::MAX_WEIGHT).min(rules.stream_weight);
-        if self.used < top { Room::InTurn } else { Room::Taken }
+        match (self.used < top, weight > reserve) {
+            (true, false) => Room::Spare,
+            (true, true) => Room::InTurn,
+            (false, true) => Room::Taken,
+            (false, false) => Room::None,
+        }
     }
 }
 
@@ -198,7 +210,7 @@ impl Execution<'_> {
         let (submitter, Books { streams, turns, .. }) =
             (signed.request.key.submitter, &mut self.books);
         let is_taken = |&(shard, _): &(ShardId, u32)| {
-            streams[shard.index()].window().room(self.network, self.shard, submitter, 0)
+            streams[shard.index()].window().room(self.network, self.shard, submitter, u32::MAX)
                 == Room::Taken
         };
         if demands(self.network, self.shard, signed).iter().any(is_taken) {
