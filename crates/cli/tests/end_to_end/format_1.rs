@@ -83,6 +83,13 @@ fn a_network_of_format_1_opens_whole() {
     statement_and_feed_go_on(&gateways[&2], expected["statement"].as_array().unwrap());
 
     scratch.json("transfer --from 0:1=1.00 --to 3:1=1.00", 0);
+    let linked = scratch.json("statement 3:1", 0)["entries"].take();
+    assert_eq!([0, 1].map(|it| linked[it]["payer"].as_str()), [None, Some("0:1")]);
+    let prove = |it: usize| {
+        scratch.run(&format!("prove-credit 3 {} --out it.credit", linked[it]["number"]))
+    };
+    prove(0).exits(1).says("before the upgrade");
+    prove(1).exits(0).says("1.00 to 3:1 from 0:1");
     eventually("the archive is whole", || scratch.run("archive verify --live").code == Some(0));
     let logs = scratch.shell("grep -rE 'damaged|spoiled|another' tallyport-dev/logs").stdout;
     assert_eq!(logs, "", "{}", dev.output());
