@@ -90,7 +90,7 @@ Inputs  = amendment: Option<Step>, deliveries: List<Delivery>, rekeys: List<Reke
 
 A frame has at most 256 items and 2,000 legs. The submitter signs and tags `frame`, and nothing else. Co-payers sign the request's digest, as before. A leader may leave any item out, and
 the signature still holds, so it can serve cooperatives in turn by the request. An item that is left out weighs one leg.
-History keeps the frames that started something, less their tags, and `frames` in the header is the salted digest of those. A decision of a later block keeps its request again, without signatures.
+[History keeps](one-history-in-two-formats.md#frames) the frames that started something, and `frames` in the header is the salted digest of those.
 
 - **A block is invalid** if a frame is malformed, names another home, or is not signed by the submitter's present key.
 - **An item starts** only if `clock_ms ≤ start_by_ms ≤ elapsed_ms + 10,000` in that block, its id is fresh, and its streams have room. Otherwise it has no effect, and may come again.

@@ -47,6 +47,11 @@ The header also commits to the number of items, or a liar could send a long bloc
 An entry now has a payer, an end-to-end id and a member number of 64 bits. Format 1's digest has none of them, so a liar could add them to a true old extract. Hashing such an extract therefore fails unless they are empty.
 The planted bug `old-extract-with-a-payer` removes that check.
 
+## What the test across the boundary found
+
+- A block of format 1 that is long enough to be refilled in pieces was checked against format 2's tree, and so could never be refilled. The released fixture has no block that long.
+- When requests lost their tags, a replayed block lost the byte that format 1 stored for them, and the upgrade panicked. It had compiled.
+
 ## Left as it is
 
 - A gateway drops its cache of entries and fills it again, since that is never the only copy.

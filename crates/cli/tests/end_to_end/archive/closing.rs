@@ -74,7 +74,7 @@ fn an_export_names_its_format_and_leaves_alone_a_later_one_and_other_peoples_bal
     }
     scratch.shell(&format!("rm -r out && {export} && {export}")).exits(0);
     let sql = "select decode(value) from parquet_kv_metadata('*.parquet')";
-    assert_eq!(query(&scratch, "out", sql), json!([["2"], ["2"], ["2"], ["2"]]));
+    assert_eq!(query(&scratch, "out", sql), json!([["2"], ["2"], ["2"], ["2"], ["2"]]));
 }
 
 #[test]

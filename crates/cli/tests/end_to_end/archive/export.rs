@@ -14,7 +14,7 @@ const MARCH_MS: u64 = 1_772_323_200_000;
 /// The rows that DuckDB gives for a query on the files in a folder.
 pub fn query(scratch: &Scratch, folder: &str, sql: &str) -> Value {
     let script = "import duckdb, json, sys\n\
-        for name in ('entries', 'outcomes', 'legs'): duckdb.read_parquet(name + '.parquet').create_view(name)\n\
+        for name in ('entries', 'outcomes', 'legs', 'frames'): duckdb.read_parquet(name + '.parquet').create_view(name)\n\
         print(json.dumps(duckdb.sql(sys.argv[1]).fetchall()))";
     let mut python = Command::new("python3");
     let ran = python.args(["-c", script, sql]).current_dir(scratch.path(folder)).output().unwrap();
@@ -70,8 +70,11 @@ fn a_period_has_exactly_its_entries_outcomes_and_legs() {
     let called = "select distinct cooperative = submitter, transfer from entries order by 1";
     let alias = sent[0].request.key.alias();
     assert_eq!(query(&scratch, "march", called), json!([[false, alias], [true, ids[0]]]));
-    let signature = hex::encode(encode(&sent[0].signatures[0]));
-    let signed = "select signatures, typeof(time) from outcomes where submitter = 1";
+    let mut blocks = past.blocks.iter().flatten();
+    let block = blocks.find(|it| it.finality.header().time_ms == MARCH_MS).unwrap();
+    let signature = hex::encode(encode(&block.frames[0].signature));
+    let signed = "select signature, typeof(outcomes.time) from outcomes \
+        join frames using (submitter) where submitter = 1 and contains(items, digest)";
     assert_eq!(query(&scratch, "march", signed), json!([[signature, "TIMESTAMP WITH TIME ZONE"]]));
 
     scratch.json(&format!("{march} --out own --cooperative 2"), 0);

@@ -41,18 +41,19 @@ use crate::{
 };
 
 /// All that an export may write. The extent comes first, so that it never stands beside another export's tables.
-const FILES: [&str; 6] = [
+const FILES: [&str; 7] = [
     extent::FILE,
     "entries.parquet",
     "outcomes.parquet",
     "legs.parquet",
+    "frames.parquet",
     closing::TABLE,
     closing::CSV,
 ];
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder for entries.parquet, outcomes.parquet, legs.parquet and the closing balances
+    /// The folder for entries.parquet, outcomes.parquet, legs.parquet, frames.parquet and the closing balances
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
     /// The start of the period: 2027-01-31 in UTC, or 2027-01-31T09:00:00+01:00 [default: the

@@ -1,11 +1,11 @@
-//! The three tables of an export. They join on `name`, or on `submitter` and `id`; `docs/archive.md` has the columns.
+//! The tables of an export. All but the frames join on `name`, or on `submitter` and `id`; `docs/archive.md` has the columns.
 
 use std::path::Path;
 
 use anyhow::Result;
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, BlockDecisions, CooperativeId, Decision, Header, Network,
-    Outcome, RequestKey, Side, SignedRequest, encode,
+    AccountChange, AccountId, Action, BlockDecisions, CooperativeId, Decision, Header, KeptFrame,
+    Network, Outcome, RequestKey, Side, SignedRequest, encode,
 };
 
 use super::table::{
@@ -63,12 +63,24 @@ const LEGS: [(&str, Kind); 7] = [
     ("name", Text),
 ];
 
+const FRAMES: [(&str, Kind); 8] = [
+    ("submitter", Number),
+    ("time", Time),
+    ("key_number", Number),
+    ("start_by_ms", Number),
+    ("items", Text),
+    ("signature", Text),
+    ("shard", Number),
+    ("height", Number),
+];
+
 pub struct Tables {
     /// The one cooperative whose rows are wanted, if there is such a limit.
     only: Option<CooperativeId>,
     entries: Table<{ ENTRIES.len() }>,
     outcomes: Table<{ OUTCOMES.len() }>,
     legs: Table<{ LEGS.len() }>,
+    frames: Table<{ FRAMES.len() }>,
 }
 
 impl Tables {
@@ -78,6 +90,7 @@ impl Tables {
             entries: Table::create(folder, "entries", ENTRIES)?,
             outcomes: Table::create(folder, "outcomes", OUTCOMES)?,
             legs: Table::create(folder, "legs", LEGS)?,
+            frames: Table::create(folder, "frames", FRAMES)?,
         })
     }
 
@@ -91,6 +104,19 @@ impl Tables {
             if is_wanted(decision.key.submitter) {
                 self.add_outcome(header, decision, signed)?;
             }
+        }
+        for frame in block.frames.iter().filter(|it| is_wanted(it.submitter)) {
+            let KeptFrame { submitter, key_number, start_by_ms, items, signature } = frame;
+            self.frames.push([
+                Cell::number(submitter.0),
+                Cell::number(header.time_ms),
+                Cell::number(*key_number),
+                Cell::number(*start_by_ms),
+                Cell::Text(items.iter().map(ToString::to_string).collect()),
+                Cell::Text(hex::encode(encode(signature))),
+                Cell::number(header.shard.0),
+                Cell::number(header.height),
+            ])?;
         }
         for extract in block.entries.extracts.iter().filter(|it| is_wanted(it.cooperative)) {
             for (number, (position, movement)) in extract.numbers().zip(&extract.movements) {
@@ -122,8 +148,13 @@ impl Tables {
     }
 
     /// Returns each table's name and its number of rows.
-    pub fn finish(self) -> Result<[(&'static str, u64); 3]> {
-        Ok([self.entries.finish()?, self.outcomes.finish()?, self.legs.finish()?])
+    pub fn finish(self) -> Result<[(&'static str, u64); 4]> {
+        Ok([
+            self.entries.finish()?,
+            self.outcomes.finish()?,
+            self.legs.finish()?,
+            self.frames.finish()?,
+        ])
     }
 
     fn add_outcome(
