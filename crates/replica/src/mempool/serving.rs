@@ -3,7 +3,7 @@
 //! 1. One cooperative, another in each view, goes first with one frame. So a heavy request fits some block.
 //! 2. Then goes whichever would have had the least of the block after its next frame. So a light cooperative
 //!    gets all that it asks for, and the heavy ones share the rest equally.
-//! 3. Requests that found no room in a stream stay behind. The first of each cooperative's claims a
+//! 3. Requests that found no room in a stream stay behind. Each cooperative's first that is too heavy for its reserve claims a
 //!    [turn](Forecast::take_in_turn) there.
 
 use std::{
@@ -15,11 +15,11 @@ use std::{
 use tallyport_ledger::Forecast;
 use tallyport_protocol::{Frame, MAX_LEGS, Network, Places, Request, RequestId};
 
-use super::Via;
+use super::{Via, queues::first_id};
 
 /// A cooperative gets no more of a block once its frames there [cost](Pick::cost) this. Without it one flood
 /// would fill every block, and a shard that is short of CPU would take seconds over each for everyone.
-const SHARE: u32 = 8 * MAX_LEGS as u32;
+const SHARE: u32 = 4 * MAX_LEGS as u32;
 
 /// What a frame's signature costs a leader, and a co-signature every replica, in legs.
 const SIGNATURE_COSTS: [u32; 2] = [4, 16];
@@ -69,6 +69,8 @@ pub(super) struct Serving<'a> {
     pub unserved: Vec<Pick<'a>>,
     /// Whether some request has found no room in the block.
     pub is_full: bool,
+    /// How many have found none in a stream.
+    pub stayed: usize,
 }
 
 /// One cooperative's waiting frames, and what it has had of the block.
@@ -77,7 +79,7 @@ struct Line<'a, Frames: Iterator> {
     cost: u32,
     /// Two copies of a frame, or two attempts, may have the same id.
     ids: BTreeSet<RequestId>,
-    /// Its first request that found no room in a stream.
+    /// Its first request that needs a turn in a stream.
     claim: Option<(Via, &'a Frame, usize)>,
 }
 
@@ -89,8 +91,8 @@ impl<'a> Serving<'a> {
         view: u64,
         [mut room, limit]: [u32; 2],
     ) -> Self {
-        let (picks, unserved, is_full) = Default::default();
-        let mut this = Self { forecast, is_wanted, limit, picks, unserved, is_full };
+        let (picks, unserved, is_full, stayed) = Default::default();
+        let mut this = Self { forecast, is_wanted, limit, picks, unserved, is_full, stayed };
         if lines.is_empty() || room == 0 {
             return this;
         }
@@ -119,7 +121,6 @@ impl<'a> Serving<'a> {
                 ranks.extend(rank(at, &mut lines[at]));
             }
         }
-        let first_id = |frame: &Frame| frame.requests().next().map(|it| it.request.key.id);
         this.picks.sort_by_key(|pick| (pick.frame.start_by_ms, first_id(pick.frame)));
         this.give_turns(lines.into_iter().filter_map(|line| line.claim).collect());
         this
@@ -154,7 +155,10 @@ impl<'a> Serving<'a> {
                 line.ids.insert(request.key.id);
                 (pick, most) = (Some(more), most.saturating_sub(request.weight()));
             } else {
-                line.claim.get_or_insert((via, frame, place));
+                self.stayed += 1;
+                if line.claim.is_none() && self.forecast.needs_turn(signed) {
+                    line.claim = Some((via, frame, place));
+                }
             }
         }
         if let Some(pick) = pick {
