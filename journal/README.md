@@ -72,6 +72,7 @@ measurements or bugs, and decides nothing.
 | [A network is its genesis and a directory for each epoch](a-directory-for-each-epoch.md) | In force |
 | [What verifiers read does not change](a-receipt-keeps-its-layout.md) | Specified |
 | [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | In force |
+| [A client sends at once, and slows down only by what it sees](a-client-sends-at-once.md) | In force |
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | Specified |
 | [Accounts lie in pages by range, so they cost by their count](sparse-accounts.md) | Specified |
 | [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for the upgrade |
@@ -331,12 +332,12 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T7. A transfer that had a 202 could end with no certified outcome](bug-t7-accepted-too-late.md) | Fixed |
 | [T8. With slow disks and liars, transfers across six shards took over 10 s](bug-t8-slow-disks.md) | Open |
 | [T9. After a long stall, the shard's return took over 10 s](bug-t9-long-stalls.md) | Fixed |
-| [T10. Refusals and aborts while every shard had its quorum and room](bug-t10-refusals-with-room.md) | Open |
+| [T10. Refusals and aborts while every shard had its quorum and room](bug-t10-refusals-with-room.md) | Fixed |
 | [T11. One leader's date aborted a transfer that waited for a window](bug-t11-wait-for-a-window.md) | Fixed |
 | [T12. Closes that had waited made one light block take seconds](bug-t12-waiting-closes.md) | Fixed |
 | [T13. A co-payer's money was held for a home that had stopped long before](bug-t13-pledges-to-a-stopped-home.md) | Fixed |
 | [T14. A lookup dropped a proof that came before the request](bug-t14-early-proofs.md) | Fixed |
-| [T15. Dozens of clients of one cooperative each had its whole share](bug-t15-a-crowd-of-clients.md) | Open |
+| [T15. Dozens of clients of one cooperative each had its whole share](bug-t15-a-crowd-of-clients.md) | Fixed |
 | [T16. Starved replicas with liars](bug-t16-starved-with-liars.md) | Open |
 | [T17. A starved gateway refused late](bug-t17-late-refusals.md) | Open |
 | [T18. Liars can spend waits that grew for a slow block or vote](bug-t18-spent-waits.md) | Open |

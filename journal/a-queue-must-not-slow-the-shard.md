@@ -28,7 +28,7 @@ A time with no other name is the longest wait of a transfer.
 
 | Cause | Change | Evidence, from the simulator unless it says otherwise |
 |---|---|---|
-| Everything became late at once, and was all sent again | A client [goes by order](../crates/client/src/core/waits/losses.rs), and not by time (`240566e`) | 12.3 to 11.2 s |
+| Everything became late at once, and was all sent again | A client [goes by order](../crates/client/src/core/progress.rs), and not by time (`240566e`) | 12.3 to 11.2 s |
 | Leaders were given up on for being as slow as their followers | Waits grow with the replica's [own lag](../crates/replica/src/pacemaker/lag.rs) (`ebf9703`) | 12.3 to 10.1 s, and 9.3 s with both |
 | A second of queue outlasted leases and deadlines once the shard slowed | A full shard allows half a second (`ad14839`) | In a fall to a quarter 10.8 to 8.1 s, and 428 aborts to 8. On real processes 29.0 to 13.0 s, with the next row |
 | The interval between blocks rose to 415 ms, and drained by the block | At most eight intervals (`ebf9703`) | p99 7 s after a surge: 554 to 49 ms |

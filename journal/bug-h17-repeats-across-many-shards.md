@@ -6,12 +6,12 @@ receipt took 12 to 17 s across 10 or 40 shards. Across 142 shards with two silen
 **Cause.** Such a repeat must dial every other shard. A lookup could dial them all at once, but a submission queued for four links. A link that had not answered
 in 1 s was closed, however long a dial takes, and at the deadline of 15 s all proofs were thrown away.
 
-**Fix.** In [`relayed.rs`](../crates/client/src/core/waits/relayed.rs) and [`visits.rs`](../crates/client/src/core/visits.rs):
+**Fix.** In [`wait.rs`](../crates/client/src/core/wait.rs) and [`visits.rs`](../crates/client/src/core/visits.rs):
 
 - Whether a call queues depends on the commit, and not on the kind of call. It does not queue once a commit that is older than the call is 3 s old, or
   once a commit across more than four other shards is 3 s overdue. Its links then take none of the four places, and are not closed to make room.
 - A link's stay, and the time between such dials, include four round trips.
-- A call that ends in flight [leaves its proofs](../crates/client/src/core/waits/leftovers.rs) to the next call with that id.
+- A call that ends in flight [leaves its proofs](../crates/client/src/core/leftovers.rs) to the next call with that id.
 
 The four cases that failed now take 0.5 to 2.4 s. With 142 shards 200 ms apart, two silent replicas in each and searches of 3 s, the receipt takes 8.4 s.
 

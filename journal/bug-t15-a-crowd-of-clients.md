@@ -1,6 +1,6 @@
 # T15: dozens of clients of one cooperative each had its whole share
 
-**Status.** Open for clients that start while their home is down. Otherwise the share is now divided, and heavy requests take turns.
+**Status.** Fixed: what home cannot start in time [lapses](a-client-sends-at-once.md), however many clients sent it. The rest of this entry is about allowances.
 
 **How it showed.** 60 gateways of one cooperative sent 24 payrolls each to a starved shard, and some waited 14 s. With 48 simulated clients, 8,936 simple transfers had no outcome in 15 s.
 
