@@ -160,13 +160,15 @@ async fn requests_that_leave_together_share_one_true_signature() {
 
 #[tokio::test(start_paused = true)]
 async fn liars_move_no_deadline_by_an_old_header_or_a_false_date() {
-    for false_date_ms in [0, u64::MAX] {
+    for (false_date_ms, height) in [(0, 1), (u64::MAX, 1), (u64::MAX, 9)] {
         let stage = Stage::on(Shards::new(16), Config::default(), 0);
         let shards = stage.shards.clone();
         stage.script(move |replica, message| match *message {
-            ToReplica::Ping(serial) if usize::from(replica.index) < FAULTS => {
-                Some(ToClient::Pong(serial, false_date_ms, shards.clock(HOME, 1, 0)))
-            }
+            ToReplica::Ping(serial) if usize::from(replica.index) < FAULTS => Some(ToClient::Pong(
+                serial,
+                false_date_ms,
+                shards.clock(HOME, height, height * 10_000),
+            )),
             ToReplica::Ping(serial) => {
                 Some(ToClient::Pong(serial, 90_500, shards.clock(HOME, 9, 90_000)))
             }
