@@ -36,6 +36,24 @@ Each row is one simulated run of `tallyport-lab overload --shards 2 --cooperativ
 
 The last row is the pacemaker's to use, and is not in force by this decision. Most of the loss comes from blocks that shrink once a shard is full.
 
+At 14,000 a second, twice the rate at which none fails, 7,085 a second commit, and the longest wait is 7.8 s. The load is uneven, so that includes a shard which still had room.
+
+## Real processes
+
+`clearing` for 8 s on 2 shards and 20 cooperatives, with the lab on the same 4 cores of a busy machine. The queues ran in a development build and allowances in a release build, so the CPU figures do not show what either costs.
+
+| Version | Offered a second | Failed | Longest wait | Replicas' µs a transfer |
+|---|---|---|---|---|
+| Queues | 20,000 | None | 1.5 s | 130 |
+| Queues, still handing on | 40,000 | 46% | 10.3 s | 138 |
+| Queues, two runs | 40,000 | 4.7% and 19% | 5.2 and 8.2 s | 89 and 95 |
+| Allowances | 40,000 | 30% | 2.8 s | 57 |
+
+## What is missed
+
+Fewer transfers fail under overload, but the longest wait has grown, since a late start has replaced an early refusal. Two tests in `crates/lab/tests/overload.rs` allow 4.72 s at three times the sustainable rate, and see 5.2 and 5.3 s.
+A third allows a flood to double its neighbours' p99 in any one second, and one of its three seeds is over that.
+
 ## Where the specification changed
 
 - **A lapse never speaks of a forgotten id.** The specification had the replica ask history first, so one slow read would have held up the answer on 255 other ids. Such an id is looked up, and gets its decision or a certificate of absence.
