@@ -129,7 +129,7 @@ fn payrolls_that_wait_for_a_stopped_shard_keep_no_turn_from_those_that_avoid_it(
         for member in 0..25 {
             let (at_us, payees) = if member < 20 { (1_500_000, 0) } else { (3_000_000, 1) };
             let action = payroll(Account { cooperative: 1, member }, payees);
-            trace.push(Operation { at_us: at_us + u64::from(member) * 100, action })?;
+            trace.push(Operation { at_us: at_us + member * 100, action })?;
         }
         Ok(trace)
     });

@@ -109,7 +109,6 @@ impl ToReplica {
 
 /// From a replica to a client.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
-#[expect(clippy::large_enum_variant, reason = "the large variant is the common one")]
 pub enum ToClient {
     /// Some of one block's decisions. A [relay](ToReplica::Relay) also sends those of other shards.
     Decisions {
