@@ -15,7 +15,16 @@ from pathlib import Path
 from time import monotonic as now
 from typing import ClassVar
 
-from .recorder import Recorder, cooperative_of, is_refusal, is_settled, outcome_in, request_in, twin
+from .recorder import (
+    Recorder,
+    cooperative_of,
+    is_refusal,
+    is_settled,
+    lapse_in,
+    outcome_in,
+    request_in,
+    twin,
+)
 
 MERCHANT, HOT_PAYER = "0:0", "1:1"
 RACERS = range(2, 6)  # members whose money is spent in races. The ordinary ones follow them.
@@ -123,7 +132,17 @@ class Callers:
             ),
         )
         await self.follow_up(call, body)
+        if lapse_in(call) and self.random.random() < 0.2:
+            await self.return_to_a_lapse(call)
         return call
+
+    async def return_to_a_lapse(self, call):
+        """Gives the lapsed attempt time to start, looks whether it has, and repeats the key."""
+        await asyncio.sleep(self.random.uniform(2, 12))
+        about = {"key": call["key"], "shards": call["shards"]}
+        path = f"/v1/transfers/{lapse_in(call)}"
+        await self.ask("refused lookup", twin(call["gateway"]), path, **about)
+        await self.send(call["body"], give_up=0, **about)
 
     async def follow_up(self, call, body):
         """Straight after an outcome, asks the other gateway about it, and reads what it changed."""
@@ -223,6 +242,59 @@ class Callers:
     async def large_payroll(self):
         payer, *payees = self.random.choice(self.staffs)
         await self.send(self.body([payer], payees, amount=1), self.key(0), give_up=1)
+
+    async def batch(self, size=None):
+        """Has a transfer twice, another body for its key, and transfers that must fail. Whatever
+        is not settled by its line is repeated alone, or given up if it was refused."""
+        cooperative = self.random.choice(self.cooperatives)
+
+        def transfer(kind="send", key=None, payer=None):
+            body = self.any_body(payer or self.member(cooperative))
+            key = key or self.key()
+            return {"kind": kind, "key": key, "body": body, "shards": self.shards(body)}
+
+        async def see_through(call):
+            if is_settled(call):
+                await self.follow_up(call, call["body"])
+            elif not is_refusal(call) or self.random.random() < 0.1:
+                about = {name: call[name] for name in ("key", "shards", "ask")}
+                await self.send(call["body"], give_up=0, **about)
+
+        transfers = [transfer() for _ in range(size or self.random.randint(1, 30))]
+        rival, unbalanced = transfer(key=transfers[0]["key"]), transfer("trespass")
+        rival["shards"] = transfers[0]["shards"] = self.shards(rival["body"], transfers[0]["body"])
+        unbalanced["body"]["debits"][0]["amount"] += 1
+        oddities = [
+            transfers[-1],
+            rival,
+            unbalanced | {"codes": ["invalid_request"]},
+            transfer("trespass", key=f"undated-{next(self.numbers)}"),
+            transfer("trespass", payer=self.member((cooperative + 1) % len(self.cooperatives))),
+        ]
+        transfers += self.random.sample(oddities, self.random.randint(0, 2))
+        self.random.shuffle(transfers)
+        calls = await self.recorder.batch(self.gateway(cooperative), transfers)
+        await asyncio.gather(*(see_through(call) for call in calls if call["kind"] == "send"))
+
+    async def large_batch(self):
+        await self.batch(998)
+
+    async def one_key_for_two_cooperatives(self):
+        key, cooperatives = self.key(), self.random.sample(self.cooperatives, 2)
+        bodies = [self.any_body(self.member(cooperative)) for cooperative in cooperatives]
+        await asyncio.gather(*(self.send(body, key, common_key=True) for body in bodies))
+
+    async def ask_about_anothers_transfer(self):
+        for call, _ in self.random.sample(self.decided, min(1, len(self.decided))):
+            other = (cooperative_of(call["gateway"]) + 1) % len(self.cooperatives)
+            path, codes = (
+                f"/v1/transfers/{outcome_in(call)['id']}",
+                ["not_found", "foreign_request"],
+            )
+            if not call.get("common_key"):
+                await self.recorder.call(
+                    "trespass", self.gateway(other), path, shards=[], codes=codes
+                )
 
     async def volleys(self):
         """Every gateway of the crowd is sent a payroll of 400 payees at the same moment."""
@@ -369,6 +441,8 @@ class Callers:
                     body=signatures[payer],
                     **about,
                 )
+                if call["status"] == 400:  # The co-payer's key may have been replaced.
+                    del signatures[payer]
             if outcome_in(call):
                 return await self.follow_up(call, body)
             await asyncio.sleep(0.2)
@@ -381,11 +455,15 @@ class Callers:
         ):
             await asyncio.sleep(3)
 
-    async def life_of_an_account(self):
+    async def life_of_a_long_number(self):
+        await self.life_of_an_account(self.random.randrange(2**32, 2**64))
+
+    async def life_of_an_account(self, member=None):
         """Opens, freezes, unfreezes, empties and closes an account, while others pay it and draw
         on it."""
         cooperative = self.random.choice(self.cooperatives)
-        account = f"{cooperative}:{self.plan['members'] + next(self.numbers) % 50_000}"
+        member = member or self.plan["members"] + next(self.numbers) % 50_000
+        account = f"{cooperative}:{member}"
         self.changing.append(account)
         if await self.change(account, "open"):
             await self.send(self.body([self.member()], [account], 5000))

@@ -1,22 +1,24 @@
 """Pays payroll files with the command, kills it at any moment, and runs it again, often on a new
 machine or on two at once."""
 
-import shutil
 import subprocess
-import tempfile
 import time
-from pathlib import Path
+
+from .upgrade import upgrade_folder
 
 
 class Clerk:
     def __init__(self, cluster):
         self.cluster, self.payrolls = cluster, []  # each is (name, cooperative, flags)
+        self.kept = {}  # by name, a machine that is upgraded with its records and finishes it
 
     def work(self, nemesis):
         chance = nemesis.random
         while nemesis.wait(1, 3):
             payroll = self.draw_up(chance)
             machine = self.new_machine(payroll)
+            if self.cluster.scenario.upgraded and len(self.payrolls) % 2:
+                self.kept[payroll[0]] = machine
             for _ in range(chance.randint(1, 4)):
                 runs = [
                     self.run(payroll, folder)
@@ -31,10 +33,11 @@ class Clerk:
     def finish(self):
         """Once the faults are over, running again must pay everyone. Liars can still cause
         aborts, so it may take several runs."""
-        unpaid = [(payroll, self.new_machine(payroll)) for payroll in self.payrolls]
+        unpaid = [(it, self.kept.get(it[0]) or self.new_machine(it)) for it in self.payrolls]
+        flags = ["--retry-declined"] * self.cluster.scenario.amended  # for the suspensions
         for pause in (0, 2, 4, 8):
             time.sleep(pause if unpaid else 0)
-            runs = [self.run(*job) for job in unpaid]
+            runs = [self.run(*job, *flags) for job in unpaid]
             unpaid = [
                 job for job, run in zip(unpaid, runs, strict=False) if self.report(job[0], run)
             ]
@@ -61,22 +64,21 @@ class Clerk:
         return self.payrolls[-1]
 
     def new_machine(self, payroll):
-        folder = Path(tempfile.mkdtemp(prefix="machine-", dir=self.cluster.work))
-        (folder / "cooperatives").mkdir()
-        for file in ("network.toml", f"cooperatives/{payroll[1]}.key"):
-            shutil.copy(self.cluster.net / file, folder / file)
-        return folder
+        return self.cluster.new_machine(payroll[1])
 
-    def run(self, payroll, machine):
-        name, _, flags = payroll
+    def run(self, payroll, machine, *more_flags):
+        (name, _, flags), binaries = payroll, self.cluster.binaries
+        if self.cluster.scenario.upgraded and binaries == self.cluster.new_binaries:
+            upgrade_folder(self.cluster, machine)
         words = (
-            self.cluster.binaries / "tallyport",
+            binaries / "tallyport",
             "transfer",
             "--dir",
             machine,
             "--csv",
             self.cluster.work / f"{name}.csv",
             *flags,
+            *more_flags,
         )
         return subprocess.Popen(
             self.cluster.pinned(*words), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True

@@ -6,6 +6,7 @@ import http.client
 import itertools
 import json
 import os
+import random
 import re
 import secrets
 import shutil
@@ -14,6 +15,7 @@ import socket
 import string
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 import tomllib
@@ -81,10 +83,11 @@ class CannotRun(Exception):
     """The check could not be made, which says nothing of the product."""
 
 
-def fetch(url):
+def fetch(url, token=None):
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
     try:
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
-            url, timeout=2
+            urllib.request.Request(url, headers=headers), timeout=2
         ) as answer:
             return answer.read().decode() or "ok"
     except (OSError, http.client.HTTPException):
@@ -102,11 +105,17 @@ class Node:
             folder.with_name(f"{name}.{what}") for what in ("old", "clock", "image")
         )
         self.cores = self.disk = None
+        # A gateway of several cooperatives has a name, a token and data for each.
+        self.names, self.tokens, self.other_data = [name], [None], []
+
+    def answers(self, path):
+        return all(fetch(self.monitor + path, token) for token in self.tokens)
 
 
 class Cluster:
-    def __init__(self, binaries, work, record, scenario, port, cores):
-        self.binaries, self.work, self.record = binaries, work, record
+    def __init__(self, binaries, release, work, record, scenario, port, cores):
+        self.binaries, self.new_binaries = release if scenario.upgraded else binaries, binaries
+        self.work, self.record = work, record
         self.scenario, self.cores, self.first_port = scenario, cores, port
         self.net, self.interrupted = work / "net", threading.Event()
         self.events = (record / "events.jsonl").open("w", buffering=1)
@@ -121,14 +130,9 @@ class Cluster:
 
     def note(self, event, node=None, **details):
         with self.lock:
-            self.events.write(
-                json.dumps(
-                    {"at": time.monotonic(), "event": event}
-                    | ({"node": node.name} if node else {})
-                    | details
-                )
-                + "\n"
-            )
+            for about in [{"node": name} for name in node.names] if node else [{}]:
+                line = {"at": time.monotonic(), "event": event} | about | details
+                self.events.write(json.dumps(line) + "\n")
 
     def pinned(self, *words, cores=None):
         return ["taskset", "-c", ",".join(map(str, cores or self.cores)), *map(str, words)]
@@ -173,21 +177,15 @@ class Cluster:
         self.configure(scenario.limits)
         if scenario.hanging_store:
             self.use_a_bucket_that_hangs()
-        for cooperative in range(scenario.cooperatives):
-            self.tokens.append(
-                {kind: f"tp_{kind}_{secrets.token_hex(20)}" for kind in ("spend", "read")}
-            )
+        self.tokens = [
+            {kind: f"tp_{kind}_{secrets.token_hex(20)}" for kind in ("spend", "read")}
+            for _ in range(scenario.cooperatives)
+        ]
+        for first in range(0, scenario.cooperatives, scenario.tenants):
             for side in "ab":
-                self.gateways.append(
-                    self.create_gateway(
-                        cooperative,
-                        f"g{cooperative}{side}",
-                        self.first_port + 100 + len(self.gateways),
-                    )
-                )
+                self.add_gateway(range(first, first + scenario.tenants), side)
         for side in string.ascii_letters[2 : 2 + scenario.crowd]:
-            port = self.first_port + 100 + len(self.gateways)
-            self.gateways.append(self.create_gateway(0, f"g0{side}", port))
+            self.add_gateway([0], side)
         self.nodes = self.replicas + self.gateways
         for node in self.nodes if "disks" in scenario.needs else ():
             node.disk = Disk(node.folder, node.image)
@@ -280,10 +278,7 @@ class Cluster:
             scenario.shards,
             "--cooperatives",
             scenario.cooperatives + scenario.bystanders,
-            "--accounts-per-cooperative",
-            scenario.members,
-            "--opening-balance",
-            scenario.opening,
+            *self.opening(),
         ]
         if scenario.rules:
             rules = [
@@ -332,33 +327,42 @@ class Cluster:
         if not ready:
             raise CannotRun("`tallyport dev` never said that it was ready")
 
-    def create_gateway(self, cooperative, name, port):
-        folder = self.work / name
-        own = folder / f"gateways/{cooperative}"
-        own.mkdir(0o700, parents=True)
-        (folder / "cooperatives").mkdir()
-        for file in ("network.toml", f"cooperatives/{cooperative}.key"):
-            shutil.copy(self.net / file, folder / file)
-        for kind, token in self.tokens[cooperative].items():
-            (own / f"{kind}.token").touch(0o600)
-            (own / f"{kind}.token").write_text(token + "\n")
-        return Node(
-            name,
-            port,
-            "127.0.0.1",
-            folder,
-            own / "data",
-            [
-                "gateway",
-                "--dir",
-                folder,
-                "--as",
-                cooperative,
-                "--listen",
-                f"127.0.0.1:{port}",
-                *self.scenario.gateway_flags,
-            ],
-        )
+    def opening(self):
+        """The flags for the opening balances. Those of the ballast are random, so that a snapshot
+        of shard 0 cannot be compressed to under four bytes an account."""
+        scenario, file = self.scenario, self.work / "opening.csv"
+        if not scenario.ballast:
+            members, balance = scenario.members, scenario.opening
+            return "--accounts-per-cooperative", members, "--opening-balance", balance
+        everyone = range(scenario.cooperatives + scenario.bystanders)
+        holders = [it for it in everyone[scenario.cooperatives :] if it % scenario.shards == 0]
+        with file.open("w") as rows:
+            rows.write("account,balance\n")
+            for number, member in itertools.product(everyone, range(scenario.members)):
+                rows.write(f"{number}:{member},{scenario.opening}\n")
+            members = range(scenario.members, scenario.ballast // len(holders))
+            for number, member in itertools.product(holders, members):
+                rows.write(f"{number}:{member},{random.getrandbits(32)}\n")
+        return "--opening-csv", file
+
+    def add_gateway(self, cooperatives, side):
+        names = [f"g{cooperative}{side}" for cooperative in cooperatives]
+        folder = self.new_machine(*cooperatives).rename(self.work / names[0])
+        port = self.first_port + 100 + len(self.gateways)
+        for cooperative in cooperatives:
+            own = folder / f"gateways/{cooperative}"
+            own.mkdir(0o700, parents=True)
+            for kind, token in self.tokens[cooperative].items():
+                (own / f"{kind}.token").touch(0o600)
+                (own / f"{kind}.token").write_text(token + "\n")
+        words = ["gateway", "--dir", folder, "--as", ",".join(map(str, cooperatives))]
+        words += ["--listen", f"127.0.0.1:{port}", *self.scenario.gateway_flags]
+        first, *others = (folder / f"gateways/{cooperative}/data" for cooperative in cooperatives)
+        node = Node(names[0], port, "127.0.0.1", folder, first, words)
+        if others:
+            node.names, node.other_data = names, others
+            node.tokens = [self.tokens[cooperative]["read"] for cooperative in cooperatives]
+        self.gateways.append(node)
 
     def group(self, node):
         return FIRST_GROUP + self.nodes.index(node)
@@ -371,7 +375,8 @@ class Cluster:
         with node.lock:
             if disk != "kept":
                 self.kill(node)
-                shutil.rmtree(node.data, ignore_errors=True)
+                for data in (node.data, *node.other_data):
+                    shutil.rmtree(data, ignore_errors=True)
                 if disk == "old":
                     subprocess.run(["cp", "-a", node.old_disk, node.data], check=True)
             if node.process:
@@ -394,7 +399,7 @@ class Cluster:
 
     def watch(self, node, process):
         for path, event in (("/healthz", "listening"), ("/readyz", "ready")):
-            while process.poll() is None and not fetch(node.monitor + path):
+            while process.poll() is None and not node.answers(path):
                 time.sleep(0.1)
             height = event == "ready" and re.search(
                 r"(?m)^tallyport_replica_height\S* (\d+)", fetch(node.monitor + "/metrics") or ""
@@ -421,7 +426,7 @@ class Cluster:
     def kill(self, *nodes, power_cut=False, reboot=False):
         """A reboot or a power cut loses a replica's marker, as removing its `pid` file does."""
         processes = []
-        for node in nodes:
+        for node in sorted(nodes, key=self.nodes.index):
             node.lock.acquire()
         for node in nodes:
             if node.process and node.process.poll() is not None:
@@ -491,9 +496,7 @@ class Cluster:
         )
         while (
             waiting := [
-                node
-                for node in waiting
-                if not (node.ready.is_set() and fetch(node.monitor + "/readyz"))
+                node for node in waiting if not (node.ready.is_set() and node.answers("/readyz"))
             ]
         ) and time.monotonic() < deadline:
             time.sleep(0.2)
@@ -589,10 +592,19 @@ class Cluster:
 
     # The operator's own checks
 
-    def command(self, *words):
+    def new_machine(self, *cooperatives):
+        """A folder with only the manifest and these cooperatives' keys."""
+        folder = Path(tempfile.mkdtemp(prefix="machine-", dir=self.work))
+        (folder / "cooperatives").mkdir()
+        for file in ("network.toml", *(f"cooperatives/{number}.key" for number in cooperatives)):
+            shutil.copy(self.net / file, folder / file)
+        return folder
+
+    def command(self, *words, folder=None):
+        folder = folder or self.net
         try:
             done = subprocess.run(
-                self.pinned(self.binaries / "tallyport", *words, "--dir", self.net, "--json"),
+                self.pinned(self.binaries / "tallyport", *words, "--dir", folder, "--json"),
                 capture_output=True,
                 text=True,
                 timeout=120,

@@ -3,7 +3,7 @@
 A replica is *correct* from when it answers /healthz, or /readyz if its disk was wiped or old,
 unless it is a liar, is paused,
 or has a wrong clock or a full or hung disk. A gateway is *up* from when it answers /healthz,
-with the same exceptions, but for a full disk.
+with the same exceptions, but for a full disk, and not while its key is being replaced.
 Harm is dated just before it is done and a cure just after, so any doubt is in the product's
 favour."""
 
@@ -12,7 +12,7 @@ from functools import cache
 from itertools import combinations
 from typing import NamedTuple
 
-from .recorder import is_refusal, request_in
+from .recorder import is_refusal, lapse_in, request_in
 
 # These, and keys that are first sent late, are excused while the store is away.
 NEEDS_THE_STORE = ("old repeat", "old lookup", "old receipt", "statement")
@@ -58,11 +58,13 @@ class Health:
             lacks_signatures = call["kind"] == "send" and (
                 status == "awaiting_signatures" or call["status"] == 404
             )
-            if lacks_signatures or (is_refusal(call) and not sent):
+            # A lapse was sent, so its wait counts. It ends the wait, unless a 202 is still open.
+            lapsed = lapse_in(call) and not sent
+            if lacks_signatures or (is_refusal(call) and not sent and not lapsed):
                 began, sent = None, False
                 continue
             for start, end, state in self.during(
-                call["start"], following["start"] if following else call["end"]
+                call["start"], following["start"] if following and not lapsed else call["end"]
             ):
                 excused = state.store_away and (call["kind"] in NEEDS_THE_STORE or call.get("late"))
                 # The first answer to a joint transfer is a 202, which needs room on the disk.
@@ -79,6 +81,8 @@ class Health:
                 began = began or start
                 lost = less_stalls and self.stalled(call["ask"].partition("/")[0], began, end)
                 longest = max(longest, (end - began - lost, began))
+            if lapsed:
+                began = None
         return longest
 
     def stalled(self, recorder, start, end):
@@ -101,7 +105,7 @@ class Health:
 
 def states_of(events):
     running, listening, paused, recovering, liars, misdated, bad_disk = (set() for _ in range(7))
-    cuts, store_away, full = frozenset(), False, set()
+    cuts, store_away, full, keyless = frozenset(), False, set(), set()
     for event in events:
         node = event.get("node")
         match event["event"]:
@@ -126,6 +130,8 @@ def states_of(events):
             case "disk":
                 (bad_disk.add if is_excused_by(event) else bad_disk.discard)(node)
                 (full.add if event["trouble"] == "full" else full.discard)(node)
+            case "key":
+                (keyless.discard if event["valid"] else keyless.add)(node)
             case "cuts":
                 cuts = frozenset(map(tuple, event["links"]))
             case "store":
@@ -136,7 +142,7 @@ def states_of(events):
         yield State(
             event["at"],
             frozenset(running - paused),
-            frozenset(correct),
+            frozenset(correct - keyless),
             cuts,
             store_away,
             bool(misdated),

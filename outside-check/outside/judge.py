@@ -7,7 +7,7 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
 
-from . import receipt
+from . import amendments, batches, lapses, receipt, upgrade
 from .callers import owner
 from .health import Health, is_excused_by, is_joint
 from .record import keys_of
@@ -55,6 +55,15 @@ PROMISES = {
     56: "A replica with a full disk says so, and ends once its store is back",
     58: "Keys of a wrong date still pay when it truly comes",
     60: "No replica resumes twice under one manifest",
+    82: "A lapse has a proof that five replicas have signed",
+    83: "A lapse is never a final no",
+    84: "An attempt that has lapsed never starts",
+    85: "A batch has one line for each transfer",
+    88: "An amendment comes into force, and a newcomer can pay and be paid",
+    89: "A suspension stops a cooperative's accounts, and no others",
+    90: "A key that was replaced starts nothing",
+    91: "`upgrade` takes any stopped folder of release 0.1.0",
+    93: "The verifier of release 0.1.0 accepts today's ordinary receipts",
 }
 SYSTEM_FAILURES = ("expired", "too_late", "shard_unavailable")
 LOOKUPS = (
@@ -63,6 +72,7 @@ LOOKUPS = (
     "old lookup",
     "old receipt",
 )  # of an id whose outcome the caller has seen
+TRESPASSES = ("unauthorized", "read_only_token", "foreign_account", "idempotency_key_undated")
 STATUS_AFTER = {"open": "open", "freeze": "frozen", "unfreeze": "open", "close": "closed"}
 
 
@@ -108,6 +118,7 @@ class Judge:
         self.key_of = {reference: key for key in self.keys for reference in key.bodies}
         self.clocks_were_wrong = any(state.clocks_wrong for state in self.health.states)
         self.read_final_statements()
+        self.upgraded_at = min((event["at"] for event in self.events("upgraded")), default=0)
         self.changes = defaultdict(
             list
         )  # by account, its committed changes as (height, status, key)
@@ -123,6 +134,9 @@ class Judge:
         for name in dir(self):
             if name.startswith("check_"):
                 getattr(self, name)()
+        for topic in (amendments, batches, lapses, upgrade):
+            topic.check(self)
+        self.doubts += [f"it had no {it}" for it in self.plan["shows"] if not self.figures[it]]
         return self
 
     def broken(self, promise, text, calls=()):
@@ -152,6 +166,12 @@ class Judge:
             for entry in entries:
                 self.of_account[entry["account"]].append(entry)
                 self.of_reference[entry.get("reference")].append(entry)
+
+    def as_of_today(self, entries, at):
+        """Release 0.1.0 showed an id where today's entries have an alias, as the changelog says."""
+        if at > self.upgraded_at:
+            return entries
+        return [it | {"transfer": name_in(it, it["submitter"], it["transfer"])} for it in entries]
 
     def shard(self, account):
         return owner(account) % self.plan["shards"]
@@ -217,6 +237,7 @@ class Judge:
         }
         wages |= {event["family"] for event in self.events("version")}
         orders = {line["reference"] for line in self.record.python if "key" in line}
+        orders |= {event["reference"] for event in self.events("newcomer") if event["legs"]}
         for reference in self.of_reference.keys() - self.key_of.keys() - wages - orders:
             self.broken(2, f"nobody asked for {self.of_reference[reference][0]}")
         for reference, key in self.key_of.items():
@@ -859,7 +880,7 @@ class Judge:
                     entry["cursor"] > answer["next"] and entry["height"] <= height
                     for entry in entries
                 )
-                if lacking or answer["data"] != [
+                if lacking or self.as_of_today(answer["data"], call["end"]) != [
                     entry for entry in entries if entry["cursor"] <= answer["next"]
                 ]:
                     self.broken(22, f"a page of the statement of {account} is not whole", [call])
@@ -884,7 +905,7 @@ class Judge:
                 entry
                 for part in self.record.feeds
                 if cooperative_of(part["feed"]) == cooperative
-                for entry in part["entries"]
+                for entry in self.as_of_today(part["entries"], part["end"])
             ]
             self.figures["feed entries"] += len(fed)
             if fed != self.statements[cooperative]:
@@ -910,7 +931,7 @@ class Judge:
     def check_waits(self):
         asks = defaultdict(list)
         for call in self.record.calls:
-            if call["kind"] not in ("come back", "trespass"):
+            if call["kind"] not in ("come back", "trespass", "batch"):
                 asks[call["ask"]].append(call)
         for calls in asks.values():
             promise, figure = (
@@ -998,14 +1019,13 @@ class Judge:
                     "old repeat",
                 )
             elif call["kind"] == "trespass":
-                if code not in (
-                    "unauthorized",
-                    "read_only_token",
-                    "foreign_account",
-                    "idempotency_key_undated",
-                ):
+                if code not in call.get("codes", TRESPASSES):
                     self.broken(26, f"a call that had no right to got a {status}, {code}", [call])
-            elif status == 400 and "signatures" in call["path"] and self.clocks_were_wrong:
+            elif (
+                status == 400
+                and "signatures" in call["path"]
+                and (self.clocks_were_wrong or amendments.has_stale_signature(self, call))
+            ):
                 pass
             elif status not in (200, 202, 402, 404, 409) or (
                 status == 402 and code != outcome_in(call).get("reason")

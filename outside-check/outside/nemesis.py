@@ -36,6 +36,7 @@ PLOTS = {
     "misdating droppers": ("--lies", "swallow-slices,time-forward,withhold-proofs"),
     "chokers": ("--strategies", "choke,swallow,push-time"),
     "deniers": ("--lies", "nothing-new,false-snapshot,false-too-old,hide-entries,altered-history"),
+    "false witnesses": ("--lies", "false-lapses,false-receipts,false-too-old,swallow-requests"),
 }
 STRATEGIES = (
     "dawdle,swallow,keep-back,filibuster,stall,trickle,push-time,hold-time,starve,choke,mislead"

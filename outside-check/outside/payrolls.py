@@ -4,12 +4,9 @@ its versions, which share a reference. docs/payroll.md allows no payee of it to 
 
 import itertools
 import json
-import shutil
 import subprocess
-import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 EDITS = ("sorted", "line added") * 2 + ("line removed", "amount changed", "other mode")
 COPIES = ("copy", "copy in the other mode")
@@ -86,11 +83,7 @@ class Family:
         return Version(self, change, lines, mode != change.endswith("other mode"), file)
 
     def new_machine(self):
-        folder = Path(tempfile.mkdtemp(prefix="machine-", dir=self.folder))
-        (folder / "cooperatives").mkdir()
-        for file in ("network.toml", *(f"cooperatives/{payer}.key" for payer in self.payers)):
-            shutil.copy(self.cluster.net / file, folder / file)
-        return folder
+        return self.cluster.new_machine(*self.payers)
 
 
 class Run:

@@ -9,6 +9,7 @@ from ed25519_zebra import ed_verify
 
 MAGIC = b"tallyport receipt 1\n"
 ABSENCE_MAGIC = b"tallyport absence 1\n"
+LAPSE_MAGIC = b"tallyport lapse 1\n"
 CHANGES = ("open", "freeze", "unfreeze", "close")
 REASONS = (
     "insufficient_funds",
@@ -20,6 +21,8 @@ REASONS = (
     "account_in_use",
     "expired",
     "shard_unavailable",
+    "cooperative_suspended",
+    "limit_reached",
 )
 
 
@@ -51,7 +54,7 @@ def digest(name, *parts):
 
 class Reader:
     def __init__(self, data):
-        self.data, self.at = data, 0
+        self.data, self.at, self.version = data, 0, 1
 
     def take(self, count):
         require(self.at + count <= len(self.data), "encoding")
@@ -70,7 +73,7 @@ class Reader:
         return [read() for _ in range(self.number(4))]
 
     def account(self):
-        return f"{self.number(4)}:{self.number(4)}"
+        return f"{self.number(4)}:{self.number(4 * self.version)}"
 
     def leg(self):
         return {"account": self.account(), "amount": self.number(8)}
@@ -83,6 +86,8 @@ class Reader:
             "id": self.take(16),
             "expires": self.number(8),
         }
+        self.version = request["version"]
+        require(self.version in (1, 2), "encoding")
         if self.choice((True, False)):
             action = {
                 "debits": self.many(self.leg),
@@ -90,6 +95,8 @@ class Reader:
                 "reference": self.take(self.number(4)).decode(errors="replace"),
                 "full_vote": self.choice((False, True)),
             }
+            if self.version == 2:  # No caller here gives an `end_to_end`.
+                require(self.take(5) == bytes(5), "encoding")
         else:
             action = {"account": self.account(), "change": self.choice(CHANGES)}
         return request | {"action": action, "bytes": self.data[start : self.at]}
@@ -97,8 +104,9 @@ class Reader:
     def header(self):
         raw = self.take(250)
         fields = Reader(raw)
-        sizes = {"shard": 2, "epoch": 4, "height": 8, "view": 8, "parent_view": 8}
+        sizes = {"shard": 2, "zero": 4, "height": 8, "view": 8, "parent_view": 8}
         return {name: fields.number(size) for name, size in sizes.items()} | {
+            "epoch": int.from_bytes(raw[50:54], "little") if raw[49] >= 128 else 0,
             "parent": raw[58:90],
             "decisions": raw[186:218],
             "digest": digest("header", raw),
@@ -125,14 +133,23 @@ class Reader:
         }
 
 
+def homes_in(manifest, epoch=None):
+    """The shard of each cooperative. The manifest is trusted, and all its amendments applied."""
+    amendments = manifest.get("amendments", [])
+    require((epoch or 0) <= len(amendments), "epoch")
+    changes = (change for it in amendments[:epoch] for change in it["motion"]["changes"])
+    admitted = [change for change in changes if change["kind"] == "admit"]
+    return [cooperative["shard"] for cooperative in manifest["cooperatives"] + admitted]
+
+
 def verify(file, manifest):
     """What the receipt proves. `manifest` is network.toml, parsed."""
     require(file.startswith(MAGIC), "not_a_receipt")
     reader = Reader(file[len(MAGIC) :])
     request, proofs = reader.request(), reader.many(reader.proof)
     require(reader.at == len(reader.data), "encoding")
-    homes = [cooperative["shard"] for cooperative in manifest["cooperatives"]]
-    require(request["version"] == 1 and request["submitter"] < len(homes), "request")
+    homes = homes_in(manifest, min((proof["headers"][0]["epoch"] for proof in proofs), default=0))
+    require(request["submitter"] < len(homes), "request")
     require(request["expires"] <= int.from_bytes(request["id"][:6], "big") + 60_000, "request")
     # The rest of step 3 is left to the judge, which compares the action with the one that it sent.
 
@@ -159,8 +176,7 @@ def verify(file, manifest):
             all(proof["decision"][name] == value for name, value in expected.items()), "decision"
         )
         verify_path(proof)
-        signing = signing_id(manifest, shard, proof["headers"][-1]["view"])
-        verify_certificate(proof, shard, signing, manifest["replicas"][7 * shard : 7 * shard + 7])
+        verify_certificate(proof, shard, manifest)
     return Proved(
         request["submitter"],
         str(uuid.UUID(bytes=request["id"])),
@@ -199,16 +215,41 @@ def verify_absence(file, manifest):
     submitter, id, signers = reader.number(4), reader.take(16), reader.number(1)
     signatures = [reader.take(64) for _ in range(5)]
     require(reader.at == len(reader.data), "encoding")
-    require(submitter < len(manifest["cooperatives"]), "request")
-    signers = [index for index in range(8) if signers >> index & 1]
-    require(len(signers) == 5 and 7 not in signers, "signers")
-    home = manifest["cooperatives"][submitter]["shard"]
+    require(submitter < len(homes_in(manifest)), "request")
+    home = homes_in(manifest)[submitter]
     named = signing_id(manifest, home, 2**64 - 1), submitter.to_bytes(4, "little"), id
-    message = b"\x09tallyport" + digest("absence", *named)
-    replicas = manifest["replicas"][7 * home :]
-    for signer, signature in zip(signers, signatures, strict=False):
-        require(ed_verify(signature, message, bytes.fromhex(replicas[signer]["key"])), "signature")
+    verify_quorum(manifest, home, signers, [(digest("absence", *named), it) for it in signatures])
     return submitter, str(uuid.UUID(bytes=id))
+
+
+def verify_lapse(file, manifest):
+    """The submitter, and those of its ids whose attempts have lapsed."""
+    require(file.startswith(LAPSE_MAGIC), "not_a_receipt")
+    reader = Reader(file[len(LAPSE_MAGIC) :])
+    submitter, home, _until_ms = reader.number(4), reader.number(2), reader.number(8)
+    ids = reader.many(lambda: reader.take(16))
+    require(len(ids) <= 256, "not_a_receipt")
+    question, epoch, signers = reader.data[: reader.at], reader.number(4), reader.number(1)
+    words = [(reader.take(32), reader.take(64)) for _ in range(5)]
+    require(reader.at == len(reader.data), "encoding")
+    require(homes_in(manifest, epoch)[submitter : submitter + 1] == [home], "shard")
+    signing = signing_id(manifest, home, 2**64 - 1)
+    signed = [(digest("lapse", signing, question, unused), it) for unused, it in words]
+    verify_quorum(manifest, home, signers, signed)
+    return submitter, {
+        str(uuid.UUID(bytes=id))
+        for place, id in enumerate(ids)
+        if all(unused[place // 8] >> place % 8 & 1 for unused, _ in words)
+    }
+
+
+def verify_quorum(manifest, shard, bits, signed):
+    """`signed` has a digest and a signature for each signer."""
+    signers = [index for index in range(8) if bits >> index & 1]
+    require(len(signers) == 5 and 7 not in signers, "signers")
+    for signer, (subject, signature) in zip(signers, signed, strict=True):
+        key = bytes.fromhex(manifest["replicas"][7 * shard + signer]["key"])
+        require(ed_verify(signature, b"\x09tallyport" + subject, key), "signature")
 
 
 def verify_path(proof):
@@ -223,17 +264,14 @@ def verify_path(proof):
     require(node == proof["headers"][0]["decisions"], "path")
 
 
-def verify_certificate(proof, shard, signing, replicas):
+def verify_certificate(proof, shard, manifest):
     headers = proof["headers"]
-    require(
-        all(child["parent"] == parent["digest"] for parent, child in itertools.pairwise(headers)),
-        "chain",
-    )
+    for parent, child in itertools.pairwise(headers):
+        require(child["parent"] == parent["digest"] and child["epoch"] >= parent["epoch"], "chain")
     certified = headers[-1]
     require(certified["shard"] == shard, "shard")
-    require(certified["epoch"] == 0, "epoch")
-    signers = [index for index in range(8) if proof["signers"] >> index & 1]
-    require(len(signers) == 5 and 7 not in signers, "signers")
+    epochs = len(manifest.get("amendments", ()))
+    require(certified["zero"] == 0 and certified["epoch"] <= epochs, "epoch")
     vote = (
         shard.to_bytes(2, "little"),
         bytes(8),
@@ -242,6 +280,5 @@ def verify_certificate(proof, shard, signing, replicas):
         certified["parent_view"].to_bytes(8, "little"),
         certified["digest"],
     )
-    message = b"\x09tallyport" + digest("vote", signing, *vote)
-    for signer, signature in zip(signers, proof["signatures"], strict=False):
-        require(ed_verify(signature, message, bytes.fromhex(replicas[signer]["key"])), "signature")
+    subject = digest("vote", signing_id(manifest, shard, certified["view"]), *vote)
+    verify_quorum(manifest, shard, proof["signers"], [(subject, it) for it in proof["signatures"]])

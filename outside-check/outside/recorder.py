@@ -6,9 +6,11 @@ import asyncio
 import itertools
 import json
 import random
+import re
 from time import monotonic as now
 
 CALL_TIMEOUT = 30
+LINE_FIELDS = ("index", "http_status", "seen", "location", "retry_after_s", "replayed")
 BROKEN = (OSError, EOFError, asyncio.TimeoutError)
 
 
@@ -28,8 +30,14 @@ def code_in(call):
     return (call.get("answer") or {}).get("code")
 
 
+def lapse_in(call):
+    """The id whose attempts an answer says have lapsed, or None."""
+    named = re.search(r"/v1/lapses/([0-9a-f-]{36})", (call.get("answer") or {}).get("detail", ""))
+    return named and named[1]
+
+
 def is_refusal(call):
-    """Whether this call surely sent nothing."""
+    """Whether this call will surely never pay: it sent nothing, or what it sent has lapsed."""
     return (
         call["status"] in (400, 429)
         or code_in(call) == "clock_wrong"
@@ -61,7 +69,7 @@ class Recorder:
     def __init__(self, plan, folder, name):
         self.plan, self.name, self.numbers = plan, name, itertools.count()
         self.file = (folder / f"calls-{name}.jsonl").open("w")
-        self.idle = {gateway: [] for gateway in plan["gateways"]}
+        self.idle = {port: [] for port in plan["gateways"].values()}
         self.watcher = asyncio.create_task(self.watch_for_stalls())
 
     def write(self, line):
@@ -124,7 +132,7 @@ class Recorder:
         **notes,
     ):
         """One call. `shards` are those that its answer needs, and `key` is the request that it
-        is about."""
+        is about. Each line of a batch's answer is kept in `lines`, with the time that it came."""
         call = {
             "ask": ask or self.new_ask(),
             "kind": kind,
@@ -150,7 +158,11 @@ class Recorder:
                 status, fields = await self.send(
                     reader, writer, gateway, method, path, headers, body, token
                 )
-                content = b"".join([part async for part in parts(reader, fields)])
+                if "ndjson" in fields.get("content-type", ""):
+                    await read_lines(reader, fields, call.setdefault("lines", []))
+                    content = b"{}"
+                else:
+                    content = b"".join([part async for part in parts(reader, fields)])
             call["status"] = status
             call["answer"] = (
                 json.loads(content)
@@ -159,7 +171,7 @@ class Recorder:
             )
             call["seen"] = int(fields.get("tallyport-seen", 0))
             if fields.get("connection") != "close":
-                self.idle[gateway].append((reader, writer))
+                self.idle[self.plan["gateways"][gateway]].append((reader, writer))
                 writer = None
         except BROKEN as error:
             call["error"] = type(error).__name__
@@ -168,17 +180,48 @@ class Recorder:
             self.write(call)
             if writer:
                 writer.close()
+        await self.fetch_lapse(call)
         return call
 
+    async def fetch_lapse(self, call):
+        """Only the gateway that gave up has the proof, and not for long."""
+        if call["method"] == "POST" and (id := lapse_in(call)):
+            about = {"key": call["key"], "shards": [], "sent_at": call["start"]}
+            await self.call("lapse", call["gateway"], f"/v1/lapses/{id}", **about)
+
+    async def batch(self, gateway, transfers):
+        """Sends a batch, and writes each transfer down as the call that its line stands for.
+        Each of `transfers` has a `kind`, a `key`, a `body` and `shards`."""
+        body = {"transfers": [it["body"] | {"idempotency_key": it["key"]} for it in transfers]}
+        whole = await self.call(
+            "batch", gateway, "/v1/transfers/batch", method="POST", body=body, shards=[]
+        )
+        lines = {line["index"]: (at, line) for at, line in whole.pop("lines", ())}
+        if whole["status"] == 200:  # That says nothing of a transfer without a line.
+            whole["status"] = None
+        calls = []
+        for index, transfer in enumerate(transfers):
+            call = whole | transfer | {"ask": self.new_ask(), "path": "/v1/transfers"}
+            if index in lines:
+                at, line = lines[index]
+                answer = {name: value for name, value in line.items() if name not in LINE_FIELDS}
+                call |= {"end": at, "status": line["http_status"], "answer": answer}
+                call |= {"seen": line["seen"], "error": None}
+            self.write(call)
+            calls.append(call)
+        for call in calls:
+            await self.fetch_lapse(call)
+        return calls
+
     async def connect(self, gateway):
-        while self.idle[gateway]:
-            reader, writer = self.idle[gateway].pop()
+        """Cooperatives that share a gateway's process share its connections too."""
+        port = self.plan["gateways"][gateway]
+        while self.idle[port]:
+            reader, writer = self.idle[port].pop()
             if not reader.at_eof() and not writer.is_closing():
                 return reader, writer
             writer.close()
-        return await asyncio.open_connection(
-            "127.0.0.1", self.plan["gateways"][gateway], limit=1 << 20
-        )
+        return await asyncio.open_connection("127.0.0.1", port, limit=1 << 20)
 
     async def send(self, reader, writer, gateway, method, path, headers, body=None, token="spend"):
         """Sends a call, and returns the status and the headers of its answer."""
@@ -199,6 +242,13 @@ class Recorder:
             name.lower(): value.strip()
             for name, _, value in (line.partition(":") for line in lines)
         }
+
+
+async def read_lines(reader, fields, lines):
+    rest = b""
+    async for part in parts(reader, fields):
+        *whole, rest = (rest + part).split(b"\n")
+        lines += [(now(), json.loads(line)) for line in whole]
 
 
 async def parts(reader, fields):

@@ -6,9 +6,11 @@ from functools import partial
 
 from . import disasters
 from . import nemesis as n
+from .amendments import govern
 from .nemesis import each_shard, gateways, lose_quorums, one_replica_at_a_time
 from .payrolls import change_while_in_doubt, meddle, rerun_across_a_minute
 from .turns import in_turn, with_a_hanging_store
+from .upgrade import upgrade, upgrade_and_govern, upgrade_with_latecomers
 
 ANY = ("kill", "pause", "empty", "old")
 LITTLE_HISTORY = {
@@ -45,6 +47,36 @@ LIGHT = {
 
 SURGE = {"seconds": 40, "surge": 800, "overloaded": True, "payroll_files": False}
 
+BATCHES = {
+    "batch": 60,
+    "large_batch": 1,
+    "one_key_for_two_cooperatives": 20,
+    "ask_about_anothers_transfer": 10,
+    "life_of_a_long_number": 4,
+    "trespass": 10,
+}
+LAPSES = {
+    "seconds": 40,
+    "rate": 100,
+    "surge": 150,
+    "overloaded": True,
+    "mix": BATCHES,
+    "limits": {"queue_weight": 2048},
+    "shows": ("proved lapses", "lapsed keys that paid later"),
+}
+AMENDED = LITTLE_HISTORY | {
+    "seconds": 60,
+    "rate": 200,
+    "amended": True,
+    "shows": ("cooperative_suspended", "replaced keys", "newcomers' payments"),
+}
+UPGRADED = {
+    "rate": 200,
+    "upgraded": True,
+    "mix": {"walk_away": 150, "co_pay": 150, "ask_about_an_old_key": 100, "life_of_an_account": 8},
+    "shows": ("202s carried over", "new receipts for the old verifier"),
+}
+
 
 @dataclass
 class Scenario:
@@ -73,6 +105,11 @@ class Scenario:
     bystanders: int = 0  # further cooperatives, which have no callers
     crowd: int = 0  # further gateways of cooperative 0, which all send a payroll at once
     shared_date: tuple = ()  # from and until which second every clock is how many seconds ahead
+    tenants: int = 1  # cooperatives that each gateway's process serves
+    amended: bool = False  # whether a fault makes amendments
+    upgraded: bool = False  # whether it begins with release 0.1.0, which a fault upgrades
+    ballast: int = 0  # further accounts on shard 0, which belong to bystanders
+    shows: tuple = ()  # figures without which a run is void
     shards = 3
     members = 100
     opening = 1_000_000
@@ -483,5 +520,60 @@ SCENARIOS = {
         shared_date=(5, 20, 80),
         needs=("faketime",),
         **FORGETFUL,
+    ),
+    "lapses": Scenario(
+        "Payrolls and batches overfill short queues, while all replicas share one core.",
+        n.one_core(0, 0) + each_shard(one_replica_at_a_time, ("kill", "pause")) + gateways(*ANY),
+        **LAPSES,
+    ),
+    "lapses-liars": Scenario(
+        "The same, but two replicas of each shard lie to clients, about lapses too.",
+        n.one_core(0, 0),
+        liars=("false witnesses",) * 3,
+        **LAPSES,
+    ),
+    "batches": Scenario(
+        "Batches go to gateways of four cooperatives each, while those, replicas and quorums fail.",
+        lose_quorums("kill", "pause") + each_shard(one_replica_at_a_time, ANY) + gateways(*ANY),
+        rate=150,
+        tenants=4,
+        mix=BATCHES,
+        shows=("lines of batches", "batches cut short"),
+    ),
+    "amendments": Scenario(
+        "Cooperatives are admitted, suspended and given new keys, while nodes and disks fail.",
+        [govern, *each_shard(one_replica_at_a_time, ANY, times=2), *gateways(*ANY)],
+        **AMENDED,
+    ),
+    "amend-outages": Scenario(
+        "The same amendments, while quorums fail and one replica of each shard lies.",
+        [govern, *lose_quorums("kill", "pause"), *gateways("kill")],
+        liars=("answers", "consensus", "streams"),
+        liars_per_shard=1,
+        **AMENDED | {"seconds": 80},
+    ),
+    "upgrade": Scenario(
+        "A network of release 0.1.0 is killed under load and upgraded, while nodes and disks fail.",
+        [
+            upgrade,
+            *each_shard(one_replica_at_a_time, ("kill", "pause", "empty"), times=2),
+            *gateways("kill", "pause", "empty"),
+        ],
+        **UPGRADED,
+        **FORGETFUL,
+    ),
+    "upgrade-large": Scenario(
+        "The same with 1.2 million accounts on one shard, which latecomers must download.",
+        [upgrade_with_latecomers],
+        seconds=60,
+        bystanders=60,
+        ballast=1_200_000,
+        **UPGRADED,
+        **SHORT_LOGS,
+    ),
+    "upgrade-amend": Scenario(
+        "An upgraded network names its first council, and is amended at once.",
+        [upgrade_and_govern, *each_shard(one_replica_at_a_time, ("kill", "pause", "empty"))],
+        **AMENDED | UPGRADED | {"seconds": 70, "shows": AMENDED["shows"] + UPGRADED["shows"]},
     ),
 }

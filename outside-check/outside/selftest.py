@@ -3,11 +3,13 @@ for the right promise."""
 
 import multiprocessing
 import os
+import struct
 import uuid
 from types import SimpleNamespace
 
 from . import judge as judge_module
 from . import receipt
+from .callers import owner
 from .judge import PROMISES, Judge
 from .record import Record
 from .recorder import cooperative_of, outcome_in, request_in
@@ -735,6 +737,234 @@ def a_new_key_is_too_late_long_after_a_wrong_date(p):
     p.too_late(key)
     for ago, seconds in ((50, 80), (40, 0)):
         p.happen(key.first_call - ago, "clock", node="0-0", seconds=seconds)
+
+
+def lapse(p, lasting=5, signed=True, unused=b"\x01", submitter=None):
+    """Puts a lapse and its proof before a commit's first call. A calm run has no replica's
+    signature on a lapse, so with `signed` a signature of zeros passes."""
+    key = p.simple_key()
+    first, id = key.calls[0], key.outcome["id"]
+    p.clear_the_way(first)
+    for event in p.record.events:  # The network was up long before.
+        event["at"] -= 60 * (event["at"] < p.record.plan["start"])
+    problem = {"code": "overloaded", "retry": "same_key", "detail": f"/v1/lapses/{id}"}
+    start, end = first["start"] - 1 - lasting, first["start"] - 1
+    call = first | {"start": start, "end": end, "status": 429, "answer": problem}
+    submitter = key.cooperative if submitter is None else submitter(key)
+    question = struct.pack("<IHQI", submitter, submitter % p.record.plan["shards"], 0, 1)
+    words = bytes(4) + b"\x1f" + b"\x01".ljust(96, b"\0") * 4 + unused.ljust(96, b"\0")
+    file = receipt.LAPSE_MAGIC + question + uuid.UUID(id).bytes + words
+    proof = call | {"ask": "doctored/1", "kind": "lapse", "method": "GET", "body": None}
+    proof |= {"sent_at": start, "start": end, "status": 200, "answer": {"hex": file.hex()}}
+    p.record.calls[:0] = call, proof
+    truly = receipt.ed_verify
+    receipt.ed_verify = lambda it, *rest: signed if it == bytes(64) else truly(it, *rest)
+    return SimpleNamespace(call=call, proof=proof, repeat=first)
+
+
+@breaks(None)
+def an_attempt_lapses_just_in_time_and_its_repeat_pays(p):
+    lapse(p, lasting=9.95)
+
+
+@breaks(4)
+def a_lapse_takes_just_over_10_s(p):
+    lapse(p, lasting=10.05)
+
+
+@breaks(82)
+def a_lapse_has_false_signatures(p):
+    lapse(p, signed=False)
+
+
+@breaks(82)
+def only_four_replicas_say_that_it_lapsed(p):
+    lapse(p, unused=b"\x00")
+
+
+@breaks(82)
+def a_lapse_is_another_cooperatives(p):
+    lapse(p, submitter=lambda key: key.cooperative ^ 1)
+
+
+@breaks(82)
+def a_lapse_has_no_proof(p):
+    answer(lapse(p).proof, 404, "not_found")
+
+
+@breaks(83)
+def a_lapse_says_to_use_a_new_key(p):
+    lapse(p).call["answer"]["retry"] = "new_key"
+
+
+@breaks(83)
+def a_lapse_is_a_402(p):
+    lapse(p).call["status"] = 402
+
+
+@breaks(84)
+def a_lapsed_attempt_pays(p):
+    p.record.calls.remove(lapse(p).repeat)
+
+
+@breaks(84)
+def a_lapsed_attempt_has_paid_before_its_repeat(p):
+    repeat = lapse(p).repeat
+    times = {"start": repeat["start"] - 0.5, "end": repeat["start"] - 0.4}
+    p.record.calls.append(repeat | times | {"kind": "refused lookup", "method": "GET"})
+
+
+@breaks(VOID)
+def a_scenario_of_lapses_has_none(p):
+    p.record.plan["shows"] = ["no such figure"]
+
+
+def batch(p, indices, status=200):
+    call = p.simple_key().calls[0] | {"ask": "doctored/0", "kind": "batch", "key": None}
+    call |= {"body": {"transfers": [{}] * 3}, "status": status, "answer": {}}
+    p.record.calls.append(call | {"lines": [(0, {"index": index}) for index in indices]})
+
+
+@breaks(None)
+def one_batch_is_whole_and_another_is_cut_short(p):
+    batch(p, (2, 0, 1))
+    batch(p, (1,), status=None)
+
+
+@breaks(85)
+def a_whole_answer_lacks_a_line(p):
+    batch(p, (2, 0))
+
+
+@breaks(85)
+def a_transfer_has_two_lines(p):
+    batch(p, (1, 1), status=None)
+
+
+@breaks(85)
+def one_bad_transfer_spoils_a_batch(p):
+    batch(p, (), status=400)
+
+
+@breaks(26)
+def another_cooperatives_transfer_is_shown(p):
+    p.call("lookup").update(kind="trespass", key=None, codes=["not_found", "foreign_request"])
+
+
+def amend(p, at, change, *of, code=0):
+    p.happen(at, "amended", change=change, of=list(of), began=at, code=code, output="")
+
+
+@breaks(88)
+def an_amendment_never_comes_into_force(p):
+    amend(p, p.record.plan["end"], "admit-cooperative", code=3)
+
+
+def newcomer(p, **changes):
+    """Turns a payment into a newcomer's."""
+    names = {key.name for key in p.keys if key.committed and len(key.bodies) == 1}
+    call = p.call("receipt", lambda call: call["key"] in names)
+    key = p.key(lambda key: key.name == call["key"])
+    legs = [(entry["account"], entry["side"], entry["amount"]) for entry in p.entries(key)]
+    event = {"reference": key.outcome["reference"], "legs": legs, "code": 0}
+    p.happen(call["end"], "newcomer", **event | {"receipt": call["answer"]["hex"]} | changes)
+
+
+@breaks(None)
+def a_newcomer_pays(p):
+    newcomer(p)
+
+
+@breaks(88)
+def a_newcomer_cannot_pay(p):
+    newcomer(p, code=3)
+
+
+@breaks(88)
+def a_newcomers_payment_has_other_entries(p):
+    newcomer(p, legs=[("0:12", "debit", 5)])
+
+
+@breaks(88)
+def a_newcomers_receipt_proves_nothing(p):
+    newcomer(p, receipt="")
+
+
+@breaks(89)
+def a_suspended_cooperative_is_paid(p):
+    key = p.simple_key()
+    payee = owner(key.outcome["credits"][0]["account"])
+    amend(p, key.first_call - 0.001, "suspend", payee)
+    amend(p, key.answers[0]["end"] + 0.001, "reinstate", payee)
+
+
+def abort_for_a_suspension(p, reinstated):
+    key = p.key(lambda key: key.calls[0]["status"] == 402 and len(key.bodies) == 1, "aborted")
+    for call in key.calls[1:]:
+        p.record.calls.remove(call)
+    key.outcome["reason"] = key.calls[0]["answer"]["code"] = "cooperative_suspended"
+    amend(p, key.first_call - 0.002, "suspend", key.cooperative)
+    amend(p, key.first_call + reinstated, "reinstate", key.cooperative)
+
+
+@breaks(None)
+def a_suspended_cooperative_cannot_pay(p):
+    abort_for_a_suspension(p, reinstated=0.001)
+
+
+@breaks(89)
+def a_reinstated_cooperative_cannot_pay(p):
+    abort_for_a_suspension(p, reinstated=-0.001)
+
+
+@breaks(90)
+def a_replaced_key_pays_unseen(p):
+    p.happen(p.record.plan["end"], "old key", reference=p.key().outcome["reference"], code=3)
+
+
+@breaks(90)
+def a_replaced_key_gets_an_outcome(p):
+    p.happen(p.record.plan["end"], "old key", reference="unpaid", code=1)
+
+
+@breaks(91)
+def a_folder_cannot_be_upgraded(p):
+    p.happen(p.record.plan["end"], "upgrade", folder="net", code=2, output="")
+
+
+@breaks(93)
+def the_old_verifier_refuses_a_receipt(p):
+    p.happen(p.record.plan["end"], "old verifier", new=1, refused=["00"])
+
+
+def feed_an_id_for_an_alias(p, upgraded):
+    part, entry = next(
+        (part, entry)
+        for part in p.record.feeds
+        for entry in part["entries"]
+        if entry["submitter"] != owner(entry["account"]) and entry["reference"] in p.truth.key_of
+    )
+    entry["transfer"] = p.truth.key_of[entry["reference"]].outcome["id"]
+    p.record.feeds[p.record.feeds.index(part) : p.record.feeds.index(part) + 1] = [
+        part
+        | {
+            "entries": [it],
+            "end": 2 if it is entry else part["end"],
+            "feed": part["feed"][:-1] + "z",
+        }
+        for it in part["entries"]
+    ]
+    p.happen(upgraded, "upgraded", snapshot_bytes=0)
+
+
+@breaks(None)
+def a_feed_has_an_id_for_an_alias_before_the_upgrade(p):
+    feed_an_id_for_an_alias(p, upgraded=3)
+
+
+@breaks(23)
+def a_feed_has_an_id_for_an_alias_after_the_upgrade(p):
+    feed_an_id_for_an_alias(p, upgraded=1)
 
 
 def try_case(number):

@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import payrolls
+from . import amendments, payrolls, upgrade
 from .clerk import Clerk
 from .closing import close
 from .cluster import ATTACKER, CannotRun, Cluster, faketime_library
@@ -21,8 +21,10 @@ from .scenarios import SCENARIOS
 RECOVERY = 60  # seconds for everything to be ready again
 
 
-def play(name, seed, record, binaries, cores, port, isolated):
+def play(name, seed, record, binaries, release, cores, port, isolated):
     scenario = SCENARIOS[name]
+    if scenario.upgraded and not (release and (release / "tallyport").exists()):
+        raise CannotRun("it needs --release, with the binaries of release 0.1.0")
     if "firewall" in scenario.needs and not (isolated and shutil.which("nft")):
         raise CannotRun("it needs root, for a network namespace, and the package nftables")
     if "disks" in scenario.needs and not (isolated and Path("/dev/loop-control").exists()):
@@ -38,7 +40,9 @@ def play(name, seed, record, binaries, cores, port, isolated):
     own = max(1, len(cores) // 4)
     os.sched_setaffinity(0, cores[:own])
     with tempfile.TemporaryDirectory(prefix="network-", dir=record) as work:
-        cluster = Cluster(binaries, Path(work), record, scenario, port, cores[own:] or cores)
+        cluster = Cluster(
+            binaries, release, Path(work), record, scenario, port, cores[own:] or cores
+        )
         try:
             cluster.create(four_sites=seed % 2 == 0)
             appoint_liars(cluster, scenario.liars, scenario.liars_per_shard, seed)
@@ -75,6 +79,7 @@ def write_plan(cluster, name, seed):
             "overloaded",
             "crowd",
             "shared_date",
+            "shows",
         )
     } | {
         "scenario": name,
@@ -137,4 +142,8 @@ def conduct(cluster, plan):
     finish(feeds + library)
     cluster.audit(final=True)
     cluster.verify_archive()
+    if cluster.scenario.upgraded:
+        upgrade.ask_the_old_verifier(cluster)
+    if cluster.scenario.amended:
+        amendments.update_manifest(cluster)
     forge(cluster, plan["seed"])

@@ -1,0 +1,134 @@
+"""The runbook's upgrade from release 0.1.0, in the middle of the load, and its judge. What must
+carry over is judged by every other rule, since one record spans both versions."""
+
+import io
+import os
+import subprocess
+import sys
+import tarfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from .amendments import govern
+from .cluster import CannotRun
+from .record import Record, keys_of
+from .recorder import request_in
+
+RELEASE, LIBRARY = "02298fda", "clients/python/src"
+OLD_VERIFIER = """
+import sys, tallyport
+assert tallyport.__file__.startswith(sys.argv[2])
+network = tallyport.Network.load(sys.argv[1])
+for file in map(bytes.fromhex, sys.stdin):
+    absence = file.startswith(b"tallyport absence")
+    try:
+        (tallyport.verify_absence if absence else tallyport.verify_receipt)(file, network)
+    except tallyport.InvalidReceipt:
+        print(file.hex())
+"""
+
+
+def upgrade_folder(cluster, folder):
+    cluster.note("upgrade", folder=folder.name, **cluster.command("upgrade", folder=folder))
+
+
+def upgrade(nemesis, absent=()):
+    """One shard halts a second before the rest, so that holds, credits in flight and 202s are
+    open. The first `upgrade` is interrupted."""
+    cluster, chance = nemesis.cluster, nemesis.random
+    nemesis.wait(nemesis.plan["start"] + chance.uniform(16, 20) - time.monotonic())
+    with ExitStack() as locks:  # Other faults start nothing meanwhile.
+        for node in cluster.nodes:
+            locks.enter_context(node.lock)
+        cluster.kill(*chance.sample(chance.choice(cluster.shards), 3))
+        time.sleep(chance.uniform(0.5, 1.5))
+        cluster.kill(*chance.sample(cluster.nodes, len(cluster.nodes)))
+        words = cluster.new_binaries / "tallyport", "upgrade", "--dir", cluster.net
+        with subprocess.Popen(cluster.pinned(*words), stdout=subprocess.DEVNULL) as interrupted:
+            time.sleep(chance.uniform(0.01, 0.1))
+            interrupted.kill()
+        cluster.binaries = cluster.new_binaries
+        for folder in (cluster.net, *(node.folder for node in cluster.gateways)):
+            upgrade_folder(cluster, folder)
+        sizes = (file.stat().st_size for file in cluster.net.glob("replicas/*/data/**/*snapshot*"))
+        cluster.note("upgraded", snapshot_bytes=max(sizes, default=0))
+    for node in chance.sample(cluster.nodes, len(cluster.nodes)):
+        if node not in absent:
+            cluster.start(node)
+
+
+def upgrade_with_latecomers(nemesis):
+    """Two replicas of each shard stop early. One comes back at the upgrade with an empty disk, and
+    the other later, far behind. Then two more stop, so that the quorum needs both."""
+    cluster = nemesis.cluster
+    samples = (nemesis.random.sample(replicas, 4) for replicas in cluster.shards)
+    wiped, late, *others = zip(*samples, strict=True)
+    nemesis.wait(2)
+    cluster.kill(*wiped, *late)
+    upgrade(nemesis, absent=wiped + late)
+    for node in wiped:
+        cluster.start(node, "empty")
+    nemesis.wait(0.1, 12)
+    for node in late:
+        cluster.start(node)
+    while not all(node.ready.is_set() for node in wiped + late) and nemesis.wait(0.1):
+        pass
+    nemesis.harm(others[0] + others[1], "kill", 12, 15)
+
+
+def upgrade_and_govern(nemesis):
+    upgrade(nemesis)
+    govern(nemesis)
+
+
+def ask_the_old_verifier(cluster):
+    """The Python library of the release comes from this checkout's history. It has the manifest
+    that the release made, and knows nothing of suspensions."""
+    words = "git", "-C", Path(__file__).parents[2], "archive", RELEASE, LIBRARY
+    archive = subprocess.run(words, capture_output=True)
+    if archive.returncode:
+        raise CannotRun(f"it needs the commit {RELEASE} in this checkout's history")
+    with tarfile.open(fileobj=io.BytesIO(archive.stdout)) as files:
+        files.extractall(cluster.work)
+    record, library = Record(cluster.record, "calls-[!f]*.jsonl"), cluster.work / LIBRARY
+    upgraded = next(event["at"] for event in record.events if event["event"] == "upgraded")
+    is_new = {
+        call["answer"]["hex"]: key.first_call > upgraded
+        for key in keys_of(record.calls)
+        if key.outcome.get("reason") != "cooperative_suspended"
+        for call in key.calls
+        if "receipt" in call["kind"] and call["status"] == 200
+    }
+    verifier = subprocess.run(
+        [sys.executable, "-c", OLD_VERIFIER, cluster.record / "network.toml", library],
+        env=os.environ | {"PYTHONPATH": str(library)},
+        input="\n".join(is_new),
+        capture_output=True,
+        text=True,
+    )
+    if verifier.returncode:
+        raise CannotRun(f"the release's verifier failed: {verifier.stderr[-300:]}")
+    cluster.note("old verifier", new=sum(is_new.values()), refused=verifier.stdout.split())
+
+
+# The judge
+
+
+def check(judge):
+    for event in judge.events("upgrade"):
+        if event["code"]:
+            judge.broken(91, f"`upgrade` of {event['folder']} failed: {event['output']}", [event])
+    for event in judge.events("old verifier"):
+        judge.figures["new receipts for the old verifier"] += event["new"]
+        if event["refused"]:
+            judge.broken(93, f"the old verifier refused {len(event['refused'])} receipts", [event])
+    for event in judge.events("upgraded"):
+        judge.figures["largest snapshot, KiB"] = event["snapshot_bytes"] >> 10
+        for key in (key for key in judge.keys if key.committed):
+            shown = {request_in(it).get("status") for it in key.calls if it["end"] < event["at"]}
+            entries = judge.of_reference.get(key.outcome.get("reference"), ())
+            dates = (entry["time_ms"] / 1000 - judge.plan["wall_clock"] for entry in entries)
+            later = {date > event["at"] for date in dates}
+            judge.figures["202s carried over"] += "pending" in shown and True in later
+            judge.figures["transfers with legs in both formats"] += len(later) == 2
