@@ -5,10 +5,13 @@ use rand::CryptoRng;
 
 use crate::{
     Decision, DecisionProof, DecodeError, Finality, Malformed, Network, Outcome, ProofError,
-    Request, ShardId, SignatureBatch, decode, encode,
+    Request, ShardId, SignatureBatch, decode_within, encode,
 };
 
 const MAGIC: &[u8] = b"tallyport receipt 1\n";
+
+/// The memory that a receipt may take beyond twice its length. It has few short items, so it needs less than is usual.
+const SPARE_BYTES: usize = 8 << 20;
 
 /// One shard's certified decision.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -54,7 +57,8 @@ impl Receipt {
 
     /// Parses a receipt file, without verifying it.
     pub fn from_file(bytes: &[u8]) -> Result<Self, ReceiptError> {
-        Ok(decode(bytes.strip_prefix(MAGIC).ok_or(ReceiptError::NotAReceipt)?)?)
+        let bytes = bytes.strip_prefix(MAGIC).ok_or(ReceiptError::NotAReceipt)?;
+        Ok(decode_within(bytes, 2 * bytes.len() + SPARE_BYTES)?)
     }
 
     /// The outcome that it names, which means nothing unless it has been [verified](Self::verify).
