@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-use tallyport_protocol::{DecodeError, Header, Network, decode_within, encode_large, usual_room};
+use tallyport_protocol::{
+    DecodeError, Header, Network, catalog, decode_within, encode_large, usual_room,
+};
 
 use crate::{
     Ledger,
@@ -72,6 +74,7 @@ impl Ledger {
         if [registers.len(), books.entry_counts.len(), books.holds.len()] != [residents; 3]
             || books.backdated.len() != residents
             || [ids.len(), books.ids.len()] != [ids::slots(&network, header.shard); 2]
+            || books.catalog.summaries().count() > catalog::MAX_SUMMARIES
             || books.streams.len() != network.shards().len()
             || !books.standing.fits(network.shards().len())
         {
