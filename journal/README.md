@@ -340,7 +340,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T7. A transfer that had a 202 could end with no certified outcome](bug-t7-accepted-too-late.md) | Fixed |
 | [T8. With slow disks and liars, transfers across six shards took over 10 s](bug-t8-slow-disks.md) | Open |
 | [T9. After a long stall, the shard's return took over 10 s](bug-t9-long-stalls.md) | Fixed |
-| [T10. Refusals and aborts while every shard had its quorum and room](bug-t10-refusals-with-room.md) | Fixed |
+| [T10. Refusals and aborts while every shard had its quorum and room](bug-t10-refusals-with-room.md) | Open |
 | [T11. One leader's date aborted a transfer that waited for a window](bug-t11-wait-for-a-window.md) | Fixed |
 | [T12. Closes that had waited made one light block take seconds](bug-t12-waiting-closes.md) | Fixed |
 | [T13. A co-payer's money was held for a home that had stopped long before](bug-t13-pledges-to-a-stopped-home.md) | Fixed |

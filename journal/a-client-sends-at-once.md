@@ -24,7 +24,7 @@ Each row is one simulated run, and adds to the row above. Fourteen replicas shar
 | Departures half of home's lag apart | 0 | 13.8 s |
 | The same for lookups. A lapse is asked for every 1.5 s, and only used ids are looked up | 0 | 14.9 s |
 | Credit for retries fades in 2 s. One copy while home lags. Everything is sent again only if links closed | 0 | 10.6 s |
-| One attempt under overload, with the replica's queues as they now are | 0 | 9.8 s |
+| One attempt under overload, with the replica's queues as they now are | 0 | 9.8 to 10.7 s |
 
 Counting messages by kind found the causes. With no back-off, 158,000 questions about lapses and the decisions that were sent again each cost more than the frames did.
 The fourth row cut lookups from 24,900 packets to 2,500, and gained nothing by itself, since bytes were then the limit.
@@ -39,8 +39,9 @@ Under `colluders-and-restarts`, on seeds 11 to 13, it is 318 to 470 ms, where `0
 |---|--:|---|
 | Always 5 s | 7.5 s | Under overload a renewal only takes a newer request's place |
 | Always 3 s | 3.8 s | Two failed leaders in a row and a short queue make a failure of what would have committed |
+| 4 s, with the last row's rule | Under 4.72 s | Distant sites then had lapses while there was room, and a slow shard paid too few payrolls |
 | 3 s once other calls have lapsed (`9e07660f`) | 6.4 s | The first lapse comes 5 s into the overload |
-| **3 s if blocks came without a pause, and the backlog is more than home answers in 2 s** | 5.0 s | One more rule |
+| **3 s if blocks came without a pause, and the backlog is more than home answers in 2 s** | 5.0 to 5.2 s | One more rule. That test wants 4.72 s, and fails |
 
 Each is one run of the first test of `overload.rs`, and the replica changed between them.
 
@@ -49,7 +50,7 @@ Each is one run of the first test of `overload.rs`, and the replica changed betw
 - **A starved machine takes over 6 s to recover from a surge,** where allowances took 3 s. Its queues hold 3 to 5 s of attempts, and its clock lags three slow blocks.
   `a_surge_on_a_starved_machine_is_decided_in_time_and_commits_resume_within_a_second` wants a p99 of 600 ms in the sixth second, and gets 2.2 s.
 - **A renewed attempt can start 2 s later than the protocol's sum allows for.** If every other term were also at its worst, that request would take 12 s.
-- **A gateway cannot let a request lapse once it has answered 202.** Under lasting overload such a request can wait until its key expires.
+- **A gateway cannot let a request lapse once it has answered 202.** Under lasting overload such a request can wait until its key expires. Seed 6 of `tallyport-lab sim --gateways` has lapses, and a key that misses the 10 s, probably for this reason.
 
 ## Wrong guesses
 

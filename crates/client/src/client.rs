@@ -336,9 +336,8 @@ impl Client {
         account: AccountId,
     ) -> impl Future<Output = Result<Balance, Error>> + Send + 'static + use<> {
         answered(
-            self.readable(account.cooperative).and_then(|shard| {
-                Ok((shard, self.start(|core, now| core.read(now, shard, account))))
-            }),
+            self.readable(account.cooperative)
+                .map(|shard| (shard, self.start(|core, now| core.read(now, shard, account)))),
         )
     }
 

@@ -141,15 +141,14 @@ async fn pile_up_ids(folder: &NetworkFolder, own: CooperativeId, key: SecretKey)
                 }
                 links.send(replica(turn), encode(&ToReplica::Status(turn)).into());
             }
-            Some(Event::Frame(_, frame)) = events.recv() => match decode(&frame) {
-                Ok(ToClient::Status(_, status)) => {
+            Some(Event::Frame(_, frame)) = events.recv() => {
+                if let Ok(ToClient::Status(_, status)) = decode(&frame) {
                     let Some(now) = status.tip.map(|tip| tip.header.decided) else { continue };
                     let before = decided.unwrap_or(now);
                     gone += now.saturating_sub(before);
                     decided = Some(now.max(before));
                 }
-                _ => {}
-            },
+            }
         }
         while sent < gone + WINDOW
             && let Some(frame) = frames.next()

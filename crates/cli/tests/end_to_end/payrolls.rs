@@ -564,7 +564,8 @@ fn leave_an_attempt_in_doubt(scratch: &Scratch, error: &str) -> RequestId {
     dev.end(Signal::TERM);
 
     let wave = fs::read(scratch.path("tallyport-dev/client/payrolls/pay.csv/waves/0")).unwrap();
-    let (_, progress): (Digest, Vec<(u8, (SignedRequest, u8))>) = decode(&wave).unwrap();
+    type Filed = (SignedRequest, u8);
+    let (_, progress): (Digest, Vec<(u8, Filed)>) = decode(&wave).unwrap();
     fs::create_dir_all(scratch.path("tallyport-dev/client/sent")).unwrap();
     let kept = scratch.path(&format!("tallyport-dev/client/sent/{id}"));
     fs::write(kept, encode(&progress[0].1)).unwrap();
