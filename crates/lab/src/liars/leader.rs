@@ -16,7 +16,7 @@ use tallyport_protocol::{
 };
 use tallyport_replica::{Plan, Proposer, messages::PeerMessage};
 
-use super::{Liar, Lie, carrier::SPOILED, remember, tagger::spoil};
+use super::{Liar, Lie, amender::strip, carrier::SPOILED, remember, tagger::spoil};
 
 const LIES: &[Lie] = &[
     Lie::Equivocate,
@@ -32,6 +32,8 @@ const LIES: &[Lie] = &[
     Lie::TimeForward,
     Lie::TimeLeap,
     Lie::TimeBack,
+    Lie::HideAmendments,
+    Lie::Revive,
 ];
 
 /// Those that are told by the `planner`.
@@ -176,6 +178,8 @@ impl Liar {
                 plan.time_ms += u64::from(self.network.timing().clock_tolerance_ms);
             }
             Lie::TimeBack => plan.time_ms = 0,
+            Lie::HideAmendments => return plan.inputs.amendment.take().is_some(),
+            Lie::Revive => return self.revive(&mut plan.inputs),
             _ => {}
         }
         size(&plan.inputs) < before
@@ -262,6 +266,9 @@ impl Liar {
 
     /// A true tag would make up for a bad signature, so only the `spared` are left any.
     fn invalidate(&mut self, inputs: &mut Inputs, proofs: &mut [SliceProof], spared: &[u8]) {
+        if let Some(step) = inputs.amendment.as_deref_mut().filter(|_| spared.is_empty()) {
+            return strip(step);
+        }
         let of_frames = inputs.frames.iter_mut().filter_map(|frame| frame.tags.as_mut());
         let of_slices = proofs.iter_mut().flat_map(|proof| &mut proof.tags).map(|(_, tags)| tags);
         of_frames.chain(of_slices).for_each(|tags| spoil(tags, spared));

@@ -110,12 +110,27 @@ pub enum Lie {
 
     /// Sends random bytes, damaged frames and absurd questions.
     Garbage,
+
+    /// Takes no motion of the council, proposes none, and tells nobody of a new epoch.
+    HideAmendments,
+    /// Tells of amendments that were changed, given up or signed by too few, and of false epochs.
+    ForgeAmendments,
+    /// Leads with an amendment whose round is being given up, or with a frame by a retired key.
+    Revive,
 }
 
 impl Lie {
-    /// Every lie.
+    /// The lies that can be told only while a council amends the network.
+    pub const OF_AMENDMENTS: [Self; 3] =
+        [Self::HideAmendments, Self::ForgeAmendments, Self::Revive];
+
+    /// Every lie but those.
     pub fn all() -> Lies {
-        Self::value_variants().iter().copied().collect()
+        Self::value_variants()
+            .iter()
+            .copied()
+            .filter(|it| !Self::OF_AMENDMENTS.contains(it))
+            .collect()
     }
 
     /// About a third of all lies. One who tells them all is soon ignored, and so does less harm.

@@ -20,10 +20,12 @@
 //! | `outcomes` | To clients, about outcomes and balances |
 //! | `entries` | To clients, about entries |
 //! | `catch_up` | To a peer that is catching up |
+//! | `amender` | About amendments and retired keys |
 //! | `noise` | Garbage, to anyone |
 //! | `colluder` | Whatever the strategy in force calls for, which `plot` decides |
 //! | `campaign` | The same, for the strategies that aim at the pacemaker |
 
+mod amender;
 mod campaign;
 mod carrier;
 mod catch_up;
@@ -165,6 +167,7 @@ impl<L: Links> Links for LyingLinks<L> {
     }
 
     fn follow(&self, network: &Arc<Network>) {
+        self.liar.lock().note_epoch(network);
         self.links.follow(network);
     }
 
@@ -204,6 +207,7 @@ struct Liar {
     outcomes: outcomes::Memory,
     entries: entries::Memory,
     catch_up: catch_up::Memory,
+    amender: amender::Memory,
 }
 
 impl Liar {
@@ -232,6 +236,7 @@ impl Liar {
             outcomes: outcomes::Memory::default(),
             entries: entries::Memory::default(),
             catch_up: catch_up::Memory::default(),
+            amender: amender::Memory::default(),
         }
     }
 
@@ -297,6 +302,9 @@ impl Liar {
                 blocks.retain_mut(|block| self.mishandle(&mut block.finality, &mut block.proofs));
                 self.send(to, &PeerMessage::Proofs(blocks));
             }
+            PeerMessage::Step(_) | PeerMessage::Epoch(_) | PeerMessage::Amended(_) => {
+                self.send_news(to, message)
+            }
             message => self.send_lesson(to, message),
         }
     }
@@ -329,6 +337,7 @@ impl Liar {
             }
             PeerMessage::Slice(_) => !self.tells(Lie::SwallowSlices),
             PeerMessage::Frames(frames) => self.hear_frames(&frames),
+            PeerMessage::Step(step) => self.hear_step(&step),
             message => self.hear_pupil(from, message),
         }
     }

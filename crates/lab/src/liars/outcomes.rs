@@ -40,8 +40,10 @@ impl Liar {
                     let ids = frames[0].requests().map(|signed| signed.request.key.id).collect();
                     self.claim_lapse(client, 1, &LapseQuestion { submitter, home, until_ms, ids });
                 }
+                self.keep_frames(&frames);
                 self.hear_frames(&frames)
             }
+            ToReplica::Step(step) => self.hear_step(&step),
             ToReplica::AskLapse(serial, question) => !self.claim_lapse(client, serial, &question),
             ToReplica::Lookup(keys) => !self.claim_too_old(client, keys),
             ToReplica::Read { serial, account, .. } => self.hear_read(client, serial, account),
@@ -69,7 +71,6 @@ impl Liar {
             | ToReplica::Lead(_)
             | ToReplica::Witness(_)
             | ToReplica::Epoch(_)
-            | ToReplica::Step(_)
             | ToReplica::Block(..) => true,
         }
     }
@@ -107,6 +108,13 @@ impl Liar {
             ToClient::Status(_, status) if self.tells(Lie::InflatedView) => {
                 status.work.requests = status.view << 20;
                 status.view |= 1 << 60;
+            }
+            ToClient::Amended(enactment) => {
+                match self.pick(&[Lie::HideAmendments, Lie::ForgeAmendments]) {
+                    Some(Lie::HideAmendments) => return,
+                    Some(_) => self.forge_enactment(enactment),
+                    None => {}
+                }
             }
             ToClient::Entries(_, excerpt) => self.doctor(excerpt),
             ToClient::Snapshot(_, chunk) => self.spoil_chunk(chunk),

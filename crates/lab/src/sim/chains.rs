@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -16,11 +17,12 @@ use tallyport_ledger::{
     audit::{self, Position},
 };
 use tallyport_protocol::{
-    Block, CooperativeId, Decision, Digest, Header, Inputs, MAX_LIFETIME_MS, Message, Network,
-    Nonce, Outcome, QUORUM, Reason, ReplicaId, RequestKey, ShardId, Verified,
+    Block, CooperativeId, Decision, Digest, Fence, Header, Inputs, MAX_LIFETIME_MS, Message,
+    Network, Nonce, Outcome, QUORUM, Reason, ReplicaId, RequestKey, ShardId, Step, Verified,
 };
 
 use super::{
+    epochs::Epochs,
     findings::{Findings, RarePath},
     hosts::Host,
     scenario::Scenario,
@@ -29,6 +31,7 @@ use super::{
 
 pub struct Chains {
     network: Arc<Network>,
+    pub epochs: Epochs,
     findings: Findings,
     time: Time,
     /// The host that has the true date.
@@ -45,10 +48,9 @@ pub struct Chains {
     nonces: BTreeMap<Nonce, u64>,
     /// The first decision on each id, by any shard, and when it became final.
     decisions: BTreeMap<RequestKey, (Decision, Duration)>,
-    last_start: Duration,
     /// The deadline of the attempt that started each id. If its block had several, the latest.
     starts_ms: BTreeMap<RequestKey, u64>,
-    /// The deadline up to which a client has been shown that each id's attempts have lapsed.
+    /// The deadline up to which a proof or a correct replica has said that each id's attempts have lapsed.
     lapses_ms: BTreeMap<RequestKey, u64>,
 }
 
@@ -60,6 +62,8 @@ struct Chain {
     threshold: usize,
     /// The ids that it has recorded a decision on.
     decided: BTreeSet<RequestKey>,
+    /// When each of its blocks that started a request became final.
+    starts: Vec<Duration>,
 }
 
 impl Chains {
@@ -70,12 +74,13 @@ impl Chains {
             let faulty = scenario.machines.iter().filter(|machine| !machine.role.is_correct());
             let faulty = BTreeSet::from_iter(faulty.map(|m| m.id).filter(|id| id.shard == shard));
             let (finals, threshold) = (vec![ledger.header().digest()], QUORUM - faulty.len());
-            Chain { ledger, finals, threshold, decided: BTreeSet::new() }
+            Chain { ledger, finals, threshold, decided: BTreeSet::new(), starts: Vec::new() }
         }));
         let positions = shards.iter().map(|chain| chain.ledger.position().expect("genesis holds"));
         let positions = positions.collect();
         let (blocks, proposals, finalizers, nonces, decisions) = Default::default();
         Self {
+            epochs: Epochs::new(network.clone()),
             network,
             findings,
             time: time.clone(),
@@ -87,7 +92,6 @@ impl Chains {
             positions,
             nonces,
             decisions,
-            last_start: Duration::ZERO,
             starts_ms: BTreeMap::new(),
             lapses_ms: BTreeMap::new(),
         }
@@ -151,7 +155,7 @@ impl Chains {
 
     fn apply(&mut self, shard: ShardId, Block { header, inputs }: &Block) -> Result<(), String> {
         self.note_messages(shard, inputs);
-        let Chain { ledger, finals, .. } = &mut self.shards[shard.index()];
+        let Chain { ledger, finals, starts, .. } = &mut self.shards[shard.index()];
         let &Header { height, view, time_ms, .. } = header;
         tracing::debug!(%shard, height, view, time_ms, frames = inputs.frames.len(), "final");
         if time_ms > self.time.date_ms(self.auditor) + MAX_LIFETIME_MS {
@@ -169,6 +173,7 @@ impl Chains {
                 *start_by_ms = frame.start_by_ms.max(*start_by_ms);
             }
         }
+        let network = ledger.settled().next_network().clone();
         let decisions = ledger.finalize(draft).list;
         let mut forecast = ledger.settled().forecast(view + 1, time_ms, &Inputs::default());
         if inputs.requests().next().is_some_and(|signed| !forecast.take(signed)) {
@@ -178,9 +183,14 @@ impl Chains {
         let started = BTreeSet::from_iter(decisions.iter().map(|it| it.key).chain(undecided));
         fresh.retain(|key, _| started.contains(key));
         if !fresh.is_empty() {
-            self.last_start = self.time.now();
+            starts.push(self.time.now());
         }
         finals.push(header.digest());
+        let started = inputs.requests().filter(|signed| fresh.contains_key(&signed.request.key));
+        self.epochs.follow([&network, ledger.settled().next_network()], inputs, started)?;
+        if let Some(Step::Amendment { executed_by: Some(_), .. }) = inputs.amendment.as_deref() {
+            self.findings.reached(RarePath::FenceOverridden);
+        }
         inputs.nonces.iter().for_each(|&nonce| _ = self.nonces.entry(nonce).or_insert(view));
 
         let unsound = |error| format!("the audit fails after shard {shard}'s {height}: {error}");
@@ -195,7 +205,6 @@ impl Chains {
     pub fn lapsed(&mut self, key: RequestKey, until_ms: u64) {
         let known_ms = self.lapses_ms.entry(key).or_insert(0);
         *known_ms = until_ms.max(*known_ms);
-        self.findings.reached(RarePath::Lapsed);
         self.check_lapse(&key);
     }
 
@@ -214,11 +223,14 @@ impl Chains {
         if self.decisions.entry(decision.key).or_insert((decision, self.time.now())).0 != decision {
             return Err(format!("{id} has another outcome on shard {shard}"));
         }
+        self.epochs.judge(&decision)?;
         let Outcome::Aborted { reason, .. } = decision.outcome else { return Ok(()) };
         self.findings.reached(match reason {
             Reason::ShardUnavailable if !at_once => RarePath::TimeoutAbort,
             Reason::ShardUnavailable => RarePath::SilentShard,
             Reason::Expired => RarePath::Expired,
+            Reason::CooperativeSuspended => RarePath::Suspended,
+            Reason::NotSigned => RarePath::RetiredCosigner,
             Reason::FundsHeld => RarePath::FundsHeld,
             _ => return Ok(()),
         });
@@ -262,7 +274,27 @@ impl Chains {
 
     /// When a shard last took a request whose id was fresh.
     pub fn last_start(&self) -> Duration {
-        self.last_start
+        self.shards
+            .iter()
+            .filter_map(|chain| chain.starts.last().copied())
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// The longest part of this time in which a shard took no such request.
+    pub fn longest_idle(&self, shard: ShardId, during: Range<Duration>) -> Duration {
+        let starts = self.shards[shard.index()].starts.iter().filter(|at| during.contains(at));
+        let edges = Vec::from_iter([&during.start].into_iter().chain(starts).chain([&during.end]));
+        edges.windows(2).map(|pair| pair[1].saturating_sub(*pair[0])).max().unwrap_or_default()
+    }
+
+    /// The network that a shard's next block runs under.
+    pub fn network_of(&self, shard: ShardId) -> Arc<Network> {
+        self.shards[shard.index()].ledger.settled().next_network().clone()
+    }
+
+    pub fn fence(&self, shard: ShardId) -> Option<Fence> {
+        self.shards[shard.index()].ledger.settled().fence()
     }
 
     fn streams(&self) -> impl Iterator<Item = (&Ledger, ShardId)> {

@@ -6,13 +6,14 @@ use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
     pin::pin,
+    sync::Arc,
     time::Duration,
 };
 
 use tallyport_client::{Client, Config, Credentials, Decided, Error, Heights};
 use tallyport_protocol::{
-    AccountChange, Action, CooperativeId, MAX_LIFETIME_MS, Outcome as Verdict, Reason, Request,
-    RequestId, SignedRequest,
+    AccountChange, Action, CooperativeId, MAX_LIFETIME_MS, Network, Outcome as Verdict, Reason,
+    Request, RequestId, SignedRequest,
 };
 
 use super::{
@@ -47,7 +48,11 @@ pub fn connect(
     heights: Heights,
 ) -> (Client, Process) {
     let (links, events) = world.wire.plug(host, Identity::Client(credentials.rights()));
-    let (network, clock) = (world.scenario.network.clone(), world.time.clock(host, 100));
+    // It must learn all amendments but those without which it would not know its own cooperative.
+    let knows_it =
+        |it: &&Network| credentials.cooperatives.keys().all(|&own| it.shard_of(own).is_some());
+    let network = world.latest.epochs().take_while(knows_it).last().expect("it has been admitted");
+    let (network, clock) = (Arc::new(network.clone()), world.time.clock(host, 100));
     let config = Config { heights, ..Config::default() };
     let (client, driver) =
         Client::over(network, credentials, config, links, events, clock, world.rng());
@@ -76,10 +81,11 @@ pub struct Cooperative<'a> {
 }
 
 impl<'a> Cooperative<'a> {
+    /// It has no client until it [resumes](Self::resume).
     pub fn new(world: &'a World, number: u32) -> Self {
         let (id, host) = (CooperativeId(number), world.scenario.client_host(number));
         let (client, heights, started, signed, misdated, abandoned, timely) = Default::default();
-        let cooperative = Self {
+        Self {
             world,
             id,
             host,
@@ -91,9 +97,7 @@ impl<'a> Cooperative<'a> {
             misdated,
             abandoned,
             timely,
-        };
-        cooperative.resume();
-        cooperative
+        }
     }
 
     pub fn crash(&self) {
@@ -106,12 +110,20 @@ impl<'a> Cooperative<'a> {
     pub fn resume(&self) {
         self.outages.update(|outages| outages - 1);
         if self.is_present() {
-            let key = self.world.scenario.keys.cooperatives[self.id.0 as usize].clone();
-            let credentials = Credentials { cooperatives: [(self.id, key)].into(), auditor: None };
+            let credentials = self.world.credentials(self.id);
             let client = connect(self.world, self.host, credentials, self.heights.take());
             self.client.replace(Some(client));
             self.started.set(self.world.time.now());
         }
+    }
+
+    pub fn renew_key(&self) {
+        self.present_client().iter().for_each(|client| self.world.renew_key(self.id, client));
+    }
+
+    /// Whether it made this id while its clock was wrong.
+    pub fn is_misdated(&self, id: RequestId) -> bool {
+        self.misdated.borrow().contains(&id)
     }
 
     pub fn is_present(&self) -> bool {
@@ -230,14 +242,14 @@ impl<'a> Cooperative<'a> {
             }
             _ => return,
         };
-        let (id, network) = (signed.request.key.id, &scenario.network);
+        let (id, network) = (signed.request.key.id, &self.world.latest);
         let shards = match signed.request.action {
             // Any home may hold a standing vote for the account, and must give it up.
             Action::Account(_, AccountChange::Close) => network.shards().collect(),
             _ => signed.request.shards(network),
         };
         if scenario.ground.has_room()
-            && !self.misdated.borrow().contains(&id)
+            && !self.is_misdated(id)
             && quorums.held(self.host, &shards, sent.saturating_sub(recovery)..time.now())
         {
             findings.violation(format_args!("{id}, sent at {sent:.3?}, was {how} with quorums"));
@@ -290,7 +302,7 @@ impl<'a> Cooperative<'a> {
     /// quorums and a client to answer.
     async fn pursue(&self, signed: &SignedRequest, mut sent: Duration) -> Result<Decided, Error> {
         let World { time, scenario, quorums, watch, findings, .. } = self.world;
-        let (key, shards) = (signed.request.key, signed.request.shards(&scenario.network));
+        let (key, shards) = (signed.request.key, signed.request.shards(&self.world.latest));
         let mut is_first_try = true;
         loop {
             let client = self.next_client().await;
@@ -309,6 +321,9 @@ impl<'a> Cooperative<'a> {
             }
             if let Some(Err(Error::Lapsed { proof, .. })) = &answer {
                 self.world.hold_to(key, proof);
+                if !self.is_misdated(key.id) {
+                    self.world.judge_idleness(key, self.host, asked);
+                }
             }
             match answer {
                 // An earlier client's attempt may be alive, or the id may not have been admissible.
@@ -359,15 +374,15 @@ impl<'a> Cooperative<'a> {
         let is_belated = !self.timely.borrow().contains(&key.id);
         chains.outcome(key).is_none()
             && chains.is_forgotten(key)
-            && (is_rash || is_belated || self.misdated.borrow().contains(&key.id))
+            && (is_rash || is_belated || self.is_misdated(key.id))
     }
 
     /// Checks a receipt as a stranger would, and against what the shards did.
     fn verify(&self, decided: &Decided) {
-        let World { scenario, watch, findings, .. } = self.world;
+        let World { latest, watch, findings, .. } = self.world;
         let (receipt, chains) = (decided.receipt(), &watch.lock().chains);
         receipt.proofs.iter().for_each(|proof| chains.confirm(proof.finality.header()));
-        let proved = receipt.verify(&scenario.network, &mut self.world.rng());
+        let proved = receipt.verify(latest, &mut self.world.rng());
         let (key, told) = (receipt.request.key, Some(&decided.outcome()));
         if proved.as_ref().ok() != told || chains.outcome(key).as_ref() != told {
             findings.violation(format_args!("{} was {told:?}, and proves {proved:?}", key.id));
@@ -384,8 +399,9 @@ impl<'a> Cooperative<'a> {
             transfer.reference = reference(id);
         }
         let request = Request::new(self.id, id, lifetime_ms, action);
-        let key_of = |payer: CooperativeId| scenario.keys.cooperatives.get(payer.0 as usize);
-        request.sign(&scenario.network, key_of).expect("every key is at hand")
+        let payers = request.signers(&self.world.latest).into_iter();
+        let keys = BTreeMap::from_iter(payers.map(|payer| (payer, self.world.key(payer))));
+        request.sign(&self.world.latest, |payer| keys.get(&payer)).expect("every key is at hand")
     }
 
     fn present_client(&self) -> Option<Client> {

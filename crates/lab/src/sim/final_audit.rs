@@ -55,8 +55,7 @@ pub async fn look_back(world: &World) {
         let oldest = watch.lock().chains.decided(shard).iter().copied().min_by_key(|key| key.id);
         let Some(key) = oldest else { continue };
         let found = look_up(key).await.and_then(Result::ok);
-        let proved =
-            found.and_then(|it| it.receipt().verify(&scenario.network, &mut world.rng()).ok());
+        let proved = found.and_then(|it| it.receipt().verify(&world.latest, &mut world.rng()).ok());
         if proved != watch.lock().chains.outcome(key) {
             findings.violation(format_args!("a lookup of {} proved {proved:?}", key.id));
         }
@@ -97,7 +96,7 @@ pub async fn roll_call(world: &World) {
     let debt = |&Machine { id, .. }| {
         let chains = &watch.lock().chains;
         let (height, keys) = (Some(chains.tip(id.shard).height), chains.decided(id.shard).clone());
-        let residents = scenario.network.residents(id.shard).iter();
+        let residents = world.latest.residents(id.shard).iter();
         let entries = residents.map(|&whose| (whose, 1..chains.entry_count(whose) + 1)).collect();
         let own =
             keys.iter().filter(|key| scenario.network.shard_of(key.submitter) == Some(id.shard));

@@ -25,7 +25,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use rand::RngExt;
-use tallyport_client::{Client, Config, Credentials, IdempotencyKey};
+use tallyport_client::{Client, Config, IdempotencyKey};
 use tallyport_gateway::dispatcher::{self, Dispatcher, Parts, Refusal, RequestStore, Stage};
 use tallyport_protocol::{
     Action, CooperativeId, Outcome as Verdict, Reason as Abort, Request, RequestId, RequestKey,
@@ -209,6 +209,14 @@ impl<'a> Gateways<'a> {
         }
     }
 
+    pub fn renew_keys(&self) {
+        for gateway in &self.pair {
+            if let Some(Running { dispatcher, .. }) = &*gateway.running.borrow() {
+                self.world.renew_key(COOPERATIVE, &dispatcher.client);
+            }
+        }
+    }
+
     /// Ends the run, and holds the gateways to their word.
     pub fn stop(&self) {
         self.pair.iter().for_each(|gateway| drop(gateway.running.take()));
@@ -243,7 +251,7 @@ impl<'a> Gateways<'a> {
 
     /// Checks any receipt as a stranger would, and against what the shards did.
     fn end_of(&self, payment: &Payment, record: &dispatcher::Record) -> End {
-        let World { scenario, watch, findings, .. } = self.world;
+        let World { latest, watch, findings, .. } = self.world;
         let receipt = match &record.stage {
             Stage::Decided(decided) => decided.receipt(),
             Stage::TooLate => return End::TooLate,
@@ -253,7 +261,7 @@ impl<'a> Gateways<'a> {
             findings.violation(format_args!("key {} got another body's receipt", payment.key));
         }
         let (key, told) = (receipt.request.key, receipt.claimed_outcome());
-        let proved = receipt.verify(&scenario.network, &mut self.world.rng());
+        let proved = receipt.verify(latest, &mut self.world.rng());
         if proved.as_ref().ok() != told.as_ref() || watch.lock().chains.outcome(key) != told {
             findings.violation(format_args!("{} was {told:?}, and proves {proved:?}", key.id));
         }
@@ -322,8 +330,7 @@ impl<'a> Gateway<'a> {
 
     fn restart(&self) {
         let (World { scenario, time, wire, .. }, host) = (self.world, self.host);
-        let key = scenario.keys.cooperatives[COOPERATIVE.0 as usize].clone();
-        let credentials = Credentials { cooperatives: [(COOPERATIVE, key)].into(), auditor: None };
+        let credentials = self.world.credentials(COOPERATIVE);
         let (links, events) = wire.plug(host, Identity::Client(credentials.rights()));
         let (network, clock) = (scenario.network.clone(), || time.clock(host, 100));
         let (config, rng) =
@@ -399,7 +406,7 @@ impl<'a> Gateway<'a> {
             return Ok(record);
         };
         let digest = record.request.digest(&scenario.network);
-        let consent = (payer, scenario.keys.cooperatives[payer.0 as usize].sign(&digest));
+        let consent = (payer, self.world.key_in(dispatcher.network(), payer).sign(&digest));
         Ok(dispatcher.add_signature(key.id(), consent, wait, None).await?.unwrap_or(record))
     }
 

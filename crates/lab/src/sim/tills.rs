@@ -9,9 +9,10 @@ use std::{cell::RefCell, collections::BTreeSet};
 
 use futures::future::join_all;
 use rand::seq::IndexedRandom;
+use tallyport_client::Error;
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, Amount, Leg, MAX_LIFETIME_MS, Outcome, Request, Rules,
-    Transfer,
+    AccountChange, AccountId, Action, Amount, Leg, MAX_LIFETIME_MS, Outcome, Request, RequestKey,
+    Rules, Transfer,
 };
 
 use super::{
@@ -30,12 +31,19 @@ pub struct Tills<'a> {
     world: &'a World,
     /// All that may have been sent.
     sent: RefCell<Vec<Request>>,
+    /// Those of them that lapsed. None is sent again.
+    lapsed: RefCell<Vec<RequestKey>>,
     closed: RefCell<BTreeSet<AccountId>>,
 }
 
 impl<'a> Tills<'a> {
     pub fn new(world: &'a World) -> Self {
-        Self { world, sent: RefCell::default(), closed: RefCell::default() }
+        Self {
+            world,
+            sent: RefCell::default(),
+            lapsed: RefCell::default(),
+            closed: RefCell::default(),
+        }
     }
 
     /// Puts one new account after another through its changes, for as long as there is traffic.
@@ -107,11 +115,34 @@ impl<'a> Tills<'a> {
         pay(is_shut && is_untold()).await;
     }
 
+    /// Has a cooperative that has just been admitted open its till, which starts empty. For as long as
+    /// there is traffic, it is then paid and pays back.
+    pub async fn welcome(&self, newcomer: &Cooperative<'_>, others: &[Cooperative<'_>]) {
+        let World { scenario, time, findings, .. } = self.world;
+        let (own, end) = (till(self.world, newcomer), time.now().max(scenario.calm) + 4 * PROMISE);
+        while !self.commits(newcomer, Action::Account(own, AccountChange::Open)).await {
+            if time.now() > end {
+                return findings.violation("the newcomer cannot open an account");
+            }
+            time.sleep(PAUSE).await;
+        }
+        while time.now_us() < scenario.trace.last_us() {
+            let other = others.choose(&mut self.world.rng()).expect("there are some");
+            let theirs = till(self.world, other);
+            if self.commits(other, payment(theirs, [own])).await
+                && self.commits(newcomer, payment(own, [theirs])).await
+            {
+                findings.reached(RarePath::NewcomerPaid);
+            }
+            time.sleep(PAUSE).await;
+        }
+    }
+
     /// Has each cooperative pay every other, as often as it takes within 10 s.
     ///
     /// Liars can move block time by the clock tolerance. So under rules that give a vote less time
     /// than the usual ones do, only what home decides alone must commit.
-    pub async fn pay_everyone(&self, cooperatives: &[Cooperative<'_>]) {
+    pub async fn pay_everyone(&self, cooperatives: &[&Cooperative<'_>]) {
         let World { scenario, time, findings, .. } = self.world;
         let deadline = time.now() + PROMISE;
         let is_hasty =
@@ -130,13 +161,17 @@ impl<'a> Tills<'a> {
                 time.sleep(PAUSE).await;
             }
         };
-        join_all(cooperatives.iter().map(pay)).await;
+        join_all(cooperatives.iter().copied().map(pay)).await;
     }
 
     /// Checks that each of these accounts has what its committed legs come to.
     pub fn check(&self, balances: impl Iterator<Item = Balance>) {
         let World { scenario, watch, findings, .. } = self.world;
         let (sent, chains) = (self.sent.borrow(), &watch.lock().chains);
+        for key in self.lapsed.borrow().iter().filter(|&&key| chains.outcome(key).is_some()) {
+            findings
+                .violation(format_args!("{} lapsed, and was decided with no further call", key.id));
+        }
         let committed = sent.iter().filter(|it| chains.outcome(it.key) == Some(Outcome::Committed));
         let transfers = Vec::from_iter(committed.filter_map(|request| match &request.action {
             Action::Transfer(transfer) => Some(transfer),
@@ -148,7 +183,8 @@ impl<'a> Tills<'a> {
                 let legs = transfers.iter().flat_map(|transfer| side(transfer));
                 legs.filter(|leg| leg.account == id).map(|leg| leg.amount.0).sum()
             };
-            let is_till = account.member == u64::from(scenario.size.accounts_per_cooperative);
+            let is_till = account.cooperative < scenario.size.cooperatives
+                && account.member == u64::from(scenario.size.accounts_per_cooperative);
             let opening = if is_till { scenario.size.opening_balance } else { 0 };
             if balance + sum(|it| &it.debits) != opening + sum(|it| &it.credits)
                 || held != 0
@@ -165,7 +201,13 @@ impl<'a> Tills<'a> {
         }
         let signed = cooperative.sign(action, MAX_LIFETIME_MS);
         self.sent.borrow_mut().push(signed.request.clone());
-        cooperative.send(&signed).await.is_ok_and(|it| it.outcome() == Outcome::Committed)
+        let answer = cooperative.send(&signed).await;
+        if matches!(answer, Err(Error::Lapsed { .. }))
+            && !cooperative.is_misdated(signed.request.key.id)
+        {
+            self.lapsed.borrow_mut().push(signed.request.key);
+        }
+        answer.is_ok_and(|it| it.outcome() == Outcome::Committed)
     }
 }
 

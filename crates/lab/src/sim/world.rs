@@ -7,14 +7,17 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tallyport_archive::MemoryStore;
-use tallyport_protocol::{Lapse, Request, RequestKey, ShardId};
+use tallyport_client::{Client, Credentials};
+use tallyport_protocol::{
+    CooperativeId, Frame, Lapse, LiveNetwork, Network, Request, RequestKey, SecretKey, ShardId,
+};
 use tokio::sync::mpsc;
 use tracing::{Instrument, Span};
 
 use super::{
     PROMISE,
     clients::RECOVERY,
-    findings::Findings,
+    findings::{Findings, RarePath},
     hosts::Host,
     quorums::{Age, Quorums},
     scenario::Scenario,
@@ -32,6 +35,10 @@ pub struct World {
     pub findings: Findings,
     /// The store of every replica, in a seed where they share one.
     pub shared_store: MemoryStore,
+    /// The network in the latest epoch that any shard has reached. No replica or client is told by this.
+    pub latest: LiveNetwork,
+    /// Every key that a cooperative has had, or may get.
+    pub keys: Mutex<Vec<SecretKey>>,
     rng: Mutex<ChaCha8Rng>,
 }
 
@@ -45,12 +52,52 @@ pub struct Process {
 impl World {
     /// Checks the proof that attempts on an id have lapsed as a stranger would, and holds the shard to it.
     pub fn hold_to(&self, key: RequestKey, lapse: &Lapse) {
-        let proved = lapse.verify(&self.scenario.network, &mut self.rng());
+        let proved = lapse.verify(&self.latest, &mut self.rng());
         if proved.is_err() || lapse.lapsed().all(|it| it != key) {
             self.findings
                 .violation(format_args!("{} is said to have lapsed, without proof", key.id));
         }
         self.watch.lock().chains.lapsed(key, lapse.question.until_ms);
+        self.findings.reached(RarePath::Lapsed);
+    }
+
+    /// Judges a request that was sent at `sent` and has just lapsed. However small its limits, a network with
+    /// quorums may let that happen only while home is starting others.
+    pub fn judge_idleness(&self, key: RequestKey, client: Host, sent: Duration) {
+        let Self { quorums, time, latest, watch, findings, .. } = self;
+        let home = latest.shard_of(key.submitter).expect("it exists");
+        let idle = watch.lock().chains.longest_idle(home, sent..time.now());
+        let shards = Vec::from_iter(latest.shards());
+        if idle > Duration::from_millis(Frame::START_WITHIN_MS)
+            && quorums.held(client, &shards, sent.saturating_sub(RECOVERY)..time.now())
+        {
+            let id = key.id;
+            findings.violation(format_args!(
+                "{id}, sent at {sent:.3?}, lapsed, and home was idle for {idle:.3?}"
+            ));
+        }
+    }
+
+    /// The key that a network lists for a cooperative.
+    pub fn key_in(&self, network: &Network, cooperative: CooperativeId) -> SecretKey {
+        let listed = &network.cooperative(cooperative).expect("it exists").key;
+        self.keys.lock().iter().find(|key| key.public() == *listed).expect("all are kept").clone()
+    }
+
+    /// The key that a cooperative's own shard takes now.
+    pub fn key(&self, cooperative: CooperativeId) -> SecretKey {
+        let home = self.latest.shard_of(cooperative).expect("it exists");
+        let network = self.watch.lock().chains.network_of(home);
+        self.key_in(&network, cooperative)
+    }
+
+    pub fn credentials(&self, cooperative: CooperativeId) -> Credentials {
+        Credentials { cooperatives: [(cooperative, self.key(cooperative))].into(), auditor: None }
+    }
+
+    /// Gives a cooperative's running client its present key.
+    pub fn renew_key(&self, cooperative: CooperativeId, client: &Client) {
+        client.replace_keys(self.credentials(cooperative));
     }
 
     pub fn new(
@@ -64,6 +111,7 @@ impl World {
         let wire_rng = ChaCha8Rng::from_rng(&mut rng);
         let quorums = Arc::new(quorums);
         let watch = Watch::new(&scenario, quorums.clone(), findings.clone(), time.clone());
+        let latest = watch.chains.epochs.latest.clone();
         let watch = Arc::new(Mutex::new(watch));
         let watcher = watch.clone();
         let tap = move |host, from, frame: &_| watcher.lock().delivered(host, from, frame);
@@ -74,6 +122,8 @@ impl World {
             wire: Wire::start(&time, scenario.latency.clone(), swift, weather, wire_rng, tap),
             watch,
             shared_store: MemoryStore::default(),
+            latest,
+            keys: Mutex::new(scenario.keys.cooperatives.clone()),
             rng: Mutex::new(rng),
             scenario,
             quorums,

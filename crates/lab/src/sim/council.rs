@@ -1,0 +1,210 @@
+//! A council that amends the network all through the storm.
+//!
+//! The replicas sign the first amendment, which names the council and admits a *newcomer*. The council then suspends and
+//! reinstates cooperatives, replaces their keys, and passes amendments that cannot apply. It gives some rounds up, after it has
+//! let their amendments race the fence. It goes on as soon as one shard has executed an amendment, so others fall several epochs behind.
+//!
+//! With quorums, a motion must take effect on one shard within 10 s, and an amendment on all within 10 s more, with no further
+//! submission. `epochs` checks what the shards make of it.
+
+use std::{cell::RefCell, mem, sync::Arc, time::Duration};
+
+use rand::{RngExt, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+use tallyport_net::{Links, Peer, Rights};
+use tallyport_protocol::{
+    self as protocol, Amendment, Change, CooperativeId, Limits, Motion, Network, PublicKey,
+    ReplicaId, SecretKey, Signed, Step, encode, wire::ToReplica,
+};
+
+use super::{
+    PROMISE,
+    clients::PAUSE,
+    findings::RarePath,
+    hosts::Host,
+    quorums::Age,
+    scenario::{Role, millis},
+    wire::{Identity, Socket},
+    world::World,
+};
+
+const MEMBERS: usize = 4;
+
+pub struct Council<'a> {
+    world: &'a World,
+    host: Host,
+    socket: Socket,
+    members: [SecretKey; MEMBERS],
+    /// When each amendment was first seen executed.
+    enacted: RefCell<Vec<Duration>>,
+}
+
+impl<'a> Council<'a> {
+    pub fn new(world: &'a World) -> Self {
+        let (host, mut rng) = (world.scenario.council_host(), world.rng());
+        let rights = Rights { auditor: true, ..Rights::default() };
+        let (socket, _) = world.wire.plug(host, Identity::Client(rights));
+        let members = [(); MEMBERS].map(|()| SecretKey::generate(&mut rng));
+        Self { world, host, socket, members, enacted: RefCell::default() }
+    }
+
+    /// Amends until the storm is over. It leaves nobody suspended, and every shard in the last epoch.
+    pub async fn sit(&self) {
+        let (World { scenario, time, latest, .. }, mut rng) = (self.world, self.world.rng());
+        time.sleep(millis(&mut rng, 0..3_000)).await;
+        self.pass(self.founding(&mut rng), &mut rng).await;
+        while time.now() < scenario.calm {
+            time.sleep(millis(&mut rng, 0..1_000)).await;
+            self.pass(vec![self.draw(&mut rng)], &mut rng).await;
+        }
+        let amnesty = Vec::from_iter(self.reinstatements());
+        // An amendment that is given up may take its place.
+        while self.reinstatements().next().is_some() && self.pass(amnesty.clone(), &mut rng).await {
+        }
+        self.await_epoch(latest.epoch()).await;
+    }
+
+    /// Returns whether every shard has got this epoch in force, which is awaited until well after the storm.
+    pub async fn await_epoch(&self, epoch: u32) -> bool {
+        let World { scenario, time, .. } = self.world;
+        let end = time.now().max(scenario.calm) + 4 * PROMISE;
+        while self.least_epoch() < epoch && time.now() < end {
+            time.sleep(PAUSE).await;
+        }
+        self.least_epoch() >= epoch
+    }
+
+    /// Calls `renew_keys` soon after any shard has reached a new epoch, and holds the shards to their 10 s. Never ends.
+    pub async fn oversee(&self, renew_keys: impl Fn()) {
+        let World { time, findings, latest, watch, .. } = self.world;
+        let mut known = 0;
+        loop {
+            time.sleep(PAUSE).await;
+            let reached: u32 =
+                latest.shards().map(|it| watch.lock().chains.network_of(it).epoch()).sum();
+            if mem::replace(&mut known, reached) < reached {
+                renew_keys();
+            }
+            let epoch = self.least_epoch();
+            if self.enacted.borrow().get(epoch as usize).is_some_and(|&at| self.is_overdue(at)) {
+                findings.violation(format_args!("a shard is still in epoch {epoch}"));
+            }
+        }
+    }
+
+    fn least_epoch(&self) -> u32 {
+        let chains = &self.world.watch.lock().chains;
+        self.world.latest.shards().map(|it| chains.tip(it).epoch()).min().unwrap_or(0)
+    }
+
+    fn is_overdue(&self, since: Duration) -> bool {
+        let World { quorums, time, latest, .. } = self.world;
+        time.now() > quorums.deadline(self.host, &Vec::from_iter(latest.shards()), Age::New, since)
+    }
+
+    fn founding(&self, rng: &mut ChaCha8Rng) -> Vec<Change> {
+        let network = &self.world.latest;
+        let limits = Limits { accounts: network.rules().member_limit.into(), ..Limits::default() };
+        let shard = network.shards().choose(rng).expect("there are shards");
+        let council = protocol::Council::new(self.members.iter().map(SecretKey::public).collect());
+        let admission = Change::Admit { shard, key: self.key(), recovery: self.key(), limits };
+        let stated = self.cooperatives().map(|cooperative| Change::Limits { cooperative, limits });
+        stated.chain([Change::Council(council), admission]).collect()
+    }
+
+    fn draw(&self, rng: &mut ChaCha8Rng) -> Change {
+        let cooperative = self.cooperatives().choose(rng).expect("there are cooperatives");
+        match (rng.random_range(0..8), self.reinstatements().next()) {
+            (0..4, Some(reinstatement)) => reinstatement,
+            (0..3, None) => Change::Suspend { cooperative },
+            (7, _) => Change::Suspend { cooperative: CooperativeId(u32::MAX) },
+            _ => Change::Keys { cooperative, key: self.key(), recovery: self.key() },
+        }
+    }
+
+    fn cooperatives(&self) -> impl Iterator<Item = CooperativeId> + use<> {
+        (0..self.world.latest.manifest().cooperatives.len() as u32).map(CooperativeId)
+    }
+
+    fn reinstatements(&self) -> impl Iterator<Item = Change> {
+        let suspended = self.cooperatives().filter(|&it| self.world.latest.is_suspended(it));
+        suspended.map(|cooperative| Change::Reinstate { cooperative })
+    }
+
+    /// A new key, which its cooperative will find.
+    fn key(&self) -> PublicKey {
+        let key = SecretKey::generate(&mut self.world.rng());
+        self.world.keys.lock().push(key.clone());
+        key.public()
+    }
+
+    /// Uses up the next number, for these changes unless a rival wins. Returns whether that was in time.
+    async fn pass(&self, changes: Vec<Change>, rng: &mut ChaCha8Rng) -> bool {
+        let World { scenario, watch, time, findings, latest, .. } = self.world;
+        let (network, mut round) = (latest.latest().clone(), 0);
+        let is_spent = || latest.epoch() > network.epoch();
+        let step = |motion| Step::Amendment {
+            signed: Arc::new(self.sign(&network, motion)),
+            executed_by: None,
+        };
+        while !is_spent() && rng.random_ratio(1, 4) {
+            let mut changes = if network.epoch() == 0 { changes.clone() } else { Vec::new() };
+            changes.push(Change::Agent { key: self.key() });
+            let rival = Amendment::after(&network, round, changes);
+            let (fence, rival) = (rival.fence(), step(rival));
+            let liars = scenario.machines.iter().filter(|machine| machine.role == Role::Liar);
+            let other = scenario.machines.iter().choose(rng).filter(|_| rng.random());
+            self.offer(&rival, liars.chain(other).map(|machine| machine.id));
+            time.sleep(millis(rng, 0..100)).await;
+            let is_fenced = |shard| watch.lock().chains.fence(shard) == Some(fence);
+            let is_over = || is_spent() || network.shards().all(is_fenced);
+            let everyone = || scenario.machines.iter().map(|machine| machine.id).collect();
+            if !self.urge(&Step::Fence(self.sign(&network, fence)), everyone, is_over).await {
+                return false;
+            }
+            if !is_spent() {
+                findings.reached(RarePath::RoundGivenUp);
+                self.offer(&rival, everyone());
+            }
+            round += 1;
+        }
+        let step = step(Amendment::after(&network, round, changes));
+        let one = || Vec::from_iter(scenario.machines.iter().choose(rng).map(|it| it.id));
+        let is_passed = self.urge(&step, one, is_spent).await;
+        self.enacted.borrow_mut().resize(latest.epoch() as usize, time.now());
+        is_passed
+    }
+
+    /// Offers a step again and again until it `is_done`. Returns whether that was in time.
+    async fn urge(
+        &self,
+        step: &Step,
+        mut replicas: impl FnMut() -> Vec<ReplicaId>,
+        is_done: impl Fn() -> bool,
+    ) -> bool {
+        let (World { time, findings, .. }, began) = (self.world, self.world.time.now());
+        tracing::info!("the council urges {:.600}", format!("{step:?}"));
+        while !is_done() {
+            if self.is_overdue(began) {
+                findings.violation(format_args!("a motion of {began:.3?} has had no effect"));
+                return false;
+            }
+            self.offer(step, replicas());
+            time.sleep(PAUSE).await;
+        }
+        true
+    }
+
+    fn offer(&self, step: &Step, replicas: impl IntoIterator<Item = ReplicaId>) {
+        let frame = encode(&ToReplica::Step(step.clone().into()));
+        replicas
+            .into_iter()
+            .for_each(|to| self.socket.send(Peer::Replica(to), frame.clone().into()));
+    }
+
+    fn sign<T: Motion>(&self, network: &Network, motion: T) -> Signed<T> {
+        let replicas = &self.world.scenario.keys.replicas;
+        let keys = if network.epoch() == 0 { &replicas[..] } else { &self.members[1..] };
+        Signed::by(motion, network, keys).expect("these are its signers")
+    }
+}

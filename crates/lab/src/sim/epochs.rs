@@ -1,0 +1,94 @@
+//! What final blocks show of amendments.
+//!
+//! - All shards execute the same amendment under each number, and none takes a delivery from a later epoch.
+//! - No block has a frame that a retired key signed.
+//! - Nothing commits that home started while one of its cooperatives was suspended.
+//! - An abort for a suspension or a false co-signature is true in some epoch since the request started.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tallyport_protocol::{
+    Action, CooperativeId, Decision, Digest, Frame, Inputs, LiveNetwork, Network, Outcome, Reason,
+    SignedRequest,
+};
+
+pub struct Epochs {
+    /// The latest that any shard has reached.
+    pub latest: LiveNetwork,
+    /// By digest, the requests of the block in which each could last have started, with its epoch.
+    offered: BTreeMap<Digest, (u32, Vec<SignedRequest>)>,
+}
+
+impl Epochs {
+    pub fn new(genesis: Arc<Network>) -> Self {
+        Self { latest: genesis.into(), offered: BTreeMap::new() }
+    }
+
+    /// Checks a final block that ran under `network` and led to `next`. It started the ids of `started`.
+    pub fn follow<'a>(
+        &mut self,
+        [network, next]: [&Arc<Network>; 2],
+        inputs: &Inputs,
+        started: impl Iterator<Item = &'a SignedRequest>,
+    ) -> Result<(), String> {
+        if !next.continues(&self.latest) && !self.latest.continues(next) {
+            return Err(format!("two amendments have begun epoch {}", next.epoch()));
+        }
+        self.latest.adopt(next);
+        if inputs.deliveries.iter().any(|delivery| delivery.epoch > network.epoch()) {
+            return Err("a shard took a delivery from a later epoch".to_owned());
+        }
+        if let Some(frame) = inputs.frames.iter().find(|frame| is_retired(network, frame)) {
+            return Err(format!("a block has a frame by {}'s retired key", frame.submitter));
+        }
+        for signed in started {
+            let copies = self.offered.entry(signed.request.digest(network));
+            copies.or_insert((network.epoch(), Vec::new())).1.push(signed.clone());
+        }
+        Ok(())
+    }
+
+    pub fn judge(&self, Decision { key, request, outcome, .. }: &Decision) -> Result<(), String> {
+        let unstarted = || format!("{} was decided, and never started", key.id);
+        let (epoch, copies) = self.offered.get(request).ok_or_else(unstarted)?;
+        let action = &copies[0].request.action;
+        let is_suspended = |then: &Network| parties(action).any(|it| then.is_suspended(it));
+        let is_unsigned = |then: &Network| {
+            let is_false = |signed: &SignedRequest| {
+                let key_of = |payer| then.cooperative(payer).map(|it| &it.key);
+                (signed.request.cosigners(then).into_iter().zip(&signed.signatures))
+                    .any(|(payer, it)| !key_of(payer).is_some_and(|key| key.signed(request, it)))
+            };
+            copies.iter().any(is_false)
+        };
+        let mut since = self.latest.epochs().take_while(|then| then.epoch() >= *epoch);
+        let is_true = match *outcome {
+            Outcome::Committed => !since.last().is_some_and(is_suspended),
+            Outcome::Aborted { reason, .. } => match reason {
+                Reason::CooperativeSuspended => since.any(is_suspended),
+                Reason::NotSigned => since.any(is_unsigned),
+                Reason::AccountExists | Reason::AccountInUse | Reason::LimitReached => {
+                    matches!(action, Action::Account(..))
+                }
+                _ => true,
+            },
+        };
+        let untrue = || format!("{} started in epoch {epoch}, and was {outcome:?}", key.id);
+        is_true.then_some(()).ok_or_else(untrue)
+    }
+}
+
+fn parties(action: &Action) -> impl Iterator<Item = CooperativeId> {
+    let accounts = match action {
+        Action::Transfer(transfer) => transfer.legs().map(|leg| leg.account).collect(),
+        Action::Account(account, _) => vec![*account],
+    };
+    accounts.into_iter().map(|account| account.cooperative)
+}
+
+/// A frame may be valid by its tags alone, so a false signature is no fault. One by an earlier key is.
+fn is_retired(network: &Network, frame: &Frame) -> bool {
+    let mut keys = network.epochs().filter_map(|it| Some(&it.cooperative(frame.submitter)?.key));
+    let present = keys.next();
+    keys.any(|key| Some(key) != present && key.signed(&frame.digest(network), &frame.signature))
+}
