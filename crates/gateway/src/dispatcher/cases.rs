@@ -76,6 +76,14 @@ impl Cases {
         self.lapses.clone()
     }
 
+    /// Keeps a proof, which many cases may share.
+    pub fn keep_lapse(&mut self, proof: &Arc<Lapse>) {
+        if !self.lapses.iter().any(|kept| Arc::ptr_eq(kept, proof)) {
+            self.lapses.push_front(proof.clone());
+            self.lapses.truncate(KEPT_LAPSES);
+        }
+    }
+
     pub fn open_count(&self) -> usize {
         self.by_id.len() - self.decided.len()
     }
@@ -92,13 +100,6 @@ impl Cases {
 
     /// Notes how an open case has ended. Only a proof is worth keeping.
     pub fn close(&mut self, ended: &Record) {
-        // The cases that share a proof end together.
-        if let Stage::Lapsed(proof) = &ended.stage
-            && !self.lapses.iter().any(|kept| Arc::ptr_eq(kept, proof))
-        {
-            self.lapses.push_front(proof.clone());
-            self.lapses.truncate(KEPT_LAPSES);
-        }
         match ended.decision().map(Decided::proof_bytes) {
             Some(bytes) => self.keep(ended.id(), ended.request.weight(), bytes),
             None => _ = self.by_id.remove(&ended.id()),

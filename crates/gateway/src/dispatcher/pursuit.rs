@@ -38,6 +38,9 @@ impl Dispatcher {
                 answer = attempt => answer,
                 () = &mut misdated => continue,
             };
+            if let Err(client::Error::Lapsed { proof, .. }) = &answer {
+                self.cases.lock().keep_lapse(proof);
+            }
             let record = case.record.get();
             let stage = match answer {
                 Ok(decided) => break Record::decided(record.key.clone(), decided),
