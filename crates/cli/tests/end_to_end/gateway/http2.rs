@@ -174,7 +174,7 @@ async fn a_connection_without_a_token_has_few_calls_and_little_is_read_from_it()
     assert_eq!(error.kind(), std::io::ErrorKind::WouldBlock);
 }
 
-/// Each sends a thousand calls of 12 bytes, and reads nothing.
+/// They send a thousand calls of 12 bytes each, and read nothing. As many again send too few to be closed for that.
 #[tokio::test]
 async fn strangers_on_thousands_of_connections_take_little_memory() {
     const STRANGERS: usize = 4_000;
@@ -193,10 +193,11 @@ async fn strangers_on_thousands_of_connections_take_little_memory() {
         frames.extend([&b"\0\0\x03\x01\x05"[..], &stream.to_be_bytes(), b"\x82\x86\x84"].concat());
     }
     let before_mb = peak_mb();
-    let _strangers = Vec::from_iter((0..STRANGERS).map(|_| {
+    let _strangers = Vec::from_iter((0..2 * STRANGERS).map(|number| {
         let mut stream =
             net::TcpStream::connect(spender.url.trim_start_matches("http://")).unwrap();
-        stream.write_all(&frames).unwrap();
+        let calls_left_out = if number < STRANGERS { 0 } else { 920 };
+        stream.write_all(&frames[..frames.len() - 12 * calls_left_out]).unwrap();
         stream
     }));
     // The door takes connections in their order, so it has then seen them all.
