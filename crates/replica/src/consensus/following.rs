@@ -18,9 +18,8 @@ impl Consensus {
             if let Some(draft) = cx.chain.speculate(&plan, &cx.host.tag_keys, cx.rng, overhear) {
                 let weight = plan.inputs.weight();
                 clock.worked(weight, 0);
-                let ready = clock.elapsed();
-                cx.pacemaker.executed(weight, ready - began);
-                done = Some(Speculated::new(draft, weight, ready));
+                cx.pacemaker.executed(weight, clock.elapsed() - began);
+                done = Some(Speculated::new(draft, weight));
             }
         }
         cx.chain.add_plan(peer, Arc::unwrap_or_clone(plan), frame_bytes, done);
@@ -28,7 +27,7 @@ impl Consensus {
 
     pub fn on_proposal(&self, cx: &mut Context<'_>, peer: u8, header: Header) {
         let view = header.view;
-        cx.pacemaker.heard_proposal(view, self.view);
+        cx.pacemaker.heard_proposal(peer);
         let added = cx.chain.add_header(peer, header, self.view, cx.host.clock.elapsed());
         let Some(digest) = added else { return };
         // A correct leader has then seen more become final than we have, and liars can keep that from us.
