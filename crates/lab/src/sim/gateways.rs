@@ -464,7 +464,7 @@ impl Errand<'_, '_> {
 
     /// A key that was shown as open gets no 429. If there is no room, the proof of a new lapse counts as one.
     fn ask_for_lapse(&self) {
-        let (Gateway { world, host, last_end, .. }, key) = (self.gateway, self.request.key);
+        let (Gateway { world, last_end, .. }, key) = (self.gateway, self.request.key);
         if let Some(proof) = self.gateway.lapse(key.id)
             && self.lapsed_ms.replace(proof.question.until_ms) < proof.question.until_ms
             && !world.scenario.ground.has_room()

@@ -155,7 +155,7 @@ impl World {
     pub fn is_unexpired(&self, request: &Request, client: Host, sent: Duration) -> bool {
         let Self { scenario, quorums, time, .. } = self;
         let lead_ms = u64::from(scenario.network.timing().clock_tolerance_ms) + 2 * SKEW_MS as u64;
-        let home = scenario.network.shard_of(request.key.submitter);
+        let home = self.latest.shard_of(request.key.submitter);
         !request.has_expired(time.date_ms(scenario.auditor_host()) + lead_ms)
             && quorums.held(client, home.as_slice(), sent.saturating_sub(RECOVERY)..time.now())
     }
