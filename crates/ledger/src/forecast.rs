@@ -19,6 +19,7 @@ use crate::{
 pub struct Forecast<'a> {
     network: &'a Network,
     shard: ShardId,
+    time_ms: u64,
     timers: Timers,
     streams: Vec<Stream>,
     waiting: &'a Waiting,
@@ -43,7 +44,7 @@ impl<'a> Forecast<'a> {
             streams[delivery.source.index()].receive(delivery, light_load(network), &timers);
         }
         let Books { waiting, turns, .. } = books;
-        Self { network, shard, timers, streams, waiting, turns, kept: BTreeSet::new() }
+        Self { network, shard, time_ms, timers, streams, waiting, turns, kept: BTreeSet::new() }
     }
 
     /// Whether the block may start a frame with this deadline.
@@ -73,7 +74,7 @@ impl<'a> Forecast<'a> {
     /// Gives a request its cooperative's turn, after the block's other requests. If one of its streams is still
     /// full of another's turn, they are all kept for it, so that it needs no luck to find them free at once.
     pub fn take_in_turn(&mut self, signed: &SignedRequest) -> bool {
-        let demands = demands(self.network, self.shard, signed);
+        let demands = demands(self.network, self.shard, signed, self.time_ms);
         let mut shards = demands.iter().map(|&(shard, _)| shard);
         match self.room(signed) {
             Room::InTurn if !shards.any(|it| self.kept.contains(&it)) => {
@@ -87,11 +88,11 @@ impl<'a> Forecast<'a> {
     }
 
     fn room(&self, signed: &SignedRequest) -> Room {
-        Room::find(self.network, self.shard, (&self.streams, self.waiting), signed)
+        Room::find(self.network, self.shard, (&self.streams, self.waiting), signed, self.time_ms)
     }
 
     fn fill(&mut self, signed: &SignedRequest) {
-        for &(shard, weight) in &demands(self.network, self.shard, signed) {
+        for &(shard, weight) in &demands(self.network, self.shard, signed, self.time_ms) {
             self.streams[shard.index()].window_mut().take(signed.request.key.submitter, weight);
         }
     }

@@ -218,7 +218,7 @@ impl Execution<'_> {
     fn admit(&mut self, signed: &SignedRequest, digest: Digest, start_by_ms: u64) -> bool {
         let Request { key, action, .. } = &signed.request;
         let taken = (&self.books.streams[..], &self.books.waiting);
-        if Room::find(self.network, self.shard, taken, signed) > Room::InTurn {
+        if Room::find(self.network, self.shard, taken, signed, self.now_ms) > Room::InTurn {
             return false;
         }
         let slot =

@@ -49,16 +49,17 @@ pub(crate) enum Room {
 }
 
 impl Room {
-    /// The room at `home` for a request, given home's streams and the transfers that wait there.
+    /// The room at `home` for a request in a block of this date, given home's streams and the transfers that wait there.
     pub fn find(
         network: &Network,
         home: ShardId,
         (streams, waiting): (&[Stream], &Waiting),
         signed: &SignedRequest,
+        time_ms: u64,
     ) -> Self {
         let (submitter, rules) = (signed.request.key.submitter, network.rules());
         let mut room = Self::Enough;
-        for &(shard, weight) in &demands(network, home, signed) {
+        for &(shard, weight) in &demands(network, home, signed, time_ms) {
             let stream = &streams[shard.index()];
             if stream.is_gone(rules) {
                 return Self::Enough;
@@ -74,13 +75,15 @@ impl Room {
 }
 
 /// Each shard other than `home` that a request involves, with the weight of the message that tells it.
+/// One that has expired by the block's date is aborted at home, and tells nobody.
 pub(crate) fn demands(
     network: &Network,
     home: ShardId,
     signed: &SignedRequest,
+    time_ms: u64,
 ) -> Few<(ShardId, u32)> {
     let mut demands = Few::<(ShardId, u32)>::default();
-    let transfer = signed.request.transfer().filter(|_| !signed.request.is_withdrawal());
+    let transfer = signed.request.transfer().filter(|_| !signed.request.has_expired(time_ms));
     let Some(Transfer { debits, credits, .. }) = transfer else { return demands };
     let [debited, credited] = [debits, credits].map(|legs| {
         let shards = legs.iter().filter_map(|leg| network.shard_of(leg.account.cooperative));
@@ -213,7 +216,7 @@ impl Execution<'_> {
             streams[shard.index()].window().room(self.network, self.shard, submitter, u32::MAX)
                 == Room::Taken
         };
-        if demands(self.network, self.shard, signed).iter().any(is_taken) {
+        if demands(self.network, self.shard, signed, self.now_ms).iter().any(is_taken) {
             turns.0.retain(|&other| other != submitter);
             turns.0.push(submitter);
         }

@@ -2,7 +2,7 @@
 
 use tallyport_protocol::{Amount, Message, Opening, Outcome, Reason, Rules, ShardId};
 
-use crate::harness::{World, with_standing_votes};
+use crate::harness::{World, action, request, with_standing_votes};
 
 /// Shard 0 holds a fresh standing vote from each other shard.
 pub const INTRODUCED: &str = "
@@ -318,6 +318,15 @@ fn a_transfer_beyond_the_window_of_a_shard_that_is_out_waits_and_is_then_refused
             .all(|message| matches!(message, Message::Credit(_) | Message::Heartbeat))
     );
     world.aftermath();
+}
+
+/// A gateway withdraws no request that has all its signatures, and a payroll sends the same one until it is decided.
+#[test]
+fn a_transfer_that_has_expired_needs_no_room_to_be_aborted() {
+    let mut world = flooded();
+    let old = request(world.now_ms - 61_000, 0, action("0:0=1 1:1=1 -> 1:0=2"));
+    world.named.insert("old".to_owned(), world.sign(old));
+    world.play("submit old \n expect old expired at leg 0").aftermath();
 }
 
 #[test]
