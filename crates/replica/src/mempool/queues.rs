@@ -47,7 +47,7 @@ struct Queue {
     /// By the way, and whether it is for withdrawals.
     lanes: BTreeMap<(Via, bool), Lane>,
     suspect_until: Duration,
-    /// Until when it counts as overloaded, for each of the two reasons.
+    /// Until when it counts as overloaded, for each of the two reasons. Peers' copies may be forged, and do not count.
     overloaded: BTreeMap<Hindrance, Duration>,
 }
 
@@ -58,11 +58,11 @@ struct Lane {
     weight: u32,
 }
 
-/// A frame's deadline and the start of its signature. No item that is left out changes it.
-type Name = (u64, [u8; 16]);
+/// A frame's deadline and its whole signature, since a signer can choose the first half. No item that is left out changes it.
+type Name = (u64, [u8; 64]);
 
 fn name(frame: &Frame) -> Name {
-    (frame.start_by_ms, *frame.signature.0.first_chunk().expect("a signature is longer"))
+    (frame.start_by_ms, frame.signature.0)
 }
 
 /// What says how old a frame is. A new attempt has a new deadline, and keeps its ids.
@@ -72,6 +72,18 @@ pub(super) fn first_id(frame: &Frame) -> Option<RequestId> {
 
 fn withdraws(frame: &Frame) -> bool {
     frame.requests().all(|signed| signed.request.is_withdrawal())
+}
+
+/// Takes from another copy the items that a frame leaves out, for as long as a block may have it. A
+/// submitter can sign more than that, and send it in parts.
+fn complete(frame: &mut Frame, copy: Frame) {
+    let mut weight = frame.weight();
+    for (old, new) in frame.items.iter_mut().zip(copy.items) {
+        let with_it = weight - old.weight() + new.weight();
+        if matches!(old, Item::LeftOut(_)) && with_it <= Frame::MAX_WEIGHT {
+            (*old, weight) = (new, with_it);
+        }
+    }
 }
 
 /// What a queue made of a frame.
@@ -108,7 +120,7 @@ impl Queues {
         if lane.weight >= self.bound {
             return Arrival::Dropped;
         }
-        if lane.weight + frame.weight() >= self.bound {
+        if via == Via::Client && lane.weight + frame.weight() >= self.bound {
             queue.overloaded.insert(Hindrance::QueueFull, now + OVERLOAD);
         }
         match lane.frames.entry(name(&frame)) {
@@ -120,12 +132,7 @@ impl Queues {
             Entry::Occupied(place) => {
                 let (old, counts_from) = place.into_mut();
                 lane.weight -= old.weight();
-                // The two copies may leave out different items.
-                for (old, new) in old.items.iter_mut().zip(frame.items) {
-                    if matches!(old, Item::LeftOut(_)) {
-                        *old = new;
-                    }
-                }
+                complete(old, frame);
                 lane.weight += old.weight();
                 if now < *counts_from {
                     return Arrival::RepeatedAgain;
@@ -165,14 +172,14 @@ impl Queues {
         }
     }
 
-    /// Drops the frames whose deadlines a final state has passed. Returns how many of their requests never started.
+    /// Drops the frames whose deadlines a final state has passed. Returns how many of clients' requests never started.
     pub fn sweep(&mut self, settled: Branch<'_>, now: Duration) -> usize {
-        let (first_alive, mut count) = ((settled.clock_ms(), [0; 16]), 0);
+        let (first_alive, mut count) = ((settled.clock_ms(), [0; 64]), 0);
         for Queue { lanes, overloaded, .. } in self.queues.values_mut() {
-            lanes.retain(|_, Lane { frames, weight }| {
+            lanes.retain(|&(via, _), Lane { frames, weight }| {
                 for (_, (frame, _)) in frames.extract_if(..first_alive, |_, _| true) {
                     *weight -= frame.weight();
-                    if has_unused(settled, &frame) {
+                    if via == Via::Client && has_unused(settled, &frame) {
                         count += frame.requests().count();
                         overloaded.insert(Hindrance::BlocksFull, now + OVERLOAD);
                     }

@@ -1,12 +1,12 @@
 //! A leader's queues in front of three real ledgers. Cooperatives 0, 3, … 27 are on its shard.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, Action, Amount, Certificate, CooperativeId, Inputs, Keyring, Leg, Manifest, Opening,
-    Outcome, RequestKey, Rules, ShardId, Signature, Transfer, Verified,
+    Outcome, RequestKey, Rules, ShardId, Signature, SignedRequest, Transfer, Verified,
 };
 
 use super::*;
@@ -67,6 +67,25 @@ impl Bench {
             self.queues.insert(Via::Client, frame, Duration::ZERO);
         }
         key
+    }
+
+    /// Empties the queues, and returns each request that was in them.
+    fn take_requests(&mut self) -> Vec<SignedRequest> {
+        let queues = mem::replace(&mut self.queues, Queues::new(32_768));
+        let requests = queues.frames().flat_map(Frame::requests);
+        BTreeMap::from_iter(requests.map(|it| (it.request.key, it.clone()))).into_values().collect()
+    }
+
+    fn sign(&self, requests: Vec<SignedRequest>) -> Frame {
+        let key = &self.keys.cooperatives[requests[0].request.key.submitter.0 as usize];
+        Frame::sign(&self.network, key, None, self.date_ms + Frame::START_WITHIN_MS, requests)
+    }
+
+    fn assert_next_block_is_valid(&mut self) {
+        let mut inputs = Inputs::default();
+        self.fill(&mut inputs, 1, 12_288);
+        assert_ne!(inputs.frames, []);
+        assert_eq!(inputs.verify(&self.network, ShardId(0), &[], &mut self.rng).err(), None);
     }
 
     fn fill(&self, inputs: &mut Inputs, view: u64, room: u32) {
@@ -169,4 +188,70 @@ fn a_cartel_that_keeps_two_streams_full_costs_a_neighbour_no_transfer_of_any_siz
         assert!(bench.blocks_for(&[1], 999).is_some_and(|blocks| blocks <= 20));
         assert!(bench.blocks_for(&[1, 2], 499).is_some_and(|blocks| blocks <= 20));
     }
+}
+
+/// Each copy has one of three payrolls, so each is light enough, and truly signed.
+#[test]
+fn copies_of_a_frame_never_add_up_to_one_that_no_block_may_have() {
+    let mut bench = Bench::new();
+    bench.queue(0, 3, &[0], 999);
+    let payrolls = bench.take_requests();
+    let heavy = bench.sign(payrolls);
+    for kept in 0..3 {
+        let copy = heavy.only(&bench.network, |place, _| place == kept);
+        assert_eq!(copy.check(&bench.network, ShardId(0)), Ok(()));
+        bench.queues.insert(Via::Client, copy, Duration::ZERO);
+    }
+    bench.assert_next_block_is_valid();
+}
+
+/// A signer chooses the first half of its signature, so two true frames can have it in common.
+#[test]
+fn frames_whose_signatures_begin_alike_are_not_taken_for_copies() {
+    let mut bench = Bench::new();
+    let [first, mut second] = [(); 2].map(|()| {
+        bench.queue(0, 2, &[0], 1);
+        let mut requests = bench.take_requests();
+        requests[1].request.key.id = RequestId::new(1 << 40, &mut bench.rng);
+        bench.sign(requests)
+    });
+    second.signature.0[..32].copy_from_slice(&first.signature.0[..32]);
+    // No block takes a request that is dated ahead, so this signature need not be true here.
+    let second = second.only(&bench.network, |place, _| place == 1);
+    for frame in [second, first] {
+        bench.queues.insert(Via::Client, frame, Duration::ZERO);
+    }
+    bench.assert_next_block_is_valid();
+}
+
+/// Its forgeries are dated ahead, so no leader picks them, and none finds them out.
+#[test]
+fn a_lying_peer_makes_no_queue_count_as_overloaded() {
+    let mut bench = Bench::new();
+    bench.queue(NEIGHBOUR, 40, &[NEIGHBOUR], 999);
+    for mut signed in bench.take_requests() {
+        signed.request.key.id = RequestId::new(1 << 40, &mut bench.rng);
+        let mut forgery = bench.sign(vec![signed]);
+        forgery.signature.0[40] ^= 1;
+        bench.queues.insert(Via::Peer(1), forgery, Duration::ZERO);
+    }
+    while bench.queues.frames().next().is_some() {
+        bench.date_ms += 100;
+        assert_eq!(bench.block(0, 1, 0), []);
+    }
+    assert_eq!(Vec::from_iter(bench.queues.overloaded(Duration::ZERO)), []);
+}
+
+/// They are the oldest, and so go first. None of them sends the other shard anything.
+#[test]
+fn what_expired_in_an_outage_takes_no_room_in_a_stream_from_what_is_new() {
+    let mut bench = Bench::new();
+    bench.queue(0, 1_700, &[1], 1);
+    let expired = bench.take_requests();
+    bench.date_ms += 61_000;
+    for lot in Frame::lots(expired) {
+        bench.queues.insert(Via::Client, bench.sign(lot), Duration::ZERO);
+    }
+    bench.queue(0, 1, &[1], 1);
+    assert_eq!(bench.shares(1, 12_288)[&0], 2 * 1_701);
 }
