@@ -12,8 +12,8 @@ use std::{
 };
 
 use tallyport_protocol::{
-    CooperativeId, FAULTS, Lapse, LapseAnswer, LapseQuestion, Network, ProofError, QUORUM,
-    ReplicaId, ShardId,
+    CooperativeId, Lapse, LapseAnswer, LapseQuestion, Network, ProofError, QUORUM, ReplicaId,
+    ShardId,
     wire::{Serial, ToReplica},
 };
 
@@ -79,12 +79,10 @@ impl Lapses {
             let silent = question.home.replicas().filter(|it| !answers.contains_key(&it.index));
             silent.for_each(|replica| outbox.send(replica, &message));
             // Whoever calls an id used sends its decision too, but that may have been lost.
+            // It may be the only one, if the id was used between the others' answers and its own.
             for &(place, (key, _)) in calls.iter().filter(|&&(_, id)| is_open(id)) {
                 let knowing = answers.iter().filter(|(_, it)| !it.unused.contains(place));
-                if knowing.clone().count() > FAULTS {
-                    knowing
-                        .for_each(|(&index, _)| outbox.lookup(question.home.replica(index), key));
-                }
+                knowing.for_each(|(&index, _)| outbox.lookup(question.home.replica(index), key));
             }
             self.rounds.push_back((now + ROUND, serial));
         }

@@ -7,7 +7,7 @@ use tallyport_protocol::{
 };
 use tokio::{spawn, task::JoinHandle};
 
-use crate::stage::{HOME, Stage, frames_in, still_waits};
+use crate::stage::{HOME, Stage, frames_in, pass, still_waits};
 
 /// Two calls that home has not started, once the client has asked whether they have lapsed.
 struct Asked {
@@ -101,4 +101,20 @@ async fn a_request_that_has_lapsed_may_be_submitted_again_and_commit() {
     );
     stage.say(HOME.replica(0), stage.shards.commit(HOME, 200, &request));
     assert_eq!(again.await.unwrap().outcome(), Outcome::Committed);
+}
+
+/// Two replicas are silent. Another client's attempt starts after four have answered, so no five ever agree.
+#[tokio::test(start_paused = true)]
+async fn a_call_that_one_replica_keeps_from_lapsing_asks_it_for_the_decision() {
+    let asked = Asked::new().await;
+    let (last, request) = (HOME.replica(QUORUM as u8 - 1), &asked.requests[0]);
+    let commit = asked.stage.shards.commit(HOME, 200, request);
+    HOME.replicas().take(QUORUM).for_each(|from| asked.answer(from, |_| from != last));
+    asked.stage.script(move |replica, message| {
+        (replica == last && matches!(message, ToReplica::Lookup(_))).then(|| commit.clone().into())
+    });
+    pass(2_000).await;
+    assert!(!still_waits(&asked.calls[0]).await);
+    let [call, _] = asked.calls;
+    assert_eq!(call.await.unwrap().unwrap().outcome(), Outcome::Committed);
 }
