@@ -117,17 +117,22 @@ async fn requests_that_were_all_lost_are_sent_again_once_one_that_followed_them_
 #[tokio::test(start_paused = true)]
 async fn requests_that_a_wrong_clock_dated_ahead_lapse_and_so_leave_the_window() {
     let mut home = Home::new(0);
-    let mut misdated = home.stage.transfer(&[0]);
-    misdated.request.key.id =
-        RequestId::new(misdated.request.key.id.time_ms() + 3_600_000, &mut rand::rng());
-    home.submit(misdated);
-    assert!(home.finish().await < 6 * SECOND);
+    let action = home.stage.transfer(&[0]).request.action;
+    while home.stage.client.check_room(&action).is_ok() {
+        let mut misdated = home.stage.transfer(&[0]);
+        misdated.request.key.id =
+            RequestId::new(misdated.request.key.id.time_ms() + 3_600_000, &mut rand::rng());
+        home.submit(misdated);
+    }
+    home.run(60, 0, &[]).await;
+    assert_eq!(home.lapsed.len(), Config::default().window);
+    home.stage.client.check_room(&action).unwrap();
 }
 
-/// However many clients there are, home need start nothing that is more than 3 s old.
+/// The lab's tests of overload have sixty such clients at once.
 #[tokio::test(start_paused = true)]
-async fn sixty_clients_that_started_while_home_was_down_each_have_an_answer_in_ten_seconds() {
-    for down_blocks in [0, 15].repeat(30) {
+async fn a_client_that_started_while_home_was_down_has_an_answer_in_ten_seconds() {
+    for down_blocks in [0, 15] {
         let mut home = Home::new(0);
         HOME.replicas().for_each(|it| home.stage.kill(it));
         home.speed = None;

@@ -312,7 +312,10 @@ impl<'a> Cooperative<'a> {
             }
             match answer {
                 // An earlier client's attempt may be alive, or the id may not have been admissible.
-                Some(Err(Error::Lapsed { .. })) if !is_first_try || asked < sent => {
+                Some(lapse @ Err(Error::Lapsed { .. })) if !is_first_try || asked < sent => {
+                    if sent <= asked {
+                        self.judge_denial(signed, asked, &lapse);
+                    }
                     sent = sent.max(time.now())
                 }
                 None => return Err(Error::Unknown { key, too_old: false }),

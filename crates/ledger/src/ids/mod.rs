@@ -99,8 +99,8 @@ pub(crate) struct Tally {
     early: Early,
 }
 
-/// The ids that were withdrawn before their dates. There is room for `remembered_ids`, which is all that a client may
-/// have outstanding. Otherwise a cooperative could fill `id_limit` at its leisure, with ids that are never forgotten.
+/// The ids that were withdrawn before their dates. There is room for `remembered_ids`, and further ones wait for their
+/// dates. Otherwise a cooperative could fill `id_limit` at its leisure, with ids that are never forgotten.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserializeBounded)]
 struct Early {
     count: u32,

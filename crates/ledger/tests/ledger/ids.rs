@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rand::RngExt;
 use tallyport_ledger::Admission;
-use tallyport_protocol::{Inputs, Verified};
+use tallyport_protocol::{Inputs, ShardId, SignedRequest, Verified};
 
 use crate::harness::{World, action, play, request, rng};
 
@@ -191,6 +191,23 @@ fn piles_share_one_allowance_for_each_block_and_no_flood_outruns_it() {
     submit(&mut world, 0, PILE..PILE + 300);
     assert_eq!(forgotten(&world), [SPARE + 300, SPARE]);
     assert_eq!(forgotten(world.play(&"block 0 \n".repeat(3))), [898, 598]);
+}
+
+/// That is over four times `remembered_ids`. The newest go first, and home forgets ids all the while.
+#[test]
+fn all_that_a_full_gateway_had_open_in_an_outage_gets_its_outcome() {
+    const OPEN: u64 = 65_536 + 4_096;
+    let mut world = World::with(|manifest| manifest.rules.outage_grace_ms = 0);
+    let payment = action("0:0=1 -> 1:0=1");
+    let open = (0..OPEN).map(|it| request(world.now_ms - it / 60, it, payment.clone()));
+    let open = Vec::from_iter(open.map(SignedRequest::from));
+    world.play("wait 3600000");
+    for some in open.chunks(2_048) {
+        world.block(ShardId(0), some, &[]);
+    }
+    let first = world.ledgers[0].settled().admission(open[0].request.key, world.now_ms);
+    assert_eq!(first, Some(Admission::Forgotten));
+    assert_eq!(world.decisions(ShardId(0)).count(), open.len());
 }
 
 /// The ids come in order, in clumps and scattered, and are three times as many as leave a trace.

@@ -243,7 +243,7 @@ async fn a_backup_names_its_format_and_one_of_a_later_format_is_left_alone() {
     let (shard, archive, _) = store.stalled_shard().await;
     assert!(store.has("backup/format-2"));
     store.inner.objects().insert(archive.name("backup/format-3"), Bytes::new());
-    store.inner.objects().values_mut().for_each(|bytes| *bytes = "tallyport segment 2\n".into());
+    store.inner.objects().values_mut().for_each(|bytes| *bytes = "tallyport segment 3\n".into());
     let is_its_own = |name: &String, _: &mut Bytes| !name.contains("verified");
     store.inner.objects().retain(is_its_own);
     let before = store.inner.objects().clone();

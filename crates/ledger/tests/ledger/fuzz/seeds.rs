@@ -57,10 +57,12 @@ fn words(text: &str) -> Fields {
 
 fn questions() -> Vec<Fields> {
     let signed = Vec::from_iter(WORLD.named.values().take(4).cloned());
+    let pair = WORLD.frames(&["unsent", "closes"].map(|it| WORLD.named[it].clone())).remove(0);
     let questions = [
         ToReplica::Lookup(signed.iter().map(|signed| signed.request.key).collect()),
         ToReplica::Frames(WORLD.frames(&[WORLD.named["unsent"].clone()])),
         ToReplica::Frames(WORLD.frames(&signed)),
+        ToReplica::Frames(vec![pair.only(&WORLD.network, |place, _| place == 0)]),
         ToReplica::Follow(true),
         ToReplica::Read { serial: 1, account: AccountId::new(0, 0), min_height: 2 },
         ToReplica::Entries(
@@ -85,6 +87,9 @@ fn answers() -> Vec<Fields> {
     let proof = receipt("paid").proofs.remove(0);
     let chunk = Chunk { certified: tip.clone(), total_bytes: 9, offset: 6, bytes: vec![1, 2, 3] };
     let extracts = Vec::from_iter(WORLD.extract(CooperativeId(0), 1));
+    let busiest = WORLD.history.iter().flatten().max_by_key(|it| it.decisions.len()).unwrap();
+    let groups = busiest.tree().groups(&busiest.decisions, |_| true).collect();
+    let books = WORLD.ledgers[VICTIM.index()].prove_books(&tip.certificate);
     let answers = [
         ToClient::Entries(
             1,
@@ -101,7 +106,8 @@ fn answers() -> Vec<Fields> {
         ToClient::Snapshot(1, chunk.into()),
         ToClient::TooOld(vec![key]),
         ToClient::Never(vec![key]),
-        ToClient::Never(vec![key]),
+        ToClient::Groups { finality: busiest.finality.clone(), groups },
+        ToClient::Pong(1, 2, Some(books.into())),
         ToClient::Unavailable(1),
     ];
     answers.iter().map(fields).collect()

@@ -137,6 +137,13 @@ pub fn to_client(bytes: &[u8]) -> bool {
             is_a_count(&excerpt.latest) && excerpt.extracts.iter().all(is_an_extract)
         }
         Some(ToClient::Status(_, status)) => status.tip.iter().all(is_certified),
+        Some(ToClient::Pong(_, _, Some(books))) => {
+            let verifies = books.offset_ms().is_ok() && is_certified(&books.certified);
+            let genuine = WORLD.ledgers[VICTIM.index()].prove_books(&books.certified.certificate);
+            let is_latest = books.certified == genuine.certified;
+            assert!(!verifies || !is_latest || *books == genuine, "forged clock");
+            verifies
+        }
         Some(ToClient::Snapshot(_, chunk)) => is_certified(&chunk.certified),
         other => other.is_some(),
     }
