@@ -4,46 +4,40 @@
 //!
 //! | File | Is about |
 //! |---|---|
-//! | `pace` | The block interval, and how long each wait is |
+//! | `timer` | When a view ends. Start here. `scenarios/` has examples |
+//! | `waits` | How long a block is waited for |
+//! | `views` | What the timer is told of the chain and the peers |
+//! | `pace` | The interval between blocks, and their size |
 //! | `pressure` | What a shortage of CPU adds to the interval |
-//! | `lag` | How late this replica's own loop runs |
-//! | `crowding` | How long it waits for a core |
-//! | `onset` | A load that has only just begun |
 //! | `schedule` | Who proposes next, and when |
-//! | `timeouts` | Which wait applies to the present view |
-//! | `plain` | Doing without shortcuts, while the shard has no pulse |
 //! | `reputation` | Leaders that keep wasting their views |
 //! | `clocks` | The date, when a clock may be wrong |
 //! | `view_ages` | Whether a lease has lapsed, whatever the date |
 //! | `typical` | Measurements that f liars cannot move |
 
 mod clocks;
-mod crowding;
-mod lag;
-mod onset;
 mod pace;
-mod plain;
 mod pressure;
 mod reputation;
 mod schedule;
 #[cfg(test)]
 mod tests;
-mod timeouts;
+mod timer;
 mod typical;
 mod view_ages;
+mod views;
+mod waits;
 
 use std::{sync::Arc, time::Duration};
 
-use tallyport_net::{Clock, CoreTimes};
-use tallyport_protocol::{Header, Network, ReplicaId, leaders};
+use tallyport_net::Clock;
+use tallyport_protocol::{Header, Network, ReplicaId};
 
-use self::{
-    clocks::Clocks, plain::Plain, reputation::Reputation, timeouts::Timeouts, view_ages::ViewAges,
-};
+use self::{clocks::Clocks, reputation::Reputation, timer::Timer, view_ages::ViewAges};
 pub(crate) use self::{
     pace::Pace,
     schedule::{Progress, Schedule},
-    timeouts::Verdict,
+    timer::Verdict,
     view_ages::ViewNotes,
 };
 use crate::chain::Chain;
@@ -59,8 +53,7 @@ pub(crate) struct Pacemaker {
     pace: Pace,
     clocks: Clocks,
     view_ages: ViewAges,
-    timeouts: Timeouts,
-    plain: Plain,
+    timer: Timer,
     reputation: Reputation,
 }
 
@@ -70,8 +63,7 @@ impl Pacemaker {
             pace: Pace::new(&network, me.shard),
             clocks: Clocks::default(),
             view_ages: ViewAges::default(),
-            timeouts: Timeouts::default(),
-            plain: Plain::default(),
+            timer: Timer::new(me, network.timing()),
             reputation: Reputation::new(network.timing()),
             network,
             me,
@@ -79,14 +71,9 @@ impl Pacemaker {
         }
     }
 
-    /// The present block interval and timeouts.
+    /// The present block interval and size.
     pub fn pace(&self) -> &Pace {
         &self.pace
-    }
-
-    /// Whether `view` is to be played [with no shortcut](plain).
-    pub fn is_plain(&self, view: u64) -> bool {
-        self.plain.is_on(view)
     }
 
     pub fn schedule<'a>(
@@ -110,21 +97,6 @@ impl Pacemaker {
         fullness_percent(weight, self.room().min(self.proposal_weight)) == 100
     }
 
-    /// Notes that the replica's loop runs.
-    pub fn ran(&mut self, now: Duration) {
-        self.pace.ran(now);
-    }
-
-    /// Notes how its thread has fared.
-    pub fn read_core_times(&mut self, times: CoreTimes, now: Duration) {
-        self.pace.crowding.read(times, now);
-    }
-
-    /// Notes when it must run again.
-    pub fn expect_to_run(&mut self, due: Duration) {
-        self.pace.expect_to_run(due);
-    }
-
     /// Notes how long another leader's block took to execute here.
     pub fn executed(&mut self, weight: u32, took: Duration) {
         self.pace.executed(weight, self.is_full(weight), took);
@@ -142,9 +114,7 @@ impl Pacemaker {
 
     /// See [`Reputation::score`].
     pub fn score(&mut self, header: &Header, weight: u32, now: Duration) {
-        self.reputation.score(header, weight, !self.plain.is_on(header.view), now);
-        self.plain.saw_final(header);
-        self.pace.saw_final(leaders::leader(header.shard, header.view), weight);
+        self.reputation.score(header, weight, |peer| self.timer.is_gone(peer), now);
     }
 
     /// Notes how much a peer would add to the block interval.
