@@ -8,8 +8,7 @@
 //! which would find a second payment in the balances, and a stale one among the reads.
 //!
 //! The 10 s hold at each gateway while it is up, its clock is right, and it has [quorums](super::quorums). It may then
-//! refuse no key that has been decided, and a refusal or a proved lapse buys time only while it is ending other keys.
-//! On a ground that has room it may refuse none, and none may be aborted as `shard_unavailable`.
+//! refuse no key that has been decided. On a ground that has room it may refuse none, and none may be aborted as `shard_unavailable`.
 
 use std::{
     cell::{Cell, RefCell},
@@ -29,8 +28,8 @@ use rand::RngExt;
 use tallyport_client::{Client, Config, IdempotencyKey};
 use tallyport_gateway::dispatcher::{self, Dispatcher, Parts, Refusal, RequestStore, Stage};
 use tallyport_protocol::{
-    Action, CooperativeId, Lapse, Outcome as Verdict, Reason as Abort, Request, RequestId,
-    RequestKey, ShardId,
+    Action, CooperativeId, Outcome as Verdict, Reason as Abort, Request, RequestId, RequestKey,
+    ShardId,
 };
 
 use super::{
@@ -87,8 +86,6 @@ struct Errand<'a, 'w> {
     request: &'a Request,
     /// When it was sent, or last refused for want of room while the gateway was ending others.
     since: Cell<Duration>,
-    /// The deadline in the latest proof of a lapse that has been looked at.
-    lapsed_ms: Cell<u64>,
 }
 
 /// What a gateway says of a key in the end.
@@ -148,7 +145,6 @@ impl<'a> Gateways<'a> {
             payment: &payment,
             request: &request,
             since: sent.into(),
-            lapsed_ms: gateway.lapse(id).map_or(0, |it| it.question.until_ms).into(),
         });
         let (one, other) = join(errands[0].end(&errands), errands[1].end(&errands)).await;
         let ended = one.zip(other);
@@ -414,10 +410,6 @@ impl<'a> Gateway<'a> {
         Ok(dispatcher.add_signature(key.id(), consent, wait, None).await?.unwrap_or(record))
     }
 
-    fn lapse(&self, id: RequestId) -> Option<Arc<Lapse>> {
-        self.running.borrow().as_ref()?.dispatcher.lapse(id)
-    }
-
     /// `None` if the gateway is down, or dies before it has answered.
     async fn call<T>(
         &self,
@@ -455,23 +447,8 @@ impl Errand<'_, '_> {
                 self.gateway.last_end.set(time.now());
                 return Some(record).filter(|_| time.now() <= deadline);
             }
-            if time.now() >= self.deadline(both) {
-                both.iter().for_each(Self::ask_for_lapse);
-            }
         }
         None
-    }
-
-    /// A key that was shown as open gets no 429. If there is no room, the proof of a new lapse counts as one.
-    fn ask_for_lapse(&self) {
-        let (Gateway { world, last_end, .. }, key) = (self.gateway, self.request.key);
-        if let Some(proof) = self.gateway.lapse(key.id)
-            && self.lapsed_ms.replace(proof.question.until_ms) < proof.question.until_ms
-            && !world.scenario.ground.has_room()
-        {
-            world.hold_to(key, &proof);
-            self.since.set(self.since.get().max(last_end.get()));
-        }
     }
 
     /// The end of its 10 s. A transfer with co-payers is submitted only by the gateway that has their
