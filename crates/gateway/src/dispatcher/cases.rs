@@ -32,8 +32,6 @@ pub struct Case {
     pub filed: AtomicUsize,
     /// Whether a caller may have been told that it will go on.
     pub is_promised: AtomicBool,
-    /// How often its attempts have lapsed. Whoever watches the record is woken each time.
-    pub lapses: AtomicUsize,
 }
 
 impl Case {
@@ -42,7 +40,6 @@ impl Case {
             record: Watched::new(record.into()),
             filed: 0.into(),
             is_promised: false.into(),
-            lapses: 0.into(),
         })
     }
 
@@ -50,7 +47,6 @@ impl Case {
     pub fn lapse(&self, proof: Arc<Lapse>) -> bool {
         // Whoever promises reads the record afterwards, so one of the two sees the other.
         self.record.update(|record| {
-            self.lapses.fetch_add(1, SeqCst);
             if !self.is_promised.load(SeqCst) && self.filed.load(SeqCst) == 0 {
                 Arc::make_mut(record).stage = Stage::Lapsed(proof);
             }

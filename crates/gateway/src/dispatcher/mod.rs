@@ -620,13 +620,10 @@ impl Dispatcher {
         seen: Option<u64>,
     ) -> Result<Arc<Record>, Refusal> {
         self.confirm_collecting(case, seen.unwrap_or(0)).await?;
-        let earlier = case.lapses.load(SeqCst);
-        let has_lapsed = || case.lapses.load(SeqCst) > earlier;
-        self.within(wait, case.record.once(|record| !record.is_pending() || has_lapsed())).await;
+        self.within(wait, case.record.once(|record| !record.is_pending())).await;
         case.is_promised.store(true, SeqCst);
         let record = case.record.get();
-        // A request that must go on stays pending, but those who waited for these attempts have their answer.
-        if matches!(record.stage, Stage::Lapsed(_)) || (record.is_pending() && has_lapsed()) {
+        if let Stage::Lapsed(_) = record.stage {
             return Err(Refusal::Lapsed(record.id()));
         }
         let signatures = 1 + record.consents.len();
