@@ -163,13 +163,16 @@ def check_suspensions(judge):
             judge.broken(89, f"{key} was aborted for a suspension that was not in force", key.calls)
 
 
-def has_stale_signature(judge, call):
-    """Whether the co-payer's key was replaced between the making of a signature and this call."""
-    made = (it["start"] for it in judge.answered("sign") if it["answer"] == call["body"])
-    signed = min(made, default=math.inf)
+def had_a_new_key(judge, cooperative, calls):
+    """Whether its gateways may have signed, during these calls, with a key that was replaced."""
     return any(
-        (event["change"], event["of"]) == ("replace-key", [call["body"].get("cooperative")])
-        and signed < event["at"] + TAKING_UP
-        and event["began"] < call["end"]
+        (event["change"], event["of"]) == ("replace-key", [cooperative])
+        and calls[0]["start"] < event["at"] + TAKING_UP
+        and event["began"] < max(call["end"] for call in calls)
         for event in judge.events("amended")
     )
+
+
+def has_stale_signature(judge, call):
+    calls = [it for it in judge.record.calls if it["ask"] == call["ask"]]
+    return had_a_new_key(judge, call["body"].get("cooperative"), calls)

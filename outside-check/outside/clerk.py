@@ -1,6 +1,7 @@
 """Pays payroll files with the command, kills it at any moment, and runs it again, often on a new
 machine or on two at once."""
 
+import shutil
 import subprocess
 import time
 
@@ -34,6 +35,9 @@ class Clerk:
         """Once the faults are over, running again must pay everyone. Liars can still cause
         aborts, so it may take several runs."""
         unpaid = [(it, self.kept.get(it[0]) or self.new_machine(it)) for it in self.payrolls]
+        for (_, cooperative, _), machine in unpaid:  # A kept machine's key may have been replaced.
+            key = f"cooperatives/{cooperative}.key"
+            shutil.copy(self.cluster.net / key, machine / key)
         flags = ["--retry-declined"] * self.cluster.scenario.amended  # for the suspensions
         for pause in (0, 2, 4, 8):
             time.sleep(pause if unpaid else 0)

@@ -101,6 +101,13 @@ def less_true_name(entry):
     return entry
 
 
+def reason_in_receipt(outcome):
+    reason = outcome.get("reason", "committed")
+    if reason != "unsigned":
+        return reason
+    return "not_signed" if "account_at_fault" in outcome else "expired"
+
+
 def legs_of(body):
     return Counter(
         (leg["account"], side[:-1], leg["amount"])
@@ -538,7 +545,7 @@ class Judge:
                 except receipt.Invalid as step:
                     self.broken(1, f"the receipt of {key} fails at the step `{step}`", [call])
                     continue
-                told, reason = key.outcome, key.outcome.get("reason", "committed")
+                told = key.outcome
                 action = (
                     {"full_vote": False} | key.bodies[told["reference"]]
                     if key.bodies
@@ -548,7 +555,7 @@ class Judge:
                     key.cooperative,
                     told["id"],
                     action,
-                    "expired" if reason == "unsigned" else reason,
+                    reason_in_receipt(told),
                     told.get("heights"),
                 ):
                     self.broken(
@@ -786,6 +793,10 @@ class Judge:
                     self.entries_until(account, first), self.entries_until(account, last) + 1
                 )
                 true = any(self.balance_after(account, count) < amount for count in counts)
+            elif reason_in_receipt(key.outcome) == "not_signed":
+                true = amendments.had_a_new_key(
+                    self, owner(account), [key.calls[0], key.answers[0]]
+                )
             else:
                 true = {
                     "unknown_account": None,

@@ -23,6 +23,9 @@ REASONS = (
     "shard_unavailable",
     "cooperative_suspended",
     "limit_reached",
+    None,
+    None,
+    "not_signed",
 )
 
 
@@ -66,7 +69,7 @@ class Reader:
 
     def choice(self, cases):
         tag = self.number(1)
-        require(tag < len(cases), "encoding")
+        require(tag < len(cases) and cases[tag] is not None, "encoding")
         return cases[tag]
 
     def many(self, read):

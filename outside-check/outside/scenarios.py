@@ -58,10 +58,10 @@ BATCHES = {
 LAPSES = {
     "seconds": 40,
     "rate": 100,
-    "surge": 150,
+    "surge": 250,
     "overloaded": True,
     "mix": BATCHES,
-    "limits": {"queue_weight": 2048},
+    "limits": {"queue_weight": 2048, "proposal_weight": 256},
     "shows": ("proved lapses", "lapsed keys that paid later"),
 }
 AMENDED = LITTLE_HISTORY | {
@@ -522,7 +522,7 @@ SCENARIOS = {
         **FORGETFUL,
     ),
     "lapses": Scenario(
-        "Payrolls and batches overfill short queues, while all replicas share one core.",
+        "Payrolls and batches overfill small blocks, while all replicas share one core.",
         n.one_core(0, 0) + each_shard(one_replica_at_a_time, ("kill", "pause")) + gateways(*ANY),
         **LAPSES,
     ),

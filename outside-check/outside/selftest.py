@@ -425,6 +425,12 @@ def a_payer_is_falsely_called_poor(p):
     )
 
 
+@breaks(20)
+def a_co_payers_present_key_is_called_false(p):
+    key = p.key(lambda key: "account_at_fault" in key.outcome, "aborted")
+    key.outcome["reason"] = "unsigned"
+
+
 @breaks(21)
 def a_hold_never_ends(p):
     p.call("final balance")["answer"]["held"] = 1

@@ -90,7 +90,7 @@ def write_plan(cluster, name, seed):
         "wall_clock": time.time() - time.monotonic(),
         "cores": len(cluster.cores),
         "feeds": not scenario.surge,
-        "gateways": {gateway.name: gateway.port for gateway in cluster.gateways},
+        "gateways": {name: node.port for node in cluster.gateways for name in node.names},
         "tokens": cluster.tokens,
         "proxy_port": cluster.first_port + 91,
     }

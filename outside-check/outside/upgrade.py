@@ -115,6 +115,16 @@ def ask_the_old_verifier(cluster):
 # The judge
 
 
+def pause_after(judge, start):
+    """Until every shard had a replica that was ready. A replica that is still ending format 1 may
+    not count as correct, so the 10 s need not cover all of this."""
+    ready = {}
+    for event in judge.events("ready"):
+        if event["at"] > start and "-" in event["node"]:
+            ready.setdefault(event["node"].partition("-")[0], event["at"] - start)
+    return max(ready.values(), default=0)
+
+
 def check(judge):
     for event in judge.events("upgrade"):
         if event["code"]:
@@ -125,6 +135,7 @@ def check(judge):
             judge.broken(93, f"the old verifier refused {len(event['refused'])} receipts", [event])
     for event in judge.events("upgraded"):
         judge.figures["largest snapshot, KiB"] = event["snapshot_bytes"] >> 10
+        judge.figures["pause for the upgrade, ms"] = int(1000 * pause_after(judge, event["at"]))
         for key in (key for key in judge.keys if key.committed):
             shown = {request_in(it).get("status") for it in key.calls if it["end"] < event["at"]}
             entries = judge.of_reference.get(key.outcome.get("reference"), ())
