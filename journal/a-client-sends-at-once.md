@@ -50,7 +50,7 @@ Each is one run of the first test of `overload.rs`, and the replica changed betw
 - **A starved machine takes over 6 s to recover from a surge,** where allowances took 3 s. Its queues hold 3 to 5 s of attempts, and its clock lags three slow blocks.
   `a_surge_on_a_starved_machine_is_decided_in_time_and_commits_resume_within_a_second` wants a p99 of 600 ms in the sixth second, and gets 2.2 s.
 - **A renewed attempt can start 2 s later than the protocol's sum allows for.** If every other term were also at its worst, that request would take 12 s.
-- **A gateway cannot let a request lapse once it has answered 202.** Under lasting overload such a request can wait until its key expires. Seed 6 of `tallyport-lab sim --gateways` has lapses, and a key that misses the 10 s, probably for this reason.
+- **A gateway cannot let a request lapse once it has answered 202.** It [withdraws such a request](runs/the-outside-check.md#a-202-outlasted-the-ten-seconds) instead, so its caller needs a new key.
 
 ## Wrong guesses
 

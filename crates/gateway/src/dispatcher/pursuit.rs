@@ -23,14 +23,14 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(2);
 impl Dispatcher {
     /// `taken_ms` is the gateway's date when it admitted the request. One from the request store has none.
     pub(super) async fn pursue(self: Arc<Self>, case: Arc<Case>, taken_ms: Option<u64>) {
-        let (mut lookup, mut pause) = (Fuse::terminated(), None);
+        let (mut lookup, mut pause, mut has_lapsed) = (Fuse::terminated(), None, false);
         let key = case.record.get().request.key;
         let mut misdated = pin!(self.client.until_misdated(key, taken_ms).fuse());
         let ended = loop {
-            let is_misdated = misdated.is_terminated();
+            let gives_up = has_lapsed || misdated.is_terminated();
             let attempt = async {
                 OptionFuture::from(pause.map(|pause| self.sleep(pause))).await;
-                if is_misdated { self.withdraw(&case).await } else { self.attempt(&case).await }
+                if gives_up { self.withdraw(&case).await } else { self.attempt(&case).await }
             };
             let answer = tokio::select! {
                 biased;
@@ -43,10 +43,13 @@ impl Dispatcher {
                 Ok(decided) => break Record::decided(record.key.clone(), decided),
                 Err(client::Error::NeverDecided(_)) => Stage::TooLate,
                 Err(client::Error::Unknown { too_old: true, .. }) => Stage::Forgotten,
-                // A request that was shown as open gets new attempts, until it expires and is withdrawn.
+                // A request that was shown as open is owed an outcome, and a withdrawal always has room.
                 Err(client::Error::Lapsed { proof, .. }) => match case.lapse(proof.clone()) {
                     true => Stage::Lapsed(proof),
-                    false => continue,
+                    false => {
+                        has_lapsed = true;
+                        continue;
+                    }
                 },
                 // Even a refusal ends nothing: another gateway may have sent the request.
                 Err(error) => {
@@ -113,7 +116,7 @@ impl Dispatcher {
         self.client.decide(signed).await
     }
 
-    /// Ends a request that the clocks have been put back from. It would otherwise wait for as long as they were ahead.
+    /// Ends a request that would otherwise wait for as long as an overload lasts, or as the clocks were ahead.
     async fn withdraw(&self, case: &Case) -> Result<Decided, client::Error> {
         case.record.update(|record| Arc::make_mut(record).stop_collecting());
         let request = case.record.get().request.clone().withdrawal();

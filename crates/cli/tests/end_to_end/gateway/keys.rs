@@ -36,7 +36,7 @@ pub fn uuid(seconds: i64) -> String {
 }
 
 /// What a gateway's copy of a receipt proves.
-fn proved(scratch: &Scratch, caller: &Caller, request: &Value, code: i32) -> Value {
+pub fn proved(scratch: &Scratch, caller: &Caller, request: &Value, code: i32) -> Value {
     let receipt = caller.get(request["receipt"].as_str().unwrap());
     fs::write(scratch.path("receipt"), receipt.body).unwrap();
     scratch.json("verify receipt", code)

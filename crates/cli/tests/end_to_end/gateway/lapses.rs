@@ -7,16 +7,45 @@ use std::{
 
 use tallyport_protocol::{PROMISE, ShardId};
 
-use super::{caller::Caller, keys::uuid};
+use super::{
+    caller::{Caller, payment},
+    keys::{proved, uuid},
+};
 use crate::harness::Scratch;
 
-#[test]
-fn a_lapse_is_proved_in_time_is_no_outcome_and_leaves_the_key_to_pay_once() {
-    // Home starts nothing for a shard that is silent, and here takes a minute to give it up.
+/// Home starts nothing for a shard that is silent, and here takes a minute to give it up.
+fn patient_network() -> Scratch {
     let scratch = Scratch::new();
     scratch.create_shards(2, |rules| {
         (rules.silence_limit_ms, rules.vote_deadline_ms) = (1_500, 120_000)
     });
+    scratch
+}
+
+#[test]
+fn a_request_that_lapses_after_its_202_is_withdrawn_in_time() {
+    let scratch = patient_network();
+    let _dev = scratch.dev("");
+    let (caller, replicas) = (Caller::spending(&scratch, 2), scratch.replicas());
+    let before = scratch.balance("1:1").0;
+    ShardId(1).replicas().for_each(|id| replicas.pause(id).unwrap());
+    scratch.json("transfer --from 2:1=0.01 --to 1:2=0.01 --timeout 3", 3);
+
+    let (key, began) = (uuid(0), Instant::now());
+    let body = payment("2:1", "1:1", 1);
+    assert_eq!(caller.post("/v1/transfers?wait=0", &key, &body).is(202)["status"], "pending");
+    let ended = caller.pay(&key, "2:1", "1:1", 1).is_problem(402, "expired");
+    assert!(began.elapsed() < PROMISE);
+    assert_eq!(proved(&scratch, &caller, &ended["request"], 1)["reason"], "expired");
+
+    ShardId(1).replicas().for_each(|id| replicas.resume(id).unwrap());
+    assert_eq!(caller.pay(&uuid(0), "2:1", "1:1", 10).is(200)["status"], "committed");
+    assert_eq!(scratch.balance("1:1").0, before + 10);
+}
+
+#[test]
+fn a_lapse_is_proved_in_time_is_no_outcome_and_leaves_the_key_to_pay_once() {
+    let scratch = patient_network();
     let _dev = scratch.dev("");
     let (caller, replicas) = (Caller::spending(&scratch, 2), scratch.replicas());
     let before = scratch.balance("1:1").0;
