@@ -2,6 +2,22 @@
 
 [promise-list.md](../../docs/promise-list.md) numbers the promises, and [outside-check](../../outside-check/README.md) is the recorder and the judge that check them today.
 
+## Checked with format 2
+
+### A 202 outlasted the ten seconds
+
+On `6a91e265`, `lapses` broke P4 16 times and `lapses-liars` 19 times, with waits of up to 28 s. Each of the 35 was a transfer with co-payers, whose first answer is always a 202.
+A gateway may not let a request lapse after promising that it goes on, so it made new attempts for as long as the overload lasted. The machine was not the cause: in the same runs, all 12,889 lapses of other requests came in time.
+
+| Option | Against |
+|---|---|
+| New attempts until the key expires | The caller has neither an outcome nor a lapse, for up to 60 s |
+| A 429 with the lapse, and drop the request | A caller who took the 202 and left never gets an outcome, which breaks P7 |
+| A 429 with the lapse, and go on trying | A 429 says that the call will never pay |
+| **Send the withdrawal after the first lapse** | The caller needs a new key, and its co-payers must sign again |
+
+Only the first and the last were run. `a_request_that_lapses_after_its_202_is_withdrawn_in_time` failed before the change.
+
 ## Checked on `c6408dd`
 
 This has the cheap restart, gateways as witnesses, and the new names of transfers. 35 scenarios ran once, on seed 8200 or 8201, six at a time on four cores each, in release builds. **34 held.**
