@@ -32,9 +32,10 @@ def persist(cluster, *words, folder=None):
 
 
 def amend(cluster, change, *cooperative):
-    """Returns what the command printed, or None if it failed. No outage outlasts its timeout."""
+    """Returns what the command printed, or None if it failed. Its timeout is all of the patience,
+    so it is run again only if it gave up at once, and signed nothing."""
     began = time.monotonic()
-    result = cluster.command("amend", change, *cooperative, "--timeout", PATIENCE)
+    result = persist(cluster, "amend", change, *cooperative, "--timeout", PATIENCE)
     cluster.note("amended", change=change, of=list(cooperative), began=began, **result)
     return None if result["code"] else json.loads(result["output"].splitlines()[0])
 

@@ -11,7 +11,7 @@ from . import amendments, batches, lapses, receipt, upgrade
 from .callers import owner
 from .health import Health, is_excused_by, is_joint
 from .record import keys_of
-from .recorder import code_in, cooperative_of, is_refusal, outcome_in, request_in
+from .recorder import code_in, cooperative_of, is_refusal, outcome_in, reason_in_receipt, request_in
 
 DEADLINE = 10
 PROMISES = {
@@ -99,13 +99,6 @@ def less_true_name(entry):
         ):
             return {field: value for field, value in entry.items() if field != "name"}
     return entry
-
-
-def reason_in_receipt(outcome):
-    reason = outcome.get("reason", "committed")
-    if reason != "unsigned":
-        return reason
-    return "not_signed" if "account_at_fault" in outcome else "expired"
 
 
 def legs_of(body):

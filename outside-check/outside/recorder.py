@@ -26,6 +26,13 @@ def outcome_in(call):
     return request if request.get("status") in ("committed", "aborted") else {}
 
 
+def reason_in_receipt(outcome):
+    reason = outcome.get("reason", "committed")
+    if reason != "unsigned":
+        return reason
+    return "not_signed" if "account_at_fault" in outcome else "expired"
+
+
 def code_in(call):
     return (call.get("answer") or {}).get("code")
 

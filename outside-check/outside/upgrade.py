@@ -13,7 +13,7 @@ from pathlib import Path
 from .amendments import govern
 from .cluster import CannotRun
 from .record import Record, keys_of
-from .recorder import request_in
+from .recorder import reason_in_receipt, request_in
 
 RELEASE, LIBRARY = "02298fda", "clients/python/src"
 OLD_VERIFIER = """
@@ -84,7 +84,7 @@ def upgrade_and_govern(nemesis):
 
 def ask_the_old_verifier(cluster):
     """The Python library of the release comes from this checkout's history. It has the manifest
-    that the release made, and knows nothing of suspensions."""
+    that the release made, and knows no abort that an amendment causes."""
     words = "git", "-C", Path(__file__).parents[2], "archive", RELEASE, LIBRARY
     archive = subprocess.run(words, capture_output=True)
     if archive.returncode:
@@ -96,7 +96,7 @@ def ask_the_old_verifier(cluster):
     is_new = {
         call["answer"]["hex"]: key.first_call > upgraded
         for key in keys_of(record.calls)
-        if key.outcome.get("reason") != "cooperative_suspended"
+        if reason_in_receipt(key.outcome) not in ("cooperative_suspended", "not_signed")
         for call in key.calls
         if "receipt" in call["kind"] and call["status"] == 200
     }
