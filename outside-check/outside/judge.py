@@ -11,7 +11,7 @@ from . import amendments, batches, lapses, receipt, upgrade
 from .callers import owner
 from .health import Health, is_excused_by, is_joint
 from .record import keys_of
-from .recorder import code_in, cooperative_of, is_refusal, outcome_in, request_in
+from .recorder import code_in, cooperative_of, is_refusal, outcome_in, reason_in_receipt, request_in
 
 DEADLINE = 10
 PROMISES = {
@@ -538,7 +538,7 @@ class Judge:
                 except receipt.Invalid as step:
                     self.broken(1, f"the receipt of {key} fails at the step `{step}`", [call])
                     continue
-                told, reason = key.outcome, key.outcome.get("reason", "committed")
+                told = key.outcome
                 action = (
                     {"full_vote": False} | key.bodies[told["reference"]]
                     if key.bodies
@@ -548,7 +548,7 @@ class Judge:
                     key.cooperative,
                     told["id"],
                     action,
-                    "expired" if reason == "unsigned" else reason,
+                    reason_in_receipt(told),
                     told.get("heights"),
                 ):
                     self.broken(
@@ -786,6 +786,10 @@ class Judge:
                     self.entries_until(account, first), self.entries_until(account, last) + 1
                 )
                 true = any(self.balance_after(account, count) < amount for count in counts)
+            elif reason_in_receipt(key.outcome) == "not_signed":
+                true = amendments.had_a_new_key(
+                    self, owner(account), [key.calls[0], key.answers[0]]
+                )
             else:
                 true = {
                     "unknown_account": None,
