@@ -51,7 +51,7 @@ WRONG: list[tuple[str, Callable[[Any], object]]] = [
     ("debits", lambda client: pay(client, [{"account": "1:7", "amount": 1}])),
     ("credits", lambda client: pay(client, None, [("2:9", 1), ("2:9", 1)])),
     ("account", lambda client: pay(client, {(1, 7): 1})),
-    ("account", lambda client: pay(client, {"1:12345678901": 1})),
+    ("account", lambda client: pay(client, {f"1:{2**64}": 1})),
     ("amount", lambda client: pay(client, {"1:7": Decimal("12.50")})),
     ("amount", lambda client: pay(client, {"1:7": "1"})),
     ("amount", lambda client: pay(client, {"1:7": True})),
