@@ -29,20 +29,34 @@ use super::{
 use crate::host::messages::PeerMessage;
 
 /// For each format: the digests of headers, snapshots, the log's records, segments, and the backup's head.
-const STORED: &[(u32, [&str; 5])] = &[(
-    1,
-    [
-        "9d0bc99bb9396acc",
-        "913992a16badc28b",
-        "6a9cd2b857d82ffb",
-        "06f35ad443073b8d",
-        "f53d98a69e397114",
-    ],
-)];
+const STORED: &[(u32, [&str; 5])] = &[
+    (
+        1,
+        [
+            "9d0bc99bb9396acc",
+            "913992a16badc28b",
+            "6a9cd2b857d82ffb",
+            "06f35ad443073b8d",
+            "f53d98a69e397114",
+        ],
+    ),
+    (
+        2,
+        [
+            "f6343fb8ea021c0e",
+            "c836d32be4ff5ec2",
+            "47d1b129a79da545",
+            "85036537e99aaacc",
+            "ab0a8d42adcd39f5",
+        ],
+    ),
+];
 
 /// For each wire version: those of what replicas must agree on, and of the three kinds of message.
-const SAID: &[(u8, [&str; 4])] =
-    &[(6, ["06f907b280426e54", "a28bf96ae5b974cc", "15b507eb95a2934e", "f2cbea58c6777196"])];
+const SAID: &[(u8, [&str; 4])] = &[
+    (6, ["06f907b280426e54", "a28bf96ae5b974cc", "15b507eb95a2934e", "f2cbea58c6777196"]),
+    (7, ["55b6b27e39ff18cf", "737cde915f9dc79c", "0adadce580dcae1e", "4b2e3076ef9351b4"]),
+];
 
 #[test]
 fn what_is_stored_changes_only_with_its_format() {
