@@ -155,8 +155,9 @@ fn answers_about_odd_requests_say_what_is_so() {
     let (caller, mut body) = (Caller::spending(&scratch, 1), payment("1:1", "2:1", 1));
     body["reference"] = json!(null);
     assert_eq!(caller.post("/v1/transfers", "null", &body).is(200)["reference"], "");
+    caller.post(&format!("/v1/accounts/1:{}/open", u64::MAX), "highest", &json!({})).is(200);
     caller
-        .post("/v1/accounts/1:4000000/open", "high", &json!({}))
+        .post(&format!("/v1/accounts/1:{}/open", 1_u128 << 64), "high", &json!({}))
         .is_problem(400, "invalid_request");
 
     let made_ms = unix_ms() - 90_000;
