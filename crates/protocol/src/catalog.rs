@@ -41,7 +41,7 @@ pub const MAX_SUMMARIES: usize = FANOUT * (u64::BITS / FANOUT.ilog2()) as usize;
 /// A segment ends when block time is this far from that of its first block, however little it has.
 pub const SEGMENT_AGE_MS: u64 = 10_000;
 
-/// No block with decisions is [estimated](estimated_bytes) at less.
+/// No block with decisions is estimated at less.
 pub const LEAST_BLOCK_BYTES: usize = 700;
 
 /// The earliest and the latest of some times.

@@ -20,7 +20,7 @@ pub struct Header {
     pub height: u64,
     /// The consensus view in which it was proposed.
     pub view: u64,
-    /// Its parent's view, or its [term](crate::term)'s first view if that is later.
+    /// Its parent's view, or its [term]'s first view if that is later.
     pub parent_view: u64,
     /// Block time, since the Unix epoch. It is the date by its leader's and voters' clocks, and
     /// steps back when wrong clocks are put right. Only the height orders blocks.

@@ -6,7 +6,7 @@
 //! A later snapshot is a jump, after which no replay reaches the blocks in the disk's own log. So
 //! their history is synced first. For those that the log does not call final, it comes from the store.
 //!
-//! A state of format 1 goes on the disk as it is, and the replica then [ends that format](crate::upgrade) with its peers.
+//! A state of format 1 goes on the disk as it is, and the replica then [ends that format](mod@crate::upgrade) with its peers.
 
 use std::sync::Arc;
 
