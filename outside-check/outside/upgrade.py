@@ -13,7 +13,7 @@ from pathlib import Path
 from .amendments import govern
 from .cluster import CannotRun
 from .record import Record, keys_of
-from .recorder import request_in
+from .recorder import reason_in_receipt, request_in
 
 RELEASE, LIBRARY = "02298fda", "clients/python/src"
 OLD_VERIFIER = """
@@ -84,7 +84,7 @@ def upgrade_and_govern(nemesis):
 
 def ask_the_old_verifier(cluster):
     """The Python library of the release comes from this checkout's history. It has the manifest
-    that the release made, and knows nothing of suspensions."""
+    that the release made, and knows no abort that an amendment causes."""
     words = "git", "-C", Path(__file__).parents[2], "archive", RELEASE, LIBRARY
     archive = subprocess.run(words, capture_output=True)
     if archive.returncode:
@@ -96,7 +96,7 @@ def ask_the_old_verifier(cluster):
     is_new = {
         call["answer"]["hex"]: key.first_call > upgraded
         for key in keys_of(record.calls)
-        if key.outcome.get("reason") != "cooperative_suspended"
+        if reason_in_receipt(key.outcome) not in ("cooperative_suspended", "not_signed")
         for call in key.calls
         if "receipt" in call["kind"] and call["status"] == 200
     }
@@ -115,6 +115,16 @@ def ask_the_old_verifier(cluster):
 # The judge
 
 
+def pause_after(judge, start):
+    """Until every shard had a replica that was ready. A replica that is still ending format 1 may
+    not count as correct, so the 10 s need not cover all of this."""
+    ready = {}
+    for event in judge.events("ready"):
+        if event["at"] > start and "-" in event["node"]:
+            ready.setdefault(event["node"].partition("-")[0], event["at"] - start)
+    return max(ready.values(), default=0)
+
+
 def check(judge):
     for event in judge.events("upgrade"):
         if event["code"]:
@@ -125,6 +135,7 @@ def check(judge):
             judge.broken(93, f"the old verifier refused {len(event['refused'])} receipts", [event])
     for event in judge.events("upgraded"):
         judge.figures["largest snapshot, KiB"] = event["snapshot_bytes"] >> 10
+        judge.figures["pause for the upgrade, ms"] = int(1000 * pause_after(judge, event["at"]))
         for key in (key for key in judge.keys if key.committed):
             shown = {request_in(it).get("status") for it in key.calls if it["end"] < event["at"]}
             entries = judge.of_reference.get(key.outcome.get("reference"), ())
