@@ -108,6 +108,7 @@ measurements or bugs, and decides nothing.
 | [Our own pacemaker decides when a view ends, and slows blocks when CPU is short](waiting-for-leaders.md) | Partly superseded |
 | [No timeout may back off beyond what the promise of 10 s allows](waits-that-liars-cannot-grow.md) | In force |
 | [Leaders whose blocks are nearly empty or late lose most of their turns](a-bench-for-poor-leaders.md) | In force |
+| [A view ends by agreement, and its wait follows recent views](a-view-ends-by-agreement.md) | In force |
 | [The block interval jumps when CPU runs short, and leaders agree on it by a median](a-machine-that-runs-short.md) | In force |
 | [A leader's vote is passed on only when peers disagree, which catches equivocation for free](catching-equivocation.md) | In force |
 
@@ -333,7 +334,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [S16. The Python client gave its token to `HTTP_PROXY`](bug-s16-token-at-a-proxy.md) | Fixed |
 | [T1. When CPU falls in a surge, repeats and lookups choke the shard](bug-t1-the-slump.md) | Open |
 | [T2. What is admitted is not tied to the floor of speed](bug-t2-the-floor.md) | Open |
-| [T3. A liar kept its view open for five to seven waits, or for as long as the last stall](bug-t3-long-turns.md) | Open |
+| [T3. A liar kept its view open for five to seven waits, or for as long as the last stall](bug-t3-long-turns.md) | Fixed |
 | [T4. At a distance, liars that dropped slices aborted healthy transfers](bug-t4-dropped-slices.md) | Fixed |
 | [T5. A read at a second gateway got a 503 after 5 s, with no fault](bug-t5-displaced-pulses.md) | Fixed |
 | [T6. A repeat of a decided key got a 429](bug-t6-a-429-for-a-decided-key.md) | Open |
@@ -348,7 +349,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T15. Dozens of clients of one cooperative each had its whole share](bug-t15-a-crowd-of-clients.md) | Fixed |
 | [T16. Starved replicas with liars](bug-t16-starved-with-liars.md) | Open |
 | [T17. A starved gateway refused late](bug-t17-late-refusals.md) | Open |
-| [T18. Liars can spend waits that grew for a slow block or vote](bug-t18-spent-waits.md) | Open |
+| [T18. Liars can spend waits that grew for a slow block or vote](bug-t18-spent-waits.md) | Fixed |
 | [T19. The test of lies about time waited for liars that were on the bench](bug-t19-benched-liars.md) | Fixed |
 | [T20. A shard whose blocks stayed slow stalled after every pulse](bug-t20-forgotten-overtime.md) | Fixed |
 | [T21. One replica gave up on a view, and the others waited for it in vain](bug-t21-giving-up-alone.md) | Fixed |
@@ -357,7 +358,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T24. Keys of a wrong date waited for that date](bug-t24-keys-of-a-wrong-date.md) | Fixed |
 | [T25. At 50,000 a second among colluders and restarts, some transfers took over 10 s](bug-t25-colluders-and-restarts.md) | Fixed |
 | [T26. Links that take seconds break the 10 s, and liars can make that minutes](bug-t26-slow-links.md) | Open |
-| [T27. With two replicas down, one slow disk breaks the 10 s](bug-t27-one-slow-disk.md) | Open |
+| [T27. With two replicas down, one slow disk breaks the 10 s](bug-t27-one-slow-disk.md) | Fixed |
 | [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
 
 ### Other systems

@@ -1,6 +1,6 @@
 # T27: with two replicas down, one slow disk breaks the 10 s
 
-**Status.** Open. One of its causes is fixed. The largest is the pacemaker's, and the last section says what the next one must do.
+**Status.** Causes 1, 2 and 4 are fixed, the first and last by [the pacemaker that followed](a-view-ends-by-agreement.md), and the test passes. Cause 3 is not, and real processes were not measured again.
 
 **How it shows.** Replicas 0 and 1 of a shard are down, so every quorum needs replica 3. Its syncs begin to take 1 s. Ten `tallyport transfer` commands then start 2 s apart,
 each with a payee on a healthy shard. They took 12 to 22 s, and 4 of 30 were aborted as `shard_unavailable`, which blames the healthy shard.

@@ -1,6 +1,6 @@
 # T3: a liar kept its view open for five to seven waits, or for as long as the last stall
 
-**Status.** Open. Liars can still lengthen their views by [a lag that they fake](#what-the-third-fix-missed).
+**Status.** Fixed by [the pacemaker that followed](a-view-ends-by-agreement.md), in which no wait follows a lag.
 
 **How it showed.** Two liars led just as a quorum came back. With two plans and a header each, a transfer took 10.75 s. With proposals for views long past, it took 34 s.
 

@@ -121,6 +121,7 @@ impl Timer {
             Proposal::Missing if facts.is_benched => return self.entered,
             Proposal::Missing if self.is_behind(self.leader()) => wait - slack * 3 / 4,
             Proposal::Missing => wait,
+            _ if !self.leader().has_won => wait,
             _ => wait + wait.min(MARGIN),
         };
         let shares = self.peers.iter().enumerate().filter_map(|(index, peer)| {
@@ -192,8 +193,8 @@ impl Timer {
         assert!(view >= self.view, "views only go forward");
         (self.view, self.entered, self.gave_up) = (view, now, None);
         self.peers.iter_mut().for_each(|peer| peer.present_since = None);
-        let own = Peer { level_in: view, proposed_in: view, ..Peer::default() };
-        self.peers[usize::from(self.me.index)] = own;
+        let own = &mut self.peers[usize::from(self.me.index)];
+        (own.level_in, own.proposed_in) = (view, view);
     }
 
     /// Notes how the present view has ended, whose block was due or came at `began`.
