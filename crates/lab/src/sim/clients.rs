@@ -290,9 +290,11 @@ impl<'a> Cooperative<'a> {
         findings.reached(RarePath::DatedAhead);
         let submitting = self.next_client().await.submit(signed.clone());
         let answer = time.by(time.now() + PROMISE / 5, submitting).await;
-        // What was refused is in the history as never sent, so it must not be taken up again.
-        if !matches!(answer, Some(Err(Error::Refused))) {
-            self.abandoned.borrow_mut().insert(signed.request.key.id, signed.clone());
+        // What was refused or has lapsed is in the history as never paid, so it must not be taken up again.
+        match &answer {
+            Some(Err(Error::Refused)) => {}
+            Some(Err(Error::Lapsed { key, proof })) => self.world.hold_to(*key, proof),
+            _ => _ = self.abandoned.borrow_mut().insert(signed.request.key.id, signed.clone()),
         }
         let unknown = Error::Unknown { key: signed.request.key, too_old: false };
         answer.unwrap_or(Err(unknown)).inspect(|decided| self.verify(decided))
