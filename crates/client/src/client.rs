@@ -227,13 +227,14 @@ impl Client {
     }
 
     /// Checks a request, and signs it for every co-payer whose signature is not among `consents`.
-    /// The submitter signs only the frames in which it is sent.
+    /// The submitter signs only the frames in which it is sent, but this client must have its key.
     pub fn sign_request(
         &self,
         request: Request,
         consents: &BTreeMap<CooperativeId, Signature>,
     ) -> Result<SignedRequest, Error> {
         request.check(&self.network)?;
+        self.check_submitter(request.key)?;
         let sign = |payer| {
             let own = || self.cosign(payer, &request);
             consents.get(&payer).copied().or_else(own).ok_or(Error::NoKey(payer))
@@ -241,6 +242,11 @@ impl Client {
         let signatures = request.cosigners(&self.network).into_iter().map(sign);
         let signatures = signatures.collect::<Result<Few<_>, _>>()?;
         Ok(SignedRequest { request, signatures })
+    }
+
+    fn check_submitter(&self, RequestKey { submitter, .. }: RequestKey) -> Result<(), Error> {
+        let has_key = self.credentials.cooperatives.contains_key(&submitter);
+        if has_key { Ok(()) } else { Err(Error::NoKey(submitter)) }
     }
 
     /// Sends a request, and waits for its certified outcome, or for the proof that it has [lapsed](Error::Lapsed).
@@ -254,9 +260,7 @@ impl Client {
         let (key, (reply, answer)) = (request.request.key, oneshot::channel());
         let started = Submission::new(&self.network, request, reply).map_err(Error::from);
         let started = started.and_then(|submission| {
-            if !self.credentials.cooperatives.contains_key(&key.submitter) {
-                return Err(Error::NoKey(key.submitter));
-            }
+            self.check_submitter(key)?;
             self.check_opened(key)?;
             let now_ms = self.shared.clock.unix_ms();
             // A request that joins others in the next frame needs no turn of its own.
