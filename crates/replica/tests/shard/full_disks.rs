@@ -21,6 +21,10 @@ use crate::shard::{ALL, Shard};
 
 const MIB: u64 = 1 << 20;
 
+/// A queue that takes four of each second's payrolls. A disk of 2.5 MiB then holds the log and two
+/// copies of the open segment, which is what a sync of the history needs.
+const FOUR_PAYROLLS: u32 = 4_000;
+
 /// A store that takes 20 ms over everything, and fails while it is away.
 #[derive(Default)]
 struct Remote {
@@ -59,7 +63,12 @@ impl Store for Remote {
 
 /// A short log, and no file of a segment that the store has.
 async fn small_shard() -> (Shard, Arc<Remote>) {
+    small_shard_with(Limits::default().queue_weight).await
+}
+
+async fn small_shard_with(queue_weight: u32) -> (Shard, Arc<Remote>) {
     let limits = Limits {
+        queue_weight,
         snapshot_interval_bytes: 256 << 10,
         log_segment_bytes: 64 << 10,
         history_bytes: 0,
@@ -95,7 +104,7 @@ async fn supervise(shard: &mut Shard, seconds: u32, payrolls: usize) -> usize {
 
 #[tokio::test(start_paused = true)]
 async fn three_disks_that_filled_while_the_store_was_away_come_back_with_it() {
-    let (mut shard, store) = small_shard().await;
+    let (mut shard, store) = small_shard_with(FOUR_PAYROLLS).await;
     shard.disks[..3].iter().for_each(|disk| disk.set_size(5 * MIB / 2));
     assert_eq!(supervise(&mut shard, 30, 10).await, 0, "they have room while the store is up");
 
@@ -130,7 +139,7 @@ async fn a_shard_that_ran_out_of_room_goes_on_once_its_disks_are_larger() {
 
 #[tokio::test(start_paused = true)]
 async fn a_full_disk_waits_for_room_without_restarting_and_needs_no_store_once_it_has_some() {
-    let (mut shard, store) = small_shard().await;
+    let (mut shard, store) = small_shard_with(FOUR_PAYROLLS).await;
     shard.disks[0].set_size(5 * MIB / 2);
     store.is_away.store(true, Relaxed);
     supervise(&mut shard, 120, 10).await;
