@@ -45,5 +45,5 @@ def test_a_flooder_is_shown_held_back_but_not_to_strangers(
         expect(page.locator("#verdict")).to_contain_text(f"Cooperative {flooder} is being held")
         assert "queue_full" not in ask(network.url, "/api/network")[1]
         metrics = [ask(f"127.0.0.2:{network.first_port + i}", "/metrics")[1] for i in range(7)]
-        assert 'fate="refused",reason="queue_full"' in "".join(metrics)
+        assert 'fate="dropped",reason="queue_full"' in "".join(metrics)
     expect(page.locator("#held")).to_be_hidden()
