@@ -88,8 +88,8 @@ impl Reputation {
         let failing = header.absent.count_ones() as usize;
         for view in (header.parent_view + 1..header.view).take(REPLICAS) {
             let points = match failing {
-                _ if is_gone(leader(view) as u8) => if on('g') {0} else {POOR},
-                ..=FAULTS if !on('a') => BAD,
+                _ if is_gone(leader(view) as u8) => POOR,
+                ..=FAULTS => BAD,
                 _ => WASTE,
             };
             if failing <= REPLICAS / 2 && self.passed_over[leader(view)] < view {
@@ -120,11 +120,10 @@ impl Reputation {
     /// Whether the leader of `view` sits it out.
     pub fn is_benched(&self, leader: u8, view: u64) -> bool {
         let rank = |index: u8| (Reverse(self.scores[usize::from(index)]), index);
-        if on('d') { return false; }
- let Some(excess) = self.scores[usize::from(leader)].checked_sub(BAD) else { return false };
+        let Some(excess) = self.scores[usize::from(leader)].checked_sub(BAD) else { return false };
         // Leaders get their chances in different rotations, so that two do not waste one together.
         let rotation = view / REPLICAS as u64 + 2 * u64::from(leader);
-        !rotation.is_multiple_of((if on('r') && usual(self.turns.map(|it| it.took)) > Duration::from_millis(250) {4} else {ROTATIONS}) << (excess / WASTE))
+        !rotation.is_multiple_of(ROTATIONS << (excess / WASTE))
             && (0..REPLICAS as u8).filter(|&other| rank(other) < rank(leader)).count() < FAULTS
     }
 
@@ -152,6 +151,3 @@ impl Reputation {
 pub(super) fn usual<T: Ord + Copy>(mut figures: [T; REPLICAS]) -> T {
     *figures.select_nth_unstable(REPLICAS - 1 - FAULTS).1
 }
-
-pub(super) fn on(c: char) -> bool { static S: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("PM").unwrap_or_default()); S.contains(c) }
-

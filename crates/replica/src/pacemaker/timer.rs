@@ -121,7 +121,7 @@ impl Timer {
             Proposal::Missing if facts.is_benched => return self.entered,
             Proposal::Missing if self.is_behind(self.leader()) => wait - slack * 3 / 4,
             Proposal::Missing => wait,
-            _ if !self.leader().has_won && !super::reputation::on('c') => wait,
+            _ if !self.leader().has_won => wait,
             _ => wait + wait.min(MARGIN),
         };
         let shares = self.peers.iter().enumerate().filter_map(|(index, peer)| {

@@ -49,13 +49,13 @@ impl Waits {
 
     /// Notes that a view's block had its quorum so long after it was due.
     pub fn won(&mut self, leader: usize, took: Duration) {
-        self.needs[leader] = took + (took / if super::reputation::on('b') {1} else {4}).min(MARGIN);
+        self.needs[leader] = took + (took / 4).min(MARGIN);
     }
 
     /// Notes that a view ended without that. One that was skipped took no time, and leaves the need that it found, within the margin.
     pub fn lost(&mut self, leader: usize, took: Duration) {
-        let grown = (took * 2).min(if super::reputation::on('m') { took + MARGIN } else { DOUBLED }).max(took + took / 16);
-        self.needs[leader] = grown.max(if super::reputation::on('k') { self.needs[leader].min(usual(self.needs)) } else { self.needs[leader].min(MARGIN) });
+        let grown = (took * 2).min(DOUBLED).max(took + took / 16);
+        self.needs[leader] = grown.max(self.needs[leader].min(MARGIN));
     }
 
     /// Notes for how long a peer was present in the view that has just ended.
