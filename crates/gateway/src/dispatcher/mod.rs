@@ -296,8 +296,8 @@ impl Dispatcher {
             ended.ok_or(Refusal::KeyContested(key.id()))?
         };
         match record.stage {
-            // It was another body that lapsed, so the id is still free.
-            Stage::Lapsed(_) => return Err(Refusal::KeyContested(key.id())),
+            // It was another body that lapsed, so the id is still free. This one was not sent, and has used up half of its 10 s.
+            Stage::Lapsed(_) => return Err(Refusal::Overloaded),
             // The id was never used, or nobody can say by which body.
             Stage::TooLate | Stage::Forgotten => Arc::make_mut(&mut record).request = request,
             _ if record.request.action == request.action => {}

@@ -44,6 +44,26 @@ fn a_request_that_lapses_after_its_202_is_withdrawn_in_time() {
 }
 
 #[test]
+fn a_body_that_has_waited_behind_a_lapse_is_told_that_it_was_not_sent() {
+    let scratch = patient_network();
+    let _dev = scratch.dev("");
+    let (caller, replicas) = (Caller::spending(&scratch, 2), scratch.replicas());
+    ShardId(1).replicas().for_each(|id| replicas.pause(id).unwrap());
+    scratch.json("transfer --from 2:1=0.01 --to 1:2=0.01 --timeout 3", 3);
+
+    let key = uuid(0);
+    let answers = thread::scope(|scope| {
+        let other = scope.spawn(|| caller.pay(&key, "2:1", "1:1", 2));
+        [caller.pay(&key, "2:1", "1:1", 1), other.join().unwrap()]
+    });
+    ShardId(1).replicas().for_each(|id| replicas.resume(id).unwrap());
+    for answer in &answers {
+        assert_eq!(answer.is_problem(429, "overloaded")["retry"], "same_key");
+    }
+    assert_eq!(answers.iter().filter(|it| it.text().contains("/v1/lapses/")).count(), 1);
+}
+
+#[test]
 fn a_lapse_is_proved_in_time_is_no_outcome_and_leaves_the_key_to_pay_once() {
     let scratch = patient_network();
     let _dev = scratch.dev("");
