@@ -71,17 +71,13 @@ measurements or bugs, and decides nothing.
 | [Format 2: one change for lapses, epochs, sparse accounts and richer payments](format-2.md) | Specified |
 | [A network is its genesis and a directory for each epoch](a-directory-for-each-epoch.md) | In force |
 | [What verifiers read does not change](a-receipt-keeps-its-layout.md) | In force |
-| [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | Specified |
-| [What verifiers read does not change](a-receipt-keeps-its-layout.md) | Specified |
 | [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | In force |
 | [A client sends at once, and slows down only by what it sees](a-client-sends-at-once.md) | In force |
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | Specified |
 | [Accounts lie in rows under an index, so they cost by their count](sparse-accounts.md) | In force |
 | [Standing votes see through check digits](standing-votes-and-check-digits.md) | In force |
-| [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | Specified |
-| [Accounts lie in pages by range, so they cost by their count](sparse-accounts.md) | Specified |
 | [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for the upgrade |
-| [A council gives a proposal up by fencing every shard](giving-up-a-proposal.md) | Specified |
+| [Format 1's state machine is kept as a frozen copy](a-frozen-machine.md) | In force |
 | [Decisions and entries are hashed in groups](hashing-in-groups.md) | In force |
 | [One history has blocks of two formats](one-history-in-two-formats.md) | In force |
 | [A council gives a proposal up by fencing every shard](giving-up-a-proposal.md) | In force, but for leaving a shard out |
@@ -359,6 +355,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T25. At 50,000 a second among colluders and restarts, some transfers took over 10 s](bug-t25-colluders-and-restarts.md) | Fixed |
 | [T26. Links that take seconds break the 10 s, and liars can make that minutes](bug-t26-slow-links.md) | Open |
 | [T27. With two replicas down, one slow disk breaks the 10 s](bug-t27-one-slow-disk.md) | Fixed |
+| [T30. With syncs of 100 ms and failing leaders, transfers take over 10 s](bug-t30-slow-disks-under-churn.md) | Open |
 | [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
 
 ### Other systems

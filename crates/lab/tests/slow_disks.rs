@@ -82,6 +82,20 @@ fn no_transfer_is_refused_or_aborted_as_unavailable_while_every_shard_has_its_qu
     assert!(ends.iter().all(|(failed, _)| *failed == 0), "{ends:?}");
 }
 
+#[test]
+#[known_issue(T30)]
+fn so_it_is_on_other_seeds_while_leaders_fail() {
+    for seed in 202..=204 {
+        let trace = Workload::Clearing.generate(size(2, 8), 150.0, 40.0, seed).unwrap();
+        let geography =
+            Geography { round_trip_ms: 0, sites: 1, fsync_us: 100_000, block_interval_ms: None };
+        let trouble = Trouble { faults: Some(Faults::LeaderChurn), ..Trouble::default() };
+        let Timed { latency_ms, reasons, .. } = play(&trace, geography, trouble, seed);
+        let is_kept = latency_ms.failed == 0 && latency_ms.max < Some(10_000.0);
+        assert!(is_kept, "seed {seed}: {latency_ms:?}, {reasons:?}");
+    }
+}
+
 /// The shards are offered under a quarter of `least_legs_per_s`.
 #[test]
 fn nor_is_one_at_four_times_that_rate() {

@@ -1,0 +1,41 @@
+# T30: with syncs of 100 ms and failing leaders, transfers take over 10 s
+
+**Status.** Open. It is a regression, which came with [the present pacemaker](a-view-ends-by-agreement.md). Its cause is not traced.
+
+**How it shows.** In the simulator, on two shards, so that about two replicas of each are paused or restarting at any time:
+
+    tallyport-lab latency --shards 2 --cooperatives 8 --accounts-per-cooperative 1000 --rate 150 --seconds 40 \
+        --faults leader-churn --fsync-us 100000 --round-trip-ms 0 --sites 1 --seed N
+
+A shard then makes about one block a second, with gaps of up to 6 s. The slow transfers take the full vote, which is four blocks. Some are aborted as `shard_unavailable`. No answer is known to be wrong.
+On seeds 202 and 203, `02298fda` failed none, and its longest waits were 9.0 and 6.8 s.
+
+**Test.** `so_it_is_on_other_seeds_while_leaders_fail`, among the lab's `slow_disks`. The older test beside it has only seed 201, which passes by luck: five of the variants below fail it.
+
+## What was tried
+
+Each row turns on switches of `af0aa749`, by the letters in `PM`. A cell is the failures among about 5,900 transfers, the median and the longest wait in seconds.
+
+| `PM` | Change | Seed 201 | 202 | 203 | 204 |
+|---|---|---|---|---|---|
+| | None | 0, 1.4, 9.3 | 28, 1.9, 11.7 | 138, 4.2, 15.0 | 4, 2.1, 12.0 |
+| `a` | One wasted turn benches nobody | 0, 1.8, 11.6 | 22, 2.1, 11.7 | 13, 2.0, 9.5 | 26, 2.5, 11.4 |
+| `b` | A won view needs up to twice its time | 0, 1.8, 8.8 | 9, 2.4, 12.3 | 42, 2.2, 11.7 | 30, 2.3, 12.7 |
+| `c` | Any block that has begun gets more time | 0, 2.1, 9.3 | 45, 1.8, 10.3 | 0, 2.0, 13.7 | 20, 2.8, 11.3 |
+| `d` | No bench | 0, 1.5, 7.8 | 0, 1.8, 10.7 | 0, 1.6, 10.6 | 43, 2.6, 14.2 |
+| `g` | A leader that is gone loses no reputation | 0, 1.3, 6.7 | 46, 2.1, 11.2 | 0, 2.1, 12.5 | 4, 2.6, 11.3 |
+| `r` | Slow shards bench for 4 rotations, and not 32 | 33, 2.3, 12.9 | 20, 2.5, 14.7 | 0, 2.4, 14.9 | 7, 2.2, 9.2 |
+| `k` | A skipped view keeps its leader's need | 24, 2.1, 14.5 | 17, 2.4, 10.6 | 19, 2.7, 11.6 | 0, 1.9, 10.6 |
+| `m` | A lost view adds at most 250 ms | 0, 1.4, 8.5 | 0, 2.0, 11.0 | 48, 2.8, 12.8 | 15, 2.8, 12.9 |
+| `abc` | | 11, 2.4, 10.8 | 220, 2.5, 15.0 | 100, 2.8, 15.0 | 5, 2.6, 10.8 |
+| `agm` | | 23, 1.8, 10.4 | 0, 1.6, 9.4 | 71, 2.2, 14.1 | 11, 2.1, 10.8 |
+| `dm` | | 0, 1.7, 8.0 | 23, 2.0, 10.8 | 0, 1.7, 10.1 | 4, 1.8, 11.5 |
+| `dbm` | | 0, 1.8, 9.6 | 3, 2.5, 11.9 | 15, 2.4, 10.7 | 9, 2.2, 10.1 |
+| | `--set voting=broadcast` | 129, 1.6, 12.4 | 49, 1.8, 11.4 | 17, 1.8, 10.2 | 13, 1.6, 10.1 |
+
+## Wrong guesses
+
+- **That the bench was the cause,** since two benched leaders and two absent ones leave only three. Without it the median is a little shorter, and three seeds of four still break the 10 s.
+- **That a paused collector of votes was.** Sending votes to everyone fails all four seeds.
+
+No switch turned off the agreement itself, or changed the client. The median transfer of seed 203 spent 1.7 s on its way to a proposer, against 4 ms in `02298fda`. Look at those two next.
