@@ -28,8 +28,8 @@ use rand::RngExt;
 use tallyport_client::{Client, Config, IdempotencyKey};
 use tallyport_gateway::dispatcher::{self, Dispatcher, Parts, Refusal, RequestStore, Stage};
 use tallyport_protocol::{
-    Action, CooperativeId, Outcome as Verdict, Reason as Abort, Request, RequestId, RequestKey,
-    ShardId,
+    Action, CooperativeId, Lapse, Outcome as Verdict, Reason as Abort, Request, RequestId,
+    RequestKey, ShardId,
 };
 
 use super::{
@@ -294,6 +294,12 @@ impl<'a> Gateways<'a> {
         };
         if self.pair.iter().all(is_false) {
             let id = request.key.id;
+            // A key that lapses after its 202 is withdrawn. That is judged as a client's lapse is.
+            let lapse = self.pair.iter().find_map(|it| Some((it.host, it.lapse(id)?)));
+            if let Some((host, proof)) = lapse.filter(|_| !scenario.ground.has_room()) {
+                self.world.hold_to(request.key, &proof);
+                return self.world.judge_idleness(request.key, host, sent);
+            }
             findings.violation(format_args!(
                 "key {id}, sent at {sent:.3?}, was {reason:?} with quorums"
             ));
@@ -408,6 +414,10 @@ impl<'a> Gateway<'a> {
         let digest = record.request.digest(&scenario.network);
         let consent = (payer, self.world.key_in(dispatcher.network(), payer).sign(&digest));
         Ok(dispatcher.add_signature(key.id(), consent, wait, None).await?.unwrap_or(record))
+    }
+
+    fn lapse(&self, id: RequestId) -> Option<Arc<Lapse>> {
+        self.running.borrow().as_ref()?.dispatcher.lapse(id)
     }
 
     /// `None` if the gateway is down, or dies before it has answered.
