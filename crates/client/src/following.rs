@@ -32,7 +32,7 @@ impl Client {
         assert_eq!(credentials.rights(), self.rights(), "the keys are those of others");
         self.pass.iter().for_each(|pass| pass.renew(&credentials));
         let credentials = Arc::new(credentials);
-        self.start(|core, _| core.replace_keys(credentials.clone()));
+        self.start(|core, now| core.replace_keys(now, credentials.clone()));
         *self.secrets.write().expect("no holder panics") = credentials;
     }
 }

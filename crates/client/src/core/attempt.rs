@@ -111,13 +111,18 @@ impl Attempt {
         if start_by_ms.abs_diff(self.frame.start_by_ms) < LEAST_RENEWAL_MS {
             return false;
         }
+        self.sign(start_by_ms, network, signer);
+        (self.signed_at, self.until_ms) = (now, self.until_ms.max(start_by_ms));
+        true
+    }
+
+    /// Makes a frame of the requests that are left.
+    pub fn sign(&mut self, start_by_ms: u64, network: &Network, signer: &mut Signer) {
         self.calls = self.calls().collect();
         let requests = mem::take(&mut self.frame.items).into_iter().filter_map(|item| match item {
             Item::Whole(signed) => Some(signed),
             Item::LeftOut(_) => None,
         });
         self.frame = signer.sign(network, start_by_ms, requests.collect());
-        (self.signed_at, self.until_ms) = (now, self.until_ms.max(start_by_ms));
-        true
     }
 }

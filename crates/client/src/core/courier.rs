@@ -145,6 +145,17 @@ impl Courier {
         }
     }
 
+    /// Signs and sends everything again, because no frame by a retired key can start. The deadlines stay.
+    pub fn sign_again(&mut self, now: Moment, network: &Network, signer: &mut Signer) {
+        self.resting.entry(now).or_default().append(&mut self.riding);
+        self.start_over(now, network.timing());
+        self.riding.retain(|trip| trip.attempt.calls().next().is_some());
+        for Trip { attempt, sent, .. } in &mut self.riding {
+            attempt.sign(attempt.frame.start_by_ms, network, signer);
+            *sent = ReplicaSet::default();
+        }
+    }
+
     pub fn next_due(&self) -> Option<Moment> {
         self.resting.keys().next().copied().into_iter().chain(self.next_departure).min()
     }

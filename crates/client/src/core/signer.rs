@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_net::Credentials;
-use tallyport_protocol::{CooperativeId, Frame, Network, ShardId, SignedRequest, Tagger};
+use tallyport_protocol::{
+    CooperativeId, Frame, Network, SecretKey, ShardId, SignedRequest, Tagger,
+};
 
 pub struct Signer {
     credentials: Arc<Credentials>,
@@ -14,6 +16,13 @@ pub struct Signer {
 impl Signer {
     pub fn new(credentials: Arc<Credentials>) -> Self {
         Self { credentials, taggers: BTreeMap::new() }
+    }
+
+    /// Whether it has these very keys.
+    pub fn has(&self, other: &Credentials) -> bool {
+        let [own, other] =
+            [&*self.credentials, other].map(|it| it.cooperatives.values().map(SecretKey::public));
+        own.eq(other)
     }
 
     /// The shard of each cooperative that it signs for.

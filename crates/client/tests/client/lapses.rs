@@ -1,8 +1,8 @@
 //! What the client takes for the proof of a lapse, and what it does not.
 
-use tallyport_client::{Decided, Error};
+use tallyport_client::{Credentials, Decided, Error};
 use tallyport_protocol::{
-    LapseQuestion, Outcome, QUORUM, ReplicaId, RequestKey, ShardId, SignedRequest,
+    LapseQuestion, Outcome, QUORUM, ReplicaId, RequestKey, SecretKey, ShardId, SignedRequest,
     wire::{Serial, ToClient, ToReplica},
 };
 use tokio::{spawn, task::JoinHandle};
@@ -117,4 +117,22 @@ async fn a_call_that_one_replica_keeps_from_lapsing_asks_it_for_the_decision() {
     assert!(!still_waits(&asked.calls[0]).await);
     let [call, _] = asked.calls;
     assert_eq!(call.await.unwrap().unwrap().outcome(), Outcome::Committed);
+}
+
+/// It is too late for a new attempt, and the old key's frame could only lapse.
+#[tokio::test(start_paused = true)]
+async fn an_attempt_that_is_under_way_is_signed_again_with_a_new_key() {
+    let stage = Stage::new();
+    let _call = spawn(stage.client.submit(stage.transfer(&[0])));
+    for height in 1..40 {
+        stage.set_tip(height);
+        stage.heard_after(100).await;
+    }
+    let key = SecretKey::generate(&mut rand::rng());
+    let own = stage.client.rights().cooperatives.into_iter().map(|it| (it, key.clone()));
+    let auditor = stage.client.rights().auditor.then(|| key.clone());
+    stage.client.replace_keys(Credentials { cooperatives: own.collect(), auditor });
+    let heard = stage.heard_after(100).await;
+    let mut frames = heard.0.iter().flat_map(|it| frames_in(&it.1));
+    assert!(frames.any(|it| key.public().signed(&it.digest(&stage.shards.network), &it.signature)));
 }
