@@ -32,15 +32,27 @@ const RUNS: usize = 8;
 
 #[test]
 fn no_payee_is_paid_twice_whatever_is_done_to_the_file() {
-    assert_every_seed_holds(|rng| {
-        let payments = payments(rng);
-        Files { plans: plans(rng, &payments), payments, complete: 0 }
-    });
+    assert_every_seed_holds(edits, false);
 }
 
 #[test]
 fn a_corrected_file_and_another_employers_are_each_paid_in_full_and_once() {
-    assert_every_seed_holds(corrections);
+    assert_every_seed_holds(corrections, false);
+}
+
+#[test]
+fn no_payee_is_paid_twice_though_what_a_killed_run_sent_lapses() {
+    assert_every_seed_holds(edits, true);
+}
+
+#[test]
+fn nor_does_that_keep_a_corrected_file_from_being_paid_in_full() {
+    assert_every_seed_holds(corrections, true);
+}
+
+fn edits(rng: &mut ChaCha8Rng) -> Files {
+    let payments = payments(rng);
+    Files { plans: plans(rng, &payments), payments, complete: 0 }
 }
 
 struct Files {
@@ -50,13 +62,15 @@ struct Files {
     complete: usize,
 }
 
-fn assert_every_seed_holds(draw: fn(&mut ChaCha8Rng) -> Files) {
+fn assert_every_seed_holds(draw: fn(&mut ChaCha8Rng) -> Files, has_lapses: bool) {
     let seeds = env::var("PAYROLL_SEEDS").map_or(SEEDS, |text| {
         let (first, end) = text.split_once("..").expect("a range such as 0..100");
         first.parse().unwrap()..end.parse().unwrap()
     });
     let failures = Vec::from_iter(seeds.filter_map(|seed| {
-        simulate(play(seed, draw)).err().map(|failure| format!("seed {seed}: {failure}"))
+        simulate(play(seed, draw, has_lapses))
+            .err()
+            .map(|failure| format!("seed {seed}: {failure}"))
     }));
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
 }
@@ -67,8 +81,13 @@ fn simulate<T>(future: impl Future<Output = T>) -> T {
     runtime.enable_time().start_paused(true).build().unwrap().block_on(future)
 }
 
-async fn play(seed: u64, draw: fn(&mut ChaCha8Rng) -> Files) -> Result<(), String> {
-    let (world, mut rng) = (World::new(seed), ChaCha8Rng::seed_from_u64(!seed));
+async fn play(
+    seed: u64,
+    draw: fn(&mut ChaCha8Rng) -> Files,
+    has_lapses: bool,
+) -> Result<(), String> {
+    let (mut world, mut rng) = (World::new(seed), ChaCha8Rng::seed_from_u64(!seed));
+    world.has_lapses = has_lapses;
     let Files { payments, plans, complete } = draw(&mut rng);
     let has_key = plans[0].may_repeat && rng.random();
     let since_ms = has_key.then(|| world.now_ms() - KEY_MARGIN_MS);

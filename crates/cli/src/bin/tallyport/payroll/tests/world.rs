@@ -38,6 +38,8 @@ pub struct World {
     /// Nothing checks it.
     certificate: Certificate,
     began: Instant,
+    /// Whether a request may lapse once its run has stopped waiting for it. Otherwise it always reaches a block.
+    pub has_lapses: bool,
     state: RefCell<State>,
 }
 
@@ -111,7 +113,7 @@ impl World {
             entries,
         }
         .into();
-        let world = Self { network, keys, certificate, began, state };
+        let world = Self { network, keys, certificate, began, has_lapses: false, state };
         world.network.shards().for_each(|shard| world.block(shard));
         world
     }
@@ -350,6 +352,24 @@ fn spell(rng: &mut ChaCha8Rng) -> Duration {
     Duration::from_millis(rng.random_range(0..longest_ms))
 }
 
+/// One call's attempts at a request, which end with the call.
+struct Attempts<'a> {
+    world: &'a World,
+    signed: &'a SignedRequest,
+}
+
+impl Drop for Attempts<'_> {
+    fn drop(&mut self) {
+        let State { rng, waiting, .. } = &mut *self.world.state.borrow_mut();
+        if self.world.has_lapses
+            && let Some(at) = waiting.iter().position(|(_, it)| it == self.signed)
+            && rng.random_bool(0.7)
+        {
+            waiting.remove(at);
+        }
+    }
+}
+
 /// One run's connection.
 pub struct Link<'a> {
     world: &'a World,
@@ -480,6 +500,7 @@ impl Shards for Link<'_> {
                 if !*is_calm && rng.random_bool(0.15) { spell(rng) } else { Duration::ZERO };
             waiting.push((Instant::now() + delay, signed.clone()));
         }
+        let _attempts = Attempts { world: self.world, signed };
         loop {
             sleep(BLOCK).await;
             if let Some(answer) = self.answer(signed.request.key) {
