@@ -32,9 +32,10 @@ def persist(cluster, *words, folder=None):
 
 
 def amend(cluster, change, *cooperative):
-    """Returns what the command printed, or None if it failed. No outage outlasts its timeout."""
+    """Returns what the command printed, or None if it failed. Its timeout is all of the patience,
+    so it is run again only if it gave up at once, and signed nothing."""
     began = time.monotonic()
-    result = cluster.command("amend", change, *cooperative, "--timeout", PATIENCE)
+    result = persist(cluster, "amend", change, *cooperative, "--timeout", PATIENCE)
     cluster.note("amended", change=change, of=list(cooperative), began=began, **result)
     return None if result["code"] else json.loads(result["output"].splitlines()[0])
 
@@ -163,13 +164,16 @@ def check_suspensions(judge):
             judge.broken(89, f"{key} was aborted for a suspension that was not in force", key.calls)
 
 
-def has_stale_signature(judge, call):
-    """Whether the co-payer's key was replaced between the making of a signature and this call."""
-    made = (it["start"] for it in judge.answered("sign") if it["answer"] == call["body"])
-    signed = min(made, default=math.inf)
+def had_a_new_key(judge, cooperative, calls):
+    """Whether its gateways may have signed, during these calls, with a key that was replaced."""
     return any(
-        (event["change"], event["of"]) == ("replace-key", [call["body"].get("cooperative")])
-        and signed < event["at"] + TAKING_UP
-        and event["began"] < call["end"]
+        (event["change"], event["of"]) == ("replace-key", [cooperative])
+        and calls[0]["start"] < event["at"] + TAKING_UP
+        and event["began"] < max(call["end"] for call in calls)
         for event in judge.events("amended")
     )
+
+
+def has_stale_signature(judge, call):
+    calls = [it for it in judge.record.calls if it["ask"] == call["ask"]]
+    return had_a_new_key(judge, call["body"].get("cooperative"), calls)
