@@ -229,6 +229,7 @@ measurements or bugs, and decides nothing.
 | [A transfer's latency is traced backwards from the frames of a simulated run](where-the-time-goes.md) | In force |
 | [The earlier bugs, what found each, and its fix](bugs.md) | Record |
 | [Five bugs that the first review of the ledger found](ledger-bugs.md) | Record |
+| [Five bugs that a review of frames found, and the tests that frames loosened](frames-reviewed.md) | Record |
 
 ### The code
 
