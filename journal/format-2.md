@@ -143,7 +143,7 @@ A reservation is a yes, so no later freeze or suspension of the payer stops its 
 
 ## Issuing and redeeming
 
-The account's own cooperative submits it, and the directory's settlement agent co-signs it. It changes the balance and the resident's `issued` in one block of one shard, so the audit proves
+Built: see [the protocol](../docs/protocol.md#accounts), and [how the agent consents](what-a-payment-needs-of-the-ledger.md#issuing-and-redeeming).
 balances and money in flight equal to genesis plus the sum of `issued`, at any heights. `issued` stays within the cooperative's limit, and the highest limits that cooperatives have had keep all money below 2⁵³.
 
 ## Amendments

@@ -2,7 +2,7 @@
 
 **Decision.** In [format 2](format-2.md#entries-and-notices) a return, a reservation and its acceptance are transfers with a *purpose*, and take the commit protocol as it is. Positions, closing balances and webhooks are the gateway's.
 
-**Status.** Specified, and not built. A reservation's end is [modelled](../crates/protocol/tests/models/reservations.rs), in 6,130 states with three broken twins.
+**Status.** Issuing and redeeming are built. The rest is only specified. A reservation's end is [modelled](../crates/protocol/tests/models/reservations.rs), in 6,130 states with three broken twins.
 
 ## Returns
 
@@ -32,3 +32,17 @@ A promise must stand against the deadline, against another request's prepare, an
 A reservation moves no money. As an entry it would be added up by every program that sums the feed, so it is a *notice*, in a series of its own.
 
 A transfer with several payers and payees does not say who paid whom. Sharing it out in proportion needs rounding, and the other legs, which a payee must not see. So every leg counts against the submitter.
+
+## Issuing and redeeming
+
+An issue that is repeated after an unknown outcome makes money that no deposit backs, and the audit would still balance. These options were weighed by reasoning, and only the last was built.
+
+| What the agent signs | Against |
+|---|---|
+| An amendment | It needs the council, and a network has only 4,000 |
+| An account, an amount and a serial number, with no deadline | The ledger must remember serial numbers beside its ids, and an unused consent never ends |
+| **The request, whose id comes from an idempotency key** | The cooperative must send it within 60 s of a time that the two have agreed on |
+
+`issued` is signed, since a cooperative may redeem opening money, or money that was issued to another. For the same reason the audit's total is signed: it may read a redemption on one shard, and another shard before the issue.
+
+An ordinary transfer gains a few comparisons of its purpose, and a resident's leaf 8 bytes. That is counted, not measured.

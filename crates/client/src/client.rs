@@ -190,7 +190,7 @@ impl Client {
 
     /// Fails with [`Error::Refused`] if a new request for this would be refused.
     pub fn check_room(&self, action: &Action) -> Result<(), Error> {
-        let submitter = first_account(action)?.cooperative;
+        let submitter = action.first_account()?.cooperative;
         let home =
             self.network.shard_of(submitter).ok_or(Malformed::UnknownSubmitter(submitter))?;
         let legs = match action {
@@ -219,7 +219,7 @@ impl Client {
 
     /// Makes a request with a fresh id, checks it, and signs it for every co-payer. Sends nothing.
     pub fn sign(&self, action: Action) -> Result<SignedRequest, Error> {
-        let own = first_account(&action)?;
+        let own = action.first_account()?;
         let now_ms = self.shared.clock.unix_ms();
         let id = self.shared.with_core(|core, _| core.new_id(now_ms));
         let request = Request::new(own.cooperative, id, self.lifetime_ms, action);
@@ -378,16 +378,6 @@ impl Client {
         let Credentials { cooperatives, auditor } = &*self.credentials;
         let allowed = auditor.is_some() || cooperatives.contains_key(&cooperative);
         if allowed { Ok(shard) } else { Err(Error::NoKey(cooperative)) }
-    }
-}
-
-/// The account whose cooperative submits an action.
-fn first_account(action: &Action) -> Result<AccountId, Malformed> {
-    match action {
-        Action::Transfer(transfer) => {
-            Ok(transfer.debits.first().ok_or(Malformed::OneSided)?.account)
-        }
-        Action::Account(account, _) => Ok(*account),
     }
 }
 

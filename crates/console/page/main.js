@@ -1,7 +1,7 @@
 // Asks for the network's picture about once a second, while the page is visible, and draws it.
 
 import { call, takeTokenFromLink, token } from "./api.js";
-import { byId, count, html, redraw } from "./dom.js";
+import { byId, count, html, list, redraw } from "./dom.js";
 import { drawAudit, drawRates } from "./figures.js";
 import { startForms } from "./money.js";
 import { unsettled } from "./records.js";
@@ -25,6 +25,7 @@ async function refresh() {
     drawAudit(audit, picture);
     drawShards(picture);
     drawBacklogs(picture);
+    drawCharter(picture);
     drawAccess(access);
     if (access && !hasForms) {
       hasForms = true;
@@ -37,6 +38,18 @@ async function refresh() {
     byId("verdict").className = "unknown";
     redraw(byId("verdict"), html("strong", `No news: ${error.message}.`), "What is below is old.");
   }
+}
+
+function drawCharter({ shards, charter: { epoch, currency, members, pending_on } }) {
+  const name = (member) => `${member.cooperative}${member.is_suspended ? " (suspended)" : ""}`;
+  const residents = (shard) => list(members.filter((member) => member.shard === shard).map(name));
+  const pending = list(pending_on.map((shard) => `shard ${shard}`));
+  redraw(
+    byId("charter"),
+    html("p", `Epoch ${epoch} · ${count(members.length, "cooperative")} · ${currency ?? "no currency named"}`),
+    pending && html("p", html("strong", `Amendment ${epoch} is pending on ${pending}.`)),
+    shards.map(({ shard }) => html("p.quiet", `On shard ${shard}: ${residents(shard) || "none"}`)),
+  );
 }
 
 function drawAccess(access) {

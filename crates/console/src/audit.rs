@@ -77,7 +77,7 @@ impl Auditor {
             |_: &_| self.report.lock().checking.iter_mut().for_each(|checked| *checked += 1);
         let details = match self.client.audit(count).await {
             Ok(totals) => Ok(Details::Sums {
-                total: totals.total.to_string(),
+                total: money(totals.total),
                 accounts: totals.accounts,
                 balances: money(totals.balances),
                 held: money(totals.held),

@@ -11,6 +11,7 @@
 
 mod api;
 mod audit;
+mod charter;
 mod console;
 mod guard;
 mod metrics;

@@ -17,6 +17,7 @@ use tallyport_protocol::{
 };
 
 use crate::{
+    charter::Charter,
     rates::{Figures, Rates},
     sample::Sample,
 };
@@ -28,6 +29,7 @@ const OVERDUE: Duration = Duration::from_secs(2);
 pub struct Picture {
     network: Digest,
     time_ms: u64,
+    charter: Charter,
     pub shards: Vec<Shard>,
     /// The streams that have any.
     pub backlogs: Vec<Backlog>,
@@ -151,6 +153,7 @@ impl Picture {
         Self {
             network: network.id(),
             time_ms: now.time_ms,
+            charter: Charter::new(network, |shard| Some(now.tip(shard)?.epoch())),
             shards: shards.collect(),
             backlogs: pairs.filter_map(|(from, to)| Backlog::new(from, to, then, now)).collect(),
             trend: trend.clone(),

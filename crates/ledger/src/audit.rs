@@ -5,7 +5,7 @@
 //! the total of the last batch that it took. The difference is in flight. So
 //!
 //! ```text
-//! balances + in flight = the manifest's total
+//! balances + in flight = the manifest's total + issued - redeemed
 //! ```
 //!
 //! holds for any choice of heights, and fails if any shard has applied a commit twice, not at all,
@@ -26,8 +26,10 @@ pub enum AuditError {
     Hold(AccountId),
     #[error("the audit needs the position of each shard, once")]
     Incomplete,
-    #[error("{found} minor units are accounted for, and genesis made {expected}")]
-    Unbalanced { found: i128, expected: u64 },
+    #[error(
+        "{found} minor units are accounted for, and genesis, issues and redemptions leave {expected}"
+    )]
+    Unbalanced { found: i128, expected: i128 },
 }
 
 /// One shard's money at one height, in minor units.
@@ -43,6 +45,8 @@ pub struct Position {
     pub balances: i128,
     /// The sum of their holds.
     pub held: i128,
+    /// What it has issued, less what it has redeemed.
+    pub issued: i128,
     /// What its commits have paid other shards, less what it has collected from theirs.
     pub outflow: i128,
     /// What its commits have paid each shard that has yet to acknowledge them.
@@ -54,8 +58,11 @@ pub struct Position {
 /// The network's money, in minor units.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Totals {
-    /// What genesis made: `balances + in_flight`.
-    pub total: Amount,
+    /// What genesis made, plus `issued`. It equals `balances + in_flight`, and is negative if
+    /// a large enough sum was read as redeemed on one shard and not yet as issued on another.
+    pub total: i128,
+    /// What has been issued, less what has been redeemed.
+    pub issued: i128,
     /// How many accounts exist.
     pub accounts: u64,
     /// The sum of their balances, holds included.
@@ -108,13 +115,14 @@ impl Ledger {
             accounts,
             balances,
             held,
+            issued: self.books.issued.iter().copied().map(i128::from).sum(),
             outflow: self.books.streams.iter().map(Stream::outflow).sum(),
             undecided: (self.books.undecided.len() + self.books.yeses().count()) as u64,
         })
     }
 }
 
-/// Checks that the shards' positions, given in any order, add up to what genesis made.
+/// Checks that the shards' positions, given in any order, add up to genesis plus what they have issued.
 pub fn reconcile(network: &Network, positions: &[Position]) -> Result<Totals, AuditError> {
     let mut positions = positions.to_vec();
     positions.sort_by_key(|position| position.shard);
@@ -123,12 +131,13 @@ pub fn reconcile(network: &Network, positions: &[Position]) -> Result<Totals, Au
     }
     let sum = |part: fn(&Position) -> i128| positions.iter().map(part).sum::<i128>();
     let (balances, held, in_flight) = (sum(|p| p.balances), sum(|p| p.held), sum(|p| p.outflow));
-    let total = network.genesis().total;
-    if balances + in_flight != i128::from(total.0) {
-        return Err(AuditError::Unbalanced { found: balances + in_flight, expected: total.0 });
+    let issued = sum(|p| p.issued);
+    let total = i128::from(network.genesis().total.0) + issued;
+    if balances + in_flight != total {
+        return Err(AuditError::Unbalanced { found: balances + in_flight, expected: total });
     }
     let accounts = positions.iter().map(|position| position.accounts).sum();
-    Ok(Totals { total, accounts, balances, held, in_flight, positions })
+    Ok(Totals { total, issued, accounts, balances, held, in_flight, positions })
 }
 
 /// One of these sums as people see it. Unlike an [`Amount`], it may be negative.

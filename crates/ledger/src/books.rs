@@ -48,6 +48,8 @@ pub(crate) struct Books {
     pub timers: Timers,
     /// The most accounts of each cooperative that has no stated limits, by slot. No admitted one is such.
     pub default_limits: Vec<u64>,
+    /// Each cooperative's [`Resident::issued`], by its slot.
+    pub issued: Vec<i64>,
     /// How many entries each cooperative has had, by its slot.
     pub entry_counts: Vec<u64>,
     /// How many it had had when block time last stepped back.
@@ -91,6 +93,7 @@ impl Books {
             ids: vec![Tally::default(); ids::slots(network, shard)],
             timers: Timers::default(),
             default_limits: accounts.default_limits(network),
+            issued: vec![0; network.residents(shard).len()],
             entry_counts: vec![0; network.residents(shard).len()],
             eras: vec![0; network.residents(shard).len()],
             era: Era::default(),
@@ -112,6 +115,7 @@ impl Books {
         for &cooperative in &network.residents(shard)[self.entry_counts.len()..] {
             self.entry_counts.push(0);
             self.eras.push(0);
+            self.issued.push(0);
             self.holds.push(None);
             self.backdated.push(None);
             self.standing.admit(cooperative);
@@ -186,6 +190,7 @@ impl Books {
             accounts: summary.accounts,
             account_count: summary.account_count.into(),
             total: Amount(summary.total),
+            issued: self.issued[slot],
             entries: self.entry_counts[slot],
             era: self.era,
             holds: self.holds[slot],
@@ -261,6 +266,7 @@ impl Books {
             ids: ids::from_format_1(&old.ids),
             timers: format_1::recode(&old.timers),
             default_limits: accounts.default_limits(network),
+            issued: vec![0; old.entry_counts.len()],
             entry_counts: old.entry_counts.clone(),
             eras: old.eras.clone(),
             era: old.era,

@@ -204,7 +204,7 @@ impl Frame {
             if request.key.submitter != self.submitter {
                 return Err(Malformed::Frame("it has another cooperative's request"));
             }
-            let is_complete = signatures.len() == request.cosigners(network).len();
+            let is_complete = signatures.len() == request.signature_count(network);
             if is_complete { Ok(()) } else { Err(Malformed::Signatures) }
         })
     }

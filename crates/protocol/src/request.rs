@@ -49,6 +49,16 @@ pub struct Transfer {
 }
 
 impl Transfer {
+    /// New money for one account.
+    pub fn issue(credit: Leg) -> Self {
+        Self { credits: vec![credit].into(), purpose: Purpose::Issue, ..Self::default() }
+    }
+
+    /// Money that leaves one account, and the network.
+    pub fn redemption(debit: Leg) -> Self {
+        Self { debits: vec![debit].into(), purpose: Purpose::Redeem, ..Self::default() }
+    }
+
     /// The debits, then the credits. A leg's number is its place in this order, from 0.
     pub fn legs(&self) -> impl Iterator<Item = &Leg> + Clone {
         self.debits.iter().chain(&self.credits)
@@ -65,8 +75,10 @@ impl Transfer {
 
     /// Checks all that can be checked without the ledger.
     pub fn check(&self) -> Result<(), Malformed> {
-        if self.debits.is_empty() || self.credits.is_empty() {
-            return Err(Malformed::OneSided);
+        match (self.purpose, self.debits.len(), self.credits.len()) {
+            (Purpose::Payment, 1.., 1..) | (Purpose::Issue, 0, 1) | (Purpose::Redeem, 1, 0) => {}
+            (Purpose::Payment, ..) => return Err(Malformed::OneSided),
+            (Purpose::Issue | Purpose::Redeem, ..) => return Err(Malformed::NotOneLeg),
         }
         if self.debits.len() + self.credits.len() > MAX_LEGS {
             return Err(Malformed::TooManyLegs);
@@ -90,7 +102,11 @@ impl Transfer {
             sum.ok_or(Malformed::Overflow)
         };
         let (debits, credits) = (total(&self.debits)?, total(&self.credits)?);
-        if debits == credits { Ok(()) } else { Err(Malformed::Unbalanced { debits, credits }) }
+        if debits == credits || self.purpose.changes_supply() {
+            Ok(())
+        } else {
+            Err(Malformed::Unbalanced { debits, credits })
+        }
     }
 }
 
@@ -141,6 +157,8 @@ pub enum Malformed {
     Lifetime,
     #[error("a transfer needs at least one debit and one credit")]
     OneSided,
+    #[error("an issue has only one credit, and a redemption only one debit")]
+    NotOneLeg,
     #[error("a transfer has at most {MAX_LEGS} legs")]
     TooManyLegs,
     #[error("a reference has at most {MAX_REFERENCE_BYTES} bytes")]
@@ -155,13 +173,25 @@ pub enum Malformed {
     Overflow,
     #[error("the transfer does not balance: {debits} is debited and {credits} credited")]
     Unbalanced { debits: Amount, credits: Amount },
-    #[error("it needs exactly one signature from each co-payer's cooperative")]
+    #[error(
+        "it needs exactly one signature from each co-payer's cooperative, or the settlement agent's"
+    )]
     Signatures,
     #[error("the frame is malformed: {0}")]
     Frame(&'static str),
 }
 
 impl Action {
+    /// The account whose cooperative submits it.
+    pub fn first_account(&self) -> Result<AccountId, Malformed> {
+        match self {
+            Self::Transfer(transfer) => {
+                Ok(transfer.legs().next().ok_or(Malformed::OneSided)?.account)
+            }
+            Self::Account(account, _) => Ok(*account),
+        }
+    }
+
     /// The [weight](Request::weight) of a request for it.
     pub fn weight(&self) -> u32 {
         match self {
@@ -224,10 +254,8 @@ impl Request {
         if self.expires_ms > id.time_ms() + MAX_LIFETIME_MS {
             return Err(Malformed::Lifetime);
         }
-        let own = match &self.action {
-            Action::Transfer(transfer) => transfer.check().map(|()| transfer.debits[0].account)?,
-            Action::Account(account, _) => *account,
-        };
+        self.transfer().map_or(Ok(()), Transfer::check)?;
+        let own = self.action.first_account()?;
         if own.cooperative != submitter {
             return Err(Malformed::ForeignAccount(own));
         }
@@ -243,6 +271,16 @@ impl Request {
     /// Those of them that sign the request itself. The submitter signs its [frame](crate::Frame).
     pub fn cosigners(&self, network: &Network) -> Vec<CooperativeId> {
         ascending(self.payers(network).filter(|&payer| payer != self.key.submitter))
+    }
+
+    /// Whether the settlement agent must sign it. Such a request has no co-payer.
+    pub fn needs_agent(&self) -> bool {
+        self.transfer().is_some_and(|it| it.purpose.changes_supply()) && !self.is_withdrawal()
+    }
+
+    /// How many [signatures](SignedRequest::signatures) go with it.
+    pub fn signature_count(&self, network: &Network) -> usize {
+        if self.needs_agent() { 1 } else { self.cosigners(network).len() }
     }
 
     /// The signers in any order, and perhaps repeated.
@@ -323,7 +361,7 @@ fn ascending<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
 pub struct SignedRequest {
     /// The body.
     pub request: Request,
-    /// One for each of [`Request::cosigners`], in that order.
+    /// One for each of [`Request::cosigners`], in that order, or else the [agent's](Request::needs_agent).
     pub signatures: Few<Signature>,
 }
 
@@ -341,8 +379,13 @@ impl SignedRequest {
     }
 
     /// The first debit on `shard` whose co-payer has not signed `digest`, which must be the body's. Only a
-    /// cooperative's own shard checks its signature, since only that knows its present key.
+    /// cooperative's own shard checks its signature, since only that knows its present key. The one leg
+    /// of an issue or a redemption is unsigned without the settlement agent's signature.
     pub fn unsigned_leg(&self, network: &Network, shard: ShardId, digest: &Digest) -> Option<u16> {
+        if self.request.needs_agent() {
+            let consent = network.bylaws().agent.zip(self.signatures.first());
+            return consent.is_none_or(|(agent, it)| !agent.signed(digest, it)).then_some(0);
+        }
         let signers = self.request.cosigners(network);
         let has_signed = |at: usize| {
             signers.len() == self.signatures.len()

@@ -25,6 +25,8 @@ pub struct Resident {
     pub account_count: u64,
     /// The sum of their balances.
     pub total: Amount,
+    /// The money issued to them, less what has been redeemed from them, in minor units.
+    pub issued: i64,
     /// The number of its latest entry, or 0.
     pub entries: u64,
     /// The block's era.

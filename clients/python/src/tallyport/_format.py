@@ -49,6 +49,7 @@ class TransferAction:
     reference: str
     full_vote: bool
     end_to_end: str = ""
+    purpose: str = "payment"
 
 
 @dataclass(frozen=True)
@@ -250,8 +251,15 @@ def _action(cursor: _Cursor, version: int) -> TransferAction | AccountAction:
     reference, full_vote = cursor.text(), cursor.case([False, True])
     if version == 1:
         return TransferAction(debits, credits, reference, full_vote)
-    end_to_end, _purpose = cursor.text(), cursor.case(["payment"])
-    return TransferAction(debits, credits, reference, full_vote, end_to_end)
+    end_to_end, purpose = cursor.text(), _purpose(cursor)
+    return TransferAction(debits, credits, reference, full_vote, end_to_end, purpose)
+
+
+def _purpose(cursor: _Cursor) -> str:
+    purpose = {0: "payment", 5: "issue", 6: "redeem"}.get(cursor.uint(8))
+    if purpose is None:
+        raise InvalidReceipt("encoding", "its purpose is unknown")
+    return purpose
 
 
 def _legs(cursor: _Cursor, version: int) -> list[Leg]:
@@ -341,7 +349,7 @@ def _line(cursor: _Cursor) -> Line:
         other=_account(cursor, version=2) if cursor.case([False, True]) else None,
         reference=cursor.text(),
         end_to_end=cursor.text(),
-        purpose=cursor.case(["payment"]),
+        purpose=_purpose(cursor),
         encoded=cursor.since(start),
     )
     if (

@@ -100,11 +100,13 @@ def _check_request(request: Request, network: Network, epoch: int) -> None:
             [(str(leg.account), leg.amount) for leg in side]
             for side in (request.action.debits, request.action.credits)
         )
-        if (why := flaw(debits, credits, request.action.reference)) is not None:
+        if (
+            why := flaw(debits, credits, request.action.reference, request.action.purpose)
+        ) is not None:
             raise InvalidReceipt("request", why)
         if len(request.action.end_to_end) > MAX_END_TO_END_CHARACTERS:
             raise InvalidReceipt("request", "its end-to-end id is too long")
-        first = request.action.debits[0].account
+        first = (request.action.debits or request.action.credits)[0].account
     else:
         first = request.action.account
     if first.cooperative != request.submitter:

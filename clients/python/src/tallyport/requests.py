@@ -48,19 +48,26 @@ Action = Transfer | AccountChange
 
 
 def flaw(
-    debits: Collection[tuple[str, int]], credits: Collection[tuple[str, int]], reference: str
+    debits: Collection[tuple[str, int]],
+    credits: Collection[tuple[str, int]],
+    reference: str,
+    purpose: str = "payment",
 ) -> str | None:
     """Why no replica takes a request with these accounts and amounts, if none does."""
-    legs, total = [*debits, *credits], sum(amount for _, amount in debits)
+    legs, is_payment = [*debits, *credits], purpose == "payment"
+    debited, credited = (sum(amount for _, amount in side) for side in (debits, credits))
+    shape = len(debits), len(credits)
     flaws = {
-        "its transfer lacks a debit or a credit": not debits or not credits,
+        "its transfer lacks a debit or a credit": is_payment and 0 in shape,
+        "its issue is not one credit": purpose == "issue" and shape != (0, 1),
+        "its redemption is not one debit": purpose == "redeem" and shape != (1, 0),
         f"its transfer has over {MAX_LEGS} legs": len(legs) > MAX_LEGS,
         f"its reference has over {MAX_REFERENCE_BYTES} bytes": (
             len(reference.encode()) > MAX_REFERENCE_BYTES
         ),
         "its transfer has an amount below 1": any(amount < 1 for _, amount in legs),
         "its transfer names an account twice": len(dict(legs)) != len(legs),
-        "its debits and credits have different sums": total != sum(it for _, it in credits),
-        "its transfer's sum is too large": total >= 2**53,
+        "its debits and credits have different sums": is_payment and debited != credited,
+        "its transfer's sum is too large": max(debited, credited) >= 2**53,
     }
     return next((why for why, is_so in flaws.items() if is_so), None)

@@ -252,6 +252,14 @@ impl NetworkFolder {
         self.with_auditor([].into_iter())
     }
 
+    /// The settlement agent's present key.
+    pub fn agent_key(&self) -> Result<SecretKey> {
+        let listed = self.network.bylaws().agent;
+        let listed = listed
+            .context("the manifest names no settlement agent: see `tallyport amend agent`")?;
+        read_key(&self.path.join(AGENT_KEY), listed, "the settlement agent")
+    }
+
     fn with_auditor(
         &self,
         cooperatives: impl Iterator<Item = CooperativeId>,

@@ -80,6 +80,12 @@ fn each_change_is_one_command_and_the_gateways_follow() {
     scratch.run("amend currency CHF").exits(2).says("EUR for good");
     scratch.json("audit", 0);
     scratch.run("status").exits(0).says("in epoch 5");
+    eventually("the console shows the amended charter", || {
+        let shown = console(&scratch, &dev).get("/api/network").is(200);
+        let charter = &shown["picture"]["charter"];
+        assert_eq!(charter["members"].as_array().unwrap().len(), 4);
+        charter["epoch"] == 5 && charter["currency"] == "EUR" && charter["pending_on"] == json!([])
+    });
     scratch.run("amend show").exits(0).says("Cooperative 2 is suspended");
     scratch.json("transfer --from 0:0=1.00 --to 1:1=1.00 --receipt new.receipt", 0);
     scratch.json("verify old.receipt", 0);
@@ -313,4 +319,41 @@ fn each_party_to_a_charter_makes_its_own_keys() {
     run("amend --dir party-last sign a").exits(0).says("signed by member 1");
     run("deploy restore --dir restored --from party-last").exits(0);
     run("amend --dir restored sign b").exits(2).says("has signed another");
+}
+
+#[test]
+fn money_is_issued_and_redeemed_once_for_each_consent() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(TWO_SHARDS);
+    let opening = scratch.json("audit", 0)["total"].as_u64().unwrap();
+    let issued = scratch.json("amend issue 1:7=5.00 --receipt issue.receipt", 0);
+    assert_eq!(scratch.json("verify issue.receipt", 0)["purpose"], "issue");
+    for verb in ["retry", "lookup"] {
+        scratch.json(&format!("{verb} {}", issued["name"].as_str().unwrap()), 0);
+    }
+    scratch.json("amend redeem 1:7=2.00", 0);
+    scratch.run("amend issue 1:7=2000000000.00").exits(1).says("the council's limit");
+
+    party(&scratch, "own", 1);
+    scratch.shell("mkdir agent && cp tallyport-dev/agent.key own/network.toml agent").exits(0);
+    scratch.run("amend issue 1:7=1.00 --dir own").exits(2).says("agent");
+    let key = scratch.json("key", 0)["key"].as_str().unwrap().to_owned();
+    let signed =
+        scratch.json(&format!("amend issue 1:7=1.00 --key {key} --dir agent --sign-only"), 0);
+    let flags = format!("--key {key} --dir own --consent {}", signed["consent"].as_str().unwrap());
+    scratch.run(&format!("amend issue 1:7=9.00 {flags}")).exits(3).says("sent nothing");
+    for _ in 0..2 {
+        scratch.json(&format!("amend issue 1:7=1.00 {flags}"), 0);
+        fs::remove_dir_all(scratch.path("own/client")).unwrap();
+    }
+
+    assert_eq!(scratch.balance("1:7"), (OPENING + 400, 0));
+    let audit = scratch.json("audit", 0);
+    assert_eq!((&audit["total"], &audit["issued"]), (&json!(opening + 400), &json!(400)));
+    scratch.run("statement 1:7").exits(0).says("5.00").says("2.00");
+    scratch.json("archive export --live --balances-only --out closing", 0);
+    let gateway = Caller::spending(&scratch, 1);
+    gateway.get(&format!("/v1/transfers/{key}")).is(200);
+    let statement = gateway.get("/v1/accounts/1:7/statement").is(200);
+    assert_eq!(statement["data"].as_array().unwrap().len(), 3);
 }

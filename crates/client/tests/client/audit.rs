@@ -64,7 +64,7 @@ async fn an_audit_adds_up_every_shard() {
     let mut checked = Vec::new();
     let totals = stage.client.audit(|it| checked.push(it.shard)).await.unwrap();
     assert_eq!(checked, [0, 1, 2].map(ShardId));
-    assert_eq!(totals.total, stage.shards.network.genesis().total);
+    assert_eq!(totals.total, stage.shards.network.genesis().total.0.into());
     assert_eq!(totals.accounts, 6 * u64::from(ACCOUNTS_PER_COOPERATIVE));
 }
 

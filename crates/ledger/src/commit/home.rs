@@ -84,6 +84,10 @@ impl Execution<'_> {
         let key = signed.request.key;
         let (postings, elsewhere) = self.split(transfer)?;
         self.accounts.check(&postings)?;
+        if transfer.purpose.changes_supply() {
+            // Its one leg is here, so nothing below can refuse it.
+            self.change_supply(&postings[0])?;
+        }
         for (shard, postings) in &elsewhere {
             if self.books.streams[shard.index()].is_gone(self.network.rules()) {
                 return Err(Refusal { reason: Reason::ShardUnavailable, leg: postings[0].leg });

@@ -29,6 +29,7 @@
 //! | `pledge.rs` | A short cut: a participant that is debited may hold and vote before it is asked |
 //! | `standing/` | The usual way: a shard votes in advance on credits, and home only tells it |
 //! | `account_changes.rs` | Why no freeze or close can take back a yes |
+//! | `supply.rs` | Issuing and redeeming, which alone change how much money there is |
 //!
 //! `room.rs` is back-pressure and `prefetch.rs` is speed. Neither bears on the invariants.
 //!
@@ -56,6 +57,7 @@ mod pledge;
 mod prefetch;
 mod room;
 mod standing;
+mod supply;
 
 use tallyport_protocol::{
     Action, Decision, Delivery, Digest, Frame, Header, Inputs, Memo, Message, Network, Outcome,

@@ -18,7 +18,7 @@ const ALL: &[u16] = &[0, 1, 2];
 const ONE: CooperativeId = CooperativeId(1);
 
 /// Keys 0 to 3 are the council's.
-fn key(number: u64) -> SecretKey {
+pub fn key(number: u64) -> SecretKey {
     SecretKey::generate(&mut ChaCha8Rng::seed_from_u64(100 + number))
 }
 

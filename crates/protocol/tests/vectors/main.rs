@@ -14,6 +14,7 @@ mod manifests;
 mod mint;
 mod resumes;
 mod signatures;
+mod supply;
 
 use std::{collections::BTreeMap, env, fs};
 
@@ -54,6 +55,7 @@ fn generate() -> Value {
     genuine::add(&mut cases, &mint);
     forged::add(&mut cases, &mint);
     signatures::add(&mut cases, &mint);
+    supply::add(&mut cases, &mint);
     let odd = signatures::with_odd_keys(&mint);
     cases.manifest = manifests::ODD;
     signatures::add_for_odd_keys(&mut cases, &odd);

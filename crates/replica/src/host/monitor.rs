@@ -165,6 +165,11 @@ impl Collector for Vitals {
         out.gauge("forked", "Whether it has proof of a fork", u32::from(self.is_forked))?;
         let lacks = u32::from(self.lacks_shown_block);
         out.gauge("lacks_shown_block", "Whether it cannot get a client's final block", lacks)?;
+        out.gauge(
+            "epoch",
+            "How many amendments its latest final block ran under",
+            u64::from(tip.epoch()),
+        )?;
         out.gauge("height", "Its latest final block", tip.height)?;
         let block_age = seconds(self.clock_ms) - seconds(tip.time_ms);
         out.gauge("block_age_seconds", "That block's age, by its clock", block_age)?;

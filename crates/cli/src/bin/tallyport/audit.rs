@@ -55,13 +55,18 @@ pub async fn run(args: Args) -> Result<Answer> {
 }
 
 fn balanced(totals: &Totals) -> Result<Answer> {
-    let Totals { total, accounts, balances, held, in_flight, positions } = totals;
+    let Totals { total, issued, accounts, balances, held, in_flight, positions } = totals;
+    let (opening, total) = (money(total - issued), money(*total));
     let headline = format!("{}  All {total} is there.", keyword(Verdict::Success, "Balanced"));
-    let sums = [
+    let mut sums = vec![
         [format!("in {}", count(*accounts as usize, "account")), money(*balances)],
         ["  of which held".to_owned(), money(*held)],
         ["in flight between shards".to_owned(), money(*in_flight)],
     ];
+    if *issued != 0 {
+        sums.push(["at the opening".to_owned(), opening]);
+        sums.push(["issued since, less redeemed".to_owned(), money(*issued)]);
+    }
     let heading = ["shard", "block", "accounts", "balances", "held"].map(str::to_owned);
     let shards = Vec::from_iter([heading].into_iter().chain(positions.iter().map(row)));
     let note = if *in_flight < 0 {

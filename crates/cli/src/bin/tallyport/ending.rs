@@ -28,9 +28,9 @@ pub struct Args {
     /// Write the certified outcome to this file, which `tallyport verify` checks offline. Any
     /// earlier receipt there becomes FILE.ID.earlier
     #[arg(long, value_name = "FILE", display_order = 80)]
-    receipt: Option<PathBuf>,
+    pub receipt: Option<PathBuf>,
     #[command(flatten)]
-    session: session::Args,
+    pub session: session::Args,
 }
 
 impl Args {

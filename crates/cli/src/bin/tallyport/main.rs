@@ -94,7 +94,7 @@ enum Command {
     Verify(verify::Args),
     /// Prove from certified state that all the money is there
     Audit(audit::Args),
-    /// Change a running network: admit or suspend a cooperative, or replace keys
+    /// Change a running network: admit or suspend a cooperative, replace keys, or issue money
     Amend(amend::Args),
     /// Verify, export or prune the archive, or bring replicas back from it
     #[command(subcommand)]
@@ -133,6 +133,7 @@ fn main() -> ExitCode {
     let asks_one_thing = match &cli.command {
         Command::Transfer(args) => !args.is_payroll(),
         Command::Account(_) | Command::Lookup(_) | Command::Retry(_) => true,
+        Command::Amend(args) => args.is_request(),
         Command::Balance(_) | Command::Status(_) => true,
         _ => false,
     };
@@ -154,6 +155,9 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Retry(args) => await_outcome(args.ask(request::retry)).map(Answer::of_sending),
         Command::Verify(args) => verify::run(&args),
         Command::Audit(args) => block_on(audit::run(args)),
+        Command::Amend(args) if args.is_request() => {
+            await_outcome(amend::run(args)).map(Answer::of_sending)
+        }
         Command::Amend(args) => block_on(amend::run(args)),
         Command::Archive(command) => archive::run(command),
         Command::Gateway(args) => block_on(gateway::run(args, format)),

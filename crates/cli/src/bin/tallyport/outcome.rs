@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, Leg, Network, Outcome, QUORUM, REPLICAS, Reason, Receipt,
-    Request, RequestKey, ShardId, Transfer,
+    AccountChange, AccountId, Action, Leg, Network, Outcome, Purpose, QUORUM, REPLICAS, Reason,
+    Receipt, Request, RequestKey, ShardId, Transfer,
 };
 
 use crate::{
@@ -86,8 +86,16 @@ impl Decided<'_> {
         }
         let legs =
             |legs: &[Leg]| Value::from_iter(legs.iter().map(|l| json!([l.account, l.amount])));
+        let answer = match transfer.purpose {
+            Purpose::Payment => answer.paragraph(text),
+            Purpose::Issue => {
+                answer.paragraph(text + "\n  as an issue of new money").field("purpose", "issue")
+            }
+            Purpose::Redeem => {
+                answer.paragraph(text + "\n  as a redemption").field("purpose", "redeem")
+            }
+        };
         answer
-            .paragraph(text)
             .field("debits", legs(&transfer.debits))
             .field("credits", legs(&transfer.credits))
             .field("reference", transfer.reference.as_str())
@@ -130,6 +138,12 @@ fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -> St
         Reason::AccountClosed => format!("{it} is closed for good."),
         Reason::AccountExists => format!("{it} exists, or once did. No number is used twice."),
         Reason::AccountInUse => format!("{it} still has money, or a transfer under way."),
+        Reason::NotSigned if request.needs_agent() => {
+            "the settlement agent has not signed it with its present key.".to_owned()
+        }
+        Reason::LimitReached if request.needs_agent() => {
+            "the council's limit does not let that much be issued to the cooperative.".to_owned()
+        }
         Reason::NotSigned => {
             format!("the cooperative of {it} has not signed it with its present key.")
         }

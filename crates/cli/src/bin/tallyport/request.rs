@@ -9,11 +9,12 @@ use clap::{
 };
 use tallyport_client::{Client, Error, IdempotencyKey, KeyError, unix_ms};
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, Leg, Receipt, RequestName, SignedRequest, Transfer,
+    AccountChange, AccountId, Action, Leg, Receipt, RequestName, Signature, SignedRequest, Transfer,
 };
 use tokio::time::timeout;
 
 use crate::{
+    amend::supply,
     answer::{Answer, note, warn},
     clearing::Clearing,
     ending::{self, Doubt, Ending},
@@ -110,7 +111,7 @@ impl AgainArgs {
     }
 }
 
-fn parse_leg(text: &str) -> Result<Leg> {
+pub fn parse_leg(text: &str) -> Result<Leg> {
     let (account, amount) = text.split_once('=').context("expected a leg such as 1:7=12.50")?;
     Ok(Leg { account: account.parse()?, amount: amount.parse()? })
 }
@@ -122,7 +123,8 @@ pub fn is_named(command: &clap::Command, arguments: &[String], error: &clap::Err
     let verbs = arguments.iter().filter_map(|it| Some(command.find_subcommand(it)?.get_name()));
     let has_strayed = arguments.first().is_some_and(|it| it.starts_with('-'));
     let mut verbs = verbs.take(if has_strayed { usize::MAX } else { 1 });
-    let may_send = verbs.any(|it| ["transfer", "account", "retry", "lookup"].contains(&it))
+    let may_send = verbs
+        .any(|it| ["transfer", "account", "retry", "lookup", "amend"].contains(&it))
         || error.kind() == ErrorKind::InvalidSubcommand;
     // Legs beside a file are no payroll that any run can have begun.
     let has_legs = arguments.iter().any(|it| parse_leg(it).is_ok());
@@ -158,7 +160,7 @@ pub async fn transfer(args: TransferArgs) -> Result<Answer> {
     };
     transfer.check()?;
     let payers = Vec::from_iter(transfer.debits.iter().map(|leg| leg.account));
-    send_new(args.ending, args.key, Action::Transfer(transfer), &payers).await
+    send_new(args.ending, args.key, Action::Transfer(transfer), &payers, None).await
 }
 
 pub async fn account(AccountArgs { change, account, key, ending }: AccountArgs) -> Result<Answer> {
@@ -168,7 +170,7 @@ pub async fn account(AccountArgs { change, account, key, ending }: AccountArgs) 
         Change::Unfreeze => AccountChange::Unfreeze,
         Change::Close => AccountChange::Close,
     };
-    send_new(ending, key, Action::Account(account, change), &[account]).await
+    send_new(ending, key, Action::Account(account, change), &[account], None).await
 }
 
 pub async fn retry(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer> {
@@ -219,16 +221,17 @@ pub fn choice(
 }
 
 /// Makes a request and sends it. A key may have been sent before, so no failure here is its outcome.
-async fn send_new(
+pub async fn send_new(
     ending: ending::Args,
     key: Option<IdempotencyKey>,
     action: Action,
     accounts: &[AccountId],
+    consent: Option<Signature>,
 ) -> Result<Answer> {
     let (mut clearing, id) = (Clearing::default(), key.as_ref().map(IdempotencyKey::id));
     let is_own = |it: &Receipt| Some(it.request.key.id) == id && it.request.action == action;
     let answer = match ending.clear(&mut clearing, is_own) {
-        Ok(()) => sign_and_send(ending, key.as_ref(), action, accounts).await,
+        Ok(()) => sign_and_send(ending, key.as_ref(), action, accounts, consent).await,
         Err(error) => Err(error),
     };
     clearing.end(if key.is_some() { answer.or_else(ending::leave_open) } else { answer })
@@ -240,14 +243,18 @@ async fn sign_and_send(
     key: Option<&IdempotencyKey>,
     action: Action,
     accounts: &[AccountId],
+    consent: Option<Signature>,
 ) -> Result<Answer> {
     let ending = Ending::for_request(ending)?;
     let (session, submitter) = (&ending.session, accounts[0].cooperative);
     let client = session.connect_for(accounts)?;
-    let signed = match key {
+    let mut signed = match key {
         Some(key) => client.sign_request(key.request(submitter, action), &BTreeMap::new())?,
         None => client.sign(action)?,
     };
+    if signed.request.needs_agent() {
+        signed.signatures.push(supply::consent(session, &signed.request, consent)?);
+    }
     let (request, taken_ms) = (&signed.request, unix_ms());
     let checked =
         Session::check_clock(&client, submitter, session.patience()).await.and_then(|()| {

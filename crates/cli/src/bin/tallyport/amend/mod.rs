@@ -5,10 +5,12 @@
 //! | This one | The way of a proposal: it is made, shown, signed and submitted |
 //! | `changes` | The flags of each change |
 //! | `shards` | Asking the shards how far they are, and waiting for them |
+//! | `supply` | Issuing and redeeming, which need the settlement agent and not the council |
 //! | `words` | Motions in plain words |
 
 mod changes;
 mod shards;
+pub mod supply;
 mod words;
 
 use std::path::{Path, PathBuf};
@@ -20,7 +22,7 @@ use tallyport::{
     durable,
     folder::write_key,
 };
-use tallyport_protocol::{Amendment, Change, QUORUM, REPLICAS, SecretKey, Signed};
+use tallyport_protocol::{Amendment, Change, QUORUM, REPLICAS, SecretKey, Signed, Transfer};
 
 use self::{changes::Wish, shards::Round};
 use crate::{
@@ -46,6 +48,10 @@ pub struct Args {
 enum Command {
     #[command(flatten)]
     Change(Wish),
+    /// Put new money in an account. Its cooperative and the settlement agent both sign
+    Issue(supply::Args),
+    /// Take money out of an account, and out of the network. The same two sign
+    Redeem(supply::Args),
     /// Give up the proposals for the next amendment, so that those who signed one can sign another
     GiveUp,
     /// Say in plain words what a proposal does, or else list the amendments so far
@@ -74,6 +80,13 @@ enum Command {
     },
 }
 
+impl Args {
+    /// Whether it ends as a transfer does.
+    pub fn is_request(&self) -> bool {
+        matches!(&self.command, Command::Issue(it) | Command::Redeem(it) if !it.sign_only)
+    }
+}
+
 pub async fn run(Args { session, propose, command }: Args) -> Result<Answer> {
     let is_motion = matches!(command, Command::Change(_) | Command::GiveUp);
     ensure!(is_motion || propose.is_none(), "--propose goes only with a change, or with give-up");
@@ -81,6 +94,8 @@ pub async fn run(Args { session, propose, command }: Args) -> Result<Answer> {
     match (command, propose) {
         (Command::Change(wish), Some(file)) => propose_change(&open()?, &wish, &file).await,
         (Command::Change(wish), None) => enact_wish(&open()?, &wish).await,
+        (Command::Issue(args), _) => supply::run(session, args, Transfer::issue).await,
+        (Command::Redeem(args), _) => supply::run(session, args, Transfer::redemption).await,
         (Command::GiveUp, file) => give_up(&open()?, file.as_deref()).await,
         (Command::Show { file: Some(file) }, _) => show(&open()?, &file),
         (Command::Show { file: None }, _) => list(&open()?),

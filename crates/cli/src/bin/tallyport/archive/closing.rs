@@ -141,7 +141,7 @@ impl Closing {
             Some(totals) if !is_written => format!(
                 "The network has {}, with {} in flight. There is no {CSV}: for that, stop all \
                  payments, wait 30 s, and export again.",
-                money(totals.total.0.into()),
+                money(totals.total),
                 money(totals.in_flight)
             ),
             Some(totals) => {
