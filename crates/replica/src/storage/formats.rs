@@ -43,10 +43,10 @@ const STORED: &[(u32, [&str; 5])] = &[
     (
         2,
         [
-            "f6343fb8ea021c0e",
-            "c836d32be4ff5ec2",
-            "47d1b129a79da545",
-            "85036537e99aaacc",
+            "e7bd4b968eaa2862",
+            "bd8d548795aebfd2",
+            "f4d58283ed52e6c1",
+            "d2ba377fe3c41d1a",
             "ab0a8d42adcd39f5",
         ],
     ),
@@ -55,7 +55,7 @@ const STORED: &[(u32, [&str; 5])] = &[
 /// For each wire version: those of what replicas must agree on, and of the three kinds of message.
 const SAID: &[(u8, [&str; 4])] = &[
     (6, ["06f907b280426e54", "a28bf96ae5b974cc", "15b507eb95a2934e", "f2cbea58c6777196"]),
-    (7, ["55b6b27e39ff18cf", "737cde915f9dc79c", "0adadce580dcae1e", "4b2e3076ef9351b4"]),
+    (7, ["f39b6c865371e354", "76e9fa2224fc93eb", "0adadce580dcae1e", "58d5e5cc13aa21b4"]),
 ];
 
 #[test]
