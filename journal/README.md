@@ -68,12 +68,12 @@ measurements or bugs, and decides nothing.
 
 | Entry | Status |
 |---|---|
-| [Format 2: one change for lapses, epochs, sparse accounts and richer payments](format-2.md) | Specified |
+| [Format 2: one change for lapses, epochs, sparse accounts and richer payments](format-2.md) | In force, and partly only specified |
 | [A network is its genesis and a directory for each epoch](a-directory-for-each-epoch.md) | In force |
 | [What verifiers read does not change](a-receipt-keeps-its-layout.md) | In force |
 | [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | In force |
 | [A client sends at once, and slows down only by what it sees](a-client-sends-at-once.md) | In force |
-| [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | Specified |
+| [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | In force, but for slices |
 | [Accounts lie in rows under an index, so they cost by their count](sparse-accounts.md) | In force |
 | [Standing votes see through check digits](standing-votes-and-check-digits.md) | In force |
 | [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for the upgrade |
@@ -82,7 +82,7 @@ measurements or bugs, and decides nothing.
 | [One history has blocks of two formats](one-history-in-two-formats.md) | In force |
 | [A council gives a proposal up by fencing every shard](giving-up-a-proposal.md) | In force, but for leaving a shard out |
 | [A program follows only what a shard has executed, and is told before it needs to know](following-amendments.md) | In force |
-| [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | Specified |
+| [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force, but for returns and reservations |
 
 ### The ledger
 

@@ -3,8 +3,8 @@
 **Decision.** This is the specification of format 2. Whatever it does not name is as in format 1, which
 [docs/protocol.md](../docs/protocol.md) and [docs/receipt.md](../docs/receipt.md) describe. It uses the latter's notation.
 
-**Status.** Specified, and [modelled](../crates/protocol/tests/models/main.rs) where a race decides. **Nothing here runs yet.** Each part begins with its
-test vectors, and moves into those two documents as it is built. Only `Network`'s [directory for each epoch](a-directory-for-each-epoch.md) exists.
+**Status.** In force, and [modelled](../crates/protocol/tests/models/main.rs) where a race decides. A part's text moves into those two documents when it is built.
+Not built: tags on streams' heads, notices, returns, reservations, `Rekey`, and the amendments that change replicas, rules, formats or shards.
 
 **Key numbers.** A follower's evidence for one slice falls from 1,124–1,238 bytes to 81–97. A receipt keeps its layout, so a verifier of format 1
 accepts an ordinary payment until one of its shards changes a key. These are counted, not measured.
@@ -39,7 +39,7 @@ rest   = H("tallyport rest", clock_ms: u64, elapsed_ms: u64, amendment: Digest, 
 
 - `format` is 128 plus the format's number. Format 1 has a percentage there, so a value below 128 means format 1 and epoch 0.
 - `zero` was format 1's epoch. It stays 0, in votes too. `Vote`, `Certificate`, `Decision` and the receipt's file are unchanged. Reasons are only appended.
-  So a vote's keys go by its view's [term](#terms), and a certificate's by its header's epoch. Today's code reads the epoch from `zero`, and must stop.
+  So a vote's keys go by its view's [term](#terms), and a certificate's by its header's epoch.
 - `epoch` counts the amendments of **earlier** blocks, which are numbered from 1. That epoch's directory has the keys that sign the header. `amendment` is the digest of the latest of them, or the network id.
 - `clock_ms` is the ledger's witnessed time, and `elapsed_ms` the sum of the date's forward steps, both as in format 1's timers. A replica's answer to a ping has its latest certified header with what is under `books`, which shows them.
 - Each segment's summary in the catalog has [a hash chain over its blocks](../docs/archive.md#how-it-works), which is [built](one-history-in-two-formats.md). So a recent header commits to every
@@ -55,7 +55,7 @@ rest   = H("tallyport rest", clock_ms: u64, elapsed_ms: u64, amendment: Digest, 
 
 ## Requests
 
-Built, with `payment` as the only purpose: see [docs/receipt.md](../docs/receipt.md#the-file). These purposes and reasons come with their features.
+Built, with purposes 0, 5 and 6: see [docs/receipt.md](../docs/receipt.md#the-file). The other purposes, and reasons 11 and 12, come with their features.
 
 ```text
 Purpose  = 0 payment
@@ -82,6 +82,8 @@ Built: [the protocol](../docs/protocol.md#frames-and-lapses) has frames and the 
 
 ## Slices
 
+The tags on heads are not built, nor are `Ended` and `Rekeyed`.
+
 A `Delivery` gains `epoch`, that of the header which proves it. A block is invalid if that is later than its own, or if the source's keys or format have changed since. The source then proves the same batches anew.
 
 A replica that votes to finalize tags, for each shard that has something waiting, the stream's head itself:
@@ -104,7 +106,7 @@ Built: see [the protocol](../docs/protocol.md#groups), and [what changed on the 
 Built, with an index beside the pages: see [docs/protocol.md](../docs/protocol.md#accounts). `Resident` gains these fields with their features.
 
 ```text
-issued: i64, notices: u64, key_number: u32, key: Key, returns: Digest, returnable_after: u64, reservations: Digest
+notices: u64, key_number: u32, key: Key, returns: Digest, returnable_after: u64, reservations: Digest
 ```
 
 ## Entries and notices
@@ -144,7 +146,6 @@ A reservation is a yes, so no later freeze or suspension of the payer stops its 
 ## Issuing and redeeming
 
 Built: see [the protocol](../docs/protocol.md#accounts), and [how the agent consents](what-a-payment-needs-of-the-ledger.md#issuing-and-redeeming).
-balances and money in flight equal to genesis plus the sum of `issued`, at any heights. `issued` stays within the cooperative's limit, and the highest limits that cooperatives have had keep all money below 2⁵³.
 
 ## Amendments
 
