@@ -13,6 +13,7 @@ use rand::CryptoRng;
 use crate::{
     Certified, Credit, Digest, Domain, Header, Message, Network, ProofError, QUORUM, REPLICAS,
     Salt, ShardId, SignatureBatch, TagKeys, Tags, Vote,
+    format::FORMAT,
     merkle::{self, Path},
 };
 
@@ -203,6 +204,8 @@ impl SliceProof {
             if delivery.sent != delivery.end().saturating_add(later.len() as u64)
                 || delivery.view != certified.header.view
                 || delivery.epoch != certified.header.epoch()
+                // Another format's header vouches for the same bytes as other messages.
+                || certified.header.format() != FORMAT
             {
                 return Err(ProofError::Path);
             }

@@ -10,8 +10,9 @@ use rand_chacha::ChaCha8Rng;
 use tallyport_format_1::{self as format_1, data as old, recode};
 use tallyport_ledger::{Admission, Ledger};
 use tallyport_protocol::{
-    AccountChange, AccountId, Amount, CooperativeId, Decision, Domain, MAX_LIFETIME_MS, Network,
-    Outcome, Request, RequestId, Salt, ShardId,
+    AccountChange, AccountId, Action, Amount, Batch, Certified, CooperativeId, Decision, Delivery,
+    Digest, Domain, InvalidInputs, MAX_LIFETIME_MS, Network, Outcome, ProofError, Request,
+    RequestId, Salt, ShardId, Slice, SliceProof, StreamHead, merkle::Tree,
 };
 
 use crate::harness::{OPENING_BALANCE, World};
@@ -163,6 +164,64 @@ fn whatever_was_under_way_ends_once_and_on_every_shard() {
         assert_applied_as_decided(&world, &requests, &decisions);
     }
     assert_eq!(in_flight.len(), 11, "some kind of message was never in flight: {in_flight:?}");
+}
+
+/// Both formats hash a stream alike, and a payer can choose a batch whose bytes are a batch in each.
+#[test]
+fn a_leader_cannot_deliver_format_1s_bytes_as_other_messages() {
+    let (mut past, [home, other]) = (Past::run(0, 0), [0, 1].map(ShardId));
+    let [debits, credits] = [0, 1].map(|cooperative| {
+        [old::Leg { account: old::AccountId::new(cooperative, 7), amount: Amount(1) }]
+            .into_iter()
+            .collect()
+    });
+    let transfer = old::Transfer { debits, credits, reference: "\0".repeat(10), full_vote: true };
+    let request =
+        old::Request { action: old::Action::Transfer(transfer), ..past.request(0).request };
+    let signed = request.sign(&past.world.network, |_| past.world.keys.cooperatives.first());
+    past.block(home, old::Inputs { requests: vec![signed.unwrap()], ..Default::default() });
+    let Past { mut world, ledgers, .. } = past;
+    world.ledgers = ledgers.iter().map(Ledger::from_format_1).collect();
+    let shards = Vec::from_iter(world.network.shards());
+    shards.iter().for_each(|&shard| world.block(shard, &[], &[]));
+
+    // The amount becomes the upper half of the member's number, and the reference's length that of the amount.
+    let misread: Batch = recode(&ledgers[0].delivery(other).batches[0]);
+    let thief = AccountId::new(1, 1 << 32 | 7);
+    let open = world.request(Action::Account(thief, AccountChange::Open));
+    world.submit(&[open.into()]);
+
+    let (header, salt) = (ledgers[0].header().clone(), ledgers[0].books.salt);
+    let links = [Digest::ZERO, StreamHead::extend(Digest::ZERO, misread.digest()), Digest::ZERO];
+    let sealed = StreamHead::seal_each(&links, salt).into_iter().zip([0, 1, 0]);
+    let heads = Tree::new(sealed.map(|(link, sent)| StreamHead { sent, link, received: 0 }.leaf()));
+    assert_eq!(heads.root(), header.streams);
+    let (batches, view) = (vec![misread.into()], header.view);
+    let certificate = world.certify(home, &header.finalize_vote());
+    let slice = Slice {
+        delivery: Delivery {
+            source: home,
+            first: 0,
+            batches,
+            acknowledged: 0,
+            sent: 1,
+            view,
+            epoch: 0,
+        },
+        proof: SliceProof {
+            certified: Certified { header, certificate },
+            link: Digest::ZERO,
+            later: vec![],
+            blind: salt.blind(1, links[1]),
+            path: heads.path(1),
+            tags: vec![],
+        },
+    };
+    let verdict = world.try_block(other, &[], &[slice]);
+    world.settle(&shards);
+    let balances = [thief, AccountId::new(1, 7)].map(|it| world.account(it).balance.0);
+    assert_eq!(balances, [0, OPENING_BALANCE + 1]);
+    assert_eq!(verdict, Err(InvalidInputs::Proof(ProofError::Path)));
 }
 
 fn assert_applied_as_decided(
