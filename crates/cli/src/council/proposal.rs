@@ -36,7 +36,7 @@ pub enum Proposed {
 }
 
 impl Proposal {
-    /// A motion for this network. `fences` are needed for an amendment of any round but the first.
+    /// A motion for this network. `fences` are needed in any round but the first.
     pub fn new(proposed: Proposed, network: &Network, fences: Vec<CertifiedBooks>) -> Self {
         Self { evidence: encode(&(network.enactment(0), fences)), proposed }
     }
@@ -103,17 +103,24 @@ impl Proposal {
             }
             checked => checked.map(|()| None)?,
         };
-        if let Proposed::Amendment(Signed { motion, .. }) = &self.proposed {
-            network.changed(&motion.changes).map_err(|flaw| anyhow!("it cannot apply: {flaw}"))?;
-            self.check_round_is_open(motion, network)?;
-        }
+        let round = match &self.proposed {
+            Proposed::Amendment(Signed { motion, .. }) => {
+                network
+                    .changed(&motion.changes)
+                    .map_err(|flaw| anyhow!("it cannot apply: {flaw}"))?;
+                motion.round
+            }
+            Proposed::Fence(signed) => signed.motion.round,
+        };
+        self.check_round_is_open(round, network)?;
         Ok(lack)
     }
 
     /// A shard that has not fenced the last round could still execute that round's amendment.
-    fn check_round_is_open(&self, amendment: &Amendment, network: &Network) -> Result<()> {
-        let Some(round) = amendment.round.checked_sub(1) else { return Ok(()) };
-        let (last, (_, fences)) = (Amendment { round, ..amendment.clone() }, self.evidence()?);
+    /// A fence that skipped rounds could bar them all, and with them every future amendment.
+    fn check_round_is_open(&self, round: u32, network: &Network) -> Result<()> {
+        let Some(round) = round.checked_sub(1) else { return Ok(()) };
+        let (last, (_, fences)) = (Amendment::after(network, round, Vec::new()), self.evidence()?);
         for shard in network.shards() {
             let shows_it = |books: &CertifiedBooks| {
                 last.is_barred_by(books.roots.rest.fence)

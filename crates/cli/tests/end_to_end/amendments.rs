@@ -246,6 +246,22 @@ fn a_split_council_gives_its_round_up_and_no_false_proposal_changes_anything() {
     sign("d", 0).exits(0).says("amendment 2");
 }
 
+/// A fence bars every earlier round too, so one of the last round would bar all amendments for good.
+#[test]
+fn a_member_gives_up_only_a_round_that_has_opened() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    scratch.run("amend give-up --propose fence").exits(0);
+    let text = fs::read_to_string(scratch.path("fence")).unwrap();
+    let last = text.replace("round = 0", &format!("round = {}", u32::MAX));
+    fs::write(scratch.path("last"), last).unwrap();
+    scratch.run("amend sign last").exits(2).says("does not prove that shard 0 has given round");
+
+    scratch.run("amend give-up").exits(0).says("Given up");
+    scratch.run("amend give-up").exits(0).says("Given up");
+    scratch.run("amend suspend 1 --propose next").exits(0).says("round 2");
+}
+
 #[test]
 fn a_folder_with_too_few_members_or_a_stopped_network_signs_nothing() {
     let scratch = Scratch::new();

@@ -139,7 +139,7 @@ async fn give_up(session: &Session, file: Option<&Path>) -> Result<Answer> {
     let round = Round::ask(session).await?;
     let fence = Amendment::after(session.network(), round.number, Vec::new()).fence();
     let proposal =
-        Proposal::new(Proposed::Fence(Signed::by_nobody(fence)), session.network(), Vec::new());
+        Proposal::new(Proposed::Fence(Signed::by_nobody(fence)), session.network(), round.fences);
     let Some(file) = file else { return enact(session, proposal).await };
     ensure!(!file.exists(), "{} exists already", file.display());
     proposed(session, &proposal, file)
