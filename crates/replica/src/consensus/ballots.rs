@@ -2,37 +2,34 @@
 //!
 //! The engine would send each to everyone: 168 packets a block. Instead votes go to the view's
 //! leader, which has just shown that it is alive, and only the leader sends the certificates that it
-//! makes of them: 30 packets. A light block travels with its leader's vote, and adds none.
+//! makes of them: 30 packets. A light block travels with its leader's vote, and adds none. The votes to skip
+//! a leader that missed its last turn go likewise to the next that did not, its *stand-in*.
 //!
 //! Over a distance that detour costs more than packets do. So [by the manifest](Voting), every vote
 //! goes to everyone, and each replica makes the certificates for itself: 84 packets. The latest
 //! certificate travels with the next proposal, for replicas that have fallen behind.
 //!
 //! Nothing depends on the leader. A replica whose vote brings no certificate in good time
-//! sends it to everyone, along with the certificates that it holds, and so does one that gives up on
-//! a view. In trouble, then, everyone hears everything, as the engine expects.
+//! sends it to everyone, along with the certificates that it holds, and so does one whose view
+//! is late. In trouble, then, everyone hears everything, as the engine expects.
 //!
 //! Liars can complete a quorum for only some replicas, and so leave the next leader behind. Two rules
 //! bring all correct replicas into a view together:
 //!
 //! | A view that is | Ends for everyone, because |
 //! |---|---|
-//! | Nullified | Each correct replica tells everyone its own vote to nullify, or else the certificate |
+//! | Nullified | A correct replica that has no certificate tells everyone its vote to nullify, and one that cast none tells the certificate |
 //! | Notarized | A peer that gives up on it is sent the certificate |
 //!
-//! The second takes as long as that peer waits. So in [plain mode](crate::pacemaker::Pacemaker::is_plain) every vote and certificate goes to
-//! everyone at once, and a vote for a block is repeated for as long as its view lasts.
-//!
-//! A replica that waits overtime may have no vote to send, so it says in each heartbeat which view it is in.
-//! Otherwise its peers, who wait likewise, would not learn that it is back. It also says whether blocks
-//! reach it too late. It casts no vote for those, so nothing else would show its peers that they must wait longer.
-//! And it says when its own time for the view is over, since it does not give up on such a view alone.
+//! The second takes as long as that peer waits. So a leader whose block is a little late is sent the certificates
+//! by which its view began. A replica whose view is a heartbeat late, or that is out of time, tells everyone in each
+//! heartbeat how it waits, with its certificates and its vote. Its peers so learn that it is there, even if it has nothing to vote for.
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use tallyport_protocol::{REPLICAS, Vote, VoteKind, Voting, leaders};
+use tallyport_protocol::{FAULTS, REPLICAS, Vote, VoteKind, Voting, leaders};
 
-use super::{Consensus, Context, engine::Phase};
+use super::{Consensus, Context, engine::Phase, resending::send_tip};
 use crate::{
     messages::{Channel, PeerMessage, Waiting},
     relay::Turnout,
@@ -61,6 +58,8 @@ pub(super) struct Ballots {
     let_down: u64,
     /// The latest view that we have voted to nullify.
     nullified: u64,
+    /// The latest view whose leader we have reminded of it.
+    reminded: u64,
     /// What we last said of our wait for a view, and when that is to be repeated.
     waiting: Option<(Waiting, Duration)>,
     /// The latest view in which each replica has voted to notarize, and to finalize.
@@ -81,9 +80,20 @@ impl Ballots {
         self.let_down == view
     }
 
+    /// Whether we have told our peers that this view is late.
+    pub fn is_late(&self, view: u64) -> bool {
+        self.waiting.is_some_and(|(told, _)| told.view == view)
+    }
+
     /// Keeps these messages until our vote for our own block in `view` leaves.
     pub fn send_with_vote(&mut self, view: u64, messages: Vec<PeerMessage>) {
         self.riders = (view, messages);
+    }
+
+    fn entrust(&mut self, cx: &Context<'_>, stage: Stage, message: PeerMessage) {
+        let sent = cx.host.clock.elapsed();
+        let deadline = sent + cx.pacemaker.pace().collection_time();
+        self.entrusted.push(Entrusted { stage, message, sent, deadline });
     }
 
     fn hold(&mut self, stage: Stage, certificate: PeerMessage) {
@@ -139,16 +149,8 @@ impl Consensus {
         let leader = leaders::leader(cx.host.me.shard, vote.view);
         self.ballots.keep_vote((vote.view, Phase::of(&vote)), &message);
         let phase = match vote.kind {
-            VoteKind::Nullify => {
-                if mem::replace(&mut self.ballots.nullified, vote.view) == vote.view {
-                    save_notarization(cx, vote.view);
-                }
-                return self.tell_everyone(cx, &message);
-            }
-            VoteKind::Notarize { .. } => {
-                cx.pacemaker.voted(vote.view);
-                Phase::Notarize
-            }
+            VoteKind::Nullify => return self.send_nullify(cx, vote.view, message),
+            VoteKind::Notarize { .. } => Phase::Notarize,
             VoteKind::Finalize { block, .. } => {
                 cx.post.deliver(cx.relay.share_tags(cx.host, cx.chain, leader, &vote, block));
                 Phase::Finalize
@@ -156,27 +158,37 @@ impl Consensus {
         };
         self.ballots.note(cx.host.me.index, (vote.view, phase));
         // The leader's vote is what names its proposal. A replica that has missed its turn must be
-        // heard by all, or it will be skipped again.
+        // heard by all before its next, or it will be skipped again.
         let names_proposal = leader == cx.host.me.index && phase == Phase::Notarize;
-        let is_thought_absent = cx.chain.tip().absent & (1 << cx.host.me.index) != 0;
+        let is_ours =
+            |ahead| leaders::leader(cx.host.me.shard, vote.view + ahead) == cx.host.me.index;
+        let is_thought_absent = is_absent(cx, cx.host.me.index)
+            && phase == Phase::Notarize
+            && (1..=FAULTS as u64 + 1).any(is_ours);
         if names_proposal {
             self.send_riders(cx, vote.view);
         }
-        if self.ballots.was_let_down_in(vote.view) || cx.pacemaker.is_plain(self.view) {
+        if self.ballots.was_let_down_in(vote.view) {
             self.tell_everyone(cx, &message);
         } else if names_proposal || is_thought_absent || !is_collected(cx) {
             cx.post.to_shard(&message);
         } else {
             cx.post.to_peers([leader], &message);
         }
-        let sent = cx.host.clock.elapsed();
-        let deadline = sent + cx.pacemaker.pace().collection_time();
-        self.ballots.entrusted.push(Entrusted {
-            stage: (vote.view, phase),
-            message,
-            sent,
-            deadline,
-        });
+        cx.pacemaker.voted(cx.host.clock.elapsed());
+        self.ballots.entrust(cx, (vote.view, phase), message);
+    }
+
+    fn send_nullify(&mut self, cx: &mut Context<'_>, view: u64, message: PeerMessage) {
+        if mem::replace(&mut self.ballots.nullified, view) == view {
+            save_notarization(cx, view);
+            self.tell_everyone(cx, &message);
+        } else if let Some(stand_in) = stand_in(cx, view).filter(|_| !self.ballots.is_late(view)) {
+            cx.post.to_peers([stand_in], &message);
+            self.ballots.entrust(cx, (view, Phase::Nullify), message);
+        } else {
+            cx.post.to_shard(&message);
+        }
     }
 
     fn send_riders(&mut self, cx: &mut Context<'_>, view: u64) {
@@ -201,9 +213,6 @@ impl Consensus {
     ) {
         let message = PeerMessage::Engine(Channel::Certificates, bytes);
         let leader = leaders::leader(cx.host.me.shard, view);
-        if phase == Phase::Notarize {
-            cx.pacemaker.notarized(view);
-        }
         let entrusted = &mut self.ballots.entrusted;
         let own = entrusted.iter().find(|vote| vote.stage == (view, phase));
         if let Some(vote) = own.filter(|_| phase == Phase::Finalize) {
@@ -215,18 +224,18 @@ impl Consensus {
             Phase::Finalize => vote.stage.0 > view,
         });
         let is_for_everyone = match phase {
-            Phase::Nullify => self.ballots.nullified < view && view + 1 >= self.view,
+            Phase::Nullify => {
+                let stands_in = stand_in(cx, view) == Some(cx.host.me.index);
+                (stands_in || self.ballots.nullified < view) && view + 1 >= self.view
+            }
             _ => is_collected(cx) && leader == cx.host.me.index,
         };
         if is_for_everyone {
             cx.post.to_shard(&message);
         } else if phase == Phase::Notarize {
-            cx.post.to_peers(cx.pacemaker.quitters(view), &message);
+            cx.post.to_peers(cx.pacemaker.timed_out(view), &message);
         }
         self.ballots.hold((view, phase), message);
-        if cx.pacemaker.is_plain(self.view) && view + 1 >= self.view {
-            self.tell_certificates(cx);
-        }
     }
 
     /// Goes round leaders that are late with a certificate. Returns when to look again.
@@ -239,17 +248,6 @@ impl Consensus {
             tracing::debug!(view, "the leader is late with a certificate");
             self.ballots.let_down = self.ballots.let_down.max(view);
             self.tell_everyone(cx, &message);
-            let is_open =
-                (view, phase) == (self.view, Phase::Notarize) && self.ballots.nullified < view;
-            if is_open && cx.pacemaker.is_plain(view) {
-                let deadline = now + cx.pacemaker.pace().heartbeat();
-                self.ballots.entrusted.push(Entrusted {
-                    stage: (view, phase),
-                    message,
-                    sent,
-                    deadline,
-                });
-            }
         }
         self.ballots.entrusted.iter().map(|vote| vote.deadline).min()
     }
@@ -266,7 +264,10 @@ impl Consensus {
             VoteKind::Notarize { .. } | VoteKind::Nullify => Phase::Notarize,
             VoteKind::Finalize { .. } => Phase::Finalize,
         };
-        let is_unanswered = kind == VoteKind::Nullify || {
+        let is_unanswered = if kind == VoteKind::Nullify {
+            // The last of a quorum's votes come after its certificate. A peer that is truly stuck says that it waits.
+            self.ballots.held.iter().all(|(stage, _)| *stage != (view, Phase::Nullify))
+        } else {
             let is_repeat = self.ballots.note(peer, (view, phase));
             let has_come_round = leaders::leader(cx.host.me.shard, view) != cx.host.me.index;
             if is_collected(cx) { has_come_round } else { is_repeat }
@@ -283,21 +284,52 @@ impl Consensus {
         wanted.for_each(|(_, certificate)| cx.post.to_peers([peer], certificate));
     }
 
-    /// Tells everyone how we wait for our view, if it may last overtime. Returns when to do so again.
-    pub fn tell_waiting(&mut self, cx: &mut Context<'_>, now: Duration) -> Option<Duration> {
-        let waiting = cx.pacemaker.waiting(self.view).filter(|_| self.is_voting())?;
-        let is_news = |told: Waiting| waiting.is_out_of_time && told != waiting;
-        if self.ballots.waiting.is_none_or(|(told, due)| due <= now || is_news(told)) {
-            self.ballots.waiting = Some((waiting, now + cx.pacemaker.pace().heartbeat()));
+    /// Sends what the present view may be held up for. Returns when to do so again.
+    pub(super) fn remind(
+        &mut self,
+        cx: &mut Context<'_>,
+        is_out_of_time: bool,
+        now: Duration,
+    ) -> Duration {
+        let (view, due) = (self.view, cx.pacemaker.due(cx.chain));
+        let (waiting, heartbeat) =
+            (Waiting { view, is_out_of_time }, cx.pacemaker.pace().heartbeat());
+        let mut next = match self.ballots.waiting.filter(|(told, _)| told.view == view) {
+            Some((told, next)) if told.is_out_of_time || !is_out_of_time => next,
+            _ if is_out_of_time => now,
+            _ => due + heartbeat,
+        };
+        if next <= now {
+            next = now + heartbeat;
+            self.ballots.waiting = Some((waiting, next));
+            self.tell_certificates(cx);
+            let vote = self.ballots.cast.iter().find(|(it, _)| *it == (view, Phase::Notarize));
+            vote.into_iter().for_each(|(_, vote)| cx.post.to_shard(vote));
             cx.post.to_shard(&PeerMessage::Waiting(waiting));
-            save_notarization(cx, self.view);
+            save_notarization(cx, view);
         }
-        self.ballots.waiting.map(|(_, due)| due)
+        let has_begun = cx.chain.proposal(view).is_some() || cx.chain.speculated(view).is_some();
+        if self.ballots.reminded < view && !has_begun {
+            let reminder = due + cx.pacemaker.reminder();
+            if now < reminder {
+                return next.min(reminder);
+            }
+            self.ballots.reminded = view;
+            self.send_held(
+                cx,
+                leaders::leader(cx.host.me.shard, view),
+                (view - 1, Phase::Notarize),
+            );
+        }
+        next
     }
 
     /// Takes a peer's word on how it waits.
     pub fn on_waiting(&self, cx: &mut Context<'_>, peer: u8, waiting: Waiting) {
-        cx.pacemaker.heard_waiting(peer, waiting, self.view, &*cx.host.clock);
+        cx.pacemaker.heard_waiting(peer, waiting, &*cx.host.clock);
+        if waiting.view < cx.chain.tip().view {
+            send_tip(cx, peer);
+        }
         self.send_held(cx, peer, (waiting.view, Phase::Notarize));
     }
 
@@ -318,6 +350,17 @@ fn save_notarization(cx: &Context<'_>, view: u64) {
     if cx.chain.notarization().is_some_and(|it| it.view >= view) {
         cx.storage.flush_log();
     }
+}
+
+/// Who collects the votes to nullify `view`, if its leader is expected to be skipped.
+fn stand_in(cx: &Context<'_>, view: u64) -> Option<u8> {
+    let shard = cx.host.me.shard;
+    let is_expected = is_collected(cx) && is_absent(cx, leaders::leader(shard, view));
+    leaders::upcoming(shard, view + 1, cx.chain.tip().absent).next().filter(|_| is_expected)
+}
+
+fn is_absent(cx: &Context<'_>, index: u8) -> bool {
+    cx.chain.tip().absent & (1 << index) != 0
 }
 
 /// Whether votes for a block are left to its leader to collect.

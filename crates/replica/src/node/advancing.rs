@@ -19,7 +19,6 @@ impl Node {
     /// Does whatever has become possible, and returns when to look again.
     pub(super) fn advance(&mut self) -> Duration {
         let now = self.host.clock.elapsed();
-        self.pacemaker.ran(now);
         self.follow_tip();
         self.check_tip_for_lost_vote();
         if self.next_tick <= now {
@@ -54,7 +53,6 @@ impl Node {
             } else {
                 self.with_consensus(|consensus, cx| consensus.watch_view(cx, now))
             },
-            self.with_consensus(|consensus, cx| consensus.tell_waiting(cx, now)),
             self.send_previews(now),
             self.collect_proofs(now),
         ];
@@ -137,9 +135,6 @@ impl Node {
     }
 
     fn tick(&mut self, now: Duration) {
-        if let Some(times) = self.host.clock.core_times() {
-            self.pacemaker.read_core_times(times, now);
-        }
         // A little at a time, so that neither the start nor the first busy block waits for it.
         // A replica that has restarted leads again within a second, and needs its links by then.
         for shard in self.unprepared.by_ref().take(5).map(ShardId) {
@@ -166,7 +161,7 @@ impl Node {
             self.chores.start_in_background(found.map(move |it| Ok(Done::Looked(look, it.into()))));
         }
         self.post.deliver(self.pacemaker.retell_clock(&*self.host.clock, now));
-        self.admission.allow_for_waits(self.pacemaker.pace().wait_for_core());
+        self.admission.allow_for_waits(self.pacemaker.pace().leeway());
         self.relay.allow_for_lag(self.pacemaker.pace().leeway());
         self.with_service(|service, cx| {
             service.answer_waiting(cx);
