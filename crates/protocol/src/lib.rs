@@ -138,3 +138,7 @@ pub const FAULTS: usize = 2;
 
 /// Signatures in a certificate: 2f + 1.
 pub const QUORUM: usize = REPLICAS - FAULTS;
+
+/// KNOB
+#[macro_export]
+macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }} }

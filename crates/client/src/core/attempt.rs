@@ -53,13 +53,14 @@ impl Attempt {
         entrants.sort_by_cached_key(kind);
         let (mut entrants, mut attempts) = (entrants.into_iter().peekable(), Vec::new());
         while let Some(first @ (_, are_withdrawals, _)) = entrants.peek().map(kind) {
-            let ends = entrants.peek().map_or(PATIENCE, |it| it.submitted + PATIENCE);
+            let ends = entrants.peek().map_or(PATIENCE, |it| it.submitted + Duration::from_millis(tallyport_protocol::knob!("PAT",5000)));
             let (mut calls, mut requests, mut place, mut weight) =
                 (Vec::new(), Vec::new(), None, 0);
             while let Some(next) = entrants.next_if(|it| {
                 weight += it.signed.request.weight();
                 kind(it) == first && calls.len() < Frame::MAX_ITEMS && weight <= Frame::MAX_WEIGHT
             }) {
+if tallyport_protocol::knob!("TR",0) > 0 { eprintln!("TR|sign|{:?}|{}|{}", next.id.0, now.as_millis(), 0); }
                 calls.push(next.id);
                 requests.push(next.signed);
                 place = next.place;
@@ -108,10 +109,11 @@ impl Attempt {
         let left_ms = self.ends.saturating_sub(running).as_millis() as u64;
         let last_ms = self.until_ms.max(elapsed_ms + left_ms);
         let start_by_ms = last_ms.min(elapsed_ms + Frame::START_WITHIN_MS);
-        if start_by_ms.abs_diff(self.frame.start_by_ms) < LEAST_RENEWAL_MS {
+        if start_by_ms.abs_diff(self.frame.start_by_ms) < tallyport_protocol::knob!("REN",1500) {
             return false;
         }
-        self.calls = self.calls().collect();
+        self.calls = self.calls().collect(); for id in &self.calls {if tallyport_protocol::knob!("TR",0) > 0 { eprintln!("TR|renew|{:?}|{}|{}", id.0, now.as_millis(), 0); }
+}
         let requests = mem::take(&mut self.frame.items).into_iter().filter_map(|item| match item {
             Item::Whole(signed) => Some(signed),
             Item::LeftOut(_) => None,

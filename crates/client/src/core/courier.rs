@@ -208,7 +208,7 @@ impl Courier {
         if (can_lapse && left.is_zero()) || (is_overloaded && has_passed) {
             let open = trip.attempt.calls().filter(|&id| depot.waits.needs_home(id));
             open.for_each(|id| depot.lapses.add(now, self.home, id, until_ms));
-        } else if (calm < left || !can_lapse)
+        } else if (calm < left || !can_lapse) && !(is_overloaded && tallyport_protocol::knob!("NORE",0) > 0 && now > signed_at + Duration::from_millis(tallyport_protocol::knob!("NORE",0)))
             && progress.allows_retry(now, place, trip.attempt.calls().count(), now - signed_at)
         {
             trip.copies = vec![now];
@@ -308,7 +308,7 @@ impl Courier {
             let (sent, pause) = (ReplicaSet::default(), first_pause(depot.routes.timing()));
             let trip = |attempt| Trip { attempt, sent, copies: vec![at], is_new: true, pause };
             self.riding.extend(
-                Attempt::first(now, times.0, entrants, network, depot.signer).into_iter().map(trip),
+                Attempt::first(now, times.0.saturating_sub(tallyport_protocol::knob!("CALM",0) * depot.routes.calm(now, self.home).as_millis() as u64), entrants, network, depot.signer).into_iter().map(trip),
             );
         }
 
@@ -336,7 +336,8 @@ impl Courier {
             frames.push(attempt.frame.clone());
             if copies.is_empty() || is_lagging {
                 let left = Some(attempt.ends.saturating_sub(times.1)).filter(|it| !it.is_zero());
-                let length = left.unwrap_or(*pause).min(*pause);
+                let alive = attempt.until_ms.checked_sub(times.0 + 1).map(|it| Duration::from_millis(it + 1));
+                let length = left.into_iter().chain(alive).fold(*pause, Duration::min);
                 *pause = (*pause * 2).min(LONGEST_PAUSE);
                 self.rest(now, length, trip);
             } else {

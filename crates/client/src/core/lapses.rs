@@ -47,6 +47,7 @@ struct Inquiry {
 impl Lapses {
     /// Takes a call that will make no attempt after the one with this deadline.
     pub fn add(&mut self, now: Moment, home: ShardId, id: WaitId, until_ms: u64) {
+if tallyport_protocol::knob!("TR",0) > 0 { eprintln!("TR|giveup|{:?}|{}|{}", id.0, now.as_millis(), 0); }
         self.gathered.entry((id.0.submitter, home)).or_default().push((id, until_ms));
         self.gathered_until.get_or_insert(round_up(now, GATHERING));
     }

@@ -43,6 +43,7 @@ pub struct Place(u64);
 #[derive(Default)]
 pub struct Progress {
     awaited: Place,
+    expected_at: Moment,
     /// The latest place whose decision has come.
     answered: Place,
     answered_at: Moment,
@@ -66,7 +67,7 @@ pub struct Progress {
 impl Progress {
     /// Gives a place to a decision that is the shard's to make from now on.
     pub fn expect(&mut self, now: Moment) -> Place {
-        self.awaited.0 += 1;
+        self.awaited.0 += 1; self.expected_at = now;
         while self.front.pop_front_if(|(since, _)| *since + LONGEST_LAG < now).is_some() {}
         self.front.pop_back_if(|(since, _)| *since == on_tick(now));
         self.front.push_back((on_tick(now), self.awaited));
@@ -121,7 +122,9 @@ impl Progress {
     /// the time that [credit lasts](CREDIT_LASTS).
     pub fn is_overloaded(&self, now: Moment, since: Moment, backlog: usize) -> bool {
         let is_smooth = self.paused_at <= since && now < self.advanced_at + 2 * PAUSE;
-        is_smooth && backlog as f64 > self.answers + STRAGGLERS
+        let runs = self.resumed_at <= since && !self.is_stalled(now);
+        let deep = backlog as f64 > self.answers + STRAGGLERS;
+        match tallyport_protocol::knob!("OV",0) { 0 => is_smooth && deep, 1 => is_smooth && backlog > 16, 2 => runs && deep, 3 => (is_smooth && backlog > 16 && since < self.expected_at) || (runs && deep), 4 => runs && backlog > 16, _ => true }
     }
 
     /// A clock that stands still while the shard is stalled.

@@ -118,6 +118,7 @@ impl Wait {
         patience: Duration,
         routes: &mut Routes,
     ) -> Box<Self> {
+if tallyport_protocol::knob!("TR",0) > 0 { eprintln!("TR|begin|{:?}|{}|{}", key, now.as_millis(), proofs.lacking().count()); }
         proofs.lacking().for_each(|shard| routes.follow(now, shard));
         let place = (call == Call::New).then(|| (home, routes.progress(home).expect(now)));
         let mut wait = Box::new(Self {
@@ -174,7 +175,9 @@ impl Wait {
 
     /// Moves on, now that it has this shard's proof.
     pub fn answered(&mut self, now: Moment, shard: ShardId, routes: &mut Routes) {
-        routes.progress(shard).answered(now, self.place(shard));
+if shard == self.home {if tallyport_protocol::knob!("TR",0) > 0 { eprintln!("TR|home|{:?}|{}|{}", self.key, now.as_millis(), 0); }
+} else {if tallyport_protocol::knob!("TR",0) > 0 { eprintln!("TR|abroad|{:?}|{}|{}", self.key, now.as_millis(), 0); }
+}        routes.progress(shard).answered(now, self.place(shard));
         if self.proofs.lacks_body() {
             // A decision that was asked for has its request just behind it. One that was not has none.
             self.due = self.due.min(on_tick(now + BODY_PATIENCE));

@@ -146,9 +146,10 @@ impl Queues {
     ///
     /// A queue that has let a frame lapse *stands*: it gets more than blocks take. Its newest then go first,
     /// or every frame would wait until its deadline.
-    pub fn lines(&self, now: Duration) -> Vec<impl Iterator<Item = (Via, &Frame)>> {
+    pub fn lines(&self, now: Duration) -> Vec<impl Iterator<Item = (Via, &Frame)>> { self.lines2(now, 0) }
+ pub fn lines2(&self, now: Duration, el: u64) -> Vec<impl Iterator<Item = (Via, &Frame)>> {
         let busy = self.queues.values().filter(|queue| !queue.lanes.is_empty());
-        busy.map(|queue| queue.line(now)).collect()
+        busy.map(|queue| queue.line(now, el)).collect()
     }
 
     /// Leaves the requests that a final block has started out of every copy of one of its frames.
@@ -215,15 +216,16 @@ impl Queues {
 }
 
 impl Queue {
-    fn line(&self, now: Duration) -> impl Iterator<Item = (Via, &Frame)> {
+    fn line(&self, now: Duration, el: u64) -> impl Iterator<Item = (Via, &Frame)> {
         let stands = self.overloaded.get(&Hindrance::BlocksFull).is_some_and(|&until| now < until);
+        let stands = stands || (tallyport_protocol::knob!("LIFO",0) > 0 && self.lanes.values().filter_map(|l| l.frames.keys().next()).any(|n| n.0 + tallyport_protocol::knob!("LIFO",0) < el + 3000));
         let frames = self.lanes.iter().flat_map(|(&(via, withdraws), lane)| {
             lane.frames.values().map(move |(frame, _)| {
                 let age = first_id(frame).map_or(0, |id| id.time_ms());
                 ((!withdraws, if stands { !age } else { age }, via), frame)
             })
         });
-        let mut frames = Vec::from_iter(frames);
+        let mut frames = Vec::from_iter(frames.filter(|(_, f)| match 1 { 0 => true, 1 => f.start_by_ms >= el, _ => !stands || f.start_by_ms >= el + tallyport_protocol::knob!("EXP",0) }));
         frames.sort_by_key(|&(rank, _)| rank);
         frames.into_iter().map(|((_, _, via), frame)| (via, frame))
     }

@@ -88,7 +88,7 @@ impl Pacemaker {
     /// The weight of requests and deliveries that we would put in a block.
     pub fn room(&self) -> u32 {
         let room = self.pace.room(self.proposal_weight);
-        room.clamp(LEAST_ROOM, self.network.rules().block_weight)
+        room.clamp(tallyport_protocol::knob!("ROOM",LEAST_ROOM.into()) as u32, self.network.rules().block_weight)
     }
 
     /// Whether a block is so large that waiting would not make its child any cheaper. One
