@@ -70,10 +70,15 @@ measurements or bugs, and decides nothing.
 |---|---|
 | [Format 2: one change for lapses, epochs, sparse accounts and richer payments](format-2.md) | Specified |
 | [A network is its genesis and a directory for each epoch](a-directory-for-each-epoch.md) | In force |
+| [What verifiers read does not change](a-receipt-keeps-its-layout.md) | In force |
+| [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | Specified |
 | [What verifiers read does not change](a-receipt-keeps-its-layout.md) | Specified |
 | [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | In force |
 | [A client sends at once, and slows down only by what it sees](a-client-sends-at-once.md) | In force |
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | Specified |
+| [Accounts lie in rows under an index, so they cost by their count](sparse-accounts.md) | In force |
+| [Standing votes see through check digits](standing-votes-and-check-digits.md) | In force |
+| [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | Specified |
 | [Accounts lie in pages by range, so they cost by their count](sparse-accounts.md) | Specified |
 | [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for the upgrade |
 | [A council gives a proposal up by fencing every shard](giving-up-a-proposal.md) | Specified |
@@ -179,7 +184,10 @@ measurements or bugs, and decides nothing.
 | [The client follows two replicas and sends to two](client-redundancy.md) | Partly superseded |
 | [A gateway sends its requests in one packet for each block, just in time](just-in-time.md) | In force |
 | [A gateway runs on one thread, and sleeps between its packets](a-gateways-cpu.md) | In force |
-| [A gateway takes batches, and HTTP/2 calls that each go where their token says](batches-and-http2.md) | In force |
+| [A gateway takes batches, and HTTP/2 calls that each go where their token says](batches-and-http2.md) | Partly superseded |
+| [A busy gateway keeps each request on its caller's thread](a-lane-for-each-thread.md) | In force |
+| [Cooperatives that share a gateway share only its door](a-gateway-of-several.md) | In force |
+| [The gateway keeps its requests in fjall, since redb and SQLite need help too](keeping-fjall.md) | In force |
 | [A client that is short of CPU asks again less often, and reads answers first](a-client-that-falls-behind.md) | In force |
 | [Each entry points to its account's previous one, so that a statement is provably complete](statements-by-links.md) | In force |
 | [The API's schemas are flat, so that generated clients can read them](flat-schemas.md) | In force |
@@ -332,7 +340,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T7. A transfer that had a 202 could end with no certified outcome](bug-t7-accepted-too-late.md) | Fixed |
 | [T8. With slow disks and liars, transfers across six shards took over 10 s](bug-t8-slow-disks.md) | Open |
 | [T9. After a long stall, the shard's return took over 10 s](bug-t9-long-stalls.md) | Fixed |
-| [T10. Refusals and aborts while every shard had its quorum and room](bug-t10-refusals-with-room.md) | Fixed |
+| [T10. Refusals and aborts while every shard had its quorum and room](bug-t10-refusals-with-room.md) | Open |
 | [T11. One leader's date aborted a transfer that waited for a window](bug-t11-wait-for-a-window.md) | Fixed |
 | [T12. Closes that had waited made one light block take seconds](bug-t12-waiting-closes.md) | Fixed |
 | [T13. A co-payer's money was held for a home that had stopped long before](bug-t13-pledges-to-a-stopped-home.md) | Fixed |

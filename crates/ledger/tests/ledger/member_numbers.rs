@@ -96,7 +96,7 @@ fn any_order_of_opening_leaves_every_number_with_a_true_proof() {
             }
             unpaid = chunk;
         }
-        drafts.into_iter().for_each(|draft| _ = world.finalize(draft));
+        drafts.into_iter().for_each(|draft| world.finalize(draft));
 
         let (members, copy) = (BTreeSet::from_iter(members), restored(&world));
         let listed = copy.accounts().filter(|(id, _)| id.cooperative.0 == 0).map(|it| it.0.member);
