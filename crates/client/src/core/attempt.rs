@@ -39,7 +39,7 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    /// The first attempts of these requests, in as few frames as can be. Home has this elapsed time.
+    /// The first attempts of these requests, in as few frames as can be. Their time to start counts from this elapsed time of home.
     pub fn first(
         now: Moment,
         elapsed_ms: u64,
@@ -82,6 +82,15 @@ impl Attempt {
     /// The calls whose requests are still in the frame.
     pub fn calls(&self) -> impl Iterator<Item = WaitId> {
         self.calls.iter().zip(&self.frame.items).filter_map(|(&id, item)| item.whole().map(|_| id))
+    }
+
+    /// How long it is until its last deadline, and until its patience ends, unless they have passed.
+    pub fn next_ends(
+        &self,
+        (elapsed_ms, running): (u64, Duration),
+    ) -> impl Iterator<Item = Duration> {
+        let life = Duration::from_millis(self.until_ms.saturating_sub(elapsed_ms));
+        [life, self.ends.saturating_sub(running)].into_iter().filter(|it| !it.is_zero())
     }
 
     /// Leaves out the requests that need no proposer any more. The signature still holds.

@@ -13,7 +13,7 @@
 //! | Was made before an outage of home ended, or its clock leapt | Again at once |
 //! | Has used up its [patience](super::attempt::PATIENCE), or has passed its deadline under [overload](super::progress::Progress::is_overloaded) | To [`Lapses`] |
 //!
-//! The more home lags, the [rarer](Routes::calm) all departures are, and past [`LAGGING`] an attempt goes to one proposer only.
+//! The more home lags, the [rarer](Routes::calm) all departures are, and at [`LONGEST_CALM`] an attempt goes to one proposer only.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -27,7 +27,7 @@ use super::{
     attempt::{Attempt, Entrant, LEAST_RENEWAL_MS},
     lapses::Lapses,
     replica_set::ReplicaSet,
-    routes::Routes,
+    routes::{LONGEST_CALM, Routes},
     signer::Signer,
     waits::Waits,
 };
@@ -44,9 +44,6 @@ const SAME_SLOT_MS: u64 = 10;
 
 /// The least time between two departures of new requests.
 const LEAST_SPACING: Duration = Duration::from_millis(3);
-
-/// With this much [calm](Routes::calm), copies in advance would only add to what home must read.
-const LAGGING: Duration = Duration::from_millis(200);
 
 /// What a courier uses of the core.
 pub struct Depot<'a> {
@@ -296,7 +293,8 @@ impl Courier {
         depot: &mut Depot<'_>,
     ) {
         let Depot { network, waits, .. } = *depot;
-        let is_lagging = depot.routes.calm(now, self.home) >= LAGGING;
+        let calm = depot.routes.calm(now, self.home);
+        let is_lagging = calm == LONGEST_CALM;
         let Departure { to, at, late, due_ms } = departure;
         // New requests go to the very next proposer, and not with a copy for the one after, unless packets are rare.
         let is_next = self.next_slot(now, depot.routes).is_some()
@@ -307,14 +305,15 @@ impl Courier {
             let entrants = self.entrants.drain(..).filter(|it| waits.needs_home(it.id)).collect();
             let (sent, pause) = (ReplicaSet::default(), first_pause(depot.routes.timing()));
             let trip = |attempt| Trip { attempt, sent, copies: vec![at], is_new: true, pause };
+            let since_ms = times.0.saturating_sub(calm.as_millis() as u64);
             self.riding.extend(
-                Attempt::first(now, times.0, entrants, network, depot.signer).into_iter().map(trip),
+                Attempt::first(now, since_ms, entrants, network, depot.signer).into_iter().map(trip),
             );
         }
 
         let [mut wanted, mut spares, mut withdrawals, mut co_paid] = Default::default();
         for mut trip in Vec::from_iter(self.riding.extract_if(.., |trip| trip.sent.insert(to))) {
-            let is_overloaded = depot.is_overloaded(now, &trip.attempt);
+            let is_overloaded = !trip.is_new && depot.is_overloaded(now, &trip.attempt);
             let Trip { attempt, copies, is_new, pause, .. } = &mut trip;
             attempt.keep_only(network, |id| waits.needs_home(id));
             let is_spare =
@@ -335,8 +334,7 @@ impl Courier {
             };
             frames.push(attempt.frame.clone());
             if copies.is_empty() || is_lagging {
-                let left = Some(attempt.ends.saturating_sub(times.1)).filter(|it| !it.is_zero());
-                let length = left.unwrap_or(*pause).min(*pause);
+                let length = attempt.next_ends(times).fold(*pause, Duration::min);
                 *pause = (*pause * 2).min(LONGEST_PAUSE);
                 self.rest(now, length, trip);
             } else {

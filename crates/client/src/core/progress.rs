@@ -43,6 +43,7 @@ pub struct Place(u64);
 #[derive(Default)]
 pub struct Progress {
     awaited: Place,
+    awaited_at: Moment,
     /// The latest place whose decision has come.
     answered: Place,
     answered_at: Moment,
@@ -66,7 +67,7 @@ pub struct Progress {
 impl Progress {
     /// Gives a place to a decision that is the shard's to make from now on.
     pub fn expect(&mut self, now: Moment) -> Place {
-        self.awaited.0 += 1;
+        (self.awaited.0, self.awaited_at) = (self.awaited.0 + 1, now);
         while self.front.pop_front_if(|(since, _)| *since + LONGEST_LAG < now).is_some() {}
         self.front.pop_back_if(|(since, _)| *since == on_tick(now));
         self.front.push_back((on_tick(now), self.awaited));
@@ -117,11 +118,13 @@ impl Progress {
         self.advanced_at + STALLED_AFTER <= now
     }
 
-    /// Whether it has made blocks without a pause since then, and yet `backlog` is more than it answers in
-    /// the time that [credit lasts](CREDIT_LASTS).
+    /// Whether what has waited since then has waited in a queue that newer requests have joined, and not for a fault.
+    /// After a pause, the `backlog` must be more than the shard answers in the time that [credit lasts](CREDIT_LASTS).
     pub fn is_overloaded(&self, now: Moment, since: Moment, backlog: usize) -> bool {
-        let is_smooth = self.paused_at <= since && now < self.advanced_at + 2 * PAUSE;
-        is_smooth && backlog as f64 > self.answers + STRAGGLERS
+        let has_stalled = since < self.resumed_at || self.is_stalled(now);
+        let has_paused = since < self.paused_at || self.advanced_at + 2 * PAUSE <= now;
+        let excused = STRAGGLERS + if has_paused { self.answers } else { 0.0 };
+        !has_stalled && since < self.awaited_at && backlog as f64 > excused
     }
 
     /// A clock that stands still while the shard is stalled.

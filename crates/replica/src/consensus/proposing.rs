@@ -140,7 +140,8 @@ impl Consensus {
             }
             let is_risky =
                 &|it: &Request| cx.pacemaker.risks_being_overdue(it, view, parent_ms, time_ms);
-            let filling = Filling { room, throttle, is_wary, is_risky, now };
+            let latency = cx.pacemaker.pace().latency();
+            let filling = Filling { room, latency, throttle, is_wary, is_risky, now };
             cx.mempool.fill(cx.host, parent, &mut plan, filling, cx.rng)
         })?;
         hand_over(cx, view, left_out);

@@ -60,6 +60,8 @@ pub(crate) struct Mempool {
 pub(crate) struct Filling<'a> {
     /// The weight of frames and deliveries that the block may have.
     pub room: u32,
+    /// How long a block takes to become final.
+    pub latency: Duration,
     pub throttle: Throttle,
     /// Whether each source of inputs is to be checked by itself.
     pub is_wary: bool,
@@ -123,7 +125,7 @@ impl Mempool {
         host: &Host,
         parent: Branch<'_>,
         plan: &mut Plan,
-        Filling { room, throttle, is_wary, is_risky, now }: Filling<'_>,
+        Filling { room, latency, throttle, is_wary, is_risky, now }: Filling<'_>,
         rng: &mut impl CryptoRng,
     ) -> Vec<Frame> {
         let Self { queues, inbox, previews, .. } = self;
@@ -143,7 +145,7 @@ impl Mempool {
         let forecast = parent.forecast(view, time_ms, &plan.inputs);
         let weights = [left, network.rules().block_weight];
         let Serving { picks, unserved, is_full, stayed, .. } =
-            Serving::new(queues.lines(now), (forecast, &is_wanted), view, weights);
+            Serving::new(queues.lines(now, latency), (forecast, &is_wanted), view, weights);
         host.setbacks.deferred("window_full", stayed);
         host.setbacks.deferred("block_full", is_full.into());
         let next = Vec::from_iter(unserved.iter().map(|pick| pick.frame.clone()));

@@ -26,6 +26,12 @@ const OVERLOAD: Duration = Duration::from_secs(2);
 /// A correct client repeats a frame to one replica no more often than this.
 const ECHO: Duration = Duration::from_secs(1);
 
+/// How long a frame has to start.
+const LIFE: Duration = Duration::from_millis(Frame::START_WITHIN_MS);
+
+/// A transfer that takes the full vote needs so many blocks.
+const BLOCKS_TO_COMMIT: u32 = 4;
+
 /// The way by which a frame has come.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Via {
@@ -53,9 +59,14 @@ struct Queue {
 
 #[derive(Default)]
 struct Lane {
-    /// Each with the time from which a repeat of it counts.
-    frames: BTreeMap<Name, (Frame, Duration)>,
+    frames: BTreeMap<Name, (Frame, Stay)>,
     weight: u32,
+}
+
+struct Stay {
+    since: Duration,
+    /// The time from which a repeat of the frame counts.
+    counts_from: Duration,
 }
 
 /// A frame's deadline and the start of its signature. No item that is left out changes it.
@@ -114,11 +125,11 @@ impl Queues {
         match lane.frames.entry(name(&frame)) {
             Entry::Vacant(place) => {
                 lane.weight += frame.weight();
-                place.insert((frame, now));
+                place.insert((frame, Stay { since: now, counts_from: now }));
                 Arrival::New
             }
             Entry::Occupied(place) => {
-                let (old, counts_from) = place.into_mut();
+                let (old, Stay { counts_from, .. }) = place.into_mut();
                 lane.weight -= old.weight();
                 // The two copies may leave out different items.
                 for (old, new) in old.items.iter_mut().zip(frame.items) {
@@ -145,22 +156,28 @@ impl Queues {
     /// Each cooperative's frames, in the order in which they are served. Withdrawals go first, and then the oldest.
     ///
     /// A queue that has let a frame lapse *stands*: it gets more than blocks take. Its newest then go first,
-    /// or every frame would wait until its deadline.
-    pub fn lines(&self, now: Duration) -> Vec<impl Iterator<Item = (Via, &Frame)>> {
+    /// or every frame would wait until its deadline. It also passes over those that are in the second half of their
+    /// life, if blocks of this `latency` could not commit them in the rest. They would keep a slow shard slow.
+    pub fn lines(
+        &self,
+        now: Duration,
+        latency: Duration,
+    ) -> Vec<impl Iterator<Item = (Via, &Frame)>> {
+        let longest_stay = LIFE - (latency * BLOCKS_TO_COMMIT).min(LIFE / 2);
         let busy = self.queues.values().filter(|queue| !queue.lanes.is_empty());
-        busy.map(|queue| queue.line(now)).collect()
+        busy.map(|queue| queue.line(now, longest_stay)).collect()
     }
 
     /// Leaves the requests that a final block has started out of every copy of one of its frames.
     pub fn settle(&mut self, network: &Network, settled: Branch<'_>, frame: &Frame) {
         let Some(queue) = self.queues.get_mut(&frame.submitter) else { return };
         for lane in queue.lanes.values_mut() {
-            let Some((copy, counts_from)) = lane.frames.remove(&name(frame)) else { continue };
+            let Some((copy, stay)) = lane.frames.remove(&name(frame)) else { continue };
             lane.weight -= copy.weight();
             if has_unused(settled, &copy) {
                 let rest = copy.only(network, |_, signed| settled.is_unused(signed.request.key));
                 lane.weight += rest.weight();
-                lane.frames.insert(name(frame), (rest, counts_from));
+                lane.frames.insert(name(frame), (rest, stay));
             }
         }
     }
@@ -215,10 +232,12 @@ impl Queues {
 }
 
 impl Queue {
-    fn line(&self, now: Duration) -> impl Iterator<Item = (Via, &Frame)> {
+    fn line(&self, now: Duration, longest_stay: Duration) -> impl Iterator<Item = (Via, &Frame)> {
         let stands = self.overloaded.get(&Hindrance::BlocksFull).is_some_and(|&until| now < until);
         let frames = self.lanes.iter().flat_map(|(&(via, withdraws), lane)| {
-            lane.frames.values().map(move |(frame, _)| {
+            let is_stale =
+                move |stay: &Stay| stands && !withdraws && stay.since + longest_stay < now;
+            lane.frames.values().filter(move |(_, stay)| !is_stale(stay)).map(move |(frame, _)| {
                 let age = first_id(frame).map_or(0, |id| id.time_ms());
                 ((!withdraws, if stands { !age } else { age }, via), frame)
             })

@@ -99,7 +99,7 @@ impl Pacemaker {
 
     /// Notes how long another leader's block took to execute here.
     pub fn executed(&mut self, weight: u32, took: Duration) {
-        self.pace.executed(weight, self.is_full(weight), took);
+        self.pace.executed(weight, took);
     }
 
     /// Notes how long our vote to finalize took to bring a certificate.

@@ -70,7 +70,8 @@ impl Bench {
     }
 
     fn fill(&self, inputs: &mut Inputs, view: u64, room: u32) {
-        let (parent, lines) = (self.ledgers[0].settled(), self.queues.lines(Duration::ZERO));
+        let (parent, lines) =
+            (self.ledgers[0].settled(), self.queues.lines(Duration::ZERO, Duration::ZERO));
         let is_wanted = |request: &Request| is_fresh(parent, request, self.date_ms);
         let forecast = parent.forecast(view, self.date_ms, inputs);
         let picks = Serving::new(lines, (forecast, &is_wanted), view, [room, 32_768]).picks;
