@@ -21,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-use tallyport_protocol::{FAULTS, Network, ReplicaId, ShardId, Timing, wire::ToReplica};
+use tallyport_protocol::{FAULTS, Frame, Network, ReplicaId, ShardId, Timing, wire::ToReplica};
 
 use super::{
     attempt::{Attempt, Entrant, LEAST_RENEWAL_MS},
@@ -57,13 +57,14 @@ pub struct Depot<'a> {
 impl Depot<'_> {
     /// Whether an attempt has had its chance, and a new one would only take the place of a newer request.
     fn is_overloaded(&mut self, now: Moment, Attempt { frame, signed_at, .. }: &Attempt) -> bool {
+        let as_if_new_ms = frame.start_by_ms + (now - *signed_at).as_millis() as u64;
+        let is_well_dated = self.routes.times(now, frame.home).is_some_and(|(elapsed_ms, _)| {
+            as_if_new_ms.abs_diff(elapsed_ms + Frame::START_WITHIN_MS) < LEAST_RENEWAL_MS
+        });
         // The first header after a time of no calls looks like the end of a pause.
         let since = *signed_at + first_pause(self.routes.timing());
-        self.routes.progress(frame.home).is_overloaded(
-            now,
-            since,
-            self.waits.outstanding(frame.submitter),
-        )
+        let backlog = self.waits.outstanding(frame.submitter);
+        is_well_dated && self.routes.progress(frame.home).is_overloaded(now, since, backlog)
     }
 }
 
@@ -307,13 +308,15 @@ impl Courier {
             let trip = |attempt| Trip { attempt, sent, copies: vec![at], is_new: true, pause };
             let since_ms = times.0.saturating_sub(calm.as_millis() as u64);
             self.riding.extend(
-                Attempt::first(now, since_ms, entrants, network, depot.signer).into_iter().map(trip),
+                Attempt::first(now, since_ms, entrants, network, depot.signer)
+                    .into_iter()
+                    .map(trip),
             );
         }
 
         let [mut wanted, mut spares, mut withdrawals, mut co_paid] = Default::default();
         for mut trip in Vec::from_iter(self.riding.extract_if(.., |trip| trip.sent.insert(to))) {
-            let is_overloaded = !trip.is_new && depot.is_overloaded(now, &trip.attempt);
+            let is_overloaded = depot.is_overloaded(now, &trip.attempt);
             let Trip { attempt, copies, is_new, pause, .. } = &mut trip;
             attempt.keep_only(network, |id| waits.needs_home(id));
             let is_spare =

@@ -8,7 +8,8 @@
 //! which would find a second payment in the balances, and a stale one among the reads.
 //!
 //! The 10 s hold at each gateway while it is up, its clock is right, and it has [quorums](super::quorums). It may then
-//! refuse no key that has been decided. On a ground that has room it may refuse none, and none may be aborted as `shard_unavailable`.
+//! refuse no key that has been decided, and a refusal or a proved lapse buys time only while it is ending other keys.
+//! On a ground that has room it may refuse none, and none may be aborted as `shard_unavailable`.
 
 use std::{
     cell::{Cell, RefCell},
@@ -25,11 +26,11 @@ use futures::{
 };
 use parking_lot::Mutex;
 use rand::RngExt;
-use tallyport_client::{Client, Config, Credentials, IdempotencyKey};
+use tallyport_client::{Client, Config, IdempotencyKey};
 use tallyport_gateway::dispatcher::{self, Dispatcher, Parts, Refusal, RequestStore, Stage};
 use tallyport_protocol::{
-    Action, CooperativeId, Outcome as Verdict, Reason as Abort, Request, RequestId, RequestKey,
-    ShardId,
+    Action, CooperativeId, Lapse, Outcome as Verdict, Reason as Abort, Request, RequestId,
+    RequestKey, ShardId,
 };
 
 use super::{
@@ -86,6 +87,8 @@ struct Errand<'a, 'w> {
     request: &'a Request,
     /// When it was sent, or last refused for want of room while the gateway was ending others.
     since: Cell<Duration>,
+    /// The deadline in the latest proof of a lapse that has been looked at.
+    lapsed_ms: Cell<u64>,
 }
 
 /// What a gateway says of a key in the end.
@@ -145,6 +148,7 @@ impl<'a> Gateways<'a> {
             payment: &payment,
             request: &request,
             since: sent.into(),
+            lapsed_ms: gateway.lapse(id).map_or(0, |it| it.question.until_ms).into(),
         });
         let (one, other) = join(errands[0].end(&errands), errands[1].end(&errands)).await;
         let ended = one.zip(other);
@@ -209,6 +213,14 @@ impl<'a> Gateways<'a> {
         }
     }
 
+    pub fn renew_keys(&self) {
+        for gateway in &self.pair {
+            if let Some(Running { dispatcher, .. }) = &*gateway.running.borrow() {
+                self.world.renew_key(COOPERATIVE, &dispatcher.client);
+            }
+        }
+    }
+
     /// Ends the run, and holds the gateways to their word.
     pub fn stop(&self) {
         self.pair.iter().for_each(|gateway| drop(gateway.running.take()));
@@ -243,7 +255,7 @@ impl<'a> Gateways<'a> {
 
     /// Checks any receipt as a stranger would, and against what the shards did.
     fn end_of(&self, payment: &Payment, record: &dispatcher::Record) -> End {
-        let World { scenario, watch, findings, .. } = self.world;
+        let World { latest, watch, findings, .. } = self.world;
         let receipt = match &record.stage {
             Stage::Decided(decided) => decided.receipt(),
             Stage::TooLate => return End::TooLate,
@@ -253,7 +265,7 @@ impl<'a> Gateways<'a> {
             findings.violation(format_args!("key {} got another body's receipt", payment.key));
         }
         let (key, told) = (receipt.request.key, receipt.claimed_outcome());
-        let proved = receipt.verify(&scenario.network, &mut self.world.rng());
+        let proved = receipt.verify(latest, &mut self.world.rng());
         if proved.as_ref().ok() != told.as_ref() || watch.lock().chains.outcome(key) != told {
             findings.violation(format_args!("{} was {told:?}, and proves {proved:?}", key.id));
         }
@@ -322,8 +334,7 @@ impl<'a> Gateway<'a> {
 
     fn restart(&self) {
         let (World { scenario, time, wire, .. }, host) = (self.world, self.host);
-        let key = scenario.keys.cooperatives[COOPERATIVE.0 as usize].clone();
-        let credentials = Credentials { cooperatives: [(COOPERATIVE, key)].into(), auditor: None };
+        let credentials = self.world.credentials(COOPERATIVE);
         let (links, events) = wire.plug(host, Identity::Client(credentials.rights()));
         let (network, clock) = (scenario.network.clone(), || time.clock(host, 100));
         let (config, rng) =
@@ -399,8 +410,12 @@ impl<'a> Gateway<'a> {
             return Ok(record);
         };
         let digest = record.request.digest(&scenario.network);
-        let consent = (payer, scenario.keys.cooperatives[payer.0 as usize].sign(&digest));
+        let consent = (payer, self.world.key_in(dispatcher.network(), payer).sign(&digest));
         Ok(dispatcher.add_signature(key.id(), consent, wait, None).await?.unwrap_or(record))
+    }
+
+    fn lapse(&self, id: RequestId) -> Option<Arc<Lapse>> {
+        self.running.borrow().as_ref()?.dispatcher.lapse(id)
     }
 
     /// `None` if the gateway is down, or dies before it has answered.
@@ -440,8 +455,23 @@ impl Errand<'_, '_> {
                 self.gateway.last_end.set(time.now());
                 return Some(record).filter(|_| time.now() <= deadline);
             }
+            if time.now() >= self.deadline(both) {
+                both.iter().for_each(Self::ask_for_lapse);
+            }
         }
         None
+    }
+
+    /// A key that was shown as open gets no 429. If there is no room, the proof of a new lapse counts as one.
+    fn ask_for_lapse(&self) {
+        let (Gateway { world, last_end, .. }, key) = (self.gateway, self.request.key);
+        if let Some(proof) = self.gateway.lapse(key.id)
+            && self.lapsed_ms.replace(proof.question.until_ms) < proof.question.until_ms
+            && !world.scenario.ground.has_room()
+        {
+            world.hold_to(key, &proof);
+            self.since.set(self.since.get().max(last_end.get()));
+        }
     }
 
     /// The end of its 10 s. A transfer with co-payers is submitted only by the gateway that has their
