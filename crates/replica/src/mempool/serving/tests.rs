@@ -256,3 +256,26 @@ fn what_expired_in_an_outage_takes_no_room_in_a_stream_from_what_is_new() {
     bench.queue(0, 1, &[1], 1);
     assert_eq!(bench.shares(1, 12_288)[&0], 2 * 1_701);
 }
+
+#[test]
+fn a_standing_queue_passes_over_what_slow_blocks_could_not_commit_in_its_life() {
+    let mut bench = Bench::new();
+    let is_offered = |bench: &Bench, now_ms, latency_ms| {
+        let [now, latency] = [now_ms, latency_ms].map(Duration::from_millis);
+        bench.queues.lines(now, latency).into_iter().flatten().count() > 0
+    };
+    bench.queue(0, 1, &[0], 1);
+    assert!(is_offered(&bench, 1_900, 500), "nothing has lapsed");
+
+    let requests = bench.take_requests();
+    let lapsing = bench.sign(requests);
+    bench.date_ms += 2 * Frame::START_WITHIN_MS;
+    (0..4).for_each(|_| _ = bench.block(0, 1, 0));
+    bench.queues.insert(Via::Client, lapsing, Duration::ZERO);
+    assert_eq!(bench.queues.sweep(bench.ledgers[0].settled(), Duration::ZERO), 1);
+
+    bench.queue(0, 1, &[0], 1);
+    assert!(!is_offered(&bench, 1_900, 500));
+    assert!(is_offered(&bench, 1_900, 50), "blocks are quick");
+    assert!(is_offered(&bench, 1_400, 5_000), "it is in the first half of its life");
+}
