@@ -69,7 +69,6 @@ block_interval_ms = {interval_ms}
 heartbeat_ms = {max(200, interval_ms)}
 leader_timeout_ms = {max(200, interval_ms) + 50 + round_trip_ms}
 clock_tolerance_ms = 2500
-least_legs_per_s = 4000
 round_trip_ms = {round_trip_ms}
 voting = "broadcast"
 in_step = true

@@ -82,7 +82,6 @@ fn no_transfer_is_refused_or_aborted_as_unavailable_while_every_shard_has_its_qu
     assert!(ends.iter().all(|(failed, _)| *failed == 0), "{ends:?}");
 }
 
-/// The shards are offered under a quarter of `least_legs_per_s`.
 #[test]
 fn nor_is_one_at_four_times_that_rate() {
     let trace = Workload::Clearing.generate(size(2, 8), 600.0, 10.0, 201).unwrap();

@@ -161,9 +161,9 @@ pub struct Timing {
     pub leader_timeout_ms: u32,
     /// How far ahead of its own clock a replica lets block time go.
     pub clock_tolerance_ms: u32,
-    /// It has no effect. Manifests and plans of format 1 have it.
-    #[serde(default = "usual_least_legs_per_s")]
-    pub least_legs_per_s: u32,
+    /// Only a manifest of format 1 has it. It has no effect, but is part of that manifest's fingerprint.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub least_legs_per_s: Option<u32>,
     /// The longest usual round trip between two machines. Senders aim this much ahead.
     #[serde(default, skip_serializing_if = "is_default")]
     pub round_trip_ms: u32,
@@ -181,10 +181,6 @@ pub struct Timing {
     /// may coalesce its wake-ups for them. With 0, it reads each at once.
     #[serde(default, skip_serializing_if = "is_default")]
     pub read_ahead_ms: u32,
-}
-
-fn usual_least_legs_per_s() -> u32 {
-    4_000
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -230,7 +226,7 @@ impl Timing {
             heartbeat_ms: Self::HEARTBEAT_MS,
             leader_timeout_ms: 250,
             clock_tolerance_ms: 2_500,
-            least_legs_per_s: usual_least_legs_per_s(),
+            least_legs_per_s: None,
             round_trip_ms: 0,
             voting: Voting::ThroughLeader,
             in_step: false,

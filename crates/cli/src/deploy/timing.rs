@@ -15,9 +15,6 @@ pub const MAX_ROUND_TRIP_MS: u16 = 200;
 /// A larger network may keep to the block interval of one with this many shards.
 const MANY_SHARDS: u16 = 100;
 
-/// Machines may be declared up to this many times slower than is usual, and never faster.
-const SLOWEST: u32 = 10;
-
 /// Refuses a timing with which outcomes could be late.
 pub fn check(network: &Network) -> Result<()> {
     let timing = network.timing();
@@ -43,8 +40,7 @@ fn nearest_accepted(shards: u16, timing: &Timing) -> Timing {
             .clamp(quickest.block_interval_ms, usual.heartbeat_ms),
         leader_timeout_ms: (timing.leader_timeout_ms)
             .clamp(usual.leader_timeout_ms, furthest.leader_timeout_ms),
-        least_legs_per_s: (timing.least_legs_per_s)
-            .clamp(usual.least_legs_per_s / SLOWEST, usual.least_legs_per_s),
+        least_legs_per_s: timing.least_legs_per_s,
         read_ahead_ms: timing.read_ahead_ms.min(usual.read_ahead_ms),
         ..usual
     }

@@ -163,8 +163,6 @@ fn a_timing_that_cannot_keep_the_ten_seconds_is_refused_at_every_join() {
         ("heartbeat_ms", |it| it.heartbeat_ms = 269),
         ("block_interval_ms", |it| it.block_interval_ms = 1),
         ("clock_tolerance_ms", |it| it.clock_tolerance_ms = 0),
-        ("least_legs_per_s", |it| it.least_legs_per_s = u32::MAX),
-        ("least_legs_per_s", |it| it.least_legs_per_s = 0),
         ("send_ahead_ms", |it| it.send_ahead_ms = 20_000),
         ("read_ahead_ms", |it| it.read_ahead_ms = 20_000),
         ("round_trip_ms", |it| *it = Timing::for_round_trip(2, 201)),
@@ -227,11 +225,11 @@ fn a_first_join_shows_all_that_the_coordinator_was_free_to_choose() {
         on(host, "tallyport deploy keygen --dir $HOST --host $HOST");
     }
     on("", "tallyport deploy assemble --round-trip-ms 20 */part.toml");
-    on("", "sed -i 's/^least_legs_per_s.*/least_legs_per_s = 400/' network.toml");
+    on("", "sed -i 's/^leader_timeout_ms.*/leader_timeout_ms = 400/' network.toml");
     on("", "tallyport deploy join --dir own")
         .says("keeps history for 1 day")
         .says("standing_vote_ms from 1500 to 0")
-        .says("least_legs_per_s from 4000 to 400")
+        .says("leader_timeout_ms from 270 to 400")
         .says("opening balances were not checked");
     let checked = on("", "tallyport deploy join --dir own --opening-csv true.csv");
     assert!(!checked.stdout.contains("not checked"));

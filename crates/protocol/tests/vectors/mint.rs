@@ -45,7 +45,7 @@ impl Mint {
             heartbeat_ms: 200,
             leader_timeout_ms: 250,
             clock_tolerance_ms: 2_500,
-            least_legs_per_s: 8_000,
+            least_legs_per_s: Some(8_000),
             ..Timing::local(3)
         };
         Self { network: Network::new(manifest).unwrap(), keyring }
