@@ -75,6 +75,7 @@ measurements or bugs, and decides nothing.
 | [What verifiers read does not change](a-receipt-keeps-its-layout.md) | Specified |
 | [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | In force |
 | [A client sends at once, and slows down only by what it sees](a-client-sends-at-once.md) | In force |
+| [A block takes 50 ms to execute, and overload sheds what is too old](blocks-of-fifty-milliseconds.md) | In force |
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | Specified |
 | [Accounts lie in rows under an index, so they cost by their count](sparse-accounts.md) | In force |
 | [Standing votes see through check digits](standing-votes-and-check-digits.md) | In force |

@@ -3,7 +3,7 @@
 **Decision.** A client sends each request in a frame, to the next three leaders, and predicts nothing of a shard's speed. It makes new attempts for 5 s in which home makes blocks, and then
 gives up with a [lapse](a-quorum-signs-a-lapse.md). The later home's answers are, the fewer packets it sends. [The protocol](../docs/protocol.md#the-client) has the rules.
 
-**Status.** In force. It has not been run at full size. On a starved machine it [recovers more slowly](#what-is-worse) than allowances did.
+**Status.** In force. It has not been run at full size. On a starved machine it [recovered more slowly](#what-is-worse) than allowances did, until [a later decision](blocks-of-fifty-milliseconds.md).
 
 **Key numbers.** Twenty times the usual load on a starved machine left 17,317 transfers without an answer in the first version, and none now.
 The core has about 4,600 lines where it had 4,735, so it is hardly smaller. Its files now import one way.

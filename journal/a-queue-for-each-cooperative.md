@@ -53,6 +53,7 @@ At 14,000 a second, twice the rate at which none fails, 7,085 a second commit, a
 
 Fewer transfers fail under overload, but the longest wait has grown, since a late start has replaced an early refusal. Two tests in `crates/lab/tests/overload.rs` allow 4.72 s at three times the sustainable rate, and see 5.2 and 5.3 s.
 A third allows a flood to double its neighbours' p99 in any one second, and one of its three seeds is over that.
+All three pass since [a later decision](blocks-of-fifty-milliseconds.md).
 
 ## Where the specification changed
 
