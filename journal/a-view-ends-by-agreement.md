@@ -80,6 +80,9 @@ The first candidate's gain in p99 did not recur. It was one run, and the base ha
 
 **Slow disks are worse than before.** In that last case seeds 201 to 203 had a p99 of 6.2, 6.5 and 8.0 s under the old pacemaker. At `5a8e5667` they had 8.0, 9.9 and 10.8 s, and one failed 0.8%.
 The simulator's seed 122095, with liars on slow disks, broke the 10 s there too. Since then a leader whose last turn was lost gets no more time for a block that has begun.
+
+Paused leaders also doubled the wait, so a silent leader's view now counts only while fewer than three others won their last turns. Over seeds 201 to 206 of that case, this alone took the failures from 310 to 16 of 35,723, where `02298fda` has 6.
+Two of the seeds still have a wait of over 10 s, and `02298fda` has none. The same rule for every lost view left 92 failures, and handing on leftovers while a shard seems short of CPU left 288.
 That seed's longest wait is now 6347 ms, and was 8401 ms under the old pacemaker. With it seed 201 above has a p99 of 7.7 s, and seeds 202 and 203 fail 0.5 and 2.3%. This last rule was not run at full size.
 
 ## Wrong guesses

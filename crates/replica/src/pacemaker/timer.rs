@@ -204,12 +204,15 @@ impl Timer {
         let most = self.waits.wait() + MARGIN * 2;
         let since = |then: Duration| now.saturating_sub(then).min(most);
         let (index, has_won) = (self.leader_index(), is_notarized && self.gave_up.is_none());
+        let is_wait_proven = self.count(|peer| peer.has_won) > FAULTS;
         let leader = &mut self.peers[index];
         leader.has_won = has_won;
         match has_won {
             true => self.waits.won(index, since(began)),
             // It was not waited for.
             false if leader.is_gone => self.waits.lost(index, Duration::ZERO),
+            // A correct leader has just made do with this wait, so a silent one is more likely down than slow.
+            false if is_wait_proven && leader.level_in < self.view => {}
             false => self.waits.lost(index, since(began)),
         }
         leader.is_gone |= !is_notarized && leader.level_in < self.view && began < now;
