@@ -96,7 +96,6 @@ fn so_it_is_on_other_seeds_while_leaders_fail() {
     }
 }
 
-/// The shards are offered under a quarter of `least_legs_per_s`.
 #[test]
 fn nor_is_one_at_four_times_that_rate() {
     let trace = Workload::Clearing.generate(size(2, 8), 600.0, 10.0, 201).unwrap();
