@@ -13,7 +13,7 @@
 //! | Was made before an outage of home ended, or its clock leapt | Again at once |
 //! | Has used up its [patience](super::attempt::PATIENCE), or has passed its deadline under [overload](super::progress::Progress::is_overloaded) | To [`Lapses`] |
 //!
-//! The more home lags, the [rarer](Routes::calm) all departures are, and past [`LAGGING`] an attempt goes to one proposer only.
+//! The more home lags, the [rarer](Routes::calm) all departures are, and at [`LONGEST_CALM`] an attempt goes to one proposer only.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -21,13 +21,13 @@ use std::{
     time::Duration,
 };
 
-use tallyport_protocol::{FAULTS, Network, ReplicaId, ShardId, Timing, wire::ToReplica};
+use tallyport_protocol::{FAULTS, Frame, Network, ReplicaId, ShardId, Timing, wire::ToReplica};
 
 use super::{
     attempt::{Attempt, Entrant, LEAST_RENEWAL_MS},
     lapses::Lapses,
     replica_set::ReplicaSet,
-    routes::Routes,
+    routes::{LONGEST_CALM, Routes},
     signer::Signer,
     waits::Waits,
 };
@@ -45,9 +45,6 @@ const SAME_SLOT_MS: u64 = 10;
 /// The least time between two departures of new requests.
 const LEAST_SPACING: Duration = Duration::from_millis(3);
 
-/// With this much [calm](Routes::calm), copies in advance would only add to what home must read.
-const LAGGING: Duration = Duration::from_millis(200);
-
 /// What a courier uses of the core.
 pub struct Depot<'a> {
     pub network: &'a Network,
@@ -60,13 +57,14 @@ pub struct Depot<'a> {
 impl Depot<'_> {
     /// Whether an attempt has had its chance, and a new one would only take the place of a newer request.
     fn is_overloaded(&mut self, now: Moment, Attempt { frame, signed_at, .. }: &Attempt) -> bool {
+        let as_if_new_ms = frame.start_by_ms + (now - *signed_at).as_millis() as u64;
+        let is_well_dated = self.routes.times(now, frame.home).is_some_and(|(elapsed_ms, _)| {
+            as_if_new_ms.abs_diff(elapsed_ms + Frame::START_WITHIN_MS) < LEAST_RENEWAL_MS
+        });
         // The first header after a time of no calls looks like the end of a pause.
         let since = *signed_at + first_pause(self.routes.timing());
-        self.routes.progress(frame.home).is_overloaded(
-            now,
-            since,
-            self.waits.outstanding(frame.submitter),
-        )
+        let backlog = self.waits.outstanding(frame.submitter);
+        is_well_dated && self.routes.progress(frame.home).is_overloaded(now, since, backlog)
     }
 }
 
@@ -307,7 +305,8 @@ impl Courier {
         depot: &mut Depot<'_>,
     ) {
         let Depot { network, waits, .. } = *depot;
-        let is_lagging = depot.routes.calm(now, self.home) >= LAGGING;
+        let calm = depot.routes.calm(now, self.home);
+        let is_lagging = calm == LONGEST_CALM;
         let Departure { to, at, late, due_ms } = departure;
         // New requests go to the very next proposer, and not with a copy for the one after, unless packets are rare.
         let is_next = self.next_slot(now, depot.routes).is_some()
@@ -318,8 +317,11 @@ impl Courier {
             let entrants = self.entrants.drain(..).filter(|it| waits.needs_home(it.id)).collect();
             let (sent, pause) = (ReplicaSet::default(), first_pause(depot.routes.timing()));
             let trip = |attempt| Trip { attempt, sent, copies: vec![at], is_new: true, pause };
+            let since_ms = times.0.saturating_sub(calm.as_millis() as u64);
             self.riding.extend(
-                Attempt::first(now, times.0, entrants, network, depot.signer).into_iter().map(trip),
+                Attempt::first(now, since_ms, entrants, network, depot.signer)
+                    .into_iter()
+                    .map(trip),
             );
         }
 
@@ -346,8 +348,7 @@ impl Courier {
             };
             frames.push(attempt.frame.clone());
             if copies.is_empty() || is_lagging {
-                let left = Some(attempt.ends.saturating_sub(times.1)).filter(|it| !it.is_zero());
-                let length = left.unwrap_or(*pause).min(*pause);
+                let length = attempt.next_ends(times).fold(*pause, Duration::min);
                 *pause = (*pause * 2).min(LONGEST_PAUSE);
                 self.rest(now, length, trip);
             } else {
