@@ -375,6 +375,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 |---|---|
 | [The figures and known issues of the first release](runs/the-first-release.md) | Record |
 | [The promises, checked from outside, commit by commit](runs/the-outside-check.md) | Record |
+| [Sweeps of the simulator on format 2, with lapses and amendments](runs/sweeps-of-format-2.md) | Record |
 | [What the fixes cost, in turn with `a315713`](runs/what-the-fixes-cost.md) | Record |
 | [A machine for each replica](runs/a-machine-for-each-replica.md) | Record |
 | [Through 400 gateways, in turn with `1a76bef`](runs/four-hundred-gateways.md) | Record |
