@@ -22,3 +22,5 @@ With votes of 8 s such liars kept a shard from a final block for 2,066 s, as T18
 No rule can keep the 10 s on every link, since a transfer needs a block and two rounds of votes.
 
 **Tests and cost.** In `overtime::`, `the_first_transfer_after_links_have_turned_slow_is_in_time`, `so_is_each_once_the_waits_have_grown` and `so_is_one_while_liars_keep_the_waits_from_growing` are marked. No fix is in force, so there is no cost.
+
+`thin_links::nor_can_they_if_those_blocks_took_six_seconds` is marked too. It is what remains of T18: when such links turn quick, two liars make a transfer take 13.25 s.

@@ -24,6 +24,8 @@ None loses money. Each has a test that failed before its fix. The first three we
 | The fuzzer | It had no seed for groups of decisions, a pong's clock, or an item that is left out | It has all three |
 | Requests of a wrong date | The test no longer filled the window, or looked at it | It does both |
 | A block's room | Its only unit test went with the pacemaker's starvation switch | `blocks_shrink_while_they_are_slow_to_execute…` |
+| Liars that show their blocks late | They never said that they were out of time, so they no longer helped to end a view | A further test has them say so at once. It passes |
+| T18's tests | They pass unchanged, but what remains of that bug had no marked test | Blocks of 6 s in place of 4 s give 13.25 s, which is marked as [T26](bug-t26-slow-links.md) |
 | "Sixty clients", in the client's tests | It ran one client sixty times | It is named for one. The lab's `overload` tests have sixty at once |
 
 Two tests of full disks now set `queue_weight` to 4,000. That leaves their load as it was: the shard decides 240 of 600 payrolls in 60 s, both with that limit and at `bb36da81`.
@@ -37,7 +39,7 @@ Two tests of full disks now set `queue_weight` to 4,000. That leaves their load 
 ## What is still less tested
 
 - No test has sixty clients start together while their home is down.
-- The tests of [H1](bug-h1-late-parents.md) and H5 have no planted bug, so nothing shows that they can still fail.
+- The tests of [H1](bug-h1-late-parents.md) and H5 have no planted bug, so nothing shows that they can still fail. They passed with five of the pacemaker's rules broken at once, among them the growth of waits. Its agreement to end a view was left whole.
 - The simulator's clients tag every frame. A quarter of their requests used to have no tags.
 - A test that names one seed of the simulator now plays another story, since the draws have changed.
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Outcome::Committed, REPLICAS, VoteKind, leaders};
 use tallyport_replica::messages::PeerMessage;
 use tokio::time::{sleep, timeout};
@@ -134,14 +135,24 @@ async fn liars_cannot_spend_waits_that_grew_for_links_which_have_turned_quick() 
 }
 
 /// Here they send their blocks for as long as the links are slow, so nothing tells them from the others.
-#[tokio::test(start_paused = true)]
-async fn nor_can_liars_that_have_sent_their_blocks_until_then() {
+async fn assert_not_spent_after_blocks_of(delay: Duration) {
     let mut shard = Shard::new(0).await;
-    thin_out(&shard, MS * 4_000, false, |_, _| true);
+    thin_out(&shard, delay, false, |_, _| true);
     sleep(LIMIT * 3).await;
     for is_their_turn in [false, true] {
         while shard.status(2).await.view.is_multiple_of(REPLICAS as u64) != is_their_turn {}
     }
     shard.wires.tap(|_, from, _, message| from > 1 || !matches!(message, PeerMessage::Proposal(_)));
     shard.must_pay(LIMIT).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_can_liars_that_have_sent_their_blocks_until_then() {
+    assert_not_spent_after_blocks_of(MS * 4_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[known_issue(T26)]
+async fn nor_can_they_if_those_blocks_took_six_seconds() {
+    assert_not_spent_after_blocks_of(MS * 6_000).await;
 }
