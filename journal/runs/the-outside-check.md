@@ -4,10 +4,53 @@
 
 ## Checked with format 2
 
+The check gained eight scenarios for lapses, batches, amendments and the upgrade, and the promises P82 to P94. **No run lost a transfer, paid twice or gave a wrong answer. [Some lapses still come late](#late-lapses), which breaks P4.**
+
+All runs shared four cores, mostly two at a time, on a machine of 32 cores whose load average was 40 to 215. So the waits say little of an idle machine.
+Build A is a release build of `6a91e265`. B is one of `e6567d0e`, which has the new pacemaker and the first fix below. C is a test build of `87514f45` with the second fix.
+
+| Scenario | Build | Seed | Commits | Lapses | Longest wait | Verdict |
+|---|---|--:|--:|--:|--:|---|
+| `upgrade` | A | 9101 | 8,156 | 0 | 4.8 s | Held |
+| `upgrade` | B | 9202 | 7,666 | 0 | 2.3 s | Held |
+| `upgrade-large` | A | 9103 | 9,287 | 0 | 5.6 s | Held |
+| `upgrade-large` | B | 9202 | 10,303 | 0 | 5.8 s | Held |
+| `upgrade-amend` | A | 9101 | 11,888 | 0 | 3.5 s | P28, by the check's fault: a payroll's machine kept a replaced key |
+| `upgrade-amend` | B | 9202 | 11,479 | 35 | 5.6 s | [P93](#a-step-that-the-changelog-lacked). P88 by the check's fault: it did not repeat an `amend` that exited 3 in the upgrade's pause |
+| `upgrade-amend`, after those were corrected | B | 9202 | 11,803 | 0 | 3.8 s | Held |
+| `amendments` | A | 9101 | 10,190 | 35 | 2.1 s | P1, since neither docs/receipt.md nor the check's verifier had `not_signed` yet |
+| `amendments` | C | 9304 | 9,972 | 4 | 2.2 s | Held |
+| `amend-outages` | A | 9103 | 11,839 | 176 | 3.4 s | Held |
+| `batches` | A | 9101 | 16,354 | 717 | 2.2 s | Void: stalls |
+| `batches` | B | 9202 | 15,429 | 1,322 | 1.4 s | Held |
+| `lapses`, in a lighter first version | A | 9101 | 14,307 | 0 | 2.7 s | Void: nothing lapsed |
+| `lapses` | A | 9103 | 9,133 | 6,362 | 28.1 s | **P4**, 16 times |
+| `lapses` | B | 9103 | 8,515 | 6,663 | 10.6 s | **P4**, twice |
+| `lapses` | C | 9103 | 9,130 | 6,306 | 7.3 s | Void: stalls |
+| `lapses` | C | 9304 | 7,169 | 8,949 | 14.5 s | **P4**, 61 times |
+| `lapses-liars` | A | 9103 | 8,502 | 6,527 | 21.8 s | **P4**, 19 times |
+| `lapses-liars` | B | 9103 | 8,580 | 6,237 | 10.6 s | **P4**, once |
+| `lapses-liars` | C | 9103 | 7,391 | 9,056 | 9.6 s | Void: two lapses took 10.1 and 10.3 s with the stalls |
+| `lapses-liars` | C | 9304 | 6,166 | 10,928 | 8.0 s | Held |
+| `overload` | B | 9103 | 21,669 | 4,204 | 7.0 s | Void: 55% of the surge was sent in time |
+| `quorum` | A | 9101 | 19,465 | 512 | 4.5 s | Held |
+| `quorum` | B | 9202 | 18,860 | 229 | 2.1 s | Void: stalls |
+| `long-outage` | B | 9202 | 13,358 | 9 | 1.7 s | Held |
+| `blackout` | A | 9105 | 19,920 | 534 | 6.7 s | Held |
+| `clocks` | A | 9105 | 15,812 | 0 | 1.5 s | Held |
+| `payroll-outages` | A | 9101 | 2,708 | 0 | 1.7 s | Held |
+| `payroll-doubt` | A | 9105 | 367 | 0 | 0.4 s | Held |
+
+`--quick` passed twice. No other scenario was run. HTTP/2, proofs of credit, and issuing or redeeming money are not judged.
+
+Each upgrade carried over 16 to 27 requests that had a 202, and 29 to 65 transfers with legs in both formats. The old Python library accepted 801 to 1,624 new receipts a run.
+In `upgrade-large` shard 0 has 1.2 million accounts and a snapshot of 4.6 MiB. In its first run the logs show a replica with an empty disk installing a snapshot, and one that was 138 blocks behind reaching the end of format 1.
+That shard was ready 19 s after the upgrade in one run and 9 s in the other, and small networks after 4 to 5 s. The 10 s cover only the end of that pause, since a replica passes `/healthz` only once it has converted its state.
+
 ### A 202 outlasted the ten seconds
 
 On `6a91e265`, `lapses` broke P4 16 times and `lapses-liars` 19 times, with waits of up to 28 s. Each of the 35 was a transfer with co-payers, whose first answer is always a 202.
-A gateway may not let a request lapse after promising that it goes on, so it made new attempts for as long as the overload lasted. The machine was not the cause: in the same runs, all 12,889 lapses of other requests came in time.
+A gateway may not let a request lapse after promising that it goes on, so it made new attempts for as long as the overload lasted. The machine was not the cause: in the same runs, none of 12,889 lapses of other requests was found late.
 
 | Option | Against |
 |---|---|
@@ -17,6 +60,24 @@ A gateway may not let a request lapse after promising that it goes on, so it mad
 | **Send the withdrawal after the first lapse** | The caller needs a new key, and its co-payers must sign again |
 
 Only the first and the last were run. `a_request_that_lapses_after_its_202_is_withdrawn_in_time` failed before the change.
+
+The three breaks of build B were of a second body for a key. It waited while the first body lapsed, got a 503, and then waited for a lapse of its own. It now gets a 429, which says that it was not sent.
+`a_body_that_has_waited_behind_a_lapse_is_told_that_it_was_not_sent` failed before that change.
+
+### Late lapses
+
+**This is open.** In `lapses` on seed 9304, 57 lapses and 4 commits took 10 to 14.5 s. None had had a 202. They came in bunches at four gateways, and 57 of the 61 had shard 0 as their home.
+The load average was 130 to 215, but every shard made about seven blocks a second or more throughout, so the machine alone does not explain it. The cause was not found.
+
+### Early lapses after an outage
+
+In `quorum` on seed 9101, all 512 lapses came within about 5 s of their home's return, and dozens within 2 s of being sent, though docs/gateway.md speaks of 5 s of blocks. That breaks no judged promise, but each is a failed transfer.
+A guess from the client's code, which was not tested: the shard's clock leaps past the deadline, and the backlog of the outage passes for overload, so the attempt is not renewed.
+
+### A step that the changelog lacked
+
+The Python library of 0.1.0 refuses a receipt that shows `not_signed`, which replacing a co-payer's key can cause. The changelog asked for the new library only before a suspension or an admission.
+It now names the replacing of a key too, and P93 excepts those receipts.
 
 ## Checked on `c6408dd`
 
