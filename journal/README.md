@@ -68,25 +68,23 @@ measurements or bugs, and decides nothing.
 
 | Entry | Status |
 |---|---|
-| [Format 2: one change for lapses, epochs, sparse accounts and richer payments](format-2.md) | Specified |
+| [Format 2: one change for lapses, epochs, sparse accounts and richer payments](format-2.md) | In force, and partly only specified |
 | [A network is its genesis and a directory for each epoch](a-directory-for-each-epoch.md) | In force |
 | [What verifiers read does not change](a-receipt-keeps-its-layout.md) | In force |
-| [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | Specified |
-| [What verifiers read does not change](a-receipt-keeps-its-layout.md) | Specified |
 | [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | In force |
 | [A client sends at once, and slows down only by what it sees](a-client-sends-at-once.md) | In force |
+| [A block takes 50 ms to execute, and overload sheds what is too old](blocks-of-fifty-milliseconds.md) | In force |
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | Specified |
+| [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | In force, but for slices |
 | [Accounts lie in rows under an index, so they cost by their count](sparse-accounts.md) | In force |
 | [Standing votes see through check digits](standing-votes-and-check-digits.md) | In force |
-| [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | Specified |
-| [Accounts lie in pages by range, so they cost by their count](sparse-accounts.md) | Specified |
 | [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for the upgrade |
-| [A council gives a proposal up by fencing every shard](giving-up-a-proposal.md) | Specified |
+| [Format 1's state machine is kept as a frozen copy](a-frozen-machine.md) | In force |
 | [Decisions and entries are hashed in groups](hashing-in-groups.md) | In force |
 | [One history has blocks of two formats](one-history-in-two-formats.md) | In force |
 | [A council gives a proposal up by fencing every shard](giving-up-a-proposal.md) | In force, but for leaving a shard out |
 | [A program follows only what a shard has executed, and is told before it needs to know](following-amendments.md) | In force |
-| [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | Specified |
+| [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force, but for returns and reservations |
 
 ### The ledger
 
@@ -229,6 +227,7 @@ measurements or bugs, and decides nothing.
 | [A transfer's latency is traced backwards from the frames of a simulated run](where-the-time-goes.md) | In force |
 | [The earlier bugs, what found each, and its fix](bugs.md) | Record |
 | [Five bugs that the first review of the ledger found](ledger-bugs.md) | Record |
+| [Five bugs that a review of frames found, and the tests that frames loosened](frames-reviewed.md) | Record |
 
 ### The code
 
@@ -332,6 +331,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [S13. The proof of one's own balance gave away a neighbour's payment](bug-s13-guessable-neighbours.md) | Fixed |
 | [S14. Several cooperatives together keep a neighbour's transfers out](bug-s14-cartels.md) | Fixed |
 | [S16. The Python client gave its token to `HTTP_PROXY`](bug-s16-token-at-a-proxy.md) | Fixed |
+| [A second reading of format 2: old bytes made money, and one fence could end all amendments](reviewing-format-2.md) | Fixed |
 | [T1. When CPU falls in a surge, repeats and lookups choke the shard](bug-t1-the-slump.md) | Open |
 | [T2. What is admitted is not tied to the floor of speed](bug-t2-the-floor.md) | Open |
 | [T3. A liar kept its view open for five to seven waits, or for as long as the last stall](bug-t3-long-turns.md) | Fixed |
@@ -359,6 +359,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T25. At 50,000 a second among colluders and restarts, some transfers took over 10 s](bug-t25-colluders-and-restarts.md) | Fixed |
 | [T26. Links that take seconds break the 10 s, and liars can make that minutes](bug-t26-slow-links.md) | Open |
 | [T27. With two replicas down, one slow disk breaks the 10 s](bug-t27-one-slow-disk.md) | Fixed |
+| [T30. With syncs of 100 ms and failing leaders, transfers take over 10 s](bug-t30-slow-disks-under-churn.md) | Open |
 | [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
 
 ### Other systems

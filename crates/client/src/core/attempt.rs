@@ -39,7 +39,7 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    /// The first attempts of these requests, in as few frames as can be. Home has this elapsed time.
+    /// The first attempts of these requests, in as few frames as can be. Their time to start counts from this elapsed time of home.
     pub fn first(
         now: Moment,
         elapsed_ms: u64,
@@ -84,6 +84,15 @@ impl Attempt {
         self.calls.iter().zip(&self.frame.items).filter_map(|(&id, item)| item.whole().map(|_| id))
     }
 
+    /// How long it is until its last deadline, and until its patience ends, unless they have passed.
+    pub fn next_ends(
+        &self,
+        (elapsed_ms, running): (u64, Duration),
+    ) -> impl Iterator<Item = Duration> {
+        let life = Duration::from_millis(self.until_ms.saturating_sub(elapsed_ms));
+        [life, self.ends.saturating_sub(running)].into_iter().filter(|it| !it.is_zero())
+    }
+
     /// Leaves out the requests that need no proposer any more. The signature still holds.
     pub fn keep_only(&mut self, network: &Network, is_open: impl Fn(WaitId) -> bool) {
         if self.calls().all(&is_open) {
@@ -111,13 +120,18 @@ impl Attempt {
         if start_by_ms.abs_diff(self.frame.start_by_ms) < LEAST_RENEWAL_MS {
             return false;
         }
+        self.sign(start_by_ms, network, signer);
+        (self.signed_at, self.until_ms) = (now, self.until_ms.max(start_by_ms));
+        true
+    }
+
+    /// Makes a frame of the requests that are left.
+    pub fn sign(&mut self, start_by_ms: u64, network: &Network, signer: &mut Signer) {
         self.calls = self.calls().collect();
         let requests = mem::take(&mut self.frame.items).into_iter().filter_map(|item| match item {
             Item::Whole(signed) => Some(signed),
             Item::LeftOut(_) => None,
         });
         self.frame = signer.sign(network, start_by_ms, requests.collect());
-        (self.signed_at, self.until_ms) = (now, self.until_ms.max(start_by_ms));
-        true
     }
 }
