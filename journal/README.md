@@ -73,6 +73,8 @@ measurements or bugs, and decides nothing.
 | [What verifiers read does not change](a-receipt-keeps-its-layout.md) | In force |
 | [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | In force |
 | [A client sends at once, and slows down only by what it sees](a-client-sends-at-once.md) | In force |
+| [A block takes 50 ms to execute, and overload sheds what is too old](blocks-of-fifty-milliseconds.md) | In force |
+| [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | Specified |
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | In force, but for slices |
 | [Accounts lie in rows under an index, so they cost by their count](sparse-accounts.md) | In force |
 | [Standing votes see through check digits](standing-votes-and-check-digits.md) | In force |
@@ -329,6 +331,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [S13. The proof of one's own balance gave away a neighbour's payment](bug-s13-guessable-neighbours.md) | Fixed |
 | [S14. Several cooperatives together keep a neighbour's transfers out](bug-s14-cartels.md) | Fixed |
 | [S16. The Python client gave its token to `HTTP_PROXY`](bug-s16-token-at-a-proxy.md) | Fixed |
+| [A second reading of format 2: old bytes made money, and one fence could end all amendments](reviewing-format-2.md) | Fixed |
 | [T1. When CPU falls in a surge, repeats and lookups choke the shard](bug-t1-the-slump.md) | Open |
 | [T2. What is admitted is not tied to the floor of speed](bug-t2-the-floor.md) | Open |
 | [T3. A liar kept its view open for five to seven waits, or for as long as the last stall](bug-t3-long-turns.md) | Fixed |
