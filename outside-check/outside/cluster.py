@@ -149,6 +149,8 @@ class Cluster:
             (self.net / "network.toml").write_text(
                 re.sub(r"\[timing\][^\[]*", timing(scenario.round_trip_ms or 20), manifest)
             )
+        # The first backup makes this folder, and the network may have been stopped before that.
+        (self.net / "archive").mkdir(mode=0o700, exist_ok=True)
         (self.net / "archive").rename(self.work / "store")
         (self.net / "archive").symlink_to(self.work / "store")
         shutil.copy(self.net / "network.toml", self.record)
