@@ -39,3 +39,5 @@ Each row turns on switches of `af0aa749`, by the letters in `PM`. A cell is the 
 - **That a paused collector of votes was.** Sending votes to everyone fails all four seeds.
 
 No switch turned off the agreement itself, or changed the client. The median transfer of seed 203 spent 1.7 s on its way to a proposer, against 4 ms in `02298fda`. Look at those two next.
+
+Since [a silent leader's view no longer lengthens a proven wait](a-view-ends-by-agreement.md), seeds 201 to 204 fail 0, 12, 0 and 0 transfers, and their longest waits are 7.8, 9.4, 8.8 and 12.0 s. So the bug stays open.
