@@ -315,9 +315,11 @@ async fn send(
     let sent = async {
         loop {
             // Home takes no request before its key's time, so a lapse until then is no sign of overload.
-            let is_early = unix_ms() < request.key.id.time_ms();
+            // The clocks may be put back during the wait.
+            let is_early = || unix_ms() < request.key.id.time_ms();
+            let was_early = is_early();
             match client.settle(signed.clone()).await {
-                Err(Error::Lapsed { .. }) if is_early => {}
+                Err(Error::Lapsed { .. }) if was_early || is_early() => {}
                 settled => return settled,
             }
         }
