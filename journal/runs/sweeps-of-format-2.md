@@ -1,6 +1,6 @@
 # Sweeps of the simulator on format 2
 
-These are the first sweeps since lapses, the new client, amendments and the new pacemaker were built. Of 3,340 runs, 7 failed. 1,060 of the runs had amendments.
+These are the first sweeps since lapses, the new client, amendments and the new pacemaker were built. Of 3,390 runs, 8 failed, and **one of those failures is open**. 1,110 of the runs had amendments.
 None showed a lost transfer, a double payment, a fork or a wrong answer. The goal was 5,000 runs, and a busy machine did not reach it.
 
 Each row is `tallyport-lab sim FLAGS --seed FIRST --seeds COUNT`. A seed replays only at its own commit, since any change of timing changes the run. 250 seeds were run at two commits.
@@ -24,7 +24,7 @@ Each row is `tallyport-lab sim FLAGS --seed FIRST --seeds COUNT`. A seed replays
 | | `--gateways --amendments --campaign 30` | 915000 | 60 | 915041 |
 | | `--gateways --amendments --ground roomy` | 916000 | 100 | 916007 |
 | | `--ground slow-disks` | 917000 | 150 | |
-| `b2e013fe`, with every fix below | `--gateways --amendments` | 920000 | 200 | |
+| `b2e013fe`, with every fix below | `--gateways --amendments` | 920000 | 250 | 920241 |
 | | | 921000 | 300 | |
 
 The table leaves out the first trials of `--amendments`, which failed on two mistakes in the new checks.
@@ -34,6 +34,7 @@ Distant sites leave little of the 10 s: the longest wait with quorums in seed 91
 
 | Seeds | Cause | What was done |
 |---|---|---|
+| 920241 | **Not found.** One key at the gateways had no outcome 10 s after quorums were back. The seed has `stream_weight` 8, colluders and a key replacement, and home was starting other requests throughout | Nothing yet. It may be what is left of 901076 |
 | 912018, 915041, 916007 | After its key was replaced, a client went on sending frames that the old key had signed. Its requests lapsed on an idle shard | `cd708890` signs them again at once. All three seeds pass there, and a test of the client fails without it |
 | 901076, and the fixed seed 6 | A gateway retried a request without end once it had answered 202. Behind a full stream, its caller had no outcome in 10 s | `bfd3fe57` withdraws such a request when it lapses |
 | 911134 | That withdrawal ends a key as `expired` before its time, which the simulator forbade | **The check changed.** It allows that only under tiny limits, with a verified lapse, and if home was not idle |
