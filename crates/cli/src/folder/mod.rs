@@ -10,7 +10,7 @@
 //! archive.toml           the address and keys of a bucket, if they are given one
 //! auditor.key
 //! cooperatives/N.key
-//! recovery/N.key         what replaces a cooperative's key, and belongs offline
+//! recovery/N.key         a cooperative's recovery key, which belongs offline
 //! council/N.key          a member's key, and in N.key.signed/ what it has signed
 //! agent.key              the settlement agent's
 //! replicas/SHARD-INDEX/  all that one replica needs and writes
