@@ -360,6 +360,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T26. Links that take seconds break the 10 s, and liars can make that minutes](bug-t26-slow-links.md) | Open |
 | [T27. With two replicas down, one slow disk breaks the 10 s](bug-t27-one-slow-disk.md) | Fixed |
 | [T30. With syncs of 100 ms and failing leaders, transfers take over 10 s](bug-t30-slow-disks-under-churn.md) | Open |
+| [T31. A request that waits for room can take over 10 s](bug-t31-late-lapses.md) | Open |
 | [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
 
 ### Other systems
