@@ -79,6 +79,17 @@ A guess from the client's code, which was not tested: the shard's clock leaps pa
 The Python library of 0.1.0 refuses a receipt that shows `not_signed`, which replacing a co-payer's key can cause. The changelog asked for the new library only before a suspension or an admission.
 It now names the replacing of a key too, and P93 excepts those receipts.
 
+### Checked again on `6b8c0dd2`
+
+A release build ran 14 scenarios on seed 9304, four at a time on eight cores each, beside the test suite. None lost a transfer, paid twice or gave a wrong answer.
+
+| Scenarios | Longest wait | Verdict |
+|---|---|---|
+| `lapses-liars` | 11.0 s | **P4**, once, which is [T31](../bug-t31-late-lapses.md) |
+| `lapses`, `overload` | 8.0 and 8.9 s | Held |
+| `upgrade`, `upgrade-large`, `upgrade-amend`, `amendments`, `amend-outages` | 5.1 s | Held |
+| `batches`, `quorum`, `blackout`, `mayhem`, `payroll-outages`, `many-clocks` | 5.8 s | Held |
+
 ## Checked on `c6408dd`
 
 This has the cheap restart, gateways as witnesses, and the new names of transfers. 35 scenarios ran once, on seed 8200 or 8201, six at a time on four cores each, in release builds. **34 held.**

@@ -153,6 +153,8 @@ impl<'a> Gateways<'a> {
             findings.violation(format_args!("key {id}, sent at {sent:.3?}, has no outcome"));
             return record;
         };
+        let is_withdrawn =
+            matches!(&one.stage, Stage::Decided(it) if it.receipt().request.is_withdrawal());
         let [one, other] = [one, other].map(|record| self.end_of(&payment, &record));
         if one != other {
             findings.violation(format_args!("key {id} ended as {one:?}, and as {other:?}"));
@@ -160,7 +162,7 @@ impl<'a> Gateways<'a> {
         match one {
             End::Decided(outcome, heights) => {
                 if !was_decided {
-                    self.judge_abort(&request, sent, outcome);
+                    self.judge_abort(&request, sent, outcome, is_withdrawn);
                 }
                 self.try_another_body(&payment).await;
                 with_outcome(record, outcome, heights)
@@ -277,7 +279,7 @@ impl<'a> Gateways<'a> {
 
     /// Holds it against the network if a new key was called expired before its time, or aborted as
     /// unavailable while there were quorums and room.
-    fn judge_abort(&self, request: &Request, sent: Duration, outcome: Verdict) {
+    fn judge_abort(&self, request: &Request, sent: Duration, outcome: Verdict, is_withdrawn: bool) {
         let World { scenario, quorums, time, findings, .. } = self.world;
         let Verdict::Aborted { reason, .. } = outcome else { return };
         let (shards, during) =
@@ -296,7 +298,9 @@ impl<'a> Gateways<'a> {
             let id = request.key.id;
             // A key that lapses after its 202 is withdrawn. That is judged as a client's lapse is.
             let lapse = self.pair.iter().find_map(|it| Some((it.host, it.lapse(id)?)));
-            if let Some((host, proof)) = lapse.filter(|_| !scenario.ground.has_room()) {
+            if let Some((host, proof)) =
+                lapse.filter(|_| is_withdrawn && !scenario.ground.has_room())
+            {
                 self.world.hold_to(request.key, &proof);
                 return self.world.judge_idleness(request.key, host, sent);
             }
