@@ -29,7 +29,7 @@ Each cell is microseconds for a transfer: in all, and on the serial thread. The 
 | Turns that are left over are taken at once, labels are made once, cold futures are boxed, and the follower moves | 16,000, batches | 53, 11 | 67, 13 |
 | One signature for each frame | 25,000, batches | Not run. Signing was about 7 µs | 39, 11 |
 | An inbox before the core's lock, and heights under a lock of their own | 25,000, batches | 39, 11 | 40 to 45, 12 to 14 |
-| Waits in a hash map (`fe07abdd`), which was taken out. That build also got decisions in groups | 25,000, batches | 44, 45, 40 and 12.4, 14.2, 12.6 | 46, 41, 45 and 14.1, 11.8, 11.3 |
+| Waits in a hash map (`13cc3244`), which was taken out. That build also got decisions in groups | 25,000, batches | 44, 45, 40 and 12.4, 14.2, 12.6 | 46, 41, 45 and 14.1, 11.8, 11.3 |
 
 The second step's single runs show no gain. Side by side it saved a quiet gateway 7%, as below. The inbox saves no CPU, and moves a little to the serial thread. It is there because that thread would hold the lock for
 four fifths of the time at 60,000 a second, and four cores cannot show that. We guessed that searching the ordered map was the core's main cost. With a hash map the client's share of the profile stayed at 9.5%, so it is probably cache misses in the waits themselves.
@@ -67,7 +67,7 @@ For single changes, eight gateways of each variant ran side by side in one netwo
 | Change | µs | Kept |
 |---|---|---|
 | The second step above | 344 to 320 | Yes |
-| Callers stay unread when a replica wakes the thread (`599f3ec8`) | 278 to 265, and 281 to 271 over HTTP/2 | No. Reads and co-payers would wait longer |
+| Callers stay unread when a replica wakes the thread (`987d657a`) | 278 to 265, and 281 to 271 over HTTP/2 | No. Reads and co-payers would wait longer |
 | The allocator never gives memory back | 237 to 228 | No. One burst would keep its memory for good |
 
 | Share of a quiet gateway's CPU | Kernel | Allocating and copying | Signatures | Tokio and futures | HTTP and JSON | Our crates |

@@ -37,7 +37,7 @@ Short fixed waits had already won in the simulator and lost on real processes.
 
 **So slowing blocks under pressure helps.** Without it a transfer cost 570 to 600 µs and not 440 to 450, and a shard made only about one more block a second. Even those runs kept just 27 cores busy, so few of the idle ones can be had.
 
-**With cheap skips, `389c6920`,** against `f5c2a672`, on seed 8102. The host took so much that these runs rank nothing. Those that failed over 4%, and the one that failed 0.8%, also had violations, whose kinds were not kept. Their longest waits were 10 to 16 s.
+**With cheap skips, `0a2fff61`,** against `7b0a1d82`, on seed 8102. The host took so much that these runs rank nothing. Those that failed over 4%, and the one that failed 0.8%, also had violations, whose kinds were not kept. Their longest waits were 10 to 16 s.
 
 | | Result | Cores stolen |
 |---|---|---|
@@ -55,7 +55,7 @@ Short fixed waits had already won in the simulator and lost on real processes.
 | `leader-churn` | 70, 205, 929 | 0 |
 | No fault | 85, 229, 438 | 0 |
 
-**With shorter waits and a quicker bench, `5a8e5667`,** in turn with `1f1301dd`, by `scripts/measure NAME --seed N --faults F`. At most 0.1 cores were stolen, and nothing failed.
+**With shorter waits and a quicker bench, `2901729f`,** in turn with `dc19b2e1`, by `scripts/measure NAME --seed N --faults F`. At most 0.1 cores were stolen, and nothing failed.
 
 | | Before | Replica µs | After | Replica µs |
 |---|---|---|---|---|
@@ -65,7 +65,7 @@ Short fixed waits had already won in the simulator and lost on real processes.
 | `liars`, 8103 | 176, 777, 2,204 | 445 | 161, 769, 1,927 | 442 |
 
 The first candidate's gain in p99 did not recur. It was one run, and the base has changed too. But its waits were longer and its bench slower, and those two were then tuned **in the simulator alone**.
-`32a2cbbc` has switches for both, `PM_FACTOR=1` and `PM_WASTE=3`. They are the next thing to try at full size.
+`00880abd` has switches for both, `PM_FACTOR=1` and `PM_WASTE=3`. They are the next thing to try at full size.
 
 ## Steps that were measured in the simulator
 
@@ -78,7 +78,7 @@ The first candidate's gain in p99 did not recur. It was one run, and the base ha
 | One wasted turn benches a leader that is there | p99 under `colluders-and-restarts`: 394 and 243 to 199 and 138 ms. Under `liars`: 259 and 200 to 207 and 161 |
 | A won view needs its own time, and not twice that | With syncs of 100 ms under `leader-churn`, on 2 shards, p50 fell from 1.7-2.4 s to 1.5-2.0 s. A quarter was then added back, since views were lost to jitter |
 
-**Slow disks are worse than before.** In that last case seeds 201 to 203 had a p99 of 6.2, 6.5 and 8.0 s under the old pacemaker. At `5a8e5667` they had 8.0, 9.9 and 10.8 s, and one failed 0.8%.
+**Slow disks are worse than before.** In that last case seeds 201 to 203 had a p99 of 6.2, 6.5 and 8.0 s under the old pacemaker. At `2901729f` they had 8.0, 9.9 and 10.8 s, and one failed 0.8%.
 The simulator's seed 122095, with liars on slow disks, broke the 10 s there too. Since then a leader whose last turn was lost gets no more time for a block that has begun.
 
 Paused leaders also doubled the wait, so a silent leader's view now counts only while fewer than three others won their last turns. Over seeds 201 to 206 of that case, this alone took the failures from 310 to 16 of 35,723, where `02298fda` has 6.

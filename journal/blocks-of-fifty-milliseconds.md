@@ -17,7 +17,7 @@ With [queues that drop](a-queue-for-each-cooperative.md), three tests of `crates
 ## Options
 
 Each cell is one simulated run of that test's scenario with `tallyport-lab overload`: the failures and the longest wait. For the starved machine it is the longest wait, and p99 in the sixth second after the surge.
-Seeds differ by about 0.4 s in the longest wait. The switches are in `0a87d04c`.
+Seeds differ by about 0.4 s in the longest wait. The switches are in `4ae07eb7`.
 
 | Change | Three times the rate | One merchant, four shards | Starved machine |
 |---|---|---|---|

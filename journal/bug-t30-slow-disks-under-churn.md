@@ -14,7 +14,7 @@ On seeds 202 and 203, `02298fda` failed none, and its longest waits were 9.0 and
 
 ## What was tried
 
-Each row turns on switches of `af0aa749`, by the letters in `PM`. A cell is the failures among about 5,900 transfers, the median and the longest wait in seconds.
+Each row turns on switches of `9197df83`, by the letters in `PM`. A cell is the failures among about 5,900 transfers, the median and the longest wait in seconds.
 
 | `PM` | Change | Seed 201 | 202 | 203 | 204 |
 |---|---|---|---|---|---|

@@ -10,7 +10,7 @@
 
 ## The seed
 
-`tallyport-lab sim --gateways --amendments --seed 920241` fails at `c72de4a0` and at `6b8c0dd2`. Its test is
+`tallyport-lab sim --gateways --amendments --seed 920241` fails at `551c2ce5` and at `b1e5a56d`. Its test is
 `a_gateway_that_starts_during_a_cut_ends_every_key_in_ten_seconds`, in [simulator.rs](../crates/lab/tests/simulator.rs). Any change of timing changes a seed's run, so a pass at a later commit proves no fix.
 
 The key is a joint transfer, and only the gateway on host 18 gets its co-payer's signature. The times come from `--trace tallyport=trace`, and from temporary

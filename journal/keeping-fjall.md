@@ -13,7 +13,7 @@ being written. And it never starts as if nothing were missing when damage has ta
 
 ## The trial
 
-The program is `store-trial/` in `ee723345`. It makes 60 synced writes, and then one more. For a *power cut* it garbles, one at a time, each 4 KiB sector that the last write changed.
+The program is `store-trial/` in `839c35de`. It makes 60 synced writes, and then one more. For a *power cut* it garbles, one at a time, each 4 KiB sector that the last write changed.
 For *damage* it garbles each sector that was in use before. It then opens a copy, and looks for the 60.
 
 | Store | Power cut | Damage |

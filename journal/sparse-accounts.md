@@ -42,7 +42,7 @@ Lists grow by a sixteenth, where doubling could waste 24. A snapshot takes 24 to
 
 ## CPU
 
-Microseconds for a transfer on one replica, in three alternating runs of the `cold` example on two cores. Both tables were linked into one release binary, and the earlier is that of 5c86343e.
+Microseconds for a transfer on one replica, in three alternating runs of the `cold` example on two cores. Both tables were linked into one release binary, and the earlier is that of 52dc6c10.
 The machine was busy, and steps that had not changed varied by up to 70% in the second column.
 
 | Table and numbers | `8 9600 200 50000` | `2 20000 60 1000000` |

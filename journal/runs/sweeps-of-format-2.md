@@ -7,24 +7,24 @@ Each row is `tallyport-lab sim FLAGS --seed FIRST --seeds COUNT`. A seed replays
 
 | Commit | Flags | First | Count | Failed |
 |---|---|---|---|---|
-| `1f1301dd`, with the old pacemaker | | 900000 | 200 | |
+| `dc19b2e1`, with the old pacemaker | | 900000 | 200 | |
 | | `--gateways` | 901000 | 150 | 901076 |
 | | `--ground distant` | 902000 | 150 | 902064 |
 | | `--gateways --ground roomy` | 903000 | 150 | |
-| `9cb92c45` | | 900200 | 600 | 900753 |
+| `a2fd3fe1` | | 900200 | 600 | 900753 |
 | | `--ground distant` | 902000 | 100 | |
 | | `--campaign 30` | 904000 | 80 | |
-| `d7b01673` | `--amendments` | 910000 | 40 | |
-| `0b4c3803` | `--amendments` | 910040 | 260 | |
-| `fb8425d5` | `--gateways` | 901000 | 300 | |
+| `b744228f` | `--amendments` | 910000 | 40 | |
+| `0c44f96b` | `--amendments` | 910040 | 260 | |
+| `c7e594f2` | `--gateways` | 901000 | 300 | |
 | | `--gateways --amendments` | 911000 | 200 | 911134 |
-| `f592f736` | `--amendments --ground distant` | 912000 | 150 | 912018 |
+| `0ae7bdac` | `--amendments --ground distant` | 912000 | 150 | 912018 |
 | | `--amendments --in-turn` | 913000 | 50 | |
 | | `--gateways --ground distant` | 914000 | 100 | |
 | | `--gateways --amendments --campaign 30` | 915000 | 60 | 915041 |
 | | `--gateways --amendments --ground roomy` | 916000 | 100 | 916007 |
 | | `--ground slow-disks` | 917000 | 150 | |
-| `b2e013fe`, with every fix below | `--gateways --amendments` | 920000 | 250 | 920241 |
+| `5635725c`, with every fix below | `--gateways --amendments` | 920000 | 250 | 920241 |
 | | | 921000 | 300 | |
 
 The table leaves out the first trials of `--amendments`, which failed on two mistakes in the new checks.
@@ -35,14 +35,14 @@ Distant sites leave little of the 10 s: the longest wait with quorums in seed 91
 | Seeds | Cause | What was done |
 |---|---|---|
 | 920241 | One key at the gateways had no outcome 10 s after quorums were back. Its gateway had just started, and waited 5 s for a pulse before the request waited almost 5 s for a start | **Nothing yet.** It is [T31](../bug-t31-late-lapses.md) |
-| 912018, 915041, 916007 | After its key was replaced, a client went on sending frames that the old key had signed. Its requests lapsed on an idle shard | `cd708890` signs them again at once. All three seeds pass there, and a test of the client fails without it |
-| 901076, and the fixed seed 6 | A gateway retried a request without end once it had answered 202. Behind a full stream, its caller had no outcome in 10 s | `bfd3fe57` withdraws such a request when it lapses |
+| 912018, 915041, 916007 | After its key was replaced, a client went on sending frames that the old key had signed. Its requests lapsed on an idle shard | `14715084` signs them again at once. All three seeds pass there, and a test of the client fails without it |
+| 901076, and the fixed seed 6 | A gateway retried a request without end once it had answered 202. Behind a full stream, its caller had no outcome in 10 s | `fb92e81f` withdraws such a request when it lapses |
 | 911134 | That withdrawal ends a key as `expired` before its time, which the simulator forbade | **The check changed.** It allows that only under tiny limits, with a verified lapse, and if home was not idle |
 | 900753 | The simulator sent a request again after it had recorded it as lapsed, so the checker found money that nobody had sent | The simulator was mended, and the seed passes with that patch alone. No later commit takes that path with this seed, so there is no regression test |
 | 902064 | With the old pacemaker, a distant shard took 4.6 s to make a block after an outage, and transfers then took over 10 s | The seed passes with the new pacemaker. The cause was not traced further |
 
 The first guess about seed 6 was that the checker ignored lapses. It was wrong: the gateway hid them from its caller. Two other fixes were built, and lost.
-`f90330f8` served the proof and let the checker accept it, but the caller still saw `pending` for over 10 s. `0b4c3803` gave waiting calls a 429 while the request went on, but a 429 must never pay.
+`aa516129` served the proof and let the checker accept it, but the caller still saw `pending` for over 10 s. `0c44f96b` gave waiting calls a 429 while the request went on, but a 429 must never pay.
 
 ## Do the checks see anything?
 

@@ -1,9 +1,9 @@
 # The main job in format 2, in turn with `02298fda`
 
-**Finding.** At 40 x 7 and 50,000 transfers a second, `d2af960c` failed no transfer in 21 runs, of which 18 had faults. The first release, `02298fda`, failed 1.5 to 3.4% under `colluders-and-restarts`.
+**Finding.** At 40 x 7 and 50,000 transfers a second, `428108a6` failed no transfer in 21 runs, of which 18 had faults. The first release, `02298fda`, failed 1.5 to 3.4% under `colluders-and-restarts`.
 **Four of the five bars for p99 are missed:** that of `liars` widely and in every run, and three others narrowly and in some runs. The checker found no violation in any run of either commit.
 
-**Status.** A record of runs. It is older than the sizing of blocks by their measured time (`1d852ea9`), a change to the pacemaker (`8e458dd9`) and issued money.
+**Status.** A record of runs. It is older than the sizing of blocks by their measured time (`c6a3d0ea`), a change to the pacemaker (`5eda798c`) and issued money.
 Surges, slow disks, gateways and runs longer than 20 s are not measured here. Restarts, lapses and the pacemaker all changed between the two commits, so these runs give no change's gain by itself.
 
 ## The bars
@@ -11,7 +11,7 @@ Surges, slow disks, gateways and runs longer than 20 s are not measured here. Re
 Each list is of seeds 8301, 8302 and 8303. A ratio is to the lower p99 of the two commits with no fault on the same seed: 197, 242 and 195 ms. A bar is met only if all three runs meet it.
 A failed transfer counts as never answered, so p99 is *never* once 1% fail.
 
-| Faults | Bar | `02298fda` | `d2af960c` | Verdict |
+| Faults | Bar | `02298fda` | `428108a6` | Verdict |
 |---|---|---|---|---|
 | `leader-churn` | p99 at most 1.25 times the healthy one | 2.01, 1.18, 2.09 | **1.29**, 0.93, 1.18 | **Missed** in one run |
 | | None fail | None | None | Met |
@@ -38,34 +38,34 @@ Times are in ms from the due time. *µs* is the CPU time for a transfer, and *co
 | None | `02298fda` | 8301 | 49,545 | 133 | 446 | 1,015 | 0 | 391, 93 | 19.3, 23.4 | 10.8 | 192 | 1.2 |
 |  |  | 8302 | 49,530 | 90 | 242 | 532 | 0 | 414, 99 | 20.5, 25.5 | 15.3 | 194 | 0 |
 |  |  | 8303 | 49,465 | 79 | 294 | 658 | 0 | 403, 99 | 19.9, 24.9 | 16.3 | 196 | 0 |
-|  | `d2af960c` | 8301 | 49,545 | 75 | 197 | 444 | 0 | 410, 89 | 20.3, 24.6 | 16.3 | 178 | 0 |
+|  | `428108a6` | 8301 | 49,545 | 75 | 197 | 444 | 0 | 410, 89 | 20.3, 24.6 | 16.3 | 178 | 0 |
 |  |  | 8302 | 49,530 | 83 | 313 | 763 | 0 | 393, 87 | 19.5, 23.8 | 14.9 | 177 | 0 |
 |  |  | 8303 | 49,465 | 76 | 195 | 511 | 0 | 410, 89 | 20.3, 24.6 | 16.1 | 177 | 0 |
 | `leader-churn` | `02298fda` | 8301 | 49,545 | 106 | 395 | 3,293 | 0 | 401, 96 | 19.8, 24.2 | 13.6 | 206 | 0.3 |
 |  |  | 8302 | 49,530 | 93 | 286 | 1,257 | 0 | 407, 97 | 20.2, 25.1 | 15.1 | 197 | 0 |
 |  |  | 8303 | 49,465 | 86 | 407 | 947 | 0 | 395, 97 | 19.5, 24.4 | 15.6 | 195 | 0 |
-|  | `d2af960c` | 8301 | 49,545 | 84 | 254 | 630 | 0 | 412, 90 | 20.3, 24.7 | 15.3 | 177 | 0 |
+|  | `428108a6` | 8301 | 49,545 | 84 | 254 | 630 | 0 | 412, 90 | 20.3, 24.7 | 15.3 | 177 | 0 |
 |  |  | 8302 | 49,530 | 78 | 224 | 577 | 0 | 410, 88 | 20.2, 24.6 | 15.6 | 177 | 0 |
 |  |  | 8303 | 49,465 | 79 | 230 | 598 | 0 | 411, 88 | 20.3, 24.6 | 15.4 | 177 | 0 |
 | `liars` | `02298fda` | 8301 | 49,353 | 282 | 1,366 | 4,126 | **0.07%** | 437, 79 | 21.2, 25.8 | 7.3 | 196 | 0 |
 |  |  | 8302 | 49,098 | 239 | 1,005 | 2,657 | 0 | 441, 79 | 21.3, 26.0 | 7.6 | 191 | 0 |
 |  |  | 8303 | 49,397 | 203 | 913 | 2,645 | 0 | 434, 80 | 21.1, 25.9 | 8.3 | 191 | 0 |
-|  | `d2af960c` | 8301 | 49,545 | 195 | 874 | 2,017 | 0 | 448, 73 | 21.7, 26.2 | 7.6 | 167 | 0 |
+|  | `428108a6` | 8301 | 49,545 | 195 | 874 | 2,017 | 0 | 448, 73 | 21.7, 26.2 | 7.6 | 167 | 0 |
 |  |  | 8302 | 49,485 | 189 | 825 | 2,114 | 0 | 448, 70 | 21.8, 26.2 | 8.1 | 168 | 0 |
 |  |  | 8303 | 49,465 | 166 | 626 | 1,623 | 0 | 443, 74 | 21.4, 25.8 | 8.6 | 169 | 0 |
 | `colluders-and-restarts` | `02298fda` | 8301 | 45,944 | 427 | never | 7,081 | **3.35%** | 468, 87 | 20.1, 24.0 | 7.0 | 190 | 0 |
 |  |  | 8302 | 45,668 | 367 | never | 7,218 | **1.48%** | 483, 87 | 20.7, 24.5 | 7.4 | 192 | 0 |
 |  |  | 8303 | 46,167 | 451 | never | 7,605 | **2.57%** | 497, 86 | 20.5, 24.1 | 8.0 | 191 | 0 |
-|  | `d2af960c` | 8301 | 49,004 | 172 | 1,065 | 3,550 | 0 | 467, 77 | 21.8, 25.4 | 8.7 | 170 | 0 |
+|  | `428108a6` | 8301 | 49,004 | 172 | 1,065 | 3,550 | 0 | 467, 77 | 21.8, 25.4 | 8.7 | 170 | 0 |
 |  |  | 8302 | 49,530 | 147 | 894 | 3,344 | 0 | 446, 78 | 21.6, 25.4 | 9.9 | 172 | 0 |
 |  |  | 8303 | 49,333 | 143 | 712 | 2,257 | 0 | 448, 77 | 21.2, 25.0 | 10.1 | 172 | 0 |
-| `amnesia` | `d2af960c` | 8301 | 48,746 | 225 | 1,184 | 2,808 | 0 | 458, 74 | 21.7, 25.4 | 8.1 | 171 | 0 |
+| `amnesia` | `428108a6` | 8301 | 48,746 | 225 | 1,184 | 2,808 | 0 | 458, 74 | 21.7, 25.4 | 8.1 | 171 | 0 |
 |  |  | 8302 | 49,235 | 175 | 1,127 | 2,539 | 0 | 436, 73 | 20.9, 24.6 | 9.0 | 171 | 0 |
 |  |  | 8303 | 49,228 | 170 | 943 | 1,805 | 0 | 427, 72 | 20.4, 24.1 | 9.1 | 162 | 0 |
-| `site-and-one` | `d2af960c` | 8301 | 49,545 | 125 | 527 | 1,735 | 0 | 449, 81 | 20.7, 25.4 | 9.8 | 172 | 0 |
+| `site-and-one` | `428108a6` | 8301 | 49,545 | 125 | 527 | 1,735 | 0 | 449, 81 | 20.7, 25.4 | 9.8 | 172 | 0 |
 |  |  | 8302 | 49,530 | 121 | 553 | 1,499 | 0 | 450, 78 | 21.1, 25.7 | 10.1 | 173 | 0 |
 |  |  | 8303 | 49,465 | 116 | 675 | 1,757 | 0 | 442, 78 | 20.7, 25.3 | 10.7 | 174 | 0 |
-| `liars` on 20 cores | `d2af960c` | 8301 | 48,572 | 661 | 2,846 | 5,311 | 0 | 335, 47 | 15.9, 18.9 | 5.0 | 144 | 0 |
+| `liars` on 20 cores | `428108a6` | 8301 | 48,572 | 661 | 2,846 | 5,311 | 0 | 335, 47 | 15.9, 18.9 | 5.0 | 144 | 0 |
 |  |  | 8302 | 49,188 | 566 | 3,210 | 7,636 | 0 | 331, 47 | 15.8, 18.8 | 5.4 | 146 | 0 |
 |  |  | 8303 | 49,390 | 270 | 1,662 | 3,974 | 0 | 321, 53 | 15.6, 18.9 | 6.5 | 156 | 0 |
 
@@ -78,8 +78,8 @@ The failures of `02298fda` were refusals as `overloaded`: 703 under `liars`, and
 ## How it was measured
 
 One virtual machine with 32 cores of an AMD EPYC and 128 GiB ran the 280 replicas and the load, and nothing else. Each run is `clearing` for 20 s from a cold start, with 400 cooperatives and 20 million accounts.
-For each seed, the four runs of `02298fda` came first and then the seven of `d2af960c`, in the table's order. Each commit used its own lab, so the liars' code differs too.
-Neither had link-time optimization, which the two variables turn off in `02298fda`. Both were run by the `scripts/measure` of `d2af960c`.
+For each seed, the four runs of `02298fda` came first and then the seven of `428108a6`, in the table's order. Each commit used its own lab, so the liars' code differs too.
+Neither had link-time optimization, which the two variables turn off in `02298fda`. Both were run by the `scripts/measure` of `428108a6`.
 
     CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 \
         cargo build --release --bin tallyport --bin tallyport-lab

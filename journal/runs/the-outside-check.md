@@ -7,7 +7,7 @@
 The check gained eight scenarios for lapses, batches, amendments and the upgrade, and the promises P82 to P94. **No run lost a transfer, paid twice or gave a wrong answer. [Some lapses still come late](#late-lapses), which breaks P4.**
 
 All runs shared four cores, mostly two at a time, on a machine of 32 cores whose load average was 40 to 215. So the waits say little of an idle machine.
-Build A is a release build of `6a91e265`. B is one of `e6567d0e`, which has the new pacemaker and the first fix below. C is a test build of `87514f45` with the second fix.
+Build A is a release build of `cc2a29ee`. B is one of `20811e67`, which has the new pacemaker and the first fix below. C is a test build of `c8dd275a` with the second fix.
 
 | Scenario | Build | Seed | Commits | Lapses | Longest wait | Verdict |
 |---|---|--:|--:|--:|--:|---|
@@ -49,7 +49,7 @@ That shard was ready 19 s after the upgrade in one run and 9 s in the other, and
 
 ### A 202 outlasted the ten seconds
 
-On `6a91e265`, `lapses` broke P4 16 times and `lapses-liars` 19 times, with waits of up to 28 s. Each of the 35 was a transfer with co-payers, whose first answer is always a 202.
+On `cc2a29ee`, `lapses` broke P4 16 times and `lapses-liars` 19 times, with waits of up to 28 s. Each of the 35 was a transfer with co-payers, whose first answer is always a 202.
 A gateway may not let a request lapse after promising that it goes on, so it made new attempts for as long as the overload lasted. The machine was not the cause: in the same runs, none of 12,889 lapses of other requests was found late.
 
 | Option | Against |
@@ -79,7 +79,7 @@ A guess from the client's code, which was not tested: the shard's clock leaps pa
 The Python library of 0.1.0 refuses a receipt that shows `not_signed`, which replacing a co-payer's key can cause. The changelog asked for the new library only before a suspension or an admission.
 It now names the replacing of a key too, and P93 excepts those receipts.
 
-### Checked again on `6b8c0dd2`
+### Checked again on `b1e5a56d`
 
 A release build ran 14 scenarios on seed 9304, four at a time on eight cores each, beside the test suite. None lost a transfer, paid twice or gave a wrong answer.
 
