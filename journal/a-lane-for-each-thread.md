@@ -3,7 +3,7 @@
 **Decision.** Each worker has its own *lane* of the dispatcher: a line, and the pursuits of the requests that it took. The gateway's own thread keeps only the
 client's core. A gateway uses one worker for every 256 calls under way, so a quiet one stays on one thread.
 
-**Status.** In force. **30,000 a second singly and 60,000 in batches have not been shown**, since every run here had four cores for the gateway, its callers and 28 replicas.
+**Status.** In force. [Its rates on 32 cores](runs/the-main-job-in-format-2.md#after-blocks-were-sized-by-their-time) were measured after this was written.
 **A quiet gateway has missed its bar** of 0.6 times its earlier cost. Over HTTP/1.1, a gateway with no idle core still does less when it is offered more.
 
 **Key numbers.** At 8,000 a second the serial thread takes 17 to 20 µs of a transfer, against 40 to 51 µs at `02298fda`. At 25,000 a second it takes 11 to 15 µs, which would fill it at 65,000 to 90,000.

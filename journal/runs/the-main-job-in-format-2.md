@@ -1,5 +1,7 @@
 # The main job in format 2, in turn with `02298fda`
 
+The verdicts are of `428108a6`. [Later runs](#after-blocks-were-sized-by-their-time) change two of them: collusion with restarts is met, and 20 cores are missed.
+
 **Finding.** At 40 x 7 and 50,000 transfers a second, `428108a6` failed no transfer in 21 runs, of which 18 had faults. The first release, `02298fda`, failed 1.5 to 3.4% under `colluders-and-restarts`.
 **Four of the five bars for p99 are missed:** that of `liars` widely and in every run, and three others narrowly and in some runs. The checker found no violation in any run of either commit.
 
@@ -84,3 +86,35 @@ Neither had link-time optimization, which the two variables turn off in `02298fd
     CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 \
         cargo build --release --bin tallyport --bin tallyport-lab
     scripts/measure NAME --seed SEED --within 130 [--faults FAULTS] [--cores 20]
+
+## After blocks were sized by their time
+
+`f42a8b31` ran alone, on another machine of that kind, on seeds 8401 to 8403. The host took at most 0.4 cores.
+
+| Faults | p99, ms | Failed | Target |
+|---|---|---|---|
+| None | 209, 231, 216 | None | |
+| `colluders-and-restarts` | 619, 706, 827 | None | Met. The longest wait was 2.5 s |
+| `liars` | 885, 905, 795 | None | Missed |
+| `amnesia` | 1,153, 1,149, 1,184 | None | Missed |
+| `liars` on 20 cores | | **0.68, 3.68 and 0.002%** | **Missed.** The longest wait was 10.2 s |
+
+The last row is a regression, and its CPU rose from 321–335 to 349–364 µs a transfer. The suspects are `c6a3d0ea`, which sizes blocks and sheds load, and `5eda798c`. Neither was measured alone.
+
+| `scripts/measure --surge-to 120000` | 8401 | 8402 | 8403 |
+|---|---|---|---|
+| Committed a second in the surge | 73,592 | 108,617 | 108,804 |
+| Failed, in the whole run | 12.1% | 1.7% | 0.6% |
+| Longest wait | **10.9 s**; nine were late | 7.3 s | 7.0 s |
+| p99 before it, and from 10 s after, in ms | 324, 255 | 260, 240 | 323, 371 |
+
+The highest rate was not measured, so this is not shown to be twice that. No other run had a violation.
+
+| One gateway, by `gateway_cost` | Committed a second within 1 s | Refused | Commits' p99, ms | Its CPU, µs |
+|---|---|---|---|---|
+| Batches, 60,000 a second | All | None | 143–190 | 52–61 |
+| Batches, 120,000 | **30,391–39,657** | **60–66%** | 1,434–1,873 | 60–68 |
+| HTTP/2, 30,000 | All | None | 55–61 | 132–143 |
+| HTTP/2, 60,000 | All | None | 171–225 | 99–103 |
+
+Every balance was right. In batches the gateway still does less when it is offered double. Its serial thread takes 12 to 14 µs a transfer.
