@@ -20,6 +20,7 @@ mod decisions;
 mod entries;
 mod forecast;
 mod ids;
+pub mod records;
 mod roster;
 mod snapshot;
 mod stream;
