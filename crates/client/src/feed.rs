@@ -20,7 +20,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tallyport_protocol::{
-    CooperativeId, CreditProof, QUORUM, REPLICAS, ReplicaId, ShardId, Unprovable,
+    CooperativeId, CreditProof, QUORUM, REPLICAS, ReplicaId, Series, ShardId, Unprovable,
     wire::{ENTRIES_WAIT, EntriesRequest},
 };
 
@@ -53,7 +53,7 @@ const PATIENCE: Duration = ENTRIES_WAIT.saturating_add(LONGEST_TURN.saturating_m
 /// It asks for more only while [`Feed::next`] is awaited, so a slow reader costs little memory.
 pub struct Feed {
     client: Client,
-    cooperative: CooperativeId,
+    series: Series,
     shard: ShardId,
     cursor: u64,
     /// The last entry that is wanted.
@@ -93,13 +93,14 @@ struct Asked {
 }
 
 impl Client {
-    /// Follows a cooperative's entries, beginning with number `after + 1`. To resume after a
+    /// Follows a cooperative's entries or [notices](Series::notices), beginning with number `after + 1`. To resume after a
     /// restart, pass the number of the last entry that was dealt with.
-    pub fn feed(&self, cooperative: CooperativeId, after: u64) -> Result<Feed, Error> {
-        let shard = self.readable(cooperative)?;
+    pub fn feed(&self, series: impl Into<Series>, after: u64) -> Result<Feed, Error> {
+        let series = series.into();
+        let shard = self.readable(series.cooperative())?;
         Ok(Feed {
             client: self.clone(),
-            cooperative,
+            series,
             shard,
             cursor: after,
             until: u64::MAX,
@@ -123,12 +124,12 @@ impl Client {
     /// One page of a cooperative's entries, beginning with number `after + 1`, as of a block no
     /// older than any that this client has seen of its shard. After `u64::MAX` there are none, which
     /// is the way to learn only the latest number.
-    pub fn statement(
+    pub fn statement<S: Into<Series>>(
         &self,
-        cooperative: CooperativeId,
+        series: S,
         after: u64,
-    ) -> impl Future<Output = Result<Statement, Error>> + Send + 'static + use<> {
-        let feed = self.feed(cooperative, after);
+    ) -> impl Future<Output = Result<Statement, Error>> + Send + 'static + use<S> {
+        let feed = self.feed(series, after);
         async move { feed?.next().await }
     }
 
@@ -266,10 +267,9 @@ impl Feed {
     }
 
     fn ask(&mut self, replica: ReplicaId, standing: Option<u64>) {
-        let (cooperative, after, until) = (self.cooperative, self.cursor, self.until);
+        let (series, after, until) = (self.series, self.cursor, self.until);
         let sequels = if standing.is_some() { SEQUELS } else { 0 };
-        let request =
-            EntriesRequest { cooperative, after, until, wait: self.has_answered, sequels };
+        let request = EntriesRequest { series, after, until, wait: self.has_answered, sequels };
         let answer =
             self.client.start(|core, now| core.entries(now, replica, request, now + PATIENCE));
         self.expect(replica, after, standing, answer);
@@ -317,6 +317,9 @@ impl Feed {
         }
         let mut offers = Vec::from_iter(std::mem::take(&mut self.gone).into_values());
         offers.sort_unstable();
-        Err(Error::TooOld { cooperative: self.cooperative, resume_after: offers[QUORUM / 2] })
+        Err(Error::TooOld {
+            cooperative: self.series.cooperative(),
+            resume_after: offers[QUORUM / 2],
+        })
     }
 }

@@ -54,6 +54,9 @@ pub(crate) struct Books {
     pub entry_counts: Vec<u64>,
     /// How many it had had when block time last stepped back.
     pub eras: Vec<u64>,
+    /// The same two numbers for its notices.
+    pub notice_counts: Vec<u64>,
+    pub notice_eras: Vec<u64>,
     /// How often block time has stepped back.
     pub era: Era,
     /// The latest date from which block time has stepped back.
@@ -96,6 +99,8 @@ impl Books {
             issued: vec![0; network.residents(shard).len()],
             entry_counts: vec![0; network.residents(shard).len()],
             eras: vec![0; network.residents(shard).len()],
+            notice_counts: vec![0; network.residents(shard).len()],
+            notice_eras: vec![0; network.residents(shard).len()],
             era: Era::default(),
             furthest_ms: 0,
             ambiguous_until_ms: 0,
@@ -115,6 +120,8 @@ impl Books {
         for &cooperative in &network.residents(shard)[self.entry_counts.len()..] {
             self.entry_counts.push(0);
             self.eras.push(0);
+            self.notice_counts.push(0);
+            self.notice_eras.push(0);
             self.issued.push(0);
             self.holds.push(None);
             self.backdated.push(None);
@@ -132,6 +139,7 @@ impl Books {
     /// Notes that block time has stepped back from `parent_ms`, so that later entries are dated before earlier ones.
     pub fn begin_era(&mut self, parent_ms: u64, rules: &Rules) {
         self.eras.clone_from(&self.entry_counts);
+        self.notice_eras.clone_from(&self.notice_counts);
         self.era = self.era.next();
         self.furthest_ms = self.furthest_ms.max(parent_ms);
         if self.era == Era::default() {
@@ -192,6 +200,7 @@ impl Books {
             total: Amount(summary.total),
             issued: self.issued[slot],
             entries: self.entry_counts[slot],
+            notices: self.notice_counts[slot],
             era: self.era,
             holds: self.holds[slot],
             backdated: self.backdated[slot],
@@ -232,6 +241,7 @@ impl Books {
         let Self { tickets_issued, undecided, promises, ids, timers, eras, era, .. } = self;
         let ids = Vec::from_iter(ids.iter().map(Tally::summary));
         let standing = (self.standing.summary(), &self.closings);
+        let notice_eras = Vec::from_iter((0_u32..).zip(&self.notice_eras).filter(|it| *it.1 > 0));
         BOOKS.hash(&(
             tickets_issued,
             (undecided, &self.waiting, &self.turns),
@@ -240,7 +250,7 @@ impl Books {
             streams,
             ids,
             timers,
-            (eras, &self.default_limits),
+            (eras, notice_eras, &self.default_limits),
             (era, self.furthest_ms, self.ambiguous_until_ms),
         ))
     }
@@ -269,6 +279,8 @@ impl Books {
             issued: vec![0; old.entry_counts.len()],
             entry_counts: old.entry_counts.clone(),
             eras: old.eras.clone(),
+            notice_counts: vec![0; old.eras.len()],
+            notice_eras: vec![0; old.eras.len()],
             era: old.era,
             furthest_ms: old.furthest_ms,
             ambiguous_until_ms: old.ambiguous_until_ms,

@@ -1,13 +1,13 @@
-//! Numbering each cooperative's debits and credits.
+//! Numbering each cooperative's debits and credits, and its notices.
 //!
 //! The state has only each cooperative's count and era, and each account's latest entry. The
 //! entries themselves leave with their block's decisions, and the replica's history keeps them.
 
-use std::mem;
+use std::{collections::BTreeMap, mem};
 
 use tallyport_protocol::{
-    Account, AccountId, CooperativeId, EntryLink, GROUP_LEAVES, Memo, Memos, Movement,
-    PackedExtract, Posting,
+    Account, AccountId, Amount, CooperativeId, EntryLink, GROUP_LEAVES, Memo, Memos, Movement,
+    PackedExtract, Posting, Series,
 };
 
 use crate::books::Books;
@@ -17,13 +17,15 @@ pub(crate) struct Daybook<'a> {
     residents: &'a [CooperativeId],
     /// By the cooperative's slot. Each has the position of its transfer's decision.
     movements: Vec<Vec<(u32, Movement)>>,
+    /// The same for notices, which few blocks have.
+    notices: BTreeMap<usize, Vec<(u32, Movement)>>,
     memos: Memos,
 }
 
 impl<'a> Daybook<'a> {
     pub fn new(residents: &'a [CooperativeId]) -> Self {
         let movements = vec![Vec::new(); residents.len()];
-        Self { residents, movements, memos: Memos::new() }
+        Self { residents, movements, notices: BTreeMap::new(), memos: Memos::new() }
     }
 
     /// Notes what the transfer whose decision has this position was for.
@@ -59,16 +61,38 @@ impl<'a> Daybook<'a> {
         self.movements[slot].push((position, movement));
     }
 
-    /// Numbers the entries.
+    /// Gives notice of a leg to the cooperative of its account, which has this balance.
+    pub fn notify(
+        &mut self,
+        position: u32,
+        posting: &Posting,
+        other: Option<AccountId>,
+        balance: Amount,
+    ) {
+        let &Posting { leg, side, account: AccountId { cooperative, member }, amount } = posting;
+        let slot = self.residents.binary_search(&cooperative).expect("the leg is this shard's");
+        let movement =
+            Movement { leg, side, member, amount, other, balance, previous: EntryLink::NONE };
+        self.notices.entry(slot).or_default().push((position, movement));
+    }
+
+    /// Numbers the entries and the notices.
     pub fn close(self, books: &mut Books) -> (Vec<PackedExtract>, Memos) {
         let mut extracts = Vec::new();
-        let accounts = self.residents.iter().zip(&mut books.entry_counts).zip(&books.eras);
-        for (((&cooperative, count), &era), movements) in accounts.zip(&self.movements) {
+        let mut number = |series, count: &mut u64, era, movements: &[_]| {
             for movements in movements.chunks(GROUP_LEAVES).map(<[_]>::to_vec) {
                 let first = *count + 1;
                 *count += movements.len() as u64;
-                extracts.push(PackedExtract { cooperative, first, era, movements });
+                extracts.push(PackedExtract { series, first, era, movements });
             }
+        };
+        for (slot, entries) in self.movements.iter().enumerate() {
+            let series = Series::from(self.residents[slot]);
+            number(series, &mut books.entry_counts[slot], books.eras[slot], entries);
+        }
+        for (&slot, notices) in &self.notices {
+            let series = Series::notices(self.residents[slot]);
+            number(series, &mut books.notice_counts[slot], books.notice_eras[slot], notices);
         }
         (extracts, self.memos)
     }

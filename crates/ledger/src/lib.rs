@@ -31,7 +31,7 @@ use std::sync::Arc;
 use tallyport_protocol::{
     Account, AccountId, BalanceProof, BookRoots, Certificate, Certified, CertifiedBooks,
     CooperativeId, CountProof, Digest, Header, Message, Network, OpeningBalances, Resident, Rest,
-    ShardId, Slice, Stamp, StreamHead,
+    Series, ShardId, Slice, Stamp, StreamHead,
     catalog::Catalog,
     merkle::{Place, Tree},
 };
@@ -233,9 +233,11 @@ impl Ledger {
         Some(BalanceProof { certified, resident, index, page })
     }
 
-    /// The number of a cooperative's latest entry, if it is on this shard.
-    pub fn entry_count(&self, cooperative: CooperativeId) -> Option<u64> {
-        Some(self.books.entry_counts[self.network.slot(self.header.shard, cooperative)?])
+    /// The number of a cooperative's latest entry or notice, if it is on this shard.
+    pub fn entry_count(&self, series: impl Into<Series>) -> Option<u64> {
+        let (series, books) = (series.into(), &self.books);
+        let counts = if series.has_notices() { &books.notice_counts } else { &books.entry_counts };
+        Some(counts[self.network.slot(self.header.shard, series.cooperative())?])
     }
 
     /// The proof of that, given the latest block's certificate.

@@ -24,8 +24,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     BlockDecisions, BlockEntries, CooperativeId, Decision, Digest, Domain, Header, KeptFrame,
-    MAX_LIFETIME_MS, Memos, Network, PackedExtract, RequestKey, Roots, ShardId, SignedRequest,
-    Transfer,
+    MAX_LIFETIME_MS, Memos, Network, PackedExtract, RequestKey, Roots, Series, ShardId,
+    SignedRequest, Transfer,
 };
 
 const BLOCKS: Domain = Domain::new("tallyport blocks");
@@ -110,8 +110,8 @@ pub struct Summary {
     pub dates: Span,
     /// The times of their ids, ascending by origin.
     ids: Vec<(Origin, Span)>,
-    /// The numbers of their entries, ascending by cooperative.
-    entries: Vec<(CooperativeId, Range<u64>)>,
+    /// The numbers of their entries and notices, ascending by series.
+    entries: Vec<(Series, Range<u64>)>,
     /// The digest of whatever tells more.
     pub detail: Detail,
 }
@@ -204,8 +204,7 @@ impl Summary {
             *span = span.with(key.id.time_ms());
         }
         for extract in extracts {
-            slot(&mut self.entries, extract.cooperative, extract.numbers()).end =
-                extract.numbers().end;
+            slot(&mut self.entries, extract.series, extract.numbers()).end = extract.numbers().end;
         }
     }
 
@@ -215,9 +214,9 @@ impl Summary {
         [false, true].into_iter().filter_map(span).any(|span| span.contains(key.id.time_ms()))
     }
 
-    /// The numbers of a cooperative's entries in these segments.
-    pub fn entries(&self, cooperative: CooperativeId) -> Range<u64> {
-        find(&self.entries, cooperative).cloned().unwrap_or_default()
+    /// The numbers of a series' entries in these segments.
+    pub fn entries(&self, series: impl Into<Series>) -> Range<u64> {
+        find(&self.entries, series.into()).cloned().unwrap_or_default()
     }
 
     /// How many entries these segments have in all.
@@ -247,8 +246,8 @@ impl Summary {
             let span = slot(&mut self.ids, origin, more);
             *span = span.join(more);
         }
-        for (cooperative, more) in &next.entries {
-            slot(&mut self.entries, *cooperative, more.clone()).end = more.end;
+        for (series, more) in &next.entries {
+            slot(&mut self.entries, *series, more.clone()).end = more.end;
         }
     }
 }

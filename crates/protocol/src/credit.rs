@@ -11,6 +11,7 @@ use crate::{
 };
 
 const LINE: Domain = Domain::new("tallyport line");
+const NOTICE: Domain = Domain::new("tallyport notice");
 const MAGIC: &[u8] = b"tallyport credit 1\n";
 
 /// What may be shown of an [`Entry`](crate::Entry), whose fields these are: a leaf under [`BookRoots::entries`].
@@ -35,8 +36,9 @@ impl Line {
         AccountId { cooperative: self.cooperative, member: self.member }
     }
 
-    pub(crate) fn leaves(lines: impl IntoIterator<Item = Self>) -> Vec<Digest> {
-        LINE.hash_each(lines)
+    /// Notices are hashed apart, so that none can pass for a credit.
+    pub(crate) fn leaves(are_notices: bool, lines: impl IntoIterator<Item = Self>) -> Vec<Digest> {
+        if are_notices { NOTICE } else { LINE }.hash_each(lines)
     }
 }
 

@@ -9,8 +9,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     AccountId, Amount, BookRoots, CooperativeId, CreditProof, Digest, Entry, EntryLink, Finality,
-    GROUP_LEAVES, Header, Line, Memo, ProofError, RequestKey, Seed, Side, Unprovable, format_1,
-    group::Groups, merkle::Path,
+    GROUP_LEAVES, Header, Line, Memo, ProofError, RequestKey, Seed, Series, Side, Unprovable,
+    format_1, group::Groups, merkle::Path,
 };
 
 /// What a leg did to an account.
@@ -65,7 +65,7 @@ impl ExtractLine {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Extract {
     /// Whose they are.
-    pub cooperative: CooperativeId,
+    pub series: Series,
     /// The number of the first.
     pub first: u64,
     /// Their [`Entry::era`].
@@ -85,7 +85,8 @@ impl Extract {
         let count = self.lines.len();
         self.first.checked_add(count as u64).filter(|_| (1..=GROUP_LEAVES).contains(&count))?;
         let numbered = self.lines.iter().cloned().zip(self.numbers());
-        let leaves = Line::leaves(numbered.map(|(it, number)| it.shown(self.cooperative, number)));
+        let lines = numbered.map(|(it, number)| it.shown(self.series.cooperative(), number));
+        let leaves = Line::leaves(self.series.has_notices(), lines);
         let placed = self.lines.iter().zip(0..);
         let blinds = Seed::blinds(placed.map(|(it, at)| (seed, at, it.movement.private(self.era))));
         Some(Groups::one(&leaves, &blinds))
@@ -148,8 +149,10 @@ impl ExtractProof {
     /// The proof of one of its credits alone.
     pub fn credit(&self, number: u64) -> Result<CreditProof, Unprovable> {
         let Self { finality, extract, .. } = self;
-        let place = extract.numbers().position(|it| it == number).ok_or(Unprovable::NoSuchEntry)?;
-        let line = extract.lines[place].clone().shown(extract.cooperative, number);
+        let place = extract.numbers().position(|it| it == number);
+        let place =
+            place.filter(|_| !extract.series.has_notices()).ok_or(Unprovable::NoSuchEntry)?;
+        let line = extract.lines[place].clone().shown(extract.series.cooperative(), number);
         if line.side == Side::Debit {
             return Err(Unprovable::Debit);
         }
@@ -162,7 +165,8 @@ impl ExtractProof {
     /// The entries, once the proof has been checked.
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
         let &Header { height, time_ms, .. } = self.finality.header();
-        let Extract { cooperative, first, era, ref lines } = self.extract;
+        let Extract { series, first, era, ref lines } = self.extract;
+        let cooperative = series.cooperative();
         lines.iter().cloned().zip(first..).map(move |(line, number)| {
             let ExtractLine { key, request, memo, movement } = line;
             let Movement { leg, side, member, amount, other, balance, previous } = movement;

@@ -8,9 +8,9 @@ use std::{collections::BTreeMap, io};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
-    Amount, BlockEntries, CooperativeId, Decision, DecisionTree, Digest, Domain, EntryLink,
-    Extract, ExtractLine, Few, Memo, Particulars, Request, Roots, Salt, Side, Signature,
-    SignedRequest, group::Groups,
+    Amount, BlockEntries, Decision, DecisionTree, Digest, Domain, EntryLink, Extract, ExtractLine,
+    Few, Memo, Particulars, Request, Roots, Salt, Series, Side, Signature, SignedRequest,
+    group::Groups,
 };
 
 const BOOKS: Domain = Domain::new("tallyport book roots");
@@ -46,13 +46,13 @@ pub(crate) fn digest_of_signatures(requests: &[SignedRequest], salt: Salt) -> Di
 }
 
 /// An extract's digest. `None` if the extract says anything that the digest would not cover.
-pub(crate) fn leaf(Extract { cooperative, first, era, lines }: &Extract) -> Option<Digest> {
+pub(crate) fn leaf(Extract { series, first, era, lines }: &Extract) -> Option<Digest> {
     let lines = lines.iter().map(|ExtractLine { key, request, memo, movement }| {
         let old = Movement::from(*movement);
         let is_covered = crate::Movement::from(old) == *movement && memo.has_only_reference();
         is_covered.then_some((key, request, &memo.reference, old))
     });
-    Some(EXTRACT.hash(&(cooperative, first, era, lines.collect::<Option<Vec<_>>>()?)))
+    Some(EXTRACT.hash(&(series, first, era, lines.collect::<Option<Vec<_>>>()?)))
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded)]
@@ -81,7 +81,7 @@ impl From<crate::Movement> for Movement {
 
 #[derive(BorshSerialize, BorshDeserializeBounded)]
 struct PackedExtract {
-    cooperative: CooperativeId,
+    series: Series,
     first: u64,
     era: u64,
     movements: Vec<(u32, Movement)>,
@@ -107,8 +107,11 @@ pub(crate) struct Contents {
 impl Contents {
     pub fn of(requests: &[SignedRequest], roots: BookRoots, entries: &BlockEntries) -> Self {
         let request = |it: &SignedRequest| (it.request.clone(), it.signatures.clone(), Tags::None);
-        let extract = |&crate::PackedExtract { cooperative, first, era, ref movements }| {
-            PackedExtract { cooperative, first, era, movements: converted(movements) }
+        let extract = |&crate::PackedExtract { series, first, era, ref movements }| PackedExtract {
+            series,
+            first,
+            era,
+            movements: converted(movements),
         };
         Self {
             requests: requests.iter().map(request).collect(),
@@ -123,8 +126,8 @@ impl Contents {
     pub fn unpack(self) -> io::Result<(Vec<SignedRequest>, BlockEntries)> {
         let Self { requests, roots, extracts, leaves, references, salt } = self;
         let request = |(request, signatures, Tags::None)| SignedRequest { request, signatures };
-        let extract = |PackedExtract { cooperative, first, era, movements }| crate::PackedExtract {
-            cooperative,
+        let extract = |PackedExtract { series, first, era, movements }| crate::PackedExtract {
+            series,
             first,
             era,
             movements: converted(&movements),

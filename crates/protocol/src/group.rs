@@ -9,7 +9,7 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
-    CooperativeId, Digest, Domain, Salt,
+    Digest, Domain, Salt,
     merkle::{self, Path, Tree},
 };
 
@@ -35,7 +35,7 @@ impl Seed {
     pub(crate) fn of_each(
         salt: Salt,
         kind: Kind,
-        owners: impl IntoIterator<Item = CooperativeId>,
+        owners: impl IntoIterator<Item = impl BorshSerialize + Copy + PartialEq>,
     ) -> Vec<Self> {
         let (mut last, mut number) = (None, 0u32);
         let numbered = owners.into_iter().map(|owner| {
@@ -46,7 +46,7 @@ impl Seed {
     }
 
     /// The seed of a cooperative's group with this number.
-    pub(crate) fn new(salt: Salt, kind: Kind, owner: CooperativeId, number: u32) -> Self {
+    pub(crate) fn new(salt: Salt, kind: Kind, owner: impl BorshSerialize, number: u32) -> Self {
         Self(SEED.hash(&(salt, kind, owner, number)))
     }
 

@@ -6,7 +6,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     Amount, Backdated, Certified, CooperativeId, Digest, Domain, Era, Header, Holds, Network,
-    ProofError, Salt,
+    ProofError, Salt, Series,
     merkle::{Place, Tree},
 };
 
@@ -29,6 +29,8 @@ pub struct Resident {
     pub issued: i64,
     /// The number of its latest entry, or 0.
     pub entries: u64,
+    /// The number of its latest notice, or 0.
+    pub notices: u64,
     /// The block's era.
     pub era: Era,
     /// What the block holds of its money for ids that are bound to an era, if anything.
@@ -38,6 +40,11 @@ pub struct Resident {
 }
 
 impl Resident {
+    /// The latest number in one of its two series.
+    pub fn count(&self, series: Series) -> u64 {
+        if series.has_notices() { self.notices } else { self.entries }
+    }
+
     /// The tree under [`Header::residents`].
     pub fn tree(residents: impl Iterator<Item = Self>, salt: Salt) -> Tree {
         salt.tree(RESIDENT.hash_each(residents))

@@ -10,7 +10,7 @@ use crate::{
     AccountId, BalanceProof, Block, BookRoots, Certified, CertifiedBooks, CooperativeId,
     CountProof, DecisionGroup, DecisionProof, DecodeError, Digest, Enactment, Equivocation,
     ExtractProof, Finality, Fork, Frame, Item, LapseAnswer, LapseQuestion, Network, ProofError,
-    RequestKey, Signature, SignedRequest, Step, StreamHead, Work, decode, decode_within,
+    RequestKey, Series, Signature, SignedRequest, Step, StreamHead, Work, decode, decode_within,
     merkle::Tree, with_encoding,
 };
 
@@ -180,8 +180,8 @@ impl ToClient {
 /// Which entries are wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct EntriesRequest {
-    /// One of this client's cooperatives; any, for the auditor.
-    pub cooperative: CooperativeId,
+    /// Of one of this client's cooperatives; of any, for the auditor.
+    pub series: Series,
     /// The number of the last entry that is not wanted.
     pub after: u64,
     /// The number of the last entry that is wanted, which is above `after`.
@@ -210,11 +210,8 @@ impl Excerpt {
         let end = last.map(|it| it.first.saturating_add(it.lines.len() as u64).saturating_sub(1));
         let after = end.unwrap_or(0).max(request.after);
         let sequels = request.sequels.checked_sub(1)?;
-        (request.wait && after >= self.latest.resident.entries).then_some(EntriesRequest {
-            after,
-            sequels,
-            ..request
-        })
+        (request.wait && after >= self.latest.resident.count(request.series))
+            .then_some(EntriesRequest { after, sequels, ..request })
     }
 }
 

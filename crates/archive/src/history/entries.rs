@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyport_protocol::{
-    CooperativeId, ExtractProof, ProofError, SignatureBatch,
+    ExtractProof, ProofError, Series, SignatureBatch,
     catalog::{Catalog, Summary},
     wire::MAX_EXTRACTS,
 };
@@ -39,25 +39,26 @@ pub enum Entries {
 }
 
 impl History {
-    /// Proves some of a cooperative's entries with these numbers, which the catalog must have.
+    /// Proves some of a series' entries with these numbers, which the catalog must have.
     pub async fn entries(
         &self,
         catalog: &Catalog,
-        cooperative: CooperativeId,
+        series: impl Into<Series>,
         numbers: Range<u64>,
         reach: Reach,
     ) -> Entries {
+        let series = series.into();
         let mut wanted =
             numbers.start..numbers.end.min(numbers.start.saturating_add(ANSWER_ENTRIES));
         let whole = wanted.clone();
-        let has_some = |summary: &Summary| overlap(&summary.entries(cooperative), &whole);
+        let has_some = |summary: &Summary| overlap(&summary.entries(series), &whole);
         let (mut walk, mut proofs) = (Walk::oldest_first(catalog, reach, has_some), Vec::new());
         let deadline = self.now() + ANSWER_TIME;
         for _ in 0..ANSWER_SEGMENTS {
             let summary = match walk.next(self, has_some).await {
                 Some(Step::Segment(summary, reach)) => {
                     let room = MAX_EXTRACTS - proofs.len();
-                    proofs.extend(self.extracts(&summary, cooperative, &wanted, room, reach).await);
+                    proofs.extend(self.extracts(&summary, series, &wanted, room, reach).await);
                     shorten(&mut proofs);
                     wanted.start = proofs.last().map_or(wanted.start, end);
                     summary
@@ -66,10 +67,10 @@ impl History {
                 None => break,
             };
             if proofs.is_empty() && summary.last_segment() < self.holdings().horizon {
-                return self.oldest_kept(catalog, cooperative, reach).await;
+                return self.oldest_kept(catalog, series, reach).await;
             }
             let is_enough = proofs.len() == MAX_EXTRACTS || deadline <= self.now();
-            if wanted.start < summary.entries(cooperative).end || is_enough {
+            if wanted.start < summary.entries(series).end || is_enough {
                 break;
             }
         }
@@ -84,18 +85,18 @@ impl History {
     async fn extracts(
         &self,
         summary: &Summary,
-        cooperative: CooperativeId,
+        series: Series,
         wanted: &Range<u64>,
         room: usize,
         reach: Reach,
     ) -> Vec<ExtractProof> {
         let (mut proofs, mut next) = (Vec::new(), wanted.start);
-        for block in self.blocks_with_entries(summary.last_segment(), cooperative, wanted) {
+        for block in self.blocks_with_entries(summary.last_segment(), series, wanted) {
             let block = &block.contents;
             while next < wanted.end
                 && proofs.len() < room
                 && let Some(proof) =
-                    block.entries.prove(cooperative, next, &block.decisions, &block.finality)
+                    block.entries.prove(series, next, &block.decisions, &block.finality)
             {
                 next = end(proofs.push_mut(proof));
             }
@@ -104,19 +105,14 @@ impl History {
             return proofs;
         }
         let parse = |[blocks, own]: [Bytes; 2], source| {
-            let proofs = segment::extracts(
-                self.network(),
-                cooperative,
-                wanted.clone(),
-                room,
-                [&blocks, &own],
-            )?;
+            let proofs =
+                segment::extracts(self.network(), series, wanted.clone(), room, [&blocks, &own])?;
             if source == Reach::Store {
                 self.check_extracts(&proofs, wanted.start)?;
             }
             Ok(proofs)
         };
-        let parts = [Part::Proofs, Part::Cooperative(cooperative)];
+        let parts = [Part::Proofs, Part::Series(series)];
         self.parts(summary.last_segment(), parts, reach, parse).await.unwrap_or_default()
     }
 
@@ -140,7 +136,7 @@ impl History {
     fn blocks_with_entries(
         &self,
         segment: u64,
-        cooperative: CooperativeId,
+        series: Series,
         wanted: &Range<u64>,
     ) -> Vec<Arc<Block>> {
         let holdings = self.holdings();
@@ -148,7 +144,7 @@ impl History {
         // Most readers want the newest, so the search goes back from there.
         for block in holdings.in_memory(segment).into_iter().flat_map(|it| it.blocks().rev()) {
             let extracts = &block.contents.entries.extracts;
-            let Some(first) = extracts.iter().find(|it| it.cooperative == cooperative) else {
+            let Some(first) = extracts.iter().find(|it| it.series == series) else {
                 continue;
             };
             found.extend((first.first < wanted.end).then(|| block.clone()));
@@ -160,18 +156,13 @@ impl History {
         found
     }
 
-    async fn oldest_kept(
-        &self,
-        catalog: &Catalog,
-        cooperative: CooperativeId,
-        reach: Reach,
-    ) -> Entries {
+    async fn oldest_kept(&self, catalog: &Catalog, series: Series, reach: Reach) -> Entries {
         let horizon = self.holdings().horizon;
         let reaches_back =
-            |it: &Summary| it.segments.start < horizon && !it.entries(cooperative).is_empty();
+            |it: &Summary| it.segments.start < horizon && !it.entries(series).is_empty();
         match Walk::newest_first(catalog, reach, reaches_back).next(self, reaches_back).await {
             Some(Step::Segment(last, _) | Step::Blocked(last)) if last.last_segment() < horizon => {
-                Entries::Pruned(last.entries(cooperative).end - 1)
+                Entries::Pruned(last.entries(series).end - 1)
             }
             _ => Entries::Unavailable,
         }

@@ -106,7 +106,7 @@ impl BlockProof {
         let (mut frames, mut is_named) = (Vec::new(), vec![false; decisions.len()]);
         for share in shares {
             frames.extend(frames::read(
-                share.cooperative,
+                share.series.cooperative(),
                 share.frames,
                 &decisions,
                 &mut is_named,

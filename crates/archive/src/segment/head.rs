@@ -3,9 +3,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{
-    CooperativeId, Digest, Network, ShardId, catalog::Span, decode, encode, format,
-};
+use tallyport_protocol::{Digest, Network, Series, ShardId, catalog::Span, decode, encode, format};
 
 use super::Flaw;
 
@@ -28,8 +26,8 @@ pub enum Part {
     Index(Digest),
     /// Each block's header, certificate and roots.
     Proofs,
-    /// One cooperative's requests, decisions and entries.
-    Cooperative(CooperativeId),
+    /// One cooperative's requests, decisions and entries, or else its notices.
+    Series(Series),
 }
 
 /// What a segment says of itself.

@@ -35,8 +35,8 @@ use std::{borrow::Borrow, collections::BTreeMap, ops::Range};
 use bytes::Bytes;
 use rand::CryptoRng;
 use tallyport_protocol::{
-    BlockDecisions, Certified, CooperativeId, DecodeError, ExtractProof, Network, ProofError,
-    ShardId, SignatureBatch,
+    BlockDecisions, Certified, DecodeError, ExtractProof, Network, ProofError, Series, ShardId,
+    SignatureBatch,
     catalog::{Filed, Index, LEAST_BLOCK_BYTES, Span, Summary},
     decode, encode,
     format::LaterFormat,
@@ -117,7 +117,7 @@ impl Segment {
         parts.push((Part::Proofs, encode(&proofs)));
         let mut shares = BTreeMap::new();
         blocks.iter().enumerate().for_each(|(at, block)| Share::write_all(&mut shares, at, block));
-        parts.extend(shares.into_iter().map(|(whose, part)| (Part::Cooperative(whose), part.0)));
+        parts.extend(shares.into_iter().map(|(whose, part)| (Part::Series(whose), part.0)));
 
         let (first, last) = (blocks[0], blocks[blocks.len() - 1]);
         let placed = parts.iter().map(|(part, it)| (*part, it.len() as u32, crc32fast::hash(it)));
@@ -271,12 +271,12 @@ impl Segment {
     ) -> Result<Vec<Vec<Share<'_>>>, Flaw> {
         let (mut shares, mut last) = (Vec::from_iter(blocks.iter().map(|_| Vec::new())), None);
         for (part, place) in self.head.places() {
-            let Part::Cooperative(cooperative) = part else { continue };
-            let is_resident = network.shard_of(cooperative) == Some(self.head.shard);
-            if !is_resident || last.replace(cooperative) >= Some(cooperative) {
+            let Part::Series(series) = part else { continue };
+            let is_resident = network.shard_of(series.cooperative()) == Some(self.head.shard);
+            if !is_resident || last.replace(series) >= Some(series) {
                 return Err(Flaw::Malformed);
             }
-            for share in Share::read_all(cooperative, &self.bytes[within(&place)], blocks)? {
+            for share in Share::read_all(series, &self.bytes[within(&place)], blocks)? {
                 shares[share.block].push(share);
             }
         }
@@ -298,14 +298,14 @@ impl Segment {
 /// only a segment's proofs and that cooperative's part. Long proofs make them fewer. They have not been checked.
 pub fn extracts(
     network: &Network,
-    cooperative: CooperativeId,
+    series: Series,
     numbers: Range<u64>,
     limit: usize,
     [proofs, part]: [&[u8]; 2],
 ) -> Result<Vec<ExtractProof>, Flaw> {
     let (blocks, mut extracts) = (decode::<Vec<BlockProof>>(proofs)?, Vec::new());
     let mut ancestors_left = ANSWER_ANCESTORS;
-    for share in Share::read_all(cooperative, part, &blocks)? {
+    for share in Share::read_all(series, part, &blocks)? {
         let (Range { start, end }, block) = (&share.entries, &blocks[share.block]);
         let ancestors = block.finality.ancestors.len();
         let room = (limit - extracts.len()).min(ancestors_left.div_ceil(ancestors.max(1)));

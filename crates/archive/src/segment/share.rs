@@ -7,12 +7,14 @@
 //! `block` is the block's place in the segment. The share has `count` entries from number `first`,
 //! and the first of their extracts has place `extract` in the block. A reader skips by `length`.
 //! In a block of format 1 a share ends with its records.
+//!
+//! Its notices are a second part of the same form, which has no request and no frame.
 
 use std::{collections::BTreeMap, iter, ops::Range};
 
 use tallyport_protocol::{
-    BlockDecisions, CooperativeId, Extract, ExtractProof, KeptFrame, Memo, Movement, Network,
-    PackedExtract, SignedRequest,
+    BlockDecisions, Extract, ExtractProof, KeptFrame, Memo, Movement, Network, PackedExtract,
+    Series, SignedRequest,
 };
 
 use super::{
@@ -24,7 +26,7 @@ use super::{
 
 /// A share whose records have not been read.
 pub struct Share<'a> {
-    pub cooperative: CooperativeId,
+    pub series: Series,
     pub block: usize,
     extract: usize,
     pub entries: Range<u64>,
@@ -49,31 +51,31 @@ struct Gathered<'a> {
 
 impl<'a> Share<'a> {
     /// Adds a block's shares to their cooperatives' parts.
-    pub fn write_all(
-        parts: &mut BTreeMap<CooperativeId, Writer>,
-        place: usize,
-        block: &BlockDecisions,
-    ) {
-        let mut shares = BTreeMap::<CooperativeId, Gathered<'_>>::new();
+    pub fn write_all(parts: &mut BTreeMap<Series, Writer>, place: usize, block: &BlockDecisions) {
+        let mut shares = BTreeMap::<Series, Gathered<'_>>::new();
         let mut requests = block.requests.iter().peekable();
         for (position, decision) in (0..).zip(&block.decisions) {
             if let Some(signed) = requests.next_if(|signed| signed.request.key == decision.key) {
-                shares.entry(decision.key.submitter).or_default().requests.push((position, signed));
+                shares
+                    .entry(decision.key.submitter.into())
+                    .or_default()
+                    .requests
+                    .push((position, signed));
             }
         }
         for (at, extract) in block.entries.extracts.iter().enumerate() {
-            let share = shares.entry(extract.cooperative).or_default();
+            let share = shares.entry(extract.series).or_default();
             share.first.get_or_insert((at, extract));
             share.movements.extend(&extract.movements);
         }
         for frames in block.frames.chunk_by(|a, b| a.submitter == b.submitter) {
-            shares.entry(frames[0].submitter).or_default().frames = frames;
+            shares.entry(frames[0].submitter.into()).or_default().frames = frames;
         }
         let mut records = Writer::default();
-        for (cooperative, share) in shares {
+        for (series, share) in shares {
             records.0.clear();
             share.write_records(&mut records, block);
-            let out = parts.entry(cooperative).or_default();
+            let out = parts.entry(series).or_default();
             out.count(place);
             out.count(share.first.map_or(0, |(at, _)| at));
             out.number(share.first.map_or(0, |(_, extract)| extract.first));
@@ -94,7 +96,7 @@ impl<'a> Share<'a> {
 
     /// The shares in a cooperative's part of a segment with these blocks. Each has one at most.
     pub fn read_all(
-        cooperative: CooperativeId,
+        series: Series,
         part: &'a [u8],
         blocks: &[BlockProof],
     ) -> Result<Vec<Self>, Flaw> {
@@ -109,7 +111,7 @@ impl<'a> Share<'a> {
             let (format, extract_lines) = (finality.header().format(), roots.extract_lines());
             let frames = Reader(if format > 1 { from.bytes()? } else { &[] });
             Ok(Self {
-                cooperative,
+                series,
                 block,
                 extract,
                 entries,
@@ -138,7 +140,9 @@ impl<'a> Share<'a> {
         let (mut from, mut last) = (self.records, None);
         let mut left = self.entries.end - self.entries.start;
         while !from.is_done() {
-            for record in Record::read_some(network, self.format, self.cooperative, &mut from)? {
+            for record in
+                Record::read_some(network, self.format, self.series.cooperative(), &mut from)?
+            {
                 left = left.checked_sub(record.movements.len() as u64).ok_or(Flaw::Malformed)?;
                 let is_idle = record.signed.is_none() && record.movements.is_empty();
                 if is_idle || last.replace(record.position) >= Some(record.position) {
@@ -158,14 +162,9 @@ impl<'a> Share<'a> {
     /// Its extracts as a block keeps them, given its records.
     pub fn packed(&self, records: &[Record]) -> Vec<PackedExtract> {
         let placed = records.iter().flat_map(|it| it.movements.iter().map(|&m| (it.position, m)));
-        let cooperative = self.cooperative;
+        let series = self.series;
         self.split(0, placed)
-            .map(|(first, movements)| PackedExtract {
-                cooperative,
-                first,
-                era: self.era,
-                movements,
-            })
+            .map(|(first, movements)| PackedExtract { series, first, era: self.era, movements })
             .collect()
     }
 
@@ -191,10 +190,9 @@ impl<'a> Share<'a> {
             lines.extend(placed.filter(|(_, at)| wanted.contains(at)).map(|(line, _)| line));
             Ok(())
         })?;
-        let (cooperative, era) = (self.cooperative, self.era);
+        let (series, era) = (self.series, self.era);
         let prover = block.roots.prover(&block.finality, &block.leaves, block.salt, self.extract);
-        let prove =
-            |((first, lines), place)| prover(place, Extract { cooperative, first, era, lines });
+        let prove = |((first, lines), place)| prover(place, Extract { series, first, era, lines });
         Ok(self
             .split(skipped, lines.into_iter())
             .zip(self.extract + skipped..)

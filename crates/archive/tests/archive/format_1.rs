@@ -264,9 +264,9 @@ fn an_extract_of_format_1_can_say_nothing_that_format_1_did_not_certify() {
     ];
     let BlockDecisions { finality, decisions, entries, .. } = books().blocks_of(1).remove(0);
     let extracts = entries.extracts.iter();
-    let proofs = Vec::from_iter(
-        extracts.flat_map(|it| entries.prove(it.cooperative, it.first, &decisions, &finality)),
-    );
+    let proofs = Vec::from_iter(extracts.flat_map(|it| {
+        entries.prove(it.series.cooperative().into(), it.first, &decisions, &finality)
+    }));
     for (index, forge) in forgeries.iter().enumerate() {
         let mut proof = proofs[0].clone();
         assert_eq!(proof.check(), Ok(()));

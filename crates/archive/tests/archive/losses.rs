@@ -32,7 +32,7 @@ async fn a_lost_segment_that_carries_indexes_hides_no_other() {
         let lookup = rig.look_up(0, rig.key_in(number)).await;
         assert_eq!(lookup.found.len(), 1, "segment {number}");
     }
-    let whose = rig.books.blocks_of(0)[0].entries.extracts[0].cooperative;
+    let whose = rig.books.blocks_of(0)[0].entries.extracts[0].series.cooperative();
     assert!(matches!(rig.entries(0, whose, 1..2).await, Entries::Proved(_)));
     assert_eq!(rig.history(0).health().missing_segments, 1);
     assert_eq!(rig.look_up(0, rig.key_in(255)).await.unsearched, [rig.key_in(255)]);

@@ -74,7 +74,7 @@ fn forge(books: &Books, whose: CooperativeId) -> Segment {
         block.finality.ancestors = vec![header.clone(); (2 << 20) / encode(&header).len()];
     }
     let padded = books.build(0, &blocks);
-    let parts = [(Part::Proofs, 1), (Part::Cooperative(whose), MAX_EXTRACTS)];
+    let parts = [(Part::Proofs, 1), (Part::Series(whose.into()), MAX_EXTRACTS)];
     let parts = parts.map(|(part, times)| (part, padded.part(part).unwrap().repeat(times)));
     let places = parts.iter().map(|(part, it)| (*part, it.len() as u32, crc32fast::hash(it)));
     let head = padded.head();

@@ -204,7 +204,7 @@ async fn a_cooperatives_entries_are_read_without_the_others() {
     assert!(matches!(rig.entries(0, whose, first).await, Entries::Proved(_)));
     let segment = rig.books.segment(0);
     let needed =
-        [Part::Proofs, Part::Cooperative(whose)].map(|it| segment.part(it).unwrap().len() as u64);
+        [Part::Proofs, Part::Series(whose.into())].map(|it| segment.part(it).unwrap().len() as u64);
     assert_eq!(rig.stores[0].read_bytes.load(Relaxed), 4_096 + needed[0] + needed[1]);
 }
 

@@ -60,7 +60,7 @@ async fn a_spoiled_store_hides_no_decision_and_is_repaired_once_it_is_read() {
                     "{what}"
                 );
             } else {
-                let whose = rig.books.blocks_of(0)[0].entries.extracts[0].cooperative;
+                let whose = rig.books.blocks_of(0)[0].entries.extracts[0].series.cooperative();
                 assert_eq!(rig.entries(0, whose, 1..2).await, Entries::Unavailable, "{what}");
             }
             pass(10).await;

@@ -286,7 +286,7 @@ impl Rig {
                 let Entries::Proved(proofs) = entries else { panic!("{next}: {entries:?}") };
                 for proof in proofs {
                     assert_eq!(
-                        (proof.check(), proof.extract.cooperative, proof.extract.first),
+                        (proof.check(), proof.extract.series.cooperative(), proof.extract.first),
                         (Ok(()), whose, next)
                     );
                     next += proof.extract.lines.len() as u64;

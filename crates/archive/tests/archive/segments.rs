@@ -81,16 +81,19 @@ fn a_cooperatives_entries_are_proved_from_its_own_part() {
     let (books, cooperative) = (books(), CooperativeId(2));
     let segment = books.segment(0);
     let [proofs, own] =
-        [Part::Proofs, Part::Cooperative(cooperative)].map(|it| segment.part(it).unwrap());
+        [Part::Proofs, Part::Series(cooperative.into())].map(|it| segment.part(it).unwrap());
     let read = |numbers| {
-        segment::extracts(&books.network, cooperative, numbers, 128, [&proofs, &own]).unwrap()
+        segment::extracts(&books.network, cooperative.into(), numbers, 128, [&proofs, &own])
+            .unwrap()
     };
 
     let mut expected = Vec::new();
     for BlockDecisions { finality, decisions, entries, .. } in &books.blocks_of(0) {
-        let firsts = entries.extracts.iter().filter(|it| it.cooperative == cooperative);
+        let firsts = entries.extracts.iter().filter(|it| it.series.cooperative() == cooperative);
         expected.extend(
-            firsts.map(|it| entries.prove(cooperative, it.first, decisions, finality).unwrap()),
+            firsts.map(|it| {
+                entries.prove(cooperative.into(), it.first, decisions, finality).unwrap()
+            }),
         );
     }
     assert!(expected.len() > 1);

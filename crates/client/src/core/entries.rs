@@ -73,27 +73,27 @@ impl Core {
         &mut self,
         now: Moment,
         from: ReplicaId,
-        EntriesRequest { cooperative, after, .. }: EntriesRequest,
+        EntriesRequest { series, after, .. }: EntriesRequest,
         Excerpt { mut latest, mut extracts }: Excerpt,
     ) -> Result<Statement, Lie> {
-        latest.check(&self.network, cooperative)?;
+        latest.check(&self.network, series.cooperative())?;
         self.accept(now, from.shard, &mut latest.certified)?;
         let (mut entries, mut cursor) = (Vec::new(), after);
         for proof in &mut extracts {
             proof.check()?;
             self.accept(now, from.shard, &mut proof.finality.certified)?;
-            let (whose, first) = (proof.extract.cooperative, proof.extract.first);
+            let (whose, first) = (proof.extract.series, proof.extract.first);
             let last = first - 1 + proof.extract.lines.len() as u64;
-            if whose != cooperative
+            if whose != series
                 || !(first - 1..last).contains(&cursor)
-                || last > latest.resident.entries
+                || last > latest.resident.count(series)
             {
                 return Err(Lie::Gap);
             }
             entries.extend(proof.entries().filter(|entry| entry.number > cursor));
             cursor = last;
         }
-        if entries.is_empty() && latest.resident.entries > after {
+        if entries.is_empty() && latest.resident.count(series) > after {
             return Err(Lie::Gap);
         }
         let Header { height, time_ms, .. } = latest.certified.header;
@@ -102,7 +102,7 @@ impl Core {
         Ok(Statement {
             entries,
             extracts,
-            latest: latest.resident.entries,
+            latest: latest.resident.count(series),
             height,
             time_ms,
             era,

@@ -24,7 +24,7 @@ mod sources;
 
 use std::{ops::Range, time::Duration};
 
-use tallyport_protocol::{AccountId, CooperativeId, Entry};
+use tallyport_protocol::{AccountId, Entry, Series};
 use tokio::sync::Mutex;
 
 use self::sources::Sources;
@@ -74,7 +74,7 @@ impl Page {
 /// A reader of one cooperative's statements. It remembers its searches, so keep it between pages.
 pub struct Statements<C> {
     client: Client,
-    cooperative: CooperativeId,
+    series: Series,
     sources: Sources<C>,
     /// Searches take turns, so that many of them cannot crowd out the cooperative's payments.
     searching: Mutex<()>,
@@ -91,11 +91,12 @@ impl Client {
     /// A reader of a cooperative's statements. `copies` is `()` if the caller keeps none.
     pub fn statements<C: Copies>(
         &self,
-        cooperative: CooperativeId,
+        series: impl Into<Series>,
         copies: C,
     ) -> Result<Statements<C>, Error> {
-        let sources = Sources::new(self.clone(), cooperative, copies)?;
-        Ok(Statements { client: self.clone(), cooperative, sources, searching: Mutex::default() })
+        let series = series.into();
+        let sources = Sources::new(self.clone(), series, copies)?;
+        Ok(Statements { client: self.clone(), series, sources, searching: Mutex::default() })
     }
 }
 
@@ -105,7 +106,7 @@ impl<C: Copies> Statements<C> {
     ///
     /// Fails with [`Error::TooOld`] if the next one is, or may be, beyond the network's retention.
     pub async fn page(&self, selection: &Selection, limit: usize) -> Result<Page, Error> {
-        let count = self.client.statement(self.cooperative, u64::MAX).await?;
+        let count = self.client.statement(self.series, u64::MAX).await?;
         let (next, latest, height) = (selection.after, count.latest, count.height);
         self.sources.note_latest(latest);
         let page = Page { entries: Vec::new(), next, latest, height };
@@ -136,7 +137,7 @@ impl<C: Copies> Statements<C> {
         let mut trail = match selection.member.filter(|_| !stretches.is_empty()) {
             // The client has seen the block of `latest`, so this balance is no older.
             Some(member) => {
-                let id = AccountId { cooperative: self.cooperative, member };
+                let id = AccountId { cooperative: self.series.cooperative(), member };
                 let last = self.client.balance(id).await?.account.last_entry.number();
                 Some(account::Trail::new(&self.sources, member, last))
             }

@@ -41,7 +41,7 @@ impl<C: Copies> Statements<C> {
                             entry.key.id.time_ms() == made_ms && entry.key.alias() == name.id
                         }
                         None => {
-                            entry.key.submitter != self.cooperative
+                            entry.key.submitter != self.series.cooperative()
                                 && name.key(entry.key.submitter) == entry.key
                         }
                     };

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use tallyport_protocol::{CooperativeId, Entry, REPLICAS, ReplicaId, ShardId, wire::MAX_EXTRACTS};
+use tallyport_protocol::{Entry, REPLICAS, ReplicaId, Series, ShardId, wire::MAX_EXTRACTS};
 use tokio::sync::Semaphore;
 
 use super::Shelf;
@@ -61,7 +61,7 @@ impl Copies for () {
 
 pub(super) struct Sources<C> {
     client: Client,
-    cooperative: CooperativeId,
+    series: Series,
     shard: ShardId,
     copies: C,
     memory: Mutex<Memory>,
@@ -77,11 +77,11 @@ struct Memory {
 }
 
 impl<C: Copies> Sources<C> {
-    pub fn new(client: Client, cooperative: CooperativeId, copies: C) -> Result<Self, Error> {
-        let shard = client.readable(cooperative)?;
+    pub fn new(client: Client, series: Series, copies: C) -> Result<Self, Error> {
+        let shard = client.readable(series.cooperative())?;
         let shelf = Shelf::new(REMEMBERED);
         let memory = Mutex::new(Memory { shelf, favourite: None, reads: 0, latest: 0 });
-        Ok(Self { client, cooperative, shard, copies, memory, reading: Semaphore::new(READS) })
+        Ok(Self { client, series, shard, copies, memory, reading: Semaphore::new(READS) })
     }
 
     pub fn now(&self) -> Moment {
@@ -140,7 +140,7 @@ impl<C: Copies> Sources<C> {
     }
 
     async fn read(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
-        let mut feed = self.client.feed(self.cooperative, after)?;
+        let mut feed = self.client.feed(self.series, after)?;
         feed.look_back(until, self.first_to_ask());
         let mut answer = feed.next().await?;
         // A replica that lags can say truly that it has none.

@@ -43,7 +43,7 @@ impl Books {
             let count = ledger.prove_entry_count(OWN, &certified.certificate).unwrap();
             let finality = Finality { ancestors: Vec::new(), certified };
             let prove = |whose| made.entries.prove(whose, height, &made.list, &finality).unwrap();
-            (count, [OWN, NEIGHBOUR].map(prove))
+            (count, [OWN, NEIGHBOUR].map(Into::into).map(prove))
         });
         Self(blocks.collect())
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::{RngExt, seq::IndexedRandom};
 use tallyport_net::ClientId;
 use tallyport_protocol::{
-    CooperativeId, CountProof, Memo,
+    CountProof, Memo, Series,
     wire::{EntriesRequest, Excerpt, Serial, ToClient},
 };
 
@@ -14,7 +14,7 @@ use super::{Liar, Lie};
 #[derive(Default)]
 pub(super) struct Memory {
     /// The first count that the replica proved with any of each cooperative's entries.
-    counts: BTreeMap<CooperativeId, CountProof>,
+    counts: BTreeMap<Series, CountProof>,
 }
 
 impl Liar {
@@ -28,9 +28,9 @@ impl Liar {
         // The last two are told of the replica's own answer, so they need their share of questions.
         let lies = [Lie::StallFeeds, Lie::FalseTooOld, Lie::HideEntries, Lie::ForgeEntries];
         let drawn = self.own(&lies).choose(&mut self.rng).copied();
-        let answer = match (drawn, self.entries.counts.get(&asked.cooperative).cloned()) {
+        let answer = match (drawn, self.entries.counts.get(&asked.series).cloned()) {
             (Some(lie @ Lie::StallFeeds), Some(latest))
-                if latest.resident.entries <= asked.after =>
+                if latest.resident.count(asked.series) <= asked.after =>
             {
                 self.count(lie);
                 ToClient::Entries(serial, Box::new(Excerpt { latest, extracts: Vec::new() }))
@@ -47,8 +47,8 @@ impl Liar {
 
     pub(super) fn doctor(&mut self, excerpt: &mut Excerpt) {
         let Some(first) = excerpt.extracts.first() else { return };
-        let cooperative = first.extract.cooperative;
-        self.entries.counts.entry(cooperative).or_insert_with(|| excerpt.latest.clone());
+        let series = first.extract.series;
+        self.entries.counts.entry(series).or_insert_with(|| excerpt.latest.clone());
         match self.pick(&[Lie::HideEntries, Lie::ForgeEntries]) {
             Some(Lie::HideEntries) => self.hide_entries(excerpt),
             Some(_) => self.forge_entries(excerpt),

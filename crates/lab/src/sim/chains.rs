@@ -18,7 +18,8 @@ use tallyport_ledger::{
 };
 use tallyport_protocol::{
     Block, CooperativeId, Decision, Digest, Fence, Header, Inputs, MAX_LIFETIME_MS, Message,
-    Network, Nonce, Outcome, QUORUM, Reason, ReplicaId, RequestKey, ShardId, Step, Verified,
+    Network, Nonce, Outcome, QUORUM, Reason, ReplicaId, RequestKey, Series, ShardId, Step,
+    Verified,
 };
 
 use super::{
@@ -329,8 +330,8 @@ impl Chains {
         self.decisions.get(&key).map_or_else(|| self.is_forgotten(key), |&(_, at)| at < then)
     }
 
-    pub fn entry_count(&self, cooperative: CooperativeId) -> u64 {
-        self.shards.iter().filter_map(|chain| chain.ledger.entry_count(cooperative)).sum()
+    pub fn entry_count(&self, series: Series) -> u64 {
+        self.shards.iter().filter_map(|chain| chain.ledger.entry_count(series)).sum()
     }
 
     pub fn decided(&self, shard: ShardId) -> &BTreeSet<RequestKey> {

@@ -10,7 +10,7 @@ use tallyport_client::{Client, Credentials, Error};
 use tallyport_ledger::audit;
 use tallyport_net::{Event, Events, Links, Peer, Rights};
 use tallyport_protocol::{
-    CooperativeId, Digest, ExtractProof, ReplicaId, RequestKey, decode, encode,
+    Digest, ReplicaId, RequestKey, Series, decode, encode,
     wire::{EntriesRequest, ToClient, ToReplica},
 };
 
@@ -86,8 +86,8 @@ struct Debt {
     requests: BTreeSet<Digest>,
     /// It must say that these were never decided.
     unused: BTreeSet<RequestKey>,
-    /// It must prove each cooperative's entries with these numbers.
-    entries: BTreeMap<CooperativeId, Range<u64>>,
+    /// It must prove each cooperative's entries and notices with these numbers.
+    entries: BTreeMap<Series, Range<u64>>,
 }
 
 /// Checks that every correct replica that is alive catches up, votes, and has its shard's history.
@@ -97,7 +97,8 @@ pub async fn roll_call(world: &World) {
         let chains = &watch.lock().chains;
         let (height, keys) = (Some(chains.tip(id.shard).height), chains.decided(id.shard).clone());
         let residents = world.latest.residents(id.shard).iter();
-        let entries = residents.map(|&whose| (whose, 1..chains.entry_count(whose) + 1)).collect();
+        let series = residents.flat_map(|&whose| [whose.into(), Series::notices(whose)]);
+        let entries = series.map(|it| (it, 1..chains.entry_count(it) + 1)).collect();
         let own =
             keys.iter().filter(|key| scenario.network.shard_of(key.submitter) == Some(id.shard));
         let requests = own.clone().filter_map(|&key| Some(chains.decision(key)?.request)).collect();
@@ -150,15 +151,14 @@ impl Debt {
         for question in [ToReplica::Status(0), lookup] {
             socket.send(Peer::Replica(self.id), encode(&question).into());
         }
-        self.entries.keys().for_each(|&cooperative| self.ask_for_entries(socket, cooperative));
+        self.entries.keys().for_each(|&series| self.ask_for_entries(socket, series));
     }
 
-    fn ask_for_entries(&self, socket: &Socket, cooperative: CooperativeId) {
-        let Some(owed) = self.entries.get(&cooperative).filter(|it| !it.is_empty()) else { return };
+    fn ask_for_entries(&self, socket: &Socket, series: Series) {
+        let Some(owed) = self.entries.get(&series).filter(|it| !it.is_empty()) else { return };
         let after = owed.start - 1;
-        let request =
-            EntriesRequest { cooperative, after, until: u64::MAX, wait: false, sequels: 0 };
-        let question = ToReplica::Entries(cooperative.0.into(), request);
+        let request = EntriesRequest { series, after, until: u64::MAX, wait: false, sequels: 0 };
+        let question = ToReplica::Entries(series.cooperative().0.into(), request);
         socket.send(Peer::Replica(self.id), encode(&question).into());
     }
 
@@ -190,10 +190,12 @@ impl Debt {
             ToClient::Entries(_, excerpt) => {
                 let proved = excerpt.extracts.iter().filter(|proof| proof.check().is_ok());
                 let mut advanced = None;
-                for entry in proved.flat_map(ExtractProof::entries) {
-                    let owed = self.entries.get_mut(&entry.account.cooperative);
+                let entries =
+                    proved.flat_map(|it| it.entries().map(|entry| (it.extract.series, entry)));
+                for (series, entry) in entries {
+                    let owed = self.entries.get_mut(&series);
                     let paid = owed.filter(|it| it.start == entry.number).and_then(Iterator::next);
-                    advanced = paid.map(|_| entry.account.cooperative).or(advanced);
+                    advanced = paid.map(|_| series).or(advanced);
                 }
                 // One answer spans only some segments, and a slow disk leaves no time to idle between them.
                 advanced.into_iter().for_each(|whose| self.ask_for_entries(socket, whose));

@@ -77,7 +77,7 @@ async fn attack_25_a_cooperative_asks_for_its_entries_on_every_connection_that_i
         for round in 0.. {
             let Ok(statement) = client.statement(cooperative, u64::MAX).await else { continue };
             let request = EntriesRequest {
-                cooperative,
+                series: cooperative.into(),
                 after: statement.latest,
                 until: u64::MAX,
                 wait: true,

@@ -1,7 +1,7 @@
 //! What a correct replica does with a read. A client would hide a stale answer by asking another.
 
 use tallyport_net::{Event, Links, Peer, tcp};
-use tallyport_protocol::{
+use tallyport_protocol::{Series, 
     AccountId, CooperativeId, decode, encode,
     wire::{EntriesRequest, ToClient, ToReplica},
 };
@@ -42,7 +42,13 @@ async fn a_replica_shows_a_cooperative_no_entries_but_its_own() {
     let mut is_shown = async |cooperative| {
         let question = ToReplica::Entries(
             0,
-            EntriesRequest { cooperative, after: 0, until: u64::MAX, wait: false, sequels: 0 },
+            EntriesRequest {
+                series: Series::from(cooperative),
+                after: 0,
+                until: u64::MAX,
+                wait: false,
+                sequels: 0,
+            },
         );
         links.send(Peer::Replica(HOME.replica(0)), encode(&question).into());
         let event = timeout(PATIENCE, events.recv()).await.unwrap();

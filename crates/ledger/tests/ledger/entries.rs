@@ -2,7 +2,7 @@
 
 use tallyport_protocol::{
     AccountId, Binding, BlockDecisions, BlockEntries, CooperativeId, CreditProof, EntryLink,
-    ExtractProof, GROUP_LEAVES, Memo, ShardId, Side, Unprovable, encode,
+    ExtractProof, GROUP_LEAVES, Memo, Series, ShardId, Side, Unprovable, encode,
 };
 
 use crate::harness::World;
@@ -87,7 +87,7 @@ fn paid() -> (World, BlockDecisions) {
 #[test]
 fn an_extract_with_an_entry_hidden_moved_changed_or_invented_is_refused() {
     let (world, _) = paid();
-    let forgeries: [fn(&mut ExtractProof); 16] = [
+    let forgeries: [fn(&mut ExtractProof); 17] = [
         |proof| drop(proof.extract.lines.pop()),
         |proof| proof.extract.lines.reverse(),
         |proof| proof.extract.lines.push(proof.extract.lines[1].clone()),
@@ -101,7 +101,8 @@ fn an_extract_with_an_entry_hidden_moved_changed_or_invented_is_refused() {
         |proof| proof.extract.era += 1,
         |proof| proof.extract.first = u64::MAX,
         |proof| proof.extract.first += 1,
-        |proof| proof.extract.cooperative = CooperativeId(3),
+        |proof| proof.extract.series = CooperativeId(3).into(),
+        |proof| proof.extract.series = Series::notices(proof.extract.series.cooperative()),
         |proof| {
             let Binding::Group { rest, .. } = &mut proof.binding else { return };
             rest.0[0] ^= 1;

@@ -63,7 +63,7 @@ fn measure(transfers: u32, foreign: u32, residents: u32) -> [[u128; 3]; 2] {
         let other = Some(AccountId::new(1, 7));
         let movement = Movement { leg, side, member: 7, amount, other, balance, previous };
         let movements = positions.iter().map(|&at| (at, movement)).collect();
-        PackedExtract { cooperative, first: 1, era: 0, movements }
+        PackedExtract { series: cooperative.into(), first: 1, era: 0, movements }
     }));
     let (submitter, signature) = (CooperativeId(0), Signature([1; 64]));
     let action = old::Action::Account(old::AccountId::new(0, 0), AccountChange::Open);

@@ -6,8 +6,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use super::Roots;
 use crate::{
-    CooperativeId, Decision, Digest, Extract, ExtractLine, ExtractProof, Finality, Header, Line,
-    Memo, Movement, ProofError, Salt, Seed, format_1,
+    Decision, Digest, Extract, ExtractLine, ExtractProof, Finality, Header, Line, Memo, Movement,
+    ProofError, Salt, Seed, Series, format_1,
     group::{Groups, Kind},
 };
 
@@ -15,7 +15,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct PackedExtract {
     /// Whose entries they are.
-    pub cooperative: CooperativeId,
+    pub series: Series,
     /// The number of the first.
     pub first: u64,
     /// Their [`Entry::era`](crate::Entry::era).
@@ -44,11 +44,17 @@ impl PackedExtract {
         decisions: &[Decision],
         salt: Salt,
     ) -> Vec<Digest> {
-        let seeds = Seed::of_each(salt, Kind::Entries, extracts.iter().map(|it| it.cooperative));
-        let leaves = Line::leaves(extracts.iter().flat_map(|extract| {
-            let numbered = extract.lines(memos, decisions).zip(extract.numbers());
-            numbered.map(|(line, number)| line.shown(extract.cooperative, number))
-        }));
+        let seeds = Seed::of_each(salt, Kind::Entries, extracts.iter().map(|it| it.series));
+        let hash = |extracts: &[Self]| {
+            let lines = extracts.iter().flat_map(|extract| {
+                let numbered = extract.lines(memos, decisions).zip(extract.numbers());
+                numbered.map(|(line, number)| line.shown(extract.series.cooperative(), number))
+            });
+            Line::leaves(extracts[0].series.has_notices(), lines)
+        };
+        let mut kinds = extracts.chunk_by(|a, b| a.series.has_notices() == b.series.has_notices());
+        let mut leaves = kinds.next().map(hash).unwrap_or_default();
+        leaves.extend(kinds.flat_map(hash));
         let blinds = Seed::blinds(extracts.iter().zip(seeds).flat_map(|(extract, seed)| {
             let placed = extract.movements.iter().zip(0..);
             placed.map(move |((_, movement), at)| (seed, at, movement.private(extract.era)))
@@ -65,8 +71,8 @@ impl PackedExtract {
     }
 
     fn unpack(&self, memos: &Memos, decisions: &[Decision]) -> Extract {
-        let &Self { cooperative, first, era, .. } = self;
-        Extract { cooperative, first, era, lines: self.lines(memos, decisions).collect() }
+        let &Self { series, first, era, .. } = self;
+        Extract { series, first, era, lines: self.lines(memos, decisions).collect() }
     }
 }
 
@@ -102,13 +108,13 @@ impl BlockEntries {
     /// The proof of the extract that has one of a cooperative's entries, if this block made it.
     pub fn prove(
         &self,
-        cooperative: CooperativeId,
+        series: Series,
         number: u64,
         decisions: &[Decision],
         finality: &Finality,
     ) -> Option<ExtractProof> {
-        let first = self.extracts.iter().position(|it| it.cooperative == cooperative)?;
-        let mut own = self.extracts[first..].iter().take_while(|it| it.cooperative == cooperative);
+        let first = self.extracts.iter().position(|it| it.series == series)?;
+        let mut own = self.extracts[first..].iter().take_while(|it| it.series == series);
         let place = first + own.position(|it| it.numbers().contains(&number))?;
         let extract = self.extracts[place].unpack(&self.memos, decisions);
         Some(self.roots.prover(finality, &self.leaves, self.salt, first)(place, extract))

@@ -104,12 +104,7 @@ impl Roots {
             let binding = match self {
                 Self::Format1(roots) => Binding::Format1(*roots),
                 Self::Format2(roots) => Binding::Group {
-                    seed: Seed::new(
-                        salt,
-                        Kind::Entries,
-                        extract.cooperative,
-                        (place - first) as u32,
-                    ),
+                    seed: Seed::new(salt, Kind::Entries, extract.series, (place - first) as u32),
                     rest: roots.rest.digest(),
                 },
             };

@@ -51,7 +51,7 @@ impl Paid {
             vec![(0, Movement { side: Side::Credit, ..self.movement }); self.count.into()];
         let (memos, salt) = (Memos::from([(0, self.memo)]), Salt([7; 16]));
         let extracts = [CooperativeId(0), cooperative].map(|cooperative| PackedExtract {
-            cooperative,
+            series: cooperative.into(),
             first: 40,
             era: 9,
             movements: movements.clone(),
@@ -61,7 +61,8 @@ impl Paid {
         let (roots, extracts) = (Roots::Format2(roots), extracts.into());
         let (entries, number) =
             (BlockEntries { roots, extracts, leaves, memos, salt }, 39 + u64::from(self.count));
-        let extract = entries.prove(cooperative, number, &decisions, &block.finality).unwrap();
+        let extract =
+            entries.prove(cooperative.into(), number, &decisions, &block.finality).unwrap();
         let mut proof = CreditProof { rest: mint::filler(0xb1), ..extract.credit(number).unwrap() };
         proof.line.side = self.movement.side;
         mint.recertify(&mut block, |header| header.books = proof.books().unwrap());

@@ -77,7 +77,7 @@ impl Node {
                 }
             }
             ToReplica::Entries(serial, request)
-                if is_voting && rights.may_read(request.cooperative) =>
+                if is_voting && rights.may_read(request.series.cooperative()) =>
             {
                 self.with_service(|it, cx| it.on_entries(cx, client, serial, request));
             }

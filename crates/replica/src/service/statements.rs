@@ -1,4 +1,4 @@
-//! Serving a cooperative its entries.
+//! Serving a cooperative its entries and its notices.
 //!
 //! A question names the last entry that its asker has. If there are later ones, the answer is the
 //! next of them, from history. If not, the question may wait here for the block that brings one.
@@ -59,7 +59,7 @@ impl Service {
         request: EntriesRequest,
     ) {
         let Some(session) = self.sessions.get_mut(&client) else { return };
-        let count = cx.chain.ledger().entry_count(request.cooperative);
+        let count = cx.chain.ledger().entry_count(request.series);
         let must_wait = request.wait && count.is_some_and(|count| count <= request.after);
         let readers = &mut session.readers;
         if must_wait && readers.waiting.len() < WAITING {
@@ -75,7 +75,7 @@ impl Service {
     pub(super) fn answer_waiting_readers(&mut self, cx: &mut Context<'_>) {
         let (ledger, now) = (cx.chain.ledger(), cx.host.clock.elapsed());
         let is_due = |(_, request, deadline): &mut (Serial, EntriesRequest, Duration)| {
-            *deadline <= now || ledger.entry_count(request.cooperative) > Some(request.after)
+            *deadline <= now || ledger.entry_count(request.series) > Some(request.after)
         };
         let mut due = Vec::new();
         for (&client, session) in &mut self.sessions {
@@ -94,7 +94,7 @@ impl Service {
         request: EntriesRequest,
     ) {
         let Some(session) = self.sessions.get(&client) else { return };
-        let asker = Account::client(&session.rights, request.cooperative);
+        let asker = Account::client(&session.rights, request.series.cooperative());
         if !cx.metered(asker, |cx| self.excerpt(cx, asker, client, serial, request)) {
             cx.decline(client, serial, "over_share");
         }
@@ -108,15 +108,15 @@ impl Service {
         serial: Serial,
         request: EntriesRequest,
     ) {
-        let EntriesRequest { cooperative, after, until, .. } = request;
-        let prove = |certificate| cx.chain.ledger().prove_entry_count(cooperative, certificate);
+        let EntriesRequest { series, after, until, .. } = request;
+        let prove =
+            |certificate| cx.chain.ledger().prove_entry_count(series.cooperative(), certificate);
         let Some(latest) = cx.chain.certificate().and_then(prove) else {
             return cx.decline(client, serial, "block_not_reached");
         };
-        let wanted = after.saturating_add(1)..latest.resident.entries.min(until) + 1;
+        let wanted = after.saturating_add(1)..latest.resident.count(series).min(until) + 1;
         let (catalog, reach) = (cx.chain.ledger().catalog().clone(), Reach::Memory);
-        let entries =
-            cx.history.entries(&catalog, cooperative, wanted.clone(), reach).now_or_never();
+        let entries = cx.history.entries(&catalog, series, wanted.clone(), reach).now_or_never();
         let reading = Reading { client, serial, asker, request, wanted, latest, catalog, reach };
         self.entries_read(cx, reading, entries.expect("a read of memory never waits"));
     }
@@ -154,7 +154,7 @@ impl Service {
                 return cx.read_history(asker, reach, async move {
                     let Reading { catalog, request, wanted, .. } = &reading;
                     let entries =
-                        history.entries(catalog, request.cooperative, wanted.clone(), reach).await;
+                        history.entries(catalog, request.series, wanted.clone(), reach).await;
                     Finished::Read(reading, entries)
                 });
             }

@@ -68,7 +68,7 @@ fn questions() -> Vec<Fields> {
         ToReplica::Entries(
             1,
             EntriesRequest {
-                cooperative: CooperativeId(0),
+                series: CooperativeId(0).into(),
                 after: 2,
                 until: 9,
                 wait: true,

@@ -113,7 +113,7 @@ fn is_a_count(proof: &CountProof) -> bool {
 
 fn is_an_extract(proof: &ExtractProof) -> bool {
     let verifies = proof.check().is_ok() && is_certified(&proof.finality.certified);
-    let genuine = || WORLD.extract(proof.extract.cooperative, proof.extract.first);
+    let genuine = || WORLD.extract(proof.extract.series, proof.extract.first);
     assert!(!verifies || genuine().is_some_and(|g| g.extract == proof.extract), "forged entry");
     verifies
 }

@@ -1,6 +1,6 @@
 //! A cooperative's entries, read as a client reads them: through their proofs.
 
-use tallyport_protocol::{BlockDecisions, CooperativeId, CountProof, Entry, ExtractProof};
+use tallyport_protocol::{BlockDecisions, CooperativeId, CountProof, Entry, ExtractProof, Series};
 
 use super::World;
 
@@ -13,24 +13,26 @@ impl World {
     }
 
     /// The proof of the extract that has one of them.
-    pub fn extract(&self, cooperative: CooperativeId, number: u64) -> Option<ExtractProof> {
+    pub fn extract(&self, series: impl Into<Series> + Copy, number: u64) -> Option<ExtractProof> {
         self.history.iter().flatten().find_map(
             |BlockDecisions { finality, decisions, entries, .. }| {
-                entries.prove(cooperative, number, decisions, finality)
+                entries.prove(series.into(), number, decisions, finality)
             },
         )
     }
 
     /// All of them, which must be as many as the state says.
-    pub fn entries(&self, cooperative: CooperativeId) -> Vec<Entry> {
+    pub fn entries(&self, series: impl Into<Series>) -> Vec<Entry> {
+        let series = series.into();
+        let cooperative = series.cooperative();
         let mut entries = Vec::new();
-        while let Some(proof) = self.extract(cooperative, entries.len() as u64 + 1) {
+        while let Some(proof) = self.extract(series, entries.len() as u64 + 1) {
             proof.check().unwrap();
             entries.extend(proof.entries());
         }
         let latest = self.entry_count(cooperative);
         latest.check(&self.network, cooperative).unwrap();
-        assert!(entries.iter().map(|entry| entry.number).eq(1..=latest.resident.entries));
+        assert!(entries.iter().map(|entry| entry.number).eq(1..=latest.resident.count(series)));
         for [earlier, later] in entries.array_windows() {
             let is_in_order = later.era == earlier.era && earlier.time_ms <= later.time_ms;
             assert!(is_in_order || later.era == earlier.number, "an era is not in order of date");

@@ -118,15 +118,17 @@ impl Tables {
                 Cell::number(header.height),
             ])?;
         }
-        for extract in block.entries.extracts.iter().filter(|it| is_wanted(it.cooperative)) {
+        let extracts = block.entries.extracts.iter().filter(|it| !it.series.has_notices());
+        for extract in extracts.filter(|it| is_wanted(it.series.cooperative())) {
+            let cooperative = extract.series.cooperative();
             for (number, (position, movement)) in extract.numbers().zip(&extract.movements) {
                 let key @ RequestKey { submitter, id } = block.decisions[*position as usize].key;
                 let memo = block.entries.memos.get(position).cloned().unwrap_or_default();
                 self.entries.push([
-                    Cell::number(extract.cooperative.0),
+                    Cell::number(cooperative.0),
                     Cell::number(number),
                     Cell::number(header.time_ms),
-                    Cell::text(AccountId::new(extract.cooperative.0, movement.member)),
+                    Cell::text(AccountId::new(cooperative.0, movement.member)),
                     Cell::number(movement.member),
                     Cell::text(if movement.side == Side::Credit { "credit" } else { "debit" }),
                     Cell::number(movement.amount.0),
@@ -138,7 +140,7 @@ impl Tables {
                     Cell::number(header.shard.0),
                     Cell::number(header.height),
                     Cell::text(key.name()),
-                    Cell::text(key.id_at(extract.cooperative)),
+                    Cell::text(key.id_at(cooperative)),
                     movement.other.map_or(Cell::Null, Cell::text),
                     Cell::text(&memo.end_to_end),
                 ])?;

@@ -168,7 +168,8 @@ impl Report {
                 self.decisions += decisions.end - decisions.start;
                 for block in &proved.blocks {
                     self.requests += block.requests.len() as u64;
-                    let extracts = block.entries.extracts.iter();
+                    let extracts =
+                        block.entries.extracts.iter().filter(|it| !it.series.has_notices());
                     self.entries += extracts.map(|it| it.movements.len() as u64).sum::<u64>();
                 }
             }

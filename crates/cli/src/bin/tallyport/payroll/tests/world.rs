@@ -322,8 +322,9 @@ impl World {
         }
         blocks.push(BTreeMap::from_iter(self.network.residents(id).iter().map(|&cooperative| {
             let feed = entries.entry(cooperative).or_default();
-            let prove =
-                |number| decided.entries.prove(cooperative, number, &decided.list, &finality);
+            let prove = |number| {
+                decided.entries.prove(cooperative.into(), number, &decided.list, &finality)
+            };
             while let Some(proof) = prove(feed.len() as u64 + 1) {
                 feed.extend(proof.entries());
             }
