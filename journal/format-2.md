@@ -55,22 +55,7 @@ rest   = H("tallyport rest", clock_ms: u64, elapsed_ms: u64, amendment: Digest, 
 
 ## Requests
 
-Built, with purposes 0, 5 and 6: see [docs/receipt.md](../docs/receipt.md#the-file). The other purposes, and reasons 11 and 12, come with their features.
-
-```text
-Purpose  = 0 payment
-         | 1 return:  of: Name, entry: u64, reason: [4]
-         | 2 reserve: seconds: u32
-         | 3 accept:  of: Name
-         | 4 reject:  of: Name
-         | 5 issue
-         | 6 redeem
-Name     = submitter: u32, id: [16]
-Reason   = … | 9 cooperative_suspended | 10 limit_reached | 11 not_returnable | 12 no_such_reservation | 13 not_signed
-```
-
-`reason` is an ISO 20022 code. Purposes 1 to 4 have one debit and one credit. An issue has one credit and no debit, and a redemption the reverse.
-The submitter owns the first debit, or the credit of an acceptance, a rejection or an issue.
+Built: see [docs/receipt.md](../docs/receipt.md#the-file).
 
 ## Frames and lapses
 

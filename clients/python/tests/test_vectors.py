@@ -11,6 +11,7 @@ from tallyport import (
     InvalidManifest,
     InvalidReceipt,
     Network,
+    Purpose,
     Receipt,
     Transfer,
     verify_credit,
@@ -37,6 +38,10 @@ def load(case: Case) -> tuple[bytes, Network]:
     return bytes.fromhex(case["hex"]), Network.from_toml(MANIFESTS[case["manifest"]])
 
 
+def stated(purpose: Purpose) -> Case:
+    return {name: value for name, value in vars(purpose).items() if value is not None}
+
+
 def proved(receipt: Receipt) -> Case:
     def legs(amounts: Mapping[str, int]) -> str:
         return " ".join(f"{account}={amount}" for account, amount in amounts.items())
@@ -44,7 +49,7 @@ def proved(receipt: Receipt) -> Case:
     action = vars(receipt.action)
     if isinstance(receipt.action, Transfer):
         action = action | {side: legs(action[side]) for side in ("debits", "credits")}
-        action["end_to_end"] = receipt.end_to_end
+        action["purpose"] = stated(receipt.action.purpose)
     abort = {"aborted": receipt.reason, "leg": receipt.leg}
     return {
         "submitter": receipt.submitter,

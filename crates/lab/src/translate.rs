@@ -145,6 +145,8 @@ fn name(reason: protocol::Reason) -> Option<Reason> {
         | protocol::Reason::AccountInUse
         | protocol::Reason::NotSigned
         | protocol::Reason::LimitReached
+        | protocol::Reason::NotReturnable
+        | protocol::Reason::NoSuchReservation
         | protocol::Reason::CooperativeSuspended => None,
     }
 }

@@ -16,7 +16,6 @@ const DECISION: Domain = Domain::new("tallyport decision");
 /// Why a request was aborted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
-#[borsh(use_discriminant = true)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
     /// The balance is below the debit.
@@ -41,8 +40,12 @@ pub enum Reason {
     CooperativeSuspended,
     /// The cooperative has as many accounts as its limit allows.
     LimitReached,
+    /// The return would take more than is left of its credit, or the credit is too old.
+    NotReturnable,
+    /// No such reservation is open.
+    NoSuchReservation,
     /// A co-payer's signature is false.
-    NotSigned = 13,
+    NotSigned,
 }
 
 impl fmt::Display for Reason {

@@ -204,6 +204,9 @@ impl Frame {
             if request.key.submitter != self.submitter {
                 return Err(Malformed::Frame("it has another cooperative's request"));
             }
+            if request.transfer().is_some_and(|it| !it.purpose.is_built()) {
+                return Err(Malformed::Frame("the ledger does not carry out its purpose"));
+            }
             let is_complete = signatures.len() == request.signature_count(network);
             if is_complete { Ok(()) } else { Err(Malformed::Signatures) }
         })

@@ -1,26 +1,129 @@
 //! What kind of payment a transfer is.
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
+use std::{fmt, io, str::FromStr};
+
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
+use serde_with::SerializeDisplay;
+
+use crate::{ParseError, RequestKey};
 
 /// The longest end-to-end id, as in ISO 20022.
 pub const MAX_END_TO_END_CHARS: usize = 35;
 
+/// The longest that a reservation lasts: 30 days.
+pub const MAX_RESERVATION_S: u32 = 30 * 86_400;
+
 /// What a transfer does, besides moving money.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
-#[borsh(use_discriminant = true)]
 pub enum Purpose {
     /// Nothing more.
     #[default]
-    Payment = 0,
+    Payment,
+    /// It pays back all or part of a credit.
+    Return(Return),
+    /// It holds its debit for the payee, and moves nothing yet.
+    Reserve {
+        /// For how long.
+        seconds: u32,
+    },
+    /// The payee takes all or part of a reservation.
+    Accept {
+        /// The request that made the reservation.
+        of: RequestKey,
+    },
+    /// The payee gives a reservation up.
+    Reject {
+        /// The request that made the reservation.
+        of: RequestKey,
+    },
     /// Its one credit is new money.
-    Issue = 5,
+    Issue,
     /// Its one debit leaves the network.
-    Redeem = 6,
+    Redeem,
 }
 
 impl Purpose {
+    /// What files and APIs call it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Payment => "payment",
+            Self::Return(_) => "return",
+            Self::Reserve { .. } => "reserve",
+            Self::Accept { .. } => "accept",
+            Self::Reject { .. } => "reject",
+            Self::Issue => "issue",
+            Self::Redeem => "redeem",
+        }
+    }
+
     /// Whether it changes how much money there is, which needs the settlement agent's signature.
     pub fn changes_supply(self) -> bool {
         matches!(self, Self::Issue | Self::Redeem)
+    }
+
+    /// Whether it accepts or rejects a reservation, which the payee's cooperative submits.
+    pub fn ends_reservation(self) -> bool {
+        matches!(self, Self::Accept { .. } | Self::Reject { .. })
+    }
+
+    /// Which credit it pays back, if it is a return.
+    pub fn as_return(self) -> Option<Return> {
+        if let Self::Return(it) = self { Some(it) } else { None }
+    }
+
+    /// Whether the ledger carries it out. No frame may have any other.
+    pub(crate) fn is_built(self) -> bool {
+        !matches!(self, Self::Return(_))
+            && !matches!(self, Self::Reserve { .. } | Self::Accept { .. } | Self::Reject { .. })
+    }
+}
+
+/// Which credit a return pays back, and why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+pub struct Return {
+    /// The transfer that made the credit.
+    pub of: RequestKey,
+    /// The credit's [number](crate::Entry::number).
+    pub entry: u64,
+    /// Why.
+    pub reason: ReturnReason,
+}
+
+/// Four capital letters or digits, such as `AC04`, as in ISO 20022's list of return reasons. That list
+/// changes every quarter, so only the form is checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, SerializeDisplay)]
+pub struct ReturnReason([u8; 4]);
+
+impl ReturnReason {
+    /// The reason is in words, in the return's reference.
+    pub const NARRATIVE: Self = Self(*b"NARR");
+
+    fn new(code: [u8; 4]) -> Option<Self> {
+        code.iter().all(|it| it.is_ascii_uppercase() || it.is_ascii_digit()).then_some(Self(code))
+    }
+}
+
+impl FromStr for ReturnReason {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let code = text.as_bytes().try_into().ok().and_then(Self::new);
+        code.ok_or_else(|| ParseError::new(text, "a code of ISO 20022, such as AC04"))
+    }
+}
+
+impl fmt::Display for ReturnReason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.escape_ascii().fmt(f)
+    }
+}
+
+impl BorshDeserializeBounded for ReturnReason {
+    fn deserialize_bounded_alloc<R: io::Read>(
+        reader: &mut R,
+        budget: &mut Budget,
+    ) -> io::Result<Self> {
+        Self::new(BorshDeserializeBounded::deserialize_bounded_alloc(reader, budget)?)
+            .ok_or_else(|| io::Error::other("a return's reason is not a code"))
     }
 }

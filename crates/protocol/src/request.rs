@@ -6,8 +6,9 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use smallvec::SmallVec;
 
 use crate::{
-    AccountId, Amount, CooperativeId, Digest, Domain, Few, MAX_END_TO_END_CHARS, Network, Posting,
-    Purpose, RequestId, RequestKey, SecretKey, ShardId, Side, Signature, frame::present_key,
+    AccountId, Amount, CooperativeId, Digest, Domain, Few, MAX_END_TO_END_CHARS, MAX_RESERVATION_S,
+    Network, Posting, Purpose, RequestId, RequestKey, SecretKey, ShardId, Side, Signature,
+    frame::present_key,
 };
 
 const REQUEST: Domain = Domain::new("tallyport request");
@@ -79,6 +80,11 @@ impl Transfer {
             (Purpose::Payment, 1.., 1..) | (Purpose::Issue, 0, 1) | (Purpose::Redeem, 1, 0) => {}
             (Purpose::Payment, ..) => return Err(Malformed::OneSided),
             (Purpose::Issue | Purpose::Redeem, ..) => return Err(Malformed::NotOneLeg),
+            (Purpose::Reserve { seconds }, ..) if !(1..=MAX_RESERVATION_S).contains(&seconds) => {
+                return Err(Malformed::ReservationTime);
+            }
+            (_, 1, 1) => {}
+            _ => return Err(Malformed::NotTwoLegs),
         }
         if self.debits.len() + self.credits.len() > MAX_LEGS {
             return Err(Malformed::TooManyLegs);
@@ -159,6 +165,10 @@ pub enum Malformed {
     OneSided,
     #[error("an issue has only one credit, and a redemption only one debit")]
     NotOneLeg,
+    #[error("a return or a reservation has one debit and one credit")]
+    NotTwoLegs,
+    #[error("a reservation lasts from 1 to {MAX_RESERVATION_S} seconds")]
+    ReservationTime,
     #[error("a transfer has at most {MAX_LEGS} legs")]
     TooManyLegs,
     #[error("a reference has at most {MAX_REFERENCE_BYTES} bytes")]
@@ -186,7 +196,11 @@ impl Action {
     pub fn first_account(&self) -> Result<AccountId, Malformed> {
         match self {
             Self::Transfer(transfer) => {
-                Ok(transfer.legs().next().ok_or(Malformed::OneSided)?.account)
+                let own = match transfer.purpose.ends_reservation() {
+                    true => transfer.credits.first(),
+                    false => transfer.legs().next(),
+                };
+                Ok(own.ok_or(Malformed::OneSided)?.account)
             }
             Self::Account(account, _) => Ok(*account),
         }

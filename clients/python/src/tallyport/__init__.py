@@ -13,7 +13,7 @@ from .lapse import Lapse, verify_lapse
 from .network import Network
 from .outcomes import Aborted, AwaitingSignatures, Committed, Consent, Outcome, Proposal, Unknown
 from .receipt import Receipt, verify_receipt
-from .requests import AccountChange, Change, Reason, Transfer
+from .requests import AccountChange, Change, Purpose, Reason, Transfer
 
 __all__ = [
     "Aborted",
@@ -34,6 +34,7 @@ __all__ = [
     "Outcome",
     "Progress",
     "Proposal",
+    "Purpose",
     "Reason",
     "Receipt",
     "Refused",

@@ -10,7 +10,7 @@ from uuid import UUID
 
 import httpx
 
-from .requests import Transfer
+from .requests import Purpose, Transfer
 
 T = TypeVar("T")
 
@@ -125,12 +125,31 @@ def account(value: object) -> str:
     return text
 
 
-def transfer(debits: object, credits: object, reference: object, full_vote: object) -> Transfer:
-    text = "" if reference is None else of_type("reference", reference, str, "text")
-    if re.search("[\ud800-\udfff]", text):
-        raise ValueError(must_be("reference", "valid Unicode", ascii(text)))
-    is_full = of_type("full_vote", full_vote, bool, "True or False")
-    return Transfer(_legs("debits", debits), _legs("credits", credits), text, is_full)
+def text(name: str, value: object) -> str:
+    """None stands for no text."""
+    checked = "" if value is None else of_type(name, value, str, "text")
+    if re.search("[\ud800-\udfff]", checked):
+        raise ValueError(must_be(name, "valid Unicode", ascii(checked)))
+    return checked
+
+
+def transfer(
+    debits: object,
+    credits: object,
+    reference: object,
+    full_vote: object,
+    end_to_end: object,
+    purpose: object,
+) -> Transfer:
+    if purpose != Purpose():
+        raise ValueError(must_be("purpose", "that of a payment", repr(purpose)))
+    return Transfer(
+        _legs("debits", debits),
+        _legs("credits", credits),
+        text("reference", reference),
+        of_type("full_vote", full_vote, bool, "True or False"),
+        text("end_to_end", end_to_end),
+    )
 
 
 def _legs(name: str, value: object) -> dict[str, int]:

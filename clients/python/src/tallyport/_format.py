@@ -4,6 +4,7 @@ It takes the first two steps of verifying. What it returns is well encoded, and 
 A value has one encoding, so one that will be hashed keeps the bytes it came from as `encoded`.
 """
 
+import re
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from heapq import nlargest
@@ -12,7 +13,16 @@ from typing import TypeVar, get_args
 from uuid import UUID
 
 from .errors import InvalidReceipt
-from .requests import MAX_END_TO_END_CHARACTERS, MAX_LEGS, MAX_REFERENCE_BYTES, Change, Reason
+from .requests import (
+    MAX_END_TO_END_CHARACTERS,
+    MAX_LEGS,
+    MAX_REFERENCE_BYTES,
+    RETURN_REASON,
+    Change,
+    Kind,
+    Purpose,
+    Reason,
+)
 
 QUORUM = 5
 
@@ -21,8 +31,8 @@ _MEMBER_BITS = {1: 32, 2: 64}
 _FIRST_LINE = b"tallyport receipt 1\n"
 _CREDITS_FIRST_LINE = b"tallyport credit 1\n"
 _CHANGES: Sequence[Change] = get_args(Change)
-# No reason has the tags 11 and 12 yet.
-_REASONS: dict[int, Reason] = dict(zip([*range(11), 13], get_args(Reason), strict=True))
+_REASONS: Sequence[Reason] = get_args(Reason)
+_KINDS: Sequence[Kind] = get_args(Kind)
 
 _T = TypeVar("_T")
 
@@ -48,8 +58,8 @@ class TransferAction:
     credits: list[Leg]
     reference: str
     full_vote: bool
-    end_to_end: str = ""
-    purpose: str = "payment"
+    end_to_end: str
+    purpose: Purpose
 
 
 @dataclass(frozen=True)
@@ -134,7 +144,7 @@ class Line:
     other: Account | None
     reference: str
     end_to_end: str
-    purpose: str
+    purpose: Purpose
     encoded: bytes
 
 
@@ -250,16 +260,28 @@ def _action(cursor: _Cursor, version: int) -> TransferAction | AccountAction:
     debits, credits = _legs(cursor, version), _legs(cursor, version)
     reference, full_vote = cursor.text(), cursor.case([False, True])
     if version == 1:
-        return TransferAction(debits, credits, reference, full_vote)
+        return TransferAction(debits, credits, reference, full_vote, "", Purpose())
     end_to_end, purpose = cursor.text(), _purpose(cursor)
     return TransferAction(debits, credits, reference, full_vote, end_to_end, purpose)
 
 
-def _purpose(cursor: _Cursor) -> str:
-    purpose = {0: "payment", 5: "issue", 6: "redeem"}.get(cursor.uint(8))
-    if purpose is None:
-        raise InvalidReceipt("encoding", "its purpose is unknown")
-    return purpose
+def _purpose(cursor: _Cursor) -> Purpose:
+    match kind := cursor.case(_KINDS):
+        case "return":
+            of, entry, reason = _name(cursor), cursor.uint(64), cursor.take(4).decode("latin-1")
+            if re.fullmatch(RETURN_REASON, reason) is None:
+                raise InvalidReceipt("encoding", "its return's reason is not a code")
+            return Purpose(kind, of, entry, reason)
+        case "reserve":
+            return Purpose(kind, seconds=cursor.uint(32))
+        case "accept" | "reject":
+            return Purpose(kind, _name(cursor))
+        case _:
+            return Purpose(kind)
+
+
+def _name(cursor: _Cursor) -> str:
+    return f"{cursor.uint(32)}.{cursor.uuid()}"
 
 
 def _legs(cursor: _Cursor, version: int) -> list[Leg]:
@@ -329,9 +351,7 @@ def _decision(cursor: _Cursor) -> Decision:
 def _outcome(cursor: _Cursor) -> Outcome:
     if cursor.case(["committed", "aborted"]) == "committed":
         return Outcome()
-    if (reason := _REASONS.get(cursor.uint(8))) is None:
-        raise InvalidReceipt("encoding", f"byte {cursor.offset - 1} is an unknown tag")
-    return Outcome(reason=reason, leg=cursor.uint(16))
+    return Outcome(reason=cursor.case(_REASONS), leg=cursor.uint(16))
 
 
 def _line(cursor: _Cursor) -> Line:

@@ -65,7 +65,8 @@ def first_ms(moment: datetime) -> int:
 def transfer(transfer: Transfer) -> dict[str, Any]:
     debits, credits = _legs(transfer.debits), _legs(transfer.credits)
     body: dict[str, Any] = {"debits": debits, "credits": credits, "reference": transfer.reference}
-    return body | {"full_vote": True} if transfer.full_vote else body
+    options = {"full_vote": transfer.full_vote, "end_to_end": transfer.end_to_end}
+    return body | {name: value for name, value in options.items() if value}
 
 
 def _legs(amounts: Mapping[str, int]) -> list[dict[str, Any]]:

@@ -23,7 +23,7 @@ from .lapse import Lapse
 from .network import Network, checked_network
 from .outcomes import AwaitingSignatures, Consent, Outcome, Proposal
 from .receipt import Receipt
-from .requests import AccountChange, Action, Change, Transfer, flaw
+from .requests import AccountChange, Action, Change, Purpose, Transfer, flaw
 
 T = TypeVar("T")
 
@@ -94,6 +94,7 @@ class Client:
         idempotency_key: str | UUID,
         reference: str | None = "",
         full_vote: bool = False,
+        end_to_end: str | None = "",
     ) -> Outcome:
         """Moves money, and waits for the outcome. The first debit is the cooperative's own.
 
@@ -101,10 +102,12 @@ class Client:
         at any other gateway. It is a `new_key()` or a `dated_key()`. An exception means that this
         call moved no money. A refusal of its token or its account is `Unknown`, with a `refusal`.
 
+        `end_to_end` is your own id for the payment, of up to 35 characters. Both entries show it.
+
         With `full_vote` every shard is asked first, even one that has said yes in advance. That is
         slower, and less likely to be left in flight by a shard's outage.
         """
-        transfer = _arguments.transfer(debits, credits, reference, full_vote)
+        transfer = _arguments.transfer(debits, credits, reference, full_vote, end_to_end, Purpose())
         body = _wire.transfer(transfer)
         return self._submission(transfer, idempotency_key).post("/v1/transfers", body)
 
@@ -252,7 +255,13 @@ class Client:
             advice = "Make keys with new_key() or dated_key()."
             raise Refused(400, "idempotency_key_undated", detail, advice, None)
         if isinstance(action, Transfer) and (
-            why := flaw(action.debits.items(), action.credits.items(), action.reference)
+            why := flaw(
+                action.debits.items(),
+                action.credits.items(),
+                action.reference,
+                action.end_to_end,
+                action.purpose,
+            )
         ):
             raise Refused(400, "invalid_request", why, "Correct it, and keep the key.", None)
         return Submission(self._http, self.network, Patience(self.timeout), action, id, headers)

@@ -22,7 +22,7 @@ from ._primitives import MESSAGE_PREFIX, keyed_hash, signature_is_valid
 from ._tables import REPLICAS_PER_SHARD
 from .errors import InvalidReceipt
 from .network import Network, checked_network
-from .requests import MAX_END_TO_END_CHARACTERS, AccountChange, Action, Reason, Transfer, flaw
+from .requests import AccountChange, Action, Reason, Transfer, flaw
 
 _MAX_LIFETIME_MS = 60_000
 _MAX_PATH_DIGESTS = 64
@@ -48,8 +48,6 @@ class Receipt:
     heights: Mapping[int, int]
     """By shard, that of the block which recorded the outcome."""
     file: bytes = field(repr=False)
-    end_to_end: str = ""
-    """The payer's own id for the payment, if it gave one."""
 
     @property
     def committed(self) -> bool:
@@ -81,7 +79,6 @@ def verify_receipt(file: bytes, network: Network) -> Receipt:
         leg=outcome.leg,
         heights={shard: proof.block.height for shard, proof in by_shard.items()},
         file=file,
-        end_to_end=request.action.end_to_end if isinstance(request.action, TransferAction) else "",
     )
 
 
@@ -95,20 +92,17 @@ def _check_request(request: Request, network: Network, epoch: int) -> None:
         raise InvalidReceipt("request", "its submitter is not in this network")
     if request.expires_ms > int.from_bytes(request.id.bytes[:6], "big") + _MAX_LIFETIME_MS:
         raise InvalidReceipt("request", "its request expires too late")
-    if isinstance(request.action, TransferAction):
+    if isinstance(action := request.action, TransferAction):
         debits, credits = (
             [(str(leg.account), leg.amount) for leg in side]
-            for side in (request.action.debits, request.action.credits)
+            for side in (action.debits, action.credits)
         )
-        if (
-            why := flaw(debits, credits, request.action.reference, request.action.purpose)
-        ) is not None:
+        if why := flaw(debits, credits, action.reference, action.end_to_end, action.purpose):
             raise InvalidReceipt("request", why)
-        if len(request.action.end_to_end) > MAX_END_TO_END_CHARACTERS:
-            raise InvalidReceipt("request", "its end-to-end id is too long")
-        first = (request.action.debits or request.action.credits)[0].account
+        is_payees = action.purpose.kind in ("accept", "reject", "issue")
+        first = (action.credits if is_payees else action.debits)[0].account
     else:
-        first = request.action.account
+        first = action.account
     if first.cooperative != request.submitter:
         raise InvalidReceipt("request", f"account {first} is not its submitter's")
 
@@ -208,4 +202,6 @@ def _public(action: TransferAction | AccountAction) -> Action:
         credits={str(leg.account): leg.amount for leg in action.credits},
         reference=action.reference,
         full_vote=action.full_vote,
+        end_to_end=action.end_to_end,
+        purpose=action.purpose,
     )

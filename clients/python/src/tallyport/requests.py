@@ -1,14 +1,17 @@
 """What a cooperative can ask for, and why that may be aborted."""
 
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 MAX_LEGS = 1_000
 MAX_REFERENCE_BYTES = 140
 MAX_END_TO_END_CHARACTERS = 35
+MAX_RESERVATION_S = 30 * 86_400
+RETURN_REASON = "[A-Z0-9]{4}"
+"""The form of ISO 20022's codes."""
 
-# The order of both is that of their tags in a receipt.
+# The order of each is that of their tags in a receipt.
 Change = Literal["open", "freeze", "unfreeze", "close"]
 Reason = Literal[
     "insufficient_funds",
@@ -22,8 +25,26 @@ Reason = Literal[
     "shard_unavailable",
     "cooperative_suspended",
     "limit_reached",
+    "not_returnable",
+    "no_such_reservation",
     "not_signed",
 ]
+Kind = Literal["payment", "return", "reserve", "accept", "reject", "issue", "redeem"]
+
+
+@dataclass(frozen=True)
+class Purpose:
+    """What a transfer does. A `reserve` and a `reject` move no money."""
+
+    kind: Kind = "payment"
+    of: str | None = None
+    """The name of the transfer that it returns, or of the reservation that it ends."""
+    entry: int | None = None
+    """The cursor of the credit that it returns."""
+    reason: str | None = None
+    """A return's code, such as `AC04`."""
+    seconds: int | None = None
+    """How long a reservation lasts."""
 
 
 @dataclass(frozen=True)
@@ -34,6 +55,9 @@ class Transfer:
     credits: Mapping[str, int]
     reference: str = ""
     full_vote: bool = False
+    end_to_end: str = ""
+    """The payer's own id for the payment, which the payee gets unchanged."""
+    purpose: Purpose = field(default_factory=Purpose)
 
 
 @dataclass(frozen=True)
@@ -51,23 +75,32 @@ def flaw(
     debits: Collection[tuple[str, int]],
     credits: Collection[tuple[str, int]],
     reference: str,
-    purpose: str = "payment",
+    end_to_end: str,
+    purpose: Purpose,
 ) -> str | None:
     """Why no replica takes a request with these accounts and amounts, if none does."""
-    legs, is_payment = [*debits, *credits], purpose == "payment"
+    legs, kind, seconds = [*debits, *credits], purpose.kind, purpose.seconds
+    is_payment, balances = kind == "payment", kind not in ("issue", "redeem")
     debited, credited = (sum(amount for _, amount in side) for side in (debits, credits))
     shape = len(debits), len(credits)
     flaws = {
         "its transfer lacks a debit or a credit": is_payment and 0 in shape,
-        "its issue is not one credit": purpose == "issue" and shape != (0, 1),
-        "its redemption is not one debit": purpose == "redeem" and shape != (1, 0),
+        "its issue is not one credit": kind == "issue" and shape != (0, 1),
+        "its redemption is not one debit": kind == "redeem" and shape != (1, 0),
+        "it is not one debit and one credit": balances and not is_payment and shape != (1, 1),
+        f"its reservation is not for 1 to {MAX_RESERVATION_S} seconds": (
+            seconds is not None and not 1 <= seconds <= MAX_RESERVATION_S
+        ),
+        f"its end-to-end id has over {MAX_END_TO_END_CHARACTERS} characters": (
+            len(end_to_end) > MAX_END_TO_END_CHARACTERS
+        ),
         f"its transfer has over {MAX_LEGS} legs": len(legs) > MAX_LEGS,
         f"its reference has over {MAX_REFERENCE_BYTES} bytes": (
             len(reference.encode()) > MAX_REFERENCE_BYTES
         ),
         "its transfer has an amount below 1": any(amount < 1 for _, amount in legs),
         "its transfer names an account twice": len(dict(legs)) != len(legs),
-        "its debits and credits have different sums": is_payment and debited != credited,
+        "its debits and credits have different sums": balances and debited != credited,
         "its transfer's sum is too large": max(debited, credited) >= 2**53,
     }
     return next((why for why, is_so in flaws.items() if is_so), None)

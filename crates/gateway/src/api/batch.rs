@@ -83,6 +83,8 @@ struct KeyedTransfer {
     credits: Vec<Leg>,
     #[schema(max_length = 140)]
     reference: Option<String>,
+    #[schema(max_length = 35)]
+    end_to_end: Option<String>,
     #[serde(default)]
     full_vote: bool,
 }
@@ -168,10 +170,10 @@ fn take(places: &Arc<Semaphore>, count: usize, what: &str) -> Answer<OwnedSemaph
 }
 
 fn read(json: &RawValue) -> Answer<(IdempotencyKey, NewTransfer)> {
-    let KeyedTransfer { idempotency_key, debits, credits, reference, full_vote } =
+    let KeyedTransfer { idempotency_key, debits, credits, reference, end_to_end, full_vote } =
         parse(json.get().as_bytes())?;
     let key = IdempotencyKey::read(idempotency_key.as_deref())?;
-    Ok((key, NewTransfer { debits, credits, reference, full_vote }))
+    Ok((key, NewTransfer { debits, credits, reference, end_to_end, full_vote }))
 }
 
 /// Joins a heading and an answer's body, which is an object on one line, into one object.

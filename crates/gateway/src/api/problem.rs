@@ -214,6 +214,12 @@ fn advice(reason: AbortReason) -> &'static str {
         Reason::NotSigned => {
             "A co-payer's signature was not by its present key. Collect it again, with a new key."
         }
+        Reason::NotReturnable => {
+            "This key will never pay. Less of the credit is left than that, or it is over 30 days old. See the account's statement for earlier returns."
+        }
+        Reason::NoSuchReservation => {
+            "This key will never apply. No such reservation is open for that amount."
+        }
         Reason::Expired => LATE,
         Reason::LimitReached => {
             "The cooperative may have no more accounts, or be issued no more money. Have its limit raised, and then use a new key."

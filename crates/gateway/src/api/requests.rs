@@ -169,7 +169,8 @@ pub async fn get_lapse(gateway: Shared, Path(name): Path<Name>) -> Answer<Respon
     Ok(([(CONTENT_TYPE, "application/octet-stream")], file).into_response())
 }
 
-async fn submit(
+/// Answers for a request of any kind.
+pub async fn submit(
     gateway: &Gateway,
     IdempotencyKey(key): IdempotencyKey,
     action: Action,

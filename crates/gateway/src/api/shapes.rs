@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tallyport_client::IdempotencyKey;
 use tallyport_protocol::{
-    self as protocol, AccountChange, AccountId, Action, Amount, Network, Outcome, Reason, RequestId,
+    self as protocol, AccountChange, AccountId, Action, Amount, Network, Outcome, Purpose, Reason,
+    RequestId,
 };
 use utoipa::ToSchema;
 
@@ -58,6 +59,9 @@ pub struct NewTransfer {
     /// What the payment is for, in at most 140 bytes.
     #[schema(max_length = 140)]
     pub reference: Option<String>,
+    /// The payer's own id for the payment, which every entry of it shows. It need not be unique.
+    #[schema(max_length = 35)]
+    pub end_to_end: Option<String>,
     /// Whether to ask every shard before committing. That is slower. Without it, a transfer that is
     /// sent in the first 1.5 s of the outage of a payee's shard stays in flight until that ends.
     #[serde(default)]
@@ -73,6 +77,10 @@ pub struct Proposal {
     pub debits: Vec<Leg>,
     pub credits: Vec<Leg>,
     pub reference: String,
+    /// Present only if the transfer has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub end_to_end: Option<String>,
     /// Present only if it is true.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub full_vote: bool,
@@ -133,6 +141,14 @@ pub struct Request {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     reference: Option<String>,
+    /// The payer's own id for a transfer, if it gave one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    end_to_end: Option<String>,
+    /// What kind of transfer it is, such as `return`. An ordinary payment has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    purpose: Option<&'static str>,
     /// The account that an account change is about.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -223,6 +239,7 @@ impl Request {
 
     fn pending(record: &Record) -> Self {
         let transfer = record.request.transfer();
+        let purpose = transfer.map(|it| it.purpose).filter(|&it| it != Purpose::Payment);
         let (account, change) = match record.request.action {
             Action::Transfer(_) => (None, None),
             Action::Account(account, change) => (Some(AccountNumber(account)), Some(change.into())),
@@ -240,6 +257,8 @@ impl Request {
             debits: transfer.map(|transfer| shown(&transfer.debits)),
             credits: transfer.map(|transfer| shown(&transfer.credits)),
             reference: transfer.map(|transfer| transfer.reference.clone()),
+            end_to_end: transfer.and_then(end_to_end),
+            purpose: purpose.map(Purpose::name),
             account,
             change,
             reason: None,
@@ -285,9 +304,14 @@ impl Proposal {
             debits: shown(&transfer.debits),
             credits: shown(&transfer.credits),
             reference: transfer.reference.clone(),
+            end_to_end: end_to_end(transfer),
             full_vote: transfer.full_vote,
         })
     }
+}
+
+fn end_to_end(transfer: &protocol::Transfer) -> Option<String> {
+    Some(&transfer.end_to_end).filter(|it| !it.is_empty()).cloned()
 }
 
 fn shown(legs: &[protocol::Leg]) -> Vec<Leg> {
@@ -300,12 +324,13 @@ impl TryFrom<NewTransfer> for protocol::Transfer {
     type Error = protocol::Malformed;
 
     fn try_from(
-        NewTransfer { debits, credits, reference, full_vote }: NewTransfer,
+        NewTransfer { debits, credits, reference, end_to_end, full_vote }: NewTransfer,
     ) -> Result<Self, Self::Error> {
         let take = |leg: Leg| protocol::Leg { account: leg.account.0, amount: Amount(leg.amount) };
         let [debits, credits] = [debits, credits].map(|legs| legs.into_iter().map(take).collect());
-        let reference = reference.unwrap_or_default();
-        let transfer = Self { debits, credits, reference, full_vote, ..Self::default() };
+        let [reference, end_to_end] = [reference, end_to_end].map(Option::unwrap_or_default);
+        let transfer =
+            Self { debits, credits, reference, full_vote, end_to_end, purpose: Purpose::Payment };
         transfer.check().map(|()| transfer)
     }
 }

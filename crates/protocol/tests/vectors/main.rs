@@ -12,9 +12,9 @@ mod genuine;
 mod lapses;
 mod manifests;
 mod mint;
+mod purposes;
 mod resumes;
 mod signatures;
-mod supply;
 
 use std::{collections::BTreeMap, env, fs};
 
@@ -55,7 +55,7 @@ fn generate() -> Value {
     genuine::add(&mut cases, &mint);
     forged::add(&mut cases, &mint);
     signatures::add(&mut cases, &mint);
-    supply::add(&mut cases, &mint);
+    purposes::add(&mut cases, &mint);
     let odd = signatures::with_odd_keys(&mint);
     cases.manifest = manifests::ODD;
     signatures::add_for_odd_keys(&mut cases, &odd);
@@ -88,6 +88,7 @@ fn proved(Receipt { request, proofs }: &Receipt) -> Value {
             "reference": transfer.reference,
             "full_vote": transfer.full_vote,
             "end_to_end": transfer.end_to_end,
+            "purpose": purposes::proved(transfer.purpose),
         }),
         Action::Account(account, change) => {
             json!({ "account": account, "change": format!("{change:?}").to_lowercase() })

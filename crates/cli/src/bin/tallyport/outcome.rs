@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::{Value, json};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Leg, Network, Outcome, Purpose, QUORUM, REPLICAS, Reason,
-    Receipt, Request, RequestKey, ShardId, Transfer,
+    Receipt, Request, RequestKey, Return, ShardId, Transfer,
 };
 
 use crate::{
@@ -86,16 +86,7 @@ impl Decided<'_> {
         }
         let legs =
             |legs: &[Leg]| Value::from_iter(legs.iter().map(|l| json!([l.account, l.amount])));
-        let answer = match transfer.purpose {
-            Purpose::Payment => answer.paragraph(text),
-            Purpose::Issue => {
-                answer.paragraph(text + "\n  as an issue of new money").field("purpose", "issue")
-            }
-            Purpose::Redeem => {
-                answer.paragraph(text + "\n  as a redemption").field("purpose", "redeem")
-            }
-        };
-        answer
+        with_purpose(answer, text, transfer.purpose)
             .field("debits", legs(&transfer.debits))
             .field("credits", legs(&transfer.credits))
             .field("reference", transfer.reference.as_str())
@@ -114,6 +105,31 @@ impl Decided<'_> {
             .field("account", json!(account))
             .field("change", verb)
     }
+}
+
+/// Adds the text of a transfer's legs, and what kind of transfer it is.
+fn with_purpose(answer: Answer, legs: String, purpose: Purpose) -> Answer {
+    let (answer, kind) = match purpose {
+        Purpose::Payment => return answer.paragraph(legs),
+        Purpose::Return(Return { of, entry, reason }) => (
+            answer.field("return_of", json!(of.name())).field("return_reason", json!(reason)),
+            format!("a return ({reason}) of entry {entry}, from transfer {}", of.name()),
+        ),
+        Purpose::Reserve { seconds } => {
+            (answer.field("expires_in_s", seconds), format!("a reservation for {seconds} s"))
+        }
+        Purpose::Accept { of } => (
+            answer.field("reservation", json!(of.name())),
+            format!("the acceptance of reservation {}", of.name()),
+        ),
+        Purpose::Reject { of } => (
+            answer.field("reservation", json!(of.name())),
+            format!("the rejection of reservation {}", of.name()),
+        ),
+        Purpose::Issue => (answer, "an issue of new money".to_owned()),
+        Purpose::Redeem => (answer, "a redemption".to_owned()),
+    };
+    answer.paragraph(format!("{legs}\n  as {kind}")).field("purpose", purpose.name())
 }
 
 /// The sentence that names the blocks on which an answer rests.
@@ -150,6 +166,11 @@ fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -> St
         Reason::LimitReached => {
             "the cooperative has as many accounts as its limit allows.".to_owned()
         }
+        Reason::NotReturnable => {
+            "other returns have left less of the credit than that, or it is over 30 days old."
+                .to_owned()
+        }
+        Reason::NoSuchReservation => "no such reservation is open for that amount.".to_owned(),
         Reason::CooperativeSuspended => {
             format!("the council has suspended the cooperative of {it}.")
         }
