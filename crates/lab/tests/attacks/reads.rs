@@ -1,8 +1,8 @@
 //! What a correct replica does with a read. A client would hide a stale answer by asking another.
 
 use tallyport_net::{Event, Links, Peer, tcp};
-use tallyport_protocol::{Series, 
-    AccountId, CooperativeId, decode, encode,
+use tallyport_protocol::{
+    AccountId, CooperativeId, Series, decode, encode,
     wire::{EntriesRequest, ToClient, ToReplica},
 };
 use tokio::time::timeout;
