@@ -247,7 +247,7 @@ def _request(cursor: _Cursor) -> Request:
 def _oldest_version(action: TransferAction | AccountAction) -> int:
     if isinstance(action, AccountAction):
         accounts = [action.account]
-    elif action.end_to_end or action.purpose != "payment":
+    elif action.end_to_end or action.purpose.kind != "payment":
         return 2
     else:
         accounts = [leg.account for leg in action.debits + action.credits]
