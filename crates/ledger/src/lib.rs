@@ -37,8 +37,12 @@ use tallyport_protocol::{
 };
 
 pub use crate::{
-    accounts::GenesisError, branch::Branch, decisions::Decisions, forecast::Forecast,
-    ids::Admission, snapshot::SnapshotError,
+    accounts::GenesisError,
+    branch::Branch,
+    decisions::Decisions,
+    forecast::Forecast,
+    ids::Admission,
+    snapshot::{Frozen, SnapshotError},
 };
 use crate::{
     accounts::{Changes, Table},
@@ -166,8 +170,9 @@ impl Ledger {
             Table::of(cooperatives, old.accounts().map(|(id, it)| (id.into(), it.into())));
         let books = Books::from_format_1(&old.books, &network, &accounts);
         let residents = books.residents(cooperatives, accounts.summaries());
-        let ids = ids::from_format_1::<Used>(&old.ids).into_iter().zip(&books.ids);
-        let ids = ids.map(|(ids, tally)| ids.restore(tally).expect("the ids are their tally's"));
+        let ids = ids::from_format_1(&old.ids).into_iter().zip(&books.ids);
+        let ids =
+            ids.map(|(ids, tally)| Used::restore(ids, tally).expect("the ids are their tally's"));
         let (ids, roots, heads) = (ids.collect(), books.roots(), books.heads());
         Self {
             next_network: network.clone(),

@@ -1,17 +1,17 @@
 //! The whole state as bytes, which anyone can check against a header.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::BorshSerialize;
 use tallyport_protocol::{
-    DecodeError, Header, Network, catalog, decode_within, encode_large, usual_room,
+    DecodeError, Header, Network, RequestId, catalog, decode_within, usual_room,
 };
 
 use crate::{
     Ledger,
-    accounts::{Register, Table},
+    accounts::{FrozenRegister, Register, Table},
     books::Books,
-    ids::{self, Used},
+    ids::{self, Queue, Used},
 };
 
 /// The most memory that one unit of a stream's weight brings with it: a message in a batch of its own,
@@ -28,16 +28,48 @@ pub enum SnapshotError {
     Mismatch,
 }
 
+/// The state as it was after some final block. Any thread can encode it, while the ledger goes on.
+pub struct Frozen {
+    registers: Vec<FrozenRegister>,
+    books: Books,
+    ids: Vec<Queue>,
+    next_network: Arc<Network>,
+}
+
+impl Frozen {
+    /// Its [snapshot](Ledger::snapshot), after the encoding of something else.
+    pub fn snapshot_after(self, prefix: &impl BorshSerialize) -> Vec<u8> {
+        self.encode(prefix).expect("writing to memory cannot fail")
+    }
+
+    /// It is measured first, so that it is never copied.
+    fn encode(self, prefix: &impl BorshSerialize) -> io::Result<Vec<u8>> {
+        let first = (prefix, self.registers.len() as u32);
+        let last = (&self.books, &self.ids, self.next_network.amendments_after(0));
+        let lengths = self.registers.iter().map(FrozenRegister::encoded_bytes);
+        let lengths = lengths.chain([borsh::object_length(&(first, &last))]);
+        let mut bytes = Vec::with_capacity(lengths.sum::<io::Result<_>>()?);
+        first.serialize(&mut bytes)?;
+        self.registers.into_iter().try_for_each(|register| register.append_to(&mut bytes))?;
+        last.serialize(&mut bytes)?;
+        Ok(bytes)
+    }
+}
+
 impl Ledger {
     /// The state after the latest final block, without its header.
     pub fn snapshot(&self) -> Vec<u8> {
-        self.snapshot_after(&())
+        self.freeze().snapshot_after(&())
     }
 
-    /// The same, after the encoding of something else.
-    pub fn snapshot_after(&self, prefix: &impl BorshSerialize) -> Vec<u8> {
-        let amendments = self.next_network.amendments_after(0);
-        encode_large(&(prefix, self.accounts.registers(), &self.books, &self.ids, amendments))
+    /// Keeps that state for a snapshot. It copies no account, and only the newest ids.
+    pub fn freeze(&self) -> Frozen {
+        Frozen {
+            registers: self.accounts.registers().iter().map(Register::freeze).collect(),
+            books: self.books.clone(),
+            ids: self.ids.iter().map(|ids| ids.order().clone()).collect(),
+            next_network: self.next_network.clone(),
+        }
     }
 
     /// Rebuilds the state that `header` commits to. The bytes may come from anyone.
@@ -65,8 +97,12 @@ impl Ledger {
         snapshot: &[u8],
         room_bytes: usize,
     ) -> Result<Self, SnapshotError> {
-        let (registers, books, ids, amendments): (Vec<Register>, Books, Vec<Used>, Vec<_>) =
-            decode_within(snapshot, room_bytes)?;
+        let (registers, books, ids, amendments): (
+            Vec<Register>,
+            Books,
+            Vec<Vec<RequestId>>,
+            Vec<_>,
+        ) = decode_within(snapshot, room_bytes)?;
         let [network, next_network] =
             books.amending.restore(&network, amendments).ok_or(SnapshotError::Mismatch)?;
         // Hashing takes memory too, so the lengths that the manifest fixes come first.
@@ -90,7 +126,7 @@ impl Ledger {
         if residents.root() != header.residents || heads.root() != header.streams {
             return Err(SnapshotError::Mismatch);
         }
-        let ids = ids.into_iter().zip(&books.ids).map(|(ids, tally)| ids.restore(tally));
+        let ids = ids.into_iter().zip(&books.ids).map(|(ids, tally)| Used::restore(ids, tally));
         let ids = ids.collect::<Option<_>>().ok_or(SnapshotError::Mismatch)?;
         Ok(Self { network, next_network, header, accounts, ids, books, roots, residents, heads })
     }

@@ -3,6 +3,8 @@
 //! A cooperative's accounts lie in pages, in the order of opening, and its [index](IndexPage) says which
 //! number has which row. The roots of both are in its [`Resident`].
 
+use std::io;
+
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::Serialize;
 
@@ -34,7 +36,7 @@ pub enum AccountStatus {
 
 /// An account's state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-#[derive(BorshSerialize, BorshDeserializeBounded, Serialize)]
+#[derive(BorshDeserializeBounded, Serialize)]
 pub struct Account {
     /// Its money, including what is held.
     pub balance: Amount,
@@ -55,17 +57,36 @@ pub struct EntryLink([u8; 7]);
 
 const _: () = assert!(size_of::<Account>() == 24);
 
+impl Account {
+    /// Its encoding.
+    #[inline]
+    pub fn to_bytes(&self) -> [u8; 24] {
+        let words =
+            [self.balance.0, self.held.0, self.last_entry.number() << 8 | self.status as u64];
+        words.map(u64::to_le_bytes).as_flattened().try_into().expect("they are three words")
+    }
+}
+
+impl BorshSerialize for Account {
+    #[inline]
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        out.write_all(&self.to_bytes())
+    }
+}
+
 impl EntryLink {
     /// The link to no entry.
     pub const NONE: Self = Self([0; 7]);
 
     /// The link to an entry, if its number fits. At a million a second, all do for 2,000 years.
+    #[inline]
     pub fn to(number: u64) -> Option<Self> {
         let [low @ .., high] = number.to_le_bytes();
         (high == 0).then_some(Self(low))
     }
 
     /// The entry's number.
+    #[inline]
     pub fn number(self) -> u64 {
         let mut bytes = [0; 8];
         bytes[..7].copy_from_slice(&self.0);

@@ -4,6 +4,8 @@
 //! into pages by ranges of numbers, so one page also proves that a number has no account. Only an open
 //! changes the index, so a transfer hashes none of it. `journal/sparse-accounts.md` has the options.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{Digest, Domain};
@@ -15,8 +17,8 @@ const INDEX_PAGE: Domain = Domain::new("tallyport index page");
 pub struct IndexPage {
     from: u64,
     last: u64,
-    /// Ascending.
-    runs: Vec<Run>,
+    /// Ascending. A clone shares them.
+    runs: Arc<[Run]>,
 }
 
 /// Consecutive numbers in consecutive rows.
@@ -36,7 +38,7 @@ impl Run {
 impl Default for IndexPage {
     /// The whole index of a cooperative that has no account.
     fn default() -> Self {
-        Self { from: 0, last: u64::MAX, runs: Vec::new() }
+        Self { from: 0, last: u64::MAX, runs: Arc::default() }
     }
 }
 
@@ -96,21 +98,19 @@ impl IndexPage {
 
     fn add(&mut self, member: u64, row: u32) {
         let at = self.runs_until(member);
-        match self.runs[..at].last_mut() {
-            Some(run) if run.is_followed_by(member, row) => run.count += 1,
-            _ => {
-                // Pages are kept for good, so none has room to spare.
-                self.runs.reserve_exact(1);
-                self.runs.insert(at, Run { member, row, count: 1 });
-            }
+        if self.runs[..at].last().is_some_and(|run| run.is_followed_by(member, row)) {
+            Arc::make_mut(&mut self.runs)[at - 1].count += 1;
+        } else {
+            let ((lower, upper), new) = (self.runs.split_at(at), Run { member, row, count: 1 });
+            self.runs = lower.iter().chain([&new]).chain(upper).copied().collect();
         }
     }
 
     fn split_if_overfull(&mut self, kept: usize) -> Option<Self> {
         (self.runs.len() > Self::MAX_RUNS).then(|| {
             let (lower, upper) = self.runs.split_at(kept);
-            let upper = Self { from: upper[0].member, last: self.last, runs: upper.to_vec() };
-            (self.last, self.runs) = (upper.from - 1, lower.to_vec());
+            let upper = Self { from: upper[0].member, last: self.last, runs: upper.into() };
+            (self.last, self.runs) = (upper.from - 1, lower.into());
             upper
         })
     }

@@ -13,6 +13,7 @@
 mod forest;
 mod opening;
 mod register;
+mod rows;
 mod workspace;
 
 use std::collections::BTreeMap;
@@ -24,7 +25,10 @@ use tallyport_protocol::{
 
 use self::forest::{Forest, Rehashed};
 pub use self::opening::GenesisError;
-pub(crate) use self::{register::Register, workspace::Workspace};
+pub(crate) use self::{
+    register::{FrozenRegister, Register},
+    workspace::Workspace,
+};
 
 const PAGE: u32 = PAGE_ACCOUNTS as u32;
 

@@ -1,39 +1,54 @@
 //! One cooperative's accounts and their index, as of a final block.
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use tallyport_protocol::{
     Account, AccountStatus, Amount, EntryLink, IndexPage, PAGE_ACCOUNTS, Page,
 };
 
-use super::put;
+use super::{
+    put,
+    rows::{FrozenRows, Row, Rows},
+};
 
 #[derive(Clone, Default)]
 pub(crate) struct Register {
-    rows: Vec<Row>,
+    /// Each has a balance, and then a byte of flags under the number of the last entry. The flags are the
+    /// status's place in [`STATUSES`], and [`HAS_HOLD`].
+    rows: Rows,
     /// What is held, by row. Few accounts have a hold at any time.
     holds: BTreeMap<u32, Amount>,
     /// In the order in which they were made.
-    index: Vec<IndexPage>,
+    index: Arc<Vec<IndexPage>>,
     /// Each index page's place in that order, by the lowest number that it answers for.
     ranges: BTreeMap<u64, u32>,
 }
 
-/// An account without the amount that is held.
-#[derive(Clone, Copy)]
-struct Row {
-    balance: Amount,
-    last_entry: EntryLink,
-    /// Its status's place in [`STATUSES`], and [`HAS_HOLD`].
-    flags: u8,
+/// A register as it was at some block.
+pub(crate) struct FrozenRegister {
+    rows: FrozenRows,
+    holds: BTreeMap<u32, Amount>,
+    index: Arc<Vec<IndexPage>>,
 }
-
-const _: () = assert!(size_of::<Row>() == 16);
 
 const STATUSES: [AccountStatus; 4] =
     [AccountStatus::Unknown, AccountStatus::Open, AccountStatus::Frozen, AccountStatus::Closed];
-const HAS_HOLD: u8 = 4;
+const HAS_HOLD: u64 = 4;
+
+/// The length of an account's encoding.
+const ACCOUNT_BYTES: usize = size_of::<Account>();
+
+#[inline]
+fn account(row: u32, [balance, rest]: Row, holds: &BTreeMap<u32, Amount>) -> Account {
+    let held = if rest & HAS_HOLD == 0 { None } else { holds.get(&row) };
+    Account {
+        balance: Amount(balance),
+        held: held.copied().unwrap_or_default(),
+        status: STATUSES[(rest % HAS_HOLD) as usize],
+        last_entry: EntryLink::to(rest >> 8).expect("it has seven bytes"),
+    }
+}
 
 impl Register {
     /// A register of these accounts, which ascend by their numbers.
@@ -49,19 +64,19 @@ impl Register {
     fn of(accounts: Vec<Account>, mut index: Vec<IndexPage>) -> Self {
         index.shrink_to_fit();
         let ranges = index.iter().map(IndexPage::lowest).zip(0..).collect();
-        let rows = Vec::with_capacity(accounts.len());
-        let mut register = Self { rows, holds: BTreeMap::new(), index, ranges };
+        let rows = accounts.iter().map(|_| Row::default()).collect();
+        let mut register = Self { rows, holds: BTreeMap::new(), index: Arc::new(index), ranges };
         accounts.into_iter().zip(0..).for_each(|(account, row)| register.set(row, account));
         register
     }
 
     pub fn account_count(&self) -> u32 {
-        self.rows.len() as u32
+        self.rows.count()
     }
 
     /// The sum of the balances, which wraps only in a forged snapshot.
     pub fn total(&self) -> u64 {
-        self.rows.iter().fold(0, |sum, row| sum.wrapping_add(row.balance.0))
+        self.rows.iter().fold(0, |sum, [balance, _]| sum.wrapping_add(balance))
     }
 
     /// Every account with its number, ascending.
@@ -73,24 +88,19 @@ impl Register {
     /// The account in a row. Those beyond the last row are unknown.
     #[inline]
     pub fn get(&self, row: u32) -> Account {
-        self.rows.get(row as usize).map_or_else(Account::default, |it| Account {
-            balance: it.balance,
-            held: if it.flags & HAS_HOLD == 0 { Amount::ZERO } else { self.holds[&row] },
-            status: STATUSES[usize::from(it.flags % HAS_HOLD)],
-            last_entry: it.last_entry,
-        })
+        account(row, self.rows.get(row), &self.holds)
     }
 
     /// Replaces a row, or adds the next.
     pub fn set(&mut self, row: u32, Account { balance, held, status, last_entry }: Account) {
-        let mut flags = status as u8;
+        let mut flags = status as u64;
         if held != Amount::ZERO {
             self.holds.insert(row, held);
             flags |= HAS_HOLD;
-        } else if self.rows.get(row as usize).is_some_and(|old| old.flags & HAS_HOLD != 0) {
+        } else if self.rows.get(row)[1] & HAS_HOLD != 0 {
             self.holds.remove(&row);
         }
-        put(&mut self.rows, row as usize, Row { balance, last_entry, flags });
+        self.rows.set(row, [balance.0, last_entry.number() << 8 | flags]);
     }
 
     pub fn page(&self, number: usize) -> Page {
@@ -98,7 +108,7 @@ impl Register {
     }
 
     pub fn pages(&self) -> impl Iterator<Item = Page> {
-        (0..self.rows.len().div_ceil(PAGE_ACCOUNTS)).map(|number| self.page(number))
+        (0..(self.rows.count() as usize).div_ceil(PAGE_ACCOUNTS)).map(|number| self.page(number))
     }
 
     pub fn index(&self) -> &[IndexPage] {
@@ -114,16 +124,34 @@ impl Register {
     /// Replaces an index page, or adds the next.
     pub fn set_index_page(&mut self, number: u32, page: IndexPage) {
         self.ranges.insert(page.lowest(), number);
-        put(&mut self.index, number as usize, page);
+        put(Arc::make_mut(&mut self.index), number as usize, page);
+    }
+
+    pub fn freeze(&self) -> FrozenRegister {
+        FrozenRegister {
+            rows: self.rows.freeze(),
+            holds: self.holds.clone(),
+            index: self.index.clone(),
+        }
     }
 }
 
-/// A list of its accounts by row, and a list of its index pages. That is at most 41 bytes for an account.
-impl BorshSerialize for Register {
-    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
-        self.account_count().serialize(out)?;
-        (0..self.account_count()).try_for_each(|row| self.get(row).serialize(out))?;
-        self.index.serialize(out)
+impl FrozenRegister {
+    /// The length of what it [appends](Self::append_to). That is at most 41 bytes for an account.
+    pub fn encoded_bytes(&self) -> io::Result<usize> {
+        let count = self.rows.count();
+        Ok(borsh::object_length(&(count, &self.index))? + count as usize * ACCOUNT_BYTES)
+    }
+
+    /// Appends a list of its accounts by row, and a list of its index pages.
+    pub fn append_to(self, out: &mut Vec<u8>) -> io::Result<()> {
+        let Self { rows, holds, index } = self;
+        rows.count().serialize(out)?;
+        let start = out.len();
+        out.resize(start + rows.count() as usize * ACCOUNT_BYTES, 0);
+        let (places, _) = out[start..].as_chunks_mut::<ACCOUNT_BYTES>();
+        rows.read(|row, value| places[row as usize] = account(row, value, &holds).to_bytes());
+        index.serialize(out)
     }
 }
 

@@ -19,16 +19,22 @@
 //! Like accounts, ids are too many to copy for each draft. The ledger has those [`Used`] as of the
 //! last final block, a draft has a [`Turnover`], and the books have only a [`Tally`].
 
+mod queue;
 mod spans;
 mod traces;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, VecDeque},
+};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use foldhash::HashSet;
 use tallyport_protocol::{
     CooperativeId, Digest, Domain, MAX_LIFETIME_MS, Network, Request, RequestId, Rules, ShardId,
 };
 
+pub(crate) use self::queue::Queue;
 use self::{spans::Spans, traces::Traces};
 
 const LINK: Domain = Domain::new("tallyport id link");
@@ -115,22 +121,24 @@ impl Early {
 }
 
 /// A queue of ids, in the order of their use.
-#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Default)]
 pub(crate) struct Used {
-    order: VecDeque<RequestId>,
-    /// Those that were greater than all before them. Ids carry their time, so most are.
-    #[borsh(skip)]
+    order: Queue,
+    /// No id has been greater. Most that are asked about are, and need no search.
+    greatest: RequestId,
+    /// Those that were greater than all before them. Ids carry their time, so most of a quiet cooperative's are.
     ascending: VecDeque<RequestId>,
-    /// The others.
-    #[borsh(skip)]
-    stragglers: BTreeSet<RequestId>,
+    /// The others, newest first, since the tree searches each of its nodes from the front.
+    stragglers: BTreeSet<Reverse<RequestId>>,
 }
 
 /// What one block did to one cooperative's queue, in this order.
 #[derive(Clone, Default)]
 pub(crate) struct Turnover {
     /// Put on the back.
-    used: Used,
+    used: Vec<RequestId>,
+    /// The same, for searching.
+    is_used: HashSet<RequestId>,
     /// Taken off the front. Ascending.
     removed: Vec<RequestId>,
     /// Those of the removed that were put on the back again.
@@ -159,8 +167,7 @@ impl Tally {
 
 impl Used {
     fn contains(&self, id: RequestId) -> bool {
-        self.is_ascending(id)
-            || (Some(&id) <= self.stragglers.last() && self.stragglers.contains(&id))
+        id <= self.greatest && (self.is_ascending(id) || self.stragglers.contains(&Reverse(id)))
     }
 
     /// Most ids that are asked about are recent, so the search gallops from the back. One that
@@ -176,32 +183,39 @@ impl Used {
     }
 
     fn push(&mut self, id: RequestId) {
-        self.order.push_back(id);
+        self.order.push(id);
+        self.greatest = self.greatest.max(id);
         if Some(&id) > self.ascending.back() {
             self.ascending.push_back(id);
         } else {
-            self.stragglers.insert(id);
+            self.stragglers.insert(Reverse(id));
         }
     }
 
     /// Takes on what a final block did.
     pub fn apply(&mut self, turnover: Turnover) {
-        turnover.used.order.into_iter().for_each(|id| self.push(id));
-        for id in self.order.drain(..turnover.removed.len()) {
+        turnover.used.into_iter().for_each(|id| self.push(id));
+        for id in self.order.after(0).take(turnover.removed.len()) {
             if self.ascending.pop_front_if(|oldest| *oldest == id).is_none() {
-                self.stragglers.remove(&id);
+                self.stragglers.remove(&Reverse(id));
             }
         }
+        self.order.remove(turnover.removed.len());
         turnover.requeued.into_iter().for_each(|id| self.push(id));
     }
 
-    /// Rebuilds what a snapshot leaves out, if these are the ids that `tally` commits to.
-    pub fn restore(self, tally: &Tally) -> Option<Self> {
-        if self.order.iter().copied().fold(tally.base, link) != tally.head {
+    /// All that a snapshot has of it.
+    pub fn order(&self) -> &Queue {
+        &self.order
+    }
+
+    /// Rebuilds it from that, if these are the ids that `tally` commits to.
+    pub fn restore(order: Vec<RequestId>, tally: &Tally) -> Option<Self> {
+        if order.iter().copied().fold(tally.base, link) != tally.head {
             return None;
         }
         let mut restored = Self::default();
-        self.order.into_iter().for_each(|id| restored.push(id));
+        order.into_iter().for_each(|id| restored.push(id));
         Some(restored)
     }
 }
@@ -216,8 +230,8 @@ pub(crate) struct Ids<'a, Turnovers> {
 impl<'a, Turnovers: Iterator<Item = &'a Turnover> + Clone> Ids<'a, Turnovers> {
     pub fn admission(&self, tally: &Tally, id: RequestId, now_ms: u64, rules: &Rules) -> Admission {
         let is_remembered = self.since.clone().fold(self.settled.contains(id), |was, turnover| {
-            let Turnover { used, removed, requeued } = turnover;
-            (was || used.contains(id))
+            let Turnover { is_used, removed, requeued, .. } = turnover;
+            (was || is_used.contains(&id))
                 && (removed.binary_search(&id).is_err() || requeued.contains(&id))
         });
         if is_remembered {
@@ -255,9 +269,10 @@ impl<'a, Turnovers: Iterator<Item = &'a Turnover> + Clone> Ids<'a, Turnovers> {
         now_ms: u64,
         rules: &Rules,
     ) -> impl Iterator<Item = RequestId> {
-        let removed = self.since.clone().map(|turnover| turnover.removed.len()).sum();
-        let added = self.since.clone().flat_map(|it| it.used.order.iter().chain(&it.requeued));
-        let queue = self.settled.order.iter().chain(added).skip(removed).copied();
+        let removed: usize = self.since.clone().map(|turnover| turnover.removed.len()).sum();
+        let added = self.since.clone().flat_map(|it| it.used.iter().chain(&it.requeued));
+        let added = added.skip(removed.saturating_sub(self.settled.order.count()));
+        let queue = self.settled.order.after(removed).chain(added.copied());
         let beyond = queue.take(tally.count.saturating_sub(rules.remembered_ids) as usize);
         let mut requeued = 0..MAX_REQUEUED;
         let is_held_up = tally.early.as_of(now_ms).count > 0 && tally.count > long_queue(rules);
@@ -292,6 +307,7 @@ impl<'a> Workspace<'a> {
 
     pub fn remember(&mut self, slot: usize, tally: &mut Tally, id: RequestId) {
         self.own[slot].used.push(id);
+        self.own[slot].is_used.insert(id);
         tally.push(id);
     }
 
@@ -303,7 +319,7 @@ impl<'a> Workspace<'a> {
         let due = Vec::from_iter((0..tallies.len()).filter(is_due));
         for &slot in &due {
             let tally = &mut tallies[slot];
-            let most = self.own[slot].used.order.len() + spare_ids(rules).div_ceil(due.len());
+            let most = self.own[slot].used.len() + spare_ids(rules).div_ceil(due.len());
             let mut surplus =
                 Vec::from_iter(self.of(slot).surplus(tally, now_ms, rules).take(most));
             let mut forgotten = Vec::with_capacity(surplus.len());

@@ -1,9 +1,17 @@
 //! Work that goes on beside the loop: whatever waits for the disk or the archive, and the engine.
 
-use std::{future::poll_fn, mem, task::Poll};
+use std::{
+    future::{pending, poll_fn, ready},
+    mem,
+    panic::resume_unwind,
+    task::Poll,
+};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tokio::{runtime::Handle, task::JoinSet};
+use tokio::{
+    runtime::Handle,
+    task::{JoinError, JoinSet},
+};
 
 use super::parts::Error;
 
@@ -43,6 +51,30 @@ impl<T: Send + 'static> Chores<T> {
     /// Runs them until one ends.
     pub async fn next(&mut self) -> Option<Result<T, Error>> {
         self.running.next().await
+    }
+}
+
+/// Where a long computation holds up neither the loop nor history's reads.
+#[derive(Clone)]
+pub(crate) struct Aside(pub Option<Handle>);
+
+impl Aside {
+    /// Does the work on a thread of its own. A replica that has only one thread does it at once.
+    pub fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> BoxFuture<'static, T> {
+        let Some(runtime) = &self.0 else { return ready(work()).boxed() };
+        let task = runtime.spawn_blocking(work);
+        async {
+            match task.await.map_err(JoinError::try_into_panic) {
+                Ok(done) => done,
+                Err(Ok(panic)) => resume_unwind(panic),
+                // The process is ending.
+                Err(Err(_)) => pending().await,
+            }
+        }
+        .boxed()
     }
 }
 

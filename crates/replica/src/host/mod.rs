@@ -35,4 +35,5 @@ pub(crate) struct Host {
     pub clock: Arc<dyn Clock>,
     pub tag_keys: TagKeys,
     pub setbacks: Setbacks,
+    pub aside: chores::Aside,
 }

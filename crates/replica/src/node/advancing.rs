@@ -174,8 +174,8 @@ impl Node {
         self.sync.expire_exports(now);
         self.mempool.tick(now);
         self.remind_of_epoch(now);
-        let (limits, is_past) = (&self.host.limits, self.sync.is_past_lost_votes());
-        if let Some(save) = self.storage.checkpoint_if_due(&mut self.chain, limits, is_past) {
+        let (host, is_past) = (&self.host, self.sync.is_past_lost_votes());
+        if let Some(save) = self.storage.checkpoint_if_due(&mut self.chain, host, is_past) {
             self.chores.start(save.map_ok(Done::Checkpoint));
         }
         let work = self.storage.back_up_if_due(now);

@@ -3,18 +3,22 @@
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use tallyport_archive::history::{Custody, Offer, Want, Wants};
-use tallyport_net::ClientId;
-use tallyport_protocol::Fork;
+use tallyport_net::{ClientId, Peer};
+use tallyport_protocol::{
+    Fork, ReplicaId,
+    wire::{ChunkRequest, Serial, ToClient},
+};
 
 use super::Node;
 use crate::{
     admission::Bill,
+    messages::PeerMessage,
     service::Finished,
     storage::{
         Saved,
         backup::{Found, Look, Step},
     },
-    sync,
+    sync::{self, Exported},
 };
 
 /// A chore that has ended.
@@ -26,6 +30,7 @@ pub(super) enum Done {
     ForkKept,
     Backup(Step),
     Looked(Look, Box<Found>),
+    Exported(Asker, ChunkRequest),
     BlockSent(ClientId),
     Served(Box<Finished>),
     ChainSent(u8),
@@ -34,6 +39,13 @@ pub(super) enum Done {
     Vouched(u8, Custody),
     /// One that some account pays for.
     Billed(Box<(Bill, Done)>),
+}
+
+/// Who wants part of a snapshot.
+#[derive(Clone, Copy)]
+pub(super) enum Asker {
+    Peer(ReplicaId),
+    Auditor(ClientId, Serial),
 }
 
 impl Done {
@@ -61,6 +73,7 @@ impl Node {
                 let lost_vote = self.sync.on_look(&self.host, &mut self.chain, look, *found);
                 self.on_lost_vote(lost_vote);
             }
+            Done::Exported(asker, request) => self.export(asker, request),
             Done::BlockSent(client) => self.service.lookup_done(client),
             Done::Served(read) => self.with_service(|service, cx| service.finished(cx, *read)),
             Done::ChainSent(peer) => self.sync.chain_answered(peer),
@@ -77,6 +90,29 @@ impl Node {
                 let job = self.admission.resume(bill, self.host.clock.elapsed(), self.post.sent());
                 self.on_done(done);
                 self.admission.charge(job, self.host.clock.elapsed(), self.post.sent());
+            }
+        }
+    }
+
+    /// Answers with part of a snapshot, as soon as that has been made.
+    pub(super) fn export(&mut self, asker: Asker, request: ChunkRequest) {
+        let peer = match asker {
+            Asker::Peer(replica) => Peer::Replica(replica),
+            Asker::Auditor(client, _) => Peer::Client(client),
+        };
+        match (self.sync.export(&self.host, peer, request, &self.chain), asker) {
+            (Exported::Later(again, made), _) => {
+                self.chores.start(made.map(move |()| Ok(Done::Exported(asker, again))))
+            }
+            (Exported::Now(chunk), Asker::Peer(replica)) => {
+                self.post.to_peers([replica.index], &PeerMessage::Chunk(chunk))
+            }
+            (Exported::Awaited, Asker::Peer(_)) => {}
+            (Exported::Now(Some(chunk)), Asker::Auditor(client, serial)) => {
+                self.post.to_client(client, &ToClient::Snapshot(serial, chunk))
+            }
+            (_, Asker::Auditor(client, serial)) => {
+                self.decline(client, serial, "snapshot_unavailable")
             }
         }
     }

@@ -1,13 +1,13 @@
 //! Which part each message from a client is for, and who may send it.
 
 use futures::TryFutureExt;
-use tallyport_net::{ClientId, Peer};
+use tallyport_net::ClientId;
 use tallyport_protocol::{
     Frame, RequestKey,
     wire::{MAX_ITEMS, Serial, ToClient, ToReplica},
 };
 
-use super::{Done, Node};
+use super::{Done, Node, chores::Asker};
 use crate::{mempool::Submitted, service::Bodies};
 
 impl Node {
@@ -71,10 +71,7 @@ impl Node {
                 self.chores.start(sent.map_ok(move |()| Done::BlockSent(client)));
             }
             ToReplica::Snapshot(serial, request) if is_voting && rights.auditor => {
-                match self.sync.export(Peer::Client(client), request, &self.chain, now) {
-                    Some(chunk) => self.post.to_client(client, &ToClient::Snapshot(serial, chunk)),
-                    None => self.decline(client, serial, "snapshot_unavailable"),
-                }
+                self.export(Asker::Auditor(client, serial), request);
             }
             ToReplica::Entries(serial, request)
                 if is_voting && rights.may_read(request.series.cooperative()) =>
@@ -95,7 +92,7 @@ impl Node {
         }
     }
 
-    fn decline(&mut self, client: ClientId, serial: Serial, reason: &'static str) {
+    pub(super) fn decline(&mut self, client: ClientId, serial: Serial, reason: &'static str) {
         self.with_service(|_, cx| cx.decline(client, serial, reason));
     }
 

@@ -2,10 +2,10 @@
 
 use futures::FutureExt;
 use tallyport_archive::history::{Custody, Offer, Reach, Want};
-use tallyport_net::Peer;
+
 use tallyport_protocol::{Digest, Frame, ReplicaId, SignedRequest, Slice, decode, wire::Chunk};
 
-use super::{Done, Node, forks};
+use super::{Done, Node, chores::Asker, forks};
 use crate::{
     admission::Account,
     mempool::Arrived,
@@ -119,10 +119,7 @@ impl Node {
                 post.deliver(sync.ask_for_custody(chain, peer));
                 post.deliver(sync.on_pruned(chain, peer, now));
             }
-            WantChunk(request) => {
-                let chunk = sync.export(Peer::Replica(sender), request, chain, now);
-                post.to_peers([peer], &Chunk(chunk));
-            }
+            WantChunk(request) => self.export(Asker::Peer(sender), request),
             Chunk(chunk) => self.on_chunk(peer, chunk),
 
             Upgrade(message) => post.deliver(storage.aftercare().answer(chain, peer, &message)),

@@ -13,7 +13,7 @@ use tallyport_store::Position;
 
 use super::{
     Storage,
-    recovery::{AMNESIA, OWN_ROOM_BYTES, Record, SNAPSHOT, load_snapshot, save_snapshot},
+    recovery::{AMNESIA, OWN_ROOM_BYTES, Record, SNAPSHOT, load_snapshot, save_snapshot_aside},
 };
 use crate::{Error, Limits, chain::Chain, host::Host, upgrade::disk::HANDOVER};
 
@@ -63,6 +63,8 @@ pub(crate) struct Saved {
     start: Position,
     height: u64,
     cured: bool,
+    stretch_bytes: u64,
+    interval_bytes: u64,
 }
 
 impl Storage {
@@ -114,7 +116,7 @@ impl Storage {
     pub fn checkpoint_if_due(
         &mut self,
         chain: &mut Chain,
-        limits: &Limits,
+        Host { limits, aside, .. }: &Host,
         is_past_lost_votes: bool,
     ) -> Option<impl Future<Output = Result<Saved, Error>> + use<>> {
         self.prune_log(chain);
@@ -134,20 +136,15 @@ impl Storage {
         let (header, certificate) = (&certified.header, certified.certificate.clone());
         Record::Final { view: header.view, block: header.digest(), certificate }
             .append_to(&self.log);
-        let snapshot = save_snapshot(&certified, chain.ledger());
-        let (least_bytes, size_bytes) = (limits.snapshot_interval_bytes, snapshot.len() as u64);
-        self.checkpoints = Checkpoints {
-            stretch_bytes: least_bytes.max(2 * size_bytes),
-            // What was logged again must not make the next one due.
-            interval_bytes: self.log.end().bytes_since(start) + least_bytes.max(size_bytes),
-            owed: false,
-            saving: true,
-            ..self.checkpoints
-        };
-        let height = certified.header.height;
+        let (height, least_bytes) = (certified.header.height, limits.snapshot_interval_bytes);
+        let snapshot = save_snapshot_aside(aside, certified, chain.ledger());
+        let relogged_bytes = self.log.end().bytes_since(start);
+        (self.checkpoints.owed, self.checkpoints.saving) = (false, true);
 
         let (logged, recorded, disk) = (self.log.sync(), self.history.sync(), self.disk.clone());
         Some(async move {
+            let snapshot = snapshot.await;
+            let size_bytes = snapshot.len() as u64;
             logged.await;
             recorded.await;
             disk.replace(SNAPSHOT, snapshot).await?;
@@ -157,11 +154,20 @@ impl Storage {
             if cured {
                 disk.remove(AMNESIA).await?;
             }
-            Ok(Saved { start, height, cured })
+            Ok(Saved {
+                start,
+                height,
+                cured,
+                stretch_bytes: least_bytes.max(2 * size_bytes),
+                // What was logged again must not make the next one due.
+                interval_bytes: relogged_bytes + least_bytes.max(size_bytes),
+            })
         })
     }
 
-    pub fn checkpoint_saved(&mut self, Saved { start, height, cured }: Saved) {
+    pub fn checkpoint_saved(&mut self, saved: Saved) {
+        let Saved { start, height, cured, stretch_bytes, interval_bytes } = saved;
+        self.checkpoints = Checkpoints { stretch_bytes, interval_bytes, ..self.checkpoints };
         (self.checkpoints.latest, self.checkpoints.is_self_contained) = (start, true);
         self.checkpoints.saving = false;
         self.checkpoints.borrowed.take_if(|borrowed| *borrowed <= height);

@@ -77,7 +77,7 @@ pub(crate) struct Opened {
 impl Storage {
     /// Recovers from the disk.
     pub async fn open(
-        Host { network, me, limits, clock, .. }: &Host,
+        Host { network, me, limits, clock, aside, .. }: &Host,
         disk: Arc<dyn Disk>,
         marker: Option<Arc<dyn MarkerStore>>,
         store: Arc<dyn Store>,
@@ -130,7 +130,7 @@ impl Storage {
 
         history.follow(chain.ledger().catalog());
         let checkpoints = Checkpoints::new(checkpoint, limits, rng);
-        let shipper = Shipper::new(archive, me.index, clock.elapsed());
+        let shipper = Shipper::new(archive, aside.clone(), me.index, clock.elapsed());
         let storage = Self {
             identity,
             disk,

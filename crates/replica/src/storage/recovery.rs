@@ -14,6 +14,7 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use rand::{CryptoRng, RngExt};
 use tallyport_archive::{
     Archive,
@@ -31,6 +32,7 @@ use crate::{
     Error, Limits,
     chain::{Chain, Finalized, Notarization, Proved},
     consensus::engine::{Journal, Sections},
+    host::chores::Aside,
     upgrade::Aftercare,
 };
 
@@ -333,7 +335,17 @@ pub(crate) fn record(history: &History, blocks: impl IntoIterator<Item = Proved>
 
 /// The contents of the `snapshot` file.
 pub(crate) fn save_snapshot(certified: &Certified, ledger: &Ledger) -> Bytes {
-    ledger.snapshot_after(certified).into()
+    ledger.freeze().snapshot_after(certified).into()
+}
+
+/// The same, of the state as it is now, but made beside the loop.
+pub(crate) fn save_snapshot_aside(
+    aside: &Aside,
+    certified: Certified,
+    ledger: &Ledger,
+) -> BoxFuture<'static, Bytes> {
+    let frozen = ledger.freeze();
+    aside.run(move || frozen.snapshot_after(&certified).into())
 }
 
 /// Whether a snapshot file is of format 1, by its header.

@@ -27,10 +27,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tallyport_net::Peer;
-use tallyport_protocol::{
-    REPLICAS, ReplicaId,
-    wire::{Chunk, ChunkRequest},
-};
+use tallyport_protocol::{REPLICAS, ReplicaId, wire::ChunkRequest};
 
 use self::{
     blocks::Fetcher, download::Downloads, exports::Exports, refill::Refill, rejoin::Rejoin,
@@ -40,6 +37,7 @@ use self::{
 pub(crate) use self::{
     blocks::blocks_for,
     download::Sequel,
+    exports::Exported,
     refill::{ask_for_history, next_want},
     shown::{Showing, is_current},
 };
@@ -75,12 +73,12 @@ impl Synchronizer {
     /// Part of a snapshot, for a peer or an auditor.
     pub fn export(
         &mut self,
+        host: &Host,
         asker: Peer,
         request: ChunkRequest,
         chain: &Chain,
-        now: Duration,
-    ) -> Option<Box<Chunk>> {
-        self.exports.chunk(asker, request, chain, now)
+    ) -> Exported {
+        self.exports.answer(host, asker, request, chain)
     }
 
     /// Lets go of the snapshots that nobody asks for any more.

@@ -126,7 +126,7 @@ impl Past {
     /// Archives the state, and returns the snapshot's file.
     pub fn snapshot(&self) -> PathBuf {
         let path = self.path(&format!("backup/snapshot-{:012}", self.ledger.header().height));
-        write(path.clone(), &self.ledger.snapshot_after(self.certified.as_ref().unwrap()));
+        write(path.clone(), &self.ledger.freeze().snapshot_after(self.certified.as_ref().unwrap()));
         path
     }
 

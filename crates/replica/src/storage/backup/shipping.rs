@@ -21,7 +21,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use futures::{
+    FutureExt, TryFutureExt,
+    future::{BoxFuture, Shared},
+};
 use rand::CryptoRng;
 use tallyport_archive::{Archive, StoreFailure};
 use tallyport_protocol::{Certified, REPLICAS, decode, encode, encode_large};
@@ -33,7 +36,8 @@ use super::{
 };
 use crate::{
     chain::{Chain, Logged},
-    storage::recovery::save_snapshot,
+    host::chores::Aside,
+    storage::recovery::save_snapshot_aside,
 };
 
 /// The time from one of a replica's turns to its next.
@@ -51,6 +55,7 @@ const MIN_SNAPSHOT_BYTES: u64 = 1 << 20;
 
 pub(crate) struct Shipper {
     archive: Archive,
+    aside: Aside,
     /// When the next turn is due, unless one is under way.
     due: Option<Duration>,
     /// The height that the store was last known to reach.
@@ -97,10 +102,11 @@ impl Step {
 type Work = BoxFuture<'static, Step>;
 
 impl Shipper {
-    pub fn new(archive: Archive, index: u8, now: Duration) -> Self {
+    pub fn new(archive: Archive, aside: Aside, index: u8, now: Duration) -> Self {
         let due = now + ROUND * (u32::from(index) + 1) / REPLICAS as u32;
         Self {
             archive,
+            aside,
             due: Some(due),
             reached: 0,
             is_failing: false,
@@ -158,7 +164,7 @@ impl Shipper {
                         unsound: self.unsound,
                     };
                     let archive = self.archive.clone();
-                    let turn = Turn::plan(archive, head, latest, naming, chain, log);
+                    let turn = Turn::plan(archive, head, latest, naming, chain, log, &self.aside);
                     return Some(turn.take().unwrap_or_else(Step::Failed).boxed());
                 }
                 self.is_failing = false;
@@ -223,7 +229,7 @@ struct Turn {
     blocks: Vec<Logged>,
     /// What the old head said, if that is sound.
     base: Option<Base>,
-    snapshot: Option<Bytes>,
+    snapshot: Option<Shared<BoxFuture<'static, Bytes>>>,
     naming: Naming,
 }
 
@@ -235,6 +241,7 @@ impl Turn {
         naming: Naming,
         chain: &Chain,
         log: &Log,
+        aside: &Aside,
     ) -> Self {
         // No rebuild gets from a snapshot of format 1 to a block of format 2.
         let head = head.filter(|head| head.latest.header.format() == latest.header.format());
@@ -242,7 +249,8 @@ impl Turn {
         let blocks = Vec::from_iter(after.into_iter().flatten().cloned());
         let base = head.map(|head| head.base).filter(|_| naming.unsound.is_none());
         let is_due = blocks.is_empty() || base.is_none_or(Base::is_worn);
-        let snapshot = is_due.then(|| save_snapshot(&latest, chain.ledger()));
+        let snapshot =
+            is_due.then(|| save_snapshot_aside(aside, latest.clone(), chain.ledger()).shared());
         Self { archive, log: log.clone(), latest, blocks, base, snapshot, naming }
     }
 
@@ -250,7 +258,7 @@ impl Turn {
         let (archive, last) = (&self.archive, self.latest.header.height);
         let shipped_bytes = self.ship_blocks().await?;
         let base = match (&self.snapshot, self.base, shipped_bytes) {
-            (Some(snapshot), ..) => match self.save(snapshot).await? {
+            (Some(snapshot), ..) => match self.save(&snapshot.clone().await).await? {
                 Some(base) => base,
                 None => return Ok(Step::Overtaken),
             },
