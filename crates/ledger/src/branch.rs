@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tallyport_protocol::{
     Digest, Fence, Header, Inputs, Network, Request, RequestId, RequestKey, ShardId, SignedRequest,
-    Stamp, Verified, leaders,
+    Stamp, TaggedHead, Verified, leaders,
 };
 
 use crate::{
@@ -129,6 +129,11 @@ impl<'a> Branch<'a> {
     /// The view of the latest block of `source` whose proof has brought a batch or an acknowledgement, or 0.
     pub fn seen_view(&self, source: ShardId) -> u64 {
         self.books.streams[source.index()].seen_view()
+    }
+
+    /// What those who vote to finalize its last block tag for `receiver`.
+    pub fn tagged_head(&self, receiver: ShardId) -> TaggedHead {
+        TaggedHead::new(self.header, receiver, self.books.streams[receiver.index()].head())
     }
 
     /// Whether `receiver` has been sent anything that it has not acknowledged.

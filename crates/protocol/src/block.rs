@@ -6,8 +6,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
 use crate::{
-    AmendmentError, Delivery, Digest, Domain, Frame, Header, Malformed, Network, ProofError,
-    REPLICAS, Salt, ShardId, SignatureBatch, SignedRequest, SliceProof, Step, TagKeys,
+    AmendmentError, Delivery, Digest, Domain, Evidence, Frame, Header, Malformed, Network,
+    ProofError, REPLICAS, Salt, ShardId, SignatureBatch, SignedRequest, Step, TagKeys,
 };
 
 const INPUTS: Domain = Domain::new("tallyport inputs");
@@ -51,7 +51,7 @@ pub struct Block {
     pub inputs: Inputs,
 }
 
-/// Why no correct replica votes for a block.
+/// Why a replica does not vote for a block.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its variant means")]
 pub enum InvalidInputs {
@@ -59,6 +59,8 @@ pub enum InvalidInputs {
     TooLarge,
     #[error("its deliveries are not one from each source, in order, each with a proof")]
     Deliveries,
+    #[error("a delivery has too few true tags, and came without its certificate")]
+    Unproved,
     #[error(transparent)]
     Malformed(#[from] Malformed),
     #[error(transparent)]
@@ -128,7 +130,7 @@ impl Inputs {
         &self,
         network: &Network,
         shard: ShardId,
-        proofs: &[SliceProof],
+        proofs: &[Evidence],
         rng: &mut impl CryptoRng,
     ) -> Result<Verified<&Self>, InvalidInputs> {
         self.verify_tagged(network, shard, proofs, None, rng)
@@ -139,7 +141,7 @@ impl Inputs {
         &self,
         network: &Network,
         shard: ShardId,
-        proofs: &[SliceProof],
+        proofs: &[Evidence],
         keys: Option<&TagKeys>,
         rng: &mut impl CryptoRng,
     ) -> Result<Verified<&Self>, InvalidInputs> {
@@ -152,7 +154,7 @@ impl Inputs {
         &self,
         network: &Network,
         shard: ShardId,
-        proofs: &[SliceProof],
+        proofs: &[Evidence],
         keys: Option<&TagKeys>,
         rng: &mut impl CryptoRng,
     ) -> Result<Verified<&Self>, InvalidInputs> {
@@ -163,7 +165,7 @@ impl Inputs {
         &self,
         network: &Network,
         shard: ShardId,
-        proofs: &[SliceProof],
+        proofs: &[Evidence],
         [for_slices, for_frames]: [Option<&TagKeys>; 2],
         rng: &mut impl CryptoRng,
     ) -> Result<Verified<&Self>, InvalidInputs> {
@@ -189,7 +191,7 @@ impl Inputs {
         }
         self.amendment.iter().try_for_each(|step| step.check(network, rng))?;
         let mut batch = SignatureBatch::default();
-        SliceProof::check_each(network, shard, deliveries, proofs, for_slices, &mut batch)?;
+        Evidence::check_each(network, shard, deliveries, proofs, for_slices, &mut batch)?;
         Frame::check_each(frames, network, shard, for_frames, &mut batch)?;
         if batch.verify(rng) { Ok(Verified(self)) } else { Err(ProofError::Signature.into()) }
     }

@@ -106,16 +106,7 @@ impl Header {
 
     /// The vote that, signed by a quorum, makes this block final.
     pub fn finalize_vote(&self) -> Vote {
-        self.finalize(self.digest())
-    }
-
-    /// That vote for each header.
-    pub(crate) fn finalize_votes<'a>(headers: impl Iterator<Item = &'a Self> + Clone) -> Vec<Vote> {
-        let digests = HEADER.hash_each(headers.clone());
-        headers.zip(digests).map(|(header, digest)| header.finalize(digest)).collect()
-    }
-
-    fn finalize(&self, block: Digest) -> Vote {
+        let block = self.digest();
         Vote {
             shard: self.shard,
             zero: self.zero.into(),
@@ -163,11 +154,6 @@ impl Vote {
     /// What is signed. It covers the network id, and [each resume](crate::Resume) before its view.
     pub fn digest(&self, network: &Network) -> Digest {
         VOTE.hash(&(network.signing_id(self.shard, self.view), self))
-    }
-
-    /// The digest of each vote.
-    pub(crate) fn digests(network: &Network, votes: &[Self]) -> Vec<Digest> {
-        VOTE.hash_each(votes.iter().map(|vote| (network.signing_id(vote.shard, vote.view), vote)))
     }
 }
 

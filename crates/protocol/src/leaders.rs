@@ -9,6 +9,8 @@
 //! tells a sender who proposes when. On one machine each shard has a slot of its own, so that they
 //! do not all want it at once. Over a distance they [share one](Timing::in_step).
 
+use borsh::BorshSerialize;
+
 use crate::{Header, REPLICAS, ShardId, Timing, term};
 
 /// The index of the replica that leads `view`.
@@ -62,6 +64,23 @@ fn late_ms(shard: ShardId, time_ms: u64, timing: &Timing) -> u64 {
     (time_ms % interval_ms + interval_ms - slot_ms) % interval_ms
 }
 
+/// As much of a [`Header`] as tells who proposes after it, and when.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+#[expect(missing_docs, reason = "the fields are the header's")]
+pub struct Rotation {
+    pub shard: ShardId,
+    pub view: u64,
+    pub time_ms: u64,
+    pub absent: u8,
+    pub beat_ms: u16,
+}
+
+impl From<&Header> for Rotation {
+    fn from(&Header { shard, view, time_ms, absent, beat_ms, .. }: &Header) -> Self {
+        Self { shard, view, time_ms, absent, beat_ms }
+    }
+}
+
 /// A proposal that is to come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Turn {
@@ -79,8 +98,16 @@ pub fn turns<'a>(
     timing: &'a Timing,
     arrival_ms: u64,
 ) -> impl Iterator<Item = Turn> + use<'a> {
-    let Header { shard, view, time_ms, absent, .. } = *header;
-    let (interval_ms, beat_ms) = (u64::from(timing.block_interval_ms), u64::from(header.beat_ms));
+    turns_after(header.into(), timing, arrival_ms)
+}
+
+/// The same, given only the header's rotation.
+pub fn turns_after(
+    Rotation { shard, view, time_ms, absent, beat_ms }: Rotation,
+    timing: &Timing,
+    arrival_ms: u64,
+) -> impl Iterator<Item = Turn> {
+    let (interval_ms, beat_ms) = (u64::from(timing.block_interval_ms), u64::from(beat_ms));
     let was_punctual = late_ms(shard, time_ms.saturating_sub(beat_ms), timing) <= interval_ms / 16;
     let keeps_time = beat_ms <= interval_ms * 5 / 4 || (was_punctual && beat_ms < 2 * interval_ms);
     let wait_ms = move |count| {

@@ -23,6 +23,7 @@ mod directory;
 mod encoding;
 mod entry;
 mod equivocation;
+mod evidence;
 mod extract;
 mod few;
 mod fork;
@@ -84,6 +85,7 @@ pub use encoding::{
 };
 pub use entry::{Backdated, Entry, Holds};
 pub use equivocation::{Equivocation, EquivocationError, SignedVote};
+pub use evidence::{Evidence, Excerpt, TaggedHead};
 pub use extract::{Binding, Extract, ExtractLine, ExtractProof, Movement};
 pub use few::Few;
 pub use fork::{Fork, ForkError};

@@ -71,23 +71,6 @@ impl Place {
     }
 }
 
-/// The [root](Path::root) that each path reaches from its leaf, all of them at one `position`.
-pub fn roots(paths: &[&Path], leaves: Vec<Digest>, position: u64) -> Vec<Option<Digest>> {
-    let starts = paths.iter().zip(leaves).map(|(path, leaf)| path.fits(position).then_some(leaf));
-    let mut nodes = Vec::from_iter(starts);
-    for level in 0.. {
-        let climbing = paths.iter().zip(&mut nodes).filter(|(path, _)| level < path.0.len());
-        let (pairs, nodes): (Vec<_>, Vec<_>) = climbing
-            .filter_map(|(path, node)| Some((path.pair(level, (*node)?, position), node)))
-            .unzip();
-        if pairs.is_empty() {
-            break;
-        }
-        nodes.into_iter().zip(parents(&pairs)).for_each(|(node, above)| *node = Some(above));
-    }
-    nodes
-}
-
 /// A whole tree, built once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Tree {

@@ -11,8 +11,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
 use crate::{
-    Certified, Credit, Digest, Domain, Header, Message, Network, ProofError, QUORUM, REPLICAS,
-    Salt, ShardId, SignatureBatch, TagKeys, Tags, Vote,
+    Certified, Credit, Digest, Domain, Evidence, Message, Network, ProofError, REPLICAS, Salt,
+    ShardId, SignatureBatch, TagKeys, TaggedHead, Tags,
     format::FORMAT,
     merkle::{self, Path},
 };
@@ -129,6 +129,17 @@ impl Delivery {
     pub fn weight(&self) -> u32 {
         self.batches.iter().map(|batch| batch.weight()).sum()
     }
+
+    /// The head that it leads to, given its batches' digests, the chain before them and the digests after.
+    pub(crate) fn head(
+        &self,
+        own: impl Iterator<Item = Digest>,
+        (link, later): (Digest, &[Digest]),
+    ) -> StreamHead {
+        let link = own.chain(later.iter().copied()).fold(link, StreamHead::extend);
+        let sent = self.end().saturating_add(later.len() as u64);
+        StreamHead { sent, link, received: self.acknowledged }
+    }
 }
 
 /// Proof that a delivery is part of its source's stream.
@@ -144,8 +155,8 @@ pub struct SliceProof {
     pub blind: Digest,
     /// The path from the stream's head to that header.
     pub path: Path,
-    /// Tags on the header's finalize vote, each with the index of its sender, ascending. A quorum
-    /// of them says to one replica what the certificate says to anyone.
+    /// Tags on the stream's [head](crate::TaggedHead), each with the index of its sender. A quorum
+    /// of them says to one replica what the path and the certificate say to anyone.
     pub tags: Vec<(u8, Tags)>,
 }
 
@@ -158,73 +169,45 @@ impl SliceProof {
         delivery: &Delivery,
         batch: &mut SignatureBatch,
     ) -> Result<(), ProofError> {
-        Self::check_each(network, receiver, from_ref(delivery), from_ref(self), None, batch)
+        self.check_form(delivery)?;
+        let digests = Batch::digests(delivery.batches.iter().map(Arc::as_ref));
+        let head = delivery.head(digests.into_iter(), (self.link, &self.later));
+        let leaf = StreamHead { link: StreamHead::seal(head.link, self.blind), ..head }.leaf();
+        if head.sent != delivery.sent
+            || self.path.root(leaf, receiver.0.into()) != Some(self.certified.header.streams)
+        {
+            return Err(ProofError::Path);
+        }
+        self.certified.check(network, delivery.source, batch)
     }
 
-    /// The same for each delivery and its proof, which are hashed side by side. It takes a quorum
-    /// of true tags in place of a proof's signatures.
-    pub(crate) fn check_each(
-        network: &Network,
-        receiver: ShardId,
-        deliveries: &[Delivery],
-        proofs: &[Self],
-        keys: Option<&TagKeys>,
-        batch: &mut SignatureBatch,
-    ) -> Result<(), ProofError> {
-        Self::check_paths(receiver, deliveries, proofs)?;
-        let votes = Header::finalize_votes(proofs.iter().map(|proof| &proof.certified.header));
-        let digests = Vote::digests(network, &votes);
-        for ((delivery, proof), (vote, digest)) in zip(zip(deliveries, proofs), zip(votes, digests))
+    /// Checks all that takes no hashing: that its header is the one that `delivery` names, and that
+    /// it is no longer than a true proof.
+    pub(crate) fn check_form(&self, delivery: &Delivery) -> Result<(), ProofError> {
+        let Self { certified, path, tags, .. } = self;
+        if delivery.view != certified.header.view
+            || delivery.epoch != certified.header.epoch()
+            // Another format's header vouches for the same bytes as other messages.
+            || certified.header.format() != FORMAT
+            || path.0.len() > u16::BITS as usize
         {
-            if vote.shard != delivery.source {
-                return Err(ProofError::Shard);
-            }
-            if proof.tags.len() > REPLICAS || !proof.tags.is_sorted_by(|a, b| a.0 < b.0) {
-                return Err(ProofError::Signers);
-            }
-            let then = network.at(delivery.epoch)?;
-            let keys = keys.filter(|keys| keys.are_of(vote.shard, then));
-            if !keys.is_some_and(|keys| proof.is_tagged_by_quorum(&vote, &digest, keys)) {
-                proof.certified.certificate.check_hashed(then, &vote, digest, batch)?;
-            }
+            return Err(ProofError::Path);
+        }
+        if certified.header.shard != delivery.source {
+            return Err(ProofError::Shard);
+        }
+        if tags.len() > REPLICAS {
+            return Err(ProofError::Signers);
         }
         Ok(())
     }
 
-    /// Checks that each delivery leads to its proof's header.
-    fn check_paths(
-        receiver: ShardId,
-        deliveries: &[Delivery],
-        proofs: &[Self],
-    ) -> Result<(), ProofError> {
-        let batches = deliveries.iter().flat_map(|delivery| &delivery.batches);
-        let mut digests = Batch::digests(batches.map(Arc::as_ref)).into_iter();
-        let mut heads = Vec::with_capacity(deliveries.len());
-        for (delivery, Self { certified, link, later, blind, .. }) in zip(deliveries, proofs) {
-            if delivery.sent != delivery.end().saturating_add(later.len() as u64)
-                || delivery.view != certified.header.view
-                || delivery.epoch != certified.header.epoch()
-                // Another format's header vouches for the same bytes as other messages.
-                || certified.header.format() != FORMAT
-            {
-                return Err(ProofError::Path);
-            }
-            let own = digests.by_ref().take(delivery.batches.len());
-            let link = own.chain(later.iter().copied()).fold(*link, StreamHead::extend);
-            let link = StreamHead::seal(link, *blind);
-            heads.push(StreamHead { sent: delivery.sent, link, received: delivery.acknowledged });
-        }
-        let paths = Vec::from_iter(proofs.iter().map(|proof| &proof.path));
-        let roots = merkle::roots(&paths, StreamHead::leaves(heads.into_iter()), receiver.0.into());
-        let claimed = proofs.iter().map(|proof| Some(proof.certified.header.streams));
-        if claimed.eq(roots) { Ok(()) } else { Err(ProofError::Path) }
-    }
-
-    fn is_tagged_by_quorum(&self, vote: &Vote, digest: &Digest, keys: &TagKeys) -> bool {
-        let is_true = |(index, tags): &&(u8, Tags)| {
-            keys.is_by_replica(vote.shard.replica(*index), digest, tags)
-        };
-        vote.zero == 0 && self.tags.iter().filter(is_true).count() >= QUORUM
+    /// One receiving replica's tag from each of the source's.
+    pub(crate) fn tags_for(&self, index: u8) -> [Option<u64>; REPLICAS] {
+        std::array::from_fn(|sender| {
+            let (_, tags) = self.tags.iter().find(|(it, _)| usize::from(*it) == sender)?;
+            Some(tags.0[usize::from(index)])
+        })
     }
 }
 
@@ -238,6 +221,14 @@ pub struct Slice {
 }
 
 impl Slice {
+    /// What its tags are on, if it is true.
+    pub fn tagged_head(&self, receiver: ShardId) -> TaggedHead {
+        let Self { delivery, proof } = self;
+        let digests = delivery.batches.iter().map(|batch| batch.digest());
+        let head = delivery.head(digests, (proof.link, &proof.later));
+        TaggedHead::new(&proof.certified.header, receiver, head)
+    }
+
     /// Whether the replica with these keys, or else any, would vote for a block with this slice.
     pub fn convinces(
         &self,
@@ -246,9 +237,9 @@ impl Slice {
         keys: Option<&TagKeys>,
         rng: &mut impl CryptoRng,
     ) -> bool {
-        let (delivery, proof) = (from_ref(&self.delivery), from_ref(&self.proof));
+        let (delivery, evidence) = (from_ref(&self.delivery), [self.proof.clone().into()]);
         let mut batch = SignatureBatch::default();
-        SliceProof::check_each(network, receiver, delivery, proof, keys, &mut batch).is_ok()
+        Evidence::check_each(network, receiver, delivery, &evidence, keys, &mut batch).is_ok()
             && batch.verify(rng)
     }
 

@@ -110,6 +110,11 @@ impl TagKeys {
         shard.replicas().all(|id| key(&self.network, id) == key(then, id))
     }
 
+    /// This replica's index in its shard.
+    pub(crate) fn index(&self) -> u8 {
+        self.me.index
+    }
+
     /// Agrees the keys for a shard ahead of need.
     pub fn prepare(&self, shard: ShardId) {
         self.of(shard);

@@ -12,7 +12,7 @@ use tallyport_replica::{
     messages::{Channel, PeerMessage, read_vote},
 };
 
-use super::{Liar, Strategy, plot::Cue, remember};
+use super::{Liar, Strategy, leader::keep_deliveries, plot::Cue, remember};
 
 /// How many of the latest views in which the shell has voted are remembered.
 const USURPED: usize = 256;
@@ -185,9 +185,7 @@ impl Liar {
             (*inputs, *proofs) = Default::default();
         }
         self.leave_out(&mut inputs.frames);
-        inputs.deliveries.retain(|delivery| !self.chokes(delivery.source));
-        let is_taken = |shard| inputs.deliveries.iter().any(|delivery| delivery.source == shard);
-        proofs.retain(|proof| is_taken(proof.certified.header.shard));
+        keep_deliveries(inputs, proofs, |source| !self.chokes(source));
     }
 
     /// Votes to nullify a correct leader's view, if its plan would do a victim good.

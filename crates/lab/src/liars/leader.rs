@@ -3,7 +3,7 @@
 //! Some change the plan, and the replica then builds a valid block from it. The others change the
 //! block on its way out, and the leader's votes are signed again to match what each peer was shown.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, iter::zip, mem, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rand::{
@@ -11,8 +11,8 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use tallyport_protocol::{
-    AccountId, Action, Amount, Block, CooperativeId, Digest, Header, Inputs, Leg, MAX_LIFETIME_MS,
-    REPLICAS, ReplicaId, Request, RequestId, ShardId, SignedRequest, SliceProof, Transfer,
+    AccountId, Action, Amount, Block, CooperativeId, Digest, Evidence, Header, Inputs, Leg,
+    MAX_LIFETIME_MS, REPLICAS, ReplicaId, Request, RequestId, ShardId, SignedRequest, Transfer,
 };
 use tallyport_replica::{Plan, Proposer, messages::PeerMessage};
 
@@ -50,6 +50,8 @@ pub(super) struct Memory {
     turns: BTreeMap<u64, Turn>,
     /// The replica's last plan, which is held back until its header is known.
     pub plan: Option<Arc<Plan>>,
+    /// The whole proofs of that plan's deliveries. Each peer's copy has only excerpts.
+    proofs: Vec<Evidence>,
 }
 
 /// One view that the liar leads.
@@ -61,7 +63,7 @@ struct Turn {
     /// Those of them for whom its tags are true, so that they may vote for it.
     spared: Vec<u8>,
     /// What they get instead, if anything.
-    forgery: Option<(Arc<Block>, Vec<SliceProof>)>,
+    forgery: Option<(Arc<Block>, Vec<Evidence>)>,
 }
 
 impl Memory {
@@ -87,6 +89,16 @@ fn is_due(lie: Lie, view: u64) -> bool {
     }
 }
 
+/// Leaves out the deliveries of some sources, and their proofs.
+pub(super) fn keep_deliveries(
+    inputs: &mut Inputs,
+    proofs: &mut Vec<Evidence>,
+    mut is_taken: impl FnMut(ShardId) -> bool,
+) {
+    let slices = zip(mem::take(&mut inputs.deliveries), mem::take(proofs));
+    (inputs.deliveries, *proofs) = slices.filter(|(it, _)| is_taken(it.source)).unzip();
+}
+
 pub(super) struct LyingProposer(pub Arc<Mutex<Liar>>);
 
 impl Proposer for LyingProposer {
@@ -109,6 +121,7 @@ impl Proposer for LyingProposer {
         }
         liar.rig(plan);
         liar.weight_down(plan);
+        liar.leader.proofs = plan.proofs.clone();
     }
 }
 
@@ -168,8 +181,7 @@ impl Liar {
             }
             Lie::CensorStream => {
                 let victim = self.censored_shard();
-                plan.inputs.deliveries.retain(|delivery| delivery.source != victim);
-                plan.proofs.retain(|proof| proof.certified.header.shard != victim);
+                keep_deliveries(&mut plan.inputs, &mut plan.proofs, |source| source != victim);
             }
             Lie::JunkPreviews => {
                 plan.inputs.previews = self.junk_previews(plan.time_ms).unwrap_or_default()
@@ -217,18 +229,20 @@ impl Liar {
 
     pub(super) fn send_proposal(&mut self, to: ReplicaId, header: Header) {
         let plan = self.leader.plan.clone().expect("a plan comes before its header");
-        let Plan { view, inputs, proofs, .. } = Plan::clone(&plan);
+        let plan = Plan { proofs: self.leader.proofs.clone(), ..Plan::clone(&plan) };
+        let Plan { view, inputs, proofs, .. } = plan.clone();
         let block = Arc::new(Block { header, inputs });
         let turn = self.turn(view);
         let Some(lie) = turn.lie.filter(|_| turn.victims.contains(&to)) else {
-            return self.show(to, &block, proofs);
+            let excerpts = self.excerpts(to, &proofs);
+            return self.show(to, &block, excerpts);
         };
         let earlier = turn.forgery.take();
         if lie != Lie::SplitByTags {
             self.count(lie);
         }
         if MISPAIRINGS.contains(&lie) {
-            let forgery = self.mispair(lie, to, Plan::clone(&plan), block.header.clone());
+            let forgery = self.mispair(lie, to, plan, block.header.clone());
             self.turn(view).forgery = forgery.map(|block| (Arc::new(block), proofs));
         } else if lie != Lie::WithholdBlock {
             let (block, proofs) = earlier.unwrap_or_else(|| self.forge(lie, &block, proofs));
@@ -237,7 +251,7 @@ impl Liar {
         }
     }
 
-    fn show(&mut self, to: ReplicaId, block: &Block, proofs: Vec<SliceProof>) {
+    fn show(&mut self, to: ReplicaId, block: &Block, proofs: Vec<Evidence>) {
         PeerMessage::proposal(block.clone(), proofs).iter().for_each(|part| self.send(to, part));
     }
 
@@ -245,8 +259,8 @@ impl Liar {
         &mut self,
         lie: Lie,
         block: &Block,
-        mut proofs: Vec<SliceProof>,
-    ) -> (Arc<Block>, Vec<SliceProof>) {
+        mut proofs: Vec<Evidence>,
+    ) -> (Arc<Block>, Vec<Evidence>) {
         let Block { mut header, mut inputs } = block.clone();
         // No nonce changes a root, so this alone makes a valid twin.
         inputs.nonces.push(self.rng.random());
@@ -265,11 +279,15 @@ impl Liar {
     }
 
     /// A true tag would make up for a bad signature, so only the `spared` are left any.
-    fn invalidate(&mut self, inputs: &mut Inputs, proofs: &mut [SliceProof], spared: &[u8]) {
+    fn invalidate(&mut self, inputs: &mut Inputs, proofs: &mut [Evidence], spared: &[u8]) {
         if let Some(step) = inputs.amendment.as_deref_mut().filter(|_| spared.is_empty()) {
             return strip(step);
         }
         let of_frames = inputs.frames.iter_mut().filter_map(|frame| frame.tags.as_mut());
+        let mut proofs = Vec::from_iter(proofs.iter_mut().filter_map(|proof| match proof {
+            Evidence::Whole(proof) => Some(Arc::make_mut(proof)),
+            Evidence::Excerpt(_) => None,
+        }));
         let of_slices = proofs.iter_mut().flat_map(|proof| &mut proof.tags).map(|(_, tags)| tags);
         of_frames.chain(of_slices).for_each(|tags| spoil(tags, spared));
 

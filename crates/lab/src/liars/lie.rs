@@ -66,6 +66,8 @@ pub enum Lie {
     FalseTags,
     /// Makes and passes on tags that are false for only some.
     SelectiveTags,
+    /// Leads with false tags on a stream's head, so that its followers must ask for the whole proof.
+    SpoilExcerpts,
     /// Takes no request, from a client or a peer.
     SwallowRequests,
     /// Hands all its peers copies of requests with their signatures spoiled.

@@ -1,11 +1,22 @@
 //! Lies about tags, the liar's own and those that it carries for others.
 
 use rand::RngExt;
-use tallyport_protocol::{REPLICAS, Tags};
+use tallyport_protocol::{Evidence, REPLICAS, ReplicaId, Tags};
 
 use super::{Liar, Lie};
 
 impl Liar {
+    /// What a follower gets of the proofs in the liar's block. With false tags, it has to ask for the rest.
+    pub(super) fn excerpts(&mut self, to: ReplicaId, proofs: &[Evidence]) -> Vec<Evidence> {
+        let mut excerpts = Vec::from_iter(proofs.iter().map(|proof| proof.for_replica(to.index)));
+        if let Some(Evidence::Excerpt(excerpt)) = excerpts.last_mut()
+            && self.tells(Lie::SpoilExcerpts)
+        {
+            excerpt.tags.iter_mut().flatten().for_each(|tag| *tag ^= 1);
+        }
+        excerpts
+    }
+
     /// Spoils these tags, if there are any and this liar does that.
     pub(super) fn tamper<'a>(&mut self, tags: impl Iterator<Item = &'a mut Tags>) {
         let mut tags = tags.peekable();

@@ -19,6 +19,11 @@ async fn attack_24_a_leaders_block_is_valid_for_only_some() {
     withstand(&[Lie::SplitByTags, Lie::VoteForAll]).await;
 }
 
+#[tokio::test]
+async fn attack_24_a_leader_spoils_its_followers_tags_on_a_streams_head() {
+    withstand(&[Lie::SpoilExcerpts]).await;
+}
+
 /// Each replica is sent every request, so whichever leads has some whose tags are true for it.
 #[tokio::test]
 async fn attack_24_a_cooperative_tags_what_it_has_not_signed() {

@@ -15,7 +15,7 @@ use std::{collections::VecDeque, hint::black_box, sync::Barrier, thread, time::D
 
 use rustix::time::{ClockId, clock_gettime};
 use tallyport_ledger::Draft;
-use tallyport_protocol::{Block, REPLICAS, ReplicaId, ShardId, SliceProof, decode, encode};
+use tallyport_protocol::{Block, Evidence, REPLICAS, ReplicaId, ShardId, decode, encode};
 
 use crate::recording::{BLOCK_MS, Members, Recording};
 
@@ -76,8 +76,7 @@ fn replay(recording: &Recording, me: ReplicaId, in_step: &Barrier) -> [Duration;
         }
         let [decoding, verifying, executing, encoding, committing] = &mut spent;
         in_step.wait();
-        let (block, proofs): (Block, Vec<SliceProof>) =
-            timed(decoding, || decode(proposal)).unwrap();
+        let (block, proofs): (Block, Vec<Evidence>) = timed(decoding, || decode(proposal)).unwrap();
         let Block { header, inputs } = &block;
         let verified = timed(verifying, || {
             assert_eq!(inputs.digest(), header.inputs);

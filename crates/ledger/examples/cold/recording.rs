@@ -7,10 +7,10 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, Action, Amount, Certificate, Frame, Inputs, Keyring, Leg, MAX_LIFETIME_MS, Manifest,
-    Network, Opening, OpeningBalances, QUORUM, REPLICAS, ReplicaId, Request, RequestId, Rules,
-    SecretKey, ShardId, Signature, SignedRequest, Slice, TagKeys, Tagger, Transfer, Verified,
-    encode,
+    AccountId, Action, Amount, Certificate, Evidence, Frame, Inputs, Keyring, Leg, MAX_LIFETIME_MS,
+    Manifest, Network, Opening, OpeningBalances, QUORUM, REPLICAS, ReplicaId, Request, RequestId,
+    Rules, SecretKey, ShardId, Signature, SignedRequest, Slice, TagKeys, TaggedHead, Tagger,
+    Transfer, Verified, encode,
 };
 
 pub const BLOCK_MS: u64 = 50;
@@ -148,10 +148,10 @@ fn slices(
 ) -> Vec<Slice> {
     let tagged = |ledger: &Ledger| {
         let header = ledger.header();
-        let vote = header.finalize_vote().digest(network);
+        let head = TaggedHead::digests(network, [ledger.settled().tagged_head(receiver)])[0];
         let quorum = &keys[header.shard.index() * REPLICAS..][..QUORUM];
         let mut slice = ledger.slice(receiver, u32::MAX, &UNCERTIFIED);
-        slice.proof.tags = (0..).zip(quorum.iter().map(|keys| keys.tag(receiver, &vote))).collect();
+        slice.proof.tags = (0..).zip(quorum.iter().map(|keys| keys.tag(receiver, &head))).collect();
         slice
     };
     ledgers.iter().filter(|ledger| ledger.header().shard != receiver).map(tagged).collect()
@@ -167,7 +167,10 @@ fn propose(
 ) -> Vec<u8> {
     let state = ledger.settled();
     let fresh = |slice: &Slice| slice.trimmed(state.received(slice.delivery.source), u32::MAX);
-    let slices = slices.iter().filter_map(fresh).map(|slice| (slice.delivery, slice.proof));
+    let slices = slices
+        .iter()
+        .filter_map(fresh)
+        .map(|slice| (slice.delivery, Evidence::from(slice.proof).for_replica(0)));
     let (deliveries, proofs): (_, Vec<_>) = slices.unzip();
     let inputs = Inputs { deliveries, ..inputs };
     let draft = state.execute(view, time_ms, Verified::vouched_by_quorum(&inputs));

@@ -2,7 +2,7 @@
 
 use tallyport_protocol::{
     Digest,
-    merkle::{Path, Tree, roots},
+    merkle::{Path, Tree},
 };
 
 fn leaf(number: u8) -> Digest {
@@ -30,14 +30,4 @@ fn repeating_the_last_leaf_changes_the_root() {
 #[test]
 fn a_path_longer_than_any_tree_is_not_followed() {
     assert_eq!(Path(vec![Digest::ZERO; 65]).root(leaf(0), 0), None);
-}
-
-#[test]
-fn paths_of_any_lengths_reach_together_the_roots_that_they_reach_alone() {
-    let paths = [0, 1, 6, 3, 64, 65, 6, 2].map(|length| Path((0..length).map(leaf).collect()));
-    let leaves = Vec::from_iter((100..).map(leaf).take(paths.len()));
-    for position in [0, 1, 2, 5, 37, 64, u64::MAX] {
-        let alone = paths.iter().zip(&leaves).map(|(path, &leaf)| path.root(leaf, position));
-        assert_eq!(roots(&paths.each_ref(), leaves.clone(), position), Vec::from_iter(alone));
-    }
 }

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_archive::history::Custody;
 use tallyport_ledger::{Draft, ShelfLife};
-use tallyport_protocol::{Block, Digest, FAULTS, Header, SliceProof, format::FORMAT};
+use tallyport_protocol::{Block, Digest, Evidence, FAULTS, Header, format::FORMAT};
 use tallyport_store::{Log, Position};
 
 use super::{Chain, WORKING_DEPTH};
@@ -28,10 +28,10 @@ pub(super) struct Candidate {
 
 pub(super) enum Standing {
     /// Its leader sent it with these proofs, and it has not been validated.
-    Proposed(Vec<SliceProof>),
+    Proposed(Vec<Evidence>),
     Valid,
     Invalid,
-    /// It came without proofs, so it cannot be validated.
+    /// It came without proofs, or with tags that have failed, so it cannot be validated.
     Bare,
 }
 
@@ -146,7 +146,7 @@ impl Chain {
     pub(super) fn add_proposal(
         &mut self,
         block: Arc<Block>,
-        proofs: Vec<SliceProof>,
+        proofs: Vec<Evidence>,
         draft: Option<Draft>,
         bytes: usize,
         present_view: u64,
@@ -164,6 +164,23 @@ impl Chain {
         self.proposals.insert(view, digest);
         self.make_room(view, memory_bytes, present_view.max(self.tip().view + 1));
         Some(digest)
+    }
+
+    /// Takes the whole proofs of a proposal whose tags have failed, from its leader.
+    pub fn add_proofs(
+        &mut self,
+        view: u64,
+        proofs: Vec<Evidence>,
+        bytes: usize,
+        present_view: u64,
+    ) {
+        let candidate = self.proposals.get(&view).and_then(|it| self.candidates.get_mut(it));
+        let Some(candidate) = candidate.filter(|it| matches!(it.standing, Standing::Bare)) else {
+            return;
+        };
+        let memory_bytes = footprint(&candidate.block.inputs, &proofs, candidate.bytes + bytes);
+        candidate.standing = Standing::Proposed(proofs);
+        self.make_room(view, memory_bytes, present_view.max(self.tip().view + 1));
     }
 
     /// Takes in a block that the caller knows to be wanted. `logged` says where the log has it.

@@ -6,7 +6,9 @@
 
 use rand::CryptoRng;
 use tallyport_ledger::{Branch, Draft};
-use tallyport_protocol::{Block, Digest, Inputs, SliceProof, TagKeys, Verified};
+use tallyport_protocol::{
+    Block, Delivery, Digest, Evidence, Inputs, InvalidInputs, TagKeys, Verified,
+};
 use tallyport_store::Log;
 
 use super::{
@@ -17,13 +19,14 @@ use crate::Plan;
 
 impl Chain {
     /// Whether a proposal is valid, once that can be told. `overhear` is shown its proofs if they
-    /// are true. It reads no clock.
+    /// are true. `ask` is told its view, once, if only its whole proofs could tell. It reads no clock.
     pub fn validate(
         &mut self,
         digest: Digest,
         keys: &TagKeys,
         rng: &mut impl CryptoRng,
-        overhear: impl FnOnce(&[SliceProof]),
+        overhear: impl FnOnce(&[Delivery], &[Evidence]),
+        ask: impl FnOnce(u64),
     ) -> Option<bool> {
         let Candidate { block, standing, draft, .. } = self.candidates.get(&digest)?;
         let proofs = match standing {
@@ -35,9 +38,14 @@ impl Chain {
         let Block { header, inputs } = &**block;
         let draft = self.on_branch(header.parent, |parent| {
             let inputs = verify(parent, inputs, proofs, keys, rng, overhear)?;
-            execute_child(parent, header.view, header.time_ms, inputs)
+            Ok(execute_child(parent, header.view, header.time_ms, inputs))
         })?;
-        let draft = draft.filter(|draft| draft.header() == header);
+        if let Err(InvalidInputs::Unproved) = draft {
+            ask(header.view);
+            self.candidates.get_mut(&digest)?.standing = Standing::Bare;
+            return None;
+        }
+        let draft = draft.ok().flatten().filter(|draft| draft.header() == header);
         let candidate = self.candidates.get_mut(&digest)?;
         candidate.standing = if draft.is_some() { Standing::Valid } else { Standing::Invalid };
         candidate.draft = draft;
@@ -51,14 +59,14 @@ impl Chain {
 
         keys: &TagKeys,
         rng: &mut impl CryptoRng,
-        overhear: impl FnOnce(&[SliceProof]),
+        overhear: impl FnOnce(&[Delivery], &[Evidence]),
     ) -> Option<Draft> {
         self.on_speculative_branch(*parent, |parent| {
             execute_child(
                 parent,
                 *view,
                 *time_ms,
-                verify(parent, inputs, proofs, keys, rng, overhear)?,
+                verify(parent, inputs, proofs, keys, rng, overhear).ok()?,
             )
         })?
     }
@@ -95,13 +103,15 @@ impl Chain {
 fn verify<'a>(
     parent: Branch<'_>,
     inputs: &'a Inputs,
-    proofs: &[SliceProof],
+    proofs: &[Evidence],
     keys: &TagKeys,
     rng: &mut impl CryptoRng,
-    overhear: impl FnOnce(&[SliceProof]),
-) -> Option<Verified<&'a Inputs>> {
+    overhear: impl FnOnce(&[Delivery], &[Evidence]),
+) -> Result<Verified<&'a Inputs>, InvalidInputs> {
     let (network, shard) = (parent.next_network(), parent.header().shard);
-    inputs.verify_tagged(network, shard, proofs, Some(keys), rng).ok().inspect(|_| overhear(proofs))
+    inputs
+        .verify_tagged(network, shard, proofs, Some(keys), rng)
+        .inspect(|_| overhear(&inputs.deliveries, proofs))
 }
 
 /// A block's view must be after its parent's.

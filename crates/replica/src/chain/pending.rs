@@ -12,7 +12,7 @@
 
 use std::{collections::BTreeMap, iter::zip};
 
-use tallyport_protocol::{Batch, Inputs, REPLICAS, ShardId, SliceProof, leaders};
+use tallyport_protocol::{Batch, Evidence, Inputs, REPLICAS, ShardId, SliceProof, leaders};
 
 /// The memory of them all.
 pub(crate) const BYTES: usize = 32 << 20;
@@ -65,10 +65,11 @@ impl PendingProposals {
 
 /// About the memory of a proposal that came in a frame of this length. A short item takes many times
 /// its encoding, so each counts for its place in its list as well.
-pub(crate) fn footprint(inputs: &Inputs, proofs: &[SliceProof], frame_bytes: usize) -> usize {
+pub(crate) fn footprint(inputs: &Inputs, proofs: &[Evidence], frame_bytes: usize) -> usize {
     let batches = inputs.deliveries.iter().flat_map(|delivery| &delivery.batches);
     frame_bytes
         + size_of_val(proofs)
+        + proofs.iter().filter_map(Evidence::whole).count() * size_of::<SliceProof>()
         + size_of_val(&inputs.frames[..])
         + inputs.frames.iter().map(|frame| size_of_val(&frame.items[..])).sum::<usize>()
         + size_of_val(&inputs.previews[..])

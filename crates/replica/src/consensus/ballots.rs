@@ -64,8 +64,8 @@ pub(super) struct Ballots {
     waiting: Option<(Waiting, Duration)>,
     /// The latest view in which each replica has voted to notarize, and to finalize.
     voted: [[u64; 2]; REPLICAS],
-    /// A view of ours, and those parts of its proposal that leave with our vote for it.
-    riders: (u64, Vec<PeerMessage>),
+    /// A view of ours, whose proposal leaves with our vote for it.
+    rider: Option<u64>,
 }
 
 struct Entrusted {
@@ -85,9 +85,9 @@ impl Ballots {
         self.waiting.is_some_and(|(told, _)| told.view == view)
     }
 
-    /// Keeps these messages until our vote for our own block in `view` leaves.
-    pub fn send_with_vote(&mut self, view: u64, messages: Vec<PeerMessage>) {
-        self.riders = (view, messages);
+    /// Keeps our proposal in `view` back until our vote for it leaves.
+    pub fn send_with_vote(&mut self, view: u64) {
+        self.rider = Some(view);
     }
 
     fn entrust(&mut self, cx: &Context<'_>, stage: Stage, message: PeerMessage) {
@@ -192,14 +192,15 @@ impl Consensus {
     }
 
     fn send_riders(&mut self, cx: &mut Context<'_>, view: u64) {
-        let (planned, riders) = mem::take(&mut self.ballots.riders);
         // The reading goes first, or it would wait for the block to be executed.
         cx.post.deliver([cx.pacemaker.tell_clock(&*cx.host.clock)]);
         if !is_collected(cx) {
             let latest = self.ballots.untold().max_by_key(|(stage, _)| *stage);
             latest.into_iter().for_each(|(_, certificate)| cx.post.to_shard(certificate));
         }
-        riders.iter().filter(|_| planned == view).for_each(|rider| cx.post.to_shard(rider));
+        if self.ballots.rider.take() == Some(view) {
+            self.briefing.send_proposal(cx, view, 0..REPLICAS as u8);
+        }
         cx.post.to_shard(&PeerMessage::Pressure(cx.pacemaker.pressure_ms()));
     }
 

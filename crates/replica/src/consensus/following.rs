@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyport_protocol::{Header, leaders};
+use tallyport_protocol::{Evidence, Header, SliceProof, leaders};
 
 use super::{Consensus, Context};
 use crate::{Plan, chain::Speculated, messages::PeerMessage};
@@ -14,7 +14,8 @@ impl Consensus {
         }
         let (clock, mut done) = (&cx.host.clock, None);
         if cx.chain.may_speculate(plan.view, self.view) {
-            let (overhear, began) = (|proofs: &[_]| cx.relay.overhear(proofs), clock.elapsed());
+            let (overhear, began) =
+                (|slices: &[_], proofs: &[_]| cx.relay.overhear(slices, proofs), clock.elapsed());
             if let Some(draft) = cx.chain.speculate(&plan, &cx.host.tag_keys, cx.rng, overhear) {
                 let weight = plan.inputs.weight();
                 clock.worked(weight, 0);
@@ -23,6 +24,22 @@ impl Consensus {
             }
         }
         cx.chain.add_plan(peer, Arc::unwrap_or_clone(plan), frame_bytes, done);
+    }
+
+    pub fn on_slice_proofs(
+        &self,
+        cx: &mut Context<'_>,
+        peer: u8,
+        view: u64,
+        proofs: Vec<Arc<SliceProof>>,
+        frame_bytes: usize,
+    ) {
+        if peer == leaders::leader(cx.host.me.shard, view)
+            && proofs.len() < cx.host.network.shards().len()
+        {
+            let proofs = proofs.into_iter().map(Evidence::Whole).collect();
+            cx.chain.add_proofs(view, proofs, frame_bytes, self.view);
+        }
     }
 
     pub fn on_proposal(&self, cx: &mut Context<'_>, peer: u8, header: Header) {

@@ -7,6 +7,7 @@
 //! | File | Is about |
 //! |---|---|
 //! | `proposing`, `trust` | Leading a view |
+//! | `briefing` | What each follower is sent of our plan |
 //! | `following` | Taking another leader's plan and header |
 //! | `resending` | Blocks and votes that were lost on their way |
 //! | `ballots` | Where our votes and certificates go |
@@ -14,6 +15,7 @@
 //! | `engine/` | commonware's Simplex |
 
 mod ballots;
+mod briefing;
 pub(crate) mod engine;
 mod equivocation;
 mod following;
@@ -32,6 +34,7 @@ use tallyport_protocol::{Digest, SignedVote, VoteKind, leaders};
 
 use self::{
     ballots::Ballots,
+    briefing::Briefing,
     engine::{Call, Engine, read_vote},
     equivocation::Watch,
     gate::Gate,
@@ -65,6 +68,7 @@ pub(crate) struct Consensus {
     questions: Vec<Question>,
     gate: Gate,
     ballots: Ballots,
+    briefing: Briefing,
     resending: Resending,
     trust: Trust,
     watch: Watch,
@@ -110,6 +114,7 @@ impl Consensus {
             questions: Vec::new(),
             gate: Gate::default(),
             ballots: Ballots::default(),
+            briefing: Briefing::default(),
             resending: Resending::default(),
             trust: Trust::default(),
             watch: Watch::default(),
@@ -424,8 +429,12 @@ impl Context<'_> {
         {
             return None;
         }
-        let overhear = |proofs: &[_]| self.relay.overhear(proofs);
-        if !self.chain.validate(digest, &self.host.tag_keys, self.rng, overhear)? {
+        let overhear = |slices: &[_], proofs: &[_]| self.relay.overhear(slices, proofs);
+        let ask = |view| {
+            let leader = leaders::leader(self.host.me.shard, view);
+            self.post.to_peers([leader], &PeerMessage::WantSliceProofs(view));
+        };
+        if !self.chain.validate(digest, &self.host.tag_keys, self.rng, overhear, ask)? {
             return Some(false);
         }
         let (shelf_life, arrived) = self.chain.timeliness(&digest)?;

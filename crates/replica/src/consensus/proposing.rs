@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use tallyport_ledger::{Branch, Draft};
-use tallyport_protocol::{Block, Digest, Frame, Inputs, Request, Salt, leaders, wire::MAX_ITEMS};
+use tallyport_protocol::{
+    Block, Digest, Frame, Inputs, REPLICAS, Request, Salt, leaders, wire::MAX_ITEMS,
+};
 
 use super::{Consensus, Context, engine::Reply};
 use crate::{
@@ -29,10 +31,6 @@ pub(super) struct Built {
     block: Arc<Block>,
     weight: u32,
     draft: Draft,
-    /// Its plan, if that has not been sent either.
-    unsent: Option<Arc<Plan>>,
-    /// Its plan, if that may have to be [sent again](super::resending).
-    kept: Option<Arc<Plan>>,
 }
 
 impl Built {
@@ -94,14 +92,14 @@ impl Consensus {
         }
         match (reply, built) {
             (None, built) => self.ahead = (view, built),
-            (Some(reply), Some(Built { block, weight, draft, unsent, kept })) => {
+            (Some(reply), Some(Built { block, weight, draft })) => {
                 let (frames, room) = (block.inputs.frames.len(), cx.pacemaker.room());
                 tracing::debug!(view, beat_ms = block.header.beat_ms, weight, frames, room, pace = ?cx.pacemaker.pace(), "proposing");
-                let header = PeerMessage::Proposal(Box::new(block.header.clone()));
-                self.resending.keep(kept.map(|plan| (plan, block.header.clone())));
-                match unsent.map(PeerMessage::Plan) {
-                    Some(plan) => self.ballots.send_with_vote(view, vec![plan, header]),
-                    None => cx.post.to_shard(&header),
+                self.briefing.keep_header(&block.header);
+                if weight <= LIGHT {
+                    self.ballots.send_with_vote(view);
+                } else {
+                    cx.post.to_shard(&PeerMessage::Proposal(Box::new(block.header.clone())));
                 }
                 let (log, now) = (cx.storage.log(), cx.host.clock.elapsed());
                 reply.send(cx.chain.add_own(block, draft, log, now));
@@ -151,12 +149,11 @@ impl Consensus {
 
     /// Checks and executes a plan. `None` if something in it is false.
     async fn build(&mut self, cx: &mut Context<'_>, plan: Plan) -> Option<Built> {
-        let (weight, plan) = (plan.inputs.weight(), Arc::new(plan));
-        let unsent = (weight <= LIGHT).then(|| plan.clone());
-        let kept = (cx.pacemaker.may_resend() || unsent.is_some()).then(|| plan.clone());
-        if unsent.is_none() {
+        let weight = plan.inputs.weight();
+        self.briefing.keep_plan(&plan);
+        if weight > LIGHT {
             // The plan leaves first, so that the others work on it while we do.
-            cx.post.to_shard(&PeerMessage::Plan(plan.clone()));
+            self.briefing.send_plan(cx, 0..REPLICAS as u8);
             yield_now().await;
         }
         let Host { me, clock, tag_keys, .. } = cx.host;
@@ -169,13 +166,12 @@ impl Consensus {
         let execute = |parent: Branch<'_>| parent.execute(plan.view, plan.time_ms, inputs);
         let draft = cx.chain.on_speculative_branch(plan.parent, execute)?;
         clock.worked(weight, plan.inputs.frames.len());
-        cx.relay.overhear(&plan.proofs);
-        let (header, Plan { view, inputs, proofs, .. }) =
-            (draft.header().clone(), Arc::unwrap_or_clone(plan));
+        cx.relay.overhear(&plan.inputs.deliveries, &plan.proofs);
+        let block = Arc::new(Block { header: draft.header().clone(), inputs: plan.inputs });
         if takes_tags {
-            self.trust.took(view, proofs);
+            self.trust.took(block.clone(), plan.proofs);
         }
-        Some(Built { block: Arc::new(Block { header, inputs }), weight, draft, unsent, kept })
+        Some(Built { block, weight, draft })
     }
 }
 

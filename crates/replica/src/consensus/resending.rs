@@ -7,34 +7,23 @@
 //! A leader repeats its vote for as long as its view lasts. A link keeps the order of its frames, so a replica that
 //! hears that vote and lacks the block has lost it, and asks. A link that is only slow gets no second copy.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use tallyport_protocol::{Header, REPLICAS, Vote, VoteKind, leaders};
+use tallyport_protocol::{REPLICAS, Vote, VoteKind, leaders};
 
 use super::{
     Consensus, Context,
     engine::{Phase, write_finalization},
 };
-use crate::{
-    Plan,
-    messages::{Channel, PeerMessage},
-};
+use crate::messages::{Channel, PeerMessage};
 
 /// No peer is sent a copy more often.
 const PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Resending {
-    /// Our latest block, unless that would have taken a copy which nobody seemed to need.
-    proposal: Option<(Arc<Plan>, Header)>,
     /// When each peer may next have a copy.
     due: [Duration; REPLICAS],
-}
-
-impl Resending {
-    pub fn keep(&mut self, proposal: Option<(Arc<Plan>, Header)>) {
-        self.proposal = proposal;
-    }
 }
 
 impl Consensus {
@@ -56,14 +45,9 @@ impl Consensus {
     }
 
     pub fn on_want_proposal(&mut self, cx: &Context<'_>, peer: u8, view: u64) {
-        let Resending { proposal: Some((plan, header)), due } = &mut self.resending else {
-            return;
-        };
-        let (due, now) = (&mut due[usize::from(peer)], cx.host.clock.elapsed());
-        if (header.view, self.view) == (view, view) && *due <= now {
+        let (due, now) = (&mut self.resending.due[usize::from(peer)], cx.host.clock.elapsed());
+        if self.view == view && *due <= now && self.briefing.send_proposal(cx, view, peer..=peer) {
             *due = now + PAUSE;
-            cx.post.to_peers([peer], &PeerMessage::Plan(plan.clone()));
-            cx.post.to_peers([peer], &PeerMessage::Proposal(Box::new(header.clone())));
         }
     }
 }

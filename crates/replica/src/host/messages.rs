@@ -9,12 +9,13 @@ use strum::{EnumDiscriminants, FromRepr};
 use tallyport_archive::history::{Custody, Piece, Progress};
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
-    Block, BlockDecisions, Certificate, CooperativeId, DecisionProof, Digest, Enactment, Finality,
-    Frame, Header, Network, Nonce, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest,
-    SignedVote, Slice, SliceProof, Step, Tags,
+    Block, BlockDecisions, Certificate, CooperativeId, DecisionProof, Digest, Enactment, Evidence,
+    Finality, Frame, Header, Network, Nonce, REPLICAS, ReplicaId, RequestKey, ShardId,
+    SignedRequest, SignedVote, Slice, SliceProof, Step, Tags,
     catalog::Index,
     encode,
     wire::{Chunk, ChunkRequest, ToClient},
+    with_encoding,
 };
 
 use crate::Plan;
@@ -88,7 +89,7 @@ pub enum PeerMessage {
     WantHistory(u64, u64),
     /// The first of their blocks, if the sender has it, and some that follow.
     History(Vec<BlockDecisions>),
-    /// The sender's tags on its finalize vote in this view, for each shard that is owed a slice.
+    /// The sender has voted to finalize this view. Its tags on the head of each stream that is owed a slice.
     Tags(u64, Vec<(ShardId, Tags)>),
     /// A vote of the replica with this index, which may have shown the receiver another.
     Hearsay(u8, SignedVote),
@@ -141,6 +142,10 @@ pub enum PeerMessage {
     Amended(Box<Enactment>),
     /// A motion that a client has submitted to the sender.
     Step(Box<Step>),
+    /// Tells the leader of this view that the tags on its block's deliveries have failed.
+    WantSliceProofs(u64),
+    /// The answer: the whole proof of each of those deliveries.
+    SliceProofs(u64, Vec<Arc<SliceProof>>),
 }
 
 /// Which of a shard's proofs a relay wants.
@@ -170,10 +175,24 @@ impl Kind {
 
 impl PeerMessage {
     /// The two messages that propose a block, for whoever has the whole of it at once.
-    pub fn proposal(Block { header, inputs }: Block, proofs: Vec<SliceProof>) -> [Self; 2] {
+    pub fn proposal(Block { header, inputs }: Block, proofs: Vec<Evidence>) -> [Self; 2] {
         let Header { view, parent, time_ms, .. } = header;
         let plan = Plan { view, parent, time_ms, inputs, proofs };
         [Self::Plan(Arc::new(plan)), Self::Proposal(Box::new(header))]
+    }
+}
+
+/// The encoding of a [`PeerMessage::Plan`] up to its proofs, which differ from one peer to the next.
+pub(crate) struct EncodedPlan(Vec<u8>);
+
+impl EncodedPlan {
+    pub fn new(Plan { view, parent, time_ms, inputs, proofs: _ }: &Plan) -> Self {
+        Self(encode(&(Kind::Plan as u8, view, parent, time_ms, inputs)))
+    }
+
+    /// The whole message.
+    pub fn with(&self, proofs: &[Evidence]) -> Vec<u8> {
+        with_encoding(proofs, |proofs| [&self.0, proofs].concat())
     }
 }
 
@@ -299,6 +318,11 @@ impl Post {
         for index in indices.into_iter().filter(|&index| index != self.me.index) {
             (self.send)(Peer::Replica(self.me.shard.replica(index)), frame.clone());
         }
+    }
+
+    /// Sends a peer a message that is encoded already.
+    pub fn encoded_to_peer(&self, index: u8, frame: Vec<u8>) {
+        (self.send)(Peer::Replica(self.me.shard.replica(index)), frame.into());
     }
 
     /// Sends to the rest of our own shard.

@@ -9,8 +9,8 @@ use tallyport_archive::Store;
 use tallyport_ledger::GenesisError;
 use tallyport_net::{Clock, Events, tcp::ListenError};
 use tallyport_protocol::{
-    Absence, Digest, Inputs, LapseQuestion, Network, OpeningBalances, Places, ReplicaId,
-    RequestKey, SecretKey, Signature, SliceProof, TagKeys, Vote,
+    Absence, Digest, Evidence, Inputs, LapseQuestion, Network, OpeningBalances, Places, ReplicaId,
+    RequestKey, SecretKey, Signature, TagKeys, Vote,
 };
 use tallyport_store::{Disk, StoreError};
 use tokio::runtime::Handle;
@@ -181,7 +181,7 @@ pub struct Plan {
     /// Its inputs.
     pub inputs: Inputs,
     /// The proof of each delivery.
-    pub proofs: Vec<SliceProof>,
+    pub proofs: Vec<Evidence>,
 }
 
 /// The choices that consensus leaves to a leader.

@@ -64,10 +64,9 @@ impl Inbox {
 
     /// Whether the sender's last slice of its kind was of this one's block, or of a later block.
     pub fn has_as_late(&self, sender: ReplicaId, slice: &Slice) -> bool {
-        let height = |slice: &Slice| slice.proof.certified.header.height;
         let last =
             self.slices.get(&slice.delivery.source).and_then(|its| its.get(&place(sender, slice)));
-        last.is_some_and(|last| height(last) >= height(slice))
+        last.is_some_and(|last| last.delivery.view >= slice.delivery.view)
     }
 
     pub fn suspect(&mut self, sender: ReplicaId, now: Duration) {

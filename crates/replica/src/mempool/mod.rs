@@ -136,7 +136,8 @@ impl Mempool {
         }
         // What other shards have started cannot lapse, so it goes first.
         let slices = inbox.select(parent, room, view).into_iter();
-        (plan.inputs.deliveries, plan.proofs) = slices.map(|it| (it.delivery, it.proof)).unzip();
+        (plan.inputs.deliveries, plan.proofs) =
+            slices.map(|it| (it.delivery, it.proof.into())).unzip();
         let left = room.saturating_sub(plan.inputs.delivery_weight());
         let left = throttle.of(left.max(room / LEAST_FRAME_PARTS));
 

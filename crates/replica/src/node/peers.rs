@@ -70,6 +70,12 @@ impl Node {
             Waiting(waiting) => self.with_consensus(|it, cx| it.on_waiting(cx, peer, waiting)),
             Back => self.with_consensus(|it, cx| it.on_back(cx, peer)),
             WantProposal(view) => self.with_consensus(|it, cx| it.on_want_proposal(cx, peer, view)),
+            WantSliceProofs(view) => self.consensus.on_want_slice_proofs(post, peer, view, now),
+            SliceProofs(view, proofs) => {
+                self.with_consensus(|it, cx| {
+                    it.on_slice_proofs(cx, peer, view, proofs, frame_bytes)
+                });
+            }
 
             Pressure(wish_ms) => pacemaker.heard_pressure(peer, wish_ms),
             Clock(unix_ms) => pacemaker.heard_clock(peer, unix_ms, unix_ms, &*host.clock),

@@ -9,7 +9,6 @@ use super::{
     Pacemaker, Progress, Verdict,
     pace::PILED_INTERVAL,
     timer::{Facts, Proposal},
-    waits::MARGIN,
 };
 use crate::{chain::Chain, messages::Waiting};
 
@@ -86,11 +85,6 @@ impl Pacemaker {
     /// How long a message that should come at once is waited for, before its sender is reminded or gone round.
     pub fn reminder(&self) -> Duration {
         (self.timer.waits.wait() / 2).min(self.pace.heartbeat())
-    }
-
-    /// Whether a view may last long enough for a peer to ask for its block again.
-    pub fn may_resend(&self) -> bool {
-        self.timer.waits.wait() > MARGIN || self.timer.gone() > 0
     }
 
     /// Notes that the engine has started, in this view.

@@ -18,7 +18,10 @@
 
 use std::time::Duration;
 
-use tallyport_protocol::{FAULTS, Header, REPLICAS, Timing, leaders};
+use tallyport_protocol::{
+    FAULTS, Header, REPLICAS, Timing,
+    leaders::{self, Rotation},
+};
 
 /// How long a stream may go without an acknowledgement before it is copied, at least and at most.
 const SILENCE: Duration = Duration::from_millis(500);
@@ -39,19 +42,19 @@ pub(super) fn is_far(timing: &Timing) -> bool {
     3 * u128::from(timing.block_interval_ms) > SILENCE.as_millis()
 }
 
-/// To whom replica `me` sends its copy of `block`'s slice, if it sends one, given a header of the
+/// To whom replica `me` sends its copy of `block`'s slice, if it sends one, given the rotation of the
 /// receiving shard. The first round goes to the next five proposers, and each later one to five others.
 pub(super) fn recipient(
     timing: &Timing,
     block: &Header,
-    heard: Option<&Header>,
+    heard: Option<Rotation>,
     me: u8,
     round: usize,
 ) -> Option<u8> {
     let rank =
         leaders::upcoming(block.shard, block.view, 0).take(COPIES).position(|it| it == me)?;
     let final_ms = block.time_ms.saturating_add(3 * timing.crossing_ms());
-    let next = heard.and_then(|heard| leaders::turns(heard, timing, final_ms).next());
+    let next = heard.and_then(|heard| leaders::turns_after(heard, timing, final_ms).next());
     let first = next.map_or(0, |turn| usize::from(turn.leader));
     Some(((first + rank + round % REPLICAS * COPIES) % REPLICAS) as u8)
 }

@@ -14,7 +14,7 @@ mod deputies;
 mod proofs;
 mod relayer;
 
-use tallyport_protocol::{Network, ShardId, SignedRequest, SliceProof, Tags};
+use tallyport_protocol::{Delivery, Evidence, Network, ShardId, SignedRequest, Tags};
 
 pub(crate) use self::relayer::{Turnout, acknowledgement};
 use self::{
@@ -47,8 +47,8 @@ impl Relay {
     }
 
     /// See [`Relayer::overhear`].
-    pub fn overhear(&mut self, proofs: &[SliceProof]) {
-        self.relayer.overhear(proofs);
+    pub fn overhear(&mut self, deliveries: &[Delivery], proofs: &[Evidence]) {
+        self.relayer.overhear(deliveries, proofs);
     }
 
     /// See [`Relayer::heard_view`].

@@ -10,22 +10,23 @@
 //!
 //! All of that goes by blocks, and by one sender. Where it would take too long, there are also [`copies`].
 //!
-//! With its finalize vote each replica gives the proposer its [tags](Tags) on that vote, for those
-//! shards, and gives each [deputy](crate::relay::deputies) its share. They go in the slices, and spare
-//! the receivers the certificate.
+//! With its finalize vote each replica gives the proposer its [tags](Tags) on those streams'
+//! heads, and gives each [deputy](crate::relay::deputies) its share. They go in the slices, and spare
+//! the receivers the path and the certificate.
 //!
 //! Acknowledgements ride on slices going the other way. When there has been none of those for a
 //! while, a block that has taken batches sends an empty slice, with tags like any other. If that is
 //! lost, the sender's repeat fetches another: a slice that repeats several batches already taken, or
 //! has nothing else, is answered with an empty slice.
 
-use std::{mem, ops::Range, time::Duration};
+use std::{iter::zip, mem, ops::Range, time::Duration};
 
 use rand::{Rng, seq::IteratorRandom};
 use tallyport_ledger::{Branch, Ledger};
 use tallyport_protocol::{
-    Certificate, Delivery, Digest, Header, Network, REPLICAS, ReplicaId, ShardId, SliceProof, Tags,
-    Vote, leaders,
+    Certificate, Delivery, Digest, Evidence, Header, Network, REPLICAS, ReplicaId, ShardId,
+    TaggedHead, Tags, Vote,
+    leaders::{self, Rotation},
 };
 
 use super::{Relay, copies, deputies::deputy};
@@ -67,9 +68,9 @@ pub(super) struct Relayer {
 /// What has been sent to one shard, by whichever of us had the duty.
 #[derive(Clone, Default)]
 struct Route {
-    /// The latest final header seen from that shard. It guides the choice of recipients, and is a
+    /// The rotation of that shard's latest final block that has been seen. It guides the choice of recipients, and is a
     /// witness for that shard's replicas when they start.
-    heard: Option<Header>,
+    heard: Option<Rotation>,
     /// How many batches have been sent, and when the last of them was first sent.
     sent: (u64, Duration),
     /// How many blocks have become final since then.
@@ -108,10 +109,10 @@ impl Route {
         now_ms: u64,
         network: &Network,
     ) -> Option<[u8; 2]> {
-        let heard = self.heard.as_ref()?;
+        let heard = self.heard?;
         let now_ms = now_ms.saturating_sub(network.timing().crossing_ms() / 2);
         let mut turns =
-            leaders::turns(heard, network.timing(), now_ms).take(REPLICAS).filter(|turn| {
+            leaders::turns_after(heard, network.timing(), now_ms).take(REPLICAS).filter(|turn| {
                 now_ms + network.way_ms(sender, heard.shard.replica(turn.leader)) < turn.due_ms
             });
         Some([turns.next()?.leader, turns.next()?.leader])
@@ -213,7 +214,7 @@ impl Relayer {
         let Route { heard, copied, .. } = &mut self.routes[receiver.index()];
         let (_, round) = mem::replace(copied, (host.clock.elapsed(), copied.1 + 1));
         let (timing, block) = (host.network.timing(), ledger.header());
-        let taker = copies::recipient(timing, block, heard.as_ref(), self.me.index, round)?;
+        let taker = copies::recipient(timing, block, *heard, self.me.index, round)?;
         Some(Envelope::Outsiders(receiver, vec![taker], self.slice(ledger, receiver, certificate)))
     }
 
@@ -225,23 +226,23 @@ impl Relayer {
 
     /// The view of that shard's latest final block of which a proof has been verified since the start, or 0.
     pub fn heard_view(&self, shard: ShardId) -> u64 {
-        self.routes[shard.index()].heard.as_ref().map_or(0, |header| header.view)
+        self.routes[shard.index()].heard.map_or(0, |rotation| rotation.view)
     }
 
     /// Notes where other shards are in their rotations, from proofs that have been verified.
-    pub fn overhear(&mut self, proofs: &[SliceProof]) {
-        for SliceProof { certified, .. } in proofs {
-            let heard = &mut self.routes[certified.header.shard.index()].heard;
-            if heard.as_ref().is_none_or(|old| old.height < certified.header.height) {
-                *heard = Some(certified.header.clone());
+    pub fn overhear(&mut self, deliveries: &[Delivery], proofs: &[Evidence]) {
+        for (delivery, proof) in zip(deliveries, proofs) {
+            let heard = &mut self.routes[delivery.source.index()].heard;
+            if heard.is_none_or(|old| old.view < delivery.view) {
+                *heard = Some(proof.rotation(delivery));
             }
         }
     }
 }
 
 impl Relay {
-    /// Gives the leader and its deputies our tags on a finalize vote, which must be on disk: they are
-    /// as good as it.
+    /// Gives the leader and its deputies our tags on a block's heads. Our vote to finalize it must be
+    /// on disk, since they are as good as that.
     pub fn share_tags(
         &mut self,
         host: &Host,
@@ -250,15 +251,16 @@ impl Relay {
         vote: &Vote,
         block: Digest,
     ) -> Vec<Envelope> {
-        let digest = vote.digest(&host.network);
         let mut shares = <[Vec<(ShardId, Tags)>; REPLICAS]>::default();
         chain.on_branch(block, |state| {
-            for (shard, route) in host.network.shards().zip(&self.relayer.routes) {
-                if !state.awaits_acknowledgement(shard) && state.received(shard) <= route.answered {
-                    continue;
-                }
+            let routes = host.network.shards().zip(&self.relayer.routes);
+            let owed = Vec::from_iter(routes.filter(|&(shard, route)| {
+                state.awaits_acknowledgement(shard) || state.received(shard) > route.answered
+            }));
+            let heads = owed.iter().map(|&(shard, _)| state.tagged_head(shard));
+            for (&(shard, route), digest) in zip(&owed, TaggedHead::digests(&host.network, heads)) {
                 let tags = (shard, host.tag_keys.tag(shard, &digest));
-                let deputy = deputy(&host.network, state.header(), route.heard.as_ref());
+                let deputy = deputy(&host.network, state.header(), route.heard);
                 shares[usize::from(leader)].push(tags);
                 shares[usize::from(deputy)].extend((deputy != leader).then_some(tags));
             }
@@ -312,7 +314,7 @@ impl Relay {
             let route = &mut self.relayer.routes[receiver.index()];
             let Some(urgency) = urgency.or(is_owed.then_some(Urgency::New)) else { continue };
             route.answered = received;
-            let deputy = deputy(&host.network, ledger.header(), route.heard.as_ref());
+            let deputy = deputy(&host.network, ledger.header(), route.heard);
             let is_deputed = urgency == Urgency::New
                 && deputy != leaders::leader(shard, view)
                 && turnout.has_voted[usize::from(deputy)];

@@ -15,7 +15,8 @@ use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
     AccountId, Action, Amount, Batch, Certificate, CooperativeId, Decision, Delivery, Digest,
     Frame, Inputs, Leg, Message, Outcome, QUORUM, REPLICAS, Reason, Request, RequestId, ShardId,
-    SignedRequest, Slice, Tagger, Transfer, Verified, VoteKind, encode, leaders, wire::ToReplica,
+    SignedRequest, Slice, TaggedHead, Tagger, Transfer, Verified, VoteKind, encode, leaders,
+    wire::ToReplica,
 };
 use tallyport_replica::messages::{PeerMessage, Reach};
 use tokio::time::{Instant, sleep};
@@ -106,6 +107,10 @@ impl Participant {
         let keys = &self.wires.keyring.replicas[REPLICAS..];
         let signatures = std::array::from_fn(|index| keys[index].sign(&vote));
         self.ledger.slice(SHARD, u32::MAX, &Certificate { signers: 31, signatures })
+    }
+
+    fn tagged_digest(&self) -> Digest {
+        TaggedHead::digests(&self.wires.network, [self.ledger.settled().tagged_head(SHARD)])[0]
     }
 
     fn send(&self, slice: Slice, sender: u8, receivers: Range<u8>) {
@@ -206,12 +211,12 @@ async fn a_liar_that_spoils_the_followers_tags_wastes_one_view_of_each_leader_at
             wires.true_date_ms(),
             &Inputs { frames: other.frames(requests), ..Inputs::default() },
         );
-        let vote = other.ledger.header().finalize_vote().digest(&wires.network);
+        let head = other.tagged_digest();
         for fooled in ALL {
             let mut slice = other.slice();
             slice.proof.certified.certificate.signatures.rotate_left(1);
             let tags = taggers.iter().map(|tagger| {
-                let mut tags = tagger.tag(&vote);
+                let mut tags = tagger.tag(&head);
                 (0..).zip(&mut tags.0).for_each(|(index, tag)| *tag ^= u64::from(index != fooled));
                 tags
             });
@@ -231,6 +236,64 @@ async fn a_liar_that_spoils_the_followers_tags_wastes_one_view_of_each_leader_at
     sleep(Duration::from_secs(1)).await;
     let taken = wires.state().slices.iter().map(|(_, it)| it.delivery.acknowledged).max();
     assert_eq!(taken, Some(other.ledger.unacknowledged(SHARD).end), "a true slice is still taken");
+}
+
+/// What each follower is sent and asks for in 4 s of slices, whose tags are false for the `spoiled`.
+/// Returns the pairs of leader and follower with a question, and those with a whole proof in a plan.
+async fn follow_with_false_tags(spoiled: Range<u8>) -> [Vec<(u8, u8)>; 2] {
+    let mut shard = Shard::one_of_two().await;
+    let (wires, seen) = (shard.wires.clone(), Arc::new(Mutex::new([vec![], vec![]])));
+    shard.must_pay(Duration::from_secs(5)).await;
+    let noted = seen.clone();
+    wires.tap(move |_, from, to, message| {
+        let [asked, whole] = &mut *noted.lock().unwrap();
+        match message {
+            PeerMessage::WantSliceProofs(_) => asked.push((to, from)),
+            PeerMessage::Plan(plan) if plan.proofs.iter().any(|it| it.whole().is_some()) => {
+                whole.push((from, to));
+            }
+            PeerMessage::Plan(plan) => {
+                assert!(plan.proofs.iter().all(|it| encode(it).len() <= 111))
+            }
+            _ => {}
+        }
+        assert!(vote_in(message).is_none_or(|(vote, _)| vote.kind != VoteKind::Nullify));
+        true
+    });
+    let mut other = Participant::new(&wires);
+    let keys = wires.keyring.replicas[REPLICAS..].iter();
+    let taggers = Vec::from_iter(keys.map(|key| Tagger::new(&wires.network, key, SHARD)));
+    for view in 1..=40 {
+        let requests = vec![transfer(&wires, (1, 0), 1, &mut other.rng)];
+        let inputs = Inputs { frames: other.frames(requests), ..Inputs::default() };
+        other.finalize(view, wires.true_date_ms(), &inputs);
+        let (mut slice, head) = (other.slice(), other.tagged_digest());
+        slice.proof.tags = (0..).zip(taggers.iter().map(|tagger| tagger.tag(&head))).collect();
+        for (_, tags) in &mut slice.proof.tags {
+            spoiled.clone().for_each(|index| tags.0[usize::from(index)] ^= 1);
+        }
+        other.send(slice, LIARS[0], ALL);
+        sleep(Duration::from_millis(100)).await;
+    }
+    sleep(Duration::from_millis(500)).await;
+    let taken = wires.state().slices.iter().map(|(_, it)| it.delivery.acknowledged).max();
+    assert_eq!(taken, Some(other.ledger.unacknowledged(SHARD).end));
+    seen.lock().unwrap().clone()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_whose_tags_are_true_gets_only_its_excerpt_of_a_proof() {
+    assert_eq!(follow_with_false_tags(0..0).await, [[], []]);
+}
+
+/// With three of them spoiled, no block has a quorum without one that has asked.
+#[tokio::test(start_paused = true)]
+async fn a_follower_whose_tags_are_false_asks_each_leader_once_and_no_view_is_lost() {
+    let [mut asked, whole] = follow_with_false_tags(0..3).await;
+    asked.sort_unstable();
+    let pairs = ALL.flat_map(|leader| (0..3).map(move |follower| (leader, follower)));
+    assert_eq!(asked, Vec::from_iter(pairs.filter(|(leader, follower)| leader != follower)));
+    assert_eq!(BTreeSet::from_iter(whole), BTreeSet::from_iter(asked));
 }
 
 /// A proof stays true if it begins at the stream's first batch, however long ago that was taken. The
@@ -267,7 +330,7 @@ async fn a_slice_that_a_liar_pads_with_the_streams_past_is_neither_proposed_nor_
             match message {
                 PeerMessage::Plan(plan) => proposed.extend(
                     zip(&plan.inputs.deliveries, &plan.proofs)
-                        .map(|(delivery, proof)| delivery.batches.len() + proof.later.len()),
+                        .map(|(delivery, proof)| delivery.batches.len() + proof.chain().1.len()),
                 ),
                 PeerMessage::Slice(slice) => {
                     passed_on.push(slice.delivery.batches.len() + slice.proof.later.len());

@@ -1,10 +1,11 @@
 //! Attacks on the tags that stand in for signatures. Whoever checks a block here is a follower.
 
-use std::slice;
+use std::{slice, sync::Arc};
 
 use tallyport_protocol::{
-    Certified, Digest, Frame, Header, Inputs, InvalidInputs, Outcome, ProofError, REPLICAS, Reason,
-    SecretKey, ShardId, Signature, Slice, SliceProof, TagKeys, Tagger, Tags, Vote, VoteKind,
+    Digest, Evidence, Frame, Inputs, InvalidInputs, Outcome, ProofError, REPLICAS, Reason,
+    SecretKey, ShardId, Signature, Slice, SliceProof, Stamp, StreamHead, TagKeys, TaggedHead,
+    Tagger, Tags, leaders::Rotation,
 };
 
 use crate::harness::{World, rng};
@@ -24,13 +25,19 @@ fn tag(world: &World, key: &SecretKey, shard: ShardId, digest: &Digest) -> Tags 
 }
 
 /// The tags of these replicas of `from`, for the replicas of `to`.
-fn tags(world: &World, from: ShardId, senders: &[u8], to: ShardId, vote: &Vote) -> Vec<(u8, Tags)> {
-    let digest = vote.digest(&world.network);
+fn tags(
+    world: &World,
+    from: ShardId,
+    senders: &[u8],
+    to: ShardId,
+    tagged: &TaggedHead,
+) -> Vec<(u8, Tags)> {
+    let digest = TaggedHead::digests(&world.network, [*tagged])[0];
     senders.iter().map(|&i| (i, tag(world, key(world, from, i), to, &digest))).collect()
 }
 
 /// The replicas of `shard` that would vote for these inputs.
-fn voters(world: &World, shard: ShardId, inputs: &Inputs, proofs: &[SliceProof]) -> Vec<u8> {
+fn voters(world: &World, shard: ShardId, inputs: &Inputs, proofs: &[Evidence]) -> Vec<u8> {
     let accepts = |&index: &u8| {
         let (network, key) = (&world.network, key(world, shard, index).clone());
         let keys = TagKeys::new(network.clone(), shard.replica(index), key);
@@ -39,9 +46,17 @@ fn voters(world: &World, shard: ShardId, inputs: &Inputs, proofs: &[SliceProof])
     EVERYONE.into_iter().filter(accepts).collect()
 }
 
+/// Those who would vote for a slice with these tags and a false certificate. It is the same to each
+/// whether it gets the whole proof or its excerpt.
 fn slice_voters(world: &World, slice: &Slice, tags: Vec<(u8, Tags)>) -> Vec<u8> {
     let inputs = Inputs { deliveries: vec![slice.delivery.clone()], ..Inputs::default() };
-    voters(world, RECEIVER, &inputs, &[SliceProof { tags, ..slice.proof.clone() }])
+    let whole = Evidence::from(SliceProof { tags, ..slice.proof.clone() });
+    let takes_excerpt = |&index: &u8| {
+        voters(world, RECEIVER, &inputs, &[whole.for_replica(index)]).contains(&index)
+    };
+    let by_excerpt = Vec::from_iter(EVERYONE.into_iter().filter(takes_excerpt));
+    assert_eq!(voters(world, RECEIVER, &inputs, &[whole]), by_excerpt);
+    by_excerpt
 }
 
 fn request_voters(world: &World, frame: &Frame, tags: Tags) -> Vec<u8> {
@@ -49,15 +64,14 @@ fn request_voters(world: &World, frame: &Frame, tags: Tags) -> Vec<u8> {
     voters(world, frame.home, &Inputs { frames, ..Inputs::default() }, &[])
 }
 
-/// A true slice that only tags could prove, and the vote that they must be on.
-fn uncertified_slice() -> (World, Slice, Vote) {
+/// A true slice that only tags could prove, and the head that they must be on.
+fn uncertified_slice() -> (World, Slice, TaggedHead) {
     let mut world = World::new();
     world.play("send a 0:0=10 -> 1:0=10");
     let mut slice = world.slice(SOURCE, RECEIVER);
-    let Certified { header, certificate } = &mut slice.proof.certified;
-    certificate.signatures.fill(SPOILED);
-    let vote = header.finalize_vote();
-    (world, slice, vote)
+    slice.proof.certified.certificate.signatures.fill(SPOILED);
+    let tagged = slice.tagged_head(RECEIVER);
+    (world, slice, tagged)
 }
 
 /// A request whose last signature is false, and its digest.
@@ -71,8 +85,8 @@ fn unsigned_request(world: &mut World, text: &str) -> (Frame, Digest) {
 
 #[test]
 fn attack_24_a_slice_has_tags_from_too_few_replicas() {
-    let (mut world, slice, vote) = uncertified_slice();
-    let all = tags(&world, SOURCE, &EVERYONE, RECEIVER, &vote);
+    let (mut world, slice, tagged) = uncertified_slice();
+    let all = tags(&world, SOURCE, &EVERYONE, RECEIVER, &tagged);
     for senders in 0..1u8 << REPLICAS {
         let is_sender = |(index, _): &(u8, Tags)| senders & 1 << index != 0;
         let expected = if senders.count_ones() >= 5 { &EVERYONE[..] } else { &NOBODY };
@@ -84,33 +98,36 @@ fn attack_24_a_slice_has_tags_from_too_few_replicas() {
 
 #[test]
 fn attack_24_a_slice_has_tags_that_are_true_for_only_some() {
-    let (mut world, mut slice, vote) = uncertified_slice();
-    let mut selective = tags(&world, SOURCE, &[0, 1, 2, 3, 4], RECEIVER, &vote);
+    let (mut world, mut slice, tagged) = uncertified_slice();
+    let mut selective = tags(&world, SOURCE, &[0, 1, 2, 3, 4], RECEIVER, &tagged);
     selective[3].1.0[1] ^= 1;
     selective[4].1.0[5] ^= 1 << 63;
     assert_eq!(slice_voters(&world, &slice, selective.clone()), [0, 2, 3, 4, 6]);
 
     // A leader takes it only with its certificate, and then everyone does.
-    assert_eq!(slice_voters(&world, &world.slice(SOURCE, RECEIVER), selective), EVERYONE);
-    slice.proof.tags = tags(&world, SOURCE, &EVERYONE, RECEIVER, &vote);
+    let Slice { delivery, proof } = world.slice(SOURCE, RECEIVER);
+    let inputs = Inputs { deliveries: vec![delivery], ..Inputs::default() };
+    let whole = SliceProof { tags: selective, ..proof }.into();
+    assert_eq!(voters(&world, RECEIVER, &inputs, &[whole]), EVERYONE);
+    slice.proof.tags = tags(&world, SOURCE, &EVERYONE, RECEIVER, &tagged);
     assert_eq!(world.try_block(RECEIVER, &[], &[slice]), Err(ProofError::Signature.into()));
     world.aftermath();
 }
 
 #[test]
 fn attack_24_one_slices_tags_are_offered_for_another_in_its_block() {
-    let (mut world, first, vote) = uncertified_slice();
+    let (mut world, first, tagged) = uncertified_slice();
     world.play("send b 2:0=10 -> 1:0=10");
     let mut second = world.slice(ShardId(2), RECEIVER);
     second.proof.certified.certificate.signatures.fill(SPOILED);
-    let of_first = tags(&world, SOURCE, &EVERYONE, RECEIVER, &vote);
-    let vote = second.proof.certified.header.finalize_vote();
-    let of_second = tags(&world, ShardId(2), &EVERYONE, RECEIVER, &vote);
+    let of_first = tags(&world, SOURCE, &EVERYONE, RECEIVER, &tagged);
+    let tagged = second.tagged_head(RECEIVER);
+    let of_second = tags(&world, ShardId(2), &EVERYONE, RECEIVER, &tagged);
     let inputs = Inputs { deliveries: vec![first.delivery, second.delivery], ..Inputs::default() };
     let offer = |a: &[(u8, Tags)], b: &[(u8, Tags)]| {
         let a = SliceProof { tags: a.to_vec(), ..first.proof.clone() };
         let b = SliceProof { tags: b.to_vec(), ..second.proof.clone() };
-        voters(&world, RECEIVER, &inputs, &[a, b])
+        voters(&world, RECEIVER, &inputs, &[a.into(), b.into()])
     };
     assert_eq!(offer(&of_first, &of_second), EVERYONE);
     assert_eq!(offer(&of_first, &of_first), NOBODY);
@@ -121,15 +138,15 @@ fn attack_24_one_slices_tags_are_offered_for_another_in_its_block() {
 /// The source's liars tag anything, and the receiver's can make any tag that is meant for them.
 #[test]
 fn attack_24_two_liars_in_each_shard_tag_a_forged_slice() {
-    let (mut world, _, true_vote) = uncertified_slice();
+    let (mut world, _, truth) = uncertified_slice();
     let mut rival = World::new();
     rival.play("send a 0:0=99 -> 1:0=99");
     let mut forged = rival.slice(SOURCE, RECEIVER);
     forged.proof.certified.certificate = world.tip(SOURCE).certificate.clone();
-    let vote = forged.proof.certified.header.finalize_vote();
+    let tagged = forged.tagged_head(RECEIVER);
 
-    let mut best = tags(&world, SOURCE, &EVERYONE, RECEIVER, &true_vote);
-    let wished = tags(&world, SOURCE, &EVERYONE, RECEIVER, &vote);
+    let mut best = tags(&world, SOURCE, &EVERYONE, RECEIVER, &truth);
+    let wished = tags(&world, SOURCE, &EVERYONE, RECEIVER, &tagged);
     best[..2].copy_from_slice(&wished[..2]);
     best.iter_mut().zip(&wished).for_each(|(a, b)| a.1.0[5..].copy_from_slice(&b.1.0[5..]));
     assert_eq!(slice_voters(&world, &forged, best), [5, 6]);
@@ -137,7 +154,7 @@ fn attack_24_two_liars_in_each_shard_tag_a_forged_slice() {
     let (a, b) = (wished[0], wished[1]);
     let renamed = (0..5).map(|index| (index, a.1)).collect();
     // In the manifest, the entries after a shard's seventh replica are the next shard's.
-    let next_door = tags(&world, RECEIVER, &[0, 5, 6], RECEIVER, &vote);
+    let next_door = tags(&world, RECEIVER, &[0, 5, 6], RECEIVER, &tagged);
     let beyond = [a, b].into_iter().chain(next_door.iter().map(|&(i, t)| (i + 7, t))).collect();
     let borrowed = [a, b, (2, a.1)].into_iter().chain(next_door[1..].iter().copied()).collect();
     for tags in [vec![a, a, a, b, b], vec![a, b, a, b, a], renamed, beyond, borrowed] {
@@ -148,35 +165,55 @@ fn attack_24_two_liars_in_each_shard_tag_a_forged_slice() {
 
 #[test]
 fn attack_24_true_tags_are_replayed_from_another_vote_shard_or_network() {
-    let (mut world, slice, vote) = uncertified_slice();
-    let VoteKind::Finalize { parent_view, block } = vote.kind else { unreachable!() };
-    let earlier = world.history[0][0].finality.header().finalize_vote();
+    let (mut world, slice, tagged) = uncertified_slice();
+    let TaggedHead { rotation, head, .. } = tagged;
     let same_keys = World::with(|manifest| manifest.rules.id_lead_ms += 1);
-    let on = |vote: Vote| tags(&world, SOURCE, &EVERYONE, RECEIVER, &vote);
+    let on = |tagged: TaggedHead| tags(&world, SOURCE, &EVERYONE, RECEIVER, &tagged);
+    let in_rotation = |rotation| on(TaggedHead { rotation, ..tagged });
+    let of_vote = slice.proof.certified.header.finalize_vote().digest(&world.network);
+    let on_vote = |index| (index, tag(&world, key(&world, SOURCE, index), RECEIVER, &of_vote));
     for replayed in [
-        on(earlier),
-        on(Vote { view: vote.view + 1, ..vote }),
-        on(Vote { kind: VoteKind::Notarize { parent_view, block }, ..vote }),
-        on(Vote { kind: VoteKind::Nullify, ..vote }),
-        tags(&world, ShardId(2), &EVERYONE, RECEIVER, &vote),
-        tags(&world, SOURCE, &EVERYONE, ShardId(2), &vote),
-        tags(&same_keys, SOURCE, &EVERYONE, RECEIVER, &vote),
+        EVERYONE.map(on_vote).into(),
+        in_rotation(world.history[0][0].finality.header().into()),
+        in_rotation(Rotation { view: rotation.view + 1, ..rotation }),
+        in_rotation(Rotation { shard: ShardId(2), ..rotation }),
+        in_rotation(Rotation { time_ms: rotation.time_ms + 1, ..rotation }),
+        on(TaggedHead { epoch: 1, ..tagged }),
+        on(TaggedHead { receiver: ShardId(2), ..tagged }),
+        on(TaggedHead { head: StreamHead { sent: head.sent + 1, ..head }, ..tagged }),
+        on(TaggedHead { head: StreamHead { link: Digest::ZERO, ..head }, ..tagged }),
+        tags(&world, ShardId(2), &EVERYONE, RECEIVER, &tagged),
+        tags(&world, SOURCE, &EVERYONE, ShardId(2), &tagged),
+        tags(&same_keys, SOURCE, &EVERYONE, RECEIVER, &tagged),
     ] {
         assert_eq!(slice_voters(&world, &slice, replayed), NOBODY);
     }
 
-    let header = slice.proof.certified.header.clone();
-    for header in [Header { zero: 1, ..header.clone() }, Header { shard: ShardId(9), ..header }] {
-        let mut slice = slice.clone();
-        slice.proof.certified.header = header.clone();
-        assert_eq!(slice_voters(&world, &slice, on(header.finalize_vote())), NOBODY);
+    let changes: [fn(&mut Slice); 6] = [
+        |it| it.proof.certified.header.shard = ShardId(9),
+        |it| it.delivery.acknowledged += 1,
+        |it| it.delivery.sent += 1,
+        |it| it.delivery.first += 1,
+        |it| it.delivery.view += 1,
+        |it| Arc::make_mut(&mut it.delivery.batches[0]).paid += 1,
+    ];
+    for (number, change) in changes.into_iter().enumerate() {
+        let mut changed = slice.clone();
+        change(&mut changed);
+        let tags = on(if number == 0 { changed.tagged_head(RECEIVER) } else { tagged });
+        assert_eq!(slice_voters(&world, &changed, tags), NOBODY, "change {number}");
     }
-    // Tags vouch for the header, and the path must still lead there.
-    let mut changed = slice.clone();
-    changed.delivery.acknowledged += 1;
-    assert_eq!(slice_voters(&world, &changed, on(vote)), NOBODY);
-    assert_eq!(slice_voters(&world, &slice, on(vote)), EVERYONE);
+    assert_eq!(slice_voters(&world, &slice, on(tagged)), EVERYONE);
     world.aftermath();
+}
+
+#[test]
+fn tags_on_the_head_of_a_block_of_another_format_prove_nothing() {
+    let (world, slice, _) = uncertified_slice();
+    let mut old = slice.clone();
+    old.proof.certified.header.stamp = Stamp::of_format_1(0, 0);
+    let tags = tags(&world, SOURCE, &EVERYONE, RECEIVER, &old.tagged_head(RECEIVER));
+    assert_eq!([slice, old].map(|it| slice_voters(&world, &it, tags.clone())), [NOBODY; 2]);
 }
 
 #[test]

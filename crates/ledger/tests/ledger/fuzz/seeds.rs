@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::BorshSerialize;
 use tallyport_protocol::{
-    AccountId, Block, CooperativeId, Inputs, Receipt, ShardId, SignedRequest, encode,
+    AccountId, Block, CooperativeId, Evidence, Inputs, Receipt, ShardId, SignedRequest, encode,
     wire::{Chunk, ChunkRequest, EntriesRequest, Excerpt, Status, ToClient, ToReplica},
 };
 
@@ -157,7 +157,7 @@ fn blocks() -> Vec<Fields> {
     let requests = ["unsent", "closes", "paid"].map(|name| WORLD.named[name].clone()).to_vec();
     let header = WORLD.draft(VICTIM, &[], &requests, &slices).unwrap().header().clone();
     let (deliveries, proofs): (_, Vec<_>) =
-        slices.map(|s| (s.delivery, s.proof)).into_iter().unzip();
+        slices.map(|s| (s.delivery, Evidence::from(s.proof))).into_iter().unzip();
     let inputs = Inputs {
         amendment: None,
         deliveries,

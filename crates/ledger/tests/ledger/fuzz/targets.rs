@@ -9,9 +9,9 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, Amount, BalanceProof, Block, BlockDecisions, Certified, CooperativeId, CountProof,
-    DecisionProof, ExtractProof, Finality, Frame, Manifest, Network, OpeningBalances, Receipt,
-    ReplicaId, Request, RequestId, SecretKey, ShardId, SignatureBatch, SignedRequest, Slice,
-    SliceProof, decode, encode,
+    DecisionProof, Evidence, ExtractProof, Finality, Frame, Manifest, Network, OpeningBalances,
+    Receipt, ReplicaId, Request, RequestId, SecretKey, ShardId, SignatureBatch, SignedRequest,
+    Slice, decode, encode,
     wire::{ToClient, ToReplica},
 };
 
@@ -233,7 +233,7 @@ pub fn slice(bytes: &[u8]) -> bool {
 
 /// A proposal: a block and the proofs of its deliveries. If it verifies, it is executed.
 pub fn block(bytes: &[u8]) -> bool {
-    let Some((Block { header, inputs }, proofs)) = canonical::<(Block, Vec<SliceProof>)>(bytes)
+    let Some((Block { header, inputs }, proofs)) = canonical::<(Block, Vec<Evidence>)>(bytes)
     else {
         return false;
     };
@@ -241,7 +241,7 @@ pub fn block(bytes: &[u8]) -> bool {
         return false;
     };
     assert!(inputs.frames.iter().all(is_signed));
-    assert!(proofs.iter().all(|proof| is_certified(&proof.certified)));
+    assert!(proofs.iter().all(|proof| proof.whole().is_some_and(|it| is_certified(&it.certified))));
     let mut world = WORLD.clone();
     let ledger = &world.ledgers[VICTIM.index()];
     world.finalize(ledger.settled().execute(header.view, header.time_ms, verified));

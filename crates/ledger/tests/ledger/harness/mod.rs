@@ -173,7 +173,7 @@ impl World {
         slices: &[Slice],
     ) -> Result<Draft, InvalidInputs> {
         let (deliveries, proofs): (_, Vec<_>) =
-            slices.iter().map(|slice| (slice.delivery.clone(), slice.proof.clone())).unzip();
+            slices.iter().map(|slice| (slice.delivery.clone(), slice.proof.clone().into())).unzip();
         let branch = self.ledgers[shard.index()].after(ancestors);
         let ahead_ms = branch.header().ahead_of_ms(self.now_ms);
         let inputs = Inputs { deliveries, frames, ahead_ms, ..Inputs::default() };
