@@ -12,13 +12,14 @@ use std::{
 
 use futures::{FutureExt, future};
 use tallyport_net::{Event, Events, Links, Peer};
-use tallyport_protocol::{ReplicaId, encode, wire::ToReplica};
+use tallyport_protocol::{Contacts, ReplicaId, encode, wire::ToReplica};
 use tokio::sync::mpsc;
 
 use crate::{
     Clock,
     clock::Moment,
     core::{Core, Output, Sightings, Submission},
+    scout::Scout,
 };
 
 /// The most events in one turn, which bounds how long callers wait for the lock.
@@ -114,6 +115,8 @@ impl<L: Links> Driver<L> {
     /// Runs until the links end, or the handles are gone and nothing is outstanding.
     pub async fn run(mut self) {
         let mut has_handles = true;
+        let network = self.shared.with_core(|core, _| core.network().clone());
+        let (mut epoch, mut scout) = (None, Scout::default());
         let mut alarm_at = self.shared.with_core(|core, _| core.next_idle());
         let mut alarm = match alarm_at {
             Some(due) => self.shared.clock.sleep_until(due),
@@ -137,6 +140,7 @@ impl<L: Links> Driver<L> {
             };
             let more = iter::from_fn(|| self.events.try_recv().ok());
             let events = one_turn(first.into_iter().chain(more)).inspect(|event| {
+                scout.hear(event);
                 if let Event::Left(Peer::Replica(replica)) = event {
                     self.greeted.remove(replica);
                 }
@@ -147,7 +151,13 @@ impl<L: Links> Driver<L> {
                 *alarm_at = core.next_due().into_iter().chain(idle).min();
                 (outputs, *alarm_at)
             });
+            let latest = network.latest();
+            if epoch.replace(latest.epoch()) != Some(latest.epoch()) {
+                self.links.follow(&Contacts::of_client(latest.clone()));
+                self.shared.with_core(|core, _| core.follow_epoch());
+            }
             outputs.into_iter().for_each(|output| self.carry_out(output));
+            scout.ask(latest, &self.links, &self.greeted, self.shared.clock.elapsed());
             match due {
                 None if !has_handles => return,
                 // An alarm that rings early costs less than setting one in every turn.
@@ -174,7 +184,7 @@ impl<L: Links> Driver<L> {
     /// Opens a link with the client's epoch, so that the replica sends only the later amendments.
     fn greet(&mut self, replica: ReplicaId) {
         if self.greeted.insert(replica)
-            && let epoch @ 1.. = self.shared.with_core(|core, _| core.epoch())
+            && let epoch @ 1.. = self.shared.with_core(|core, _| core.network().epoch())
         {
             self.links.send(Peer::Replica(replica), encode(&ToReplica::Epoch(epoch)).into());
         }

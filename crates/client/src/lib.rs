@@ -65,6 +65,7 @@ pub mod health;
 mod heights;
 mod key;
 mod pulse;
+mod scout;
 mod statements;
 mod unused;
 mod wrong_clock;

@@ -45,7 +45,12 @@ impl<'a> Branch<'a> {
         self.drafts.last().map_or(&self.ledger.next_network, |draft| &draft.next_network)
     }
 
-    /// The latest round that has been given up, of the amendment which would follow that.
+    /// The first view of the next term, if its last block has ended one.
+    pub fn next_term(&self) -> Option<u64> {
+        tallyport_protocol::term::after(self.header, self.next_network())
+    }
+
+    /// The latest round that has been given up, of the amendment which the next block could execute.
     pub fn fence(&self) -> Option<Fence> {
         self.books.amending.fence
     }

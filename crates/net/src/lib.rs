@@ -9,10 +9,10 @@ mod credentials;
 mod setbacks;
 pub mod tcp;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use tallyport_protocol::{CooperativeId, Network, ReplicaId, ShardId};
+use tallyport_protocol::{Contacts, CooperativeId, Enactment, Network, ReplicaId, ShardId};
 
 pub use clock::{Clock, CoreTimes, TokioClock, unix_ms};
 pub use credentials::{Credentials, CredentialsError};
@@ -74,6 +74,8 @@ pub enum Event {
     Frame(Peer, Bytes),
     /// The link has closed or could not be opened, and frames for it may have been lost.
     Left(Peer),
+    /// A replica with which no link could be opened has given this news, which may say why. It is not checked.
+    Amended(Box<Enactment>),
 }
 
 /// The events of all links. The queue is bounded: a reader that falls behind slows the senders.
@@ -98,8 +100,8 @@ pub trait Links: Clone + Send + Sync + 'static {
     /// are worth waking it for. The others may be late, and are not lost.
     fn coalesce_wakeups(&self, _duration: Duration) {}
 
-    /// Admits clients by a later epoch's keys, and closes the links that replaced keys have opened.
-    fn follow(&self, _network: &Arc<Network>) {}
+    /// Goes by these keys and addresses from now on, and closes each link whose other end has lost its name.
+    fn follow(&self, _contacts: &Contacts) {}
 
     /// Where the links count what they drop and defer.
     fn setbacks(&self) -> Setbacks {

@@ -14,8 +14,8 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CertifiedBooks, CooperativeId, Council, Digest, Domain, Limits, Network, ProofError, PublicKey,
-    QUORUM, REPLICAS, SecretKey, ShardId, Signature,
+    Bounds, CertifiedBooks, CooperativeId, Council, Digest, Domain, Limits, Network, Pacing,
+    ProofError, PublicKey, QUORUM, REPLICAS, ReplicaId, SecretKey, ShardId, Signature,
 };
 
 const AMENDMENT: Domain = Domain::new("tallyport amendment");
@@ -60,6 +60,12 @@ pub enum Change {
     Agent { key: PublicKey } = 2,
     /// Names the currency, which can be done once.
     Currency { code: String } = 3,
+    /// Replaces those rules that can change.
+    Rules(Bounds) = 4,
+    /// Replaces the timing.
+    Timing(Pacing) = 5,
+    /// Says where a replica is from now on.
+    Address { seat: ReplicaId, address: String, site: String } = 6,
     /// Adds a cooperative, with the next number and no accounts.
     Admit { shard: ShardId, key: PublicKey, recovery: PublicKey, limits: Limits } = 7,
     /// Stops a cooperative's accounts from paying, being paid and changing.
@@ -70,6 +76,10 @@ pub enum Change {
     Keys { cooperative: CooperativeId, key: PublicKey, recovery: PublicKey } = 10,
     /// Replaces a cooperative's limits.
     Limits { cooperative: CooperativeId, limits: Limits } = 11,
+    /// Names a seat's next holder, in place of any other nominee. It follows the shard, and has no vote.
+    Nominate { seat: ReplicaId, key: PublicKey, address: String, site: String } = 12,
+    /// Gives a seat to the nominee with this key, which begins a [term](crate::term) of its shard.
+    Seat { seat: ReplicaId, key: PublicKey } = 13,
 }
 
 /// Gives up the proposals of one round, and of the rounds before it.

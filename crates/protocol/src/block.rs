@@ -183,8 +183,8 @@ impl Inputs {
         {
             return Err(InvalidInputs::Deliveries);
         }
-        // Its messages could name a cooperative that this shard has yet to admit.
-        if deliveries.iter().any(|delivery| delivery.epoch > network.epoch()) {
+        // A later epoch's messages could name a cooperative that this shard has yet to admit.
+        if deliveries.iter().any(|it| it.epoch > network.epoch() || it.is_outdated(network)) {
             return Err(ProofError::Epoch.into());
         }
         self.amendment.iter().try_for_each(|step| step.check(network, rng))?;

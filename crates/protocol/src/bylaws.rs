@@ -1,11 +1,14 @@
 //! The charter as it has been amended: what each change does, and what no change may break.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Amount, Change, Charter, Cooperative, CooperativeId, Council, Limits, Manifest, PublicKey,
-    REPLICAS,
+    REPLICAS, Replica, ReplicaId,
 };
+
+/// The longest address or site that an amendment can give.
+const MAX_PLACE_BYTES: usize = 255;
 
 /// The part of a [`Directory`](crate::Directory) that format 1 did not have.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,6 +21,8 @@ pub struct Bylaws {
     pub currency: Option<String>,
     /// One for each cooperative, in order from 0.
     pub memberships: Vec<Membership>,
+    /// The replicas that follow a shard, and wait for a seat in it.
+    pub nominees: BTreeMap<ReplicaId, Replica>,
 }
 
 /// What the council has settled about one cooperative.
@@ -49,7 +54,8 @@ impl Bylaws {
     pub(crate) fn new(manifest: &Manifest) -> Result<Self, String> {
         let Some(charter) = &manifest.charter else {
             let memberships = vec![Membership::default(); manifest.cooperatives.len()];
-            return Ok(Self { council: None, agent: None, currency: None, memberships });
+            let nominees = BTreeMap::new();
+            return Ok(Self { council: None, agent: None, currency: None, memberships, nominees });
         };
         if charter.cooperatives.len() != manifest.cooperatives.len() {
             return Err("its charter needs one entry for each cooperative".to_owned());
@@ -59,6 +65,7 @@ impl Bylaws {
             council: Some(charter.council.clone()),
             agent: charter.agent,
             currency: charter.currency.clone(),
+            nominees: BTreeMap::new(),
             memberships: founders.map(|it| Membership::new(it.recovery, it.limits)).collect(),
         })
     }
@@ -78,6 +85,21 @@ impl Bylaws {
                 if let Some(named) = self.currency.replace(code.clone()) {
                     return Err(format!("the currency is {named} for good"));
                 }
+            }
+            Change::Rules(bounds) => bounds.apply(&mut manifest.rules)?,
+            Change::Timing(pacing) => pacing.apply(&mut manifest.timing)?,
+            Change::Address { seat, ref address, ref site } => {
+                let holder = holder(manifest, seat)?;
+                *holder = entry(seat, holder.key, address, site)?;
+            }
+            Change::Nominate { seat, key, ref address, ref site } => {
+                holder(manifest, seat)?;
+                self.nominees.insert(seat, entry(seat, key, address, site)?);
+            }
+            Change::Seat { seat, key } => {
+                let nominee = self.nominees.remove(&seat).filter(|it| it.key == key);
+                *holder(manifest, seat)? =
+                    nominee.ok_or_else(|| format!("{key} is not the nominee for {seat}"))?;
             }
             Change::Admit { shard, key, recovery, limits } => {
                 manifest.cooperatives.push(Cooperative { shard, key });
@@ -106,7 +128,7 @@ impl Bylaws {
     /// Every key that these and `manifest` list.
     pub(crate) fn keys(&self, manifest: &Manifest) -> Vec<PublicKey> {
         let mut keys = vec![manifest.auditor];
-        keys.extend(manifest.replicas.iter().map(|replica| replica.key));
+        keys.extend(manifest.replicas.iter().chain(self.nominees.values()).map(|it| it.key));
         keys.extend(manifest.cooperatives.iter().map(|cooperative| cooperative.key));
         keys.extend(self.council.iter().flat_map(|council| &council.keys).chain(&self.agent));
         keys.extend(self.memberships.iter().filter_map(|membership| membership.recovery));
@@ -154,4 +176,23 @@ impl Bylaws {
         }
         require(money <= Amount::MAX, "the limits let the money grow beyond 2^53 - 1 minor units")
     }
+}
+
+fn holder(manifest: &mut Manifest, seat: ReplicaId) -> Result<&mut Replica, String> {
+    let holder = manifest.replicas.iter_mut().find(|it| it.id == seat);
+    holder.ok_or_else(|| format!("there is no replica {seat}"))
+}
+
+fn entry(id: ReplicaId, key: PublicKey, address: &str, site: &str) -> Result<Replica, String> {
+    let is_plain = |text: &str| {
+        (1..=MAX_PLACE_BYTES).contains(&text.len())
+            && text.bytes().all(|it| matches!(it, b' '..=b'~'))
+    };
+    if !is_plain(address) || !is_plain(site) {
+        return Err(format!(
+            "an address and a site have 1 to {MAX_PLACE_BYTES} printable ASCII characters"
+        ));
+    }
+    let replica = Replica { id, key, address: address.to_owned(), site: site.to_owned() };
+    replica.check_address().map(|()| replica)
 }

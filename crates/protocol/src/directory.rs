@@ -16,17 +16,28 @@ pub struct Directory {
     /// Each shard's cooperatives, ascending.
     residents: Vec<Vec<CooperativeId>>,
     replica_keys: HashMap<PublicKey, ReplicaId>,
+    /// By shard, the epoch in which its present term began.
+    term_epochs: Vec<u32>,
 }
 
 impl Directory {
-    pub(crate) fn new(epoch: u32, manifest: Manifest, bylaws: Bylaws) -> Self {
+    /// The one that follows `previous`, or else that of genesis.
+    pub(crate) fn new(previous: Option<&Self>, manifest: Manifest, bylaws: Bylaws) -> Self {
+        let epoch = previous.map_or(0, |it| it.epoch + 1);
         let Manifest { cooperatives, replicas, .. } = &manifest;
         let mut residents = vec![Vec::new(); replicas.len() / REPLICAS];
         for (number, cooperative) in (0..).zip(cooperatives) {
             residents[cooperative.shard.index()].push(CooperativeId(number));
         }
         let replica_keys = replicas.iter().map(|replica| (replica.key, replica.id)).collect();
-        Self { epoch, manifest, bylaws, residents, replica_keys }
+        let term_epoch = |(shard, seats): (usize, &[Replica])| {
+            let goes_on = |before: &&Self| {
+                seats.iter().all(|it| before.replica_with_key(&it.key) == Some(it.id))
+            };
+            previous.filter(goes_on).map_or(epoch, |before| before.term_epochs[shard])
+        };
+        let term_epochs = replicas.chunks(REPLICAS).enumerate().map(term_epoch).collect();
+        Self { epoch, manifest, bylaws, residents, replica_keys, term_epochs }
     }
 
     /// Its number. Genesis is epoch 0.
@@ -92,6 +103,16 @@ impl Directory {
     pub fn replica(&self, id: ReplicaId) -> Option<&Replica> {
         let entry = self.manifest.replicas.get(id.shard.index() * REPLICAS + usize::from(id.index));
         entry.filter(|entry| entry.id == id)
+    }
+
+    /// The replica that waits for this seat, if any does.
+    pub fn nominee(&self, seat: ReplicaId) -> Option<&Replica> {
+        self.bylaws.nominees.get(&seat)
+    }
+
+    /// The epoch in which a shard's present [term](crate::term) began. Some of the keys of any earlier epoch are retired.
+    pub fn term_epoch(&self, shard: ShardId) -> u32 {
+        self.term_epochs.get(shard.index()).copied().unwrap_or(0)
     }
 
     /// How long a message takes between two replicas. Sites count only if the sender's shard has several.

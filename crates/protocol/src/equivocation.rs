@@ -83,6 +83,13 @@ impl Equivocation {
         self.votes[0].vote.view
     }
 
+    /// Whether the key that it accuses still has its seat.
+    pub fn is_of_holder(&self, network: &Network) -> bool {
+        let then = network.at(crate::term::epoch_of_view(self.view())).ok();
+        let accused = then.and_then(|then| then.replica(self.replica));
+        accused.is_some_and(|it| network.replica_with_key(&it.key).is_some())
+    }
+
     /// Checks that the votes conflict, and that the replica signed both.
     pub fn verify(&self, network: &Network) -> Result<(), EquivocationError> {
         let [first, second] = &self.votes;

@@ -16,6 +16,7 @@ mod books;
 mod bylaws;
 pub mod catalog;
 mod charter;
+mod contacts;
 mod cover;
 mod credit;
 mod decision;
@@ -61,6 +62,7 @@ mod standing;
 mod stream;
 mod tags;
 pub mod term;
+mod tuning;
 pub mod wire;
 mod work;
 
@@ -74,6 +76,7 @@ pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
 pub use books::{BookRoots, CertifiedBooks, Rest};
 pub use bylaws::{Bylaws, Membership};
 pub use charter::{Charter, Council, Founder, Limits};
+pub use contacts::{CONTACTS, Contacts};
 pub use cover::Cover;
 pub use credit::{CreditError, CreditProof, Line, Unprovable};
 pub use decision::{Decision, DecisionGroup, DecisionProof, DecisionTree, Outcome, Reason};
@@ -121,6 +124,7 @@ pub use salt::Salt;
 pub use standing::{Credit, StandingVote};
 pub use stream::{Batch, Delivery, Slice, SliceProof, StreamHead};
 pub use tags::{TagKeys, Tagger, Tags};
+pub use tuning::{Bounds, Pacing};
 pub use work::Work;
 
 /// The version of manifests. That of stored data is [`format::FORMAT`].

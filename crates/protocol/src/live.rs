@@ -29,6 +29,12 @@ impl LiveNetwork {
         &self.0.networks[self.0.networks.count() - 1]
     }
 
+    /// The latest that can be proved to others. A replica enters a term before any header of its epoch exists.
+    pub fn proved(&self) -> &Arc<Network> {
+        let mut newest_first = (0..self.0.networks.count()).rev().map(|at| &self.0.networks[at]);
+        newest_first.find(|it| it.is_proved()).unwrap_or(self.latest())
+    }
+
     /// Moves on to `network`, if that continues the latest or adds its proof.
     pub fn adopt(&self, network: &Arc<Network>) {
         let _alone = self.0.writer.lock().expect("no holder panics");

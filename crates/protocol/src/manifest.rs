@@ -72,6 +72,15 @@ pub struct Replica {
     pub site: String,
 }
 
+impl Replica {
+    pub(crate) fn check_address(&self) -> Result<(), String> {
+        let port = self.address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
+        (port > Some(0))
+            .then_some(())
+            .ok_or_else(|| format!("replica {}'s address is not HOST:PORT", self.id))
+    }
+}
+
 /// The limits of the state machine. They decide outcomes, so they are part of the network id.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
@@ -351,10 +360,7 @@ impl Manifest {
         require((1..=4096).contains(&shards), "it needs between 1 and 4096 shards")?;
         let ids = (0..shards as u16).flat_map(|shard| ShardId(shard).replicas());
         require(ids.eq(replicas.iter().map(|r| r.id)), "each shard needs 7 replicas, in order")?;
-        for Replica { id, address, .. } in replicas {
-            let port = address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
-            require(port > Some(0), &format!("replica {id}'s address is not HOST:PORT"))?;
-        }
+        replicas.iter().try_for_each(Replica::check_address)?;
         require(!cooperatives.is_empty(), "it needs a cooperative")?;
         let placed = cooperatives.iter().all(|cooperative| cooperative.shard.index() < shards);
         require(placed, "a cooperative is on a shard that does not exist")?;

@@ -6,13 +6,13 @@
 
 use std::{collections::BTreeSet, iter::successors, ops::Deref, sync::Arc};
 
-use rand::CryptoRng;
+use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Amendment, AmendmentError, Bylaws, CertifiedBooks, Change, Digest, Directory, Enactment,
     Endorsement, Genesis, MAX_AMENDED_BYTES, MAX_AMENDMENTS, MAX_LIFETIME_MS, Manifest, Motion,
-    ProofError, RequestId, Signed, VERSION, with_encoding,
+    ProofError, PublicKey, Replica, RequestId, Signed, VERSION, decode, encode, with_encoding,
 };
 
 /// Why a manifest cannot be used.
@@ -33,6 +33,9 @@ pub enum ManifestError {
     /// One of its amendments is not the network's next.
     #[error("the manifest has an amendment that does not hold: {0}")]
     Amendment(#[from] AmendmentError),
+    /// Its amendments may have been given up.
+    #[error("the manifest has no proof that a shard has executed its amendments")]
+    Unexecuted,
 }
 
 /// A network as of one epoch.
@@ -70,6 +73,9 @@ impl Deref for Network {
 #[serde(deny_unknown_fields)]
 struct File {
     id: Digest,
+    /// An encoded [`CertifiedBooks`] that names the last amendment.
+    #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+    executed: Vec<u8>,
     #[serde(flatten)]
     manifest: Manifest,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -94,7 +100,7 @@ impl Network {
         let genesis = Arc::new(Genesis::new(&manifest)?);
         let bylaws = Bylaws::new(&manifest).map_err(ManifestError::Invalid)?;
         bylaws.check(&manifest, genesis.total, &BTreeSet::new()).map_err(ManifestError::Invalid)?;
-        let directory = Arc::new(Directory::new(0, manifest, bylaws));
+        let directory = Arc::new(Directory::new(None, manifest, bylaws));
         Ok(Self { genesis, directory, previous: None, beginning: None })
     }
 
@@ -124,7 +130,7 @@ impl Network {
         bylaws.check(&manifest, self.genesis.total, &vetted)?;
         Ok(Self {
             genesis: self.genesis.clone(),
-            directory: Arc::new(Directory::new(self.epoch() + 1, manifest, bylaws)),
+            directory: Arc::new(Directory::new(Some(self), manifest, bylaws)),
             previous: Some(Arc::new(self.clone())),
             beginning: None,
         })
@@ -134,8 +140,37 @@ impl Network {
     pub fn changed(&self, changes: &[Change]) -> Result<Self, String> {
         self.followed_by(|manifest, bylaws| {
             changes.iter().try_for_each(|change| bylaws.change(manifest, change))?;
+            self.check_seating(changes)?;
             let council = bylaws.council.as_ref().map(drop);
             council.ok_or_else(|| "the first amendment must name a council".to_owned())
+        })
+    }
+
+    /// A nominee must have had time to catch up, and a shard loses one seat's memory at a time.
+    /// A retired key may be in anyone's hands.
+    fn check_seating(&self, changes: &[Change]) -> Result<(), String> {
+        let mut shards = BTreeSet::new();
+        changes.iter().try_for_each(|change| match change {
+            Change::Nominate { key, .. }
+                if self.epochs().any(|it| it.replica_with_key(key).is_some()) =>
+            {
+                Err(format!("the key {key} has had a seat"))
+            }
+            Change::Seat { seat, key } if self.nominee(*seat).is_none_or(|it| it.key != *key) => {
+                Err(format!("an earlier amendment must nominate the new holder of {seat}"))
+            }
+            Change::Seat { seat, .. } if !shards.insert(seat.shard) => {
+                Err(format!("it changes more than one seat of shard {}", seat.shard))
+            }
+            _ => Ok(()),
+        })
+    }
+
+    /// The latest entry of the replica with this key, as a seat's holder or its nominee.
+    pub fn last_entry_of(&self, key: &PublicKey) -> Option<&Replica> {
+        self.epochs().find_map(|then| {
+            let held = then.replica_with_key(key).and_then(|seat| then.replica(seat));
+            held.or_else(|| then.bylaws().nominees.values().find(|it| it.key == *key))
         })
     }
 
@@ -201,7 +236,8 @@ impl Network {
         Some(Enactment { amendments: self.amendments_after(epoch), proof })
     }
 
-    pub(crate) fn is_proved(&self) -> bool {
+    /// Whether it has that proof, or needs none.
+    pub fn is_proved(&self) -> bool {
         self.beginning.as_ref().is_none_or(|beginning| beginning.proof.is_some())
     }
 
@@ -247,7 +283,14 @@ impl Network {
     pub fn edited(&self, edit: impl FnOnce(&mut Manifest)) -> Result<Self, ManifestError> {
         let mut manifest = self.first().manifest().clone();
         edit(&mut manifest);
-        Ok(Self::new(manifest)?.amended_by_all(self.amendments_after(0))?)
+        Ok(Self::new(manifest)?.caught_up_with(self)?)
+    }
+
+    /// This network with the further amendments of `later`, and with that one's proof of them.
+    pub fn caught_up_with(&self, later: &Self) -> Result<Self, AmendmentError> {
+        let amended = self.amended_by_all(later.amendments_after(self.epoch()))?;
+        let proof = later.enactment(later.epoch()).filter(|_| later.continues(&amended));
+        Ok(proof.map(|it| amended.proved_by(it.proof)).unwrap_or(amended))
     }
 
     /// The network as it was in `epoch`, unless that is a later one.
@@ -268,13 +311,23 @@ impl Network {
             return Err(ManifestError::Altered);
         }
         let mut amendments = file.amendments.into_iter();
-        Ok(amendments.try_fold(network, |network, signed| network.amended(signed.into()))?)
+        let network =
+            amendments.try_fold(network, |network, signed| network.amended(signed.into()))?;
+        if file.executed.is_empty() {
+            return Ok(network);
+        }
+        let proof = decode(&file.executed).map_err(|_| ManifestError::Unexecuted)?;
+        // One certificate's signatures are checked one by one, which takes no randomness.
+        let mut rng = StdRng::from_seed(file.id.0);
+        Ok(network.enacted(&Enactment { amendments: Vec::new(), proof }, &mut rng)?)
     }
 
-    /// The text of `network.toml`, which has the manifest of epoch 0 and every amendment.
+    /// The text of `network.toml`, which has the manifest of epoch 0, every amendment, and their proof.
     pub fn to_toml(&self) -> String {
         let amendments = self.amendments_after(0).into_iter().map(Arc::unwrap_or_clone).collect();
-        let file = File { id: self.id(), manifest: self.first().manifest().clone(), amendments };
+        let executed = self.enactment(self.epoch()).map(|it| encode(&it.proof)).unwrap_or_default();
+        let file =
+            File { id: self.id(), executed, manifest: self.first().manifest().clone(), amendments };
         toml::to_string(&file).expect("a manifest has only what TOML can carry")
     }
 

@@ -120,6 +120,11 @@ pub struct Delivery {
 }
 
 impl Delivery {
+    /// Whether its source has begun another term since, and must prove these batches again.
+    pub fn is_outdated(&self, network: &Network) -> bool {
+        self.epoch < network.term_epoch(self.source)
+    }
+
     /// The number of the batch after these.
     pub fn end(&self) -> u64 {
         self.first.saturating_add(self.batches.len() as u64)

@@ -104,6 +104,21 @@ impl TagKeys {
         }
     }
 
+    /// The public half of the replica's key.
+    pub fn owner(&self) -> PublicKey {
+        self.key.public()
+    }
+
+    /// Goes by this network's replicas from now on.
+    pub fn follow(&mut self, network: &Arc<Network>) {
+        for shard in network.shards() {
+            if !self.are_of(shard, network) {
+                self.shards[shard.index()].take();
+            }
+        }
+        self.network = network.clone();
+    }
+
     /// Whether these were agreed with the keys that a shard has in some epoch.
     pub(crate) fn are_of(&self, shard: ShardId, then: &Directory) -> bool {
         let key = |directory: &Directory, id| directory.replica(id).map(|replica| replica.key);

@@ -3,7 +3,7 @@
 //! No two terms share a view, so a vote's view says whose keys count for it. A network's first term
 //! begins at view 0. Nobody votes in a term's first view: the term's genesis counts as final in it.
 
-use crate::Header;
+use crate::{Directory, Header};
 
 /// A term has 2^36 views, which is 136 years of blocks.
 const VIEW_BITS: u32 = 36;
@@ -26,4 +26,14 @@ pub fn start_of(view: u64) -> u64 {
 /// [`Header::parent_view`] for a child of `parent` in `view`.
 pub fn parent_view(parent: &Header, view: u64) -> u64 {
     parent.view.max(start_of(view))
+}
+
+/// The first view of the next term, if this block is the last of its own. Its children run under `next`.
+pub fn after(block: &Header, next: &Directory) -> Option<u64> {
+    is_over(block, next).then(|| first_view(next.epoch()))
+}
+
+/// Whether any key that could have certified this header has been retired since.
+pub fn is_over(header: &Header, now: &Directory) -> bool {
+    header.epoch() < now.term_epoch(header.shard)
 }

@@ -241,6 +241,8 @@ pub struct Status {
     pub held_back: Vec<(CooperativeId, Hindrance)>,
     /// Its manifest's [`crate::Network::resumes_digest`].
     pub resumes: Digest,
+    /// A bit for each seat whose nominee has just told it that it is ready to vote.
+    pub ready_nominees: u8,
     /// The proof, if it has found that its shard has forked.
     pub fork: Option<Box<Fork>>,
 }

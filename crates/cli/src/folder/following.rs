@@ -73,7 +73,7 @@ impl NetworkFolder {
         // Its addresses or its timing may have changed since this program started.
         let on_file = read_manifest(&path)?;
         if on_file.epoch() < self.network.epoch() {
-            let amended = on_file.amended_by_all(self.network.amendments_after(on_file.epoch()))?;
+            let amended = on_file.caught_up_with(&self.network)?;
             let save = || {
                 let permissions = fs::metadata(&path)?.permissions();
                 durable::check_replaceable(&path)?;

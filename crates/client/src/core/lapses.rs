@@ -42,6 +42,8 @@ struct Inquiry {
     calls: Vec<(usize, WaitId)>,
     /// By the replica's index.
     answers: BTreeMap<u8, LapseAnswer>,
+    /// The epoch that began the term whose keys have signed those.
+    term_epoch: u32,
 }
 
 impl Lapses {
@@ -69,7 +71,7 @@ impl Lapses {
         }
         while let Some((_, serial)) = self.rounds.pop_front_if(|(due, _)| *due <= now) {
             let inquiry = self.open.get(&serial);
-            let Some(Inquiry { question, answers, calls }) =
+            let Some(Inquiry { question, answers, calls, .. }) =
                 inquiry.filter(|it| it.calls.iter().any(|&(_, id)| is_open(id)))
             else {
                 self.open.remove(&serial);
@@ -106,6 +108,10 @@ impl Lapses {
         if !network.replica(from).is_some_and(|it| it.key.signed(&digest, &answer.signature)) {
             return Err(ProofError::Signature);
         }
+        let term_epoch = network.term_epoch(from.shard);
+        if mem::replace(&mut inquiry.term_epoch, term_epoch) != term_epoch {
+            inquiry.answers.clear();
+        }
         inquiry.answers.insert(from.index, answer);
         let lapsed = inquiry.take_lapsed(network.epoch());
         if inquiry.calls.is_empty() {
@@ -124,6 +130,7 @@ impl Inquiry {
             question: LapseQuestion { submitter, home, until_ms, ids },
             calls,
             answers: BTreeMap::new(),
+            term_epoch: 0,
         }
     }
 

@@ -25,6 +25,11 @@ impl Signer {
         own.eq(other)
     }
 
+    /// They are agreed again when they are next needed, with the replicas of that time.
+    pub fn forget_tag_keys(&mut self) {
+        self.taggers.clear();
+    }
+
     /// The shard of each cooperative that it signs for.
     pub fn homes(&self, network: &Network) -> impl Iterator<Item = ShardId> {
         self.credentials.cooperatives.keys().filter_map(|&it| network.shard_of(it))

@@ -55,7 +55,7 @@ use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use tallyport_net::{ClientId, Clock, Event, Events, Links, Peer};
-use tallyport_protocol::{Network, ReplicaId, SecretKey, decode, encode, wire::ToClient};
+use tallyport_protocol::{Contacts, Network, ReplicaId, SecretKey, decode, encode, wire::ToClient};
 use tallyport_replica::{Parts, messages::PeerMessage};
 use tokio::sync::{Notify, mpsc};
 
@@ -125,7 +125,7 @@ impl<L: Links> LyingLinks<L> {
         while let Some(event) = events.recv().await {
             let is_heard = match &event {
                 Event::Frame(from, frame) => self.with_liar(|liar| liar.hear(*from, frame)),
-                Event::Joined(..) | Event::Left(_) => true,
+                Event::Joined(..) | Event::Left(_) | Event::Amended(_) => true,
             };
             if is_heard && heard.send(event).await.is_err() {
                 return;
@@ -166,9 +166,9 @@ impl<L: Links> Links for LyingLinks<L> {
         self.links.disconnect(peer);
     }
 
-    fn follow(&self, network: &Arc<Network>) {
-        self.liar.lock().note_epoch(network);
-        self.links.follow(network);
+    fn follow(&self, contacts: &Contacts) {
+        self.liar.lock().note_epoch(contacts.network());
+        self.links.follow(contacts);
     }
 
     fn slow(&self, client: ClientId, by: Duration) {
@@ -249,6 +249,9 @@ impl Liar {
                 let fate = self.intercept_answer(&mut message);
                 self.dispatch(fate, |liar| liar.speak_to_client(client, message));
             }
+            Peer::Replica(to) if to.is_guest() => {
+                self.speak_to_replica(to, decode(frame).expect("the replica encoded it"))
+            }
             Peer::Replica(to) if self.is_accomplice(to) => {
                 self.confide(to, &decode(frame).expect("the replica encoded it"));
             }
@@ -302,9 +305,10 @@ impl Liar {
                 blocks.retain_mut(|block| self.mishandle(&mut block.finality, &mut block.proofs));
                 self.send(to, &PeerMessage::Proofs(blocks));
             }
-            PeerMessage::Step(_) | PeerMessage::Epoch(_) | PeerMessage::Amended(_) => {
-                self.send_news(to, message)
-            }
+            PeerMessage::Step(_)
+            | PeerMessage::Epoch(_)
+            | PeerMessage::Amended(_)
+            | PeerMessage::Final(_) => self.send_news(to, message),
             message => self.send_lesson(to, message),
         }
     }
@@ -313,6 +317,9 @@ impl Liar {
     fn hear(&mut self, from: Peer, frame: &Bytes) -> bool {
         match from {
             Peer::Client(client) => decode(frame).is_ok_and(|m| self.hear_client(client, m)),
+            Peer::Replica(from) if from.is_guest() => {
+                decode(frame).is_ok_and(|it| self.hear_pupil(from, it))
+            }
             Peer::Replica(from) if self.is_accomplice(from) => {
                 self.overhear_accomplice(from, frame);
                 true

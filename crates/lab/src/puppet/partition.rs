@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyport_net::{ClientId, Links, Peer};
-use tallyport_protocol::{Network, ReplicaId};
+use tallyport_protocol::{Contacts, ReplicaId};
 use tallyport_replica::Parts;
 
 use super::Role;
@@ -89,8 +89,8 @@ impl<L: Links> Links for CutLinks<L> {
         self.links.disconnect(peer);
     }
 
-    fn follow(&self, network: &Arc<Network>) {
-        self.links.follow(network);
+    fn follow(&self, contacts: &Contacts) {
+        self.links.follow(contacts);
     }
 
     fn slow(&self, client: ClientId, by: Duration) {

@@ -18,7 +18,8 @@ use tallyport_ledger::{
 };
 use tallyport_protocol::{
     Block, CooperativeId, Decision, Digest, Fence, Header, Inputs, MAX_LIFETIME_MS, Message,
-    Network, Nonce, Outcome, QUORUM, Reason, ReplicaId, RequestKey, ShardId, Step, Verified,
+    Network, Nonce, Outcome, PublicKey, QUORUM, Reason, ReplicaId, RequestKey, ShardId, Step,
+    Verified, term,
 };
 
 use super::{
@@ -40,8 +41,10 @@ pub struct Chains {
     blocks: BTreeMap<Digest, Arc<Block>>,
     /// The first of them in each view.
     proposals: BTreeMap<(ShardId, u64), Digest>,
-    /// The correct replicas that have voted to finalize each.
-    finalizers: BTreeMap<Digest, BTreeSet<ReplicaId>>,
+    /// The correct replicas that have voted to finalize each, by view.
+    finalizers: BTreeMap<(u64, Digest), BTreeSet<ReplicaId>>,
+    /// The keys of twins and liars.
+    faulty: BTreeSet<PublicKey>,
     shards: Vec<Chain>,
     positions: Vec<Position>,
     /// The view of the first final block that has each.
@@ -58,8 +61,7 @@ struct Chain {
     ledger: Ledger,
     /// By height.
     finals: Vec<Digest>,
-    /// How many correct replicas a certificate needs.
-    threshold: usize,
+
     /// The ids that it has recorded a decision on.
     decided: BTreeSet<RequestKey>,
     /// When each of its blocks that started a request became final.
@@ -71,15 +73,18 @@ impl Chains {
         let network = scenario.network.clone();
         let shards = Vec::from_iter(network.shards().map(|shard| {
             let ledger = Ledger::genesis(network.clone(), shard, None).expect("it is generated");
-            let faulty = scenario.machines.iter().filter(|machine| !machine.role.is_correct());
-            let faulty = BTreeSet::from_iter(faulty.map(|m| m.id).filter(|id| id.shard == shard));
-            let (finals, threshold) = (vec![ledger.header().digest()], QUORUM - faulty.len());
-            Chain { ledger, finals, threshold, decided: BTreeSet::new(), starts: Vec::new() }
+            let finals = vec![ledger.header().digest()];
+            Chain { ledger, finals, decided: BTreeSet::new(), starts: Vec::new() }
         }));
         let positions = shards.iter().map(|chain| chain.ledger.position().expect("genesis holds"));
         let positions = positions.collect();
         let (blocks, proposals, finalizers, nonces, decisions) = Default::default();
         Self {
+            faulty: scenario
+                .hosts(|it| !it.role.is_correct())
+                .iter()
+                .map(|it| scenario.key(it).public())
+                .collect(),
             epochs: Epochs::new(network.clone()),
             network,
             findings,
@@ -107,14 +112,39 @@ impl Chains {
         }
     }
 
+    /// The keys that count in one of a shard's views. There are none in a term that has not begun.
+    pub fn keys(&self, shard: ShardId, view: u64) -> Vec<PublicKey> {
+        let network = self.network_of(shard);
+        let then = network.at(term::epoch_of_view(view));
+        shard.replicas().filter_map(|seat| Some(then.ok()?.replica(seat)?.key)).collect()
+    }
+
+    /// Whether a shard has a final block of a term in which this key has no seat.
+    pub fn has_gone_on_without(&self, shard: ShardId, key: &PublicKey) -> bool {
+        !self.keys(shard, self.tip(shard).view).contains(key)
+    }
+
+    pub fn is_between_terms(&self, shard: ShardId) -> bool {
+        self.shards[shard.index()].ledger.settled().next_term().is_some()
+    }
+
+    /// How many correct replicas a certificate of this view needs.
+    fn threshold(&self, shard: ShardId, view: u64) -> usize {
+        QUORUM - self.keys(shard, view).iter().filter(|it| self.faulty.contains(it)).count()
+    }
+
     /// Counts a correct replica's vote to finalize a block.
-    pub fn saw_finalize(&mut self, voter: ReplicaId, block: Digest) {
-        let voters = self.finalizers.entry(block).or_default();
-        if voters.insert(voter)
-            && voters.len() == self.shards[voter.shard.index()].threshold
-            && let Err(violation) = self.finalize(voter.shard, block)
-        {
-            self.findings.violation(violation);
+    pub fn saw_finalize(&mut self, voter: ReplicaId, view: u64, block: Digest) {
+        let (threshold, height) = (self.threshold(voter.shard, view), self.tip(voter.shard).height);
+        let voters = self.finalizers.entry((view, block)).or_default();
+        if voters.insert(voter) && voters.len() == threshold {
+            self.finalize(voter.shard, block).unwrap_or_else(|it| self.findings.violation(it));
+        }
+        if self.tip(voter.shard).height > height && self.tip(voter.shard).view < view {
+            match self.is_between_terms(voter.shard) {
+                true => self.findings.reached(RarePath::TermEndedByRepeat),
+                false => self.findings.violation("a block that ends no term was repeated"),
+            }
         }
     }
 
@@ -161,6 +191,9 @@ impl Chains {
         if time_ms > self.time.date_ms(self.auditor) + MAX_LIFETIME_MS {
             self.findings.reached(RarePath::MisdatedBlock);
         }
+        if term::epoch_of_view(view) != ledger.settled().next_network().term_epoch(shard) {
+            return Err(format!("shard {shard}'s final block {height} is in another term's view"));
+        }
         let draft = ledger.settled().execute(view, time_ms, Verified::vouched_by_quorum(inputs));
         if draft.header() != header {
             return Err(format!("shard {shard}'s final block {height} has wrong roots"));
@@ -175,6 +208,15 @@ impl Chains {
         }
         let network = ledger.settled().next_network().clone();
         let decisions = ledger.finalize(draft).list;
+        if ledger.settled().next_term().is_some() {
+            self.findings.reached(RarePath::SeatChanged);
+            if shard
+                .replicas()
+                .all(|it| ledger.settled().next_network().replica(it) != self.network.replica(it))
+            {
+                self.findings.reached(RarePath::EverySeatChanged);
+            }
+        }
         let mut forecast = ledger.settled().forecast(view + 1, time_ms, &Inputs::default());
         if inputs.requests().next().is_some_and(|signed| !forecast.take(signed)) {
             self.findings.reached(RarePath::FullStream);
@@ -248,10 +290,13 @@ impl Chains {
 
     /// Counts the final blocks that never had enough votes of their own.
     pub fn count_uncertified(&self) {
-        for Chain { finals, threshold, .. } in &self.shards {
-            let votes = finals[1..].iter().map(|d| self.finalizers.get(d).map_or(0, BTreeSet::len));
-            let uncertified = votes.filter(|votes| votes < threshold);
-            uncertified.for_each(|_| self.findings.reached(RarePath::FinalByDescendant));
+        for digest in self.shards.iter().flat_map(|chain| &chain.finals[1..]) {
+            let Header { shard, view, .. } = self.blocks[digest].header;
+            if self.finalizers.get(&(view, *digest)).map_or(0, BTreeSet::len)
+                < self.threshold(shard, view)
+            {
+                self.findings.reached(RarePath::FinalByDescendant);
+            }
         }
     }
 

@@ -4,17 +4,19 @@
 //! reinstates cooperatives, replaces their keys, and passes amendments that cannot apply. It gives some rounds up, after it has
 //! let their amendments race the fence. It goes on as soon as one shard has executed an amendment, so others fall several epochs behind.
 //!
+//! It also nominates the scenario's successors, and seats each once that is ready, by choice just before a fault begins.
+//!
 //! With quorums, a motion must take effect on one shard within 10 s, and an amendment on all within 10 s more, with no further
 //! submission. `epochs` checks what the shards make of it.
 
-use std::{cell::RefCell, mem, sync::Arc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use tallyport_net::{Links, Peer, Rights};
 use tallyport_protocol::{
-    self as protocol, Amendment, Change, CooperativeId, Limits, Motion, Network, PublicKey,
-    ReplicaId, SecretKey, Signed, Step, encode, wire::ToReplica,
+    self as protocol, Amendment, Change, Contacts, CooperativeId, Limits, Motion, Network,
+    PublicKey, ReplicaId, SecretKey, Signed, Step, encode, wire::ToReplica,
 };
 
 use super::{
@@ -24,6 +26,7 @@ use super::{
     hosts::Host,
     quorums::Age,
     scenario::{Role, millis},
+    storm::Episode,
     wire::{Identity, Socket},
     world::World,
 };
@@ -49,19 +52,59 @@ impl<'a> Council<'a> {
     }
 
     /// Amends until the storm is over. It leaves nobody suspended, and every shard in the last epoch.
-    pub async fn sit(&self) {
+    pub async fn sit(&self, episodes: &[Episode]) {
         let (World { scenario, time, latest, .. }, mut rng) = (self.world, self.world.rng());
-        time.sleep(millis(&mut rng, 0..3_000)).await;
+        time.sleep(millis(&mut rng, 0..if scenario.successors.is_empty() { 3_000 } else { 300 }))
+            .await;
         self.pass(self.founding(&mut rng), &mut rng).await;
         while time.now() < scenario.calm {
-            time.sleep(millis(&mut rng, 0..1_000)).await;
-            self.pass(vec![self.draw(&mut rng)], &mut rng).await;
+            let seats = self.seats();
+            if seats.is_empty() || rng.random_ratio(1, 4) {
+                time.sleep(millis(&mut rng, 0..1_000)).await;
+                self.pass(vec![self.draw(&mut rng)], &mut rng).await;
+                continue;
+            }
+            let soon = time.now()..time.now() + Duration::from_millis(1_500);
+            if let Some(fault) = episodes
+                .iter()
+                .map(|it| it.during.start)
+                .filter(|it| soon.contains(it))
+                .choose(&mut rng)
+            {
+                time.sleep_until(fault.saturating_sub(millis(&mut rng, 0..400))).await;
+            }
+            self.pass(seats, &mut rng).await;
         }
+        self.seat_the_rest(&mut rng).await;
         let amnesty = Vec::from_iter(self.reinstatements());
         // An amendment that is given up may take its place.
         while self.reinstatements().next().is_some() && self.pass(amnesty.clone(), &mut rng).await {
         }
         self.await_epoch(latest.epoch()).await;
+    }
+
+    /// Once the faults have healed, each nominee must get ready.
+    async fn seat_the_rest(&self, rng: &mut ChaCha8Rng) {
+        let World { time, latest, findings, .. } = self.world;
+        let mut since = time.now();
+        while let Some(seat) = latest.bylaws().nominees.keys().next() {
+            let seats = self.seats();
+            if !seats.is_empty() && self.pass(seats, rng).await {
+                since = time.now();
+            } else if self.is_overdue(since + PROMISE) {
+                return findings.violation(format_args!("the nominee for {seat} is not ready"));
+            }
+            time.sleep(PAUSE).await;
+        }
+    }
+
+    /// A change for each shard that has a nominee which is ready.
+    fn seats(&self) -> Vec<Change> {
+        let World { scenario, latest, watch, .. } = self.world;
+        let ready = scenario.successors.keys().filter(|&&host| watch.lock().is_ready(host));
+        let nominees = ready.filter_map(|&host| latest.nominee(scenario.machines[host].id));
+        let changes = nominees.map(|it| (it.id.shard, Change::Seat { seat: it.id, key: it.key }));
+        BTreeMap::from_iter(changes).into_values().collect()
     }
 
     /// Returns whether every shard has got this epoch in force, which is awaited until well after the storm.
@@ -109,7 +152,17 @@ impl<'a> Council<'a> {
         let council = protocol::Council::new(self.members.iter().map(SecretKey::public).collect());
         let admission = Change::Admit { shard, key: self.key(), recovery: self.key(), limits };
         let stated = self.cooperatives().map(|cooperative| Change::Limits { cooperative, limits });
-        stated.chain([Change::Council(council), admission]).collect()
+        let scenario = &self.world.scenario;
+        let nominations = scenario.successors.iter().map(|(&host, key)| {
+            let holder = network.replica(scenario.machines[host].id).expect("it is a seat");
+            Change::Nominate {
+                seat: holder.id,
+                key: key.public(),
+                address: format!("host-{host}:1"),
+                site: holder.site.clone(),
+            }
+        });
+        stated.chain([Change::Council(council), admission]).chain(nominations).collect()
     }
 
     fn draw(&self, rng: &mut ChaCha8Rng) -> Change {
@@ -196,6 +249,7 @@ impl<'a> Council<'a> {
     }
 
     fn offer(&self, step: &Step, replicas: impl IntoIterator<Item = ReplicaId>) {
+        self.socket.follow(&Contacts::of_client(self.world.latest.latest().clone()));
         let frame = encode(&ToReplica::Step(step.clone().into()));
         replicas
             .into_iter()

@@ -38,6 +38,9 @@ impl Epochs {
         if inputs.deliveries.iter().any(|delivery| delivery.epoch > network.epoch()) {
             return Err("a shard took a delivery from a later epoch".to_owned());
         }
+        if inputs.deliveries.iter().any(|it| it.epoch < network.term_epoch(it.source)) {
+            return Err("a shard took a delivery that retired keys had proved".to_owned());
+        }
         if let Some(frame) = inputs.frames.iter().find(|frame| is_retired(network, frame)) {
             return Err(format!("a block has a frame by {}'s retired key", frame.submitter));
         }

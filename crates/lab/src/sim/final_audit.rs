@@ -10,7 +10,7 @@ use tallyport_client::{Client, Credentials, Error};
 use tallyport_ledger::audit;
 use tallyport_net::{Event, Events, Links, Peer, Rights};
 use tallyport_protocol::{
-    CooperativeId, Digest, ExtractProof, ReplicaId, RequestKey, decode, encode,
+    Contacts, CooperativeId, Digest, ExtractProof, ReplicaId, RequestKey, decode, encode,
     wire::{EntriesRequest, ToClient, ToReplica},
 };
 
@@ -104,11 +104,12 @@ pub async fn roll_call(world: &World) {
         let unused = own.map(|&key| next_to(key)).filter(|&key| chains.is_forgotten(key));
         Debt { id, height, requests, unused: unused.take(UNUSED).collect(), keys, entries }
     };
-    let is_due = |machine: &&Machine| machine.role.must_recover();
-    let mut debts = Vec::from_iter(scenario.machines.iter().filter(is_due).map(debt));
+    let serving = (0..).zip(&scenario.machines).filter(|&(host, _)| world.must_serve(host));
+    let mut debts = Vec::from_iter(serving.map(|(_, machine)| debt(machine)));
     let rights = Rights { auditor: true, ..Rights::default() };
     let (socket, mut events) = wire.plug(scenario.auditor_host(), Identity::Client(rights));
 
+    socket.follow(&Contacts::of_client(world.latest.latest().clone()));
     let deadline = time.now() + PROMISE;
     while !debts.is_empty() && time.now() < deadline {
         debts.iter().for_each(|debt| debt.ask(&socket));

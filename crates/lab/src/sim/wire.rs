@@ -2,6 +2,8 @@
 //!
 //! Like a real link, each of its links keeps its own frames in order. Every frame draws its own
 //! latency, so frames on different links overtake each other all the time.
+//!
+//! Each process names replicas by its own [`Contacts`]. A frame from a key that it does not know brings it only news.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +17,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use tallyport_net::{ClientId, Event, Events, Links, Peer, Rights};
-use tallyport_protocol::{Digest, ReplicaId};
+use tallyport_protocol::{Contacts, Digest, Network, PublicKey, ReplicaId};
 use tokio::sync::{Notify, mpsc};
 
 use super::{
@@ -48,7 +50,7 @@ pub enum Effect {
 /// Who a process has proved that it is.
 #[derive(Clone)]
 pub enum Identity {
-    Replica(ReplicaId),
+    Replica(ReplicaId, PublicKey),
     Client(Rights),
 }
 
@@ -56,6 +58,7 @@ pub enum Identity {
 pub struct Wire(Arc<Shared>);
 
 struct Shared {
+    genesis: Arc<Network>,
     time: Time,
     state: Mutex<State>,
     /// Rung when an event is due before all others.
@@ -80,8 +83,9 @@ struct State {
 
 /// A running process.
 struct Plug {
-    /// What others know it as. A client's number is new with each process.
-    name: Peer,
+    /// Its name if it is a client, which is new with each process.
+    number: ClientId,
+    contacts: Contacts,
     identity: Identity,
     events: mpsc::Sender<Event>,
     /// The other ends of its links between client and replica.
@@ -99,6 +103,7 @@ impl Wire {
     /// `tap` is shown each frame that reaches a process, with its host and its sender.
     pub fn start(
         time: &Time,
+        genesis: Arc<Network>,
         latency: Range<Duration>,
         swift: Hosts,
         weather: Vec<Weather>,
@@ -108,7 +113,8 @@ impl Wire {
         let (plugs, flights, arrivals, digest) = Default::default();
         let state =
             State { rng, latency, swift, weather, plugs, serial: 0, flights, arrivals, digest };
-        let shared = Shared { time: time.clone(), state: Mutex::new(state), bell: Notify::new() };
+        let shared =
+            Shared { genesis, time: time.clone(), state: Mutex::new(state), bell: Notify::new() };
         let wire = Self(Arc::new(shared));
         time.spawn(wire.clone().carry(tap));
         wire
@@ -119,11 +125,15 @@ impl Wire {
         let (events, received) = mpsc::channel(QUEUE);
         self.change(|state, _| {
             state.serial += 1;
-            let name = match identity {
-                Identity::Replica(id) => Peer::Replica(id),
-                Identity::Client(_) => Peer::Client(ClientId(state.serial)),
+            let (number, genesis) = (ClientId(state.serial), self.0.genesis.clone());
+            let contacts = match identity {
+                Identity::Replica(id, key) => Contacts::of_replica(genesis, id, &key, 0),
+                Identity::Client(_) => Contacts::of_client(genesis),
             };
-            state.plugs.insert(host, Plug { name, identity, events, sessions: BTreeSet::new() });
+            state.plugs.insert(
+                host,
+                Plug { number, contacts, identity, events, sessions: BTreeSet::new() },
+            );
         });
         (Socket { wire: self.clone(), host }, received)
     }
@@ -139,10 +149,12 @@ impl Wire {
 
     /// Tells these hosts that a replica's links to them have closed, as its kernel does when only its
     /// process has died.
-    pub fn hang_up(&self, host: Host, id: ReplicaId, peers: Hosts) {
+    pub fn hang_up(&self, host: Host, key: &PublicKey, peers: Hosts) {
         self.change(|state, now| {
             for peer in peers.iter() {
-                if let (1.., released) = state.expose(now, host, peer) {
+                if let (1.., released) = state.expose(now, host, peer)
+                    && let Some(id) = state.plugs.get(&peer).and_then(|it| it.contacts.name_of(key))
+                {
                     state.launch(released, (host, peer), Event::Left(Peer::Replica(id)));
                 }
             }
@@ -164,7 +176,7 @@ impl Wire {
     }
 
     async fn carry(self, tap: impl Fn(Host, Peer, &Bytes)) {
-        let Shared { time, state, bell } = &*self.0;
+        let Shared { time, state, bell, .. } = &*self.0;
         loop {
             let due = state.lock().deliver(time.now(), &tap);
             match due {
@@ -193,14 +205,55 @@ impl State {
     }
 
     /// The hosts that answer to a name: none if it is down, and two if it has a twin.
-    fn resolve(&self, name: Peer) -> Hosts {
-        self.plugs.iter().filter(|(_, plug)| plug.name == name).map(|(&host, _)| host).collect()
+    fn resolve(&self, caller: Host, name: Peer) -> Hosts {
+        let entry = match name {
+            Peer::Replica(id) => self.plugs.get(&caller).and_then(|it| it.contacts.get(id)),
+            Peer::Client(_) => None,
+        };
+        let answers = |plug: &Plug| match plug.identity {
+            Identity::Replica(_, key) => entry.is_some_and(|it| it.key == key),
+            Identity::Client(_) => name == Peer::Client(plug.number),
+        };
+        self.plugs.iter().filter(|(_, plug)| answers(plug)).map(|(&host, _)| host).collect()
+    }
+
+    /// What one host's process calls another's, if it knows that one.
+    fn name(&self, of: Host, at: Host) -> Option<Peer> {
+        let plug = self.plugs.get(&of)?;
+        match plug.identity {
+            Identity::Replica(_, key) => {
+                self.plugs.get(&at)?.contacts.name_of(&key).map(Peer::Replica)
+            }
+            Identity::Client(_) => Some(Peer::Client(plug.number)),
+        }
+    }
+
+    /// Gives a process new contacts, and closes the links whose names that changes.
+    fn follow(&mut self, now: Duration, host: Host, contacts: &Contacts) {
+        let renamed = self.plugs.iter().filter(|&(&other, plug)| match plug.identity {
+            Identity::Replica(_, key) => self
+                .name(other, host)
+                .is_some_and(|it| Some(it) != contacts.name_of(&key).map(Peer::Replica)),
+            Identity::Client(_) => false,
+        });
+        for other in Hosts::from_iter(renamed.map(|(&other, _)| other)).iter() {
+            self.flights.retain(|_, flight| flight.link != (other, host));
+            self.close(now, host, other);
+        }
+        self.plugs.entry(host).and_modify(|plug| plug.contacts = contacts.clone());
+    }
+
+    /// The amendments that one host's process has, and another's lacks.
+    fn news(&self, from: Host, to: Host) -> Option<Event> {
+        let [ahead, behind] = [from, to].map(|it| self.plugs[&it].contacts.network());
+        let news = (ahead.epoch() > behind.epoch()).then(|| ahead.enactment(behind.epoch()))??;
+        Some(Event::Amended(news.into()))
     }
 
     fn send(&mut self, now: Duration, from: Host, to: Peer, frame: Bytes) {
-        let Some(sender) = self.plugs.get(&from).map(|plug| plug.name) else { return };
-        let hosts = self.resolve(to);
-        if hosts.is_empty() && matches!(sender, Peer::Client(_)) {
+        let Some(sender) = self.plugs.get(&from) else { return };
+        let hosts = self.resolve(from, to);
+        if hosts.is_empty() && matches!(sender.identity, Identity::Client(_)) {
             self.launch(now, (from, from), Event::Left(to));
         }
         for to in hosts.iter() {
@@ -208,8 +261,10 @@ impl State {
             self.digest.update(stamp.map(u64::to_le_bytes).as_flattened()).update(&frame);
             self.join(now, from, to);
             let (copies, released) = self.expose(now, from, to);
+            let heard = self.name(from, to).map(|sender| Event::Frame(sender, frame.clone()));
+            let Some(event) = heard.or_else(|| self.news(from, to)) else { continue };
             for _ in 0..copies {
-                self.launch(released, (from, to), Event::Frame(sender, frame.clone()));
+                self.launch(released, (from, to), event.clone());
             }
         }
     }
@@ -235,8 +290,7 @@ impl State {
 
     /// Opens a session if this is a client's first frame to a replica.
     fn join(&mut self, now: Duration, client: Host, replica: Host) {
-        if let Some(Plug { name: Peer::Client(id), identity, sessions, .. }) =
-            self.plugs.get_mut(&client)
+        if let Some(Plug { number: id, identity, sessions, .. }) = self.plugs.get_mut(&client)
             && let Identity::Client(rights) = identity
             && sessions.insert(replica)
         {
@@ -250,9 +304,10 @@ impl State {
     fn close(&mut self, now: Duration, one: Host, other: Host) {
         for (from, to) in [(one, other), (other, one)] {
             let Some(plug) = self.plugs.get_mut(&from) else { continue };
-            let name = plug.name;
             plug.sessions.remove(&to);
-            self.launch(now, (from, to), Event::Left(name));
+            if let Some(name) = self.name(from, to) {
+                self.launch(now, (from, to), Event::Left(name));
+            }
         }
     }
 
@@ -282,12 +337,16 @@ impl Links for Socket {
         self.wire.change(|state, now| state.send(now, self.host, to, frame));
     }
 
+    fn follow(&self, contacts: &Contacts) {
+        self.wire.change(|state, now| state.follow(now, self.host, contacts));
+    }
+
     /// There is no handshake to get ahead of.
     fn connect(&self, _: ReplicaId) {}
 
     fn disconnect(&self, peer: Peer) {
         self.wire.change(|state, now| {
-            for other in state.resolve(peer).iter() {
+            for other in state.resolve(self.host, peer).iter() {
                 state.flights.retain(|_, flight| flight.link != (self.host, other));
                 state.close(now, self.host, other);
             }

@@ -78,6 +78,12 @@ impl World {
         }
     }
 
+    /// Whether a host's replica has its seat in the latest epoch, and must be as good as new once the faults have healed.
+    pub fn must_serve(&self, host: Host) -> bool {
+        self.scenario.machines[host].role.must_recover()
+            && self.latest.replica_with_key(&self.scenario.key(host).public()).is_some()
+    }
+
     /// The key that a network lists for a cooperative.
     pub fn key_in(&self, network: &Network, cooperative: CooperativeId) -> SecretKey {
         let listed = &network.cooperative(cooperative).expect("it exists").key;
@@ -119,7 +125,15 @@ impl World {
         let swift =
             (0..scenario.machines.len()).filter(|&it| scenario.plot(it).is_some()).collect();
         Self {
-            wire: Wire::start(&time, scenario.latency.clone(), swift, weather, wire_rng, tap),
+            wire: Wire::start(
+                &time,
+                scenario.network.clone(),
+                scenario.latency.clone(),
+                swift,
+                weather,
+                wire_rng,
+                tap,
+            ),
             watch,
             shared_store: MemoryStore::default(),
             latest,

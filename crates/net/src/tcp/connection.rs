@@ -2,6 +2,7 @@
 
 use std::{convert::Infallible, io};
 
+use tallyport_protocol::PublicKey;
 use tokio::time::timeout;
 
 use super::{
@@ -14,6 +15,8 @@ use crate::{Event, Peer};
 
 /// A connection whose handshake is done. Dropping it closes it.
 pub struct Connection {
+    /// The key that the other end has proved.
+    pub other: PublicKey,
     pub reader: Reader,
     pub writer: Writer,
 }
@@ -35,7 +38,7 @@ impl Connection {
 
     /// Carries frames both ways until the connection fails. Neither way waits for the other.
     pub async fn carry(mut self: Box<Self>, peer: Peer, outbox: &Outbox, allowance: &Allowance) {
-        let Self { reader, writer } = &mut *self;
+        let Self { reader, writer, .. } = &mut *self;
         let Err(error) = tokio::select! {
             biased;
             ended = receive(reader, peer, outbox.limits().receive_bytes, allowance) => ended,

@@ -15,11 +15,12 @@ use commonware_cryptography::{
 use commonware_cryptography_curve25519::signing::{SigningKey, VerifyingKey};
 use parking_lot::Mutex;
 use tallyport_protocol::{
-    Domain, LiveNetwork, Network, PublicKey, ReplicaId, SecretKey, WIRE_VERSION,
+    Contacts, Domain, LiveNetwork, Network, PublicKey, Replica, ReplicaId, SecretKey, WIRE_VERSION,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    sync::{mpsc, watch},
 };
 
 use super::{
@@ -27,6 +28,7 @@ use super::{
     connection::Connection,
     grants::Grants,
     hello::{self, Complaints, Incompatible},
+    news::{Errand, NOBODY},
     records::{Reader, Writer},
     refused, socket,
 };
@@ -35,11 +37,17 @@ const LINK: Domain = Domain::new("tallyport link");
 const FROM_DIALLER: &[u8] = b"from the dialler";
 const FROM_LISTENER: &[u8] = b"from the listener";
 
+/// How many exchanges of news may wait, each way.
+const MAX_ERRANDS: usize = 4;
+
 /// Who this end of the links is.
 pub struct Identity {
     pub network: LiveNetwork,
+    pub contacts: watch::Sender<Contacts>,
     pub key: SecretKey,
     pub role: Role,
+    /// The exchanges of [news](super::news) that this end wants, and those that others want of it.
+    errands: [mpsc::Sender<Errand>; 2],
     about_replicas: Complaints,
     /// Kept apart, so that strangers cannot drown out the complaints about replicas that we dial.
     about_strangers: Complaints,
@@ -54,9 +62,22 @@ pub enum Role {
 }
 
 impl Identity {
-    pub fn new(network: Arc<Network>, key: SecretKey, role: Role) -> Self {
+    pub fn new(
+        network: Arc<Network>,
+        key: SecretKey,
+        role: Role,
+    ) -> (Self, [mpsc::Receiver<Errand>; 2]) {
+        let [(ask, asking), (answer, answering)] = [(); 2].map(|()| mpsc::channel(MAX_ERRANDS));
         let (about_replicas, about_strangers) = Default::default();
-        Self { network: network.into(), key, role, about_replicas, about_strangers }
+        let contacts = watch::Sender::new(match role {
+            Role::Replica(me) => Contacts::of_replica(network.clone(), me, &key.public(), 0),
+            Role::Client(_) => Contacts::of_client(network.clone()),
+        });
+        let (network, errands) = (network.into(), [ask, answer]);
+        (
+            Self { network, contacts, key, role, errands, about_replicas, about_strangers },
+            [asking, answering],
+        )
     }
 
     /// This end's name, unless it is a client.
@@ -67,12 +88,32 @@ impl Identity {
         }
     }
 
+    /// Whether this key has this name now.
+    pub fn knows_as(&self, key: &PublicKey, name: ReplicaId) -> bool {
+        self.contacts.borrow().get(name).is_some_and(|entry| entry.key == *key)
+    }
+
+    /// The name of a replica with this key, as soon as it has one. A new replica may dial before the news of it has come.
+    pub async fn name_of(&self, key: &PublicKey) -> ReplicaId {
+        let mut name = None;
+        _ = self
+            .contacts
+            .subscribe()
+            .wait_for(|it| {
+                name = it.name_of(key);
+                name.is_some()
+            })
+            .await;
+        name.expect("the sender is in use")
+    }
+
     /// Opens a connection, all the way to the confirmation. The caller sets the deadline.
     pub async fn dial(&self, to: ReplicaId) -> io::Result<Box<Connection>> {
-        let entry = self.network.replica(to).ok_or_else(|| refused("no such replica"))?;
+        let entry = self.contacts.borrow().get(to).cloned();
+        let entry = entry.ok_or_else(|| refused("no such replica"))?;
         let mut stream = match self.replica() {
-            Some(_) => socket::dial(&self.network, to).await?,
-            None => socket::dial_eagerly(&self.network, to).await?,
+            Some(_) => socket::dial(&entry).await?,
+            None => socket::dial_eagerly(&self.network, &entry).await?,
         };
 
         let (state, syn) = sake::dial_start(rand::rng(), self.context(&entry.key));
@@ -80,19 +121,20 @@ impl Identity {
         stream.write_all(&[&hello, &self.key.public().0[..], &syn.encode()].concat()).await?;
         let heard = hello::hear(&mut stream, &self.network).await;
         heard.inspect_err(|error| self.about_replicas.note(to, error))?;
+        let mut doubt = Doubt(self, Some(&entry));
         let (ack, secret) = sake::dial_end(state, read(&mut stream).await?).map_err(refused)?;
         stream.write_all(&ack.encode()).await?;
 
-        let mut connection = encrypt(stream, &secret, FROM_LISTENER, FROM_DIALLER);
+        let mut connection = encrypt(stream, entry.key, &secret, FROM_LISTENER, FROM_DIALLER);
         if let Role::Client(grants) = &self.role {
             let grants = grants.lock().clone();
             grants.present(&mut connection.writer).await?;
         }
-        connection.confirm().await
+        connection.confirm().await.inspect(|_| doubt.1 = None)
     }
 
-    /// Answers a dial, as far as learning the dialler's key. The caller sets the deadline.
-    pub async fn answer(&self, mut stream: TcpStream) -> io::Result<(PublicKey, Box<Connection>)> {
+    /// Answers a dial, as far as learning the dialler's key, unless it only wants news. The caller sets the deadline.
+    pub async fn answer(&self, mut stream: TcpStream) -> io::Result<Option<Box<Connection>>> {
         if let Err(error) = hello::hear(&mut stream, &self.network).await {
             if Incompatible::behind(&error).is_some() {
                 self.about_strangers.note(stream.peer_addr()?.ip(), &error);
@@ -103,18 +145,31 @@ impl Identity {
         socket::tune(&stream)?;
         stream.write_all(&hello::ours(&self.network)).await?;
         let dialler = PublicKey(read(&mut stream).await?);
+        if dialler == NOBODY {
+            _ = self.errands[1].try_send(Errand::Answer(stream));
+            return Ok(None);
+        }
         let syn = read(&mut stream).await?;
         let (state, syn_ack) =
             sake::listen_start(rand::rng(), self.context(&dialler), syn).map_err(refused)?;
         stream.write_all(&syn_ack.encode()).await?;
         let secret = sake::listen_end(state, read(&mut stream).await?).map_err(refused)?;
-        Ok((dialler, encrypt(stream, &secret, FROM_DIALLER, FROM_LISTENER)))
+        Ok(Some(encrypt(stream, dialler, &secret, FROM_DIALLER, FROM_LISTENER)))
     }
 
     fn context(&self, other: &PublicKey) -> Context<SigningKey, VerifyingKey> {
         let namespace = LINK.hash(&(WIRE_VERSION, self.network.id()));
         let key = self.key.signing_key().clone();
         Context::new(&namespace.0, 0, 0..1, key, other.verifying_key(), Version::V1)
+    }
+}
+
+/// Asks a replica for news if a handshake with it fails, or is given up.
+struct Doubt<'a>(&'a Identity, Option<&'a Replica>);
+
+impl Drop for Doubt<'_> {
+    fn drop(&mut self) {
+        self.1.inspect(|&it| _ = self.0.errands[0].try_send(Errand::Ask(it.clone())));
     }
 }
 
@@ -126,6 +181,7 @@ async fn read<T: FixedSize + DecodeExt<()>>(stream: &mut TcpStream) -> io::Resul
 
 fn encrypt(
     stream: TcpStream,
+    other: PublicKey,
     secret: &Transcript,
     incoming: &'static [u8],
     outgoing: &'static [u8],
@@ -133,6 +189,7 @@ fn encrypt(
     let cipher = |direction| Cipher::new(secret.noise(direction));
     let (read_half, write_half) = stream.into_split();
     Box::new(Connection {
+        other,
         reader: Reader::new(read_half, cipher(incoming)),
         writer: Writer::new(write_half, cipher(outgoing)),
     })

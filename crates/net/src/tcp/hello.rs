@@ -50,7 +50,8 @@ impl Incompatible {
 /// Exchanges hellos with a replica, which needs no key, and returns the round trip.
 pub async fn probe(network: &Network, replica: ReplicaId) -> io::Result<Duration> {
     let exchange = async {
-        let mut stream = socket::dial(network, replica).await?;
+        let entry = network.replica(replica).ok_or_else(|| refused("no such replica"))?;
+        let mut stream = socket::dial(entry).await?;
         let began = Instant::now();
         stream.write_all(&ours(network)).await?;
         hear(&mut stream, network).await.map(|()| began.elapsed())

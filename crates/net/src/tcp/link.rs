@@ -100,7 +100,10 @@ impl Link {
                 () = self.outbox.hung_up() => None,
                 connection = self.open(&mut arrivals) => Some(connection),
             };
-            while let Some(connection) = next {
+            // One may have waited among the arrivals while its key lost this name.
+            while let Some(connection) =
+                next.filter(|it| self.identity.knows_as(&it.other, self.peer))
+            {
                 next = tokio::select! {
                     biased;
                     () = self.outbox.hung_up() => None,

@@ -107,14 +107,17 @@ impl Listener {
 
 /// Finds out who has dialled. Hands a replica to its link, and returns a client.
 async fn greet(endpoint: &Endpoint, stream: TcpStream) -> io::Result<Option<Client>> {
-    let (key, mut connection) = endpoint.identity.answer(stream).await?;
-    let network = endpoint.identity.network.latest();
-    if let Some(link) = network.replica_with_key(&key).and_then(|id| endpoint.replicas.get(&id)) {
-        link.offer(connection);
-        return Ok(None);
-    }
+    let Some(mut connection) = endpoint.identity.answer(stream).await? else { return Ok(None) };
+    let (key, network) = (connection.other, endpoint.identity.network.latest());
     let shard = endpoint.identity.replica().expect("only replicas listen").shard;
-    let grantors =
-        grants::verify(&mut connection.reader, &endpoint.vetting, network, shard, &key).await?;
-    Ok(Some((connection, grantors)))
+    tokio::select! {
+        biased;
+        name = endpoint.identity.name_of(&key) => {
+            endpoint.replicas[&name].offer(connection);
+            Ok(None)
+        }
+        grantors = grants::verify(&mut connection.reader, &endpoint.vetting, network, shard, &key) => {
+            Ok(Some((connection, grantors?)))
+        }
+    }
 }

@@ -14,6 +14,8 @@
 //!    |-- confirmation --------------------->|
 //! ```
 //!
+//! If that fails, the two ends tell each other of amendments, which may have changed their keys: news.rs.
+//!
 //! Each link has one task and one queue, so a peer that stops reading delays nobody else. All that
 //! is queued when the task runs leaves in one write. An open link has no timer, and no buffer while
 //! it is idle: the kernel's keepalive finds dead machines.
@@ -32,6 +34,7 @@ mod inbox;
 mod limits;
 mod link;
 mod listener;
+mod news;
 mod outbox;
 mod rate_limit;
 mod records;
@@ -41,7 +44,7 @@ mod vetting;
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tallyport_protocol::{Network, PublicKey, ReplicaId, SecretKey};
+use tallyport_protocol::{Contacts, Network, PublicKey, ReplicaId, SecretKey};
 use tokio::{sync::mpsc, task::JoinSet};
 
 use self::{
@@ -83,14 +86,13 @@ pub async fn listen(
     key: SecretKey,
 ) -> Result<(TcpLinks, Events), ListenError> {
     let public = key.public();
-    let entry = network.replica_with_key(&public).and_then(|id| network.replica(id));
-    let entry = entry.ok_or(ListenError::UnknownKey(public))?;
+    let entry = network.last_entry_of(&public).ok_or(ListenError::UnknownKey(public))?;
     let socket = socket::bind(&entry.address)
         .await
         .map_err(|cause| ListenError::Bind { address: entry.address.clone(), cause })?;
     let role = Role::Replica(entry.id);
 
-    let (endpoint, mut tasks, pump, events) = Endpoint::new(Identity::new(network, key, role));
+    let (endpoint, mut tasks, pump, events) = Endpoint::new(network, key, role);
     endpoint.coalescer.want();
     tasks.spawn(Listener::new(socket, endpoint.clone()).run());
     Ok((TcpLinks::new(endpoint, tasks, pump), events))
@@ -130,7 +132,7 @@ fn session<'a>(
 ) -> (TcpLinks, Events) {
     let key = SecretKey::generate(&mut rand::rng());
     let role = Role::Client(Arc::new(grants::sign(&network, grantors, &key.public())).into());
-    let (endpoint, tasks, pump, events) = Endpoint::new(Identity::new(network, key, role));
+    let (endpoint, tasks, pump, events) = Endpoint::new(network, key, role);
     (TcpLinks::new(endpoint, tasks, pump), events)
 }
 
@@ -158,16 +160,25 @@ struct Endpoint {
 }
 
 impl Endpoint {
-    fn new(identity: Identity) -> (Arc<Self>, JoinSet<()>, Pump, Events) {
+    fn new(
+        network: Arc<Network>,
+        key: SecretKey,
+        role: Role,
+    ) -> (Arc<Self>, JoinSet<()>, Pump, Events) {
         socket::raise_file_limit();
+        let (identity, errands) = Identity::new(network, key, role);
         let identity = Arc::new(identity);
         let (inbox, pump, events) = inbox::open();
         let (mut tasks, coalescer) = (JoinSet::new(), Coalescer::default());
-        let replicas = (identity.network.manifest().replicas.iter())
-            .filter(|entry| identity.replica() != Some(entry.id))
-            .map(|entry| {
-                (entry.id, link::spawn(&mut tasks, &identity, entry.id, &inbox, &coalescer))
-            })
+        for errands in errands {
+            let (identity, allowance) = (identity.clone(), inbox.allowance());
+            tasks.spawn(async move { news::run(&identity, errands, &allowance).await });
+        }
+        let me = identity.replica();
+        let guests = me.iter().flat_map(|me| me.shard.replicas()).map(ReplicaId::guest);
+        let replicas = (identity.network.manifest().replicas.iter().map(|it| it.id).chain(guests))
+            .filter(|name| me != Some(name.seat()))
+            .map(|name| (name, link::spawn(&mut tasks, &identity, name, &inbox, &coalescer)))
             .collect();
         let clients = Clients::new(inbox.setbacks.clone());
         let vetting = Vetting::new(inbox.setbacks.clone());
@@ -240,10 +251,17 @@ impl Links for TcpLinks {
         self.endpoint.coalescer.set(duration);
     }
 
-    fn follow(&self, network: &Arc<Network>) {
-        let known = &self.endpoint.identity.network;
-        known.adopt(network);
-        self.endpoint.clients.unseat_replaced(known);
+    fn follow(&self, contacts: &Contacts) {
+        let Endpoint { identity, replicas, clients, .. } = &*self.endpoint;
+        identity.network.adopt(contacts.network());
+        clients.unseat_replaced(&identity.network);
+        let before = identity.contacts.send_replace(contacts.clone());
+        for (&name, link) in replicas {
+            // A link that works is kept when only the address changes, since its replica may move later.
+            if before.get(name).map(|it| it.key) != contacts.get(name).map(|it| it.key) {
+                link.outbox.hang_up();
+            }
+        }
     }
 
     fn setbacks(&self) -> Setbacks {

@@ -4,13 +4,11 @@ use std::{io, net::SocketAddr, os::fd::BorrowedFd, time::Duration};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
-use tallyport_protocol::{Network, ReplicaId};
+use tallyport_protocol::{Network, Replica};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream, lookup_host},
     time::{sleep, timeout},
 };
-
-use super::refused;
 
 /// Room for every replica of a large network to dial at once.
 const BACKLOG: u32 = 4096;
@@ -50,16 +48,14 @@ fn bind_to(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Connects to a replica's address.
-pub async fn dial(network: &Network, to: ReplicaId) -> io::Result<TcpStream> {
-    let entry = network.replica(to).ok_or_else(|| refused("no such replica"))?;
+pub async fn dial(entry: &Replica) -> io::Result<TcpStream> {
     let stream = TcpStream::connect(&entry.address).await?;
     tune(&stream).map(|()| stream)
 }
 
 /// The same, for a client. TCP repeats its first packet only after a second or two, and a replica whose
 /// machine has just come back does not wait so long to hear from its gateways.
-pub async fn dial_eagerly(network: &Network, to: ReplicaId) -> io::Result<TcpStream> {
-    let entry = network.replica(to).ok_or_else(|| refused("no such replica"))?;
+pub async fn dial_eagerly(network: &Network, entry: &Replica) -> io::Result<TcpStream> {
     let addresses = Vec::from_iter(lookup_host(&entry.address).await?);
     let period = FRESH_TRY + Duration::from_millis(network.timing().round_trip_ms.into());
     let connect = || TcpStream::connect(&addresses[..]);

@@ -76,7 +76,7 @@ async fn a_replaced_keys_links_close_and_only_the_new_key_opens_more() {
         manifest.cooperatives[1].key = key.public();
         Ok(())
     });
-    replica.links.follow(&next.unwrap().into());
+    replica.links.follow(&tallyport_protocol::Contacts::of_client(next.unwrap().into()));
     replica.left().await;
     owner.left().await;
     owner.send(A, "let me in");

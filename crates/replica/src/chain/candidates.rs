@@ -215,7 +215,7 @@ impl Chain {
         }
     }
 
-    /// Writes the landmark, the logged candidates and the latest notarization again, so that the log before
+    /// Writes the landmark, the logged candidates, any repeat and the latest notarization again, so that the log before
     /// this point can be pruned.
     pub fn relog(&mut self, log: &Log) {
         if let Some((block, certificate)) = self.landmark.clone() {
@@ -223,6 +223,7 @@ impl Chain {
         }
         let logged = self.candidates.values_mut().filter(|candidate| candidate.logged.is_some());
         logged.for_each(|candidate| candidate.log(log));
+        self.log_repeat(log);
         self.log_notarization(log);
     }
 }

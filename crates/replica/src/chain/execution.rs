@@ -104,12 +104,13 @@ fn verify<'a>(
     inputs.verify_tagged(network, shard, proofs, Some(keys), rng).ok().inspect(|_| overhear(proofs))
 }
 
-/// A block's view must be after its parent's.
+/// A block's view must be after its parent's, and in the next term if its parent has ended one.
 fn execute_child(
     parent: Branch<'_>,
     view: u64,
     time_ms: u64,
     inputs: Verified<&Inputs>,
 ) -> Option<Draft> {
-    (view > parent.header().view).then(|| parent.execute(view, time_ms, inputs))
+    let floor = parent.next_term().unwrap_or(parent.header().view);
+    (view > floor).then(|| parent.execute(view, time_ms, inputs))
 }

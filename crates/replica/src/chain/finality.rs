@@ -11,7 +11,7 @@ use tallyport_protocol::{
 };
 use tallyport_store::{Log, Position};
 
-use super::{Candidate, Chain, Gap, Proved, needs_finality, prove};
+use super::{Candidate, Chain, Finalization, Gap, Proved, needs_finality, prove};
 use crate::storage::recovery::Record;
 
 /// How many certificates may wait for their blocks. The newest implies the rest.
@@ -47,8 +47,26 @@ pub(crate) struct Logged {
 impl Chain {
     /// Notes that a block is final. The certificate must have been verified.
     pub fn add_certificate(&mut self, view: u64, block: Digest, certificate: Certificate) {
+        self.wait_for(view, block, certificate, None);
+    }
+
+    /// The same, for a certificate that may be a repeat's.
+    pub fn add_finalization(
+        &mut self,
+        Finalization { view, parent_view, block, certificate }: Finalization,
+    ) {
+        self.wait_for(view, block, certificate, Some(parent_view));
+    }
+
+    fn wait_for(
+        &mut self,
+        view: u64,
+        block: Digest,
+        certificate: Certificate,
+        parent_view: Option<u64>,
+    ) {
         if view > self.tip().view {
-            self.waiting.insert(view, (block, certificate));
+            self.waiting.insert(view, (block, certificate, parent_view));
         }
         if self.waiting.len() > WAITING_CERTIFICATES {
             self.waiting.pop_first();
@@ -62,18 +80,26 @@ impl Chain {
 
     /// The view of the latest block that is known to be final, whether or not it is here.
     pub fn latest_final_view(&self) -> u64 {
-        self.waiting.last_key_value().map_or(self.floor_view(), |(&view, _)| view)
+        self.waiting.last_key_value().map_or(0, |(&view, _)| view).max(self.floor_view())
     }
 
     /// Applies the oldest waiting certificate, and returns the blocks that it made final: none, if
     /// no certificate waits. The error names a block that is needed first.
     pub fn finalize(&mut self, log: Option<&Log>) -> Result<Vec<Finalized>, Digest> {
-        let Some((_, &(digest, _))) = self.waiting.first_key_value() else { return Ok(Vec::new()) };
+        let Some((_, &(digest, ..))) = self.waiting.first_key_value() else {
+            return Ok(Vec::new());
+        };
         let lineage = self.execute(digest, log).map_err(|gap| match gap {
             Gap::Missing(digest) => digest,
             Gap::Forked => panic!("two blocks are final at one height: more than f replicas lied"),
         })?;
-        let (_, (_, certificate)) = self.waiting.pop_first().expect("it was there just now");
+        let (view, (_, certificate, parent_view)) =
+            self.waiting.pop_first().expect("it was there just now");
+        if let Some(parent_view) = parent_view.filter(|_| self.is_repeat(digest, view)) {
+            self.end_term(Finalization { view, parent_view, block: digest, certificate }, log);
+            self.waiting.retain(|_, (block, ..)| *block != digest);
+            return self.finalize(log);
+        }
         let candidates = Vec::from_iter(lineage.iter().filter_map(|d| self.candidates.remove(d)));
         let headers = Vec::from_iter(candidates.iter().map(|c| c.block.header.clone()));
         let (header, ancestors) = headers.split_last().expect("it is beyond the tip");
@@ -139,6 +165,7 @@ impl Chain {
         self.candidates.retain(|_, c| c.block.header.height > height && c.block.header.view > view);
         self.proposals = self.proposals.split_off(&(view + 1));
         self.waiting = self.waiting.split_off(&(view + 1));
+        self.follow_tip();
     }
 
     /// Stops offering what a prune of the log may remove.

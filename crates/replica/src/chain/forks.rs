@@ -51,7 +51,7 @@ impl Chain {
 
     /// The proof, if the certificate that is to be applied next is of a block that does not descend from the tip.
     pub fn forked(&self) -> Option<Fork> {
-        let (_, (digest, certificate)) = self.waiting.first_key_value()?;
+        let (_, (digest, certificate, _)) = self.waiting.first_key_value()?;
         self.lineage(*digest).err().filter(|&gap| gap == Gap::Forked)?;
         let header = self.candidate(digest)?.header.clone();
         let (mut ancestors, mut lowest) = (Vec::new(), &header);

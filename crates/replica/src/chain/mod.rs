@@ -32,13 +32,16 @@ use tallyport_protocol::{
     Block, Certificate, Certified, CertifiedBooks, Digest, Header, Inputs, LiveNetwork, REPLICAS,
 };
 
-pub use self::reach::{Notarization, Reach};
 use self::{candidates::Candidate, pending::PendingProposals, speculation::Speculations};
 pub(crate) use self::{
     candidates::Sighting,
     finality::{Finalized, Logged},
     speculation::Speculated,
     terms::{Floor, Proved, TermStart, Unproved, prove},
+};
+pub use self::{
+    reach::{Notarization, Reach},
+    terms::Finalization,
 };
 
 /// How far beyond the final tip a block with any work or nonce in it may be. While more than f replicas fail,
@@ -53,6 +56,8 @@ pub(crate) struct Chain {
     certificate: Option<Certificate>,
     /// The first view of the term that this chain has begun, or 0.
     first_view: u64,
+    /// What ended the term before, while its block is beyond the tip.
+    repeat: Option<Finalization>,
     unproved: Vec<Unproved>,
     /// What the pace goes by.
     sighting: Sighting,
@@ -65,8 +70,8 @@ pub(crate) struct Chain {
     /// The view and the height of the latest block that a quorum has vouched for, of those executed.
     latest_vouched: (u64, u64),
     speculations: Speculations,
-    /// Certificates of blocks that are final and not yet applied, by view.
-    waiting: BTreeMap<u64, (Digest, Certificate)>,
+    /// Certificates of blocks that are final and not yet applied, by view. One that may be a repeat's has its parent's view.
+    waiting: BTreeMap<u64, (Digest, Certificate, Option<u64>)>,
     /// Where the log has the latest final blocks, the tip last.
     logged: VecDeque<Logged>,
     landmark: Option<(Arc<Block>, Certificate)>,
@@ -86,9 +91,10 @@ impl Chain {
     pub fn new(ledger: Ledger, certificate: Option<Certificate>) -> Self {
         Self {
             tip: ledger.header().digest(),
+            first_view: ledger.settled().next_term().unwrap_or(0),
             ledger,
             certificate,
-            first_view: 0,
+            repeat: None,
             unproved: Vec::new(),
             sighting: Sighting::default(),
             candidates: BTreeMap::new(),
@@ -125,12 +131,15 @@ impl Chain {
         Some(self.ledger.prove_books(self.certificate.as_ref()?))
     }
 
-    /// Moves `known` on to the tip's epoch, if it is behind.
+    /// Moves `known` on to the tip's epoch, and to that of a term which has just begun, if it is behind.
     pub fn share_epoch(&self, known: &LiveNetwork) {
-        if self.tip().epoch() > known.epoch()
+        if self.tip().epoch() > known.proved().epoch()
             && let Some(proof) = self.certified_books()
         {
             known.adopt(&Arc::new(self.ledger.network().proved_by(proof)));
+        }
+        if self.is_between_terms() {
+            self.on_branch(self.floor_block(), |last| known.adopt(last.next_network()));
         }
     }
 

@@ -21,7 +21,9 @@ const PILE_BYTES: usize = 8 << 20;
 impl Chain {
     /// Whether a block can have no vote until a later one than the tip is final.
     pub fn awaits_finality(&self, block: &Block) -> bool {
-        self.is_too_deep(block) || self.overfills_pile(block)
+        let amends_early =
+            block.inputs.amendment.is_some() && !self.may_amend_in(block.header.view);
+        self.is_too_deep(block) || self.overfills_pile(block) || amends_early
     }
 
     /// Whether a block has work in it, and the rest of its leader's pile is full.

@@ -1,12 +1,49 @@
-//! The start of a [term](tallyport_protocol::term), whose genesis is the last block of the term before.
+//! The end of a [term](tallyport_protocol::term), whose last block is the genesis of the next.
 //!
-//! A repeat has made that block final, and no receipt can carry a repeat's certificate. So the last
-//! blocks of a term wait here, *unproved*, for the first final block of the next.
+//! The term is over when that block is finalized, in its own view or as a *repeat* in a later one. No receipt
+//! can carry a repeat's certificate. So after a repeat the block stays a candidate, the next term builds
+//! on it, and that term's first final block applies and proves it like any other ancestor.
+//!
+//! Only the upgrade applies such blocks at once, since it converts the state. They then wait here, *unproved*.
 
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{BlockDecisions, Certified, Digest, Finality, Header, catalog::Filing};
+use tallyport_protocol::{
+    BlockDecisions, Certificate, Certified, Digest, Finality, Header, ShardId, Vote, VoteKind,
+    catalog::Filing, term,
+};
+use tallyport_store::Log;
 
 use super::Chain;
+use crate::storage::recovery::Record;
+
+/// A quorum's votes to finalize a block, or a repeat of it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Finalization {
+    pub(crate) view: u64,
+    pub(crate) parent_view: u64,
+    pub(crate) block: Digest,
+    pub(crate) certificate: Certificate,
+}
+
+impl Finalization {
+    /// What they have signed, if they are of this shard.
+    pub(crate) fn vote(&self, shard: ShardId) -> Vote {
+        let kind = VoteKind::Finalize { parent_view: self.parent_view, block: self.block };
+        Vote { shard, zero: 0, view: self.view, kind }
+    }
+}
+
+impl From<Certified> for Finalization {
+    fn from(Certified { header, certificate }: Certified) -> Self {
+        Self {
+            view: header.view,
+            parent_view: header.parent_view,
+            block: header.digest(),
+            certificate,
+        }
+    }
+}
 
 /// The block above which a replica votes.
 #[derive(Clone)]
@@ -63,16 +100,77 @@ impl Chain {
     /// The same final state, without all that rests on the log.
     pub fn without_log(self) -> Self {
         let Self { ledger, certificate, first_view, unproved, .. } = self;
-        Self { first_view, unproved, ..Self::new(ledger, certificate) }
+        let bare = Self { unproved, ..Self::new(ledger, certificate) };
+        // A term that a repeat has begun rests on the log too.
+        if self.repeat.is_some() { bare } else { Self { first_view, ..bare } }
     }
 
     /// The tip, as the engine starts from it.
     pub fn floor(&self) -> Floor {
-        let genesis = Floor::Genesis { view: self.first_view, block: self.tip };
-        self.certified().map_or(genesis, |it| Floor::Final(it.into()))
+        let genesis = Floor::Genesis { view: self.first_view, block: self.floor_block() };
+        let certified = self.certified().filter(|_| !self.is_between_terms());
+        certified.map_or(genesis, |it| Floor::Final(it.into()))
     }
 
-    /// The view in which the tip counts as final. That is its own, unless a term has begun since.
+    /// The latest block that is known to be final, and has been executed.
+    pub(super) fn floor_block(&self) -> Digest {
+        self.repeat.as_ref().map_or(self.tip, |it| it.block)
+    }
+
+    /// Whether a term has ended, and no block of the next is final here.
+    pub fn is_between_terms(&self) -> bool {
+        self.tip().view < self.first_view
+    }
+
+    /// Whether the only proposal that may follow this executed block in `view` is that block again.
+    pub fn must_repeat(&self, block: Digest, view: u64) -> bool {
+        self.on_speculative_branch(block, |it| it.next_term())
+            .flatten()
+            .is_some_and(|next| view < next)
+    }
+
+    /// Whether a vote for this block in `view` is one for a repeat.
+    pub fn is_repeat(&self, block: Digest, view: u64) -> bool {
+        let header =
+            self.candidate(&block).map(|it| &it.header).or((block == self.tip).then(|| self.tip()));
+        header.is_some_and(|it| it.view < view)
+    }
+
+    /// Whether a block of this view may have an amendment. So each term has a certified header before it
+    /// ends, which proves its keys to whoever has missed it.
+    pub fn may_amend_in(&self, view: u64) -> bool {
+        self.tip().view >= term::start_of(view)
+    }
+
+    /// What shows a peer how far this chain is final, and so which term it is in.
+    pub fn latest_finalization(&self) -> Option<Finalization> {
+        self.repeat.clone().or_else(|| self.certified().map(Finalization::from))
+    }
+
+    /// Begins the next term at an executed block, of which this is a repeat.
+    pub(super) fn end_term(&mut self, repeat: Finalization, log: Option<&Log>) {
+        let next = self.on_branch(repeat.block, |it| it.next_term()).flatten();
+        if let Some(view) = next.filter(|&view| view > self.first_view) {
+            (self.first_view, self.repeat) = (view, Some(repeat));
+            log.into_iter().for_each(|log| self.log_repeat(log));
+        }
+    }
+
+    pub(super) fn log_repeat(&self, log: &Log) {
+        if let Some(repeat) = &self.repeat {
+            Record::Repeat(repeat.clone()).append_to(log);
+        }
+    }
+
+    /// Begins the next term if the new tip is a last block, and forgets a repeat that the tip has made needless.
+    pub(super) fn follow_tip(&mut self) {
+        let reached = self.ledger.settled().next_term().unwrap_or(self.tip().view);
+        if reached >= self.first_view {
+            (self.first_view, self.repeat) = (term::start_of(reached), None);
+        }
+    }
+
+    /// The tip's view, or the first of a term that has begun since.
     pub fn floor_view(&self) -> u64 {
         self.tip().view.max(self.first_view)
     }

@@ -151,6 +151,10 @@ impl Consensus {
         let phase = match vote.kind {
             VoteKind::Nullify => return self.send_nullify(cx, vote.view, message),
             VoteKind::Notarize { .. } => Phase::Notarize,
+            // A repeat's certificate never leaves the shard, and tags are as good as one.
+            VoteKind::Finalize { block, .. } if cx.chain.is_repeat(block, vote.view) => {
+                Phase::Finalize
+            }
             VoteKind::Finalize { block, .. } => {
                 cx.post.deliver(cx.relay.share_tags(cx.host, cx.chain, leader, &vote, block));
                 Phase::Finalize

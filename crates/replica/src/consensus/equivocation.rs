@@ -67,6 +67,11 @@ impl Watch {
         is_new
     }
 
+    /// A seat's new holder does not answer for the old one.
+    pub fn forget_retired(&mut self, network: &Network) {
+        self.caught.retain(|_, proof| proof.is_of_holder(network));
+    }
+
     fn forget_before(&mut self, view: u64) {
         while let Some(oldest) = self.votes.first_entry().filter(|entry| *entry.key() < view) {
             oldest.remove();

@@ -24,11 +24,15 @@ mod trust;
 
 use std::{mem, sync::Arc, time::Duration};
 
-use futures::{FutureExt, channel::mpsc, future::BoxFuture};
+use futures::{
+    FutureExt,
+    channel::mpsc,
+    future::{AbortHandle, BoxFuture, abortable},
+};
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 use tallyport_ledger::Branch;
-use tallyport_protocol::{Digest, SignedVote, VoteKind, leaders};
+use tallyport_protocol::{Digest, SignedVote, VoteKind, leaders, term};
 
 use self::{
     ballots::Ballots,
@@ -41,7 +45,7 @@ use self::{
 };
 use crate::{
     Proposer, Signer,
-    chain::{Chain, Gap},
+    chain::{Chain, Finalization, Gap},
     host::Host,
     mempool::Mempool,
     messages::{Channel, PeerMessage, Post},
@@ -54,6 +58,8 @@ use crate::{
 pub(crate) struct Consensus {
     /// `None` until it is safe to vote.
     engine: Option<Engine>,
+    /// What ends the future that runs it.
+    running: Option<AbortHandle>,
     /// The view that the engine is in.
     view: u64,
     /// The latest view that the engine has seen notarized or finalized.
@@ -103,6 +109,7 @@ impl Consensus {
     ) -> Self {
         Self {
             engine: None,
+            running: None,
             view: 0,
             notarized_view: 0,
             turn: None,
@@ -120,12 +127,12 @@ impl Consensus {
     }
 
     /// Starts the engine above the final tip, with the certificates that peers have sent. Returns
-    /// the future that runs it, unless it runs already and was only held up.
+    /// the future that runs it, unless it runs already and was only held up. That says whether its term ended it.
     pub fn start(
         &mut self,
         cx: &mut Context<'_>,
         overheard: impl Iterator<Item = (u8, Vec<u8>)>,
-    ) -> Option<BoxFuture<'static, ()>> {
+    ) -> Option<BoxFuture<'static, bool>> {
         cx.storage.marker().begin(cx.chain.tip().view);
         let running = self.engine.is_none().then(|| self.start_engine(cx));
         let engine = self.engine.as_mut().expect("it has been started");
@@ -134,9 +141,10 @@ impl Consensus {
         running
     }
 
-    fn start_engine(&mut self, cx: &mut Context<'_>) -> BoxFuture<'static, ()> {
+    fn start_engine(&mut self, cx: &mut Context<'_>) -> BoxFuture<'static, bool> {
+        let term = cx.host.network.at(term::epoch_of_view(cx.chain.floor_view()));
         let setup = engine::Setup {
-            network: cx.host.network.latest().clone(),
+            network: Arc::new(term.expect("a replica knows the term that it is seated in").clone()),
             me: cx.host.me,
             signer: self.signer.clone(),
             clock: cx.host.clock.clone(),
@@ -147,8 +155,18 @@ impl Consensus {
             seed: cx.rng.random(),
         };
         let (engine, running) = Engine::start(setup, cx.chain.floor());
-        (self.engine, self.view) = (Some(engine), cx.chain.floor_view() + 1);
-        running.boxed()
+        let (running, handle) = abortable(running);
+        (self.engine, self.running) = (Some(engine), Some(handle));
+        self.view = self.view.max(cx.chain.floor_view() + 1);
+        running.map(|ended| ended.is_err()).boxed()
+    }
+
+    /// Stops the engine, and forgets all that was about its views and its peers.
+    pub fn end_term(&mut self, host: &Host) {
+        self.running.take().inspect(|it| it.abort());
+        (self.engine, self.turn, self.ahead, self.questions) = Default::default();
+        (self.gate, self.ballots, self.resending) = Default::default();
+        self.watch.forget_retired(&host.network);
     }
 
     pub fn is_voting(&self) -> bool {
@@ -198,6 +216,12 @@ impl Consensus {
     ) -> Option<Vec<u8>> {
         let read =
             (channel == Channel::Votes).then(|| read_vote(cx.host.me.shard, &bytes)).flatten();
+        // Its signer may have no seat in this term.
+        if read.is_some_and(|(_, it, _)| {
+            term::start_of(it.view) != term::start_of(cx.chain.floor_view())
+        }) {
+            return None;
+        }
         let own = read.filter(|&(signer, ..)| signer == peer);
         if let Some((_, vote, signature)) = own {
             self.note_vote(cx, peer, SignedVote { vote, signature });
@@ -246,13 +270,18 @@ impl Consensus {
                 cx.chain.add_notarization(*it, Some(cx.storage.log()));
             }
             Call::Passed { view } => self.enter_view(cx, view + 1),
-            Call::Finalized { view, block, certificate, .. } => {
+            Call::Finalized { view, parent_view, block, certificate } => {
                 if let Some((arrived, _)) = cx.chain.proposal(view) {
                     let leader = leaders::leader(cx.host.me.shard, view);
                     let has_voted = self.ballots.has_just_voted(cx.host.me.index, view);
                     cx.pacemaker.finalized(leader, cx.host.clock.elapsed() - arrived, has_voted);
                 }
-                cx.chain.add_certificate(view, block, *certificate);
+                cx.chain.add_finalization(Finalization {
+                    view,
+                    parent_view,
+                    block,
+                    certificate: *certificate,
+                });
                 self.notarized_view = self.notarized_view.max(view);
                 self.enter_view(cx, view + 1);
             }
@@ -317,6 +346,7 @@ impl Consensus {
             _ if question.has_lapsed() => {}
             Call::Propose { view, parent, reply } => match self.await_turn(cx, view, parent, asked)
             {
+                Ok(()) if cx.chain.must_repeat(parent, view) => reply.send(parent),
                 Ok(()) => self.turn = Some(Turn { view, parent, reply: Some(reply) }),
                 Err(wait) => return Some((Call::Propose { view, parent, reply }, wait)),
             },
@@ -368,6 +398,9 @@ impl Consensus {
         digest: Digest,
     ) -> Result<bool, Wait> {
         cx.chain.execute(parent, Some(cx.storage.log()))?;
+        if cx.chain.must_repeat(parent, view) {
+            return Ok(digest == parent);
+        }
         let header = &cx.chain.candidate(&digest).ok_or(Wait::Event)?.header;
         if (header.view, header.parent) != (view, parent) {
             return Ok(false);

@@ -62,7 +62,8 @@ impl Consensus {
             Some(digest) => (digest, cx.chain.sighting(&digest).weight),
             None => cx.chain.speculated(view - 1).map(|plan| (plan.digest, plan.weight))?,
         };
-        (self.is_voting() && cx.pacemaker.is_full(weight)).then_some(Turn {
+        let is_due = self.is_voting() && cx.pacemaker.is_full(weight);
+        (is_due && !cx.chain.must_repeat(parent, view)).then_some(Turn {
             view,
             parent,
             reply: None,
@@ -144,6 +145,7 @@ impl Consensus {
             let filling = Filling { room, latency, throttle, is_wary, is_risky, now };
             cx.mempool.fill(cx.host, parent, &mut plan, filling, cx.rng)
         })?;
+        plan.inputs.amendment.take_if(|_| !cx.chain.may_amend_in(view));
         hand_over(cx, view, left_out);
         self.proposer.amend(&mut plan);
         Some(plan)

@@ -9,8 +9,8 @@ use strum::{EnumDiscriminants, FromRepr};
 use tallyport_archive::history::{Custody, Piece, Progress};
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
-    Block, BlockDecisions, Certificate, CooperativeId, DecisionProof, Digest, Enactment, Finality,
-    Frame, Header, Network, Nonce, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest,
+    Block, BlockDecisions, Certificate, Contacts, CooperativeId, DecisionProof, Digest, Enactment,
+    Finality, Frame, Header, Nonce, REPLICAS, ReplicaId, RequestKey, ShardId, SignedRequest,
     SignedVote, Slice, SliceProof, Step, Tags,
     catalog::Index,
     encode,
@@ -19,7 +19,7 @@ use tallyport_protocol::{
 
 use crate::Plan;
 pub use crate::{
-    chain::{Notarization, Reach},
+    chain::{Finalization, Notarization, Reach},
     consensus::engine::{read_vote, write_vote},
     upgrade::messages as upgrade,
 };
@@ -141,6 +141,8 @@ pub enum PeerMessage {
     Amended(Box<Enactment>),
     /// A motion that a client has submitted to the sender.
     Step(Box<Step>),
+    /// The latest finalization that the sender has, which shows the term that it is in.
+    Final(Box<Finalization>),
 }
 
 /// Which of a shard's proofs a relay wants.
@@ -219,7 +221,7 @@ pub(crate) struct Post {
     sent: Arc<Mutex<Traffic>>,
     send: Arc<dyn Fn(Peer, Bytes) + Send + Sync>,
     connect: Arc<dyn Fn(ReplicaId) + Send + Sync>,
-    follow: Arc<dyn Fn(Arc<Network>) + Send + Sync>,
+    follow: Arc<dyn Fn(Contacts) + Send + Sync>,
     slow: Arc<dyn Fn(ClientId, Duration) + Send + Sync>,
     coalesce_wakeups: Arc<dyn Fn(Duration) + Send + Sync>,
 }
@@ -244,7 +246,7 @@ impl Post {
             send,
             connect,
             slow,
-            follow: Arc::new(move |network| follower.follow(&network)),
+            follow: Arc::new(move |contacts| follower.follow(&contacts)),
             coalesce_wakeups: Arc::new(move |duration| links.coalesce_wakeups(duration)),
         }
     }
@@ -260,8 +262,8 @@ impl Post {
     }
 
     /// See [`Links::follow`].
-    pub fn follow(&self, network: &Arc<Network>) {
-        (self.follow)(network.clone());
+    pub fn follow(&self, contacts: Contacts) {
+        (self.follow)(contacts);
     }
 
     /// See [`Links::slow`].

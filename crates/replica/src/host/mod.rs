@@ -22,7 +22,7 @@ pub(crate) mod process;
 use std::sync::Arc;
 
 use tallyport_net::{Clock, Setbacks};
-use tallyport_protocol::{LiveNetwork, ReplicaId, TagKeys};
+use tallyport_protocol::{LiveNetwork, PublicKey, ReplicaId, TagKeys, term};
 
 use self::parts::Limits;
 
@@ -30,9 +30,19 @@ use self::parts::Limits;
 pub(crate) struct Host {
     /// As far as it is known, which may be further than the shard has executed.
     pub network: LiveNetwork,
+    /// The seat that this replica has, waits for, or had.
     pub me: ReplicaId,
+    pub key: PublicKey,
     pub limits: Limits,
     pub clock: Arc<dyn Clock>,
     pub tag_keys: TagKeys,
     pub setbacks: Setbacks,
+}
+
+impl Host {
+    /// Whether this replica's key is the one that counts for its seat in a view.
+    pub fn is_seated_in(&self, view: u64) -> bool {
+        let then = self.network.at(term::epoch_of_view(view));
+        then.is_ok_and(|it| it.replica(self.me).is_some_and(|holder| holder.key == self.key))
+    }
 }

@@ -273,6 +273,8 @@ pub enum Error {
     HasRoomAgain(StoreError),
     #[error("the operating system refused: {0}")]
     System(#[from] io::Error),
+    #[error("replica {0} has been replaced, and its shard has gone on without it")]
+    Retired(ReplicaId),
     #[error("the {0} stopped")]
     Stopped(&'static str),
     #[error("an invariant is broken, so the replica stopped rather than give a wrong answer")]
@@ -289,7 +291,7 @@ impl Error {
             }
             Self::Store(error) => matches!(error, StoreError::Locked { .. }),
             Self::WouldLoseHistory(_) | Self::System(_) | Self::Stopped(_) | Self::Broken => false,
-            Self::HasRoomAgain(_) | Self::Archive(_) => false,
+            Self::HasRoomAgain(_) | Self::Archive(_) | Self::Retired(_) => false,
         }
     }
 }

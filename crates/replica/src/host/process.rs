@@ -17,7 +17,9 @@ use tallyport_net::{
     Links, TokioClock,
     tcp::{self, Coalescer, TcpLinks},
 };
-use tallyport_protocol::{Network, Opening, OpeningBalances, ReplicaId, SecretKey, TagKeys};
+use tallyport_protocol::{
+    Network, Opening, OpeningBalances, Replica, ReplicaId, SecretKey, TagKeys,
+};
 use tallyport_store::{Disk, FileDisk};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -121,7 +123,7 @@ impl Folder {
         let key: SecretKey = load(&path.join("key"), |text| text.parse().map_err(|_| "not a key"))?;
         let settings: Settings = load(&path.join("replica.toml"), |text| toml::from_str(text))?;
         let network = load(&path.join(settings.network), Network::from_toml)?;
-        let id = network.replica_with_key(&key.public()).ok_or_else(|| {
+        let id = network.last_entry_of(&key.public()).map(|it| it.id).ok_or_else(|| {
             bad_file(&path.join("key"), "this is not the key of any replica in the manifest")
         })?;
         let parse_opening = |text: &str| OpeningBalances::from_csv(text.as_bytes());
@@ -129,7 +131,9 @@ impl Folder {
             Opening::Imported { .. } => Some(load(&path.join(settings.opening), parse_opening)?),
             Opening::Generated { .. } => None,
         };
-        let monitor = settings.monitor.unwrap_or_else(|| default_monitor(&network, id));
+        let monitor = settings
+            .monitor
+            .unwrap_or_else(|| monitor_beside(network.last_entry_of(&key.public())));
         let archive = Location::of(&settings.archive).seen_from(path);
         let (network, limits) = (Arc::new(network), settings.limits);
         Ok(Self { path: path.to_owned(), network, id, key, opening, archive, monitor, limits })
@@ -179,8 +183,7 @@ impl Folder {
             .block_on(async {
                 let mut interrupt = signal(SignalKind::interrupt())?;
                 let mut terminate = signal(SignalKind::terminate())?;
-                let (links, events) =
-                    tcp::listen(network.first().clone().into(), key.clone()).await?;
+                let (links, events) = tcp::listen(network.clone(), key.clone()).await?;
                 let announce = || fs::write(path.join("pid"), format!("{}\n", std::process::id()));
                 let marker = MarkerFile::open(&path, &network, &key.public(), announce)?;
                 _ = coalescer.set(links.coalescer());
@@ -233,7 +236,11 @@ impl Outdated {
 
 /// Where a replica serves its metrics unless its `replica.toml` says otherwise.
 pub fn default_monitor(network: &Network, id: ReplicaId) -> String {
-    let address = network.replica(id).map_or("", |replica| &replica.address);
+    monitor_beside(network.replica(id))
+}
+
+fn monitor_beside(replica: Option<&Replica>) -> String {
+    let address = replica.map_or("", |replica| &replica.address);
     format!("{MONITOR_HOST}:{}", address.rsplit(':').next().unwrap_or_default())
 }
 

@@ -261,10 +261,11 @@ fn merit(delivery: &Delivery, next: u64, room: u32) -> (Option<u64>, u64) {
     (due.filter(|batch| batch.weight() <= room).map(|_| delivery.end()), delivery.acknowledged)
 }
 
-/// Whether a slice goes beyond what `state` has taken, in its batches or its acknowledgement.
+/// Whether a slice goes beyond what `state` has taken, in its batches or its acknowledgement, under keys that still count.
 fn is_news(Slice { delivery, .. }: &Slice, state: Branch<'_>) -> bool {
-    delivery.end() > state.received(delivery.source)
-        || delivery.acknowledged > state.acknowledged(delivery.source)
+    (delivery.end() > state.received(delivery.source)
+        || delivery.acknowledged > state.acknowledged(delivery.source))
+        && !delivery.is_outdated(state.next_network())
 }
 
 #[cfg(test)]

@@ -26,7 +26,7 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::CryptoRng;
 use tallyport_ledger::{Admission, Branch};
 use tallyport_protocol::{
-    CooperativeId, Frame, Inputs, Network, Nonce, REPLICAS, Request, SignatureBatch,
+    CONTACTS, CooperativeId, Frame, Inputs, Network, Nonce, REPLICAS, Request, SignatureBatch,
     wire::Hindrance,
 };
 
@@ -48,8 +48,8 @@ pub(crate) struct Mempool {
     pub steps: steps::Steps,
     previews: previews::Incoming,
     outgoing_previews: previews::Outgoing,
-    /// The nonce of each peer that waits to rejoin.
-    nonces: [Option<Nonce>; REPLICAS],
+    /// The nonce of each peer that waits to rejoin, and of each nominee that has started.
+    nonces: [Option<Nonce>; CONTACTS],
     /// The first view whose inputs are not known to be chosen, and since when that is so.
     open_view: (u64, Duration),
     /// The earliest time that a question about a lapse waits for the ledger's clock to pass.
@@ -78,7 +78,7 @@ impl Mempool {
             steps: steps::Steps::new(host.network.clone()),
             previews: Default::default(),
             outgoing_previews: Default::default(),
-            nonces: [None; REPLICAS],
+            nonces: [None; CONTACTS],
             open_view: Default::default(),
             awaited_clock_ms: None,
         }
@@ -90,7 +90,7 @@ impl Mempool {
 
     /// Those that go into any block that is near the final tip, however little room it has.
     pub fn nonces(&self) -> impl Iterator<Item = Nonce> {
-        self.nonces.iter().flatten().copied()
+        self.nonces.iter().flatten().copied().take(REPLICAS)
     }
 
     /// Notes the earliest time that a question about a lapse waits for. Only blocks move the ledger's clock.
@@ -130,6 +130,7 @@ impl Mempool {
     ) -> Vec<Frame> {
         let Self { queues, inbox, previews, .. } = self;
         let (network, view, time_ms) = (parent.next_network(), plan.view, plan.time_ms);
+        let room = room.min(network.rules().block_weight);
         plan.inputs.amendment = self.steps.next(parent).map(Box::new);
         if is_wary {
             inbox.purge(&host.network, host.me.shard, now, rng);

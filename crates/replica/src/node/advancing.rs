@@ -37,6 +37,7 @@ impl Node {
             missing.extend(self.apply_final_blocks());
         }
         self.sync.follow_leads(&mut self.chain, self.storage.log(), &mut missing);
+        self.follow_tip();
         self.rejoin_if_ready();
         let wakes = [
             // Without answers the engine neither proposes a block nor votes for one.
@@ -98,20 +99,27 @@ impl Node {
     fn check_tip_for_lost_vote(&mut self) {
         if let Some(certificate) = self.chain.certificate() {
             let view = self.chain.tip().view;
-            self.sync.saw_signers(self.host.me, view, certificate);
-            self.on_lost_vote(self.sync.lost_vote(self.host.me, view, certificate));
+            self.sync.saw_signers(&self.host, view, certificate);
+            self.on_lost_vote(self.sync.lost_vote(&self.host, view, certificate));
         }
     }
 
     /// Starts the engine once that is safe, or necessary.
     fn rejoin_if_ready(&mut self) {
+        if !self.term.is_seated {
+            return;
+        }
+        // It has lost no vote, and a new term has begun.
+        if !self.sync.is_rejoining() && !self.consensus.is_voting() {
+            self.start_engine(iter::empty());
+            self.post.to_shard(&PeerMessage::Back);
+        }
         if !self.sync.is_rejoining() || self.halt.is_on() || self.sync.awaits_shown(&self.chain) {
             return;
         }
         self.check_tip_for_lost_vote();
         let (amnesia, now) = (self.storage.has_amnesia(), self.host.clock.elapsed());
-        if let Some(overheard) = self.sync.rejoin_if_ready(self.host.me, &self.chain, amnesia, now)
-        {
+        if let Some(overheard) = self.sync.rejoin_if_ready(&self.host, &self.chain, amnesia, now) {
             self.start_engine(overheard);
         }
     }
@@ -129,7 +137,9 @@ impl Node {
         // The blocks that it has caught up with may be in nothing but the log's buffer.
         self.storage.history().owe_sync();
         match self.with_consensus(|consensus, cx| consensus.start(cx, overheard)) {
-            Some(it) => self.chores.start(it.map(|()| Err(Error::Stopped("consensus engine")))),
+            Some(it) => self.chores.start(it.map(|is_over| {
+                is_over.then_some(Done::TermOver).ok_or(Error::Stopped("consensus engine"))
+            })),
             None => self.post.to_shard(&PeerMessage::Back),
         }
     }
@@ -152,7 +162,10 @@ impl Node {
         } else {
             self.storage.flush_log();
         }
-        self.post.deliver(self.sync.ask_to_rejoin(&self.chain));
+        if self.term.is_seated || !self.sync.is_past_lost_votes() {
+            self.post.deliver(self.sync.ask_to_rejoin(&self.chain));
+        }
+        self.remind_of_term(now);
         if let Some(own) = self.chain.notarization() {
             self.sync.on_notarized(&self.host, &self.chain, self.host.me.index, own, &mut self.rng);
         }

@@ -24,6 +24,7 @@ pub(super) enum Done {
     Amnesia,
     Forked(Option<Box<Fork>>),
     ForkKept,
+    TermOver,
     Backup(Step),
     Looked(Look, Box<Found>),
     BlockSent(ClientId),
@@ -51,7 +52,7 @@ impl Node {
             }
             Done::Amnesia => self.storage.amnesia_marked(),
             Done::Forked(fork) => self.on_fork(fork),
-            Done::ForkKept => {}
+            Done::ForkKept | Done::TermOver => {}
             Done::Backup(step) => {
                 let now = self.host.clock.elapsed();
                 let work = self.storage.back_up_further(step, &self.chain, now, &mut self.rng);

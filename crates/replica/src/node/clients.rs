@@ -17,7 +17,7 @@ impl Node {
             return self.host.setbacks.dropped("malformed", 1);
         };
         let claimed = if let ToReplica::Epoch(epoch) = message { Some(epoch) } else { None };
-        self.service.tell_of_epoch(&self.host.network, &self.post, client, claimed);
+        self.service.tell_of_epoch(self.host.network.proved(), &self.post, client, claimed);
         let Some(rights) = self.service.rights(client) else { return };
         match message {
             ToReplica::Epoch(_) => {}

@@ -26,21 +26,22 @@ pub(super) struct Told {
 }
 
 impl Node {
-    /// Moves on to the tip's epoch. It must come before anything is done with a final block.
+    /// Moves on to the tip's epoch and term. It must come before anything is done with a final block.
     pub(super) fn follow_tip(&mut self) {
         self.chain.share_epoch(&self.host.network);
+        self.follow_term();
         self.tell_of_new_epoch();
     }
 
-    /// Gives the links the epoch that the disk had. The others have been told of that before.
+    /// Goes on in the epoch that the disk had. The others have been told of that before.
     pub(super) fn resume_epoch(&mut self) {
-        self.told.epoch = self.host.network.epoch();
-        self.post.follow(self.host.network.latest());
+        self.told.epoch = self.host.network.proved().epoch();
+        self.follow_tip();
     }
 
     /// It is no part of hearing an enactment, whose sender would be charged for it.
     fn tell_of_new_epoch(&mut self) {
-        let (network, post) = (&self.host.network, &self.post);
+        let (network, post) = (self.host.network.proved(), &self.post);
         if self.told.epoch == network.epoch() {
             return;
         }
@@ -57,11 +58,11 @@ impl Node {
             flaw = network.amendment_flaw(),
             "the network has been amended"
         );
-        self.resume_epoch();
+        self.told.epoch = network.epoch();
     }
 
     pub(super) fn remind_of_epoch(&mut self, now: Duration) {
-        let network = &self.host.network;
+        let network = self.host.network.proved();
         if network.epoch() > 0 && self.told.reminded + REMINDER <= now {
             self.told.reminded = now;
             self.post.to_shard(&PeerMessage::Epoch(network.epoch()));
@@ -74,12 +75,12 @@ impl Node {
     }
 
     pub(super) fn tell_epoch(&self, to: ReplicaId) {
-        let message = PeerMessage::Epoch(self.host.network.epoch());
+        let message = PeerMessage::Epoch(self.host.network.proved().epoch());
         self.post.deliver([Envelope::to_outsider(to, message)]);
     }
 
     pub(super) fn on_epoch(&mut self, sender: ReplicaId, epoch: u32) {
-        let network = &self.host.network;
+        let network = self.host.network.proved();
         if epoch > network.epoch() {
             self.tell_epoch(sender);
         } else if epoch < network.epoch() {

@@ -9,7 +9,7 @@ use std::{mem, sync::Arc, time::Duration};
 use futures::{FutureExt, TryFutureExt};
 use rand::CryptoRng;
 use tallyport_net::ClientId;
-use tallyport_protocol::{Certified, Digest, Fork, wire::ToClient};
+use tallyport_protocol::{Certified, Digest, Fork, term, wire::ToClient};
 use tallyport_store::Disk;
 
 use super::{Done, Node};
@@ -38,7 +38,11 @@ impl Halt {
         let kept = disk.read(FORK).await.ok().flatten();
         let fork = kept
             .and_then(|bytes| Fork::from_file(&bytes).ok())
-            .filter(|fork| holds(host, fork, rng));
+            // The amendments that name a later term's keys have yet to be read.
+            .filter(|fork| {
+                fork.headers().iter().any(|it| term::epoch_of_view(it.view) > host.network.epoch())
+                    || holds(host, fork, rng)
+            });
         fork.iter().for_each(raise_alarm);
         Self { disk, fork: fork.map(Box::new), is_proving: false, lacks_block: false }
     }
@@ -62,7 +66,7 @@ fn raise_alarm(fork: &Fork) {
 impl Node {
     /// Whether it votes, as it says to others.
     pub(super) fn takes_part(&self) -> bool {
-        !self.sync.is_rejoining() && !self.halt.is_on()
+        self.term.is_seated && !self.sync.is_rejoining() && !self.halt.is_on()
     }
 
     pub(super) fn on_witness(&mut self, client: ClientId, certified: Box<Certified>) {

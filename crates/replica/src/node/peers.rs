@@ -19,6 +19,8 @@ impl Node {
     pub(super) fn on_replica(&mut self, sender: ReplicaId, frame: &[u8]) {
         let is_peer = sender.shard == self.host.me.shard;
         match (is_peer || frame.len() <= SLICE_BYTES).then(|| decode(frame)) {
+            Some(Ok(message)) if sender.is_guest() && !self.admits_from_guest(sender, &message) => {
+            }
             Some(Ok(PeerMessage::Epoch(epoch))) => self.on_epoch(sender, epoch),
             Some(Ok(PeerMessage::Amended(enactment))) => self.on_amended(sender, &enactment),
             Some(Ok(message)) if !is_peer => self.on_outsider(sender, message, frame.len()),
@@ -81,6 +83,7 @@ impl Node {
             Previews(previews) => self.on_previews(sender, previews),
             Slice(slice) => self.on_slice(sender, slice, frame_bytes),
             Tags(view, tags) => self.relay.keep_tags(peer, view, tags),
+            Final(finalization) => self.on_finalization(*finalization),
             Step(step) => _ = mempool.steps.take(&step, rng),
             Subscribe(_) | Proofs(_) | WantReach(_) | Seen(_) | Epoch(_) | Amended(_) => {}
 
@@ -90,7 +93,7 @@ impl Node {
                 }
                 mempool.take_nonce(peer, nonce);
                 if host.network.epoch() > 0 {
-                    post.to_peers([peer], &Epoch(host.network.epoch()));
+                    post.to_peers([peer], &Epoch(host.network.proved().epoch()));
                 }
                 pacemaker.peer_is_rejoining(now);
                 if let Some(notarization) = chain.notarization() {

@@ -71,6 +71,22 @@ impl Pacemaker {
         }
     }
 
+    /// Goes by a later epoch's rules and timing.
+    pub fn follow_epoch(&mut self, network: &Arc<Network>) {
+        if network.timing() != self.network.timing() {
+            self.pace = Pace::new(network, self.me.shard);
+            self.timer.retime(network.timing());
+            self.reputation.retime(network.timing());
+        }
+        self.network = network.clone();
+    }
+
+    /// Notes that a seat has a new holder, which has wasted no turn and knows the age of no view.
+    pub fn seated(&mut self, index: u8, now: Duration) {
+        self.reputation.forgive(index);
+        self.peer_is_rejoining(now);
+    }
+
     /// The present block interval and size.
     pub fn pace(&self) -> &Pace {
         &self.pace

@@ -61,6 +61,14 @@ impl Reputation {
         Self { interval, scores, led, passed_over, turns, previous }
     }
 
+    pub fn retime(&mut self, timing: &Timing) {
+        self.interval = Self::new(timing).interval;
+    }
+
+    pub fn forgive(&mut self, leader: u8) {
+        self.scores[usize::from(leader)] = 0;
+    }
+
     pub fn pass_over(&mut self, leader: u8, view: u64) {
         self.passed_over[usize::from(leader)] = view;
     }

@@ -185,6 +185,10 @@ impl Timer {
         Self { me, timing: timing.clone(), waits, peers, view, entered, voted, gave_up }
     }
 
+    pub fn retime(&mut self, timing: &Timing) {
+        Self { timing: self.timing, waits: self.waits, .. } = Self::new(self.me, timing);
+    }
+
     pub fn view(&self) -> u64 {
         self.view
     }

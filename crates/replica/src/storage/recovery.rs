@@ -29,7 +29,7 @@ use tallyport_store::{Disk, Fingerprint, Log, LogConfig, Position, Replay, Store
 
 use crate::{
     Error, Limits,
-    chain::{Chain, Finalized, Notarization, Proved},
+    chain::{Chain, Finalization, Finalized, Notarization, Proved},
     consensus::engine::{Journal, Sections},
     upgrade::Aftercare,
 };
@@ -63,6 +63,8 @@ pub(crate) enum Record {
     Notarized(Notarization),
     /// Whose log this is. It is logged at each start and with each snapshot.
     Owner(Identity),
+    /// A term has ended at an earlier block, which has no certificate of its own here.
+    Repeat(Finalization),
 }
 
 /// The first byte of a [`Record::Block`], and of a [`Record::Landmark`].
@@ -308,13 +310,16 @@ pub(crate) async fn replay(
                 }
                 Record::Final { view, block, certificate } => {
                     chain.add_certificate(view, block, certificate);
-                    let finalized = chain.finalize(None).unwrap_or_default();
-                    record(history, finalized.into_iter().flat_map(Finalized::into_proved));
+                    apply_final(&mut chain, history);
                     Journal::trim(&mut sections, chain.floor_view());
                 }
                 Record::Owner(owner) if owner == Identity::of(network, me) => {}
                 Record::Owner(owner) if owner == Identity::of_format_1(network, me) => {}
                 Record::Owner(_) => return Err(Error::ForeignData),
+                Record::Repeat(repeat) => {
+                    chain.add_finalization(repeat);
+                    apply_final(&mut chain, history);
+                }
                 Record::Journal(changed) => sections.extend(changed),
                 Record::Landmark(block, certificate) => chain.restore_landmark(block, certificate),
                 Record::Notarized(notarization) => chain.add_notarization(notarization, None),
@@ -324,6 +329,12 @@ pub(crate) async fn replay(
     Journal::trim(&mut sections, chain.floor_view());
     chain.share_epoch(history.archive().live_network());
     Ok(Replayed { chain, sections, checkpoint, rest, is_snapshot_unread, aftercare })
+}
+
+/// Applies a certificate of the log's, unless the snapshot that its blocks follow is lost.
+fn apply_final(chain: &mut Chain, history: &History) {
+    let finalized = chain.finalize(None).unwrap_or_default();
+    record(history, finalized.into_iter().flat_map(Finalized::into_proved));
 }
 
 /// Keeps final blocks' decisions and entries.
@@ -350,7 +361,9 @@ pub(crate) fn load_snapshot(
     rng: &mut impl CryptoRng,
 ) -> Option<(Ledger, Certificate)> {
     let certified: Certified = decode_first(&mut bytes).ok()?;
-    certified.verify_in_term(network, shard, rng).ok()?;
-    let ledger = Ledger::restore_within(network.clone(), certified.header, bytes, room_bytes);
-    Some((ledger.ok()?, certified.certificate))
+    let header = Some(certified.header.clone()).filter(|it| it.shard == shard)?;
+    let ledger = Ledger::restore_within(network.clone(), header, bytes, room_bytes).ok()?;
+    // Only its own amendments may name its signers.
+    certified.verify_in_term(ledger.network(), shard, rng).ok()?;
+    Some((ledger, certified.certificate))
 }

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use rand::{CryptoRng, Rng, seq::IndexedRandom};
 use tallyport_archive::history::History;
 use tallyport_protocol::{
-    Block, Certificate, Digest, FAULTS, REPLICAS, ReplicaId, SignatureBatch, decode,
+    Block, CONTACTS, Certificate, Digest, FAULTS, ReplicaId, SignatureBatch, decode,
 };
 
 use super::{Synchronizer, next_peer};
@@ -59,7 +59,7 @@ pub(super) struct Fetcher {
     /// Who was asked last.
     peer: u8,
     /// Whose questions are being answered from the log. Each may have one at a time.
-    answering: [bool; REPLICAS],
+    answering: [bool; CONTACTS],
 }
 
 impl Synchronizer {
@@ -142,7 +142,7 @@ impl Synchronizer {
         let mut lost_vote = None;
         for (block, certificate) in blocks {
             if let Some(certificate) = certificate {
-                lost_vote = lost_vote.or(self.lost_vote(host.me, block.header.view, &certificate));
+                lost_vote = lost_vote.or(self.lost_vote(host, block.header.view, &certificate));
                 chain.add_certificate(block.header.view, block.header.digest(), certificate);
             }
             chain.add_bare(block, None, host.clock.elapsed());

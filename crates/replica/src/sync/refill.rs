@@ -4,7 +4,7 @@ use std::mem;
 
 use futures::StreamExt;
 use tallyport_archive::history::{Custody, History, Offer, Want, Wants};
-use tallyport_protocol::REPLICAS;
+use tallyport_protocol::CONTACTS;
 
 use super::Synchronizer;
 use crate::{
@@ -16,9 +16,9 @@ use crate::{
 #[derive(Default)]
 pub(super) struct Refill {
     /// Whose questions are being answered. Each may have one at a time.
-    answering: [bool; REPLICAS],
+    answering: [bool; CONTACTS],
     /// Each peer's question about custody, while that is being answered.
-    vouching: [Option<Custody>; REPLICAS],
+    vouching: [Option<Custody>; CONTACTS],
 }
 
 /// Waits for the history's next question, and for whom it is.

@@ -148,15 +148,16 @@ impl Rejoin {
         self.peers.iter().filter(is_reached).count() >= QUORUM - 1
     }
 
-    fn has_lost(&self, me: ReplicaId, view: u64, certificate: &Certificate) -> bool {
-        !self.is_final && view > self.logged_view && certificate.signers & (1 << me.index) != 0
+    fn has_lost(&self, host: &Host, view: u64, certificate: &Certificate) -> bool {
+        let has_our_seat = certificate.signers & (1 << host.me.index) != 0;
+        !self.is_final && view > self.logged_view && has_our_seat && host.is_seated_in(view)
     }
 
-    fn may_trust_log(&mut self, me: ReplicaId, chain: &Chain, now: Duration) -> bool {
+    fn may_trust_log(&mut self, host: &Host, chain: &Chain, now: Duration) -> bool {
         if !self.has_waited(chain.tip().view) {
             return false;
         }
-        let has_lost = |it: &Notarization| self.has_lost(me, it.view, &it.certificate);
+        let has_lost = |it: &Notarization| self.has_lost(host, it.view, &it.certificate);
         let is_behind = chain.is_behind() || self.leads.open().any(has_lost);
         let shards = self.witnesses.objectors(chain);
         let is_lost = is_behind || !shards.is_empty();
@@ -203,7 +204,7 @@ impl Synchronizer {
         self.rejoin.as_mut()?.witnesses.looked(look, found.is_err(), host.clock.elapsed());
         let Certified { header, certificate } = found.ok()??;
         chain.add_certificate(header.view, header.digest(), certificate.clone());
-        self.lost_vote(host.me, header.view, &certificate)
+        self.lost_vote(host, header.view, &certificate)
     }
 
     /// Takes the word of another shard's replica for what it has seen of this shard.
@@ -224,7 +225,7 @@ impl Synchronizer {
         let (vote, mut batch) = (notarization.vote(chain.tip()), SignatureBatch::default());
         if *view > chain.tip().view
             && rejoin.leads.has_room(peer, *view)
-            && (rejoin.has_lost(host.me, *view, certificate)
+            && (rejoin.has_lost(host, *view, certificate)
                 || !rejoin.witnesses.objectors(chain).is_empty())
             && certificate.check(&host.network, &vote, &mut batch).is_ok()
             && batch.verify(rng)
@@ -263,8 +264,8 @@ impl Synchronizer {
     }
 
     /// The view of a verified certificate, if that has a vote of ours which the log has lost, and that still matters.
-    pub fn lost_vote(&self, me: ReplicaId, view: u64, certificate: &Certificate) -> Option<u64> {
-        self.rejoin.as_ref()?.has_lost(me, view, certificate).then_some(view)
+    pub fn lost_vote(&self, host: &Host, view: u64, certificate: &Certificate) -> Option<u64> {
+        self.rejoin.as_ref()?.has_lost(host, view, certificate).then_some(view)
     }
 
     /// Ends the wait before it has begun, for a replica that has lost no vote.
@@ -278,8 +279,8 @@ impl Synchronizer {
     }
 
     /// Takes the tip's certificate. A vote in it that the log did not have at the start is this process's.
-    pub fn saw_signers(&mut self, me: ReplicaId, view: u64, certificate: &Certificate) {
-        self.spared.take_if(|spared| spared.has_lost(me, view, certificate));
+    pub fn saw_signers(&mut self, host: &Host, view: u64, certificate: &Certificate) {
+        self.spared.take_if(|spared| spared.has_lost(host, view, certificate));
     }
 
     /// Notes that a peer asks to rejoin. Returns whether this replica must now do so too, in spite of its marker.
@@ -301,19 +302,19 @@ impl Synchronizer {
     /// the certificates that each peer has sent meanwhile, with which the caller must start the engine.
     pub fn rejoin_if_ready(
         &mut self,
-        me: ReplicaId,
+        host: &Host,
         chain: &Chain,
         amnesia: bool,
         now: Duration,
     ) -> Option<impl Iterator<Item = (u8, Vec<u8>)> + use<>> {
         let rejoin = self.rejoin.take_if(|rejoin| {
-            !amnesia && (rejoin.is_final || rejoin.may_trust_log(me, chain, now))
+            !amnesia && (rejoin.is_final || rejoin.may_trust_log(host, chain, now))
         })?;
         tracing::info!(height = chain.tip().height, trusting_the_log = !rejoin.is_final, "voting");
         let notarizations = rejoin.leads.into_notarizations();
         let written = notarizations.map(|it| write_notarization(chain.tip(), &it));
         // They come first, before the engine can have muted the peer in whose name they come.
-        let first = Vec::from_iter(written.map(|bytes| (next_peer(me.index, me), bytes)));
+        let first = Vec::from_iter(written.map(|bytes| (next_peer(host.me.index, host.me), bytes)));
         let overheard = (0..).zip(rejoin.overheard);
         let rest = overheard.flat_map(|(peer, its)| its.into_iter().map(move |it| (peer, it)));
         Some(first.into_iter().chain(rest))

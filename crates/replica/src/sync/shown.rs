@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use rand::CryptoRng;
 use tallyport_net::Rights;
-use tallyport_protocol::{Certified, Digest, Header, QUORUM};
+use tallyport_protocol::{Certified, Digest, Header, QUORUM, term};
 
 use super::{Synchronizer, witnesses::PATIENCE};
 use crate::{chain::Chain, host::Host};
@@ -60,7 +60,9 @@ impl Synchronizer {
         let (Certified { header, certificate }, now) = (&*certified, host.clock.elapsed());
         let Shown { sought, next } = &self.shown;
         let highest = next.as_ref().or(sought.as_ref().map(|(it, _)| it)).map(|it| it.header.view);
-        let is_rival = chain.contradicts(header);
+        // Retired keys can sign anything, and must not stop the shard with it.
+        let [its_keys, ours] = [header, chain.tip()].map(|it| term::epoch_of_view(it.view));
+        let is_rival = its_keys >= ours && chain.contradicts(header);
         if !is_current(host, header) {
             return Showing::Void;
         } else if !is_rival && header.view <= highest.unwrap_or(0).max(chain.tip().view) {
@@ -75,7 +77,7 @@ impl Synchronizer {
         if let Some(witnesses) = self.witnesses() {
             witnesses.heard_client(client, header.view, now);
         }
-        let lost_vote = self.lost_vote(host.me, header.view, certificate);
+        let lost_vote = self.lost_vote(host, header.view, certificate);
         match self.shown.sought {
             Some(_) => self.shown.next = Some(*certified),
             None => self.shown.sought = Some((*certified, now)),

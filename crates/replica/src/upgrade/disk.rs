@@ -217,7 +217,7 @@ pub(crate) async fn replay(
             Record::Notarized(it) => votes.note(it.vote(chain.tip()), &it.certificate),
             Record::Journal(changed) => sections.extend(changed),
             Record::Owner(owner) if !owners.contains(&owner) => return Err(Error::ForeignData),
-            Record::Owner(_) | Record::Block(_) | Record::Landmark(..) => {}
+            Record::Owner(_) | Record::Block(_) | Record::Landmark(..) | Record::Repeat(_) => {}
         }
     }
     votes.final_view = votes.final_view.max(chain.tip().view);

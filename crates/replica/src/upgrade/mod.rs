@@ -268,13 +268,13 @@ impl Upgrade<'_> {
             // It dials again, and then the node hears all that it has to show.
             Event::Joined(client, _) => links.disconnect(Peer::Client(client)),
             Event::Frame(Peer::Replica(sender), frame)
-                if sender.shard == me.shard && sender != me =>
+                if sender.shard == me.shard && sender != me && !sender.is_guest() =>
             {
                 if let Ok(PeerMessage::Upgrade(message)) = decode(&frame) {
                     return self.on_peer(sender.index, message);
                 }
             }
-            Event::Frame(..) | Event::Left(_) => {}
+            Event::Frame(..) | Event::Left(_) | Event::Amended(_) => {}
         }
         None
     }

@@ -74,6 +74,8 @@ impl Engine {
     pub fn start(setup: Setup, floor: Floor) -> (Self, BoxFuture<'static, ()>) {
         let Setup { network, me, signer, clock, post, wrap, journal, calls, seed } = setup;
         let retry = Duration::from_millis(network.timing().leader_timeout_ms.into());
+        // The last term's engine may have ended while it saved a vote.
+        journal.vote_sent();
         let time = Time::new(clock.clone());
         let (context, tasks) = Context::new(time.clone(), journal.clone(), seed);
         let (inbound, receivers) = Inbound::new(clock);

@@ -3,7 +3,9 @@
 use anyhow::Result;
 use serde_json::{Value, json};
 use tallyport::council::{Proposal, Proposed};
-use tallyport_protocol::{Amendment, Change, Council, Fence, Limits, Motion, Network, Signed};
+use tallyport_protocol::{
+    Amendment, Bounds, Change, Council, Fence, Limits, Motion, Network, Pacing, Signed,
+};
 
 use crate::{
     answer::{Answer, Verdict, keyword},
@@ -36,6 +38,28 @@ fn of_changes(changes: &[Change], network: &Network) -> String {
         Change::Currency { code } => {
             format!("The currency is {}, for good.", code.escape_default())
         }
+        Change::Rules(bounds) => {
+            format!("The rules change.{}", figures(Bounds::of(network.rules()), *bounds))
+        }
+        Change::Timing(pacing) => {
+            format!("The timing changes.{}", figures(Pacing::of(network.timing()), *pacing))
+        }
+        Change::Address { seat, address, site } => {
+            format!(
+                "Replica {seat} moves to {address}, in site {}.",
+                site.escape_default(),
+                address = address.escape_default()
+            )
+        }
+        Change::Nominate { seat, key, address, site } => format!(
+            "A replica at {}, in site {}, is nominated for seat {seat}. It reads all of shard {}, and has no vote.\n      key {key}",
+            address.escape_default(),
+            site.escape_default(),
+            seat.shard
+        ),
+        Change::Seat { seat, key } => {
+            format!("Seat {seat} goes to its nominee, and its old key is retired.\n      key {key}")
+        }
         Change::Admit { shard, key, recovery, limits } => {
             let number = numbers.next().expect("it has no end");
             format!(
@@ -61,6 +85,16 @@ fn of_changes(changes: &[Change], network: &Network) -> String {
         }
     };
     changes.iter().map(line).map(|line| format!("  - {line}\n")).collect()
+}
+
+/// A line for each figure of a table, with the one that it replaces.
+fn figures<T: serde::Serialize>(before: T, after: T) -> String {
+    let [before, after] = [before, after].map(|it| json!(it));
+    let line = |(name, figure): (&String, &Value)| match &before[name] {
+        was if was == figure => format!("\n      {name} stays {figure}"),
+        was => format!("\n      {name} goes from {was} to {figure}"),
+    };
+    after.as_object().into_iter().flatten().map(line).collect()
 }
 
 fn to_json(amendment: &Amendment) -> Value {

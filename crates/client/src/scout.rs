@@ -1,0 +1,71 @@
+//! Asking other shards for amendments while no replica of some shard can be reached. All seven may have
+//! been replaced since the client last heard.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use tallyport_net::{Event, Links, Peer};
+use tallyport_protocol::{Network, REPLICAS, ReplicaId, ShardId, encode, wire::ToReplica};
+
+use crate::clock::Moment;
+
+/// How long one replica has to answer, unless its link fails sooner.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Scout {
+    /// A bit for each replica whose link has failed since its shard last spoke.
+    failed: BTreeMap<ShardId, u8>,
+    /// Who was asked last, and until when that one is waited for.
+    asked: Option<(ReplicaId, Moment)>,
+    turn: usize,
+}
+
+impl Scout {
+    pub fn hear(&mut self, event: &Event) {
+        match *event {
+            Event::Frame(Peer::Replica(from), _) => _ = self.failed.remove(&from.shard),
+            Event::Left(Peer::Replica(replica)) => match &mut self.asked {
+                Some((asked, until)) if *asked == replica => {
+                    *until = until.saturating_sub(PATIENCE * 9 / 10)
+                }
+                _ => *self.failed.entry(replica.shard).or_default() |= 1 << replica.index,
+            },
+            _ => {}
+        }
+    }
+
+    /// Asks the next replica, if that is due. Those that the client has `greeted` tell it unasked.
+    pub fn ask(
+        &mut self,
+        network: &Network,
+        links: &impl Links,
+        greeted: &BTreeSet<ReplicaId>,
+        now: Moment,
+    ) {
+        let done = self.asked.take_if(|(_, until)| *until <= now);
+        if let Some((replica, _)) = done.filter(|(it, _)| !greeted.contains(it)) {
+            links.disconnect(Peer::Replica(replica));
+        }
+        let is_lost = |(_, failed): &(&ShardId, &u8)| failed.count_ones() as usize == REPLICAS;
+        let Some((&lost, _)) = self.failed.iter().find(is_lost).filter(|_| self.asked.is_none())
+        else {
+            return;
+        };
+        let others = network.manifest().replicas.iter().map(|it| it.id);
+        let others = Vec::from_iter(others.filter(|it| it.shard != lost && !greeted.contains(it)));
+        self.turn += 1;
+        // Each turn is another shard's, and another seat's.
+        if let Some(place) =
+            (self.turn * (REPLICAS + 1) + self.turn / REPLICAS).checked_rem(others.len())
+        {
+            links.send(
+                Peer::Replica(others[place]),
+                encode(&ToReplica::Epoch(network.epoch())).into(),
+            );
+            self.asked = Some((others[place], now + PATIENCE));
+        }
+    }
+}
