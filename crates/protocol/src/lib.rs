@@ -58,6 +58,7 @@ mod request_versions;
 mod resident;
 mod resume;
 mod salt;
+mod series;
 mod standing;
 mod stream;
 mod tags;
@@ -111,7 +112,7 @@ pub use name::RequestName;
 pub use network::{ManifestError, Network};
 pub use opening::{Opening, OpeningBalances, OpeningError};
 pub use promise::{COMMIT_BLOCKS, PROMISE};
-pub use purpose::{MAX_END_TO_END_CHARS, Purpose};
+pub use purpose::{MAX_END_TO_END_CHARS, MAX_RESERVATION_S, Purpose, Return, ReturnReason};
 pub use receipt::{Receipt, ReceiptError, ShardProof};
 pub use request::{
     AccountChange, Action, Leg, MAX_LEGS, MAX_LIFETIME_MS, MAX_REFERENCE_BYTES, Malformed, Request,
@@ -121,6 +122,7 @@ pub use request_versions::Lasting;
 pub use resident::{CountProof, Resident};
 pub use resume::Resume;
 pub use salt::Salt;
+pub use series::Series;
 pub use standing::{Credit, StandingVote};
 pub use stream::{Batch, Delivery, Slice, SliceProof, StreamHead};
 pub use tags::{TagKeys, Tagger, Tags};

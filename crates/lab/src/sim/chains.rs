@@ -17,9 +17,9 @@ use tallyport_ledger::{
     audit::{self, Position},
 };
 use tallyport_protocol::{
-    Block, CooperativeId, Decision, Digest, Fence, Header, Inputs, MAX_LIFETIME_MS, Message,
-    Network, Nonce, Outcome, PublicKey, QUORUM, Reason, ReplicaId, RequestKey, ShardId, Step,
-    Verified, term,
+    Block, Change, CooperativeId, Decision, Digest, Fence, Header, Inputs, MAX_LIFETIME_MS,
+    Message, Network, Nonce, Outcome, PublicKey, QUORUM, Reason, ReplicaId, RequestKey, Series,
+    ShardId, Step, Verified, Vote, VoteKind, term,
 };
 
 use super::{
@@ -122,6 +122,15 @@ impl Chains {
     /// Whether a shard has a final block of a term in which this key has no seat.
     pub fn has_gone_on_without(&self, shard: ShardId, key: &PublicKey) -> bool {
         !self.keys(shard, self.tip(shard).view).contains(key)
+    }
+
+    /// Whether this is a vote to finalize, in its own view, a block that changes one of its shard's seats.
+    pub fn would_seat(&self, vote: &Vote) -> bool {
+        let VoteKind::Finalize { block, .. } = vote.kind else { return false };
+        let block = self.blocks.get(&block).filter(|it| it.header.view == vote.view);
+        let is_own = |change: &Change| matches!(change, Change::Seat { seat, .. } if seat.shard == vote.shard);
+        let step = block.and_then(|it| it.inputs.amendment.as_deref());
+        matches!(step, Some(Step::Amendment { signed, .. }) if signed.motion.changes.iter().any(is_own))
     }
 
     pub fn is_between_terms(&self, shard: ShardId) -> bool {
@@ -374,8 +383,8 @@ impl Chains {
         self.decisions.get(&key).map_or_else(|| self.is_forgotten(key), |&(_, at)| at < then)
     }
 
-    pub fn entry_count(&self, cooperative: CooperativeId) -> u64 {
-        self.shards.iter().filter_map(|chain| chain.ledger.entry_count(cooperative)).sum()
+    pub fn entry_count(&self, series: Series) -> u64 {
+        self.shards.iter().filter_map(|chain| chain.ledger.entry_count(series)).sum()
     }
 
     pub fn decided(&self, shard: ShardId) -> &BTreeSet<RequestKey> {
