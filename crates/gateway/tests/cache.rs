@@ -19,7 +19,7 @@ fn entries(numbers: RangeInclusive<u64>) -> Vec<Entry> {
     let entry = |number: u64| Entry {
         number,
         key: RequestKey { submitter: CooperativeId(0), id: RequestId::default() },
-        request: Digest::ZERO,
+        request: None,
         memo: Memo::default(),
         other: None,
         leg: 1,

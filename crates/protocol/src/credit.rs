@@ -20,7 +20,7 @@ pub struct Line {
     pub cooperative: CooperativeId,
     pub number: u64,
     pub key: RequestKey,
-    pub request: Digest,
+    pub request: Option<Digest>,
     pub leg: u16,
     pub side: Side,
     pub member: u64,

@@ -22,8 +22,8 @@ pub struct Entry {
     pub number: u64,
     /// The transfer's id.
     pub key: RequestKey,
-    /// The transfer's digest.
-    pub request: Digest,
+    /// The transfer's digest. A credit has none unless it is of format 1, since its payee could test guesses at the other legs.
+    pub request: Option<Digest>,
     /// What the transfer was for.
     pub memo: Memo,
     /// The leg's number in the transfer.

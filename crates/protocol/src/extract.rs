@@ -8,9 +8,9 @@ use std::ops::Range;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
-    AccountId, Amount, BookRoots, CooperativeId, CreditProof, Digest, Entry, EntryLink, Finality,
-    GROUP_LEAVES, Header, Line, Memo, ProofError, RequestKey, Seed, Side, Unprovable, format_1,
-    group::Groups, merkle::Path,
+    AccountId, Amount, BookRoots, CooperativeId, CreditProof, Decision, Digest, Entry, EntryLink,
+    Finality, GROUP_LEAVES, Header, Line, Memo, ProofError, RequestKey, Seed, Side, Unprovable,
+    format_1, group::Groups, merkle::Path,
 };
 
 /// What a leg did to an account.
@@ -44,8 +44,8 @@ impl Movement {
 pub struct ExtractLine {
     /// The transfer's id.
     pub key: RequestKey,
-    /// The transfer's digest.
-    pub request: Digest,
+    /// [`Entry::request`].
+    pub request: Option<Digest>,
     /// What the transfer was for.
     pub memo: Memo,
     /// What the leg did.
@@ -53,6 +53,12 @@ pub struct ExtractLine {
 }
 
 impl ExtractLine {
+    /// The line of one of a decision's movements, in a block of this format.
+    pub fn new(format: u32, decision: &Decision, memo: Memo, movement: Movement) -> Self {
+        let request = (format == 1 || movement.side == Side::Debit).then_some(decision.request);
+        Self { key: decision.key, request, memo, movement }
+    }
+
     /// What may be shown of it.
     pub(crate) fn shown(self, cooperative: CooperativeId, number: u64) -> Line {
         let Self { key, request, memo, movement } = self;

@@ -50,7 +50,7 @@ pub(crate) fn leaf(Extract { cooperative, first, era, lines }: &Extract) -> Opti
     let lines = lines.iter().map(|ExtractLine { key, request, memo, movement }| {
         let old = Movement::from(*movement);
         let is_covered = crate::Movement::from(old) == *movement && memo.has_only_reference();
-        is_covered.then_some((key, request, &memo.reference, old))
+        is_covered.then_some((key, (*request)?, &memo.reference, old))
     });
     Some(EXTRACT.hash(&(cooperative, first, era, lines.collect::<Option<Vec<_>>>()?)))
 }

@@ -357,12 +357,12 @@ def _outcome(cursor: _Cursor) -> Outcome:
 def _line(cursor: _Cursor) -> Line:
     start = cursor.offset
     cooperative, number, submitter = map(cursor.uint, (32, 64, 32))
-    id, _request, leg = cursor.uuid(), cursor.digest(), cursor.uint(16)
+    id, _request = cursor.uuid(), cursor.case([False, True]) and cursor.digest()
     line = Line(
         number=number,
         submitter=submitter,
         id=id,
-        leg=leg,
+        leg=cursor.uint(16),
         side=cursor.case(["debit", "credit"]),
         account=Account(cooperative, member=cursor.uint(64)),
         amount=cursor.uint(64),

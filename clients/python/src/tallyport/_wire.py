@@ -53,7 +53,7 @@ class Page(BaseModel):
 
 def entries(after: int | None) -> dict[str, int | str]:
     """The query for the entries after a cursor, with all their fields."""
-    fields: dict[str, int | str] = {"names": "true", "details": "true"}
+    fields: dict[str, int | str] = {"names": "true"}
     return fields if after is None else fields | {"after": after}
 
 

@@ -43,6 +43,10 @@ class Entry:
     payee: str | None = None
     """The account that a debit paid, likewise."""
     end_to_end: str = ""
+    """The payer's own id for the payment."""
+    return_of: UUID | None = None
+    """If it is a return, the `transfer` of the entry that it pays back."""
+    return_reason: str | None = None
 
 
 @dataclass(frozen=True)

@@ -61,9 +61,9 @@ impl Record {
         Ok(records)
     }
 
-    pub fn lines(&self) -> impl Iterator<Item = ExtractLine> {
-        let Decision { key, request, .. } = self.decision;
-        let line = move |&movement| ExtractLine { key, request, memo: self.memo.clone(), movement };
+    pub fn lines(&self, format: u32) -> impl Iterator<Item = ExtractLine> {
+        let line =
+            move |&movement| ExtractLine::new(format, &self.decision, self.memo.clone(), movement);
         self.movements.iter().map(line)
     }
 

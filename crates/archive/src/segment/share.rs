@@ -187,7 +187,7 @@ impl<'a> Share<'a> {
         let wanted = skipped * self.extract_lines..end.min(skipped + limit) * self.extract_lines;
         let (mut lines, mut places) = (Vec::new(), 0..);
         self.each_record(network, |record| {
-            let placed = record.lines().zip(&mut places);
+            let placed = record.lines(block.finality.header().format()).zip(&mut places);
             lines.extend(placed.filter(|(_, at)| wanted.contains(at)).map(|(line, _)| line));
             Ok(())
         })?;

@@ -112,8 +112,8 @@ pub struct Reading<'a> {
     suspicions: Faults,
     count: usize,
     total: u128,
-    /// Whether the file stops in an optional column, without a line end.
-    pub stops_in_text: bool,
+    /// The optional column in which the file stops without a line end, if it does.
+    pub stops_in: Option<&'static str>,
     /// What the file's owner should know, though it is no fault.
     pub warnings: Vec<String>,
 }
@@ -142,7 +142,7 @@ impl<'a> Reading<'a> {
             suspicions: Faults::default(),
             count: 0,
             total: 0,
-            stops_in_text: false,
+            stops_in: None,
             warnings: Vec::new(),
         };
         heading.check(layout, &mut reading.faults);

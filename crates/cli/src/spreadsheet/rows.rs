@@ -178,7 +178,7 @@ impl<'a> Row<'a, '_> {
         let lacks_more = roles.keys().any(|&later| later > place);
         let is_beyond_total = match roles.get(&place) {
             Some(Role::Read(own)) if layout.optional.contains(own) => {
-                self.reading.stops_in_text = true;
+                self.reading.stops_in = Some(own);
                 false
             }
             Some(Role::Read(own)) => Some(*own) != layout.amount,

@@ -1,7 +1,7 @@
 //! An entry, as JSON or a line of CSV.
 
 use serde::{Deserialize, Serialize};
-use tallyport_protocol::{self as protocol, AccountId, RequestId, RequestName};
+use tallyport_protocol::{self as protocol, AccountId, RequestId, RequestName, ReturnReason};
 use utoipa::{IntoParams, ToSchema};
 
 /// Which fields an entry is shown with.
@@ -12,10 +12,6 @@ pub struct Fields {
     #[serde(default)]
     #[param(required = false)]
     names: bool,
-    /// Whether each entry has `payer`, `payee` and `end_to_end`.
-    #[serde(default)]
-    #[param(required = false)]
-    details: bool,
 }
 
 /// A certified debit or credit of one of the cooperative's accounts.
@@ -39,27 +35,25 @@ pub struct Entry {
     /// The block that applied it.
     pub height: u64,
     pub time_ms: u64,
+    /// The account that paid a credit. It is null for a debit, for several payers, and before format 2.
+    #[schema(value_type = Option<String>, examples("1:7"))]
+    pub payer: Option<AccountId>,
+    /// The account that a debit paid. It is null for a credit, for several payees, and before format 2.
+    #[schema(value_type = Option<String>)]
+    pub payee: Option<AccountId>,
+    /// The payer's own id for the payment, which may be empty.
+    pub end_to_end: String,
+    /// If it is a return, the `transfer` of the entry that it pays back.
+    #[schema(value_type = Option<String>, format = "uuid")]
+    pub return_of: Option<RequestId>,
+    /// If it is a return, its code of ISO 20022.
+    #[schema(value_type = Option<String>, examples("AC04"))]
+    pub return_reason: Option<ReturnReason>,
     /// With `names=true`: `SUBMITTER.ID`, where `ID` is the id that the submitter knows.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, nullable = false)]
     pub name: Option<RequestName>,
-    /// With `details=true`: the account that paid a credit. It is null for a debit, for several payers, and before format 2.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, examples("1:7"))]
-    pub payer: Option<Party>,
-    /// With `details=true`: the account that a debit paid. It is null for a credit, for several payees, and before format 2.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
-    pub payee: Option<Party>,
-    /// With `details=true`: the payer's own id for the payment, which may be empty.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(nullable = false)]
-    pub end_to_end: Option<String>,
 }
-
-/// An account, or null. In CSV, null is an empty cell.
-#[derive(Clone, Copy, Serialize)]
-pub struct Party(Option<AccountId>);
 
 #[derive(Clone, Copy, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -72,14 +66,15 @@ impl Fields {
     /// The first line of a CSV file of entries.
     pub fn heading(self) -> String {
         let name = if self.names { ",name" } else { "" };
-        let details = if self.details { ",payer,payee,end_to_end" } else { "" };
         format!(
-            "cursor,account,side,amount,balance,transfer,submitter,reference,height,time_ms{name}{details}\n"
+            "cursor,account,side,amount,balance,transfer,submitter,reference,height,time_ms,\
+             payer,payee,end_to_end,return_of,return_reason{name}\n"
         )
     }
 
     pub fn show(self, entry: protocol::Entry) -> Entry {
-        let party = |side| self.details.then(|| Party(entry.other.filter(|_| entry.side == side)));
+        let party = |side| entry.other.filter(|_| entry.side == side);
+        let returned = entry.memo.purpose.as_return();
         Entry {
             cursor: entry.number,
             account: entry.account,
@@ -97,7 +92,9 @@ impl Fields {
             name: self.names.then(|| entry.key.name()),
             payer: party(protocol::Side::Credit),
             payee: party(protocol::Side::Debit),
-            end_to_end: self.details.then(|| entry.memo.end_to_end.clone()),
+            end_to_end: entry.memo.end_to_end.clone(),
+            return_of: returned.map(|it| it.of.id_at(entry.account.cooperative)),
+            return_reason: returned.map(|it| it.reason),
         }
     }
 }

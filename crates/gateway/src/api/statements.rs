@@ -262,7 +262,7 @@ fn to_csv(entries: Vec<protocol::Entry>, fields: Fields) -> io::Result<Vec<u8>> 
     let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
     for mut entry in entries.into_iter().map(|entry| fields.show(entry)) {
         entry.reference = spreadsheet::as_text(&entry.reference);
-        entry.end_to_end = entry.end_to_end.as_deref().map(spreadsheet::as_text);
+        entry.end_to_end = spreadsheet::as_text(&entry.end_to_end);
         writer.serialize(entry)?;
     }
     writer.into_inner().map_err(csv::IntoInnerError::into_error)

@@ -95,7 +95,8 @@ impl Reader {
     /// Checks what the history checker cannot, since it knows no ids.
     fn take(&self, world: &World, told: &protocol::Entry) {
         let decision = world.watch.lock().chains.decision(told.key);
-        let decided = decision.map(|decision| (decision.request, decision.outcome));
+        let is_debit = told.side == protocol::Side::Debit;
+        let decided = decision.map(|it| (is_debit.then_some(it.request), it.outcome));
         if told.number != self.cursor.replace(told.number) + 1
             || decided != Some((told.request, Outcome::Committed))
             || told.memo.reference != reference(told.key.id)

@@ -152,3 +152,15 @@ fn a_block_of_history_with_any_of_its_entries_changed_is_refused() {
         assert!(check(&block).is_err(), "forgery {index}");
     }
 }
+
+#[test]
+fn nothing_that_a_payee_is_sent_lets_it_test_a_guess_at_a_payrolls_other_lines() {
+    let mut world = World::new();
+    world.play("send wages 0:0=30 -> 1:0=10 2:0=20 \n settle");
+    let digest = world.named["wages"].request.digest(&world.network);
+    let shows_it = |bytes: Vec<u8>| bytes.windows(32).any(|it| it == digest.0);
+    let [payers, payees] = [0, 1].map(|it| world.extract(CooperativeId(it), 1).unwrap());
+    assert!(shows_it(encode(&payers)));
+    assert!(!shows_it(encode(&payees)));
+    assert!(!shows_it(payees.credit(1).unwrap().to_file()));
+}

@@ -46,7 +46,7 @@ impl PackedExtract {
     ) -> Vec<Digest> {
         let seeds = Seed::of_each(salt, Kind::Entries, extracts.iter().map(|it| it.cooperative));
         let leaves = Line::leaves(extracts.iter().flat_map(|extract| {
-            let numbered = extract.lines(memos, decisions).zip(extract.numbers());
+            let numbered = extract.lines(2, memos, decisions).zip(extract.numbers());
             numbered.map(|(line, number)| line.shown(extract.cooperative, number))
         }));
         let blinds = Seed::blinds(extracts.iter().zip(seeds).flat_map(|(extract, seed)| {
@@ -56,17 +56,21 @@ impl PackedExtract {
         Groups::new(&leaves, &blinds, extracts.iter().map(|it| it.movements.len())).roots().to_vec()
     }
 
-    fn lines(&self, memos: &Memos, decisions: &[Decision]) -> impl Iterator<Item = ExtractLine> {
-        self.movements.iter().map(|&(position, movement)| {
-            let Decision { key, request, .. } = decisions[position as usize];
+    fn lines(
+        &self,
+        format: u32,
+        memos: &Memos,
+        decisions: &[Decision],
+    ) -> impl Iterator<Item = ExtractLine> {
+        self.movements.iter().map(move |&(position, movement)| {
             let memo = memos.get(&position).cloned().unwrap_or_default();
-            ExtractLine { key, request, memo, movement }
+            ExtractLine::new(format, &decisions[position as usize], memo, movement)
         })
     }
 
-    fn unpack(&self, memos: &Memos, decisions: &[Decision]) -> Extract {
+    fn unpack(&self, format: u32, memos: &Memos, decisions: &[Decision]) -> Extract {
         let &Self { cooperative, first, era, .. } = self;
-        Extract { cooperative, first, era, lines: self.lines(memos, decisions).collect() }
+        Extract { cooperative, first, era, lines: self.lines(format, memos, decisions).collect() }
     }
 }
 
@@ -110,7 +114,8 @@ impl BlockEntries {
         let first = self.extracts.iter().position(|it| it.cooperative == cooperative)?;
         let mut own = self.extracts[first..].iter().take_while(|it| it.cooperative == cooperative);
         let place = first + own.position(|it| it.numbers().contains(&number))?;
-        let extract = self.extracts[place].unpack(&self.memos, decisions);
+        let extract =
+            self.extracts[place].unpack(finality.header().format(), &self.memos, decisions);
         Some(self.roots.prover(finality, &self.leaves, self.salt, first)(place, extract))
     }
 
@@ -130,7 +135,7 @@ impl BlockEntries {
         let Self { extracts, memos, .. } = self;
         match self.roots {
             Roots::Format1(_) => {
-                extracts.iter().map(|it| format_1::leaf(&it.unpack(memos, decisions))).collect()
+                extracts.iter().map(|it| format_1::leaf(&it.unpack(1, memos, decisions))).collect()
             }
             Roots::Format2(_) => Some(PackedExtract::roots(extracts, memos, decisions, self.salt)),
         }

@@ -84,12 +84,16 @@ impl Decided<'_> {
             // Quoted and escaped, since a receipt's author must not write to this terminal.
             text += &format!("\n  for   {:?}", transfer.reference);
         }
+        if !transfer.end_to_end.is_empty() {
+            text += &format!("\n  id    {:?}", transfer.end_to_end);
+        }
         let legs =
             |legs: &[Leg]| Value::from_iter(legs.iter().map(|l| json!([l.account, l.amount])));
         with_purpose(answer, text, transfer.purpose)
             .field("debits", legs(&transfer.debits))
             .field("credits", legs(&transfer.credits))
             .field("reference", transfer.reference.as_str())
+            .field("end_to_end", transfer.end_to_end.as_str())
     }
 
     fn with_change(&self, answer: Answer, account: AccountId, change: AccountChange) -> Answer {

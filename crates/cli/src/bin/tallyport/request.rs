@@ -37,6 +37,9 @@ pub struct TransferArgs {
     /// What the payment is for
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
+    /// Your own id for the payment, of up to 35 characters, which every payee's entry shows
+    #[arg(long, value_name = "ID", conflicts_with = "payroll")]
+    end_to_end: Option<String>,
     /// Ask every shard before committing, even one that has said yes in advance. It is slower, and
     /// less likely to be left in flight by a shard's outage
     #[arg(long, conflicts_with = "payroll")]
@@ -156,6 +159,7 @@ pub async fn transfer(args: TransferArgs) -> Result<Answer> {
         credits: args.to.into(),
         reference,
         full_vote: args.full_vote,
+        end_to_end: args.end_to_end.unwrap_or_default(),
         ..Default::default()
     };
     transfer.check()?;

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 use tallyport_client::{Client, Error, Page, Selection};
-use tallyport_protocol::{AccountId, AccountStatus, CooperativeId, Entry, Side};
+use tallyport_protocol::{AccountId, AccountStatus, CooperativeId, Entry, Particulars, Side};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -188,9 +188,18 @@ fn row(entry: &Entry) -> [String; 8] {
         entry.balance.to_string(),
         entry.key.name().to_string(),
         entry.other.map_or_else(|| "-".to_owned(), |other| other.to_string()),
-        // The payer chose it, so it must not reach the terminal as it is.
-        entry.memo.reference.escape_debug().to_string(),
+        what_for(&entry.memo),
     ]
+}
+
+/// The payer chose the texts, so they must not reach the terminal as they are.
+fn what_for(Particulars { reference, end_to_end, purpose }: &Particulars) -> String {
+    let parts = [
+        purpose.as_return().map(|it| format!("[return of {}: {}]", it.of.name(), it.reason)),
+        (!reference.is_empty()).then(|| reference.escape_debug().to_string()),
+        (!end_to_end.is_empty()).then(|| format!("[id {}]", end_to_end.escape_debug())),
+    ];
+    Vec::from_iter(parts.into_iter().flatten()).join(" ")
 }
 
 pub fn to_json(entries: &[Entry]) -> Value {
@@ -198,6 +207,7 @@ pub fn to_json(entries: &[Entry]) -> Value {
 }
 
 fn object(entry: &Entry) -> Value {
+    let returned = entry.memo.purpose.as_return();
     json!({
         "number": entry.number,
         "transfer": entry.key.id_at(entry.account.cooperative),
@@ -207,6 +217,8 @@ fn object(entry: &Entry) -> Value {
         "digest": entry.request,
         "reference": entry.memo.reference,
         "end_to_end": entry.memo.end_to_end,
+        "return_of": returned.map(|it| it.of.id_at(entry.account.cooperative)),
+        "return_reason": returned.map(|it| it.reason),
         "payer": entry.other.filter(|_| entry.side == Side::Credit),
         "payee": entry.other.filter(|_| entry.side == Side::Debit),
         "leg": entry.leg,

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use super::caller::{Caller, leg};
+use super::caller::{Caller, leg, payment};
 use crate::harness::{Scratch, TWO_SHARDS, eventually};
 
 #[test]
@@ -18,18 +18,19 @@ fn a_payee_sees_its_payer_and_proves_its_line_of_a_payroll() {
     payer.pay("rent", "1:7", "2:9", 5).is(200);
 
     let parties = |caller: &Caller| {
-        let entries = caller.get("/v1/statement?details=true").is(200)["data"].take();
+        let entries = caller.get("/v1/statement").is(200)["data"].take();
         Value::from_iter(
             entries.as_array().unwrap().iter().map(|it| json!([it["payer"], it["payee"]])),
         )
     };
     assert_eq!(parties(&payer), json!([[null, null], [null, "2:9"]]));
     eventually("the credits are there", || parties(&payee) == json!(vec![json!(["1:7", null]); 3]));
-    assert_eq!(payee.get("/v1/statement").is(200)["data"][0].get("payer"), None);
-    let csv = payer.get("/v1/statement.csv?details=true").text();
+    let csv = payer.get("/v1/statement.csv").text();
     assert_eq!(csv.lines().count(), 3);
     assert!(
-        csv.lines().zip([",payer,payee,end_to_end", ",,,", ",,2:9,"]).all(|(a, b)| a.ends_with(b)),
+        csv.lines()
+            .zip([",payer,payee,end_to_end,return_of,return_reason", ",,,,,", ",,2:9,,,"])
+            .all(|(a, b)| a.ends_with(b)),
         "{csv}"
     );
     assert_eq!(scratch.json("statement 2:8", 0)["entries"][0]["payer"], "1:7");
@@ -56,4 +57,52 @@ fn a_payee_sees_its_payer_and_proves_its_line_of_a_payroll() {
     scratch.run("prove-credit 2 4 --out none.credit").exits(1).says("no such entry");
     scratch.run("prove-credit 2 2 --out tallyport-dev/network.toml").exits(2).says("would be lost");
     assert!(!scratch.path("none.credit").exists());
+}
+
+#[test]
+fn the_payers_own_id_reaches_the_payee_from_a_call_a_batch_the_command_and_a_file() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 1,2"));
+    let (payer, payee) = (Caller::spending(&scratch, 1), Caller::reading(&scratch, 2));
+    let with_id = |id: &str| {
+        let mut body = payment("1:7", "2:9", 5);
+        body["end_to_end"] = id.into();
+        body
+    };
+    assert_eq!(
+        payer.post("/v1/transfers", "one", &with_id("=call")).is(200)["end_to_end"],
+        "=call"
+    );
+    payer.post("/v1/transfers", "one", &with_id("other")).is_problem(409, "idempotency_key_reused");
+    payer
+        .post("/v1/transfers", "long", &with_id(&"x".repeat(36)))
+        .is_problem(400, "invalid_request");
+    let mut line = with_id("batch");
+    line["idempotency_key"] = scratch.run("key").stdout.trim().into();
+    assert!(
+        payer
+            .post("/v1/transfers/batch", "", &json!({ "transfers": [line] }))
+            .text()
+            .contains("committed")
+    );
+    scratch
+        .run("transfer --from 1:7=1.00 --to 2:9=1.00 --end-to-end command")
+        .exits(0)
+        .says("command");
+
+    let pay = |name: &str, line: &str| {
+        fs::write(scratch.path(name), format!("from,to,amount,end_to_end\n1:7,2:9,300,{line}"))
+            .unwrap();
+        scratch.run(&format!("transfer --csv {name} --line-by-line"))
+    };
+    pay("cut.csv", "fi").says("may be cut short");
+    pay("may.csv", "file\n").exits(0);
+    assert_ne!(pay("exported-again.csv", "new\n").code, Some(0));
+
+    let ids = || {
+        let entries = payee.get("/v1/statement").is(200)["data"].take();
+        Value::from_iter(entries.as_array().unwrap().iter().map(|it| it["end_to_end"].clone()))
+    };
+    eventually("each id has come", || ids() == json!(["=call", "batch", "command", "file"]));
+    assert!(payee.get("/v1/statement.csv").text().contains(",1:7,,'=call,,\n"));
 }

@@ -80,7 +80,13 @@ impl World {
                 let other = (others.len() == 1).then(|| others[0].account);
                 owed.insert(
                     (request.key, number),
-                    (digest, *leg, side, other, transfer.reference.clone()),
+                    (
+                        (side == Side::Debit).then_some(digest),
+                        *leg,
+                        side,
+                        other,
+                        transfer.reference.clone(),
+                    ),
                 );
             }
         }

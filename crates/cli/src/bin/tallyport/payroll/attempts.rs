@@ -149,7 +149,7 @@ impl Place {
 
     /// Whether the debit that has this id is of that transfer.
     pub fn explains(self, network: &Network, debit: &Entry, transfer: &Transfer) -> bool {
-        self.request(transfer).digest(network) == debit.request
+        Some(self.request(transfer).digest(network)) == debit.request
     }
 
     fn id(self) -> RequestId {

@@ -74,7 +74,7 @@ impl<'a> Copies<'a> {
 
         let is_it = |&line: &usize| {
             let line = self.plan.sheet.lines.get(line);
-            line.is_some_and(|it| place.explains(self.network, debit, &it.transfer()))
+            line.is_some_and(|it| has_paid(self.network, place, debit, it.transfer()))
         };
         let (alike, may_search) = (self.plan.lines_like(debit), other.searches < MAX_SEARCHES);
         let is_found = is_it(&place.transfer.into())
@@ -111,11 +111,20 @@ impl<'a> Copies<'a> {
             // Another shard may apply its payers' debits later, and then the sum is short.
             let counts = count.into_iter().chain([sheet.lines.len()]);
             let mut transfers = counts.flat_map(|count| sheet.as_one_transfer(count));
-            transfers.any(|transfer| place.explains(self.network, debit, &transfer))
+            transfers.any(|transfer| has_paid(self.network, *place, debit, transfer))
         };
         let originals = self.others.iter().filter(|(_, it)| {
             it.is_repeated || it.is_among_lines || it.only.as_ref().is_some_and(is_the_beginning)
         });
         originals.map(|(&name, it)| (name, it.paid_ms)).collect()
     }
+}
+
+/// Whether a debit is of this payment. A file that is exported again may have new end-to-end ids, so those do not count.
+fn has_paid(network: &Network, place: Place, debit: &Entry, payment: Transfer) -> bool {
+    place.explains(
+        network,
+        debit,
+        &Transfer { end_to_end: debit.memo.end_to_end.clone(), ..payment },
+    )
 }

@@ -20,7 +20,7 @@ pub fn answer(plan: &Plan) -> Answer {
     );
     let (mut rows, mut json) = (Vec::new(), Vec::new());
     rows.push(["Line", "From", "To", "Amount", "Reference"].map(str::to_owned));
-    for Line { number, from, to, amount, reference } in lines {
+    for Line { number, from, to, amount, reference, end_to_end } in lines {
         let shown = if reference.is_empty() { String::new() } else { format!("{reference:?}") };
         rows.push([
             number.to_string(),
@@ -31,6 +31,7 @@ pub fn answer(plan: &Plan) -> Answer {
         ]);
         json.push(json!({
             "line": number, "from": from, "to": to, "amount": amount, "reference": reference,
+            "end_to_end": end_to_end,
         }));
     }
     let json = json!({ "dry_run": true, "count": lines.len(), "total": total, "lines": json });

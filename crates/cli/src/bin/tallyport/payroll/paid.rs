@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use futures::future::try_join_all;
 use tallyport_client::Error;
-use tallyport_protocol::{Digest, Entry, Network, RequestKey, Transfer};
+use tallyport_protocol::{Entry, Network, RequestKey, Transfer};
 
 use super::{
     attempts::Place,
@@ -30,7 +30,7 @@ pub struct Paid<'a> {
     /// The debits that have yet to be matched, in their order.
     queue: VecDeque<(Place, Entry)>,
     /// The requests that have been queued. One with several payers has several debits.
-    seen: BTreeSet<Digest>,
+    seen: BTreeSet<RequestKey>,
     /// The transfers of other accounts whose payees have yet to be compared.
     others: Vec<RequestKey>,
 }
@@ -55,7 +55,7 @@ impl<'a> Paid<'a> {
         if self.plan.accounts.contains(&debit.account)
             || numbered.cloned().is_some_and(has_changed_payer)
         {
-            if self.seen.insert(debit.request) {
+            if self.seen.insert(debit.key) {
                 self.queue.push_back((place, debit.clone()));
             }
         } else if debit.key.submitter == debit.account.cooperative

@@ -182,7 +182,7 @@ fn row(((line, progress, result), &was_paid): (Row, &bool)) -> [String; 6] {
 }
 
 fn line_json((line, progress, result): Row) -> Value {
-    let Line { number, from, to, amount, reference } = line;
+    let Line { number, from, to, amount, reference, .. } = line;
     let mut json = json!({
         "line": number, "from": from, "to": to, "amount": amount, "reference": reference,
         "id": progress.id(), "outcome": result,

@@ -1,4 +1,4 @@
-//! A payroll's file: a [spreadsheet] with the columns `from,to,amount`, and perhaps `reference`.
+//! A payroll's file: a [spreadsheet] with the columns `from,to,amount`, and perhaps `reference` and `end_to_end`.
 
 use std::path::Path;
 
@@ -21,7 +21,7 @@ const LAYOUT: Layout = Layout {
     rows: "payments",
     max_rows: MAX_LINES,
     required: &["from", "to", "amount"],
-    optional: &["reference"],
+    optional: &["reference", "end_to_end"],
     amount: Some("amount"),
     keys: &["from", "to"],
     is_key: spreadsheet::is_account,
@@ -65,6 +65,7 @@ pub struct Line {
     pub to: AccountId,
     pub amount: Amount,
     pub reference: String,
+    pub end_to_end: String,
 }
 
 impl Sheet {
@@ -76,7 +77,14 @@ impl Sheet {
             last = (row.number, row.free_text("reference").to_owned());
             lines.extend(Line::parse(row, reference));
         })?;
-        if reading.stops_in_text
+        if reading.stops_in == Some("end_to_end") {
+            let cause = "it has no line end, so its end-to-end id may be cut short";
+            reading.refuse(
+                last.0,
+                Fault::new(cause, "If the file is whole, add a newline at its end."),
+            );
+        }
+        if reading.stops_in == Some("reference")
             && let Some((line, others)) = lines.split_last().filter(|it| it.0.number == last.0)
         {
             line.check_unended_reference(&last.1, others, &mut reading);
@@ -88,15 +96,14 @@ impl Sheet {
     /// The first `count` lines together, with one leg for each account. The legs are sorted, so the
     /// order of the lines makes no difference.
     pub fn as_one_transfer(&self, count: usize) -> Result<Transfer> {
-        let reference = self.lines[0].reference.clone();
         let mut transfer = Transfer {
-            debits: Vec::new().into(),
-            credits: Vec::new().into(),
-            reference,
-            ..Default::default()
+            debits: Few::default(),
+            credits: Few::default(),
+            ..self.lines[0].transfer()
         };
-        for Line { number, from, to, amount, reference } in &self.lines[..count] {
+        for Line { number, from, to, amount, reference, end_to_end } in &self.lines[..count] {
             ensure!(*reference == transfer.reference, "line {number} has another reference");
+            ensure!(*end_to_end == transfer.end_to_end, "line {number} has another end-to-end id");
             add(&mut transfer.debits, *from, *amount)?;
             add(&mut transfer.credits, *to, *amount)?;
         }
@@ -112,8 +119,15 @@ impl Line {
         let (from, to) = (row.account("from"), row.account("to"));
         let reference = Some(row.free_text("reference")).filter(|it| !it.is_empty());
         let reference = reference.unwrap_or(all).to_owned();
-        let line =
-            Self { number: row.number, from: from?, to: to?, amount: row.amount?, reference };
+        let end_to_end = row.free_text("end_to_end").to_owned();
+        let line = Self {
+            number: row.number,
+            from: from?,
+            to: to?,
+            amount: row.amount?,
+            reference,
+            end_to_end,
+        };
         let way_on = "Put the line right, or remove it.";
         line.transfer().check().map_err(|why| row.refuse(Fault::new(why, way_on))).ok()?;
         Some(line)
@@ -144,11 +158,11 @@ impl Line {
     /// This line by itself.
     pub fn transfer(&self) -> Transfer {
         let side = |account| vec![Leg { account, amount: self.amount }];
-        let reference = self.reference.clone();
         Transfer {
             debits: side(self.from).into(),
             credits: side(self.to).into(),
-            reference,
+            reference: self.reference.clone(),
+            end_to_end: self.end_to_end.clone(),
             ..Default::default()
         }
     }

@@ -28,8 +28,14 @@ const PATIENCE: Duration = Duration::from_secs(15);
 type Payment = (AccountId, AccountId, Amount);
 
 fn plan(name: &str, is_named: bool, payments: &[Payment], by_line: bool) -> Plan {
-    let line =
-        |(number, &(from, to, amount))| Line { number, from, to, amount, reference: String::new() };
+    let line = |(number, &(from, to, amount))| Line {
+        number,
+        from,
+        to,
+        amount,
+        reference: String::new(),
+        end_to_end: String::new(),
+    };
     let sheet = Sheet { bytes: Vec::new(), lines: (2..).zip(payments).map(line).collect() };
     Plan::new(name.into(), is_named, sheet, by_line).unwrap()
 }

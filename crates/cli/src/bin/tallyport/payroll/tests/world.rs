@@ -220,13 +220,22 @@ impl World {
         let state = self.state.borrow();
         let entries = state.entries.values().flatten();
         let mut credits = entries.filter(|it| it.account == account && it.side == Side::Credit);
-        credits.any(|entry| state.sent[&entry.request] < time)
+        credits.any(|entry| state.sent[&self.digest_of(&state, entry)] < time)
     }
 
     /// Whether a request that was [barred](Link::barred) has paid.
     pub fn has_paid_a_barred_transfer(&self) -> bool {
         let state = self.state.borrow();
-        state.entries.values().flatten().any(|entry| state.barred.contains(&entry.request))
+        state
+            .entries
+            .values()
+            .flatten()
+            .any(|entry| state.barred.contains(&self.digest_of(&state, entry)))
+    }
+
+    /// The digest of the request that made an entry.
+    fn digest_of(&self, state: &State, entry: &Entry) -> Digest {
+        state.receipts[&entry.key].request.digest(&self.network)
     }
 
     fn sign(&self, request: Request) -> SignedRequest {
