@@ -33,14 +33,14 @@ fn member() -> SecretKey {
 
 impl Shard {
     /// Signed by the council of one, or by every replica until there is one.
-    fn passed<T: Motion>(&self, network: &Network, motion: T) -> Signed<T> {
+    pub fn passed<T: Motion>(&self, network: &Network, motion: T) -> Signed<T> {
         let keys =
             if network.epoch() == 0 { &self.wires.keyring.replicas[..] } else { &[member()] };
         Signed::by(motion, network, keys).unwrap()
     }
 
     /// The network after an amendment that names that council, and gives every cooperative room for so many accounts.
-    fn next(&self, network: &Network, accounts: u64) -> Network {
+    pub fn next(&self, network: &Network, accounts: u64) -> Network {
         let limits = Limits { accounts, ..Limits::default() };
         let cooperatives = (0..network.manifest().cooperatives.len() as u32).map(CooperativeId);
         let mut changes =
@@ -50,7 +50,7 @@ impl Shard {
     }
 
     /// Gives a step to replica 0 alone.
-    async fn offer(&self, step: Step) {
+    pub async fn offer(&self, step: Step) {
         let frame = encode(&ToReplica::Step(step.into())).into();
         self.wires.deliver(0, Event::Frame(Peer::Client(ClientId(0)), frame));
         sleep(2 * SECOND).await;
@@ -95,7 +95,7 @@ impl Shard {
     }
 }
 
-fn last_step(network: &Network) -> Step {
+pub fn last_step(network: &Network) -> Step {
     Step::Amendment { signed: network.amendment().unwrap().clone(), executed_by: None }
 }
 
