@@ -234,6 +234,7 @@ impl Client {
         consents: &BTreeMap<CooperativeId, Signature>,
     ) -> Result<SignedRequest, Error> {
         request.check(&self.network)?;
+        request.check_submittable()?;
         self.check_submitter(request.key)?;
         let sign = |payer| {
             let own = || self.cosign(payer, &request);

@@ -79,7 +79,7 @@ impl From<&Message> for present::Message {
             Message::Prepare { ticket, key, request, shards, ref postings, ref reference } => {
                 let (postings, memo) =
                     (each(postings), present::Memo::of_reference(reference.clone()));
-                Self::Prepare { ticket, key, request, shards, postings, payer: None, memo }
+                Self::Prepare { ticket, key, request, shards, postings, other: None, memo }
             }
             Message::Vote { ticket, refusal } => Self::Vote { ticket, refusal: recode(&refusal) },
             Message::Commit(ticket) => Self::Commit(ticket),

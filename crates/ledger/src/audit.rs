@@ -22,7 +22,9 @@ use crate::{Ledger, stream::Stream};
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its variant means")]
 pub enum AuditError {
-    #[error("the hold on account {0} is not that of its undecided debits, or exceeds its balance")]
+    #[error(
+        "the hold on account {0} is not that of its undecided debits and reservations, or exceeds its balance"
+    )]
     Hold(AccountId),
     #[error("the audit needs the position of each shard, once")]
     Incomplete,
@@ -45,6 +47,8 @@ pub struct Position {
     pub balances: i128,
     /// The sum of their holds.
     pub held: i128,
+    /// The part of that which reservations hold.
+    pub reserved: i128,
     /// What it has issued, less what it has redeemed.
     pub issued: i128,
     /// What its commits have paid other shards, less what it has collected from theirs.
@@ -69,6 +73,8 @@ pub struct Totals {
     pub balances: i128,
     /// The sum of their holds.
     pub held: i128,
+    /// The part of that which reservations hold.
+    pub reserved: i128,
     /// Paid by one shard and not collected by another, at the heights audited. It is negative if
     /// the payee's shard was read later than the payer's.
     pub in_flight: i128,
@@ -88,11 +94,20 @@ impl Ledger {
             || ours.seen_view() > other.header.view
     }
 
-    /// Adds up every account, and checks each hold against the undecided transfers.
+    /// Adds up every account, and checks each hold against the undecided transfers and the reservations.
     pub fn position(&self) -> Result<Position, AuditError> {
         let mut owed = BTreeMap::<AccountId, i128>::new();
         for debit in self.books.postings().filter(|posting| posting.side == Side::Debit) {
             *owed.entry(debit.account).or_default() += i128::from(debit.amount.0);
+        }
+        let mut reserved = 0;
+        for (&cooperative, own) in
+            self.network.residents(self.header.shard).iter().zip(&self.books.reservations)
+        {
+            for (member, Amount(amount)) in own.holds() {
+                *owed.entry(AccountId { cooperative, member }).or_default() += i128::from(amount);
+                reserved += i128::from(amount);
+            }
         }
         let (mut accounts, mut balances, mut held) = (0, 0, 0);
         for (id, account) in self.accounts() {
@@ -115,6 +130,7 @@ impl Ledger {
             accounts,
             balances,
             held,
+            reserved,
             issued: self.books.issued.iter().copied().map(i128::from).sum(),
             outflow: self.books.streams.iter().map(Stream::outflow).sum(),
             undecided: (self.books.undecided.len() + self.books.yeses().count()) as u64,
@@ -137,7 +153,8 @@ pub fn reconcile(network: &Network, positions: &[Position]) -> Result<Totals, Au
         return Err(AuditError::Unbalanced { found: balances + in_flight, expected: total });
     }
     let accounts = positions.iter().map(|position| position.accounts).sum();
-    Ok(Totals { total, issued, accounts, balances, held, in_flight, positions })
+    let reserved = sum(|p| p.reserved);
+    Ok(Totals { total, issued, accounts, balances, held, reserved, in_flight, positions })
 }
 
 /// One of these sums as people see it. Unlike an [`Amount`], it may be negative.

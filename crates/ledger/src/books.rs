@@ -14,7 +14,7 @@ use tallyport_protocol::{
 use crate::{
     accounts::{Summary, Table},
     amending::Amending,
-    commit::{Closing, Promise, Standing, Turns, Undecided, Waiting},
+    commit::{Closing, Promise, Reservations, Standing, Turns, Undecided, Waiting},
     ids::{self, Tally},
     roster::Roster,
     stream::Stream,
@@ -50,6 +50,8 @@ pub(crate) struct Books {
     pub default_limits: Vec<u64>,
     /// Each cooperative's [`Resident::issued`], by its slot.
     pub issued: Vec<i64>,
+    /// Each cooperative's reservations, by its slot.
+    pub reservations: Vec<Reservations>,
     /// How many entries each cooperative has had, by its slot.
     pub entry_counts: Vec<u64>,
     /// How many it had had when block time last stepped back.
@@ -99,6 +101,7 @@ impl Books {
             issued: vec![0; network.residents(shard).len()],
             entry_counts: vec![0; network.residents(shard).len()],
             eras: vec![0; network.residents(shard).len()],
+            reservations: vec![Reservations::default(); network.residents(shard).len()],
             notice_counts: vec![0; network.residents(shard).len()],
             notice_eras: vec![0; network.residents(shard).len()],
             era: Era::default(),
@@ -122,6 +125,7 @@ impl Books {
             self.eras.push(0);
             self.notice_counts.push(0);
             self.notice_eras.push(0);
+            self.reservations.push(Reservations::default());
             self.issued.push(0);
             self.holds.push(None);
             self.backdated.push(None);
@@ -201,6 +205,7 @@ impl Books {
             issued: self.issued[slot],
             entries: self.entry_counts[slot],
             notices: self.notice_counts[slot],
+            reservations: self.reservations[slot].digest(),
             era: self.era,
             holds: self.holds[slot],
             backdated: self.backdated[slot],
@@ -279,6 +284,7 @@ impl Books {
             issued: vec![0; old.entry_counts.len()],
             entry_counts: old.entry_counts.clone(),
             eras: old.eras.clone(),
+            reservations: vec![Reservations::default(); old.eras.len()],
             notice_counts: vec![0; old.eras.len()],
             notice_eras: vec![0; old.eras.len()],
             era: old.era,

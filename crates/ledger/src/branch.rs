@@ -11,7 +11,7 @@ use crate::{
     Admission, Draft, Forecast, Ledger, ShelfLife,
     accounts::Workspace,
     books::Books,
-    commit::{Claim, Closes, Closing, Execution},
+    commit::{Claim, Closes, Closing, Execution, Reservations},
     entries::Daybook,
     ids::{self, Ids, Turnover},
 };
@@ -100,6 +100,11 @@ impl<'a> Branch<'a> {
     /// Whether no later block can start a frame with this deadline. One whose clock is just at it still can.
     pub fn has_passed(&self, start_by_ms: u64) -> bool {
         self.clock_ms() > start_by_ms
+    }
+
+    /// The earliest time of that clock at which a reservation will expire.
+    pub fn next_expiry_ms(&self) -> Option<u64> {
+        self.books.reservations.iter().filter_map(Reservations::next_deadline_ms).min()
     }
 
     /// The elapsed time that a block at this date would have.

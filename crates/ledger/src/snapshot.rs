@@ -74,6 +74,7 @@ impl Ledger {
         if [registers.len(), books.entry_counts.len(), books.holds.len()] != [residents; 3]
             || [books.backdated.len(), books.issued.len()] != [residents; 2]
             || [books.notice_counts.len(), books.notice_eras.len()] != [residents; 2]
+            || books.reservations.len() != residents
             || [ids.len(), books.ids.len()] != [ids::slots(&network, header.shard); 2]
             || books.catalog.summaries().count() > catalog::MAX_SUMMARIES
             || books.streams.len() != network.shards().len()

@@ -201,6 +201,7 @@ impl Frame {
         }
         self.requests().try_for_each(|SignedRequest { request, signatures }| {
             request.check(network)?;
+            request.check_submittable()?;
             if request.key.submitter != self.submitter {
                 return Err(Malformed::Frame("it has another cooperative's request"));
             }

@@ -50,7 +50,7 @@ pub struct Refusal {
 /// One step of the commit protocol.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub enum Message {
-    /// Home asks a shard that is only credited to vote.
+    /// Home asks a shard that is only credited, or that has the reservation, to vote.
     Prepare {
         /// Names this prepare.
         ticket: Ticket,
@@ -62,8 +62,8 @@ pub enum Message {
         shards: u16,
         /// The legs on that shard.
         postings: Few<Posting>,
-        /// The transfer's payer, if it has only one.
-        payer: Option<AccountId>,
+        /// The transfer's payer if those are credits, and otherwise its payee, if it has only one.
+        other: Option<AccountId>,
         /// What the transfer is for. Both go into that shard's entries.
         memo: Memo,
     },

@@ -40,6 +40,11 @@ pub enum Purpose {
     Issue,
     /// Its one debit leaves the network.
     Redeem,
+    /// A reservation's time is up. Only the ledger makes such a [request](crate::Request::expiry).
+    Expire {
+        /// The request that made the reservation.
+        of: RequestKey,
+    },
 }
 
 impl Purpose {
@@ -53,6 +58,7 @@ impl Purpose {
             Self::Reject { .. } => "reject",
             Self::Issue => "issue",
             Self::Redeem => "redeem",
+            Self::Expire { .. } => "expire",
         }
     }
 
@@ -61,9 +67,23 @@ impl Purpose {
         matches!(self, Self::Issue | Self::Redeem)
     }
 
-    /// Whether it accepts or rejects a reservation, which the payee's cooperative submits.
-    pub fn ends_reservation(self) -> bool {
-        matches!(self, Self::Accept { .. } | Self::Reject { .. })
+    /// Whether its commit applies its legs. Otherwise they only say what is reserved, or released.
+    pub fn moves_money(self) -> bool {
+        !matches!(self, Self::Reserve { .. } | Self::Reject { .. } | Self::Expire { .. })
+    }
+
+    /// The reservation that it accepts or rejects. The payee's cooperative submits such a request, and the payer does not sign it.
+    pub fn answered_reservation(self) -> Option<RequestKey> {
+        if let Self::Accept { of } | Self::Reject { of } = self { Some(of) } else { None }
+    }
+
+    /// The reservation that the request with this key makes or ends. Its commit gives each side a [notice](crate::Notice).
+    pub fn reservation(self, key: RequestKey) -> Option<RequestKey> {
+        match self {
+            Self::Reserve { .. } => Some(key),
+            Self::Accept { of } | Self::Reject { of } | Self::Expire { of } => Some(of),
+            Self::Payment | Self::Return(_) | Self::Issue | Self::Redeem => None,
+        }
     }
 
     /// Which credit it pays back, if it is a return.
@@ -74,7 +94,6 @@ impl Purpose {
     /// Whether the ledger carries it out. No frame may have any other.
     pub(crate) fn is_built(self) -> bool {
         !matches!(self, Self::Return(_))
-            && !matches!(self, Self::Reserve { .. } | Self::Accept { .. } | Self::Reject { .. })
     }
 }
 

@@ -50,6 +50,13 @@ pub struct Transfer {
 }
 
 impl Transfer {
+    /// One debit and one credit.
+    pub fn between(payer: AccountId, payee: AccountId, amount: Amount, purpose: Purpose) -> Self {
+        let [debits, credits] =
+            [payer, payee].map(|account| Few::from_iter([Leg { account, amount }]));
+        Self { debits, credits, purpose, ..Self::default() }
+    }
+
     /// New money for one account.
     pub fn issue(credit: Leg) -> Self {
         Self { credits: vec![credit].into(), purpose: Purpose::Issue, ..Self::default() }
@@ -169,6 +176,10 @@ pub enum Malformed {
     NotTwoLegs,
     #[error("a reservation lasts from 1 to {MAX_RESERVATION_S} seconds")]
     ReservationTime,
+    #[error("only the ledger makes an expiry, or an id of version 5")]
+    OfTheLedger,
+    #[error("the id of an acceptance or a rejection cannot be bound to an era")]
+    BoundAnswer,
     #[error("a transfer has at most {MAX_LEGS} legs")]
     TooManyLegs,
     #[error("a reference has at most {MAX_REFERENCE_BYTES} bytes")]
@@ -196,7 +207,7 @@ impl Action {
     pub fn first_account(&self) -> Result<AccountId, Malformed> {
         match self {
             Self::Transfer(transfer) => {
-                let own = match transfer.purpose.ends_reservation() {
+                let own = match transfer.purpose.answered_reservation().is_some() {
                     true => transfer.credits.first(),
                     false => transfer.legs().next(),
                 };
@@ -227,6 +238,28 @@ impl Request {
     pub fn new(submitter: CooperativeId, id: RequestId, lifetime_ms: u64, action: Action) -> Self {
         let expires_ms = id.time_ms().saturating_add(lifetime_ms);
         Self { key: RequestKey { submitter, id }, expires_ms, action }
+    }
+
+    /// What a ledger records in a block of this date, as it ends a reservation whose time is up. Its id is
+    /// of version 5, as that of no request in a frame is.
+    pub fn expiry(of: RequestKey, date_ms: u64, transfer: Transfer) -> Self {
+        let mut id = of.alias();
+        id.0[..6].copy_from_slice(&date_ms.to_be_bytes()[2..]);
+        Self::new(of.submitter, id, 0, Action::Transfer(transfer))
+    }
+
+    /// Checks what a request must be, besides [well formed](Self::check), for a cooperative to submit it.
+    pub fn check_submittable(&self) -> Result<(), Malformed> {
+        match self.transfer().map(|it| it.purpose) {
+            _ if self.key.name().is_alias() => Err(Malformed::OfTheLedger),
+            Some(Purpose::Expire { .. }) => Err(Malformed::OfTheLedger),
+            Some(Purpose::Accept { .. } | Purpose::Reject { .. })
+                if self.key.id.era().is_some() =>
+            {
+                Err(Malformed::BoundAnswer)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The same body, expired before any block. It uses up the id and can only be aborted, so the
@@ -299,7 +332,9 @@ impl Request {
 
     /// The signers in any order, and perhaps repeated.
     fn payers(&self, network: &Network) -> impl Iterator<Item = CooperativeId> {
-        let transfer = self.transfer().filter(|_| !self.is_withdrawal());
+        let transfer = self
+            .transfer()
+            .filter(|it| !self.is_withdrawal() && it.purpose.answered_reservation().is_none());
         let debits = transfer.map_or(&[][..], |transfer| &transfer.debits);
         let payers = debits.iter().map(|leg| leg.account.cooperative);
         payers.chain([self.key.submitter]).filter(|&c| network.shard_of(c).is_some())

@@ -31,6 +31,8 @@ pub struct Resident {
     pub entries: u64,
     /// The number of its latest notice, or 0.
     pub notices: u64,
+    /// The digest of the reservations that it has made and that have not ended, if there are any.
+    pub reservations: Option<Digest>,
     /// The block's era.
     pub era: Era,
     /// What the block holds of its money for ids that are bound to an era, if anything.

@@ -15,7 +15,7 @@
 use std::collections::BTreeSet;
 
 use tallyport_protocol::{
-    Domain, Few, Memo, Network, Parties, Posting, RequestId, ShardId, Side, SignedRequest,
+    Domain, Few, Memo, Network, Parties, Posting, Purpose, RequestId, ShardId, Side, SignedRequest,
 };
 
 use super::{Execution, Promise};
@@ -42,11 +42,11 @@ pub(crate) struct Claim<'a> {
 }
 
 impl<'a> Claim<'a> {
-    /// `None` unless the request is a well-formed transfer that debits `shard` from another home.
+    /// `None` unless the request is a well-formed payment that debits `shard` from another home.
     pub fn new(network: &Network, shard: ShardId, signed: &'a SignedRequest) -> Option<Self> {
         let request = &signed.request;
         let home = request.check(network).ok().filter(|&home| home != shard)?;
-        let transfer = request.transfer()?;
+        let transfer = request.transfer().filter(|it| it.purpose == Purpose::Payment)?;
         let is_here = |it: &Posting| network.shard_of(it.account.cooperative) == Some(shard);
         let postings = Few::from_iter(transfer.postings().filter(is_here));
         let payer = postings.first().filter(|first| first.side == Side::Debit)?.account.cooperative;

@@ -3,7 +3,9 @@
 //! Such a leg is a [`Posting`]. Postings are checked, then held, then either applied or released.
 //! Credits commute, so they need no hold, and a hot payee is never contended.
 
-use tallyport_protocol::{Account, AccountId, AccountStatus, Posting, Reason, Refusal, Side};
+use tallyport_protocol::{
+    Account, AccountId, AccountStatus, Posting, Purpose, Reason, Refusal, Side,
+};
 
 use super::Execution;
 use crate::accounts::Workspace;
@@ -13,6 +15,22 @@ impl Execution<'_> {
     pub(super) fn check(&self, postings: &[Posting]) -> Result<(), Refusal> {
         postings.iter().try_for_each(|it| self.check_membership(it.account, it.leg))?;
         self.accounts.check(postings)
+    }
+
+    /// Holds the debits that this shard has voted for. One that answers a reservation takes its hold from that.
+    pub(super) fn hold(&mut self, postings: &[Posting], purpose: Purpose) {
+        match purpose.answered_reservation() {
+            Some(of) => debits(postings).for_each(|debit| self.promise_reservation(of, debit)),
+            None => self.accounts.hold(postings),
+        }
+    }
+
+    /// Undoes that.
+    pub(super) fn release(&mut self, postings: &[Posting], purpose: Purpose) {
+        match purpose.answered_reservation() {
+            Some(of) => debits(postings).for_each(|debit| self.reopen_reservation(of, debit)),
+            None => self.accounts.release(postings),
+        }
     }
 
     /// Refuses an account of a suspended cooperative, whichever shard it is on. So a suspension withdraws
@@ -45,7 +63,7 @@ impl Workspace<'_> {
         })
     }
 
-    /// Reserves the debits of postings that have passed [`Self::check`].
+    /// Holds the debits of postings that have passed [`Self::check`].
     pub(super) fn hold(&mut self, postings: &[Posting]) {
         for debit in debits(postings) {
             self.edit(debit.account).held += debit.amount;

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
-    Credit, Decision, Digest, Few, Frame, Memo, Message, Parties, Posting, Reason, Refusal,
-    RequestKey, ShardId, Side, SignedRequest, Ticket, Transfer,
+    Credit, Decision, Digest, Few, Frame, Memo, Message, Parties, Posting, Purpose, Reason,
+    Refusal, RequestKey, ShardId, Side, SignedRequest, Ticket, Transfer,
 };
 
 use super::{Execution, outcome_of};
@@ -57,12 +57,13 @@ impl Undecided {
 
     /// What asks a participant for its vote.
     fn prepare(&self, ticket: Ticket, Participant { postings, .. }: &Participant) -> Message {
-        if is_debited(postings) {
+        if is_debited(postings) && self.transfer().purpose.answered_reservation().is_none() {
             return Message::Draw { ticket, signed: self.signed.clone() };
         }
         let (key, request, shards) = (self.key, self.request, self.shards());
-        let (payer, memo) = (Parties::of(self.transfer()).payer, Memo::of(self.transfer()));
-        Message::Prepare { ticket, key, request, shards, postings: postings.clone(), payer, memo }
+        let (other, memo) =
+            (Parties::of(self.transfer()).other(postings[0].side), Memo::of(self.transfer()));
+        Message::Prepare { ticket, key, request, shards, postings: postings.clone(), other, memo }
     }
 }
 
@@ -83,7 +84,13 @@ impl Execution<'_> {
     ) -> Result<Started, Refusal> {
         let key = signed.request.key;
         let (postings, elsewhere) = self.split(transfer)?;
-        self.accounts.check(&postings)?;
+        match transfer.purpose.answered_reservation() {
+            Some(of) => {
+                self.check_answer(&postings, of, Parties::of(transfer).payee, transfer.purpose)?
+            }
+            None => self.accounts.check(&postings)?,
+        }
+        self.check_room_to_reserve(key, transfer.purpose)?;
         if transfer.purpose.changes_supply() {
             // Its one leg is here, so nothing below can refuse it.
             self.change_supply(&postings[0])?;
@@ -96,12 +103,12 @@ impl Execution<'_> {
         let is_covered = elsewhere
             .iter()
             .all(|(&it, legs)| !transfer.full_vote && self.can_rely_on(key, it, legs));
-        self.accounts.hold(&postings);
+        self.hold(&postings, transfer.purpose);
         let shards = 1 + elsewhere.len() as u16;
         elsewhere.keys().for_each(|&shard| self.keep_warm(shard));
         if is_covered {
             let (parties, memo) = (Parties::of(transfer), Memo::of(transfer));
-            self.post(&postings, parties, &memo);
+            self.post(key, &postings, parties, &memo);
             for (shard, postings) in elsewhere {
                 let (payer, memo) = (parties.payer, memo.clone());
                 self.credit(shard, Credit { key, request, shards, postings, payer, memo });
@@ -196,11 +203,12 @@ impl Execution<'_> {
         let undecided = self.books.undecided.remove(&ticket).expect("a ticket is decided once");
         let (key, request, transfer) = (undecided.key, undecided.request, undecided.transfer());
         self.books.waiting.remove(&undecided.signed);
+        let verdict = verdict.and(self.check_room_to_reserve(key, transfer.purpose));
         let shards = if verdict.is_ok() { undecided.shards() } else { 1 };
         let (parties, memo) = (Parties::of(transfer), Memo::of(transfer));
         match verdict {
-            Ok(()) => self.post(&undecided.postings, parties, &memo),
-            Err(_) => self.accounts.release(&undecided.postings),
+            Ok(()) => self.post(key, &undecided.postings, parties, &memo),
+            Err(_) => self.release(&undecided.postings, transfer.purpose),
         }
         for Participant { shard, postings, vote } in &undecided.participants {
             let stream = &mut self.books.streams[shard.index()];
@@ -209,7 +217,9 @@ impl Execution<'_> {
                     let (postings, payer, memo) = (postings.clone(), parties.payer, memo.clone());
                     self.credit(*shard, Credit { key, request, shards, postings, payer, memo });
                 }
-                (Ok(()), _) => stream.send(Message::Commit(ticket), postings.iter().map(net).sum()),
+                (Ok(()), _) => {
+                    stream.send(Message::Commit(ticket), net(postings, transfer.purpose))
+                }
                 (Err(_), Vote::Unasked) => {}
                 (Err(_), _) => stream.send(Message::Abort(ticket), 0),
             }
@@ -240,11 +250,13 @@ fn is_debited(postings: &[Posting]) -> bool {
     postings[0].side == Side::Debit
 }
 
-fn net(posting: &Posting) -> i128 {
-    match posting.side {
+/// What a commit adds to the accounts of these legs.
+pub(super) fn net(postings: &[Posting], purpose: Purpose) -> i128 {
+    let signed = |posting: &Posting| match posting.side {
         Side::Credit => i128::from(posting.amount.0),
         Side::Debit => -i128::from(posting.amount.0),
-    }
+    };
+    if purpose.moves_money() { postings.iter().map(signed).sum() } else { 0 }
 }
 
 impl From<&format_1::commit::home::Undecided> for Undecided {

@@ -29,6 +29,7 @@
 //! | `pledge.rs` | A short cut: a participant that is debited may hold and vote before it is asked |
 //! | `standing/` | The usual way: a shard votes in advance on credits, and home only tells it |
 //! | `account_changes.rs` | Why no freeze or close can take back a yes |
+//! | `reservations.rs` | Holds that last until the payee has had its say |
 //! | `supply.rs` | Issuing and redeeming, which alone change how much money there is |
 //!
 //! `room.rs` is back-pressure and `prefetch.rs` is speed. Neither bears on the invariants.
@@ -39,14 +40,15 @@
 //! - **Lapsed.** No attempt starts once the ledger's clock has passed its frame's deadline.
 //! - **One era.** An id that is bound to an era commits in that era or never. Another shard
 //!   holds a debit for it only in an era of its own that the payer has named.
-//! - **Backed.** An account's `held` is the sum of its undecided debits, and at most its balance.
+//! - **Backed.** An account's `held` is the sum of its undecided debits and its reservations, and at most its balance.
 //! - **Able.** A yes vote can always be applied: its debits are held, and an account that is owed a
 //!   credit cannot close.
 //! - **Covered.** Home commits on a standing vote only while that vote binds its giver, and an
 //!   account that a vote binds cannot close.
-//! - **Consented.** A shard debits an account only for a request that its owner signed, and once.
+//! - **Consented.** A shard debits an account only for a request that its owner signed or has reserved for, and once.
 //! - **Answered.** Home sends a draw or a release for every pledge, and only those end it.
 //! - **Obedient.** A promise ends only by home's decision on its ticket.
+//! - **One end.** A reservation is accepted, is rejected or expires, once.
 
 mod account_changes;
 mod consent;
@@ -55,13 +57,15 @@ mod home;
 mod participant;
 mod pledge;
 mod prefetch;
+mod reservations;
 mod room;
 mod standing;
 mod supply;
 
 use tallyport_protocol::{
-    Action, Decision, Delivery, Digest, Frame, Header, Inputs, Memo, Message, Network, Outcome,
-    Parties, Posting, Reason, Refusal, Request, RequestId, RequestKey, ShardId, SignedRequest,
+    Action, CooperativeId, Decision, Delivery, Digest, Frame, Header, Inputs, Memo, Message,
+    Network, Outcome, Parties, Posting, Reason, Refusal, Request, RequestId, RequestKey, ShardId,
+    Side, SignedRequest,
 };
 
 pub(crate) use self::{
@@ -69,6 +73,7 @@ pub(crate) use self::{
     consent::Claim,
     home::Undecided,
     participant::Promise,
+    reservations::Reservations,
     room::{Room, Turns, Waiting, Window, demands},
     standing::Standing,
 };
@@ -81,6 +86,9 @@ use crate::{
     ids,
     stream::{Stream, light_load},
 };
+
+/// The most returns and reservations of a cooperative whose limits no council has stated.
+const DEFAULT_RECORDS: u64 = 100_000;
 
 /// One block being executed.
 pub(crate) struct Execution<'a> {
@@ -144,6 +152,7 @@ impl Execution<'_> {
         self.count_pledges(&mut pledges);
         self.release_pledges(pledges);
         inputs.previews.iter().for_each(|signed| self.pledge(signed));
+        self.expire_reservations();
 
         if rules.standing_vote_ms > 0 {
             self.give_standing_votes();
@@ -175,11 +184,16 @@ impl Execution<'_> {
                     request,
                     shards,
                     ref postings,
-                    payer,
+                    other,
                     ref memo,
                 } => {
-                    let (postings, parties, memo) =
-                        (postings.clone(), Parties::paid_by(payer), memo.clone());
+                    let parties = match postings.first() {
+                        Some(Posting { side: Side::Debit, .. }) => {
+                            Parties { payer: None, payee: other }
+                        }
+                        _ => Parties::paid_by(other),
+                    };
+                    let (postings, memo) = (postings.clone(), memo.clone());
                     let promise = Promise { key, request, shards, postings, parties, memo };
                     self.vote(source, ticket, promise);
                 }
@@ -270,13 +284,29 @@ impl Execution<'_> {
 
     /// Applies this shard's legs of a transfer, and makes an entry of each. The transfer's decision
     /// must be the next to be recorded.
-    fn post(&mut self, postings: &[Posting], parties: Parties, memo: &Memo) {
+    fn post(&mut self, key: RequestKey, postings: &[Posting], parties: Parties, memo: &Memo) {
         let position = self.decisions.len() as u32;
         self.daybook.describe(position, memo);
+        if memo.purpose.reservation(key).is_some() {
+            self.post_reservation(key, postings, parties, memo.purpose);
+        }
+        if !memo.purpose.moves_money() {
+            return;
+        }
         for posting in postings {
             let (other, after) = (parties.other(posting.side), self.accounts.apply(posting));
             self.daybook.enter(&self.books, position, posting, other, after);
         }
+    }
+
+    /// Whether the ledger may remember one more return or reservation of a resident.
+    fn has_room_for_record(&self, cooperative: CooperativeId) -> bool {
+        let limit = self.network.limits(cooperative).map_or(DEFAULT_RECORDS, |it| it.records);
+        (self.books.reservations[self.slot(cooperative)].count() as u64) < limit
+    }
+
+    fn slot(&self, resident: CooperativeId) -> usize {
+        self.network.slot(self.shard, resident).expect("it is a resident")
     }
 
     fn send(&mut self, receiver: ShardId, message: Message) {

@@ -67,13 +67,22 @@ impl Execution<'_> {
         self.send(home, Message::Vote { ticket, refusal });
     }
 
-    /// Answers a prepare, which may only credit.
+    /// Answers a prepare, which may only credit, or answer a reservation that was made for a cooperative of home.
     pub(super) fn vote(&mut self, home: ShardId, ticket: Ticket, promise: Promise) {
-        let refusal = match promise.postings.iter().find(|posting| posting.side == Side::Debit) {
-            Some(debit) => no_consent(debit.leg),
-            None => self.check(&promise.postings).err(),
+        let (Promise { key, postings, parties, .. }, purpose) = (&promise, promise.memo.purpose);
+        let is_payees = postings.len() == 1
+            && parties.payee.is_some_and(|it| it.cooperative == key.submitter)
+            && self.network.shard_of(key.submitter) == Some(home);
+        let debit = postings.iter().find(|posting| posting.side == Side::Debit);
+        let refusal = match (debit, purpose.answered_reservation()) {
+            (Some(_), Some(of)) if is_payees => {
+                self.check_answer(postings, of, parties.payee, purpose).err()
+            }
+            (Some(debit), _) => no_consent(debit.leg),
+            (None, _) => self.check(postings).err(),
         };
         if refusal.is_none() {
+            self.hold(postings, purpose);
             self.books.promises.insert((home, ticket), promise);
         }
         self.send(home, Message::Vote { ticket, refusal });
@@ -86,7 +95,7 @@ impl Execution<'_> {
     pub(super) fn obey_commit(&mut self, home: ShardId, ticket: Ticket) {
         if let Some(promise) = self.books.promises.remove(&(home, ticket)) {
             self.note_if_backdated(&promise);
-            self.post(&promise.postings, promise.parties, &promise.memo);
+            self.post(promise.key, &promise.postings, promise.parties, &promise.memo);
             let Promise { key, request, shards, .. } = promise;
             self.decisions.push(Decision { key, request, outcome: Outcome::Committed, shards });
         }
@@ -109,7 +118,7 @@ impl Execution<'_> {
     /// Releases a transfer's holds, if this shard voted yes.
     pub(super) fn obey_abort(&mut self, home: ShardId, ticket: Ticket) {
         if let Some(promise) = self.books.promises.remove(&(home, ticket)) {
-            self.accounts.release(&promise.postings);
+            self.release(&promise.postings, promise.memo.purpose);
         }
     }
 }

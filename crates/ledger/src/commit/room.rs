@@ -20,7 +20,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Batch, CooperativeId, Few, MAX_LEGS, Message, Network, Rules, ShardId, SignedRequest, Transfer,
+    Batch, CooperativeId, Few, Leg, MAX_LEGS, Message, Network, Rules, ShardId, SignedRequest,
+    Transfer,
 };
 
 use super::Execution;
@@ -84,8 +85,11 @@ pub(crate) fn demands(
 ) -> Few<(ShardId, u32)> {
     let mut demands = Few::<(ShardId, u32)>::default();
     let transfer = signed.request.transfer().filter(|_| !signed.request.has_expired(time_ms));
-    let Some(Transfer { debits, credits, .. }) = transfer else { return demands };
-    let [debited, credited] = [debits, credits].map(|legs| {
+    let Some(Transfer { debits, credits, purpose, .. }) = transfer else { return demands };
+    // The payer of a reservation is only prepared, as a payee is.
+    let sides: [&[Leg]; 2] =
+        if purpose.answered_reservation().is_some() { [&[], debits] } else { [debits, credits] };
+    let [debited, credited] = sides.map(|legs| {
         let shards = legs.iter().filter_map(|leg| network.shard_of(leg.account.cooperative));
         shards.filter(|&shard| shard != home)
     });
@@ -208,6 +212,12 @@ impl Turns {
 }
 
 impl Execution<'_> {
+    /// Whether the stream to a shard has room for a credit of one leg that the ledger sends by itself.
+    pub(super) fn has_room_for_credit(&self, submitter: CooperativeId, shard: ShardId) -> bool {
+        self.books.streams[shard.index()].window().room(self.network, self.shard, submitter, 2)
+            == Room::Enough
+    }
+
     /// Sends the submitter of a transfer that has started to the back of the line, if there is no room for another.
     pub(super) fn end_turn(&mut self, signed: &SignedRequest) {
         let (submitter, Books { streams, turns, .. }) =

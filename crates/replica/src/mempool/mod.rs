@@ -117,6 +117,7 @@ impl Mempool {
             || self.previews.any(now)
             || self.steps.has_work(parent)
             || self.awaited_clock_ms.is_some_and(has_come)
+            || parent.next_expiry_ms().is_some_and(|it| it <= parent.elapsed_ms(time_ms))
     }
 
     /// Chooses the inputs of a child of `parent`. Returns the frames that wait for a turn in a stream.

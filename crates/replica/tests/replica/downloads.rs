@@ -105,7 +105,7 @@ async fn a_true_snapshot_that_outgrows_the_usual_room_is_installed_in_a_later_ro
         request: Digest::ZERO,
         shards: 2,
         postings: postings.clone().into(),
-        payer: None,
+        other: None,
         memo: Memo::default(),
     });
     let batches = vec![Arc::new(Batch { messages: prepares.collect(), paid: 0 })];

@@ -20,7 +20,7 @@ fn committed_elsewhere(key: RequestKey) -> Inputs {
     let (ticket, account) = (Ticket(1), AccountId::new(0, 0));
     let postings = vec![Posting { leg: 1, side: Side::Credit, account, amount: Amount(1) }].into();
     let (request, memo) = (Digest::ZERO, Memo::default());
-    let prepare = Message::Prepare { ticket, key, request, shards: 2, postings, payer: None, memo };
+    let prepare = Message::Prepare { ticket, key, request, shards: 2, postings, other: None, memo };
     let batches =
         vec![Arc::new(Batch { messages: vec![prepare, Message::Commit(ticket)], paid: 1 })];
     let delivery = Delivery {

@@ -55,7 +55,7 @@ pub async fn run(args: Args) -> Result<Answer> {
 }
 
 fn balanced(totals: &Totals) -> Result<Answer> {
-    let Totals { total, issued, accounts, balances, held, in_flight, positions } = totals;
+    let Totals { total, issued, accounts, balances, held, reserved, in_flight, positions } = totals;
     let (opening, total) = (money(total - issued), money(*total));
     let headline = format!("{}  All {total} is there.", keyword(Verdict::Success, "Balanced"));
     let mut sums = vec![
@@ -63,6 +63,9 @@ fn balanced(totals: &Totals) -> Result<Answer> {
         ["  of which held".to_owned(), money(*held)],
         ["in flight between shards".to_owned(), money(*in_flight)],
     ];
+    if *reserved != 0 {
+        sums.insert(2, ["    of which reserved".to_owned(), money(*reserved)]);
+    }
     if *issued != 0 {
         sums.push(["at the opening".to_owned(), opening]);
         sums.push(["issued since, less redeemed".to_owned(), money(*issued)]);

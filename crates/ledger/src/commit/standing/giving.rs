@@ -15,8 +15,8 @@ use std::{collections::BTreeSet, mem};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
-    AccountId, CooperativeId, Cover, Credit, Decision, Message, Outcome, Parties, Posting, ShardId,
-    Side, StandingVote,
+    AccountId, CooperativeId, Cover, Credit, Decision, Message, Outcome, Parties, Posting, Purpose,
+    ShardId, Side, StandingVote,
 };
 
 use super::{Covers, Standing};
@@ -135,8 +135,13 @@ impl Execution<'_> {
     pub(in crate::commit) fn obey_credit(&mut self, home: ShardId, credit: &Credit) {
         let &Credit { key, request, shards, ref postings, payer, ref memo } = credit;
         let given = &self.books.standing.given[home.index()];
-        if postings.iter().all(|it: &Posting| it.side == Side::Credit && given.binds(it.account)) {
-            self.post(postings, Parties::paid_by(payer), memo);
+        let is_allowed = |account: AccountId| match memo.purpose {
+            // It only gives notice, so it needs no vote.
+            Purpose::Expire { .. } => self.network.slot(self.shard, account.cooperative).is_some(),
+            _ => given.binds(account),
+        };
+        if postings.iter().all(|it: &Posting| it.side == Side::Credit && is_allowed(it.account)) {
+            self.post(key, postings, Parties::paid_by(payer), memo);
             self.decisions.push(Decision { key, request, outcome: Outcome::Committed, shards });
         }
     }

@@ -5,7 +5,10 @@ use tallyport_format_1 as format_1;
 use tallyport_protocol::{Credit, Message, Posting, RequestKey, ShardId, Side, StandingVote};
 
 use super::{Covers, lease::Lease};
-use crate::{books::Books, commit::Execution};
+use crate::{
+    books::Books,
+    commit::{Execution, home::net},
+};
 
 /// What one giver has told this shard.
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
@@ -75,7 +78,7 @@ impl Execution<'_> {
     /// Tells a giver of a commit that [relied](Self::can_rely_on) on it.
     pub(in crate::commit) fn credit(&mut self, giver: ShardId, credit: Credit) {
         self.use_lease(giver);
-        let net = credit.postings.iter().map(|posting| i128::from(posting.amount.0)).sum();
+        let net = net(&credit.postings, credit.memo.purpose);
         self.books.streams[giver.index()].send(Message::Credit(credit), net);
     }
 

@@ -119,7 +119,7 @@ fn a_captured_home_cannot_debit_without_the_payers_signature() {
     let postings = Few::from_iter(request.transfer().unwrap().postings().skip(1).take(1));
     let (ticket, key, memo) = (Ticket(99), request.key, Memo::default());
     let request = request.digest(&world.network);
-    let prepare = Message::Prepare { ticket, key, request, shards: 2, postings, payer: None, memo };
+    let prepare = Message::Prepare { ticket, key, request, shards: 2, postings, other: None, memo };
     captured(&mut world, 0, vec![prepare, Message::Commit(ticket)]);
     world.play("expect 1:0 has 100");
 }

@@ -6,7 +6,9 @@ use tallyport_ledger::{
     Ledger,
     audit::{Totals, reconcile},
 };
-use tallyport_protocol::{AccountId, Digest, Entry, Leg, Outcome, Request, Side};
+use tallyport_protocol::{
+    AccountId, Digest, Entry, Leg, Notice, Outcome, Request, Series, Side, Transfer,
+};
 
 use super::{World, rng};
 
@@ -29,7 +31,9 @@ impl World {
             self.ledgers.iter().all(|l| l.settled().voted().count() == 0),
             "a vote still binds"
         );
-        let committed = self.committed();
+        let mut committed = self.committed();
+        self.check_notices(&committed);
+        committed.retain(|it| it.transfer().is_some_and(|it| it.purpose.moves_money()));
         self.check_balances(&committed);
         self.check_entries(&committed);
     }
@@ -99,6 +103,36 @@ impl World {
             let account = self.account(id);
             (account.last_entry.number(), account.balance) == last
         }));
+    }
+
+    /// Each reservation was made once and ended once, and both sides were told of just that, in that order.
+    fn check_notices(&self, committed: &[&Request]) {
+        let mut owed = BTreeMap::<_, Vec<_>>::new();
+        for request in committed {
+            let Some(Transfer { purpose, debits, credits, .. }) = request.transfer() else {
+                continue;
+            };
+            let Some(reservation) = purpose.reservation(request.key) else { continue };
+            let steps = owed.entry(reservation).or_default();
+            steps.push((request.key, debits[0].account, credits[0].account, debits[0].amount));
+            steps.sort_by_key(|step| step.0 != reservation);
+        }
+        assert!(
+            owed.iter().all(|(key, it)| it.len() == 2 && it[0].0 == *key),
+            "a reservation has not one end"
+        );
+        for side in [Side::Debit, Side::Credit] {
+            let mut told = BTreeMap::<_, Vec<_>>::new();
+            let cooperatives =
+                self.network.shards().flat_map(|shard| self.network.residents(shard));
+            let notices = cooperatives.flat_map(|&it| self.entries(Series::notices(it)));
+            for it in notices.filter(|it| it.side == side).map(|it| Notice::of(it).unwrap()) {
+                told.entry(it.reservation)
+                    .or_default()
+                    .push((it.request, it.payer, it.payee, it.amount));
+            }
+            assert_eq!(told, owed, "the notices are not what the receipts say");
+        }
     }
 
     fn digest(&self, request: &Request) -> Digest {

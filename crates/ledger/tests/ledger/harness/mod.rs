@@ -21,7 +21,7 @@ use tallyport_protocol::{
     Slice, Vote,
 };
 
-pub use self::script::{action, play};
+pub use self::script::{action, action_among, play};
 
 /// When every world begins.
 pub const START_MS: u64 = 1_800_000_000_000;
@@ -67,7 +67,7 @@ pub struct World {
     pub named: BTreeMap<String, SignedRequest>,
     /// What an eavesdropper recorded, and whom it was meant for.
     tapes: BTreeMap<String, (ShardId, Slice)>,
-    /// Every request that has been in a block.
+    /// Every request that has been in a block, and every expiry.
     pub submitted: Vec<Request>,
     ids_made: u64,
 }
@@ -186,6 +186,8 @@ impl World {
         let header = draft.header().clone();
         let shard = header.shard;
         let decisions = self.ledgers[shard.index()].finalize(draft);
+        let requests = decisions.requests.iter().map(|signed| &signed.request);
+        self.submitted.extend(requests.filter(|it| it.key.name().is_alias()).cloned());
         let certificate = self.certify(shard, &header.finalize_vote());
         let finality = Finality { ancestors: vec![], certified: Certified { header, certificate } };
         self.history[shard.index()].push(decisions.with_finality(finality));
@@ -349,10 +351,7 @@ pub fn unsigned_frames(
 
 /// A request from the owner of its first account. Ids of one millisecond sort by `serial`.
 pub fn request(time_ms: u64, serial: u64, action: Action) -> Request {
-    let own = match &action {
-        Action::Transfer(transfer) => transfer.legs().next().unwrap().account,
-        Action::Account(account, _) => *account,
-    };
+    let own = action.first_account().unwrap();
     let id = RequestId((u128::from(time_ms) << 80 | u128::from(serial)).to_be_bytes());
     Request::new(own.cooperative, id, MAX_LIFETIME_MS, action)
 }

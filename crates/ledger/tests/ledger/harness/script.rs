@@ -4,6 +4,8 @@
 //! |---|---|
 //! | `sign a 0:0=30 -> 1:0=10 2:0=20` | Signs a transfer, and names it `a`. |
 //! | `sign b freeze 1:0` | The same for `open`, `freeze`, `unfreeze` and `close`. |
+//! | `sign r reserve 60 0:0=30 -> 1:0=30` | The same for a reservation of 60 s. |
+//! | `sign c accept r 0:0=20 -> 1:0=20` | The same for its acceptance, or with `reject` its rejection. |
 //! | `bind a 2` | Signs `a` again, with an id that is bound to the era after two steps back. |
 //! | `permit a 1 2` | Cooperative 1 uses up the id of `a`, bound to its shard's era after two steps back. |
 //! | `insist a` | Signs `a` again, asking for the full vote. |
@@ -21,7 +23,8 @@
 //! | `expect 0:0 has 70` | The balance, then any `held 30`, `frozen`, `closed` or `unknown`. |
 
 use tallyport_protocol::{
-    Account, AccountChange, AccountStatus, Action, Amount, Era, Leg, Outcome, ShardId, Transfer,
+    Account, AccountChange, AccountStatus, Action, Amount, Era, Leg, Outcome, Purpose, RequestKey,
+    ShardId, Transfer,
 };
 
 use super::World;
@@ -46,7 +49,9 @@ impl World {
         match *words {
             [] => {}
             [verb @ ("sign" | "send"), name, ref body @ ..] => {
-                let signed = self.signed(&body.join(" "));
+                let action = action_among(&body.join(" "), |name| self.named[name].request.key);
+                let request = self.request(action);
+                let signed = self.sign(request);
                 self.named.insert(name.to_owned(), signed);
                 if verb == "send" {
                     self.step(&["submit", name]);
@@ -110,6 +115,20 @@ impl World {
             _ => panic!("no such step"),
         }
     }
+}
+
+/// Parses an action that may make a reservation, or answer one whose key `key_of` finds by its name.
+pub fn action_among(text: &str, key_of: impl Fn(&str) -> RequestKey) -> Action {
+    let (purpose, legs) = match Vec::from_iter(text.splitn(3, ' '))[..] {
+        ["reserve", seconds, legs] => {
+            (Purpose::Reserve { seconds: seconds.parse().unwrap() }, legs)
+        }
+        ["accept", name, legs] => (Purpose::Accept { of: key_of(name) }, legs),
+        ["reject", name, legs] => (Purpose::Reject { of: key_of(name) }, legs),
+        _ => return action(text),
+    };
+    let Action::Transfer(transfer) = action(legs) else { panic!("no transfer") };
+    Action::Transfer(Transfer { purpose, ..transfer })
 }
 
 /// Parses `0:0=30 -> 1:0=30` or `freeze 1:0`.

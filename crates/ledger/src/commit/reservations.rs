@@ -1,0 +1,281 @@
+//! Reservations: holds that outlast their transfers, until the payee has had its say or their time is up.
+//!
+//! ```text
+//!        the payer's shard                            the payee's shard
+//!   reserve: hold, and keep a record ─── Credit ───▶  a notice
+//!   promise the record               ◀── Prepare ───  accept or reject: it is home
+//!                                    ──── Vote ────▶  decide
+//!   pay, and release the rest        ◀─── Commit ───
+//!
+//!   or expire: release               ─── Credit ───▶  a notice
+//! ```
+//!
+//! Each step is a transfer from the payer to the payee with its own [`Purpose`], and takes the commit protocol as it is.
+//! Its commit gives both cooperatives a notice, and only an acceptance's moves money.
+//!
+//! **Only the payer's shard ends a reservation**, since only it has the record. The record stands in for the payer's signature.
+//! That shard's yes *promises* it, and the debit takes its hold from the record. A promised record neither expires nor
+//! gets another yes. A commit removes it, and an abort opens it again. That keeps the invariant *One end*.
+//!
+//! A reservation is itself a yes, so no later freeze or suspension of the payer stops its acceptance. One of the payee does.
+//! Neither stops a rejection or an expiry.
+
+use std::io;
+
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
+use tallyport_protocol::{
+    AccountId, Amount, CooperativeId, Credit, Decision, Digest, Few, Memo, Message, Outcome,
+    Parties, Posting, Purpose, Reason, Refusal, Request, RequestId, RequestKey, Side, Transfer,
+};
+
+use super::Execution;
+use crate::records::Records;
+
+/// One block looks at no more reservations whose time is up. Each cooperative's part is at least one.
+const EXPIRIES_PER_BLOCK: usize = 256;
+
+/// An expiry that finds no room in its stream releases the money. Its notices are put off for this long.
+const PUT_OFF_MS: u64 = 1_000;
+
+/// One cooperative's reservations that have not ended.
+#[derive(Clone, Default)]
+pub(crate) struct Reservations {
+    by_id: Records<RequestId, Reservation>,
+    /// Those of them that are not promised.
+    by_deadline: Records<(u64, RequestId), ()>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded)]
+struct Reservation {
+    /// The payer.
+    member: u64,
+    payee: AccountId,
+    /// What it holds, apart from the debit that it is promised to.
+    amount: Amount,
+    /// By the ledger's clock.
+    deadline_ms: u64,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+enum State {
+    Open,
+    Promised,
+    /// Its time is up, and it holds nothing. Its deadline says when to look again for room to tell the payee's shard.
+    PutOff,
+}
+
+impl Reservations {
+    /// [`tallyport_protocol::Resident::reservations`].
+    pub fn digest(&self) -> Option<Digest> {
+        self.by_id.digest()
+    }
+
+    pub fn count(&self) -> usize {
+        self.by_id.len()
+    }
+
+    /// What each holds, of which member.
+    pub fn holds(&self) -> impl Iterator<Item = (u64, Amount)> {
+        let holding = self.by_id.iter().filter(|(_, it)| it.state != State::PutOff);
+        holding.map(|(_, it)| (it.member, it.amount))
+    }
+
+    /// When the ledger's clock will next find one whose time is up.
+    pub fn next_deadline_ms(&self) -> Option<u64> {
+        self.by_deadline.first().map(|(deadline_ms, _)| deadline_ms)
+    }
+
+    fn first_due(&self, clock_ms: u64) -> Option<RequestId> {
+        self.by_deadline.first().filter(|it| it.0 <= clock_ms).map(|(_, id)| id)
+    }
+
+    fn insert(&mut self, id: RequestId, reservation: Reservation) {
+        self.by_id.insert(id, reservation);
+        if reservation.state != State::Promised {
+            self.by_deadline.insert((reservation.deadline_ms, id), ());
+        }
+    }
+
+    fn remove(&mut self, id: RequestId) -> Reservation {
+        let reservation = self.by_id.remove(id).expect("a reservation ends once");
+        self.by_deadline.remove((reservation.deadline_ms, id));
+        reservation
+    }
+}
+
+impl BorshSerialize for Reservations {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.by_id.serialize(writer)
+    }
+}
+
+impl BorshDeserializeBounded for Reservations {
+    fn deserialize_bounded_alloc<R: io::Read>(
+        reader: &mut R,
+        budget: &mut Budget,
+    ) -> io::Result<Self> {
+        let by_id = Records::<_, Reservation>::deserialize_bounded_alloc(reader, budget)?;
+        let unpromised = by_id.iter().filter(|(_, it)| it.state != State::Promised);
+        let by_deadline = unpromised.map(|&(id, it)| ((it.deadline_ms, id), ())).collect();
+        Ok(Self { by_id, by_deadline })
+    }
+}
+
+impl Execution<'_> {
+    /// Refuses a reservation of a cooperative that has as many as it may. Home asks this as it commits.
+    pub(super) fn check_room_to_reserve(
+        &self,
+        key: RequestKey,
+        purpose: Purpose,
+    ) -> Result<(), Refusal> {
+        let is_full =
+            matches!(purpose, Purpose::Reserve { .. }) && !self.has_room_for_record(key.submitter);
+        if is_full { Err(Refusal { reason: Reason::LimitReached, leg: 0 }) } else { Ok(()) }
+    }
+
+    /// This shard's vote on its own legs of a transfer to `payee` that answers the reservation `of`.
+    pub(super) fn check_answer(
+        &self,
+        postings: &[Posting],
+        of: RequestKey,
+        payee: Option<AccountId>,
+        purpose: Purpose,
+    ) -> Result<(), Refusal> {
+        postings.iter().try_for_each(|posting| match posting.side {
+            Side::Debit => self
+                .check_reserved(posting, of, payee, purpose)
+                .map_err(|reason| Refusal { reason, leg: posting.leg }),
+            Side::Credit if purpose.moves_money() => self.check(&[*posting]),
+            Side::Credit => Ok(()),
+        })
+    }
+
+    fn check_reserved(
+        &self,
+        debit: &Posting,
+        of: RequestKey,
+        payee: Option<AccountId>,
+        purpose: Purpose,
+    ) -> Result<(), Reason> {
+        let slot = self.network.slot(self.shard, of.submitter);
+        let found = slot.and_then(|slot| self.books.reservations[slot].by_id.get(of.id));
+        let is_meant = |it: &&Reservation| {
+            debit.account == AccountId { cooperative: of.submitter, member: it.member }
+                && payee == Some(it.payee)
+        };
+        let reservation = found.filter(is_meant).ok_or(Reason::NoSuchReservation)?;
+        let is_in_time = self.books.timers.witnessed_ms() < reservation.deadline_ms;
+        match reservation.state {
+            State::Promised => Err(Reason::FundsHeld),
+            State::Open if is_in_time && debit.amount > reservation.amount => {
+                Err(Reason::InsufficientFunds)
+            }
+            // A rejection is of the whole, so that its notices say what was released.
+            State::Open
+                if is_in_time && (purpose.moves_money() || debit.amount == reservation.amount) =>
+            {
+                Ok(())
+            }
+            State::Open | State::PutOff => Err(Reason::NoSuchReservation),
+        }
+    }
+
+    /// Promises a reservation to a debit that has [passed](Self::check_answer).
+    pub(super) fn promise_reservation(&mut self, of: RequestKey, debit: &Posting) {
+        let all = self.reservations(of.submitter);
+        let was = all.remove(of.id);
+        let amount = was.amount - debit.amount;
+        all.insert(of.id, Reservation { amount, state: State::Promised, ..was });
+    }
+
+    /// Undoes that.
+    pub(super) fn reopen_reservation(&mut self, of: RequestKey, debit: &Posting) {
+        let all = self.reservations(of.submitter);
+        let mut reservation = Reservation { state: State::Open, ..all.remove(of.id) };
+        reservation.amount += debit.amount;
+        all.insert(of.id, reservation);
+    }
+
+    /// Gives notice of this shard's legs of a commit that makes or ends a reservation, and keeps or drops its record.
+    pub(super) fn post_reservation(
+        &mut self,
+        key: RequestKey,
+        postings: &[Posting],
+        parties: Parties,
+        purpose: Purpose,
+    ) {
+        let position = self.decisions.len() as u32;
+        for posting in postings {
+            let balance = self.accounts.get(posting.account).balance;
+            self.daybook.notify(position, posting, parties.other(posting.side), balance);
+        }
+        let Some(&Posting { side: Side::Debit, account, amount, .. }) = postings.first() else {
+            return;
+        };
+        if let Purpose::Reserve { seconds } = purpose {
+            let (member, payee) = (account.member, parties.payee.expect("it has one credit"));
+            let deadline_ms = self.books.timers.elapsed_ms() + 1_000 * u64::from(seconds);
+            let reservation =
+                Reservation { member, payee, amount, deadline_ms, state: State::Open };
+            self.reservations(key.submitter).insert(key.id, reservation);
+        } else if let Some(of) = purpose.answered_reservation() {
+            let rest = self.reservations(of.submitter).remove(of.id).amount;
+            self.accounts.edit(account).held -= rest;
+            if let Purpose::Reject { .. } = purpose {
+                self.accounts.edit(account).held -= amount;
+            }
+        }
+    }
+
+    /// Ends reservations whose time is up. One leader's word for the time is not enough, or a liar could end any.
+    pub(super) fn expire_reservations(&mut self) {
+        let (residents, clock_ms) =
+            (self.network.residents(self.shard), self.books.timers.witnessed_ms());
+        let due = self.books.reservations.iter().filter_map(|it| it.first_due(clock_ms)).count();
+        for (slot, &submitter) in residents.iter().enumerate().filter(|_| due > 0) {
+            for _ in 0..EXPIRIES_PER_BLOCK.div_ceil(due) {
+                let Some(id) = self.books.reservations[slot].first_due(clock_ms) else { break };
+                self.expire(RequestKey { submitter, id });
+            }
+        }
+    }
+
+    /// Commits the ledger's own request to end a reservation, or puts that off.
+    fn expire(&mut self, of: RequestKey) {
+        let reservation = self.reservations(of.submitter).remove(of.id);
+        let Reservation { member, payee, amount, state, .. } = reservation;
+        let payer = AccountId { cooperative: of.submitter, member };
+        if state == State::Open {
+            self.accounts.edit(payer).held -= amount;
+        }
+        let abroad = self.network.shard_of(payee.cooperative).filter(|&it| it != self.shard);
+        if abroad.is_some_and(|shard| !self.has_room_for_credit(of.submitter, shard)) {
+            let deadline_ms = self.books.timers.witnessed_ms() + PUT_OFF_MS;
+            let put_off = Reservation { deadline_ms, state: State::PutOff, ..reservation };
+            return self.reservations(of.submitter).insert(of.id, put_off);
+        }
+        let transfer = Transfer::between(payer, payee, amount, Purpose::Expire { of });
+        let (parties, memo) = (Parties::of(&transfer), Memo::of(&transfer));
+        let legs = Few::from_iter(transfer.postings());
+        let expiry = Request::expiry(of, self.now_ms, transfer);
+        let (key, request) = (expiry.key, expiry.digest(self.network));
+        let shards = 1 + u16::from(abroad.is_some());
+        let (own, elsewhere) = legs.split_at(if abroad.is_some() { 1 } else { 2 });
+        self.post(key, own, parties, &memo);
+        if let Some(shard) = abroad {
+            let (postings, payer) = (elsewhere.iter().copied().collect(), parties.payer);
+            self.send(
+                shard,
+                Message::Credit(Credit { key, request, shards, postings, payer, memo }),
+            );
+        }
+        self.decisions.push(Decision { key, request, outcome: Outcome::Committed, shards });
+        self.requests.push(expiry.into());
+    }
+
+    fn reservations(&mut self, payer: CooperativeId) -> &mut Reservations {
+        let slot = self.slot(payer);
+        &mut self.books.reservations[slot]
+    }
+}
