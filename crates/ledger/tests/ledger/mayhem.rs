@@ -17,13 +17,14 @@ struct Mayhem {
     rng: ChaCha8Rng,
     dates_ms: [u64; 3],
     requests: Vec<SignedRequest>,
+    reserves: bool,
     past: Vec<Ledger>,
     /// The ids whose absence a replica would have signed.
     absent: BTreeSet<RequestKey>,
 }
 
 impl Mayhem {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, reserves: bool) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let world = World::with(|manifest| {
             let rules = &mut manifest.rules;
@@ -33,7 +34,7 @@ impl Mayhem {
             rules.standing_vote_ms = *[0, 1_500, 600_000].choose(&mut rng).unwrap();
         });
         let (requests, past, absent) = Default::default();
-        Self { world, rng, dates_ms: [START_MS; 3], requests, past, absent }
+        Self { world, rng, dates_ms: [START_MS; 3], requests, reserves, past, absent }
     }
 
     fn sign(&mut self) {
@@ -66,6 +67,45 @@ impl Mayhem {
             _ => {}
         }
         self.requests.push(self.world.sign(request));
+    }
+
+    /// Signs a reservation, or an answer to a recent one.
+    fn sign_for_reservations(&mut self) {
+        let rng = &mut self.rng;
+        let made = self
+            .requests
+            .iter()
+            .rev()
+            .take(40)
+            .filter_map(|it| Some((it.request.key, it.request.transfer()?)));
+        let made =
+            Vec::from_iter(made.filter(|(_, it)| matches!(it.purpose, Purpose::Reserve { .. })));
+        let transfer = match made.choose(rng).filter(|_| rng.random_ratio(2, 3)) {
+            Some(&(of, it)) => {
+                let purpose =
+                    *[Purpose::Accept { of }, Purpose::Reject { of }].choose(rng).unwrap();
+                Transfer::between(
+                    it.debits[0].account,
+                    it.credits[0].account,
+                    Amount(rng.random_range(1..4)),
+                    purpose,
+                )
+            }
+            None => {
+                let [payer, payee] =
+                    [0, 9].map(|member| AccountId::new(rng.random_range(0..6), member));
+                Transfer::between(
+                    payer,
+                    payee,
+                    Amount(2),
+                    Purpose::Reserve { seconds: rng.random_range(1..20) },
+                )
+            }
+        };
+        let action = Action::Transfer(transfer);
+        self.world.now_ms =
+            self.dates_ms[action.first_account().unwrap().cooperative.0 as usize % 3];
+        self.requests.push(self.world.request(action).into());
     }
 
     fn inputs(&mut self, shard: ShardId) -> Inputs {
@@ -116,6 +156,9 @@ impl Mayhem {
         let mut drafts = Vec::<Draft>::new();
         for _ in 0..self.rng.random_range(1..4) {
             self.sign();
+            if self.reserves {
+                self.sign_for_reservations();
+            }
             self.pass_time();
             let (inputs, date_ms) = (self.inputs(shard), self.dates_ms[shard.index()]);
             let view = twin.header().view + self.rng.random_range(1..3);
@@ -162,9 +205,18 @@ impl Mayhem {
 
 #[test]
 fn no_block_stops_a_replica_or_parts_two_or_gives_an_id_a_second_outcome() {
+    run(false);
+}
+
+#[test]
+fn no_block_gives_a_reservation_a_second_end() {
+    run(true);
+}
+
+fn run(reserves: bool) {
     for seed in 0..40 {
         println!("seed {seed}");
-        let mut it = Mayhem::new(seed);
+        let mut it = Mayhem::new(seed, reserves);
         for _ in 0..150 {
             let shard = ShardId(it.rng.random_range(0..3));
             it.add_blocks(shard);
@@ -172,6 +224,10 @@ fn no_block_stops_a_replica_or_parts_two_or_gives_an_id_a_second_outcome() {
             it.execute_on_the_past();
         }
         it.world.submitted.extend(it.requests.iter().map(|signed| signed.request.clone()));
+        if reserves {
+            it.world.now_ms = it.world.ledgers.iter().map(|it| it.header().time_ms).max().unwrap();
+            it.world.play(&"settle \n wait 20000 \n block 0 0 0 1 1 1 2 2 2 \n".repeat(4));
+        }
         it.world.aftermath();
     }
 }

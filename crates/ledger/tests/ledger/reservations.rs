@@ -206,7 +206,7 @@ fn thirty_days_pass_with_nothing_on_any_stream_and_a_step_back_of_the_date_takes
          rewind 86400000
          block 0 0 0 1",
     );
-    assert_eq!([world.said(0, 1), world.said(1, 0)], [[]; 2]);
+    assert_eq!([world.said(0, 1), world.said(1, 0)], [[], []]);
     world.play("expect 0:0 has 100 held 30 \n wait 1000 \n block 0 0 0").aftermath();
 }
 

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use tallyport_protocol::{
     AccountId, Action, Amount, CooperativeId, Leg, MAX_RESERVATION_S, Outcome,
-    Purpose::{self, Accept, Issue, Payment, Redeem, Reject, Reserve},
+    Purpose::{self, Accept, Expire, Issue, Payment, Redeem, Reject, Reserve},
     Reason, RequestId, RequestKey, Return, ShardId, Transfer,
 };
 
@@ -25,7 +25,7 @@ pub fn proved(purpose: Purpose) -> Value {
             json!({ "of": of.name(), "entry": entry, "reason": reason })
         }
         Reserve { seconds } => json!({ "seconds": seconds }),
-        Accept { of } | Reject { of } => json!({ "of": of.name() }),
+        Accept { of } | Reject { of } | Expire { of } => json!({ "of": of.name() }),
     };
     json["kind"] = purpose.name().into();
     json
@@ -52,6 +52,7 @@ pub fn add(cases: &mut Cases, mint: &Mint) {
     cases.valid("the longest reservation", &reserve(MAX_RESERVATION_S));
     cases.valid("an acceptance", &accepted);
     cases.valid("a rejection", &commit(reject, &[foreign], &[own]));
+    cases.valid("an expiry", &commit(Expire { of: OF }, &[own], &[foreign]));
     for (receipt, reason) in
         [(&returned, Reason::NotReturnable), (&accepted, Reason::NoSuchReservation)]
     {

@@ -44,6 +44,11 @@ pub struct Answer {
 }
 
 impl Answer {
+    /// The same words, with another exit code.
+    pub fn with_verdict(self, verdict: Verdict) -> Self {
+        Self { verdict, ..self }
+    }
+
     /// An answer that begins with `headline`. `json` is an object that says the same.
     pub fn new(verdict: Verdict, headline: impl Display, json: Value) -> Self {
         Self { verdict, text: headline.to_string(), json, is_error: false, is_outcome: false }

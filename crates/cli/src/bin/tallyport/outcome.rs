@@ -41,8 +41,16 @@ pub fn of_receipt(network: &Network, receipt: &Receipt) -> Answer {
 
 impl Decided<'_> {
     fn answer(&self, network: &Network) -> Answer {
+        // Only what has moved money may say that its transfer is `committed`.
+        let purpose = self.request.transfer().map(|it| it.purpose).unwrap_or_default();
         let (verdict, word, name) = match self.outcome {
-            Outcome::Committed => (Verdict::Success, "Committed", "committed"),
+            Outcome::Committed if purpose.moves_money() => {
+                (Verdict::Success, "Committed", "committed")
+            }
+            Outcome::Committed if matches!(purpose, Purpose::Reserve { .. }) => {
+                (Verdict::Success, "Reserved", "reserved")
+            }
+            Outcome::Committed => (Verdict::Success, "Released", "released"),
             Outcome::Aborted { .. } => (Verdict::Negative, "Aborted", "aborted"),
         };
         let mut answer =
@@ -126,6 +134,10 @@ fn with_purpose(answer: Answer, legs: String, purpose: Purpose) -> Answer {
             answer.field("reservation", json!(of.name())),
             format!("the rejection of reservation {}", of.name()),
         ),
+        Purpose::Expire { of } => (
+            answer.field("reservation", json!(of.name())),
+            format!("the expiry of reservation {}", of.name()),
+        ),
         Purpose::Issue => (answer, "an issue of new money".to_owned()),
         Purpose::Redeem => (answer, "a redemption".to_owned()),
     };
@@ -144,7 +156,18 @@ pub fn certified_by(heights: &BTreeMap<ShardId, u64>) -> String {
 fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -> String {
     let account = request.account_of(leg);
     let it = account.map_or(format!("the account of leg {leg}"), |id| format!("account {id}"));
+    let purpose = request.transfer().map(|it| it.purpose).unwrap_or_default();
     match reason {
+        Reason::InsufficientFunds if purpose.answered_reservation().is_some() => {
+            "the reservation is for less than that.".to_owned()
+        }
+        Reason::FundsHeld if purpose.answered_reservation().is_some() => {
+            "another answer to the reservation was under way. If that fails, a new one may work."
+                .to_owned()
+        }
+        Reason::LimitReached if matches!(purpose, Purpose::Reserve { .. }) => {
+            "the cooperative has as many reservations and returns as its limit allows.".to_owned()
+        }
         Reason::InsufficientFunds => format!("{it} does not have that much."),
         Reason::FundsHeld => format!(
             "{it} has the money, but it is held for other transfers. A new transfer may work soon."
@@ -170,7 +193,7 @@ fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -> St
             "other returns have left less of the credit than that, or it is over 30 days old."
                 .to_owned()
         }
-        Reason::NoSuchReservation => "no such reservation is open for that amount.".to_owned(),
+        Reason::NoSuchReservation => "the reservation has ended, or was never made.".to_owned(),
         Reason::CooperativeSuspended => {
             format!("the council has suspended the cooperative of {it}.")
         }

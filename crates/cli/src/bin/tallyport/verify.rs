@@ -79,12 +79,18 @@ fn receipt(network: &Network, bytes: &[u8], file: &impl Display) -> Result<Answe
         Err(ReceiptError::NotAReceipt) => return absence(network, bytes, file),
         receipt => receipt?,
     };
-    let meaning = match receipt.verify(network, &mut rand::rng())? {
-        Outcome::Committed => "It proves a commit:",
-        Outcome::Aborted { .. } => "It proves an abort, so it is no proof of payment:",
+    let moves_nothing = receipt.request.transfer().is_some_and(|it| !it.purpose.moves_money());
+    let (verdict, meaning) = match receipt.verify(network, &mut rand::rng())? {
+        Outcome::Committed if moves_nothing => {
+            (Verdict::Negative, "It moved no money, so it is no proof of payment:")
+        }
+        Outcome::Committed => (Verdict::Success, "It proves a commit:"),
+        Outcome::Aborted { .. } => {
+            (Verdict::Negative, "It proves an abort, so it is no proof of payment:")
+        }
     };
     let preface = format!("{file} is a valid receipt. {meaning}");
-    Ok(outcome::of_receipt(network, &receipt).preface(preface))
+    Ok(outcome::of_receipt(network, &receipt).preface(preface).with_verdict(verdict))
 }
 
 fn absence(network: &Network, bytes: &[u8], file: &impl Display) -> Result<Answer> {

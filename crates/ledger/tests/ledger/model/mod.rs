@@ -12,6 +12,7 @@
 //! are left to the random schedules in `reference.rs`. `--nocapture` shows the counts.
 
 mod pledges;
+mod reservations;
 mod shards;
 mod standing_votes;
 
@@ -22,7 +23,7 @@ use tallyport_ledger::audit::reconcile;
 use tallyport_protocol::{Manifest, Network, Outcome, Reason, Request, RequestKey, ShardId};
 
 use self::shards::{FIRST_DEADLINE_MS, Head, Shard, Shards, Step};
-use crate::harness::{action, manifest, request};
+use crate::harness::{action, action_among, manifest, request};
 
 type State = Vec<Arc<Shard>>;
 
@@ -176,7 +177,7 @@ impl Scenario {
         state.iter().all(|shard| {
             shard.has_answered
                 && shard.ledger.settled().voted().next().is_none()
-                && shard.position.as_ref().is_ok_and(|p| (p.held, p.undecided) == (0, 0))
+                && shard.position.as_ref().is_ok_and(|p| (p.held, p.undecided) == (p.reserved, 0))
                 && self.network.shards().all(|other| shard.ledger.unacknowledged(other).is_empty())
                 && shard.decided.iter().filter(|d| d.1 == Outcome::Committed).all(is_everywhere)
         })
@@ -240,7 +241,12 @@ fn scenario(
         manifest.rules.silence_limit_ms = 4 * manifest.rules.vote_deadline_ms;
     }
     let network = Arc::new(Network::new(manifest).unwrap());
-    let requests = Vec::from_iter(requests.iter().map(|&(id, text)| request(0, id, action(text))));
+    // An answer names its reservation by that one's place among the requests.
+    let requests = requests.iter().fold(Vec::<Request>::new(), |mut earlier, &(id, text)| {
+        let action = action_among(text, |place| earlier[place.parse::<usize>().unwrap()].key);
+        earlier.push(request(0, id, action));
+        earlier
+    });
     let involved = |request: &Request| {
         let (home, mut shards) = (request.check(&network).unwrap(), request.shards(&network));
         shards.sort_by_key(|&shard| shard != home);

@@ -52,6 +52,8 @@ pub struct Shard {
     pub sent: Vec<Vec<(Arc<Batch>, usize)>>,
     /// Every decision ever recorded, by the number of its request, sorted.
     pub decided: Vec<(usize, Outcome)>,
+    /// How many expiries it has recorded.
+    pub expiries: usize,
     pub position: Result<Position, AuditError>,
     /// Whether its accounts are exactly what its recorded commits make of genesis.
     pub matches_commits: bool,
@@ -85,7 +87,7 @@ impl fmt::Debug for Shard {
 
 /// The header's roots of the state and its time, but not its height or its parent, which would tell
 /// apart all the ways of reaching one state. The decisions are there for the invariants' sake.
-type Identity = (ShardId, [Digest; 3], u64, Vec<(usize, Outcome)>);
+type Identity = (ShardId, [Digest; 3], u64, Vec<(usize, Outcome)>, usize);
 
 /// Every state of a shard that has been reached.
 pub struct Shards {
@@ -117,7 +119,7 @@ impl Shards {
     pub fn genesis(&mut self, shard: ShardId) -> Arc<Shard> {
         let ledger = Ledger::genesis(self.network.clone(), shard, None).unwrap();
         let count = self.network.shards().len();
-        self.intern(ledger, vec![Vec::new(); count], Vec::new())
+        self.intern(ledger, vec![Vec::new(); count], Vec::new(), 0)
     }
 
     /// What one step makes of `shard`, when the network is in the state `all`.
@@ -175,6 +177,8 @@ impl Shards {
             decisions.extend(ledger.finalize(draft).list);
         }
         let mut decided = before.decided.clone();
+        let expiries =
+            before.expiries + decisions.extract_if(.., |it| it.key.name().is_alias()).count();
         for decision in decisions {
             let number = self.requests.iter().position(|request| {
                 request.key == decision.key && request.digest(&self.network) == decision.request
@@ -182,7 +186,7 @@ impl Shards {
             decided.push((number.unwrap(), decision.outcome));
         }
         decided.sort_by_key(|decision| decision.0);
-        self.intern(ledger, before.sent.clone(), decided)
+        self.intern(ledger, before.sent.clone(), decided, expiries)
     }
 
     fn intern(
@@ -190,10 +194,11 @@ impl Shards {
         ledger: Ledger,
         mut sent: Vec<Vec<(Arc<Batch>, usize)>>,
         decided: Vec<(usize, Outcome)>,
+        expiries: usize,
     ) -> Arc<Shard> {
         let header = ledger.header();
         let roots = [header.residents, ledger.roots_without_history().digest(), header.streams];
-        let identity = (header.shard, roots, header.time_ms, decided.clone());
+        let identity = (header.shard, roots, header.time_ms, decided.clone(), expiries);
         if let Some(known) = self.states.get(&identity) {
             return known.clone();
         }
@@ -208,6 +213,7 @@ impl Shards {
             ledger,
             sent,
             decided,
+            expiries,
         });
         self.states.insert(identity, shard.clone());
         self.steps.push(Steps::default());
@@ -226,7 +232,8 @@ impl Shards {
     fn matches_commits(&self, ledger: &Ledger, decided: &[(usize, Outcome)]) -> bool {
         let mut moved = BTreeMap::<AccountId, i128>::new();
         let commits = decided.iter().filter(|decision| decision.1 == Outcome::Committed);
-        for transfer in commits.filter_map(|decision| self.requests[decision.0].transfer()) {
+        let transfers = commits.filter_map(|decision| self.requests[decision.0].transfer());
+        for transfer in transfers.filter(|it| it.purpose.moves_money()) {
             for (legs, sign) in [(&transfer.debits, -1), (&transfer.credits, 1)] {
                 for leg in legs {
                     *moved.entry(leg.account).or_default() += sign * i128::from(leg.amount.0);

@@ -171,7 +171,15 @@ impl Tables {
             Outcome::Aborted { reason, leg } => ("aborted", Cell::text(reason), Cell::number(leg)),
         };
         let (action, account, reference) = match &request.action {
-            Action::Transfer(transfer) => ("transfer", Cell::Null, Cell::text(&transfer.reference)),
+            Action::Transfer(transfer) => {
+                // Whoever adds up the legs of committed transfers must count only money that moved.
+                let action = if transfer.purpose.moves_money() {
+                    "transfer"
+                } else {
+                    transfer.purpose.name()
+                };
+                (action, Cell::Null, Cell::text(&transfer.reference))
+            }
             Action::Account(account, change) => (name(*change), Cell::text(account), Cell::Null),
         };
         self.outcomes.push([
