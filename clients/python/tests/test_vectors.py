@@ -55,7 +55,7 @@ def proved(receipt: Receipt) -> Case:
         "submitter": receipt.submitter,
         "id": str(receipt.id),
         "heights": {str(shard): height for shard, height in receipt.heights.items()},
-        "outcome": "committed" if receipt.committed else abort,
+        "outcome": receipt.outcome if receipt.reason is None else abort,
         "action": action,
     }
 

@@ -72,6 +72,15 @@ impl Purpose {
         !matches!(self, Self::Reserve { .. } | Self::Reject { .. } | Self::Expire { .. })
     }
 
+    /// What verifiers call its commit. Only one that has moved money is `committed`, so that no other passes for a payment.
+    pub fn commit_name(self) -> &'static str {
+        match self {
+            _ if self.moves_money() => "committed",
+            Self::Reserve { .. } => "reserved",
+            _ => "released",
+        }
+    }
+
     /// The reservation that it accepts or rejects. The payee's cooperative submits such a request, and the payer does not sign it.
     pub fn answered_reservation(self) -> Option<RequestKey> {
         if let Self::Accept { of } | Self::Reject { of } = self { Some(of) } else { None }

@@ -250,12 +250,10 @@ impl Request {
 
     /// Checks what a request must be, besides [well formed](Self::check), for a cooperative to submit it.
     pub fn check_submittable(&self) -> Result<(), Malformed> {
-        match self.transfer().map(|it| it.purpose) {
+        match self.purpose() {
             _ if self.key.name().is_alias() => Err(Malformed::OfTheLedger),
-            Some(Purpose::Expire { .. }) => Err(Malformed::OfTheLedger),
-            Some(Purpose::Accept { .. } | Purpose::Reject { .. })
-                if self.key.id.era().is_some() =>
-            {
+            Purpose::Expire { .. } => Err(Malformed::OfTheLedger),
+            Purpose::Accept { .. } | Purpose::Reject { .. } if self.key.id.era().is_some() => {
                 Err(Malformed::BoundAnswer)
             }
             _ => Ok(()),
@@ -352,6 +350,11 @@ impl Request {
         let home = network.shard_of(self.key.submitter);
         let shards = self.payers(network).filter_map(|payer| network.shard_of(payer));
         ascending(shards.filter(|&shard| Some(shard) != home))
+    }
+
+    /// Its transfer's purpose. An account change counts as a payment.
+    pub fn purpose(&self) -> Purpose {
+        self.transfer().map(|it| it.purpose).unwrap_or_default()
     }
 
     /// The transfer, if this is one.

@@ -274,7 +274,7 @@ def _purpose(cursor: _Cursor) -> Purpose:
             return Purpose(kind, of, entry, reason)
         case "reserve":
             return Purpose(kind, seconds=cursor.uint(32))
-        case "accept" | "reject":
+        case "accept" | "reject" | "expire":
             return Purpose(kind, _name(cursor))
         case _:
             return Purpose(kind)

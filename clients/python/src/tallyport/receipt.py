@@ -4,6 +4,7 @@ import struct
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from itertools import pairwise
+from typing import Literal
 from uuid import UUID
 
 from . import _arguments
@@ -50,8 +51,17 @@ class Receipt:
     file: bytes = field(repr=False)
 
     @property
+    def outcome(self) -> Literal["committed", "reserved", "released", "aborted"]:
+        """A reservation's is `reserved`, and a rejection's `released`: neither has paid."""
+        if self.reason is not None:
+            return "aborted"
+        if not isinstance(self.action, Transfer) or self.action.purpose.moves_money:
+            return "committed"
+        return "reserved" if self.action.purpose.kind == "reserve" else "released"
+
+    @property
     def committed(self) -> bool:
-        return self.reason is None
+        return self.outcome == "committed"
 
 
 def verify_receipt(file: bytes, network: Network) -> Receipt:

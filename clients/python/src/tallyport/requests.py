@@ -29,12 +29,12 @@ Reason = Literal[
     "no_such_reservation",
     "not_signed",
 ]
-Kind = Literal["payment", "return", "reserve", "accept", "reject", "issue", "redeem"]
+Kind = Literal["payment", "return", "reserve", "accept", "reject", "issue", "redeem", "expire"]
 
 
 @dataclass(frozen=True)
 class Purpose:
-    """What a transfer does. A `reserve` and a `reject` move no money."""
+    """What a transfer does."""
 
     kind: Kind = "payment"
     of: str | None = None
@@ -45,6 +45,11 @@ class Purpose:
     """A return's code, such as `AC04`."""
     seconds: int | None = None
     """How long a reservation lasts."""
+
+    @property
+    def moves_money(self) -> bool:
+        """Otherwise its legs only say what is reserved, or released."""
+        return self.kind not in ("reserve", "reject", "expire")
 
 
 @dataclass(frozen=True)

@@ -8,7 +8,10 @@ use std::collections::BTreeSet;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tallyport_ledger::{Admission, Draft, Ledger};
-use tallyport_protocol::{Action, Inputs, RequestKey, ShardId, SignedRequest, Verified};
+use tallyport_protocol::{
+    AccountId, Action, Amount, Inputs, Purpose, RequestKey, ShardId, SignedRequest, Transfer,
+    Verified,
+};
 
 use crate::harness::{START_MS, World, action, start_by_ms, unsigned_frames};
 

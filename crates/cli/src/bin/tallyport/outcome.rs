@@ -41,18 +41,11 @@ pub fn of_receipt(network: &Network, receipt: &Receipt) -> Answer {
 
 impl Decided<'_> {
     fn answer(&self, network: &Network) -> Answer {
-        // Only what has moved money may say that its transfer is `committed`.
-        let purpose = self.request.transfer().map(|it| it.purpose).unwrap_or_default();
-        let (verdict, word, name) = match self.outcome {
-            Outcome::Committed if purpose.moves_money() => {
-                (Verdict::Success, "Committed", "committed")
-            }
-            Outcome::Committed if matches!(purpose, Purpose::Reserve { .. }) => {
-                (Verdict::Success, "Reserved", "reserved")
-            }
-            Outcome::Committed => (Verdict::Success, "Released", "released"),
-            Outcome::Aborted { .. } => (Verdict::Negative, "Aborted", "aborted"),
+        let (verdict, name) = match self.outcome {
+            Outcome::Committed => (Verdict::Success, self.request.purpose().commit_name()),
+            Outcome::Aborted { .. } => (Verdict::Negative, "aborted"),
         };
+        let word = &(name[..1].to_uppercase() + &name[1..]);
         let mut answer =
             about(self.request.key, verdict, word, name).field("heights", json!(self.heights));
         if let Outcome::Aborted { reason, leg } = self.outcome {
@@ -156,7 +149,7 @@ pub fn certified_by(heights: &BTreeMap<ShardId, u64>) -> String {
 fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -> String {
     let account = request.account_of(leg);
     let it = account.map_or(format!("the account of leg {leg}"), |id| format!("account {id}"));
-    let purpose = request.transfer().map(|it| it.purpose).unwrap_or_default();
+    let purpose = request.purpose();
     match reason {
         Reason::InsufficientFunds if purpose.answered_reservation().is_some() => {
             "the reservation is for less than that.".to_owned()

@@ -79,7 +79,7 @@ fn receipt(network: &Network, bytes: &[u8], file: &impl Display) -> Result<Answe
         Err(ReceiptError::NotAReceipt) => return absence(network, bytes, file),
         receipt => receipt?,
     };
-    let moves_nothing = receipt.request.transfer().is_some_and(|it| !it.purpose.moves_money());
+    let moves_nothing = !receipt.request.purpose().moves_money();
     let (verdict, meaning) = match receipt.verify(network, &mut rand::rng())? {
         Outcome::Committed if moves_nothing => {
             (Verdict::Negative, "It moved no money, so it is no proof of payment:")
