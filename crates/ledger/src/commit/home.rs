@@ -232,7 +232,9 @@ impl Execution<'_> {
     fn split(&self, transfer: &Transfer) -> Result<(Few<Posting>, ByShard), Refusal> {
         let (mut own, mut elsewhere) = (Few::default(), ByShard::new());
         for posting @ Posting { leg, account, .. } in transfer.postings() {
-            self.check_membership(account, leg)?;
+            if transfer.purpose.answered_reservation().is_none() {
+                self.check_membership(account, leg)?;
+            }
             match self.network.shard_of(account.cooperative) {
                 None => return Err(Refusal { reason: Reason::UnknownAccount, leg }),
                 Some(shard) if shard == self.shard => own.push(posting),

@@ -74,7 +74,7 @@ fn proved(Receipt { request, proofs }: &Receipt) -> Value {
     let (submitter, id) = (request.key.submitter, request.key.id);
     let mut json = json!({ "submitter": submitter, "id": id, "heights": heights });
     json["outcome"] = match proofs[0].decision.decision.outcome {
-        Outcome::Committed => json!("committed"),
+        Outcome::Committed => json!(request.purpose().commit_name()),
         Outcome::Aborted { reason, leg } => json!({ "aborted": reason, "leg": leg }),
     };
     let legs = |legs: &[Leg]| {

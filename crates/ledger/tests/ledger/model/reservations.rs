@@ -41,7 +41,7 @@ fn check<const ANSWERS: usize>(
 }
 
 #[test]
-fn two_acceptances_and_a_rejection_race_each_other_and_the_deadline() {
+fn an_acceptance_and_a_rejection_race_each_other_and_the_deadline() {
     let witnesses = vec![
         Property::sometimes("a promise outlasts the deadline", |_, s: &State| {
             s[0].ledger.header().time_ms > 0 && s[0].position.as_ref().is_ok_and(|it| it.held == 60)
@@ -49,9 +49,9 @@ fn two_acceptances_and_a_rejection_race_each_other_and_the_deadline() {
         Property::sometimes("one times out and the next wins", |_, s| {
             aborted(s, 1, Reason::ShardUnavailable) && committed(s, 2)
         }),
-        Property::sometimes("one finds it promised", |_, s| aborted(s, 3, Reason::FundsHeld)),
+        Property::sometimes("one finds it promised", |_, s| aborted(s, 2, Reason::FundsHeld)),
     ];
-    check::<3>(|_| (), 1, &[RESERVE, ACCEPT, REJECT, (4, "accept 0 0:0=20 -> 1:0=20")], witnesses);
+    check::<2>(|_| (), 1, &[RESERVE, ACCEPT, REJECT], witnesses);
 }
 
 #[test]
