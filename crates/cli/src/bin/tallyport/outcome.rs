@@ -41,10 +41,11 @@ pub fn of_receipt(network: &Network, receipt: &Receipt) -> Answer {
 
 impl Decided<'_> {
     fn answer(&self, network: &Network) -> Answer {
-        let (verdict, word, name) = match self.outcome {
-            Outcome::Committed => (Verdict::Success, "Committed", "committed"),
-            Outcome::Aborted { .. } => (Verdict::Negative, "Aborted", "aborted"),
+        let (verdict, name) = match self.outcome {
+            Outcome::Committed => (Verdict::Success, self.request.purpose().commit_name()),
+            Outcome::Aborted { .. } => (Verdict::Negative, "aborted"),
         };
+        let word = &(name[..1].to_uppercase() + &name[1..]);
         let mut answer =
             about(self.request.key, verdict, word, name).field("heights", json!(self.heights));
         if let Outcome::Aborted { reason, leg } = self.outcome {
@@ -130,6 +131,10 @@ fn with_purpose(answer: Answer, legs: String, purpose: Purpose) -> Answer {
             answer.field("reservation", json!(of.name())),
             format!("the rejection of reservation {}", of.name()),
         ),
+        Purpose::Expire { of } => (
+            answer.field("reservation", json!(of.name())),
+            format!("the expiry of reservation {}", of.name()),
+        ),
         Purpose::Issue => (answer, "an issue of new money".to_owned()),
         Purpose::Redeem => (answer, "a redemption".to_owned()),
     };
@@ -148,7 +153,18 @@ pub fn certified_by(heights: &BTreeMap<ShardId, u64>) -> String {
 fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -> String {
     let account = request.account_of(leg);
     let it = account.map_or(format!("the account of leg {leg}"), |id| format!("account {id}"));
+    let purpose = request.purpose();
     match reason {
+        Reason::InsufficientFunds if purpose.answered_reservation().is_some() => {
+            "the reservation is for less than that.".to_owned()
+        }
+        Reason::FundsHeld if purpose.answered_reservation().is_some() => {
+            "another answer to the reservation was under way. If that fails, a new one may work."
+                .to_owned()
+        }
+        Reason::LimitReached if matches!(purpose, Purpose::Reserve { .. }) => {
+            "the cooperative has as many reservations and returns as its limit allows.".to_owned()
+        }
         Reason::InsufficientFunds => format!("{it} does not have that much."),
         Reason::FundsHeld => format!(
             "{it} has the money, but it is held for other transfers. A new transfer may work soon."
@@ -174,7 +190,7 @@ fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -> St
             "other returns have left less of the credit than that, or it is over 30 days old."
                 .to_owned()
         }
-        Reason::NoSuchReservation => "no such reservation is open for that amount.".to_owned(),
+        Reason::NoSuchReservation => "the reservation has ended, or was never made.".to_owned(),
         Reason::CooperativeSuspended => {
             format!("the council has suspended the cooperative of {it}.")
         }
