@@ -47,7 +47,7 @@ impl PackedExtract {
         let seeds = Seed::of_each(salt, Kind::Entries, extracts.iter().map(|it| it.series));
         let hash = |extracts: &[Self]| {
             let lines = extracts.iter().flat_map(|extract| {
-                let numbered = extract.lines(memos, decisions).zip(extract.numbers());
+                let numbered = extract.lines(2, memos, decisions).zip(extract.numbers());
                 numbered.map(|(line, number)| line.shown(extract.series.cooperative(), number))
             });
             Line::leaves(extracts[0].series.has_notices(), lines)
@@ -62,17 +62,21 @@ impl PackedExtract {
         Groups::new(&leaves, &blinds, extracts.iter().map(|it| it.movements.len())).roots().to_vec()
     }
 
-    fn lines(&self, memos: &Memos, decisions: &[Decision]) -> impl Iterator<Item = ExtractLine> {
-        self.movements.iter().map(|&(position, movement)| {
-            let Decision { key, request, .. } = decisions[position as usize];
+    fn lines(
+        &self,
+        format: u32,
+        memos: &Memos,
+        decisions: &[Decision],
+    ) -> impl Iterator<Item = ExtractLine> {
+        self.movements.iter().map(move |&(position, movement)| {
             let memo = memos.get(&position).cloned().unwrap_or_default();
-            ExtractLine { key, request, memo, movement }
+            ExtractLine::new(format, &decisions[position as usize], memo, movement)
         })
     }
 
-    fn unpack(&self, memos: &Memos, decisions: &[Decision]) -> Extract {
+    fn unpack(&self, format: u32, memos: &Memos, decisions: &[Decision]) -> Extract {
         let &Self { series, first, era, .. } = self;
-        Extract { series, first, era, lines: self.lines(memos, decisions).collect() }
+        Extract { series, first, era, lines: self.lines(format, memos, decisions).collect() }
     }
 }
 
@@ -116,7 +120,8 @@ impl BlockEntries {
         let first = self.extracts.iter().position(|it| it.series == series)?;
         let mut own = self.extracts[first..].iter().take_while(|it| it.series == series);
         let place = first + own.position(|it| it.numbers().contains(&number))?;
-        let extract = self.extracts[place].unpack(&self.memos, decisions);
+        let extract =
+            self.extracts[place].unpack(finality.header().format(), &self.memos, decisions);
         Some(self.roots.prover(finality, &self.leaves, self.salt, first)(place, extract))
     }
 
@@ -136,7 +141,7 @@ impl BlockEntries {
         let Self { extracts, memos, .. } = self;
         match self.roots {
             Roots::Format1(_) => {
-                extracts.iter().map(|it| format_1::leaf(&it.unpack(memos, decisions))).collect()
+                extracts.iter().map(|it| format_1::leaf(&it.unpack(1, memos, decisions))).collect()
             }
             Roots::Format2(_) => Some(PackedExtract::roots(extracts, memos, decisions, self.salt)),
         }
