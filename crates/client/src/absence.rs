@@ -19,11 +19,11 @@ impl Client {
         let digest = Absence::digest(&self.network, key);
         let deadline = clock.elapsed().saturating_add(self.deadline);
         let ask = |replica: ReplicaId| async move {
-            let signer = self.network.replica(replica)?.key;
+            let signer = || self.network.replica(replica).expect("it is of home").key;
             while clock.elapsed() < deadline {
                 let asked = clock.elapsed();
                 match self.start(|core, now| core.attest_absence(now, replica, key, ROUND)).await {
-                    Ok(its) if signer.signed(&digest, &its) => return Some((replica.index, its)),
+                    Ok(its) if signer().signed(&digest, &its) => return Some((replica.index, its)),
                     _ => clock.sleep_until(asked + ROUND).await,
                 }
             }
@@ -34,6 +34,13 @@ impl Client {
         let signers = signed.keys().map(|index| 1 << index).sum();
         let signatures = Vec::from_iter(signed.into_values()).try_into();
         let signatures = signatures.map_err(|_| Error::Unavailable(home))?;
-        Ok(Absence { key, certificate: Certificate { signers, signatures } })
+        let (certificate, epoch) =
+            (Certificate { signers, signatures }, self.network.term_epoch(home));
+        // A seat may have changed between two answers.
+        let is_seated = |(index, its)| {
+            self.network.replica(home.replica(index)).is_some_and(|it| it.key.signed(&digest, its))
+        };
+        let are_seated = epoch == 0 || certificate.signed().all(is_seated);
+        are_seated.then_some(Absence { key, certificate, epoch }).ok_or(Error::Unavailable(home))
     }
 }

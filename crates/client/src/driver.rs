@@ -154,7 +154,7 @@ impl<L: Links> Driver<L> {
             let latest = network.latest();
             if epoch.replace(latest.epoch()) != Some(latest.epoch()) {
                 self.links.follow(&Contacts::of_client(latest.clone()));
-                self.shared.with_core(|core, _| core.follow_epoch());
+                self.shared.with_core(|core, now| core.follow_epoch(now));
             }
             outputs.into_iter().for_each(|output| self.carry_out(output));
             scout.ask(latest, &self.links, &self.greeted, self.shared.clock.elapsed());

@@ -1,4 +1,4 @@
-//! Asking other shards for amendments while no replica of some shard can be reached. All seven may have
+//! Asking other shards for amendments while most replicas of some shard cannot be reached. All seven may have
 //! been replaced since the client last heard.
 
 use std::{
@@ -7,7 +7,7 @@ use std::{
 };
 
 use tallyport_net::{Event, Links, Peer};
-use tallyport_protocol::{Network, REPLICAS, ReplicaId, ShardId, encode, wire::ToReplica};
+use tallyport_protocol::{QUORUM, Network, REPLICAS, ReplicaId, ShardId, encode, wire::ToReplica};
 
 use crate::clock::Moment;
 
@@ -16,8 +16,10 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Scout {
-    /// A bit for each replica whose link has failed since its shard last spoke.
+    /// A bit for each replica whose link has failed since it last spoke, and since the last search began.
     failed: BTreeMap<ShardId, u8>,
+    /// The shard that is searched for, and how many more replicas will be asked.
+    search: Option<(ShardId, usize)>,
     /// Who was asked last, and until when that one is waited for.
     asked: Option<(ReplicaId, Moment)>,
     turn: usize,
@@ -26,7 +28,9 @@ pub(crate) struct Scout {
 impl Scout {
     pub fn hear(&mut self, event: &Event) {
         match *event {
-            Event::Frame(Peer::Replica(from), _) => _ = self.failed.remove(&from.shard),
+            Event::Frame(Peer::Replica(from), _) => {
+                self.failed.entry(from.shard).and_modify(|it| *it &= !(1 << from.index));
+            }
             Event::Left(Peer::Replica(replica)) => match &mut self.asked {
                 Some((asked, until)) if *asked == replica => {
                     *until = until.saturating_sub(PATIENCE * 9 / 10)
@@ -49,11 +53,13 @@ impl Scout {
         if let Some((replica, _)) = done.filter(|(it, _)| !greeted.contains(it)) {
             links.disconnect(Peer::Replica(replica));
         }
-        let is_lost = |(_, failed): &(&ShardId, &u8)| failed.count_ones() as usize == REPLICAS;
-        let Some((&lost, _)) = self.failed.iter().find(is_lost).filter(|_| self.asked.is_none())
-        else {
-            return;
-        };
+        // Faulty replicas may go on answering after they have retired.
+        let is_lost = |_: &ShardId, failed: &mut u8| failed.count_ones() as usize >= QUORUM;
+        if let Some((lost, _)) = self.failed.extract_if(.., is_lost).next() {
+            self.search = Some((lost, REPLICAS));
+        }
+        let (Some((lost, left @ 1..)), None) = (self.search, self.asked) else { return };
+        self.search = Some((lost, left - 1));
         let others = network.manifest().replicas.iter().map(|it| it.id);
         let others = Vec::from_iter(others.filter(|it| it.shard != lost && !greeted.contains(it)));
         self.turn += 1;

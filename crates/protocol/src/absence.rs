@@ -4,12 +4,11 @@
 //! this outcome. Instead each replica searches the history, and signs that the id is not there. At least three
 //! of the five signers are correct, and what they sign stays true for as long as their blocks stand.
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
 use crate::{
     Certificate, Digest, Domain, Malformed, Network, ProofError, ReceiptError, RequestKey,
-    SignatureBatch, decode, encode,
+    SignatureBatch, decode, decode_first, encode,
 };
 
 const MAGIC: &[u8] = b"tallyport absence 1\n";
@@ -17,12 +16,14 @@ const MAGIC: &[u8] = b"tallyport absence 1\n";
 const ABSENCE: Domain = Domain::new("tallyport absence");
 
 /// A certificate of absence, which is the receipt of a request that came too late for any block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Absence {
     /// The id, under which no body has applied.
     pub key: RequestKey,
     /// A quorum of its home's signatures on [`Self::digest`].
     pub certificate: Certificate,
+    /// The epoch in which the signers' term began. The file ends with it, unless it is 0.
+    pub epoch: u32,
 }
 
 impl Absence {
@@ -35,12 +36,19 @@ impl Absence {
 
     /// The bytes of its file.
     pub fn to_file(&self) -> Vec<u8> {
-        [MAGIC, &encode(self)].concat()
+        let epoch = if self.epoch == 0 { Vec::new() } else { encode(&self.epoch) };
+        [MAGIC, &encode(&(self.key, &self.certificate)), &epoch].concat()
     }
 
     /// Parses its file, without verifying it.
     pub fn from_file(bytes: &[u8]) -> Result<Self, ReceiptError> {
-        Ok(decode(bytes.strip_prefix(MAGIC).ok_or(ReceiptError::NotAReceipt)?)?)
+        let mut rest = bytes.strip_prefix(MAGIC).ok_or(ReceiptError::NotAReceipt)?;
+        let (key, certificate) = decode_first(&mut rest)?;
+        let epoch = if rest.is_empty() { 0 } else { decode(rest)? };
+        if epoch == 0 {
+            decode::<()>(rest)?;
+        }
+        Ok(Self { key, certificate, epoch })
     }
 
     /// Checks that a quorum of the id's home has signed it.
@@ -49,7 +57,7 @@ impl Absence {
         let home = network.shard_of(submitter).ok_or(Malformed::UnknownSubmitter(submitter))?;
         let mut batch = SignatureBatch::default();
         self.certificate.check_signers(
-            network,
+            network.at(self.epoch)?,
             home,
             Self::digest(network, self.key),
             &mut batch,

@@ -3,7 +3,9 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
-use crate::{Digest, Directory, Domain, Network, QUORUM, ShardId, Signature, SignatureBatch, term};
+use crate::{
+    Digest, Directory, Domain, FAULTS, Network, QUORUM, ShardId, Signature, SignatureBatch, term,
+};
 
 const HEADER: Domain = Domain::new("tallyport header");
 const VOTE: Domain = Domain::new("tallyport vote");
@@ -288,6 +290,12 @@ impl Certified {
         let mut batch = SignatureBatch::default();
         self.check(network, shard, &mut batch)?;
         if batch.verify(rng) { Ok(()) } else { Err(ProofError::Signature) }
+    }
+
+    /// Whether its signers could all be liars, since no more than f of them still have their seats. A retired key may be in anyone's hands.
+    pub fn is_forgeable(&self, network: &Network) -> bool {
+        network.retired_signers(self.header.shard, self.header.epoch(), self.certificate.signers)
+            >= QUORUM - FAULTS
     }
 
     /// The same, but by the keys of its view's [term]. So a replica can tell its own shard's blocks

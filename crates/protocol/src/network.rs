@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Amendment, AmendmentError, Bylaws, CertifiedBooks, Change, Digest, Directory, Enactment,
     Endorsement, Genesis, MAX_AMENDED_BYTES, MAX_AMENDMENTS, MAX_LIFETIME_MS, Manifest, Motion,
-    ProofError, PublicKey, Replica, RequestId, Signed, VERSION, decode, encode, with_encoding,
+    ProofError, PublicKey, Replica, RequestId, ShardId, Signed, VERSION, decode, encode,
+    with_encoding,
 };
 
 /// Why a manifest cannot be used.
@@ -166,6 +167,18 @@ impl Network {
         })
     }
 
+    /// How many of these signers, who were a shard's replicas in `epoch`, have been retired since.
+    pub fn retired_signers(&self, shard: ShardId, epoch: u32, signers: u8) -> usize {
+        let Some(Ok(then)) = (epoch < self.term_epoch(shard)).then(|| self.at(epoch)) else {
+            return 0;
+        };
+        let signers = shard.replicas().filter(|it| signers >> it.index & 1 == 1);
+        signers
+            .filter_map(|it| then.replica(it))
+            .filter(|it| self.replica_with_key(&it.key).is_none())
+            .count()
+    }
+
     /// The latest entry of the replica with this key, as a seat's holder or its nominee.
     pub fn last_entry_of(&self, key: &PublicKey) -> Option<&Replica> {
         self.epochs().find_map(|then| {
@@ -313,7 +326,7 @@ impl Network {
         let mut amendments = file.amendments.into_iter();
         let network =
             amendments.try_fold(network, |network, signed| network.amended(signed.into()))?;
-        if file.executed.is_empty() {
+        if network.epoch() == 0 {
             return Ok(network);
         }
         let proof = decode(&file.executed).map_err(|_| ManifestError::Unexecuted)?;

@@ -171,6 +171,28 @@ def parse_credit(file: bytes) -> CreditProof:
     return proof
 
 
+@dataclass(frozen=True)
+class Execution(Finality):
+    """A manifest's `executed`."""
+
+    entries: bytes
+    amendment: bytes
+    rest: bytes
+    """The encoding of all that is under the header's books, but for `entries`."""
+
+
+def parse_execution(file: bytes) -> Execution:
+    """It begins as a `Finality` does, without the list of ancestors."""
+    cursor = _Cursor(bytes(4) + file, 0)
+    finality, entries, start = _finality(cursor), cursor.digest(), cursor.offset
+    _clocks, amendment = cursor.take(16), cursor.digest()
+    _fence, _digests = cursor.take(cursor.case([0, 40])), cursor.take(3 * 32)
+    cursor.end()
+    return Execution(
+        **vars(finality), entries=entries, amendment=amendment, rest=cursor.since(start)
+    )
+
+
 def parse(file: bytes) -> tuple[Request, list[Proof]]:
     if not file.startswith(_FIRST_LINE):
         raise InvalidReceipt("not_a_receipt", "it does not begin as a receipt does")

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from uuid import UUID
 
 from . import _arguments
+from ._certificates import check_epoch
 from ._format import QUORUM
 from ._primitives import MESSAGE_PREFIX, keyed_hash, signature_is_valid
 from ._tables import REPLICAS_PER_SHARD
@@ -30,12 +31,14 @@ def verify_absence(file: bytes, network: Network) -> Absence:
     file, network = _arguments.file(file), checked_network(network)
     if not file.startswith(_MAGIC):
         raise InvalidReceipt("not_a_receipt", "it is not a certificate of absence")
-    if len(file) != len(_MAGIC) + _LAYOUT.size:
+    epoch = int.from_bytes(file[len(_MAGIC) + _LAYOUT.size :][:4], "little")
+    if len(file) != len(_MAGIC) + _LAYOUT.size + (4 if epoch else 0):
         raise InvalidReceipt("encoding", "it is cut short, or too long")
     submitter, id, signers, *signatures = _LAYOUT.unpack_from(file, len(_MAGIC))
     home = network.shard_of(submitter)
     if home is None:
         raise InvalidReceipt("request", "its submitter is not in this network")
+    check_epoch(epoch, network)
     if signers.bit_count() != QUORUM or signers >> REPLICAS_PER_SHARD:
         raise InvalidReceipt("signers", f"its signers are not {QUORUM} of shard {home}'s replicas")
     named = struct.pack("<I16s", submitter, id)
@@ -43,7 +46,7 @@ def verify_absence(file: bytes, network: Network) -> Absence:
     message = MESSAGE_PREFIX + keyed_hash("tallyport absence", signing_id, named)
     indexes = [index for index in range(REPLICAS_PER_SHARD) if signers >> index & 1]
     for index, signature in zip(indexes, signatures, strict=True):
-        key = network.replica_keys[REPLICAS_PER_SHARD * home + index]
+        key = network.replica_key(home, index, epoch)
         if not signature_is_valid(signature, message, key):
             raise InvalidReceipt("signature", f"replica {home}-{index} did not sign it")
     return Absence(submitter, UUID(bytes=id), file)

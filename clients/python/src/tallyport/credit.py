@@ -4,11 +4,12 @@ from dataclasses import dataclass, field
 from uuid import UUID
 
 from . import _arguments
+from ._certificates import check_certificate, check_epoch, check_signatures
 from ._format import parse_credit
 from ._primitives import keyed_hash
 from .errors import InvalidReceipt
 from .network import Network, checked_network
-from .receipt import check_certificate, check_chain, check_epoch, check_signatures, climb
+from .receipt import check_chain, climb
 
 
 @dataclass(frozen=True)

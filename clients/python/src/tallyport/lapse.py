@@ -56,7 +56,7 @@ def verify_lapse(file: bytes, network: Network) -> Lapse:
     indexes = [index for index in range(REPLICAS_PER_SHARD) if signers >> index & 1]
     for index, unused, signature in zip(indexes, answers[::2], answers[1::2], strict=True):
         message = MESSAGE_PREFIX + keyed_hash("tallyport lapse", signing_id, question, unused)
-        key = network.replica_keys[REPLICAS_PER_SHARD * home + index]
+        key = network.replica_key(home, index, epoch)
         if not signature_is_valid(signature, message, key):
             raise InvalidReceipt("signature", f"replica {home}-{index} did not sign it")
         agreed &= int.from_bytes(unused, "little")

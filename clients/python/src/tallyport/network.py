@@ -5,7 +5,7 @@ run with the rest is no concern of a verifier's.
 """
 
 import tomllib
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from os import PathLike
 from pathlib import Path
 from typing import Literal, Self
@@ -13,10 +13,13 @@ from typing import Literal, Self
 from pydantic import Field, ValidationError
 
 from . import _arguments
-from ._amendments import Amendment, Charter, Directory, Member, directories
+from ._amendments import Amendment, directories
+from ._certificates import check_certificate, check_signatures
+from ._directory import Charter, Directory, Member
+from ._format import parse_execution
 from ._primitives import keyed_hash
 from ._tables import REPLICAS_PER_SHARD, U16, U32, U64, Hex, Table, listed, uint
-from .errors import InvalidManifest
+from .errors import InvalidManifest, InvalidReceipt
 
 _MAX_SHARDS = 4_096
 
@@ -29,7 +32,7 @@ class Network:
     """In lower-case hexadecimal."""
     _epochs: list[Directory] = field(repr=False, compare=False)
     replica_keys: tuple[bytes, ...] = field(repr=False)
-    """Replica `i` of shard `s` is number `7s + i`."""
+    """Those of genesis. Replica `i` of shard `s` is number `7s + i`."""
     resumes: tuple[tuple[int, int, bytes], ...] = field(default=(), repr=False)
     """The shard, the view and the encoding of each, oldest first."""
     opened_ms: int | None = None
@@ -54,13 +57,15 @@ class Network:
         network_id = keyed_hash("tallyport genesis", manifest.genesis())
         if network_id != bytes.fromhex(manifest.id):
             raise InvalidManifest("the manifest's id is not that of its contents")
-        return cls(
+        network = cls(
             id=network_id.hex(),
-            _epochs=directories(_first_directory(manifest), manifest.amendments),
+            _epochs=[_first_directory(manifest)],
             replica_keys=tuple(bytes.fromhex(replica.key) for replica in manifest.replicas),
             resumes=tuple((it.shard, it.view, it.encode()) for it in manifest.resumes),
             opened_ms=manifest.opened_ms,
         )
+        network._take_amendments(manifest)
+        return network
 
     @property
     def epoch(self) -> int:
@@ -75,12 +80,21 @@ class Network:
     def follow(self, text: str) -> None:
         """Takes the amendments of a later manifest, or raises `InvalidManifest`.
 
-        The text may come from anyone: nothing is taken from it but what the council has signed.
+        The text may come from anyone: nothing is taken from it but what the council has signed,
+        and a shard has executed.
         """
         manifest = _parse(_arguments.of_type("text", text, str, "the text of a network.toml"))
+        self._take_amendments(manifest)
+
+    def _take_amendments(self, manifest: "_Manifest") -> None:
         epochs = directories(self._epochs[0], manifest.amendments)
         if len(epochs) > len(self._epochs):
+            _check_execution(manifest.executed, replace(self, _epochs=epochs), epochs[-1].amendment)
             self._epochs[: len(epochs)] = epochs
+
+    def replica_key(self, shard: int, index: int, epoch: int = -1) -> bytes:
+        """The key that counts for a seat in an epoch, or in the last."""
+        return bytes.fromhex(self._epochs[epoch].replica_keys[REPLICAS_PER_SHARD * shard + index])
 
     def signing_id(self, shard: int, view: int) -> bytes:
         """What a shard's votes in a view are signed under."""
@@ -179,6 +193,7 @@ class _Manifest(Table):
     replicas: list[_Replica]
     resumes: list[_Resume] = Field(default_factory=list)
     charter: Charter | None = None
+    executed: str = ""
     amendments: list[Amendment] = Field(default_factory=list)
 
     def genesis(self) -> bytes:
@@ -205,6 +220,21 @@ def _parse(text: str) -> _Manifest:
         raise InvalidManifest(f"the manifest is not TOML: {error}") from error
 
 
+def _check_execution(executed: str, network: Network, amendment: bytes) -> None:
+    """An amendment can have all its signatures, and still have been given up."""
+    unproved = "the manifest has no proof that a shard has executed its amendments"
+    try:
+        proof = parse_execution(bytes.fromhex(executed))
+        check_certificate(proof, proof.certified.shard, network)
+        check_signatures(proof, network)
+    # The last is for a shard that does not exist.
+    except (InvalidReceipt, ValueError, IndexError) as error:
+        raise InvalidManifest(unproved) from error
+    books = keyed_hash("tallyport books 2", proof.entries, keyed_hash("tallyport rest", proof.rest))
+    if (proof.certified.books, proof.amendment) != (books, amendment):
+        raise InvalidManifest(unproved)
+
+
 def _check_shards(manifest: _Manifest) -> None:
     shards, spare = divmod(len(manifest.replicas), REPLICAS_PER_SHARD)
     if spare or not 1 <= shards <= _MAX_SHARDS:
@@ -226,7 +256,8 @@ def _first_directory(manifest: _Manifest) -> Directory:
     directory = Directory(
         amendment=bytes.fromhex(manifest.id),
         total=total,
-        replica_keys=tuple(replica.key for replica in manifest.replicas),
+        replica_keys=tuple(replica.key.lower() for replica in manifest.replicas),
+        stream_weight=manifest.rules.stream_weight,
         auditor=manifest.auditor,
         members=tuple(Member(it.shard, it.key) for it in manifest.cooperatives),
     )

@@ -1,6 +1,5 @@
 """Takes the steps under "Verifying" in `docs/receipt.md`, in their order and by their names."""
 
-import struct
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from itertools import pairwise
@@ -8,18 +7,17 @@ from typing import Literal
 from uuid import UUID
 
 from . import _arguments
+from ._certificates import check_certificate, check_epoch, check_signatures, header_digest
 from ._format import (
-    QUORUM,
     AccountAction,
     Finality,
-    Header,
     Outcome,
     Proof,
     Request,
     TransferAction,
     parse,
 )
-from ._primitives import MESSAGE_PREFIX, keyed_hash, signature_is_valid
+from ._primitives import keyed_hash
 from ._tables import REPLICAS_PER_SHARD
 from .errors import InvalidReceipt
 from .network import Network, checked_network
@@ -27,8 +25,6 @@ from .requests import AccountChange, Action, Reason, Transfer, flaw
 
 _MAX_LIFETIME_MS = 60_000
 _MAX_PATH_DIGESTS = 64
-
-_FINALIZE = 2
 
 
 @dataclass(frozen=True)
@@ -58,6 +54,9 @@ class Receipt:
         if not isinstance(self.action, Transfer) or self.action.purpose.moves_money:
             return "committed"
         return "reserved" if self.action.purpose.kind == "reserve" else "released"
+
+    has_retired_signers: bool = False
+    """Whether a signer has been replaced since. `tallyport verify --archive` can confirm it."""
 
     @property
     def committed(self) -> bool:
@@ -89,12 +88,16 @@ def verify_receipt(file: bytes, network: Network) -> Receipt:
         leg=outcome.leg,
         heights={shard: proof.block.height for shard, proof in by_shard.items()},
         file=file,
+        has_retired_signers=any(_has_retired_signer(proof, network) for proof in proofs),
     )
 
 
-def check_epoch(epoch: int, network: Network) -> None:
-    if epoch > network.epoch:
-        raise InvalidReceipt("epoch", f"it needs a manifest that has amendment {epoch}")
+def _has_retired_signer(proof: Finality, network: Network) -> bool:
+    shard, epoch = proof.certified.shard, proof.certified.epoch
+    signers = (index for index in range(REPLICAS_PER_SHARD) if proof.signers >> index & 1)
+    return any(
+        network.replica_key(shard, it, epoch) != network.replica_key(shard, it) for it in signers
+    )
 
 
 def _check_request(request: Request, network: Network, epoch: int) -> None:
@@ -171,37 +174,8 @@ def climb(node: bytes, position: int, path: list[bytes]) -> bytes:
 
 def check_chain(proof: Finality) -> None:
     for parent, child in pairwise([*proof.ancestors, proof.certified]):
-        if child.parent != _digest(parent) or child.epoch < parent.epoch:
+        if child.parent != header_digest(parent) or child.epoch < parent.epoch:
             raise InvalidReceipt("chain", "a block does not lead to the one that is certified")
-
-
-def check_certificate(proof: Finality, shard: int, network: Network) -> None:
-    """All but its signatures, which cost the most and so come last."""
-    if proof.certified.shard != shard:
-        raise InvalidReceipt("shard", f"shard {shard}'s proof is by shard {proof.certified.shard}")
-    if proof.certified.zero != 0:
-        raise InvalidReceipt("epoch", f"shard {shard}'s header has a `zero` that is not 0")
-    check_epoch(proof.certified.epoch, network)
-    if proof.signers.bit_count() != QUORUM or proof.signers >> REPLICAS_PER_SHARD:
-        raise InvalidReceipt("signers", f"shard {shard}'s signers are not {QUORUM} of its replicas")
-
-
-def check_signatures(proof: Finality, network: Network) -> None:
-    header = proof.certified
-    vote = struct.pack(
-        "<HQQBQ", header.shard, header.zero, header.view, _FINALIZE, header.parent_view
-    )
-    signing_id = network.signing_id(header.shard, header.view)
-    digest = keyed_hash("tallyport vote", signing_id, vote, _digest(header))
-    signers = [index for index in range(REPLICAS_PER_SHARD) if proof.signers >> index & 1]
-    for index, signature in zip(signers, proof.signatures, strict=True):
-        key = network.replica_keys[REPLICAS_PER_SHARD * header.shard + index]
-        if not signature_is_valid(signature, MESSAGE_PREFIX + digest, key):
-            raise InvalidReceipt("signature", f"replica {header.shard}-{index} did not sign it")
-
-
-def _digest(header: Header) -> bytes:
-    return keyed_hash("tallyport header", header.encoded)
 
 
 def _public(action: TransferAction | AccountAction) -> Action:

@@ -19,6 +19,7 @@
 
 use std::{collections::BTreeMap, future::pending, mem, time::Duration};
 
+use tallyport_protocol::{ProofError};
 use bytes::Bytes;
 use tallyport_net::Clock;
 use tallyport_store::{Disk, StoreError, checksum};
@@ -116,9 +117,11 @@ impl History {
                 break;
             }
         }
-        newest
-            .iter()
-            .any(|it| it.verify_in_term(self.network(), self.shard(), &mut self.rng()).is_err())
+        // After a power cut a block may be of an epoch that the replica has yet to learn again.
+        newest.iter().any(|it| {
+            let verdict = it.verify_in_term(self.network(), self.shard(), &mut self.rng());
+            verdict.is_err_and(|it| it != ProofError::Epoch)
+        })
     }
 
     /// Makes all that was recorded durable. It is for when [`History::keep`] does not run.

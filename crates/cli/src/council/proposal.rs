@@ -105,9 +105,10 @@ impl Proposal {
         };
         let round = match &self.proposed {
             Proposed::Amendment(Signed { motion, .. }) => {
-                network
+                let after = network
                     .changed(&motion.changes)
                     .map_err(|flaw| anyhow!("it cannot apply: {flaw}"))?;
+                crate::deploy::check_amendment(network, &after)?;
                 motion.round
             }
             Proposed::Fence(signed) => signed.motion.round,

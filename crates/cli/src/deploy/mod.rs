@@ -11,6 +11,7 @@
 //! The network id covers the plan. So parties with one id have one plan, and each seat in it has the
 //! key that the seat's own machine made, provided that every machine of the plan has joined.
 
+mod amending;
 mod comparing;
 mod machines;
 pub mod original;
@@ -32,6 +33,7 @@ use serde::de::DeserializeOwned;
 use tallyport_protocol::format;
 
 pub use self::{
+    amending::check_amendment,
     comparing::{Change, fingerprint},
     machines::Machine,
     part::{Holder, Part, assemble},

@@ -17,10 +17,7 @@ const MANY_SHARDS: u16 = 100;
 
 /// Refuses a timing with which outcomes could be late.
 pub fn check(network: &Network) -> Result<()> {
-    let timing = network.timing();
-    let nearest = nearest_accepted(network.shards().len() as u16, timing);
-    let changes =
-        Vec::from_iter(Change::of_settings(timing, &nearest).iter().map(Change::to_string));
+    let changes = remedies(network);
     ensure!(
         changes.is_empty(),
         "the manifest's timing cannot keep the promise of an outcome within {PROMISE:?}. Have it \
@@ -28,6 +25,12 @@ pub fn check(network: &Network) -> Result<()> {
         changes.join(", and ")
     );
     Ok(())
+}
+
+/// Each change that would make a timing acceptable.
+pub fn remedies(network: &Network) -> Vec<String> {
+    let nearest = nearest_accepted(network.shards().len() as u16, network.timing());
+    Change::of_settings(network.timing(), &nearest).iter().map(Change::to_string).collect()
 }
 
 fn nearest_accepted(shards: u16, timing: &Timing) -> Timing {

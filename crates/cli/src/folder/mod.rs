@@ -14,6 +14,7 @@
 //! council/N.key          a member's key, and in N.key.signed/ what it has signed
 //! agent.key              the settlement agent's
 //! replicas/SHARD-INDEX/  all that one replica needs and writes
+//! retired/               the folders of replicas that were replaced here
 //! logs/SHARD-INDEX.log   what it says, and in .log.1 what it said before
 //! console/               the console's tokens
 //! client/                what the command remembers between calls
@@ -25,6 +26,7 @@ mod following;
 mod genesis;
 mod lock;
 mod size;
+mod succession;
 
 use std::{
     collections::BTreeSet,
@@ -45,6 +47,7 @@ pub use self::{
     creation::write_key,
     genesis::{COUNCIL_MEMBERS, Genesis},
     size::Size,
+    succession::Successor,
 };
 use crate::terms::{Terms, accounts_by_cooperative};
 
@@ -152,9 +155,10 @@ impl NetworkFolder {
         self.network.manifest().replicas.iter().map(|replica| replica.id)
     }
 
-    /// The replicas whose folders are here, in order.
+    /// The replicas whose folders are here, in order, without those that are retired.
     pub fn held(&self) -> Vec<ReplicaId> {
-        self.replicas().filter(|&id| self.replica_path(id).exists()).collect()
+        let is_held = |path: PathBuf| path.exists() && !tallyport_replica::is_retired(&path);
+        self.replicas().filter(|&id| is_held(self.replica_path(id))).collect()
     }
 
     /// The manifest's file.

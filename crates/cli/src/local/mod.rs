@@ -11,9 +11,10 @@ mod exit;
 mod process;
 mod readiness;
 mod rotation;
+mod successors;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ffi::OsString,
     fs::{self, OpenOptions},
     io::{self, PipeReader, PipeWriter},
@@ -28,7 +29,7 @@ use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, getpriority_process, setpriority_process};
 use scheduler::Policy;
-use tallyport_protocol::ReplicaId;
+use tallyport_protocol::{PublicKey, ReplicaId};
 
 pub use self::{exit::Exit, readiness::Progress};
 use self::{process::Process, rotation::Rotation};
@@ -53,6 +54,8 @@ pub struct LocalNetwork {
     folder: NetworkFolder,
     children: Mutex<BTreeMap<ReplicaId, Started>>,
     stand_ins: Mutex<BTreeMap<ReplicaId, StandIn>>,
+    /// The keys of the successors that have been started.
+    successors: Mutex<BTreeSet<PublicKey>>,
     ownership: Option<Ownership>,
     niceness: i32,
     is_crowded: bool,
@@ -115,7 +118,7 @@ impl LocalNetwork {
         if let Some((id, pid)) = self.pids().first_key_value() {
             bail!("replica {id} of {} is still running, as pid {pid}", folder.path().display());
         }
-        ports::check_some(replicas.iter().filter_map(|&id| folder.network().replica(id)))?;
+        ports::check_some(replicas.iter().filter_map(|&id| folder.entry_of_held(id)))?;
         let _rotation = Rotation::start(replicas.iter().map(|&id| folder.log_path(id)).collect());
         self.ownership = Some(Ownership { _lock: lock, _rotation, lifeline: io::pipe()? });
         replicas.iter().try_for_each(|&id| self.spawn(id))
@@ -131,6 +134,7 @@ impl LocalNetwork {
             folder,
             children: Mutex::default(),
             stand_ins: Mutex::default(),
+            successors: Mutex::default(),
             ownership: None,
             niceness: NICENESS,
             is_crowded,
@@ -187,19 +191,21 @@ impl LocalNetwork {
         mem::replace(&mut *self.stand_ins.lock(), stand_ins).into_keys().collect()
     }
 
-    /// A replica started from here that has ended by itself. Each is reported once.
+    /// A replica started from here that has ended by itself, and is not retired. Each is reported once.
     pub fn next_exit(&self) -> Option<Exit> {
         let mut children = self.children.lock();
-        let (replica, status) = (children.iter_mut())
-            .find_map(|(&id, started)| Some((id, started.child.try_wait().ok()??)))?;
-        let log_offset = children.remove(&replica)?.log_offset;
+        let (name, status) = (children.iter_mut())
+            .filter_map(|(&id, started)| Some((id, started.child.try_wait().ok()??)))
+            .find(|&(id, _)| !tallyport_replica::is_retired(&self.folder.replica_path(id)))?;
+        let (replica, log_offset) = (name.seat(), children.remove(&name)?.log_offset);
         Some(Exit::new(replica, status, &self.folder.log_path(replica), log_offset))
     }
 
     /// Stops every replica, paused or not and whoever started it, and waits until all are gone.
     /// One that ignores SIGTERM for ten seconds is killed.
     pub fn stop(&self) {
-        let mut left = Vec::from_iter(self.folder.replicas().filter_map(|id| self.process(id)));
+        let names = self.folder.replicas().flat_map(|id| [id, id.guest()]);
+        let mut left = Vec::from_iter(names.filter_map(|id| self.process(id)));
         for signal in [Signal::TERM, Signal::KILL] {
             left.retain(|process| process.signal(signal) && process.signal(Signal::CONT));
             let deadline = Instant::now() + EXIT_TIMEOUT;
@@ -209,7 +215,11 @@ impl LocalNetwork {
     }
 
     fn spawn(&self, id: ReplicaId) -> Result<()> {
-        let log_path = self.folder.log_path(id);
+        self.spawn_in(id, &self.folder.replica_path(id))
+    }
+
+    fn spawn_in(&self, id: ReplicaId, replica: &Path) -> Result<()> {
+        let log_path = self.folder.log_path(id.seat());
         let log = fs::create_dir_all(self.folder.logs_path())
             .and_then(|()| OpenOptions::new().create(true).append(true).open(&log_path))
             .with_context(|| format!("cannot write {}", log_path.display()))?;
@@ -218,7 +228,7 @@ impl LocalNetwork {
         let StandIn { program, arguments } =
             self.stand_ins.lock().get(&id).cloned().unwrap_or_else(usual);
         let mut command = Command::new(&program);
-        command.args(arguments).arg(self.folder.replica_path(id));
+        command.args(arguments).arg(replica);
         match &self.ownership {
             Some(owner) => command.arg("--exit-with-stdin").stdin(owner.lifeline.0.try_clone()?),
             None => command.stdin(Stdio::null()),

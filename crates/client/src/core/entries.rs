@@ -44,13 +44,17 @@ impl Core {
             && let Some(Question::Entries { request, reply, .. }) = self.questions.close(serial)
             && !reply.is_closed()
         {
-            let sequel = excerpt.sequel(request);
+            let (sequel, offered) = (excerpt.sequel(request), excerpt.extracts.len());
             let statement = match self.verify_excerpt(now, from, request, excerpt) {
                 // It may be the answer to a sequel, and the link may have lost the one before.
                 Err(Lie::Gap) if request.sequels > 0 => return Ok(()),
                 statement => statement?,
             };
-            let next = sequel.map(|request| {
+            // The next replica is asked, until enough have vouched for the first block.
+            if statement.extracts.is_empty() && offered > 0 {
+                return Ok(());
+            }
+            let next = sequel.filter(|_| statement.extracts.len() == offered).map(|request| {
                 let (reply, answer) = oneshot::channel();
                 let question = Question::Entries { replica: from, request, reply };
                 self.questions.reopen(serial, question, from, now + SEQUEL_PATIENCE);
@@ -78,10 +82,10 @@ impl Core {
     ) -> Result<Statement, Lie> {
         latest.check(&self.network, series.cooperative())?;
         self.accept(now, from.shard, &mut latest.certified)?;
-        let (mut entries, mut cursor) = (Vec::new(), after);
-        for proof in &mut extracts {
+        let (mut entries, mut cursor, mut believed) = (Vec::new(), after, 0);
+        for (place, proof) in extracts.iter_mut().enumerate() {
             proof.check()?;
-            self.accept(now, from.shard, &mut proof.finality.certified)?;
+            let is_believed = self.accept_past(now, from, from.shard, &mut proof.finality)?;
             let (whose, first) = (proof.extract.series, proof.extract.first);
             let last = first - 1 + proof.extract.lines.len() as u64;
             if whose != series
@@ -90,10 +94,14 @@ impl Core {
             {
                 return Err(Lie::Gap);
             }
-            entries.extend(proof.entries().filter(|entry| entry.number > cursor));
+            if is_believed && believed == place {
+                believed += 1;
+                entries.extend(proof.entries().filter(|entry| entry.number > cursor));
+            }
             cursor = last;
         }
-        if entries.is_empty() && latest.resident.count(series) > after {
+        extracts.truncate(believed);
+        if cursor == after && latest.resident.count(series) > after {
             return Err(Lie::Gap);
         }
         let Header { height, time_ms, .. } = latest.certified.header;

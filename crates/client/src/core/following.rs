@@ -111,7 +111,11 @@ impl Following {
         self.followed.extract_if(.., |followed| followed.replica == replica).count() > 0
     }
 
-    pub fn avoid(&mut self, replica: ReplicaId, until: Moment) {
+    pub fn pardon(&mut self, index: usize) {
+        self.avoided_until[index] = Moment::default();
+    }
+
+pub fn avoid(&mut self, replica: ReplicaId, until: Moment) {
         self.avoided_until[usize::from(replica.index)] = self.avoided_until(replica).max(until);
         self.favourite.take_if(|favourite| *favourite == replica);
     }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use rand::CryptoRng;
 use tallyport_protocol::{
-    Certificate, Certified, Digest, LiveNetwork, ProofError, ShardId, SignatureBatch,
+    Certificate, Certified, Digest, FAULTS, Header, LiveNetwork, ProofError, ReplicaId, ShardId,
+    SignatureBatch,
 };
 
 /// How many verified headers are remembered: several seconds of a large network's blocks.
@@ -15,11 +16,18 @@ pub struct Verifier {
     /// The certificate that was verified, by its header's digest.
     verified: HashMap<Digest, Certificate>,
     oldest_first: VecDeque<Digest>,
+    /// For some old headers, a bit for each replica that has [vouched](Self::vouch) for it.
+    vouchers: HashMap<Digest, u8>,
 }
 
 impl Verifier {
     pub fn new(network: LiveNetwork) -> Self {
-        Self { network, verified: HashMap::new(), oldest_first: VecDeque::new() }
+        Self {
+            network,
+            verified: HashMap::new(),
+            oldest_first: VecDeque::new(),
+            vouchers: HashMap::new(),
+        }
     }
 
     /// Checks that this is a final header of `shard`.
@@ -65,6 +73,16 @@ impl Verifier {
                 self.remember(digest, certified.certificate.clone());
             }
         }
+    }
+
+    /// Notes who has sent a verified header. Returns whether a correct replica of its shard is among those.
+    pub fn vouch(&mut self, from: ReplicaId, header: &Header) -> bool {
+        if self.vouchers.len() >= REMEMBERED {
+            self.vouchers.clear();
+        }
+        let vouchers = self.vouchers.entry(header.digest()).or_default();
+        *vouchers |= u8::from(from.shard == header.shard) << from.index;
+        vouchers.count_ones() as usize > FAULTS
     }
 
     fn remember(&mut self, digest: Digest, certificate: Certificate) {

@@ -53,6 +53,9 @@ pub enum Faults {
     /// One replica of every shard goes silent a third of the way in, with its connections open, as
     /// when a site is lost. Another lies throughout.
     SiteAndOne,
+    /// While leaders fail as in leader-churn, all seven replicas of up to four shards are replaced in turn. Two
+    /// cooperatives join, are issued money, pay each other and change their keys.
+    Amendments,
     /// A random mix of all these, with one-way and two-way partitions. At most two replicas of a
     /// shard lie or have a damaged disk, but more may be down or cut off for a while.
     Mayhem,
@@ -100,7 +103,9 @@ impl Faults {
         let every = |period_us: u64| (0..duration_us).step_by(period_us as usize);
         let third_us = duration_us / 3;
         match self {
-            Self::LeaderChurn => every(CHURN_PERIOD_US).for_each(|at_us| draw.churn(at_us)),
+            Self::LeaderChurn | Self::Amendments => {
+                every(CHURN_PERIOD_US).for_each(|at_us| draw.churn(at_us))
+            }
             Self::TwoDown => (0..shards)
                 .for_each(|shard| draw.group(third_us, shard, TOLERATED, Harm::Kill, None)),
             Self::Liars | Self::Colluders => {}

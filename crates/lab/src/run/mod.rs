@@ -13,7 +13,7 @@
 //! | `gateways/`, `tether` | The same through real gateways, over HTTP |
 //! | `drills/` | One cooperative's gateways, killed and wiped |
 //! | `flooder`, `bookkeeper` | A flood, and what became of it |
-//! | `injector`, `damage` | Faults, in processes and on disks |
+//! | `injector`, `damage`, `council` | Faults, in processes and on disks, and amendments |
 //! | `survey`, `census`, `meter`, `footprint` | What is observed: certified balances, CPU, memory and files |
 //! | `judging`, `report`, `page`, `output` | What is made of it |
 //! | [`shares`] | The same with clients on many machines |
@@ -23,6 +23,7 @@ mod bookkeeper;
 mod build;
 mod census;
 mod clock;
+mod council;
 mod cues;
 mod damage;
 mod drills;
@@ -55,6 +56,7 @@ use tokio::{task::spawn_blocking, time::sleep_until};
 use self::{
     adversary::Adversary,
     clock::RunClock,
+    council::Council,
     drills::{Drilling, Part},
     flooder::Flooder,
     followers::Followers,
@@ -81,7 +83,7 @@ pub use self::{
     tether::Tethered,
     venue::{Pace, Retention, Venue},
 };
-use crate::{
+use crate::{lines, 
     balances::{Balance, Opening},
     check::{Kind, Verdict},
     faults::{Faults, Flood, Strike},
@@ -137,6 +139,10 @@ pub struct Plan {
 
 impl Plan {
     fn check(&self, trace: &Trace) -> Result<()> {
+        ensure!(
+            self.faults != Some(Faults::Amendments) || matches!(self.venue, Venue::Fresh { .. }),
+            "amendments cannot be undone, so they need a fresh network"
+        );
         let reads_others = trace.operations().iter().any(|operation| {
             matches!(operation.action, Action::Read { account, by } if account.cooperative != by)
         });
@@ -219,6 +225,9 @@ impl Run {
         let first_tips = survey::tips(&auditor).await;
         let (meter, first_cpu_s) = (Meter::start(folder.path()), fleet.as_ref().map(Fleet::cpu_s));
         let injector = Injector::new(stage, &auditor, &meter);
+        let binary = &plan.build.tallyport();
+        let council =
+            (plan.faults == Some(Faults::Amendments)).then_some(Council { stage, binary, size });
         let clock = RunClock::start();
         let play = async {
             let played = load.play(clock).await;
@@ -227,7 +236,8 @@ impl Run {
             let gateways = fleet.as_ref().zip(first_cpu_s).map(|(fleet, first)| fleet.usage(first));
             (played, usage, gateways, last_tips)
         };
-        let (played, absences, aftermaths, drilled) = tokio::join!(
+        let (acts, played, absences, aftermaths, drilled) = tokio::join!(
+            OptionFuture::from(council.as_ref().map(|it| it.sit(clock, plan.duration_us))),
             Gauge::during(folder.path(), clock, plan.duration_us, play),
             injector.run(strikes, clock),
             try_join_all(flooders.into_iter().map(|flooder| flooder.run(clock))),
@@ -236,6 +246,9 @@ impl Run {
         let ((played, usage, mut gateways, last_tips), mut gauge) = played?;
         let ((histories, findings), aftermaths) = (played?, aftermaths?);
         drilled.transpose()?;
+        if let Some(acts) = acts.transpose()? {
+            lines::write(&plan.out.join("amendments.jsonl"), |it| lines::write_json(it, &acts))?;
+        }
         let blocks_per_s = last_tips.iter().map(|(shard, height)| {
             (shard.0, height.saturating_sub(first_tips.get(shard)) as f64 / usage.load_window_s)
         });
@@ -243,7 +256,8 @@ impl Run {
         progress("collecting balances");
         let drilled = drilling.iter().flat_map(Drilling::history).collect::<Vec<_>>();
         let history = histories.iter().flatten().chain(&drilled);
-        let (balances, mut verdict) = self.closing(&auditor, history).await;
+        let (mut balances, mut verdict) = self.closing(&auditor, history).await;
+        council.iter().for_each(|it| it.review(&mut balances, &mut verdict));
         let tips = survey::tips(&auditor).await;
         let drilled = drilling.map(|drilling| drilling.finish(&tips, &mut verdict));
         let drilled = OptionFuture::from(drilled).await.transpose()?;

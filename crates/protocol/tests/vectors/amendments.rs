@@ -4,9 +4,9 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use tallyport_protocol::{
-    Amendment, AmendmentError, Amount, Change, Charter, CooperativeId, Council, Endorsement,
-    Founder, Limits, ManifestError, Motion, Network, Outcome, PublicKey, Reason, SecretKey,
-    ShardId, Signed, Stamp,
+    Amendment, AmendmentError, Amount, Bounds, Change, Charter, CooperativeId, Council,
+    Endorsement, Founder, Limits, ManifestError, Motion, Network, Outcome, Pacing, PublicKey,
+    Reason, SecretKey, ShardId, Signed, Stamp,
 };
 
 use crate::{
@@ -15,6 +15,8 @@ use crate::{
 };
 
 pub const AMENDED: &str = "a charter and two amendments";
+
+const SEATED: &str = "new rules, timing and addresses, and a change of seat";
 
 const LIMITS: Limits = Limits { accounts: 5_000, records: 600, issued: Amount(70_000) };
 
@@ -59,7 +61,7 @@ fn passed(network: &Network, changes: Vec<Change>) -> Signed<Amendment> {
     signed(Amendment::after(network, 0, changes), &[0, 1, 3])
 }
 
-/// Epochs 0 to 2. Between them the amendments have every kind of change, and cooperative 4 joins shard 2 in the first.
+/// Epochs 0 to 2. The amendments change all but replicas, rules and timing, and cooperative 4 joins shard 2 in the first.
 pub fn epochs(plain: &Mint) -> [Mint; 3] {
     let cooperative = CooperativeId(2);
     let zeroth = chartered(plain).network;
@@ -76,11 +78,105 @@ pub fn epochs(plain: &Mint) -> [Mint; 3] {
     ];
     let signed = Signed::by(Amendment::after(&first, 3, changes), &first, &[key(1), key(4)]);
     let second = first.amended(signed.unwrap().into()).unwrap();
-    [zeroth, first, second].map(|network| Mint { network, keyring: plain.keyring.clone() })
+    [zeroth, first, second]
+        .map(|network| Mint { network, keyring: plain.keyring.clone() }.executed())
 }
 
-/// A network's manifest, with more amendments that nothing has checked.
+fn nominate(index: u8, key: PublicKey) -> Change {
+    Change::Nominate {
+        seat: ShardId(1).replica(index),
+        key,
+        address: "new.example:7400".to_owned(),
+        site: "new site".to_owned(),
+    }
+}
+
+/// For the nominee with key `40 + index`.
+fn seat(index: u8) -> Change {
+    Change::Seat { seat: ShardId(1).replica(index), key: public(40 + u64::from(index)) }
+}
+
+const PACING: Pacing =
+    Pacing { block_interval_ms: 60, heartbeat_ms: 210, leader_timeout_ms: 280, round_trip_ms: 20 };
+
+/// Epochs 1 and 2. Seats 1-0 and 1-1 get nominees in the first, and 1-0 changes hands in the second.
+fn seated(plain: &Mint) -> [Mint; 2] {
+    let zeroth = chartered(plain).network;
+    let changes = vec![
+        nominate(0, public(40)),
+        nominate(1, public(41)),
+        Change::Address {
+            seat: ShardId(2).replica(6),
+            address: "[::1]:9".to_owned(),
+            site: "far".to_owned(),
+        },
+        Change::Rules(Bounds { stream_weight: 200_000, ..Bounds::of(zeroth.rules()) }),
+        Change::Timing(PACING),
+    ];
+    let first = zeroth.amended(passed(&zeroth, changes).into()).unwrap();
+    let second = first.amended(passed(&first, vec![seat(0), admit(2)]).into()).unwrap();
+    let mut keyring = plain.keyring.clone();
+    keyring.replicas[7] = key(40);
+    [Mint { network: first, keyring: plain.keyring.clone() }, Mint { network: second, keyring }]
+        .map(Mint::executed)
+}
+
+/// Second amendments. Each would admit cooperative 4, but for another change that has this flaw.
+fn unsafe_changes(plain: &Mint) -> Vec<(&'static str, String)> {
+    let [Mint { network, .. }, _] = seated(plain);
+    let void = |more: &[Change]| with(&network, &[passed(&network, [&[admit(2)], more].concat())]);
+    let moved = |shard, address: &str, site: &str| {
+        void(&[Change::Address {
+            seat: ShardId(shard).replica(0),
+            address: address.to_owned(),
+            site: site.to_owned(),
+        }])
+    };
+    let bounds = Bounds::of(network.rules());
+    vec![
+        ("more than one seat of shard 1", void(&[seat(0), seat(1)])),
+        ("an earlier amendment must nominate", void(&[nominate(2, public(42)), seat(2)])),
+        ("is not the nominee for 1-0", void(&[nominate(0, public(42)), seat(0)])),
+        ("has had a seat", void(&[seat(0), nominate(2, plain.key(ShardId(1), 0).public())])),
+        ("listed twice", void(&[nominate(2, public(41))])),
+        ("there is no replica 3-0", moved(3, "a:1", "b")),
+        ("not HOST:PORT", moved(0, "a:65536", "b")),
+        ("printable ASCII", moved(0, "a:1", "b\n")),
+        (
+            "stream_weight must be from 200000",
+            void(&[Change::Rules(Bounds { stream_weight: 199_999, ..bounds })]),
+        ),
+        ("block_weight must be", void(&[Change::Rules(Bounds { block_weight: 1_999, ..bounds })])),
+        (
+            "leader_timeout_ms must be from 250",
+            void(&[Change::Timing(Pacing { leader_timeout_ms: 249, ..PACING })]),
+        ),
+    ]
+}
+
+/// Manifests whose amendments are truly signed, and are not shown to have been executed.
+fn unexecuted(plain: &Mint) -> Vec<(&'static str, String)> {
+    let [first, second] = seated(plain);
+    let bare = first.network.amended(second.network.amendment().unwrap().clone()).unwrap();
+    let earlier = first.network.to_toml();
+    let earlier = earlier.lines().find(|line| line.starts_with("executed")).unwrap();
+    vec![
+        ("amendments without a proof of execution", bare.to_toml()),
+        ("amendments with the proof of an earlier one", format!("{earlier}\n{}", bare.to_toml())),
+        (
+            "amendments with a proof by a retired key",
+            Mint { network: bare, ..first }.executed().network.to_toml(),
+        ),
+    ]
+}
+
+/// A network's manifest, with more amendments. A shard has executed them, unless they are false.
 fn with(network: &Network, amendments: &[Signed<Amendment>]) -> String {
+    if let Ok(network) =
+        amendments.iter().try_fold(network.clone(), |it, signed| it.amended(signed.clone().into()))
+    {
+        return Mint { network, ..Mint::new(1) }.executed().network.to_toml();
+    }
     let tables = std::collections::BTreeMap::from([("amendments", amendments)]);
     format!("{}\n{}", network.to_toml(), toml::to_string(&tables).unwrap())
 }
@@ -195,6 +291,11 @@ pub fn manifests(plain: &Mint) -> Vec<Value> {
         sound("a first amendment by five replicas of every shard", founded, 1, &[0, 1, 2, 0, 2]),
         broken("an altered charter", zeroth.replace("threshold = 3", "threshold = 4")),
     ];
+    cases.push(sound(SEATED, seated(plain)[1].network.to_toml(), 2, &[0, 1, 2, 0, 2]));
+    cases.extend(unexecuted(plain).into_iter().map(|(name, toml)| broken(name, toml)));
+    cases.extend(unsafe_changes(plain).into_iter().map(|(flaw, toml)| {
+        sound(&format!("a second amendment that changes nothing: {flaw}"), toml, 2, &[0, 1, 2, 0])
+    }));
     cases.extend(refused(plain).into_iter().map(|(name, toml, _)| broken(name, toml)));
     cases.extend(void(plain).into_iter().map(|(flaw, toml)| {
         sound(&format!("an amendment that changes nothing: {flaw}"), toml, 1, &[0, 1, 2, 0])
@@ -239,6 +340,15 @@ pub fn add_receipts(cases: &mut Cases, plain: &Mint) {
     cases.forged("a payee that was not yet admitted", "shards", &restamped(to_newcomer(), &[0, 1]));
     let alone = first.decide(to_newcomer(), Outcome::Committed, &[ShardId(1)]);
     cases.forged("no proof from an admitted payee's shard", "shards", &alone);
+
+    cases.manifest = SEATED;
+    let [before, after] = seated(plain);
+    cases.valid("a receipt from before a change of seat", &before.commit(crossing()));
+    cases.valid("a receipt that a seat's new holder has signed", &after.commit(crossing()));
+    let early = Mint { network: before.network, keyring: after.keyring };
+    cases.forged("a nominee's signature", "signature", &early.commit(local()));
+    let late = Mint { network: after.network, keyring: before.keyring };
+    cases.forged("a retired key's signature in a later epoch", "signature", &late.commit(local()));
 }
 
 #[test]
@@ -265,4 +375,13 @@ fn the_amendments_have_a_limit_on_their_length() {
     let network = network.amended(passed(&network, changes.clone()).into()).unwrap();
     let refusal = network.amended(passed(&network, changes).into()).unwrap_err();
     assert_eq!(refusal, AmendmentError::TooLong);
+}
+
+#[test]
+fn each_unsafe_change_of_replicas_rules_or_timing_is_void_for_its_own_reason() {
+    for (flaw, toml) in unsafe_changes(&Mint::new(1)) {
+        let network = Network::from_toml(&toml).unwrap();
+        assert!(network.amendment_flaw().unwrap().contains(flaw), "{flaw}");
+        assert_eq!(network.manifest(), network.at(1_u32).unwrap().manifest());
+    }
 }

@@ -3,10 +3,10 @@
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tallyport_protocol::{
-    Action, Amount, Certificate, Certified, CooperativeId, Decision, DecisionProof, Digest,
-    Finality, Header, Keyring, Leg, Manifest, Network, Opening, Outcome, REPLICAS, Receipt,
-    Request, RequestId, Rules, SecretKey, ShardId, ShardProof, Stamp, Timing, Transfer, Vote,
-    merkle::Tree,
+    Action, Amount, BookRoots, Certificate, Certified, CertifiedBooks, CooperativeId, Decision,
+    DecisionProof, Digest, Finality, Header, Keyring, Leg, Manifest, Network, Opening, Outcome,
+    REPLICAS, Receipt, Request, RequestId, Rest, Rules, SecretKey, ShardId, ShardProof, Stamp,
+    Timing, Transfer, Vote, merkle::Tree,
 };
 
 const TIME_MS: u64 = 1_800_000_000_000;
@@ -78,12 +78,30 @@ impl Mint {
         Self { network: self.followed_by(manifest).unwrap(), keyring }
     }
 
-    /// The next epoch, in which `manifest` stands. No amendment can change seats or placement yet.
+    /// The next epoch, in which `manifest` stands. No amendment can change so many seats, or the placement.
     pub fn followed_by(&self, manifest: Manifest) -> Result<Network, String> {
         self.network.followed_by(|standing, _| {
             *standing = manifest;
             Ok(())
         })
+    }
+
+    /// The same network, with shard 1's word that it has executed the amendments.
+    pub fn executed(self) -> Self {
+        let rest = Rest {
+            amendment: self.network.amendment_digest(),
+            clock_ms: 5,
+            elapsed_ms: 6,
+            ..Rest::default()
+        };
+        let roots = BookRoots { entries: filler(0xb1), rest };
+        let header = Header {
+            stamp: self.stamp(),
+            books: roots.digest(),
+            ..header(ShardId(1), Digest::ZERO)
+        };
+        let proof = CertifiedBooks { certified: self.certify(header), roots };
+        Self { network: self.network.proved_by(proof), ..self }
     }
 
     pub fn key(&self, shard: ShardId, index: usize) -> &SecretKey {

@@ -32,6 +32,9 @@ use crate::{
     upgrade::disk::needs_upgrade,
 };
 
+/// An empty file in the folder of a replica that [is retired](is_retired).
+const RETIRED: &str = "retired";
+
 /// The pause between two links that are opened ahead of need.
 const DIAL_GAP: Duration = Duration::from_millis(10);
 
@@ -95,6 +98,11 @@ pub fn run(folder: &Path) -> Result<(), Error> {
     Folder::open(folder)?.run(|parts| parts)
 }
 
+/// Whether the replica in `folder` has been replaced, and its shard needs it no more.
+pub fn is_retired(folder: &Path) -> bool {
+    folder.join(RETIRED).exists()
+}
+
 /// Where the replica in `folder` keeps its history.
 pub fn archive_location(folder: &Path) -> Result<String, Error> {
     let settings: Settings = load(&folder.join("replica.toml"), |text| toml::from_str(text))?;
@@ -124,7 +132,10 @@ impl Folder {
         let settings: Settings = load(&path.join("replica.toml"), |text| toml::from_str(text))?;
         let network = load(&path.join(settings.network), Network::from_toml)?;
         let id = network.last_entry_of(&key.public()).map(|it| it.id).ok_or_else(|| {
-            bad_file(&path.join("key"), "this is not the key of any replica in the manifest")
+            bad_file(
+                &path.join("key"),
+                "this is not the key of any replica in the manifest, nor of a nominee",
+            )
         })?;
         let parse_opening = |text: &str| OpeningBalances::from_csv(text.as_bytes());
         let opening = match network.genesis().opening {
@@ -173,6 +184,9 @@ impl Folder {
     ) -> Result<(), Error> {
         let store = self.store()?;
         let Self { path, network, id, key, opening, monitor, limits, .. } = self;
+        if is_retired(&path) {
+            return Err(Error::Retired(id));
+        }
         let disk = Arc::new(FileDisk::open(path.join("data"))?);
         let coalescer = Arc::new(OnceLock::<Coalescer>::new());
         let idle = coalescer.clone();
@@ -219,6 +233,9 @@ impl Folder {
             });
         // A store that hangs must not keep the process from ending.
         background.shutdown_background();
+        if let Err(Error::Retired(_)) = ended {
+            fs::write(path.join(RETIRED), "")?;
+        }
         ended
     }
 }

@@ -44,7 +44,12 @@ pub struct Answer {
 }
 
 impl Answer {
-    /// The same words, with another exit code.
+    /// The exit code.
+    pub fn verdict(&self) -> Verdict {
+        self.verdict
+    }
+
+/// The same words, with another exit code.
     pub fn with_verdict(self, verdict: Verdict) -> Self {
         Self { verdict, ..self }
     }

@@ -38,6 +38,9 @@ use crate::{
 /// Ample for 20 million accounts on a small machine.
 const START_TIMEOUT: Duration = Duration::from_secs(600);
 
+/// How often the folder is searched for a replica's successor.
+const SUCCESSOR_POLL: Duration = Duration::from_millis(200);
+
 const USUAL_PORT: u16 = 7400;
 
 #[derive(clap::Args)]
@@ -138,7 +141,11 @@ fn reopen(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
         ("cooperatives", asked.cooperatives.into(), Some(cooperatives)),
         ("accounts_per_cooperative", asked.accounts_per_cooperative.into(), accounts),
         ("opening_balance", asked.opening_balance, size.map(|size| size.opening_balance)),
-        ("retention_days", retention_days.into(), Some(network.rules().retention_days.into())),
+        (
+            "retention_days",
+            retention_days.into(),
+            Some(network.first().rules().retention_days.into()),
+        ),
         ("port", args.port.into(), first_port(network).map(u64::from)),
     ];
     let dir = args.dir.display();
@@ -175,7 +182,7 @@ fn reopen(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
     Ok(folder)
 }
 
-/// Waits for the network, says so, and from then on reports each replica that ends.
+/// Waits for the network, says so, and from then on reports each replica that ends, and runs each new one.
 async fn serve(
     local: &LocalNetwork,
     gateways: &Gateways,
@@ -191,7 +198,14 @@ async fn serve(
         while let Some(exit) = local.next_exit() {
             report(local.folder(), &exit, format);
         }
-        child_ended.recv().await;
+        for replica in local.tend_successors()? {
+            say(
+                format,
+                format!("Replica {replica} has been replaced."),
+                json!({ "event": "replaced", "replica": replica }),
+            );
+        }
+        _ = tokio::time::timeout(SUCCESSOR_POLL, child_ended.recv()).await;
     }
 }
 
@@ -301,5 +315,5 @@ fn say(format: Format, text: impl std::fmt::Display, json: Value) {
 }
 
 fn first_port(network: &Network) -> Option<u16> {
-    network.manifest().replicas.first()?.address.rsplit_once(':')?.1.parse().ok()
+    network.first().manifest().replicas.first()?.address.rsplit_once(':')?.1.parse().ok()
 }

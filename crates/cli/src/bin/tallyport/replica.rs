@@ -45,6 +45,11 @@ pub fn run(args: &Args) -> Result<Answer> {
     }
     Ok(match ended {
         Ok(()) => Answer::stopped(),
+        Err(end @ Error::Retired(_)) => Answer::new(
+            Verdict::Success,
+            format!("Stopped: {end}."),
+            serde_json::json!({ "event": "retired" }),
+        ),
         Err(error) => {
             let verdict = if error.is_bad_input() { Verdict::BadInput } else { Verdict::Negative };
             Answer::error(verdict, error)

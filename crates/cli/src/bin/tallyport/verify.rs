@@ -11,13 +11,14 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tallyport::folder::read_manifest;
 use tallyport_protocol::{
-    Absence, CreditError, CreditProof, Equivocation, EquivocationError, Fork, ForkError, Lapse,
-    Network, Outcome, ProofError, Receipt, ReceiptError, format,
+    Absence, CreditError, CreditProof, Equivocation, EquivocationError, Finality, Fork, ForkError,
+    Lapse, Network, Outcome, ProofError, Receipt, ReceiptError, format,
 };
 
 use crate::{
     answer::{Answer, Verdict, keyword},
-    credit, equivocation, fork, outcome,
+    archive::holding,
+    block_on, credit, equivocation, fork, outcome,
 };
 
 /// Far more than a receipt of 1,000 legs on as many shards. A longer file is cut, and so invalid.
@@ -28,6 +29,9 @@ pub struct Args {
     /// The network's manifest
     #[arg(long, value_name = "FILE", default_value = "./tallyport-dev/network.toml")]
     network: PathBuf,
+    /// An archive, for a receipt or a credit that retired keys have signed. The file is invalid unless the history there has its blocks
+    #[arg(long, value_name = "LOCATION")]
+    archive: Option<String>,
     /// The receipt, or a proof that `prove-credit` or `status --proofs` wrote
     file: PathBuf,
 }
@@ -47,7 +51,10 @@ pub fn run(args: &Args) -> Result<Answer> {
         proof => equivocation(&network, proof, &file),
     };
     Ok(match proved {
-        Ok(answer) => answer.field("valid", true).field("network", network.id().to_string()),
+        Ok(answer) => {
+            let answer = answer.field("valid", true).field("network", network.id().to_string());
+            mind_retired_keys(answer, args, &network, &bytes)?
+        }
         Err(error) => {
             let is_later =
                 matches!(error.downcast_ref(), Some(ReceiptError::Proof(ProofError::Epoch)));
@@ -62,6 +69,72 @@ pub fn run(args: &Args) -> Result<Answer> {
             )
             .paragraph(if is_later { hint } else { "" })
         }
+    })
+}
+
+/// Says so if retired keys have signed a file that verifies, and holds its blocks against any archive.
+fn mind_retired_keys(
+    answer: Answer,
+    args: &Args,
+    network: &Network,
+    bytes: &[u8],
+) -> Result<Answer> {
+    let is_retired = |shard, epoch, signers| network.retired_signers(shard, epoch, signers) > 0;
+    let proofs =
+        Receipt::from_file(bytes).into_iter().flat_map(|it| it.proofs).map(|it| it.finality);
+    let mut blocks =
+        Vec::from_iter(proofs.chain(CreditProof::from_file(bytes).map(|it| it.finality)));
+    blocks.retain(|Finality { certified: it, .. }| {
+        is_retired(it.header.shard, it.header.epoch(), it.certificate.signers)
+    });
+    let is_of_absence = Absence::from_file(bytes).is_ok_and(|it| {
+        network
+            .shard_of(it.key.submitter)
+            .is_some_and(|home| is_retired(home, it.epoch, it.certificate.signers))
+    });
+    let is_of_lapse =
+        Lapse::from_file(bytes).is_ok_and(|it| is_retired(it.question.home, it.epoch, it.signers));
+    if blocks.is_empty() && !is_of_absence && !is_of_lapse {
+        return Ok(answer);
+    }
+    let (answer, note) =
+        (answer.field("retired_keys", true), "Some of its signers have been replaced since");
+    let Some(location) = args.archive.as_ref().filter(|_| !blocks.is_empty()) else {
+        let remedy = if blocks.is_empty() {
+            "`tallyport lookup` asks the present replicas"
+        } else {
+            "--archive holds it against the history"
+        };
+        return Ok(answer.paragraph(format!(
+            "{note}, and retired keys can sign anything of their own time. {remedy}."
+        )));
+    };
+    block_on(async {
+        for header in blocks.iter().map(Finality::header) {
+            match holding::has_block(location, network, header).await {
+                Ok(true) => {}
+                Ok(false) => {
+                    let error = format!(
+                        "retired keys have forged it: shard {} had no such block",
+                        header.shard
+                    );
+                    let text = format!(
+                        "{}  {} proves nothing: {error}.",
+                        keyword(Verdict::Negative, "Invalid"),
+                        args.file.display()
+                    );
+                    return Ok(Answer::new(
+                        Verdict::Negative,
+                        text,
+                        json!({ "valid": false, "error": error }),
+                    ));
+                }
+                Err(error) => return Ok(Answer::error(Verdict::Unknown, error)),
+            }
+        }
+        Ok(answer
+            .field("in_history", true)
+            .paragraph(format!("{note}. The history that the present keys certify has it.")))
     })
 }
 

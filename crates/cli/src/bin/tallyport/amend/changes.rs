@@ -5,7 +5,13 @@ use tallyport::{
     council::{incoming, limits},
     folder::{COUNCIL_MEMBERS, NetworkFolder},
 };
-use tallyport_protocol::{Amount, Change, CooperativeId, Council, Limits, PublicKey, ShardId};
+use tallyport_protocol::{
+    Amount, Bounds, Change, CooperativeId, Council, Limits, Pacing, PublicKey, Replica, ReplicaId,
+    ShardId, Timing,
+};
+
+use super::seats::await_nominee;
+use crate::session::Session;
 
 /// A change as it is typed. A key that is left out is made in the folder, unless the change is only proposed.
 #[derive(clap::Subcommand)]
@@ -70,6 +76,76 @@ pub enum Wish {
         /// Its ISO 4217 code, such as EUR
         code: String,
     },
+    /// Name a seat's next holder. It follows the shard, and has no vote until it is seated
+    Nominate {
+        #[command(flatten)]
+        place: Place,
+        /// The public half of the key that its operator has made with `new-replica`
+        #[arg(long, value_name = "PUBLIC")]
+        key: PublicKey,
+    },
+    /// Give a seat to its nominee once that is ready, and retire the old key
+    Seat {
+        #[arg(value_name = "SHARD-INDEX", help = "The seat")]
+        seat: ReplicaId,
+    },
+    /// Say where a replica is from now on. It keeps its key
+    Address(Place),
+    /// Change the timing
+    #[group(required = true, multiple = true)]
+    Timing {
+        /// The longest usual round trip between two machines. It resets the other two to suit
+        #[arg(long, value_name = "MS")]
+        round_trip_ms: Option<u16>,
+        /// The least time between blocks
+        #[arg(long, value_name = "MS")]
+        block_interval_ms: Option<u32>,
+        /// How long the leader of an idle shard has to propose
+        #[arg(long, value_name = "MS")]
+        leader_timeout_ms: Option<u32>,
+    },
+    /// Change those rules that can change
+    #[group(required = true, multiple = true)]
+    Rules {
+        /// The most legs of requests in a block
+        #[arg(long, value_name = "N")]
+        block_weight: Option<u32>,
+        /// The most legs under way between two shards. It can only rise
+        #[arg(long, value_name = "N")]
+        stream_weight: Option<u32>,
+        /// How long a shard may be silent before transfers to it are refused
+        #[arg(long, value_name = "MS")]
+        silence_limit_ms: Option<u32>,
+        /// For how long a shard forgets no id once it is back from an outage
+        #[arg(long, value_name = "MS")]
+        outage_grace_ms: Option<u32>,
+        /// For how long history must be kept
+        #[arg(long, value_name = "DAYS")]
+        retention_days: Option<u32>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Place {
+    #[arg(value_name = "SHARD-INDEX", help = "The seat")]
+    seat: ReplicaId,
+    /// Where the replica listens
+    #[arg(long, value_name = "HOST:PORT")]
+    address: String,
+    /// Its site [default: that of the seat's holder]
+    #[arg(long)]
+    site: Option<String>,
+}
+
+impl Place {
+    fn in_full(&self, folder: &NetworkFolder) -> Result<(ReplicaId, String, String)> {
+        let site = self.site.as_ref().unwrap_or(&holder(folder, self.seat)?.site);
+        Ok((self.seat, self.address.clone(), site.clone()))
+    }
+}
+
+pub fn holder(folder: &NetworkFolder, seat: ReplicaId) -> Result<&Replica> {
+    folder.network().replica(seat).with_context(|| format!("there is no replica {seat}"))
 }
 
 #[derive(clap::Args)]
@@ -106,7 +182,20 @@ impl LimitFlags {
 }
 
 impl Wish {
-    pub fn changes(&self, folder: &NetworkFolder, makes_keys: bool) -> Result<Vec<Change>> {
+    /// Its changes, once any nominee that they seat is ready.
+    pub async fn changes_once_ready(
+        &self,
+        session: &Session,
+        makes_keys: bool,
+    ) -> Result<Vec<Change>> {
+        let changes = self.changes(&session.folder, makes_keys)?;
+        if let Self::Seat { seat } = *self {
+            await_nominee(session, seat).await?;
+        }
+        Ok(changes)
+    }
+
+    fn changes(&self, folder: &NetworkFolder, makes_keys: bool) -> Result<Vec<Change>> {
         let network = folder.network();
         let or_new = |given: &Option<PublicKey>, flag: &str| match *given {
             None if makes_keys => incoming::key(folder, flag),
@@ -164,21 +253,61 @@ impl Wish {
             Self::Auditor { key } => Change::Auditor { key: or_new(key, "key")? },
             Self::Agent { key } => Change::Agent { key: or_new(key, "key")? },
             Self::Currency { code } => Change::Currency { code: code.clone() },
+            Self::Nominate { place, key } => {
+                let (seat, address, site) = place.in_full(folder)?;
+                Change::Nominate { seat, key: *key, address, site }
+            }
+            &Self::Seat { seat } => {
+                let nominee = network.nominee(holder(folder, seat)?.id);
+                let nominee = nominee.with_context(|| {
+                    format!("seat {seat} has no nominee: `nominate` comes first")
+                })?;
+                Change::Seat { seat, key: nominee.key }
+            }
+            Self::Address(place) => {
+                let (seat, address, site) = place.in_full(folder)?;
+                Change::Address { seat, address, site }
+            }
+            Self::Timing { round_trip_ms, block_interval_ms, leader_timeout_ms } => {
+                let suited = round_trip_ms
+                    .map(|it| Timing::for_round_trip(network.shards().len() as u16, it));
+                let base = Pacing::of(suited.as_ref().unwrap_or(network.timing()));
+                Change::Timing(Pacing {
+                    block_interval_ms: block_interval_ms.unwrap_or(base.block_interval_ms),
+                    leader_timeout_ms: leader_timeout_ms.unwrap_or(base.leader_timeout_ms),
+                    ..base
+                })
+            }
+            Self::Rules {
+                block_weight,
+                stream_weight,
+                silence_limit_ms,
+                outage_grace_ms,
+                retention_days,
+            } => {
+                let now = network.rules();
+                Change::Rules(Bounds {
+                    block_weight: block_weight.unwrap_or(now.block_weight),
+                    stream_weight: stream_weight.unwrap_or(now.stream_weight),
+                    silence_limit_ms: silence_limit_ms.unwrap_or(now.silence_limit_ms),
+                    outage_grace_ms: outage_grace_ms.unwrap_or(now.outage_grace_ms),
+                    retention_days: retention_days.unwrap_or(now.retention_days),
+                })
+            }
         };
         Ok(vec![change])
     }
+}
 
-    /// What must come before it in a folder of format 1: the council and the agent that `dev` makes for a new network.
-    pub fn founding(&self, folder: &NetworkFolder) -> Result<Vec<Change>> {
-        if matches!(self, Self::Council { .. }) {
-            return Ok(Vec::new());
-        }
-        let keys =
-            (0..COUNCIL_MEMBERS).map(|place| incoming::key(folder, &format!("member-{place}")));
-        let mut changes = naming(folder, Council::new(keys.collect::<Result<_>>()?))?;
-        changes.push(Change::Agent { key: incoming::key(folder, "agent")? });
-        Ok(changes)
+/// What must come before any change in a folder of format 1: the council and the agent that `dev` makes for a new network.
+pub fn founding(folder: &NetworkFolder) -> Result<Vec<Change>> {
+    if folder.network().bylaws().council.is_some() {
+        return Ok(Vec::new());
     }
+    let keys = (0..COUNCIL_MEMBERS).map(|place| incoming::key(folder, &format!("member-{place}")));
+    let mut changes = naming(folder, Council::new(keys.collect::<Result<_>>()?))?;
+    changes.push(Change::Agent { key: incoming::key(folder, "agent")? });
+    Ok(changes)
 }
 
 /// The changes that name a council. The first one comes with limits for every cooperative.

@@ -4,11 +4,13 @@
 //! |---|---|
 //! | This one | The way of a proposal: it is made, shown, signed and submitted |
 //! | `changes` | The flags of each change |
+//! | `seats` | Replacing a replica |
 //! | `shards` | Asking the shards how far they are, and waiting for them |
 //! | `supply` | Issuing and redeeming, which need the settlement agent and not the council |
 //! | `words` | Motions in plain words |
 
 mod changes;
+mod seats;
 mod shards;
 pub mod supply;
 mod words;
@@ -22,7 +24,9 @@ use tallyport::{
     durable,
     folder::write_key,
 };
-use tallyport_protocol::{Amendment, Change, QUORUM, REPLICAS, SecretKey, Signed, Transfer};
+use tallyport_protocol::{
+    Amendment, Change, QUORUM, REPLICAS, ReplicaId, SecretKey, Signed, Transfer,
+};
 
 use self::{changes::Wish, shards::Round};
 use crate::{
@@ -48,6 +52,18 @@ pub struct Args {
 enum Command {
     #[command(flatten)]
     Change(Wish),
+    /// Replace a replica of a running `dev` network with a new one, which has a new key and port
+    ReplaceReplica {
+        /// Its seat. Several may be given, if each is of another shard
+        #[arg(value_name = "SHARD-INDEX", required = true)]
+        seats: Vec<ReplicaId>,
+    },
+    /// Make the key and the folder of a replica that the council is to nominate. It needs no network
+    NewReplica {
+        /// The seat that it is for
+        #[arg(value_name = "SHARD-INDEX")]
+        seat: ReplicaId,
+    },
     /// Put new money in an account. Its cooperative and the settlement agent both sign
     Issue(supply::Args),
     /// Take money out of an account, and out of the network. The same two sign
@@ -88,6 +104,10 @@ impl Args {
 }
 
 pub async fn run(Args { session, propose, command }: Args) -> Result<Answer> {
+    ensure!(
+        !matches!((&command, &propose), (Command::ReplaceReplica { .. }, Some(_))),
+        "a replacement takes two proposals: `nominate`, and then `seat`"
+    );
     let is_motion = matches!(command, Command::Change(_) | Command::GiveUp);
     ensure!(is_motion || propose.is_none(), "--propose goes only with a change, or with give-up");
     let open = || Session::open(&session);
@@ -96,6 +116,8 @@ pub async fn run(Args { session, propose, command }: Args) -> Result<Answer> {
         (Command::Change(wish), None) => enact_wish(&open()?, &wish).await,
         (Command::Issue(args), _) => supply::run(session, args, Transfer::issue).await,
         (Command::Redeem(args), _) => supply::run(session, args, Transfer::redemption).await,
+        (Command::ReplaceReplica { seats }, _) => seats::replace(&open()?, seats).await,
+        (Command::NewReplica { seat }, _) => seats::new_replica(&open()?, seat),
         (Command::GiveUp, file) => give_up(&open()?, file.as_deref()).await,
         (Command::Show { file: Some(file) }, _) => show(&open()?, &file),
         (Command::Show { file: None }, _) => list(&open()?),
@@ -124,7 +146,7 @@ async fn propose_change(session: &Session, wish: &Wish, file: &Path) -> Result<A
             ),
         }
     }
-    changes.extend(wish.changes(&session.folder, false)?);
+    changes.extend(wish.changes_once_ready(session, false).await?);
     proposed(session, &draft(session, round, changes)?, file)
 }
 
@@ -168,10 +190,10 @@ async fn enact_wish(session: &Session, wish: &Wish) -> Result<Answer> {
         return Ok(shards::silence(session));
     }
     let mut changes = Vec::new();
-    if session.network().bylaws().council.is_none() {
-        changes = wish.founding(&session.folder)?;
+    if !matches!(wish, Wish::Council { .. }) {
+        changes = changes::founding(&session.folder)?;
     }
-    changes.extend(wish.changes(&session.folder, true)?);
+    changes.extend(wish.changes_once_ready(session, true).await?);
     enact(session, draft(session, round, changes)?).await
 }
 

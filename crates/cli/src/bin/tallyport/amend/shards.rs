@@ -11,7 +11,7 @@ use futures::{
 use serde_json::json;
 use tallyport::council::{Proposal, Proposed};
 use tallyport_client::Client;
-use tallyport_protocol::{CertifiedBooks, Enactment, QUORUM, ShardId};
+use tallyport_protocol::{CertifiedBooks, QUORUM, ReplicaId, ShardId, term};
 use tokio::time::{sleep, timeout};
 
 use super::{settle, words};
@@ -48,12 +48,7 @@ impl Round {
         };
         let client = session.connect(key)?;
         let tips = join_all(session.network().shards().map(|shard| tip(&client, shard))).await;
-        for proof in tips.iter().flatten().cloned() {
-            // A manifest has no proof that its amendments were executed, and a proposal must carry one.
-            _ = session
-                .network()
-                .learn(&Enactment { amendments: Vec::new(), proof }, &mut rand::rng());
-        }
+
         let next = session.network().epoch() + 1;
         let rounds = tips.iter().map(|tip| {
             let fence = tip.as_ref().and_then(|it| it.roots.rest.fence);
@@ -69,6 +64,32 @@ impl Round {
             is_heard,
         })
     }
+}
+
+/// A client with any of the folder's keys that the network lists.
+pub fn connect(session: &Session) -> Result<Client> {
+    let key = session.folder.each_key_at_hand().find(|it| it.check(session.network()).is_ok());
+    session.connect(key.context("asking the shards needs a cooperative's key or the auditor's")?)
+}
+
+/// Waits until each of these seats' shards has a final block of its latest term.
+pub async fn await_terms(session: &Session, seats: &[ReplicaId]) -> Result<()> {
+    let client = connect(session)?;
+    for &ReplicaId { shard, .. } in seats {
+        let waiting = async {
+            while tip(&client, shard)
+                .await
+                .is_none_or(|it| term::is_over(&it.certified.header, session.network()))
+            {
+                sleep(PAUSE).await;
+            }
+        };
+        timeout(session.timeout, waiting)
+            .await
+            .ok()
+            .with_context(|| format!("shard {shard} has not shown the change yet"))?;
+    }
+    Ok(())
 }
 
 /// The latest final block that a quorum of a shard's replicas show.

@@ -3,6 +3,7 @@
 mod closing;
 mod export;
 mod extent;
+pub mod holding;
 mod prune;
 mod rebuild;
 mod resume;

@@ -1,0 +1,140 @@
+"""The changes to replicas, rules and timing, by "Epochs" in `docs/receipt.md`.
+
+A receipt depends only on the keys. But one flaw voids a whole amendment, so all are checked.
+"""
+
+import re
+from dataclasses import replace
+from typing import Literal
+
+from pydantic import Field
+
+from ._directory import Directory
+from ._tables import REPLICAS_PER_SHARD, U32, Hex, Table, text, uint
+from .errors import InvalidManifest
+
+
+def _require(holds: bool, flaw: str) -> None:
+    if not holds:
+        raise InvalidManifest(flaw)
+
+
+class _Figures(Table):
+    """The fields are in the order in which they are hashed."""
+
+    def encode(self) -> bytes:
+        return b"".join(uint(32, it) for it in self.model_dump(exclude={"kind"}).values())
+
+
+class Rules(_Figures):
+    kind: Literal["rules"]
+    block_weight: U32
+    stream_weight: U32
+    silence_limit_ms: U32
+    outage_grace_ms: U32
+    retention_days: U32
+
+    def apply(self, to: Directory) -> Directory:
+        are_allowed = (
+            2_000 <= self.block_weight <= 65_536
+            and to.stream_weight <= self.stream_weight <= max(to.stream_weight, 2**20)
+            and 2_000 <= self.silence_limit_ms <= 10_000
+            and 10_000 <= self.outage_grace_ms <= 600_000
+            and 1 <= self.retention_days <= 36_525
+        )
+        _require(are_allowed, "a rule is out of its bounds")
+        return replace(to, stream_weight=self.stream_weight)
+
+
+class Timing(_Figures):
+    kind: Literal["timing"]
+    block_interval_ms: U32
+    heartbeat_ms: U32
+    leader_timeout_ms: U32
+    round_trip_ms: U32
+
+    def apply(self, to: Directory) -> Directory:
+        is_allowed = (
+            5 <= self.block_interval_ms <= min(500, self.heartbeat_ms)
+            and self.heartbeat_ms <= 1_000
+            and self.round_trip_ms <= 400
+            and self.heartbeat_ms + self.round_trip_ms + 20 <= self.leader_timeout_ms <= 2_000
+        )
+        _require(is_allowed, "the timing is out of its bounds")
+        return to
+
+
+class _OfSeat(Table):
+    seat: str = Field(pattern="^(0|[1-9][0-9]{0,4})-[0-6]$")
+
+    @property
+    def place(self) -> int:
+        shard, index = map(int, self.seat.split("-"))
+        return REPLICAS_PER_SHARD * shard + index
+
+    def encode_seat(self) -> bytes:
+        shard, index = divmod(self.place, REPLICAS_PER_SHARD)
+        _require(shard < 2**16, f"{self.seat} is no replica's name")
+        return uint(16, shard) + uint(8, index)
+
+
+class _Placed(_OfSeat):
+    address: str
+    site: str
+
+    def check(self, within: Directory) -> None:
+        _require(self.place < len(within.replica_keys), f"there is no replica {self.seat}")
+        are_plain = all(re.fullmatch("[ -~]{1,255}", it) for it in (self.address, self.site))
+        _require(are_plain, "an address or a site is not 1 to 255 printable ASCII characters")
+        port = re.fullmatch(r".*:\+?([0-9]+)", self.address)
+        _require(port is not None and 0 < int(port[1]) < 2**16, "an address is not HOST:PORT")
+
+
+class Move(_Placed):
+    kind: Literal["address"]
+
+    def encode(self) -> bytes:
+        return self.encode_seat() + text(self.address) + text(self.site)
+
+    def apply(self, to: Directory) -> Directory:
+        self.check(to)
+        return to
+
+
+class Nominate(_Placed):
+    kind: Literal["nominate"]
+    key: Hex
+
+    def encode(self) -> bytes:
+        return self.encode_seat() + bytes.fromhex(self.key) + text(self.address) + text(self.site)
+
+    def apply(self, to: Directory) -> Directory:
+        self.check(to)
+        key = self.key.lower()
+        _require(key not in to.replica_keys and key not in to.retired, "the key has had a seat")
+        return replace(to, nominees={**to.nominees, self.place: key})
+
+
+class Seat(_OfSeat):
+    kind: Literal["seat"]
+    key: Hex
+
+    def encode(self) -> bytes:
+        return self.encode_seat() + bytes.fromhex(self.key)
+
+    def check(self, within: Directory) -> None:
+        _require(within.nominees.get(self.place) == self.key.lower(), "the key is no nominee's")
+
+    def apply(self, to: Directory) -> Directory:
+        self.check(to)
+        keys, nominees = list(to.replica_keys), dict(to.nominees)
+        retired, keys[self.place] = to.retired | {keys[self.place]}, nominees.pop(self.place)
+        return replace(to, replica_keys=tuple(keys), nominees=nominees, retired=retired)
+
+
+def check_seating(before: Directory, seats: list[Seat]) -> None:
+    """Each was nominated by an earlier amendment, and no two are of one shard."""
+    for seat in seats:
+        seat.check(before)
+    shards = {seat.place // REPLICAS_PER_SHARD for seat in seats}
+    _require(len(shards) == len(seats), "it changes more than one seat of a shard")

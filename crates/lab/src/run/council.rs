@@ -1,0 +1,119 @@
+//! The council of the `amendments` schedule. It changes the network by `tallyport amend`, as an operator would.
+//!
+//! Its two newcomers are outside the trace, so it checks their accounts itself, and the checker sees the rest.
+
+use std::{path::Path, process::Command, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use tallyport_protocol::REPLICAS;
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, sleep_until},
+};
+
+use super::{clock::RunClock, stage::Stage};
+use crate::{
+    balances::Balance,
+    check::{Kind, Verdict},
+    size::Size,
+};
+
+/// So many shards have all their replicas replaced.
+const RENEWED_SHARDS: u16 = 4;
+
+const TENDING_PAUSE: Duration = Duration::from_millis(50);
+
+/// What is issued to the first newcomer in each round, and what it then pays the second, in minor units.
+const ISSUED: u64 = 500;
+const PAID: u64 = 200;
+
+/// One of its commands: a line of `amendments.jsonl`.
+#[derive(Serialize)]
+pub struct Act {
+    command: String,
+    from_us: u64,
+    until_us: u64,
+}
+
+pub struct Council<'a> {
+    pub stage: &'a Stage,
+    pub binary: &'a Path,
+    pub size: Size,
+}
+
+impl Council<'_> {
+    /// Plays a round for each seat, spread over the run, and starts the new replicas.
+    pub async fn sit(&self, clock: RunClock, duration_us: u64) -> Result<Vec<Act>> {
+        let tending = async {
+            loop {
+                self.stage.replicas.tend_successors()?;
+                sleep(TENDING_PAUSE).await;
+            }
+        };
+        let sitting = async {
+            let mut acts = Vec::new();
+            for round in 0..REPLICAS as u64 {
+                sleep_until(clock.instant(duration_us * round / REPLICAS as u64)).await;
+                for command in self.round(round) {
+                    let from_us = clock.now_us();
+                    self.run(&command).await.with_context(|| format!("`tallyport {command}`"))?;
+                    acts.push(Act { command, from_us, until_us: clock.now_us() });
+                }
+            }
+            Ok(acts)
+        };
+        tokio::select! {
+            failed = tending => failed,
+            acts = sitting => acts,
+        }
+    }
+
+    fn round(&self, round: u64) -> Vec<String> {
+        let (payer, payee) = (self.size.cooperatives, self.size.cooperatives + 1);
+        let joining =
+            |number| ["amend admit-cooperative".to_owned(), format!("account open {number}:0")];
+        let mut commands = match round {
+            0 => [payer, payee].into_iter().flat_map(joining).collect(),
+            1 | 4 => vec![format!("amend replace-key {payer}")],
+            2 => vec![format!("amend replace-key {payee}")],
+            3 => vec!["amend agent".to_owned()],
+            _ => Vec::new(),
+        };
+        let seats =
+            (0..self.size.shards.min(RENEWED_SHARDS)).map(|shard| format!(" {shard}-{round}"));
+        let [issued, paid] = [ISSUED, PAID].map(tallyport_protocol::Amount);
+        commands.extend([
+            format!("amend replace-replica{}", String::from_iter(seats)),
+            format!("amend issue {payer}:0={issued}"),
+            format!("transfer --from {payer}:0={paid} --to {payee}:0={paid}"),
+        ]);
+        commands
+    }
+
+    async fn run(&self, arguments: &str) -> Result<()> {
+        let mut command = Command::new(self.binary);
+        command
+            .args(arguments.split(' '))
+            .args(["--timeout", "60", "--dir"])
+            .arg(self.stage.folder().path());
+        let output = spawn_blocking(move || command.output()).await??;
+        let said =
+            || String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned();
+        ensure!(output.status.success(), "{}", said());
+        Ok(())
+    }
+
+    /// Takes the newcomers' accounts out of the final balances, and checks them.
+    pub fn review(&self, balances: &mut Vec<Balance>, verdict: &mut Verdict) {
+        let own = balances.extract_if(.., |it| it.account.cooperative >= self.size.cooperatives);
+        let found = Vec::from_iter(own.map(|it| (it.balance, it.held)));
+        let expected = [ISSUED - PAID, PAID].map(|each| (each * REPLICAS as u64, 0));
+        if found != expected {
+            verdict.add(
+                Kind::WrongBalance,
+                format_args!("the newcomers have {found:?}, and not {expected:?}"),
+            );
+        }
+    }
+}
