@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tallyport_protocol::{
     Digest, Fence, Header, Inputs, Network, Request, RequestId, RequestKey, ShardId, SignedRequest,
-    Stamp, TaggedHead, Verified, leaders,
+    Stamp, TaggedHead, Verified, leaders, threads::Threads,
 };
 
 use crate::{
@@ -12,6 +12,7 @@ use crate::{
     accounts::Workspace,
     books::Books,
     commit::{Claim, Closes, Closing, Execution, Reservations},
+    decisions::Hashed,
     entries::Daybook,
     ids::{self, Ids, Turnover},
 };
@@ -169,6 +170,11 @@ impl<'a> Branch<'a> {
         let time_ms = Header::child_time_ms(parent.time_ms, time_ms);
         let earlier = self.drafts.iter().map(|draft| &draft.accounts).collect();
         let turnovers = self.drafts.iter().map(|draft| &draft.ids[..]).collect();
+        let (weight, started) = (
+            inputs.weight() as usize,
+            inputs.frames.iter().map(|it| it.items.len()).sum::<usize>(),
+        );
+        let threads = Threads::for_weight(weight);
         let mut books = self.books.clone();
         books.admit(network, parent.shard);
         let mut execution = Execution {
@@ -180,23 +186,38 @@ impl<'a> Branch<'a> {
             accounts: Workspace::new(network, parent.shard, &ledger.accounts, earlier),
             ids: ids::Workspace::new(books.ids.len(), &ledger.ids, turnovers),
             books,
-            decisions: Vec::new(),
-            requests: Vec::with_capacity(inputs.requests().count()),
+            // Few decisions weigh less than two legs, and few of a block's requests were waiting before it.
+            decisions: Vec::with_capacity(weight / 2),
+            requests: Vec::with_capacity(started + started / 16 + 1),
             daybook: Daybook::new(network.residents(parent.shard)),
             closes: Closes::default(),
             shelf_life: ShelfLife { until_ms: u64::MAX, lease_view: u64::MAX },
         };
         let leader = leaders::leader(parent.shard, view);
-        execution.run(parent, leader, &inputs);
+        let bodies = || Request::digests(network, inputs.requests().map(|it| &it.request));
+        let run = || {
+            let ((), digests) = threads.join(|| execution.prefetch(&inputs), bodies);
+            execution.run(parent, leader, &inputs, &digests);
+        };
+        let ((), inputs_digest) = threads.join(run, || inputs.digest());
 
         let shelf_life = execution.shelf_life;
         let Execution { accounts, ids, mut books, decisions, requests, daybook, .. } = execution;
         let next_network = books.amending.end_block(network, inputs.amendment.as_deref());
         books.salt = inputs.salt.or(books.salt);
-        let (accounts, ids, heads) = (accounts.seal(), ids.seal(), books.heads());
+
         books.note_holds(network.residents(parent.shard));
-        let entries = daybook.close(&mut books);
-        let (decisions, roots) = books.file(network, parent, time_ms, decisions, requests, entries);
+        let (entries, salt) = (daybook.close(&mut books), books.salt);
+        let (accounts, (hashed, (ids, heads))) = threads.join(
+            || accounts.seal(),
+            || {
+                threads.join(
+                    || Hashed::new(decisions, entries, salt, threads),
+                    || (ids.seal(&mut books.ids), books.heads()),
+                )
+            },
+        );
+        let (decisions, roots) = books.file(network, parent, time_ms, hashed, requests);
         let residents = books.residents(network.residents(parent.shard), &accounts.summaries);
         let header = Header {
             shard: parent.shard,
@@ -210,7 +231,7 @@ impl<'a> Branch<'a> {
             decided: parent.decided + decisions.list.len() as u64,
             stamp: Stamp::new(network.epoch()),
             parent: parent.digest(),
-            inputs: inputs.digest(),
+            inputs: inputs_digest,
             residents: residents.root(),
             books: roots.digest(),
             decisions: decisions.tree.root(),

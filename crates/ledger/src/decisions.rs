@@ -3,10 +3,11 @@
 use std::mem;
 
 use tallyport_protocol::{
-    BlockDecisions, BlockEntries, BookRoots, Decision, DecisionTree, Finality, Header, KeptFrame,
-    Memos, Network, PackedExtract, Roots, SignedRequest, Signing,
+    BlockDecisions, BlockEntries, BookRoots, Decision, DecisionTree, Digest, Finality, Header,
+    KeptFrame, Memos, Network, PackedExtract, Roots, Salt, SignedRequest, Signing,
     catalog::{Filed, Filing},
     merkle::Tree,
+    threads::Threads,
 };
 
 use crate::books::Books;
@@ -36,24 +37,46 @@ impl Decisions {
     }
 }
 
+/// A block's decisions and entries, with their hashes.
+pub(crate) struct Hashed {
+    list: Vec<Decision>,
+    tree: DecisionTree,
+    extracts: Vec<PackedExtract>,
+    leaves: Vec<Digest>,
+    memos: Memos,
+}
+
+impl Hashed {
+    pub fn new(
+        list: Vec<Decision>,
+        (extracts, memos): (Vec<PackedExtract>, Memos),
+        salt: Salt,
+        threads: Threads,
+    ) -> Self {
+        let (leaves, tree) = threads.join(
+            || PackedExtract::roots(&extracts, &memos, &list, salt),
+            || Decision::salted_tree(&list, salt),
+        );
+        Self { list, tree, extracts, leaves, memos }
+    }
+}
+
 impl Books {
-    /// Hashes what the child of `parent` leaves to history, and enters it in the catalog. That is a block's
+    /// Enters what the child of `parent` leaves to history in the catalog. That is a block's
     /// last change to the books, so it also returns their roots.
     pub fn file(
         &mut self,
         network: &Network,
         parent: &Header,
         time_ms: u64,
-        list: Vec<Decision>,
+        Hashed { list, tree, extracts, leaves, memos }: Hashed,
         requests: Vec<SignedRequest>,
-        (extracts, memos): (Vec<PackedExtract>, Memos),
     ) -> (Decisions, BookRoots) {
         let salt = self.salt;
         let mut frames = if list.is_empty() { Vec::new() } else { mem::take(&mut self.frames) };
         frames.sort_by_key(|frame| frame.submitter);
         self.signatures = Signing::of(&frames, &requests).seal(salt);
-        let tree = Decision::salted_tree(&list, salt);
-        let leaves = PackedExtract::roots(&extracts, &memos, &list, salt);
+
         self.extracts = Tree::new(leaves.iter().copied()).root();
         let filed = Filed {
             height: parent.height + 1,

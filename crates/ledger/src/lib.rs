@@ -34,6 +34,7 @@ use tallyport_protocol::{
     Series, ShardId, Slice, Stamp, StreamHead,
     catalog::Catalog,
     merkle::{Place, Tree},
+    threads::Threads,
 };
 
 pub use crate::{
@@ -215,9 +216,12 @@ impl Ledger {
     /// Makes a child of the latest final block final.
     pub fn finalize(&mut self, draft: Draft) -> Decisions {
         assert_eq!(draft.header.parent, self.header.digest(), "a final block has another parent");
-        self.accounts.apply(draft.accounts);
+        let threads = Threads::for_weight(2 * draft.decisions.list.len());
         self.ids.resize_with(draft.ids.len(), Used::default);
-        self.ids.iter_mut().zip(draft.ids).for_each(|(ids, turnover)| ids.apply(turnover));
+        threads.join(
+            || self.ids.iter_mut().zip(draft.ids).for_each(|(ids, turnover)| ids.apply(turnover)),
+            || self.accounts.apply(draft.accounts, threads),
+        );
         (self.header, self.books, self.heads) = (draft.header, draft.books, draft.heads);
         (self.network, self.next_network) = (draft.network, draft.next_network);
         (self.roots, self.residents) = (draft.roots, draft.residents);

@@ -37,6 +37,7 @@ pub enum AccountStatus {
 /// An account's state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 #[derive(BorshDeserializeBounded, Serialize)]
+#[repr(C)]
 pub struct Account {
     /// Its money, including what is held.
     pub balance: Amount,
@@ -98,6 +99,9 @@ impl EntryLink {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Page(pub [Account; PAGE_ACCOUNTS]);
 
+/// The encoding of a [`Page`], by account.
+pub type EncodedPage = [[u8; size_of::<Account>()]; PAGE_ACCOUNTS];
+
 impl Page {
     /// The page's leaf.
     pub fn leaf(&self) -> Digest {
@@ -107,6 +111,14 @@ impl Page {
     /// The leaf of each page.
     pub fn leaves(pages: impl Iterator<Item = Self>) -> Vec<Digest> {
         PAGE.hash_each(pages)
+    }
+
+    /// The same, given the [encodings](Account::to_bytes) of their accounts.
+    pub fn leaves_of_encoded(pages: &[EncodedPage]) -> Vec<Digest> {
+        let mut leaves = Vec::with_capacity(pages.len());
+        let flat = pages.iter().map(|it| it.as_flattened().try_into().expect("it is one page"));
+        PAGE.hash_blocks::<{ size_of::<EncodedPage>() }>(flat, |leaf| leaves.push(leaf));
+        leaves
     }
 }
 

@@ -117,20 +117,27 @@ impl Domain {
     }
 
     /// The [hash](Self::hash) of each pair. Pairs need neither encoding nor padding.
-    pub(crate) fn hash_pairs(&self, pairs: &[[Digest; 2]]) -> Vec<Digest> {
+    pub fn hash_pairs(&self, pairs: &[[Digest; 2]]) -> Vec<Digest> {
         // A level of a tree may have one more node to come.
         let mut digests = Vec::with_capacity(pairs.len() + 1);
-        for lanes in pairs.chunks(LANES) {
-            let mut blocks = [[[0; OUT_LEN]; 2]; LANES];
-            blocks
-                .iter_mut()
-                .zip(lanes)
-                .for_each(|(block, [left, right])| *block = [left.0, right.0]);
-            let hashes = self
-                .hash_lanes::<BLOCK_LEN>(blocks[..lanes.len()].iter().map(|b| b.as_flattened()));
-            digests.extend(hashes[..lanes.len()].iter().copied().map(Digest));
-        }
+        self.hash_blocks(pairs.iter().map(pair_bytes), |digest| digests.push(digest));
         digests
+    }
+
+    /// Hands over the [hash](Self::hash) of each of some encodings, which are whole blocks and at most one chunk.
+    #[inline]
+    pub(crate) fn hash_blocks<const BYTES: usize>(
+        &self,
+        mut encodings: impl ExactSizeIterator<Item = [u8; BYTES]>,
+        mut take: impl FnMut(Digest),
+    ) {
+        let mut lanes = [[0; BYTES]; LANES];
+        while encodings.len() > 0 {
+            let lanes = &mut lanes[..encodings.len().min(LANES)];
+            lanes.iter_mut().zip(&mut encodings).for_each(|(lane, bytes)| *lane = bytes);
+            let hashes = self.hash_lanes::<BYTES>(lanes.iter().map(|lane| &lane[..]));
+            hashes[..lanes.len()].iter().for_each(|&hash| take(Digest(hash)));
+        }
     }
 
     /// Hashes up to [`LANES`] inputs of one length.
@@ -164,7 +171,11 @@ impl Domain {
         let (platform, mut hashes) = (Platform::detect(), Hashes::default());
         platform.hash_many(
             // Idle lanes hash zeros: a full register takes less time than two inputs in turn.
-            &lanes[..busy.next_multiple_of(platform.simd_degree()).min(LANES)],
+            &lanes[..if busy == 1 {
+                1
+            } else {
+                busy.next_multiple_of(platform.simd_degree()).min(LANES)
+            }],
             &words_from_le_bytes_32(&self.0),
             0,
             IncrementCounter::No,
@@ -175,6 +186,11 @@ impl Domain {
         );
         hashes
     }
+}
+
+#[inline]
+fn pair_bytes([left, right]: &[Digest; 2]) -> [u8; BLOCK_LEN] {
+    [left.0, right.0].as_flattened().try_into().expect("two digests are a block")
 }
 
 type Hashes = [[u8; OUT_LEN]; LANES];

@@ -1,6 +1,6 @@
 //! Ed25519 keys and signatures. A signature has the same verdict alone and in any batch (ZIP-215).
 
-use std::{cell::Cell, fmt, str::FromStr, sync::LazyLock};
+use std::{cell::Cell, fmt, str::FromStr};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use commonware_codec::{DecodeExt, Encode};
@@ -8,28 +8,24 @@ use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{self, SigningKey, VerifyingKey};
 use commonware_parallel::Sequential;
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
-use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 use sha2::{Digest as _, Sha512};
 
-use crate::Digest;
+use crate::{
+    Digest,
+    threads::{THREADS, Threads},
+};
 
 /// Keys sign only digests, and a digest's domain says what it is a digest of.
 const NAMESPACE: &[u8] = b"tallyport";
 
-/// A batch of this many, about 10 ms of work, is shared out between threads. Only a shard near its
-/// ceiling has such blocks, and every replica waits while its leader checks them.
-const MANY: usize = 2_500;
-
-const THREADS: usize = 4;
+/// What a signature in a large batch costs, in legs.
+const SIGNATURE_WEIGHT: usize = 4;
 
 /// A batch costs about as much as this many signatures alone, before it has checked any.
 const FEW: usize = 5;
-
-/// Started by the first such batch. Threads that lived for one batch spent most of it on page faults.
-static POOL: LazyLock<Option<ThreadPool>> =
-    LazyLock::new(|| ThreadPoolBuilder::new().num_threads(THREADS).build().ok());
 
 thread_local! {
     static CHECKED: Cell<u64> = const { Cell::new(0) };
@@ -185,7 +181,7 @@ impl SignatureBatch {
     #[must_use]
     pub fn verify(self, rng: &mut impl CryptoRng) -> bool {
         CHECKED.set(CHECKED.get() + self.0.len() as u64);
-        let Some(threads) = (self.0.len() >= MANY).then(|| POOL.as_ref()).flatten() else {
+        let Some(threads) = Threads::for_weight(self.0.len() * SIGNATURE_WEIGHT).0 else {
             return all_true(&self.0, rng);
         };
         let parts = self.0.chunks(self.0.len().div_ceil(THREADS));

@@ -65,12 +65,15 @@ mod standing;
 mod stream;
 mod tags;
 pub mod term;
+pub mod threads;
 mod tuning;
 pub mod wire;
 mod work;
 
 pub use absence::Absence;
-pub use account::{Account, AccountStatus, BalanceProof, EntryLink, PAGE_ACCOUNTS, Page};
+pub use account::{
+    Account, AccountStatus, BalanceProof, EncodedPage, EntryLink, PAGE_ACCOUNTS, Page,
+};
 pub use amendment::{
     Amendment, AmendmentError, Change, Enactment, Endorsement, Fence, MAX_AMENDED_BYTES,
     MAX_AMENDMENTS, Motion, Signed, Step,

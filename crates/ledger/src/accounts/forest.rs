@@ -3,6 +3,8 @@
 //! A *position* numbers one level's nodes of all the trees in a row. Each tree has room for 2^32 leaves,
 //! but is only as high as its leaves need.
 
+use std::{hint::black_box, mem};
+
 use tallyport_protocol::{
     Digest,
     merkle::{self, Path, Place},
@@ -11,6 +13,9 @@ use tallyport_protocol::{
 use super::put;
 
 const LEAF_BITS: usize = 32;
+
+/// So many pairs of nodes are fetched and hashed together. They fit the nearest cache.
+const PAIRS_AT_ONCE: usize = 128;
 
 /// By slot, then by level from the leaves up.
 #[derive(Clone)]
@@ -61,8 +66,10 @@ impl Forest {
         leaf_count: impl Fn(usize) -> u32,
     ) -> (Rehashed, Vec<(usize, Digest)>) {
         let (mut levels, mut roots) = (Vec::new(), Vec::new());
+        let (mut parents, mut pairs) = (Vec::with_capacity(changed.len()), Vec::new());
         while !changed.is_empty() {
-            let (level, mut parents) = (levels.len(), Vec::with_capacity(changed.len()));
+            let level = levels.len();
+            parents.clear();
             for (position, node) in &changed {
                 let (slot, _) = locate(level, *position);
                 if u64::from(leaf_count(slot)) <= 1 << level {
@@ -71,13 +78,16 @@ impl Forest {
                     parents.push(position / 2);
                 }
             }
-            let mut pairs = Vec::from_iter(parents.iter().map(|&at| self.pair(level, at)));
-            for layer in earlier.clone().filter_map(|it| it.0.get(level)) {
-                overlay(&parents, &mut pairs, layer);
+            let layers = earlier.clone().filter_map(|it| Some(&it.0.get(level)?[..]));
+            let mut layers = Vec::from_iter(layers.chain([&changed[..]]));
+            let mut above = Vec::with_capacity(parents.len());
+            for parents in parents.chunks(PAIRS_AT_ONCE) {
+                pairs.clear();
+                self.fetch(level, parents, &mut pairs);
+                layers.iter_mut().for_each(|layer| overlay(parents, &mut pairs, layer, |&it| it));
+                above.extend(parents.iter().copied().zip(merkle::parents(&pairs)));
             }
-            overlay(&parents, &mut pairs, &changed);
-            levels.push(changed);
-            changed = parents.into_iter().zip(merkle::parents(&pairs)).collect();
+            levels.push(mem::replace(&mut changed, above));
         }
         (Rehashed(levels), roots)
     }
@@ -96,30 +106,49 @@ impl Forest {
         }
     }
 
+    /// Appends the pair under each of these parents. It first reads a byte of each, so that their misses overlap.
+    fn fetch(&self, level: usize, parents: &[u64], pairs: &mut Vec<[Digest; 2]>) {
+        for &parent in parents {
+            let (nodes, index) = self.level(level, 2 * parent);
+            black_box(nodes.get(index).map(|node| node.0[0]));
+        }
+        pairs.extend(parents.iter().map(|&parent| self.pair(level, parent)));
+    }
+
+    /// The level of the tree that has a node, and the node's index there.
+    #[inline]
+    fn level(&self, level: usize, position: u64) -> (&[Digest], usize) {
+        let (slot, index) = locate(level, position);
+        (self.0.get(slot).and_then(|tree| tree.get(level)).map_or(&[][..], Vec::as_slice), index)
+    }
+
     /// The two nodes of `level` that are under the node at `parent` of the next.
     #[inline]
     fn pair(&self, level: usize, parent: u64) -> [Digest; 2] {
-        let (slot, index) = locate(level, 2 * parent);
-        let nodes =
-            self.0.get(slot).and_then(|tree| tree.get(level)).map_or(&[][..], Vec::as_slice);
+        let (nodes, index) = self.level(level, 2 * parent);
         let node = |index| *nodes.get(index).unwrap_or(&Digest::ZERO);
         [node(index), node(index + 1)]
     }
 }
 
-/// Writes a layer of changes over the children of the nodes at the positions `parents`.
-pub(super) fn overlay<T: Copy, const N: usize>(
+/// Writes a layer of changes over the children of the nodes at the positions `parents`, and takes off
+/// the layer all that is not beyond them.
+#[inline]
+pub(super) fn overlay<T, Child, const N: usize>(
     parents: &[u64],
-    children: &mut [[T; N]],
-    layer: &[(u64, T)],
+    children: &mut [[Child; N]],
+    layer: &mut &[(u64, T)],
+    to_child: impl Fn(&T) -> Child,
 ) {
     // Both lists ascend, so one pass over each finds what they have in common.
-    let mut family = 0;
-    for &(at, child) in layer {
-        let parent = at / N as u64;
-        family += parents[family..].iter().take_while(|&&other| other < parent).count();
-        if parents.get(family) == Some(&parent) {
-            children[family][at as usize % N] = child;
+    for (&parent, children) in parents.iter().zip(children) {
+        while let [(at, changed), rest @ ..] = *layer
+            && at / N as u64 <= parent
+        {
+            if at / N as u64 == parent {
+                children[*at as usize % N] = to_child(changed);
+            }
+            *layer = rest;
         }
     }
 }

@@ -18,9 +18,9 @@ mod workspace;
 
 use std::collections::BTreeMap;
 
-use foldhash::HashMap;
 use tallyport_protocol::{
     Account, AccountId, CooperativeId, Digest, IndexPage, PAGE_ACCOUNTS, Page, merkle::Place,
+    threads::Threads,
 };
 
 use self::forest::{Forest, Rehashed};
@@ -57,8 +57,7 @@ pub(crate) struct Summary {
 pub(crate) struct Changes {
     /// Ascending by [address].
     accounts: Vec<(u64, Account)>,
-    /// The same accounts, for searching.
-    by_address: HashMap<u64, Account>,
+
     index: IndexChanges,
     page_trees: Rehashed,
     index_trees: Rehashed,
@@ -118,19 +117,21 @@ impl Table {
         ((index.clone(), self.index_trees.place(slot, leaf)), page)
     }
 
-    pub fn apply(&mut self, changes: Changes) {
+    pub fn apply(&mut self, changes: Changes, threads: Threads) {
         let slots = changes.summaries.len();
         self.registers.resize_with(slots, Register::default);
-        for (address, account) in changes.accounts {
-            let (slot, row) = locate(address);
-            self.registers[slot].set(row, account);
-        }
+        let set_rows = || {
+            for (address, account) in changes.accounts {
+                let (slot, row) = locate(address);
+                self.registers[slot].set(row, account);
+            }
+        };
+        threads.join(set_rows, || self.page_trees.apply(slots, changes.page_trees));
         let mut index = Vec::from_iter(changes.index);
         index.sort_unstable_by_key(|&(_, (leaf, _))| leaf);
         for ((slot, _), (leaf, page)) in index {
             self.registers[slot].set_index_page(leaf, page);
         }
-        self.page_trees.apply(slots, changes.page_trees);
         self.index_trees.apply(slots, changes.index_trees);
         self.summaries = changes.summaries;
     }

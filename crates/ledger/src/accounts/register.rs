@@ -1,10 +1,10 @@
 //! One cooperative's accounts and their index, as of a final block.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, hint::black_box, io, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use tallyport_protocol::{
-    Account, AccountStatus, Amount, EntryLink, IndexPage, PAGE_ACCOUNTS, Page,
+    Account, AccountStatus, Amount, EncodedPage, EntryLink, IndexPage, PAGE_ACCOUNTS, Page,
 };
 
 use super::{
@@ -38,6 +38,23 @@ const HAS_HOLD: u64 = 4;
 
 /// The length of an account's encoding.
 const ACCOUNT_BYTES: usize = size_of::<Account>();
+
+/// The [encoding](Account::to_bytes) of the account in a row. Without a hold, the row's words are in it as they are.
+#[inline]
+fn encoded(
+    row: u32,
+    value @ [balance, rest]: Row,
+    holds: &BTreeMap<u32, Amount>,
+) -> [u8; ACCOUNT_BYTES] {
+    if rest & HAS_HOLD != 0 {
+        return account(row, value, holds).to_bytes();
+    }
+    [balance, 0, rest]
+        .map(u64::to_le_bytes)
+        .as_flattened()
+        .try_into()
+        .expect("they are three words")
+}
 
 #[inline]
 fn account(row: u32, [balance, rest]: Row, holds: &BTreeMap<u32, Amount>) -> Account {
@@ -92,6 +109,7 @@ impl Register {
     }
 
     /// Replaces a row, or adds the next.
+    #[inline]
     pub fn set(&mut self, row: u32, Account { balance, held, status, last_entry }: Account) {
         let mut flags = status as u64;
         if held != Amount::ZERO {
@@ -105,6 +123,20 @@ impl Register {
 
     pub fn page(&self, number: usize) -> Page {
         Page(std::array::from_fn(|offset| self.get((number * PAGE_ACCOUNTS + offset) as u32)))
+    }
+
+    #[inline]
+    pub fn encoded_page(&self, number: usize) -> EncodedPage {
+        std::array::from_fn(|offset| {
+            let row = (number * PAGE_ACCOUNTS + offset) as u32;
+            encoded(row, self.rows.get(row), &self.holds)
+        })
+    }
+
+    /// Brings a row into the cache.
+    #[inline]
+    pub fn prefetch(&self, row: u32) {
+        black_box(self.rows.get(row));
     }
 
     pub fn pages(&self) -> impl Iterator<Item = Page> {
@@ -150,7 +182,7 @@ impl FrozenRegister {
         let start = out.len();
         out.resize(start + rows.count() as usize * ACCOUNT_BYTES, 0);
         let (places, _) = out[start..].as_chunks_mut::<ACCOUNT_BYTES>();
-        rows.read(|row, value| places[row as usize] = account(row, value, &holds).to_bytes());
+        rows.read(|row, value| places[row as usize] = encoded(row, value, &holds));
         index.serialize(out)
     }
 }

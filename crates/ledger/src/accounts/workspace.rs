@@ -1,15 +1,21 @@
 //! The accounts as one block sees them while it executes, and hashing what it did to them.
 
-use std::hint::black_box;
+use std::mem;
 
-use foldhash::{HashMap, HashMapExt};
-use tallyport_protocol::{Account, AccountId, AccountStatus, IndexPage, Network, Page, ShardId};
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
+use tallyport_protocol::{
+    Account, AccountId, AccountStatus, Digest, IndexPage, Network, Page, ShardId,
+};
 
 use super::{
     Changes, IndexChanges, PAGE, Summary, Table, address,
     forest::{self, overlay},
     locate,
 };
+
+/// So many pages are fetched and hashed together. They fit the nearest cache.
+const PAGES_AT_ONCE: usize = 64;
 
 /// The table, under the changes of a block's unfinalized ancestors, under the block's own edits.
 pub(crate) struct Workspace<'a> {
@@ -18,12 +24,20 @@ pub(crate) struct Workspace<'a> {
     table: &'a Table,
     /// Oldest first.
     ancestors: Vec<&'a Changes>,
-    /// By address.
-    edited: HashMap<u64, Account>,
-    /// Those that [`Self::prefetch`] has found. An address never changes.
-    addresses: HashMap<AccountId, u64>,
+    /// In the order in which the block first needs them, so that executing it walks through memory.
+    copies: IndexMap<AccountId, Working, RandomState>,
+    /// The address of each copy, with its place among them. Those that were prefetched ascend.
+    addresses: Vec<(u64, u32)>,
     index: IndexChanges,
     summaries: Vec<Summary>,
+}
+
+/// A block's copy of an account.
+#[derive(Default)]
+struct Working {
+    account: Account,
+    slot: u32,
+    is_edited: bool,
 }
 
 impl<'a> Workspace<'a> {
@@ -34,17 +48,15 @@ impl<'a> Workspace<'a> {
         table: &'a Table,
         ancestors: Vec<&'a Changes>,
     ) -> Self {
-        // A block is usually about as large as its parent.
-        let edited = HashMap::with_capacity(ancestors.last().map_or(0, |last| last.accounts.len()));
         let mut summaries = ancestors.last().map_or(&table.summaries, |it| &it.summaries).clone();
         let new = summaries.len()..network.residents(shard).len();
         summaries.resize(new.end, Summary { index_pages: 1, ..Summary::default() });
         let index = new.map(|slot| ((slot, 0), (0, IndexPage::default()))).collect();
-        let addresses = HashMap::new();
-        Self { network, shard, table, ancestors, edited, addresses, index, summaries }
+        let (copies, addresses) = Default::default();
+        Self { network, shard, table, ancestors, copies, addresses, index, summaries }
     }
 
-    /// Finds accounts and brings them into the cache. It changes nothing but the time that reading them takes.
+    /// Copies accounts ahead of need. It changes nothing but the time that reading them takes.
     pub fn prefetch(&mut self, ids: &[AccountId]) {
         let pages = Vec::from_iter(ids.iter().filter_map(|&id| {
             let slot = self.slot(id)?;
@@ -52,30 +64,71 @@ impl<'a> Workspace<'a> {
         }));
         let rows =
             pages.into_iter().filter_map(|(id, slot, it)| Some((id, slot, it.row(id.member)?)));
-        let rows = Vec::from_iter(rows);
-        for &(_, slot, row) in &rows {
-            black_box(self.table.registers[slot].get(row));
+        let (rows, known) = (Vec::from_iter(rows), self.addresses.len());
+        self.copies.reserve(rows.len());
+        self.addresses.reserve(rows.len());
+        for (id, slot, row) in rows {
+            let place = self.copies.len() as u32;
+            self.copies.entry(id).or_insert_with(|| {
+                self.addresses.push((address(slot, row), place));
+                Working { slot: slot as u32, ..Working::default() }
+            });
         }
-        self.addresses.extend(rows.into_iter().map(|(id, slot, row)| (id, address(slot, row))));
+        let new = &mut self.addresses[known..];
+        new.sort_unstable_by_key(|&(address, _)| address);
+        for some in new.chunks(2 * PAGES_AT_ONCE) {
+            let rows = some.iter().map(|&(address, place)| (locate(address), place as usize));
+            rows.clone().for_each(|((slot, row), _)| self.table.registers[slot].prefetch(row));
+            for ((slot, row), place) in rows {
+                self.copies[place].account = self.table.registers[slot].get(row);
+            }
+        }
+        for changes in &self.ancestors {
+            let mut changed = changes.accounts.iter().peekable();
+            for &(address, place) in &*new {
+                while changed.next_if(|(at, _)| *at < address).is_some() {}
+                if let Some(&(_, account)) = changed.next_if(|(at, _)| *at == address) {
+                    self.copies[place as usize].account = account;
+                }
+            }
+        }
     }
 
     /// Any account at all. One that is not on this shard is unknown.
     pub fn get(&self, id: AccountId) -> Account {
-        let Some(address) = self.address(id) else { return Account::default() };
-        let original = || original(self.table, &self.ancestors, address);
-        self.edited.get(&address).copied().unwrap_or_else(original)
+        let copy = self.copies.get(&id).map(|it| it.account);
+        copy.or_else(|| Some(self.original(self.address(id)?))).unwrap_or_default()
     }
 
     /// An account that exists on this shard.
     pub fn edit(&mut self, id: AccountId) -> &mut Account {
-        let address = self.address(id).expect("an account is checked before it is edited");
-        self.edited.entry(address).or_insert_with(|| {
+        let place = self.copies.get_index_of(&id).unwrap_or_else(|| {
+            let address = self.address(id).expect("an account is checked before it is edited");
+            self.copy(id, address, self.original(address))
+        });
+        let Working { account, slot, is_edited } = &mut self.copies[place];
+        if !mem::replace(is_edited, true) {
             // Sealing adds the balance back, as it is then.
-            let account = original(self.table, &self.ancestors, address);
-            let total = &mut self.summaries[locate(address).0].total;
+            let total = &mut self.summaries[*slot as usize].total;
             *total = total.wrapping_sub(account.balance.0);
-            account
-        })
+        }
+        account
+    }
+
+    /// Adds a copy of an account that has none, and returns its place.
+    fn copy(&mut self, id: AccountId, address: u64, account: Account) -> usize {
+        self.addresses.push((address, self.copies.len() as u32));
+        let copy = Working { account, slot: locate(address).0 as u32, is_edited: false };
+        self.copies.insert_full(id, copy).0
+    }
+
+    /// An account before the block.
+    fn original(&self, address: u64) -> Account {
+        let changed = self.ancestors.iter().rev().find_map(|Changes { accounts, .. }| {
+            Some(accounts[accounts.binary_search_by_key(&address, |&(at, _)| at).ok()?].1)
+        });
+        let (slot, row) = locate(address);
+        changed.unwrap_or_else(|| self.table.registers[slot].get(row))
     }
 
     /// How many accounts the cooperative in a slot has.
@@ -86,15 +139,12 @@ impl<'a> Workspace<'a> {
     /// Gives an account of a resident this status, and first the next row if it is new.
     pub fn set_status(&mut self, id: AccountId, status: AccountStatus) {
         if self.address(id).is_none() {
-            self.add(
-                self.slot(id).expect("a shard changes only its residents' accounts"),
-                id.member,
-            );
+            self.add(self.slot(id).expect("a shard changes only its residents' accounts"), id);
         }
         self.edit(id).status = status;
     }
 
-    fn add(&mut self, slot: usize, member: u64) {
+    fn add(&mut self, slot: usize, id @ AccountId { member, .. }: AccountId) {
         let (leaf, page) = self.index_page(slot, member);
         let (mut page, summary) = (page.clone(), &mut self.summaries[slot]);
         if let Some(upper) = page.insert(member, summary.account_count) {
@@ -102,8 +152,9 @@ impl<'a> Workspace<'a> {
             summary.index_pages += 1;
         }
         self.index.insert((slot, page.lowest()), (leaf, page));
-        self.edited.insert(address(slot, summary.account_count), Account::default());
+        let row = summary.account_count;
         summary.account_count += 1;
+        self.copy(id, address(slot, row), Account::default());
     }
 
     fn slot(&self, id: AccountId) -> Option<usize> {
@@ -111,10 +162,8 @@ impl<'a> Workspace<'a> {
     }
 
     fn address(&self, id: AccountId) -> Option<u64> {
-        self.addresses.get(&id).copied().or_else(|| {
-            let slot = self.slot(id)?;
-            Some(address(slot, self.index_page(slot, id.member).1.row(id.member)?))
-        })
+        let slot = self.slot(id)?;
+        Some(address(slot, self.index_page(slot, id.member).1.row(id.member)?))
     }
 
     /// A block that splits a page has both halves, so the newest page that answers for a number is current.
@@ -129,26 +178,20 @@ impl<'a> Workspace<'a> {
 
     /// Hashes the edited accounts and index pages up to their cooperatives' roots.
     pub fn seal(self) -> Changes {
-        let Self { table, ancestors, edited, index, mut summaries, .. } = self;
-        let mut accounts = Vec::from_iter(edited.iter().map(|(&at, &account)| (at, account)));
-        accounts.sort_unstable_by_key(|&(address, _)| address);
-        for (address, account) in &accounts {
-            let total = &mut summaries[locate(*address).0].total;
-            *total = total.wrapping_add(account.balance.0);
+        let Self { table, ancestors, copies, mut addresses, index, mut summaries, .. } = self;
+        addresses.sort_by_key(|&(address, _)| address);
+        let mut accounts = Vec::with_capacity(addresses.len());
+        for (address, place) in addresses {
+            if let Working { account, slot, is_edited: true } = copies[place as usize] {
+                let total = &mut summaries[slot as usize].total;
+                *total = total.wrapping_add(account.balance.0);
+                accounts.push((address, account));
+            }
         }
-
-        let mut positions = Vec::from_iter(accounts.iter().map(|(at, _)| at / u64::from(PAGE)));
-        positions.dedup();
-        let mut pages = Vec::from_iter(positions.iter().map(|&position| {
-            let (slot, page) = forest::locate(0, position);
-            table.registers.get(slot).map_or_else(Page::default, |it| it.page(page)).0
-        }));
-        for layer in ancestors.iter().map(|changes| &changes.accounts).chain([&accounts]) {
-            overlay(&positions, &mut pages, layer);
-        }
+        let layers = ancestors.iter().map(|changes| &changes.accounts[..]).chain([&accounts[..]]);
         let (page_trees, roots) = table.page_trees.rehash(
             ancestors.iter().map(|changes| &changes.page_trees),
-            positions.into_iter().zip(Page::leaves(pages.into_iter().map(Page))).collect(),
+            hash_pages(table, layers.collect()),
             |slot| summaries[slot].account_count.div_ceil(PAGE),
         );
         roots.into_iter().for_each(|(slot, root)| summaries[slot].accounts = root);
@@ -162,13 +205,34 @@ impl<'a> Workspace<'a> {
             table.index_trees.rehash(earlier, leaves, |slot| summaries[slot].index_pages);
         roots.into_iter().for_each(|(slot, root)| summaries[slot].index = root);
 
-        Changes { accounts, by_address: edited, index, page_trees, index_trees, summaries }
+        Changes { accounts, index, page_trees, index_trees, summaries }
     }
 }
 
-/// An account before the block.
-fn original(table: &Table, ancestors: &[&Changes], address: u64) -> Account {
-    let changed = ancestors.iter().rev().find_map(|it| it.by_address.get(&address).copied());
-    let (slot, row) = locate(address);
-    changed.unwrap_or_else(|| table.registers[slot].get(row))
+/// The position and the leaf of each page that the last of these layers of changes touches.
+fn hash_pages(table: &Table, mut layers: Vec<&[(u64, Account)]>) -> Vec<(u64, Digest)> {
+    let mut positions =
+        Vec::from_iter(layers[layers.len() - 1].iter().map(|(at, _)| at / u64::from(PAGE)));
+    positions.dedup();
+    let (mut leaves, mut pages) = (Vec::with_capacity(positions.len()), Vec::new());
+    for positions in positions.chunks(PAGES_AT_ONCE) {
+        let places = positions.iter().map(|&position| {
+            let (slot, page) = forest::locate(0, position);
+            Some((table.registers.get(slot)?, page))
+        });
+        for (register, page) in places.clone().flatten() {
+            [0, PAGE / 2, PAGE - 1]
+                .into_iter()
+                .for_each(|it| register.prefetch(page as u32 * PAGE + it));
+        }
+        pages.clear();
+        pages.extend(
+            places.map(|it| it.map_or_else(Default::default, |(it, page)| it.encoded_page(page))),
+        );
+        layers
+            .iter_mut()
+            .for_each(|layer| overlay(positions, &mut pages, layer, Account::to_bytes));
+        leaves.extend(positions.iter().copied().zip(Page::leaves_of_encoded(&pages)));
+    }
+    leaves
 }

@@ -119,9 +119,8 @@ pub(crate) struct Execution<'a> {
 }
 
 impl Execution<'_> {
-    /// Executes the block.
-    pub fn run(&mut self, parent: &Header, leader: u8, inputs: &Inputs) {
-        self.prefetch(inputs);
+    /// Executes the block, given the digest of each of its requests.
+    pub fn run(&mut self, parent: &Header, leader: u8, inputs: &Inputs, mut digests: &[Digest]) {
         let (rules, parent_ms) = (self.network.rules(), parent.time_ms);
         let step_ms = self.books.timers.step(parent_ms, self.now_ms, rules);
         self.books.timers.witness(leader, inputs.ahead_ms, self.now_ms != parent_ms);
@@ -143,8 +142,7 @@ impl Execution<'_> {
         self.resume_closings();
 
         // A pledge also counts for a transfer that starts in this same block.
-        let digests = Request::digests(self.network, inputs.requests().map(|it| &it.request));
-        let mut digests = &digests[..];
+
         for frame in &inputs.frames {
             let own = digests.split_off(..frame.requests().count()).expect("each has a digest");
             self.take_frame(frame, own);

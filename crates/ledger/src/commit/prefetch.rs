@@ -7,7 +7,7 @@ use tallyport_protocol::{Inputs, Message, Posting, ShardId, Transfer};
 use super::Execution;
 
 impl Execution<'_> {
-    pub(super) fn prefetch(&mut self, inputs: &Inputs) {
+    pub fn prefetch(&mut self, inputs: &Inputs) {
         let transfers = inputs.requests().filter_map(|signed| signed.request.transfer());
         let postings = inputs.deliveries.iter().flat_map(|delivery| {
             let messages = delivery.batches.iter().flat_map(|batch| &batch.messages);

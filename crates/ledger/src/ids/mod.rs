@@ -139,7 +139,7 @@ pub(crate) struct Turnover {
     used: Vec<RequestId>,
     /// The same, for searching.
     is_used: HashSet<RequestId>,
-    /// Taken off the front. Ascending.
+    /// Taken off the front. Ascending, once it is sealed.
     removed: Vec<RequestId>,
     /// Those of the removed that were put on the back again.
     requeued: Vec<RequestId>,
@@ -158,10 +158,6 @@ impl Tally {
             let Early { count, latest_ms } = self.early.as_of(now_ms);
             self.early = Early { count: count + 1, latest_ms: latest_ms.max(id.time_ms()) };
         }
-    }
-
-    fn push(&mut self, id: RequestId) {
-        (self.count, self.head) = (self.count + 1, link(self.head, id));
     }
 }
 
@@ -308,7 +304,7 @@ impl<'a> Workspace<'a> {
     pub fn remember(&mut self, slot: usize, tally: &mut Tally, id: RequestId) {
         self.own[slot].used.push(id);
         self.own[slot].is_used.insert(id);
-        tally.push(id);
+        tally.count += 1;
     }
 
     /// Forgets some of each queue's surplus, but for ids that are not yet old, such as those of a wrong
@@ -320,25 +316,44 @@ impl<'a> Workspace<'a> {
         for &slot in &due {
             let tally = &mut tallies[slot];
             let most = self.own[slot].used.len() + spare_ids(rules).div_ceil(due.len());
-            let mut surplus =
-                Vec::from_iter(self.of(slot).surplus(tally, now_ms, rules).take(most));
+            let surplus = Vec::from_iter(self.of(slot).surplus(tally, now_ms, rules).take(most));
             let mut forgotten = Vec::with_capacity(surplus.len());
             for &id in &surplus {
-                (tally.count, tally.base) = (tally.count - 1, link(tally.base, id));
                 if is_old(id, now_ms) {
                     forgotten.push(id);
+                    tally.count -= 1;
                 } else {
                     self.own[slot].requeued.push(id);
-                    tally.push(id);
                 }
             }
             tally.traces.add(&forgotten, &mut tally.forgotten, now_ms, rules);
-            surplus.sort_unstable();
+
             self.own[slot].removed = surplus;
         }
     }
 
-    pub fn seal(self) -> Vec<Turnover> {
+    /// Hashes all that the block did into the tallies' chains.
+    pub fn seal(mut self, tallies: &mut [Tally]) -> Vec<Turnover> {
+        let mut chains = Vec::with_capacity(2 * tallies.len());
+        for (Tally { base, head, .. }, it) in tallies.iter_mut().zip(&self.own) {
+            chains.extend([
+                (head, it.used.iter().chain(&it.requeued)),
+                (base, it.removed.iter().chain(&[])),
+            ]);
+        }
+        // Each link needs the one before, so a round takes one link of every chain.
+        let mut links = Vec::with_capacity(chains.len());
+        while !chains.is_empty() {
+            links.clear();
+            chains.retain_mut(|(hash, ids)| {
+                ids.next().map(|&id| links.push([**hash, padded(id)])).is_some()
+            });
+            chains
+                .iter_mut()
+                .zip(LINK.hash_pairs(&links))
+                .for_each(|((hash, _), next)| **hash = next);
+        }
+        self.own.iter_mut().for_each(|turnover| turnover.removed.sort_unstable());
         self.own
     }
 }
@@ -354,4 +369,9 @@ fn is_ahead(id: RequestId, now_ms: u64, rules: &Rules) -> bool {
 
 fn link(before: Digest, id: RequestId) -> Digest {
     LINK.hash(&(before, id))
+}
+
+/// The second half of what a [link] hashes.
+fn padded(id: RequestId) -> Digest {
+    Digest([id.0, [0; 16]].as_flattened().try_into().expect("an id is half a digest"))
 }
