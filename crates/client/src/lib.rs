@@ -37,7 +37,7 @@
 //! - A balance is certified, and no older than any block of its shard that this client had seen
 //!   when the read began. [`Config::heights`] carries that across restarts.
 //! - A [`Feed`] gives a cooperative's debits and credits certified, in order, with none left out.
-//!   So do [`Statements`], by account and by date.
+//!   So do [`Statements`], by account and by date, and [`Reservations`] its notices.
 //! - A replica's bare word decides nothing. Only the client refuses, at once and by never sending.
 //! - A request that is sent gets new attempts until home has had 5 s of making blocks in which to start it. The
 //!   client then gives up only with a quorum's proof that they have [lapsed](Error::Lapsed), or at the deadline.
@@ -66,6 +66,7 @@ mod heights;
 mod key;
 mod pulse;
 mod scout;
+mod reservations;
 mod statements;
 mod unused;
 mod wrong_clock;
@@ -78,6 +79,7 @@ pub use feed::Feed;
 pub use heights::Heights;
 pub use key::{IdempotencyKey, KeyError};
 pub use pulse::{PULSE_PATIENCE, Pulse, PulseWatch};
+pub use reservations::Reservations;
 pub use statements::{Copies, Page, Selection, Shelf, Statements};
 pub use tallyport_net::{Clock, Credentials, TokioClock, unix_ms};
 pub use wrong_clock::WrongClock;

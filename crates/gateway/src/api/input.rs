@@ -116,7 +116,7 @@ impl IdempotencyKey {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Wait {
-    /// Seconds to wait while the request is `pending`. A `POST` waits 15 by default, a `GET` 0.
+    /// Seconds to wait while the request is `pending`, or while there is no notice. A `POST` waits 15 by default, a `GET` 0.
     #[param(minimum = 0, maximum = 60, nullable = false)]
     wait: Option<f64>,
 }

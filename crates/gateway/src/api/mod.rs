@@ -13,6 +13,7 @@ mod names;
 mod operations;
 mod problem;
 mod requests;
+mod reservations;
 mod shapes;
 mod signatures;
 mod spreadsheet;
@@ -86,7 +87,7 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(requests::get_account_change))
         .routes(routes!(requests::get_receipt))
         .routes(routes!(requests::get_lapse))
-        .routes(routes!(signatures::sign_proposal))
+.routes(routes!(reservations::create_reservation)).routes(routes!(reservations::get_reservation)).routes(routes!(reservations::accept_reservation)).routes(routes!(reservations::reject_reservation)).routes(routes!(reservations::get_notices)).routes(routes!(signatures::sign_proposal))
         .routes(routes!(signatures::add_signature))
         .routes(routes!(accounts::get_account))
         .routes(routes!(credits::get_credit_proof))

@@ -218,11 +218,11 @@ fn advice(reason: AbortReason) -> &'static str {
             "This key will never pay. Less of the credit is left than that, or it is over 30 days old. See the account's statement for earlier returns."
         }
         Reason::NoSuchReservation => {
-            "This key will never apply. No such reservation is open for that amount."
+            "This key will never apply. The reservation has ended, and /v1/reservations/ID says how."
         }
         Reason::Expired => LATE,
         Reason::LimitReached => {
-            "The cooperative may have no more accounts, or be issued no more money. Have its limit raised, and then use a new key."
+            "The cooperative may have no more accounts or open reservations, or be issued no more money. Have its limit raised, and then use a new key."
         }
         Reason::CooperativeSuspended => {
             "This key will never apply. Wait until the account's cooperative is reinstated, and only then use a new key."

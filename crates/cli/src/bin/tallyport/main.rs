@@ -31,6 +31,7 @@ mod payroll;
 mod question;
 mod replica;
 mod request;
+mod reservation;
 mod session;
 mod statement;
 mod status;
@@ -76,6 +77,9 @@ enum Command {
     Status(status::Args),
     /// Move money, and wait for the certified outcome
     Transfer(request::TransferArgs),
+    /// Hold money for a payee, accept or reject that, or see how it ended
+    #[command(subcommand)]
+    Reservation(reservation::Command),
     /// Print a new key for `transfer --key`, or for a gateway's Idempotency-Key
     Key,
     /// Show an account's proved balance
@@ -134,6 +138,7 @@ fn main() -> ExitCode {
         Command::Transfer(args) => !args.is_payroll(),
         Command::Account(_) | Command::Lookup(_) | Command::Retry(_) => true,
         Command::Amend(args) => args.is_request(),
+Command::Reservation(command) => command.is_request(),
         Command::Balance(_) | Command::Status(_) => true,
         _ => false,
     };
@@ -146,6 +151,8 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Dev(args) => block_on(dev::run(args, matches, format)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Transfer(args) => await_outcome(request::transfer(args)).map(Answer::of_sending),
+Command::Reservation(command) if command.is_request() => await_outcome(reservation::run(command)).map(Answer::of_sending),
+Command::Reservation(command) => block_on(reservation::run(command)),
         Command::Key => Ok(key::run()),
         Command::Balance(args) => block_on(balance::run(args)),
         Command::Statement(args) => block_on(statement::run(args)),

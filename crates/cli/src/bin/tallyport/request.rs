@@ -124,7 +124,7 @@ pub fn is_named(command: &clap::Command, arguments: &[String], error: &clap::Err
     let has_strayed = arguments.first().is_some_and(|it| it.starts_with('-'));
     let mut verbs = verbs.take(if has_strayed { usize::MAX } else { 1 });
     let may_send = verbs
-        .any(|it| ["transfer", "account", "retry", "lookup", "amend"].contains(&it))
+        .any(|it| ["transfer", "account", "retry", "lookup", "amend", "reservation"].contains(&it))
         || error.kind() == ErrorKind::InvalidSubcommand;
     // Legs beside a file are no payroll that any run can have begun.
     let has_legs = arguments.iter().any(|it| parse_leg(it).is_ok());
@@ -234,6 +234,13 @@ pub async fn send_new(
         Ok(()) => sign_and_send(ending, key.as_ref(), action, accounts, consent).await,
         Err(error) => Err(error),
     };
+    clearing.end(if key.is_some() { answer.or_else(ending::leave_open) } else { answer })
+}
+
+/// Fails as [`send_new`] would, before the request's body is known.
+pub fn fail_new(ending: &ending::Args, key: Option<&IdempotencyKey>, error: anyhow::Error) -> Result<Answer> {
+    let mut clearing = Clearing::default();
+    let answer = ending.clear(&mut clearing, |_| false).and(Err(error));
     clearing.end(if key.is_some() { answer.or_else(ending::leave_open) } else { answer })
 }
 

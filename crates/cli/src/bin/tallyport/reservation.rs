@@ -1,0 +1,236 @@
+//! `tallyport reservation`: holding money for a payee, and the payee's say in it.
+
+use anyhow::{Result, bail};
+use serde_json::{Value, json};
+use tallyport_client::{Error, IdempotencyKey, Reservations};
+use tallyport_protocol::{AccountId, Action, Amount, CooperativeId, Notice, NoticeKind, Purpose, RequestName, Side, Transfer};
+
+use crate::{
+    answer::{Answer, Verdict, keyword},
+    ending,
+    layout::{date, table},
+    request::{fail_new, send_new},
+    session::{self, Session},
+};
+
+/// The most notices that one call shows.
+const PAGE_NOTICES: usize = 1_000;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Hold a payer's money for a payee. It pays nothing yet
+    Make {
+        /// The payer, such as 1:7
+        #[arg(long, value_name = "ACCOUNT")]
+        from: AccountId,
+        /// The payee
+        #[arg(long, value_name = "ACCOUNT")]
+        to: AccountId,
+        /// The most that the payee may take, such as 12.50
+        #[arg(long)]
+        amount: Amount,
+        /// For how long, up to the 2592000 seconds of 30 days
+        #[arg(long)]
+        seconds: u32,
+        /// What the payment is for
+        #[arg(long, value_name = "TEXT")]
+        reference: Option<String>,
+        /// Your own id for the payment, of up to 35 characters
+        #[arg(long, value_name = "TEXT")]
+        end_to_end: Option<String>,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// As the payee's cooperative, take all or part of one, and release the rest
+    Accept {
+        #[command(flatten)]
+        which: Which,
+        /// How much, if it is less than all
+        #[arg(long)]
+        amount: Option<Amount>,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// As the payee's cooperative, give one up
+    Reject {
+        #[command(flatten)]
+        which: Which,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Show whether one is open, or how it ended
+    Show {
+        #[command(flatten)]
+        which: Which,
+        #[command(flatten)]
+        session: session::Args,
+    },
+    /// List a cooperative's notices of reservations that were made and that ended
+    Notices {
+        #[arg(value_name = "COOP")]
+        cooperative: u32,
+        /// Begin after the notice with this number
+        #[arg(long, value_name = "N", default_value_t = 0)]
+        after: u64,
+        #[command(flatten)]
+        session: session::Args,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Sending {
+    /// As for `transfer`
+    #[arg(long, value_name = "KEY")]
+    key: Option<IdempotencyKey>,
+    #[command(flatten)]
+    ending: ending::Args,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Which {
+    /// Your cooperative
+    #[arg(value_name = "COOP")]
+    cooperative: u32,
+    /// The reservation's name, as `make` or `notices` printed it
+    name: RequestName,
+}
+
+impl Command {
+    pub fn is_request(&self) -> bool {
+        !matches!(self, Self::Show { .. } | Self::Notices { .. })
+    }
+}
+
+pub async fn run(command: Command) -> Result<Answer> {
+    match command {
+        Command::Make { from, to, amount, seconds, reference, end_to_end, sending } => {
+            let [reference, end_to_end] = [reference, end_to_end].map(Option::unwrap_or_default);
+            let legs = Transfer::between(from, to, amount, Purpose::Reserve { seconds });
+            sending.send(Transfer { reference, end_to_end, ..legs }).await
+        }
+        Command::Accept { which, amount, sending } => sending.answer(which, |made| made.acceptance(amount)).await,
+        Command::Reject { which, sending } => sending.answer(which, Notice::rejection).await,
+        Command::Show { which, session } => show(&Session::open(&session)?, which).await,
+        Command::Notices { cooperative, after, session } => list(&Session::open(&session)?, cooperative, after).await,
+    }
+}
+
+impl Sending {
+    async fn send(self, transfer: Transfer) -> Result<Answer> {
+        transfer.check()?;
+        let action = Action::Transfer(transfer);
+        let own = [action.first_account()?];
+        send_new(self.ending, self.key, action, &own, None).await
+    }
+
+    async fn answer(self, which: Which, answer: impl FnOnce(&Notice) -> Transfer) -> Result<Answer> {
+        let find = async {
+            let session = Session::open(&self.ending.session)?;
+            let reader = session.connect_for(&[AccountId::new(which.cooperative, 0)])?.reservations(CooperativeId(which.cooperative))?;
+            let Some(found) = session.deadline.unless_passed(reader.find(which.name)).await else {
+                bail!("the reservation was not found in time, so this call sent nothing");
+            };
+            let mut found = found?;
+            found.retain(|it| it.payee.cooperative.0 == which.cooperative);
+            match only(found)? {
+                Some(made) => Ok(made),
+                None => bail!("no reservation {} was made for cooperative {}", which.name, which.cooperative),
+            }
+        };
+        match find.await {
+            Ok(made) => self.send(answer(&made)).await,
+            Err(error) => fail_new(&self.ending, self.key.as_ref(), error),
+        }
+    }
+}
+
+fn only(mut found: Vec<Notice>) -> Result<Option<Notice>> {
+    if found.len() > 1 {
+        let names = Vec::from_iter(found.iter().map(|it| it.reservation.name().to_string()));
+        bail!("several reservations have this id, so say {}", names.join(" or "));
+    }
+    Ok(found.pop())
+}
+
+/// Asks about a cooperative's notices after its shard's pulse, so that none from before this call is missed.
+async fn read<T>(
+    session: &Session,
+    cooperative: u32,
+    question: impl AsyncFnOnce(Reservations) -> Result<T, Error>,
+) -> Result<Result<T, Error>> {
+    let (client, cooperative) = (session.connect_to_read(AccountId::new(cooperative, 0))?, CooperativeId(cooperative));
+    let shard = session.folder.home_of(cooperative).ok_or(Error::NoSuchCooperative(cooperative))?;
+    let asking = async {
+        client.pulse(shard).await?;
+        question(client.reservations(cooperative)?).await
+    };
+    let answer = session.unless_silent(&client, [shard], asking).await;
+    session.remember(&client);
+    Ok(answer)
+}
+
+async fn show(session: &Session, Which { cooperative, name }: Which) -> Result<Answer> {
+    let question = async |reader: Reservations| {
+        let found = reader.find(name).await?;
+        let end = if let [made] = &found[..] { reader.end_of(made).await? } else { None };
+        Ok((found, end))
+    };
+    let (found, end) = match read(session, cooperative, question).await? {
+        Ok(answer) => answer,
+        Err(error) => return session.unanswered(error),
+    };
+    let Some(made) = only(found)? else {
+        let why = format!("cooperative {cooperative} has no notice of a reservation {name}");
+        return Ok(Answer::error(Verdict::Negative, why));
+    };
+    let (word, paid) = match end.as_ref().map(|it| (it.kind, it.amount)) {
+        None | Some((NoticeKind::Reserved, _)) => ("Open", Amount::ZERO),
+        Some((NoticeKind::Accepted, paid)) => ("Accepted", paid),
+        Some((NoticeKind::Rejected, _)) => ("Rejected", Amount::ZERO),
+        Some((NoticeKind::Expired, _)) => ("Expired", Amount::ZERO),
+    };
+    let name = made.reservation.name();
+    let headline = format!("{}  {name} has paid {paid} of {}.", keyword(Verdict::Success, word), made.amount);
+    let json = json!({ "name": name, "status": word.to_lowercase(), "amount": made.amount, "paid": paid });
+    Ok(with_notices(Answer::new(Verdict::Success, headline, json), &Vec::from_iter([made].into_iter().chain(end))))
+}
+
+async fn list(session: &Session, cooperative: u32, after: u64) -> Result<Answer> {
+    let question = async |reader: Reservations| Ok((reader.latest().await?, reader.notices(after, PAGE_NOTICES).await?));
+    let (latest, notices) = match read(session, cooperative, question).await? {
+        Ok(answer) => answer,
+        Err(error @ Error::TooOld { .. }) => return Ok(Answer::error(Verdict::Negative, error)),
+        Err(error) => return session.unanswered(error),
+    };
+    let next = notices.last().map_or(after, |it| it.number);
+    let headline = format!("The latest notice of cooperative {cooperative} has the number {latest}.");
+    let answer = Answer::new(Verdict::Success, headline, json!({ "next": next, "latest": latest }));
+    let again = session.command(&format!("reservation notices {cooperative} --after {next}"));
+    let more = if next < latest { format!("For the next:\n  {again}") } else { String::new() };
+    Ok(with_notices(answer, &notices).paragraph(more))
+}
+
+fn with_notices(answer: Answer, notices: &[Notice]) -> Answer {
+    let shown = Vec::from_iter(notices.iter().map(|it| json!({
+        "number": it.number,
+        "kind": it.kind,
+        "role": if it.side == Side::Debit { "payer" } else { "payee" },
+        "name": it.reservation.name(),
+        "payer": it.payer,
+        "payee": it.payee,
+        "amount": it.amount,
+        "reference": it.memo.reference,
+        "end_to_end": it.memo.end_to_end,
+        "expires_in_s": it.seconds(),
+        "height": it.height,
+        "time_ms": it.time_ms,
+    })));
+    let row = |(it, json): (&Notice, &Value)| {
+        let kind = json["kind"].as_str().unwrap_or_default();
+        let cells: [&dyn ToString; 7] = [&it.number, &date(it.time_ms), &kind, &it.payer, &it.payee, &it.amount, &it.reservation.name()];
+        cells.map(ToString::to_string)
+    };
+    let heading = ["number", "date", "notice", "payer", "payee", "amount", "reservation"].map(str::to_owned);
+    let rows = Vec::from_iter([heading].into_iter().chain(notices.iter().zip(&shown).map(row)));
+    answer.paragraph(if notices.is_empty() { String::new() } else { table("rllllrl", &rows) }).field("notices", shown)
+}
