@@ -12,7 +12,7 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use tallyport_client::{Reservations, Client, Config, Credentials, TokioClock, format_mark};
+use tallyport_client::{Client, Config, Credentials, Reservations, TokioClock, format_mark};
 use tallyport_protocol::{CooperativeId, LiveNetwork, SecretKey, ShardId};
 use tokio::time::sleep;
 
@@ -66,7 +66,7 @@ pub struct Gateway {
     pub(crate) dispatcher: Arc<Dispatcher>,
     pub(crate) threads: Arc<Threads>,
     pub(crate) entries: Entries,
-pub(crate) reservations: Reservations,
+    pub(crate) reservations: Reservations,
     pub(crate) shard: ShardId,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) readiness: Readiness,
@@ -144,9 +144,9 @@ impl Gateway {
         )
         .await?;
         let (readiness, work) = (Readiness::default(), Mutex::new(Some(work.boxed())));
-Ok(Self {
-reservations: dispatcher.client.reservations(cooperative)?,
-threads: Threads::new(Some(dispatcher.clone())),
+        Ok(Self {
+            reservations: dispatcher.client.reservations(cooperative)?,
+            threads: Threads::new(Some(dispatcher.clone())),
             dispatcher,
             entries,
             shard,

@@ -11,9 +11,20 @@ from .errors import InvalidManifest, InvalidReceipt, Refused, TallyportError, Un
 from .keys import dated_key, new_key
 from .lapse import Lapse, verify_lapse
 from .network import Network
-from .outcomes import Aborted, AwaitingSignatures, Committed, Consent, Outcome, Proposal, Unknown
+from .outcomes import (
+    Aborted,
+    AwaitingSignatures,
+    Committed,
+    Consent,
+    Outcome,
+    Proposal,
+    Released,
+    Reserved,
+    Unknown,
+)
 from .receipt import Receipt, verify_receipt
 from .requests import AccountChange, Change, Purpose, Reason, Transfer
+from .reservations import Notice, Reservation
 
 __all__ = [
     "Aborted",
@@ -31,6 +42,7 @@ __all__ = [
     "InvalidReceipt",
     "Lapse",
     "Network",
+    "Notice",
     "Outcome",
     "Progress",
     "Proposal",
@@ -38,6 +50,9 @@ __all__ = [
     "Reason",
     "Receipt",
     "Refused",
+    "Released",
+    "Reservation",
+    "Reserved",
     "TallyportError",
     "Transfer",
     "Unavailable",

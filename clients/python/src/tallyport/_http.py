@@ -83,7 +83,7 @@ def call(
     """A success or an abort. Raises `Refused` or, when patience is at an end, `Unavailable`."""
     while True:
         wait = patience.wait_s()
-        query = {"wait": wait} if waits else params
+        query = {**(params or {}), "wait": wait} if waits else params
         try:
             response = http.request(
                 method, path, params=query, headers=headers, json=json, timeout=wait + GRACE_S

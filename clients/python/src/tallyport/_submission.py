@@ -191,7 +191,10 @@ def _outcome(receipt: Receipt) -> Committed | Aborted:
 
 
 def _submitter(action: Action) -> int:
-    first = next(iter(action.debits)) if isinstance(action, Transfer) else action.account
+    if isinstance(action, Transfer):
+        first = next(iter(action.credits if action.purpose.is_payees else action.debits))
+    else:
+        first = action.account
     return int(first.partition(":")[0])
 
 

@@ -9,6 +9,7 @@ from pydantic import BaseModel
 
 from .books import Entry
 from .requests import Transfer
+from .reservations import Notice
 
 
 class Request(BaseModel):
@@ -49,6 +50,10 @@ class Page(BaseModel):
     data: list[Entry]
     has_more: bool
     next: int
+
+
+class Notices(BaseModel):
+    data: list[Notice]
 
 
 def entries(after: int | None) -> dict[str, int | str]:

@@ -14,7 +14,7 @@ class Account:
     balance: int
     """Its money, including what is held."""
     held: int
-    """What transfers under way may yet take."""
+    """What reservations and transfers under way may yet take."""
     shard: int
     height: int
 

@@ -1,11 +1,11 @@
 """One cooperative's gateway, as `docs/gateway.md` describes it."""
 
 import ssl
-from collections.abc import Generator, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterator, Mapping
 from contextlib import closing
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from datetime import date
-from typing import Any, Self, TypeVar, get_args
+from typing import Any, Literal, Self, TypeVar, get_args
 from uuid import UUID
 
 import httpx
@@ -21,14 +21,26 @@ from .errors import InvalidReceipt, Refused, Unavailable
 from .keys import may_be_dated, request_id, unquoted
 from .lapse import Lapse
 from .network import Network, checked_network
-from .outcomes import AwaitingSignatures, Consent, Outcome, Proposal
+from .outcomes import (
+    Aborted,
+    AwaitingSignatures,
+    Committed,
+    Consent,
+    Outcome,
+    Proposal,
+    Released,
+    Reserved,
+    Unknown,
+)
 from .receipt import Receipt
 from .requests import AccountChange, Action, Change, Purpose, Transfer, flaw
+from .reservations import Notice, Reservation, Terms
 
 T = TypeVar("T")
 
 _ACCOUNT, _CONSENT, _PAGE = TypeAdapter(Account), TypeAdapter(Consent), TypeAdapter(_wire.Page)
 _PROGRESS = TypeAdapter(Progress)
+_NOTICES, _RESERVATION = TypeAdapter(_wire.Notices), TypeAdapter(Reservation)
 
 
 class Client:
@@ -161,6 +173,68 @@ class Client:
             return outcome
         return submission.post(f"/v1/transfers/{proposal.id}/signatures", asdict(consent))
 
+    def reserve(
+        self,
+        payer: str,
+        payee: str,
+        amount: int,
+        *,
+        expires_in_s: int,
+        idempotency_key: str | UUID,
+        reference: str | None = "",
+        end_to_end: str | None = "",
+    ) -> Reserved | Aborted | Unknown:
+        """Holds an own account's money for up to 30 days, in the manner of `transfer`."""
+        seconds = _arguments.integer("expires_in_s", expires_in_s)
+        legs = [(payer, amount)], [(payee, amount)]
+        payment = _arguments.transfer(*legs, reference, False, end_to_end, Purpose())
+        transfer = replace(payment, purpose=Purpose("reserve", seconds=seconds))
+        body = _wire.transfer(payment) | {"expires_in_s": seconds}
+        submission = self._submission(transfer, idempotency_key)
+        return _unpaid(Reserved, submission.post("/v1/reservations", body))
+
+    def accept(
+        self,
+        reservation: Reservation | Notice,
+        *,
+        idempotency_key: str | UUID,
+        amount: int | None = None,
+    ) -> Outcome:
+        """Takes a reservation, or `amount` of it, in the manner of `transfer`.
+
+        The rest is released. One that has ended is `Aborted` as `no_such_reservation`.
+        """
+        terms = _checked_terms(reservation)
+        amount = terms.amount if amount is None else _arguments.integer("amount", amount)
+        submission = self._submission(_answer("accept", terms, amount), idempotency_key)
+        return submission.post(f"/v1/reservations/{terms.name}/accept", {"amount": amount})
+
+    def reject(
+        self, reservation: Reservation | Notice, *, idempotency_key: str | UUID
+    ) -> Released | Aborted | Unknown:
+        """Gives a reservation up, in the manner of `accept`."""
+        terms = _checked_terms(reservation)
+        submission = self._submission(_answer("reject", terms, terms.amount), idempotency_key)
+        return _unpaid(Released, submission.post(f"/v1/reservations/{terms.name}/reject", None))
+
+    def reservation(self, id: UUID | str) -> Reservation:
+        """Whether a reservation by or for the cooperative is open, or how it ended."""
+        path = f"/v1/reservations/{_arguments.request_name('id', id)}"
+        return self._ask(_RESERVATION, "GET", path)
+
+    def notices(self, *, after: int = 0) -> Iterator[Notice]:
+        """The cooperative's notices after a cursor, and then each new one, as `feed` has entries."""
+        return self._await_notices(natural("after", after))
+
+    def _await_notices(self, after: int) -> Iterator[Notice]:
+        while True:
+            page = self._ask(_NOTICES, "GET", "/v1/notices", waits=True, params={"after": after})
+            for notice in page.data:
+                if notice.cursor != after + 1:
+                    raise Unavailable(f"the gateway sent notice {notice.cursor} after {after}")
+                after = notice.cursor
+                yield notice
+
     def receipt(self, id: UUID | str) -> Receipt:
         """Downloads and verifies the receipt of a request that has been decided.
 
@@ -276,6 +350,26 @@ class Client:
 
 def _cursor(after: object) -> int | None:
     return None if after is None else natural("after", after)
+
+
+def _unpaid(kind: Callable[[UUID, Receipt], T], outcome: Outcome) -> T | Aborted | Unknown:
+    """A commit that moves no money has a type of its own, so that it cannot pass for a payment."""
+    if isinstance(outcome, AwaitingSignatures):
+        return Unknown(outcome.id, "the gateway asked for signatures, and it needs none")
+    return kind(outcome.id, outcome.receipt) if isinstance(outcome, Committed) else outcome
+
+
+def _checked_terms(value: object) -> Terms:
+    wanted = "a Reservation, or the Notice that it was `reserved`"
+    terms = of_type("reservation", value, Terms, wanted)
+    if isinstance(terms, Notice) and terms.kind != "reserved":
+        raise ValueError(must_be("reservation", wanted, f"that it was `{terms.kind}`"))
+    return replace(terms, name=_arguments.request_name("name", terms.name))
+
+
+def _answer(kind: Literal["accept", "reject"], terms: Terms, amount: int) -> Transfer:
+    legs = {terms.payer: amount}, {terms.payee: amount}
+    return Transfer(*legs, terms.reference, False, terms.end_to_end, Purpose(kind, terms.name))
 
 
 def _checked_proposal(value: object) -> Proposal:

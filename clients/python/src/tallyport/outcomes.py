@@ -1,4 +1,4 @@
-"""How a request stands. Only `Aborted` means that no money moved."""
+"""How a request stands. Only `Aborted` means that it had no effect."""
 
 from dataclasses import dataclass
 from typing import Literal, NoReturn
@@ -18,6 +18,27 @@ class _Outcome:
 @dataclass(frozen=True)
 class Committed(_Outcome):
     """It applies on every shard. The receipt has been verified here, and is of this request."""
+
+    id: UUID
+    receipt: Receipt
+
+
+@dataclass(frozen=True)
+class Reserved(_Outcome):
+    """The reservation was made, which paid nothing. It may have ended since."""
+
+    id: UUID
+    receipt: Receipt
+
+    @property
+    def name(self) -> str:
+        """What to tell the payee."""
+        return f"{self.receipt.submitter}.{self.id}"
+
+
+@dataclass(frozen=True)
+class Released(_Outcome):
+    """The rejection has ended its reservation, and paid nothing."""
 
     id: UUID
     receipt: Receipt

@@ -109,8 +109,7 @@ def _check_request(request: Request, network: Network, epoch: int) -> None:
         )
         if why := flaw(debits, credits, action.reference, action.end_to_end, action.purpose):
             raise InvalidReceipt("request", why)
-        is_payees = action.purpose.kind in ("accept", "reject", "issue")
-        first = (action.credits if is_payees else action.debits)[0].account
+        first = (action.credits if action.purpose.is_payees else action.debits)[0].account
     else:
         first = action.account
     if first.cooperative != request.submitter:

@@ -47,6 +47,11 @@ class Purpose:
     """How long a reservation lasts."""
 
     @property
+    def is_payees(self) -> bool:
+        """Whether the payee's cooperative submits it, and not the first payer's."""
+        return self.kind in ("accept", "reject", "issue")
+
+    @property
     def moves_money(self) -> bool:
         """Otherwise its legs only say what is reserved, or released."""
         return self.kind not in ("reserve", "reject", "expire")

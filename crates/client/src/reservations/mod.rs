@@ -14,7 +14,8 @@ use std::{
 };
 
 use tallyport_protocol::{
-    CooperativeId, MAX_LIFETIME_MS, Notice, NoticeKind, PROMISE, RequestKey, RequestName, Series, ShardId,
+    CooperativeId, MAX_LIFETIME_MS, Notice, NoticeKind, PROMISE, RequestKey, RequestName, Series,
+    ShardId,
 };
 use tokio::sync::Mutex as Turn;
 
@@ -66,15 +67,15 @@ impl Reservations {
         let now = || Some(self.client.shared.clock.elapsed());
         let (asked, mut caught_up) = (now(), self.caught_up.lock().await);
         if *caught_up <= asked {
-// The count comes first, since the notices after the cursor may be many, or even pruned.
-let (began, count) = (now(), self.client.statement(self.series, u64::MAX).await?);
-let latest = count.latest;
-self.memory().recent.skip_if_behind(&count);
-while self.cursor() < latest {
-let statement = self.client.statement(self.series, self.cursor()).await?;
-self.memory().recent.extend(statement);
-}
-*caught_up = began;
+            // The count comes first, since the notices after the cursor may be many, or even pruned.
+            let (began, count) = (now(), self.client.statement(self.series, u64::MAX).await?);
+            let latest = count.latest;
+            self.memory().recent.skip_if_behind(&count);
+            while self.cursor() < latest {
+                let statement = self.client.statement(self.series, self.cursor()).await?;
+                self.memory().recent.extend(statement);
+            }
+            *caught_up = began;
         }
         Ok(self.cursor())
     }
@@ -101,7 +102,9 @@ self.memory().recent.extend(statement);
         let recent = self.memory().recent.following(after, limit);
         let entries = match recent {
             Some(entries) => entries,
-            None => self.history.consecutive(after, self.cursor().min(after + limit as u64)).await?,
+            None => {
+                self.history.consecutive(after, self.cursor().min(after + limit as u64)).await?
+            }
         };
         Ok(entries.into_iter().filter_map(Notice::of).collect())
     }
@@ -124,7 +127,8 @@ self.memory().recent.extend(statement);
     /// The notice of a reservation's end, unless it is open as of a block no older than any that the client has seen.
     pub async fn end_of(&self, made: &Notice) -> Result<Option<Notice>, Error> {
         let RequestKey { id, .. } = made.reservation;
-        let is_its = |it: &Notice| it.reservation == made.reservation && it.kind != NoticeKind::Reserved;
+        let is_its =
+            |it: &Notice| it.reservation == made.reservation && it.kind != NoticeKind::Reserved;
         self.latest().await?;
         loop {
             let after = {
@@ -168,7 +172,10 @@ self.memory().recent.extend(statement);
             let page = self.history.page(&selection, RUN_NOTICES).await?;
             let has_more = page.has_more();
             late += page.entries.iter().filter(|it| it.time_ms > due_ms).count();
-            found = makings(name, found.into_iter().chain(page.entries.into_iter().filter_map(Notice::of)));
+            found = makings(
+                name,
+                found.into_iter().chain(page.entries.into_iter().filter_map(Notice::of)),
+            );
             if !has_more {
                 break;
             }

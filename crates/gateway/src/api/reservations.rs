@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use axum::{Json, body, response::Response};
 use serde::{Deserialize, Serialize};
-use tallyport_protocol::{self as protocol, Action, Amount, CooperativeId, NoticeKind, Purpose, RequestName, Side, Transfer};
+use tallyport_protocol::{
+    self as protocol, Action, Amount, CooperativeId, NoticeKind, Purpose, RequestName, Side,
+    Transfer,
+};
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
@@ -242,7 +245,11 @@ pub async fn reject_reservation(
     get, path = "/v1/reservations/{id}", tag = "reservations", params(Name, Seen),
     responses((status = 200, body = Reservation, description = "The reservation, whatever its status.")),
 )]
-pub async fn get_reservation(gateway: Shared, Path(name): Path<Name>, _: Fresh) -> Answer<Json<Reservation>> {
+pub async fn get_reservation(
+    gateway: Shared,
+    Path(name): Path<Name>,
+    _: Fresh,
+) -> Answer<Json<Reservation>> {
     let made = name.only(in_time(gateway.reservations.find(name.0)).await??)?;
     let end = in_time(gateway.reservations.end_of(&made)).await??;
     Ok(Json(Reservation::new(gateway.dispatcher.cooperative, &made, end)))
@@ -261,7 +268,8 @@ pub async fn get_notices(
     Query(wait): Query<Wait>,
     _: Fresh,
 ) -> Answer<Json<Notices>> {
-    let (reader, after, wait) = (&gateway.reservations, after.unwrap_or(0), wait.or(Duration::ZERO)?);
+    let (reader, after, wait) =
+        (&gateway.reservations, after.unwrap_or(0), wait.or(Duration::ZERO)?);
     let mut latest = reader.latest().await?;
     if latest < after {
         // The replica that answered may be behind the one that told another gateway.
@@ -280,7 +288,12 @@ pub async fn get_notices(
     Ok(Json(Notices { data, next, latest: latest.max(next) }))
 }
 
-async fn send(gateway: &Gateway, key: IdempotencyKey, transfer: Transfer, wait: Duration) -> Answer<Response> {
+async fn send(
+    gateway: &Gateway,
+    key: IdempotencyKey,
+    transfer: Transfer,
+    wait: Duration,
+) -> Answer<Response> {
     transfer.check()?;
     let action = Action::Transfer(transfer);
     check_own(gateway, action.first_account()?)?;
@@ -288,7 +301,10 @@ async fn send(gateway: &Gateway, key: IdempotencyKey, transfer: Transfer, wait: 
 }
 
 async fn in_time<T>(search: impl Future<Output = T>) -> Answer<T> {
-    let late = |_| Kind::Unavailable.because(format!("the notices could not be searched within {SEARCH_TIME:?}"));
+    let late = |_| {
+        Kind::Unavailable
+            .because(format!("the notices could not be searched within {SEARCH_TIME:?}"))
+    };
     timeout(SEARCH_TIME, search).await.map_err(late)
 }
 
@@ -296,16 +312,22 @@ impl Name {
     /// The reservation to be answered. One that the cooperative has itself made under the same id is no rival.
     async fn find_for_payee(self, gateway: &Gateway) -> Answer<protocol::Notice> {
         let found = in_time(gateway.reservations.find(self.0)).await??.into_iter();
-        let (own, others): (Vec<_>, _) = found.partition(|it| it.payee.cooperative == gateway.dispatcher.cooperative);
+        let (own, others): (Vec<_>, _) =
+            found.partition(|it| it.payee.cooperative == gateway.dispatcher.cooperative);
         self.only(if own.is_empty() { others } else { own })
     }
 
     fn only(self, mut found: Vec<protocol::Notice>) -> Answer<protocol::Notice> {
         if found.len() > 1 {
-            let names = Vec::from_iter(found.iter().map(|it| it.reservation.name().to_string())).join(" or ");
-            return Err(Kind::InvalidRequest.because(format!("several reservations have this id, so say {names}")));
+            let names = Vec::from_iter(found.iter().map(|it| it.reservation.name().to_string()))
+                .join(" or ");
+            return Err(Kind::InvalidRequest
+                .because(format!("several reservations have this id, so say {names}")));
         }
-        let missing = || Kind::NotFound.because(format!("the cooperative has no notice of a reservation {}", self.0));
+        let missing = || {
+            Kind::NotFound
+                .because(format!("the cooperative has no notice of a reservation {}", self.0))
+        };
         found.pop().ok_or_else(missing)
     }
 }

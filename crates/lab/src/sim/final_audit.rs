@@ -10,7 +10,7 @@ use tallyport_client::{Client, Credentials, Error};
 use tallyport_ledger::audit;
 use tallyport_net::{Event, Events, Links, Peer, Rights};
 use tallyport_protocol::{
-    Contacts, CooperativeId, Digest, ExtractProof, ReplicaId, RequestKey, Series, decode, encode,
+    Contacts, Digest, ReplicaId, RequestKey, Series, decode, encode,
     wire::{EntriesRequest, ToClient, ToReplica},
 };
 

@@ -138,7 +138,7 @@ fn main() -> ExitCode {
         Command::Transfer(args) => !args.is_payroll(),
         Command::Account(_) | Command::Lookup(_) | Command::Retry(_) => true,
         Command::Amend(args) => args.is_request(),
-Command::Reservation(command) => command.is_request(),
+        Command::Reservation(command) => command.is_request(),
         Command::Balance(_) | Command::Status(_) => true,
         _ => false,
     };
@@ -151,8 +151,10 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Dev(args) => block_on(dev::run(args, matches, format)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Transfer(args) => await_outcome(request::transfer(args)).map(Answer::of_sending),
-Command::Reservation(command) if command.is_request() => await_outcome(reservation::run(command)).map(Answer::of_sending),
-Command::Reservation(command) => block_on(reservation::run(command)),
+        Command::Reservation(command) if command.is_request() => {
+            await_outcome(reservation::run(command)).map(Answer::of_sending)
+        }
+        Command::Reservation(command) => block_on(reservation::run(command)),
         Command::Key => Ok(key::run()),
         Command::Balance(args) => block_on(balance::run(args)),
         Command::Statement(args) => block_on(statement::run(args)),

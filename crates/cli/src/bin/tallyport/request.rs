@@ -238,7 +238,11 @@ pub async fn send_new(
 }
 
 /// Fails as [`send_new`] would, before the request's body is known.
-pub fn fail_new(ending: &ending::Args, key: Option<&IdempotencyKey>, error: anyhow::Error) -> Result<Answer> {
+pub fn fail_new(
+    ending: &ending::Args,
+    key: Option<&IdempotencyKey>,
+    error: anyhow::Error,
+) -> Result<Answer> {
     let mut clearing = Clearing::default();
     let answer = ending.clear(&mut clearing, |_| false).and(Err(error));
     clearing.end(if key.is_some() { answer.or_else(ending::leave_open) } else { answer })

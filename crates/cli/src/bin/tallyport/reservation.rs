@@ -3,7 +3,10 @@
 use anyhow::{Result, bail};
 use serde_json::{Value, json};
 use tallyport_client::{Error, IdempotencyKey, Reservations};
-use tallyport_protocol::{AccountId, Action, Amount, CooperativeId, Notice, NoticeKind, Purpose, RequestName, Side, Transfer};
+use tallyport_protocol::{
+    AccountId, Action, Amount, CooperativeId, Notice, NoticeKind, Purpose, RequestName, Side,
+    Transfer,
+};
 
 use crate::{
     answer::{Answer, Verdict, keyword},
@@ -108,10 +111,14 @@ pub async fn run(command: Command) -> Result<Answer> {
             let legs = Transfer::between(from, to, amount, Purpose::Reserve { seconds });
             sending.send(Transfer { reference, end_to_end, ..legs }).await
         }
-        Command::Accept { which, amount, sending } => sending.answer(which, |made| made.acceptance(amount)).await,
+        Command::Accept { which, amount, sending } => {
+            sending.answer(which, |made| made.acceptance(amount)).await
+        }
         Command::Reject { which, sending } => sending.answer(which, Notice::rejection).await,
         Command::Show { which, session } => show(&Session::open(&session)?, which).await,
-        Command::Notices { cooperative, after, session } => list(&Session::open(&session)?, cooperative, after).await,
+        Command::Notices { cooperative, after, session } => {
+            list(&Session::open(&session)?, cooperative, after).await
+        }
     }
 }
 
@@ -123,10 +130,16 @@ impl Sending {
         send_new(self.ending, self.key, action, &own, None).await
     }
 
-    async fn answer(self, which: Which, answer: impl FnOnce(&Notice) -> Transfer) -> Result<Answer> {
+    async fn answer(
+        self,
+        which: Which,
+        answer: impl FnOnce(&Notice) -> Transfer,
+    ) -> Result<Answer> {
         let find = async {
             let session = Session::open(&self.ending.session)?;
-            let reader = session.connect_for(&[AccountId::new(which.cooperative, 0)])?.reservations(CooperativeId(which.cooperative))?;
+            let reader = session
+                .connect_for(&[AccountId::new(which.cooperative, 0)])?
+                .reservations(CooperativeId(which.cooperative))?;
             let Some(found) = session.deadline.unless_passed(reader.find(which.name)).await else {
                 bail!("the reservation was not found in time, so this call sent nothing");
             };
@@ -134,7 +147,11 @@ impl Sending {
             found.retain(|it| it.payee.cooperative.0 == which.cooperative);
             match only(found)? {
                 Some(made) => Ok(made),
-                None => bail!("no reservation {} was made for cooperative {}", which.name, which.cooperative),
+                None => bail!(
+                    "no reservation {} was made for cooperative {}",
+                    which.name,
+                    which.cooperative
+                ),
             }
         };
         match find.await {
@@ -158,7 +175,8 @@ async fn read<T>(
     cooperative: u32,
     question: impl AsyncFnOnce(Reservations) -> Result<T, Error>,
 ) -> Result<Result<T, Error>> {
-    let (client, cooperative) = (session.connect_to_read(AccountId::new(cooperative, 0))?, CooperativeId(cooperative));
+    let (client, cooperative) =
+        (session.connect_to_read(AccountId::new(cooperative, 0))?, CooperativeId(cooperative));
     let shard = session.folder.home_of(cooperative).ok_or(Error::NoSuchCooperative(cooperative))?;
     let asking = async {
         client.pulse(shard).await?;
@@ -190,20 +208,28 @@ async fn show(session: &Session, Which { cooperative, name }: Which) -> Result<A
         Some((NoticeKind::Expired, _)) => ("Expired", Amount::ZERO),
     };
     let name = made.reservation.name();
-    let headline = format!("{}  {name} has paid {paid} of {}.", keyword(Verdict::Success, word), made.amount);
-    let json = json!({ "name": name, "status": word.to_lowercase(), "amount": made.amount, "paid": paid });
-    Ok(with_notices(Answer::new(Verdict::Success, headline, json), &Vec::from_iter([made].into_iter().chain(end))))
+    let headline =
+        format!("{}  {name} has paid {paid} of {}.", keyword(Verdict::Success, word), made.amount);
+    let json =
+        json!({ "name": name, "status": word.to_lowercase(), "amount": made.amount, "paid": paid });
+    Ok(with_notices(
+        Answer::new(Verdict::Success, headline, json),
+        &Vec::from_iter([made].into_iter().chain(end)),
+    ))
 }
 
 async fn list(session: &Session, cooperative: u32, after: u64) -> Result<Answer> {
-    let question = async |reader: Reservations| Ok((reader.latest().await?, reader.notices(after, PAGE_NOTICES).await?));
+    let question = async |reader: Reservations| {
+        Ok((reader.latest().await?, reader.notices(after, PAGE_NOTICES).await?))
+    };
     let (latest, notices) = match read(session, cooperative, question).await? {
         Ok(answer) => answer,
         Err(error @ Error::TooOld { .. }) => return Ok(Answer::error(Verdict::Negative, error)),
         Err(error) => return session.unanswered(error),
     };
     let next = notices.last().map_or(after, |it| it.number);
-    let headline = format!("The latest notice of cooperative {cooperative} has the number {latest}.");
+    let headline =
+        format!("The latest notice of cooperative {cooperative} has the number {latest}.");
     let answer = Answer::new(Verdict::Success, headline, json!({ "next": next, "latest": latest }));
     let again = session.command(&format!("reservation notices {cooperative} --after {next}"));
     let more = if next < latest { format!("For the next:\n  {again}") } else { String::new() };
@@ -211,26 +237,39 @@ async fn list(session: &Session, cooperative: u32, after: u64) -> Result<Answer>
 }
 
 fn with_notices(answer: Answer, notices: &[Notice]) -> Answer {
-    let shown = Vec::from_iter(notices.iter().map(|it| json!({
-        "number": it.number,
-        "kind": it.kind,
-        "role": if it.side == Side::Debit { "payer" } else { "payee" },
-        "name": it.reservation.name(),
-        "payer": it.payer,
-        "payee": it.payee,
-        "amount": it.amount,
-        "reference": it.memo.reference,
-        "end_to_end": it.memo.end_to_end,
-        "expires_in_s": it.seconds(),
-        "height": it.height,
-        "time_ms": it.time_ms,
-    })));
+    let shown = Vec::from_iter(notices.iter().map(|it| {
+        json!({
+            "number": it.number,
+            "kind": it.kind,
+            "role": if it.side == Side::Debit { "payer" } else { "payee" },
+            "name": it.reservation.name(),
+            "payer": it.payer,
+            "payee": it.payee,
+            "amount": it.amount,
+            "reference": it.memo.reference,
+            "end_to_end": it.memo.end_to_end,
+            "expires_in_s": it.seconds(),
+            "height": it.height,
+            "time_ms": it.time_ms,
+        })
+    }));
     let row = |(it, json): (&Notice, &Value)| {
         let kind = json["kind"].as_str().unwrap_or_default();
-        let cells: [&dyn ToString; 7] = [&it.number, &date(it.time_ms), &kind, &it.payer, &it.payee, &it.amount, &it.reservation.name()];
+        let cells: [&dyn ToString; 7] = [
+            &it.number,
+            &date(it.time_ms),
+            &kind,
+            &it.payer,
+            &it.payee,
+            &it.amount,
+            &it.reservation.name(),
+        ];
         cells.map(ToString::to_string)
     };
-    let heading = ["number", "date", "notice", "payer", "payee", "amount", "reservation"].map(str::to_owned);
+    let heading =
+        ["number", "date", "notice", "payer", "payee", "amount", "reservation"].map(str::to_owned);
     let rows = Vec::from_iter([heading].into_iter().chain(notices.iter().zip(&shown).map(row)));
-    answer.paragraph(if notices.is_empty() { String::new() } else { table("rllllrl", &rows) }).field("notices", shown)
+    answer
+        .paragraph(if notices.is_empty() { String::new() } else { table("rllllrl", &rows) })
+        .field("notices", shown)
 }
