@@ -223,7 +223,7 @@ class Client:
         return self._ask(_RESERVATION, "GET", path)
 
     def notices(self, *, after: int = 0) -> Iterator[Notice]:
-        """The cooperative's notices after a cursor, and then each new one, as `feed` has entries."""
+        """The cooperative's notices after a cursor, and then each new one, with no gap."""
         return self._await_notices(natural("after", after))
 
     def _await_notices(self, after: int) -> Iterator[Notice]:

@@ -4,7 +4,10 @@ use std::thread;
 
 use serde_json::{Value, json};
 
-use super::caller::{Caller, Process, alias, payment};
+use super::{
+    caller::{Caller, Process, alias, payment},
+    keys::new_folder,
+};
 use crate::{
     harness::{OPENING, Scratch, TWO_SHARDS, eventually, replica},
     quick_start::{matches, steps_of},
@@ -43,7 +46,8 @@ fn the_manuals_example_of_a_reservation_prints_what_it_shows() {
 fn of_two_gateways_that_answer_a_reservation_at_once_one_wins_and_each_key_keeps_its_outcome() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 1,2"));
-    super::keys::new_folder_for(&scratch, "second", 2);
+    new_folder(&scratch, "second");
+    scratch.shell("cp tallyport-dev/cooperatives/2.key second/cooperatives").exits(0);
     let mut process = Process::start(&scratch, "--as 2 --dir second");
     let (payer, first) = (Caller::spending(&scratch, 1), Caller::spending(&scratch, 2));
     let second = Caller::with(&scratch, "second", 2, "spend.token");
@@ -134,7 +138,7 @@ fn reservations_outlast_a_blackout_and_one_expires_while_the_payees_shard_is_out
     all[..7].iter().for_each(|&id| replicas.kill(id).unwrap());
     eventually("the brief one has expired", || scratch.balance("1:7") == (OPENING, 1_000));
     all[7..].iter().for_each(|&id| replicas.kill(id).unwrap());
-    all.iter().for_each(|&id| replicas.start(id).unwrap());
+    all.iter().for_each(|&id| replicas.restart(id).unwrap());
     eventually("it serves again", || {
         scratch.run("transfer --from 2:1=0.01 --to 1:1=0.01 --full-vote").code == Some(0)
     });
