@@ -4,7 +4,7 @@
 [docs/protocol.md](../docs/protocol.md) and [docs/receipt.md](../docs/receipt.md) describe. It uses the latter's notation.
 
 **Status.** In force, and [modelled](../crates/protocol/tests/models/main.rs) where a race decides. A part's text moves into those two documents when it is built.
-Not built: tags on streams' heads, notices, returns, reservations, `Rekey`, and the amendments that change replicas, rules, formats or shards.
+Not built: tags on streams' heads, returns, `Rekey`, and the amendments that change replicas, rules, formats or shards.
 
 **Key numbers.** A follower's evidence for one slice falls from 1,124–1,238 bytes to 81–97. A receipt keeps its layout, so a verifier of format 1
 accepts an ordinary payment until one of its shards changes a key. These are counted, not measured.
@@ -80,32 +80,23 @@ head = H("tallyport head", network_id, source: u16, receiver: u16, epoch: u32, v
 Five true tags are five votes to finalize that view's block, and three of them say truly what its head is. So **a follower gets only** the chain's `link` before the slice, the digests of any later
 batches, and its own five to seven tags. It asks the leader for the header, path and certificate if those tags fail, and the leader then sends them unasked for that source for an hour.
 
-`Prepare` and `Credit` gain `payer: Option<Account>`, `end_to_end` and `purpose`, and `Draw` has the request with its co-signatures. New messages are `Ended`, which has a lapsed reservation's name, accounts and amount, and `Rekeyed: Rekey`.
+`Prepare` and `Credit` gain `payer: Option<Account>`, `end_to_end` and `purpose`, and `Draw` has the request with its co-signatures. A new message is `Rekeyed: Rekey`.
 
 ## Groups
 
-Built: see [the protocol](../docs/protocol.md#groups), and [what changed on the way](hashing-in-groups.md). Notices will be groups of a third kind, after the entries.
+Built: see [the protocol](../docs/protocol.md#groups), and [what changed on the way](hashing-in-groups.md).
 
 ## Accounts
 
 Built, with an index beside the pages: see [docs/protocol.md](../docs/protocol.md#accounts). `Resident` gains these fields with their features.
 
 ```text
-notices: u64, key_number: u32, key: Key, returns: Digest, returnable_after: u64, reservations: Digest
+key_number: u32, key: Key, returns: Digest, returnable_after: u64
 ```
 
 ## Entries and notices
 
-`Line` and `CreditProof` are built: see [proofs of credit](../docs/receipt.md#proofs-of-credit). Notices are not.
-
-```text
-Notice      = cooperative: u32, number: u64, of: Name, kind: 0 reserved | 1 rejected | 2 lapsed | 3 changed: Change,
-              member: u64, other: Option<Account>, amount: u64, seconds: u32, reference: Text, end_to_end: Text
-```
-
-A notice's leaf is `H("tallyport notice", Notice)`.
-
-**Notices** are a second numbered series of each cooperative, for what moves no money: a reservation that is made, rejected or lapsed, and a change to an account. So whoever adds up the feed's entries is still right.
+`Line` and `CreditProof` are built: see [proofs of credit](../docs/receipt.md#proofs-of-credit). So are [the notices of reservations](../docs/protocol.md#reservations). A notice of a change to an account is not.
 
 **Positions** need nothing of the ledger. Each leg of another cooperative counts against the transfer's submitter: a credit as received from it, and a debit as paid to it. The matrix then sums to zero.
 The submitter reads those legs from its own requests, which history keeps beside its entries.
@@ -121,12 +112,7 @@ A credit with no `other`, which had several payers or is of format 1, cannot be 
 
 ## Reservations
 
-A reservation is a transfer whose commit holds the debit, and gives both cooperatives a notice. **Only the payer's shard ends it.** That shard keeps the two accounts, the amount and a deadline by its own `clock_ms`.
-
-An acceptance or a rejection has the payee's shard as its home, and always takes the full vote. The record stands in for the payer's signature. The payer's shard votes yes only on an open reservation with those accounts and
-at least that amount, and the reservation is then **promised**: it neither lapses nor takes another vote. A commit pays the amount, or nothing for a rejection, and releases the rest. An abort makes it open again.
-An open reservation lapses in the first block past its deadline that has room, and `Ended` tells the payee's shard.
-A reservation is a yes, so no later freeze or suspension of the payer stops its acceptance. One of the payee does.
+Built: see [the protocol](../docs/protocol.md#reservations), and [what building it changed](a-notice-is-an-entry.md).
 
 ## Issuing and redeeming
 

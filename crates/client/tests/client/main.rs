@@ -16,6 +16,7 @@ mod long_proofs;
 mod pulse;
 mod reads;
 mod relays;
+mod reservations;
 mod routing;
 mod shards;
 mod shuttle;
