@@ -67,7 +67,7 @@ Built: [the protocol](../docs/protocol.md#frames-and-lapses) has frames and the 
 
 ## Slices
 
-The tags on heads are not built, nor are `Ended` and `Rekeyed`.
+The tags on heads are not built, nor is `Rekeyed`.
 
 A `Delivery` gains `epoch`, that of the header which proves it. A block is invalid if that is later than its own, or if the source's keys or format have changed since. The source then proves the same batches anew.
 

@@ -8,8 +8,8 @@ use std::sync::{
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_client::Reservations;
 use tallyport_protocol::{
-    AccountId, Action, Amount, CooperativeId, CountProof, ExtractProof, Finality, Inputs, NoticeKind, Purpose,
-    Request, RequestId, RequestKey, RequestName, Series, Transfer, Verified,
+    AccountId, Action, Amount, CooperativeId, CountProof, ExtractProof, Finality, Inputs,
+    NoticeKind, Purpose, Request, RequestId, RequestKey, RequestName, Series, Transfer, Verified,
     wire::{Excerpt, ToClient, ToReplica},
 };
 
@@ -33,23 +33,37 @@ struct Books {
 
 impl Books {
     fn serve(stage: &Stage) -> Arc<Self> {
-        let (mut ledger, rng, mut books) = (stage.shards.ledger(HOME, 0), &mut StdRng::seed_from_u64(0), Self::default());
+        let (mut ledger, rng, mut books) =
+            (stage.shards.ledger(HOME, 0), &mut StdRng::seed_from_u64(0), Self::default());
         for height in 1..=BLOCKS as u64 {
             let (date_ms, mut inputs) = (1_700_000_000_000 + 1_000 * height, Inputs::default());
             for place in 0..50 {
                 let seconds = if place > 0 { 1 } else { [86_400, 30][height as usize % 2] };
-                let [payer, payee] = [1 + (height + place) % 9, 0].map(|member| AccountId::new(0, member));
-                let transfer = Transfer::between(payer, payee, Amount(1), Purpose::Reserve { seconds });
-                let request = Request::new(OWN, RequestId::new(date_ms, rng), 1_000, Action::Transfer(transfer));
+                let [payer, payee] =
+                    [1 + (height + place) % 9, 0].map(|member| AccountId::new(0, member));
+                let transfer =
+                    Transfer::between(payer, payee, Amount(1), Purpose::Reserve { seconds });
+                let request = Request::new(
+                    OWN,
+                    RequestId::new(date_ms, rng),
+                    1_000,
+                    Action::Transfer(transfer),
+                );
                 books.firsts.extend((place == 0).then_some(request.key));
                 inputs.frames.extend(stage.shards.starting(&ledger, request.into()).frames);
             }
-            let made = ledger.finalize(ledger.settled().execute(height, date_ms, Verified::vouched_by_quorum(&inputs)));
+            let made = ledger.finalize(ledger.settled().execute(
+                height,
+                date_ms,
+                Verified::vouched_by_quorum(&inputs),
+            ));
             let certified = stage.shards.certify(ledger.header().clone());
             books.counts.push(ledger.prove_entry_count(OWN, &certified.certificate).unwrap());
             let finality = Finality { ancestors: Vec::new(), certified };
             let firsts = made.entries.extracts.iter().map(|it| it.first);
-            books.extracts.extend(firsts.map(|it| made.entries.prove(Series::notices(OWN), it, &made.list, &finality).unwrap()));
+            books.extracts.extend(firsts.map(|it| {
+                made.entries.prove(Series::notices(OWN), it, &made.list, &finality).unwrap()
+            }));
         }
         let books = Arc::new(books);
         let replicas = books.clone();
@@ -60,9 +74,11 @@ impl Books {
     fn answer(&self, message: &ToReplica) -> Option<ToClient> {
         let &ToReplica::Entries(serial, asked) = message else { return None };
         let latest = self.counts[self.height.load(Relaxed) - 1].clone();
-        let later = self.extracts.iter().skip_while(|it| it.extract.numbers().end - 1 <= asked.after);
+        let later =
+            self.extracts.iter().skip_while(|it| it.extract.numbers().end - 1 <= asked.after);
         let until = asked.until.min(latest.resident.notices);
-        let extracts = Vec::from_iter(later.take_while(|it| it.extract.first <= until).take(10).cloned());
+        let extracts =
+            Vec::from_iter(later.take_while(|it| it.extract.first <= until).take(10).cloned());
         self.served.fetch_add(extracts.iter().map(|it| it.extract.lines.len()).sum(), Relaxed);
         Some(ToClient::Entries(serial, Box::new(Excerpt { latest, extracts })))
     }
@@ -79,8 +95,13 @@ impl Books {
     }
 
     async fn check_ends(&self, reader: &Reservations) {
-        for (height, has_expired) in [(1, true), (2, false), (61, true), (301, true), (399, false)] {
-            assert_eq!(self.end(reader, height).await, has_expired.then_some(NoticeKind::Expired), "{height}");
+        for (height, has_expired) in [(1, true), (2, false), (61, true), (301, true), (399, false)]
+        {
+            assert_eq!(
+                self.end(reader, height).await,
+                has_expired.then_some(NoticeKind::Expired),
+                "{height}"
+            );
         }
     }
 }
@@ -97,7 +118,8 @@ async fn a_new_reader_finds_each_end_and_reads_the_notices_since_an_open_reserva
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_reader_that_keeps_up_reads_nothing_twice_for_a_recent_reservation_and_still_finds_those_that_it_has_dropped() {
+async fn a_reader_that_keeps_up_reads_nothing_twice_for_a_recent_reservation_and_still_finds_those_that_it_has_dropped()
+ {
     let stage = Stage::new();
     let (books, reader) = (Books::serve(&stage), stage.client.reservations(OWN).unwrap());
     let mut cursor = 0;
@@ -109,7 +131,10 @@ async fn a_reader_that_keeps_up_reads_nothing_twice_for_a_recent_reservation_and
         cursor = latest;
     }
     books.served.store(0, Relaxed);
-    assert_eq!((books.end(&reader, 301).await, books.served.load(Relaxed)), (Some(NoticeKind::Expired), 0));
+    assert_eq!(
+        (books.end(&reader, 301).await, books.served.load(Relaxed)),
+        (Some(NoticeKind::Expired), 0)
+    );
     books.check_ends(&reader).await;
     assert!(books.served.load(Relaxed) > 0, "it has kept all {cursor} notices");
 }

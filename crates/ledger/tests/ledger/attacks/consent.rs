@@ -152,10 +152,15 @@ fn a_captured_shard_cannot_answer_a_reservation_that_was_made_for_another() {
     let mut world = World::new();
     world.play("send r reserve 60 1:0=60 -> 2:0=60 \n settle \n sign a accept r 1:0=60 -> 2:0=60");
     let signed = world.named["a"].clone();
-    let (request, transfer) = (signed.request.digest(&world.network), signed.request.transfer().unwrap());
+    let (request, transfer) =
+        (signed.request.digest(&world.network), signed.request.transfer().unwrap());
     let own = world.signed("0:0=1 -> 0:1=1").request.key;
     for (ticket, key) in [(Ticket(1), signed.request.key), (Ticket(2), own)] {
-        let (postings, other, memo) = (transfer.postings().take(1).collect(), Some(transfer.credits[0].account), Memo::of(transfer));
+        let (postings, other, memo) = (
+            transfer.postings().take(1).collect(),
+            Some(transfer.credits[0].account),
+            Memo::of(transfer),
+        );
         let prepare = Message::Prepare { ticket, key, request, shards: 2, postings, other, memo };
         captured(&mut world, 0, vec![prepare, Message::Commit(ticket)]);
     }

@@ -1,0 +1,45 @@
+# A notice is an entry of a second series, and an expiry is the ledger's own request
+
+**Decision.** [Reservations](../docs/reservations.md) add no proof, no wire message and no part of history. [The specification](format-2.md) had a type and a tree for notices, a message `Ended`, and a table of slots. None was needed.
+
+**Status.** In force. The options below were weighed by reasoning, and only those in bold were built.
+
+## Notices
+
+Entries have about 2,500 lines behind them: groups, segments, the catalog, refills, the replica's service, and the client's feed and search by date. Notices need all of that.
+
+| Option | Against |
+|---|---|
+| Entries of amount 0 | Every program that adds up the feed, or counts on `side`, sees them |
+| A `Notice` type, with all that code generic over it | A second list in every block, piece, share and summary |
+| **Key that code by `Series`: a cooperative's number, plus 2³¹ for notices** | A notice carries a balance and a link that nobody reads |
+
+An entry already has the request's key, its purpose, both accounts and the amount, which is all that a notice says. `Series` encodes as the cooperative did, so format 1's catalogs are read as they are.
+Only the leaf's domain differs, so that a payee cannot pass a notice off as a proof of credit.
+
+The specification gave an acceptance no notice, since it makes entries. It has one now, so that one series tells how a reservation stands. Notices of account changes are not built.
+
+## Expiries
+
+History keeps only blocks with decisions, and an entry names its decision. Nobody asks for an expiry, so the ledger makes the request itself, with purpose 7.
+Its id has the block's date, because a date 30 days old would stretch the catalog's span of ids at the payee's shard. It is a UUID of version 5, which frames may no longer have: a payer could otherwise use that id first.
+
+The first plan let an expiry wait for room in its stream. A payee's shard that was out would then have held the payer's money, which is what this design is meant to prevent.
+Now the money is released at once, and only the notices wait.
+
+## The table
+
+| Option | Against |
+|---|---|
+| Slots under a flat tree, as accounts are | Needs an index by name, a list of free slots, and an overlay for each draft |
+| **A trie over the keys' bits, copied on write** | It hashes one node at a time, where the flat tree fills 16 lanes |
+
+The trie's digest follows from its records alone. So a snapshot is a sorted list, a draft is a clone, and a cooperative that moves can take the list along.
+
+## Reading one reservation
+
+Only the payer's shard has the record, and only while it is open. A proof from that record could say "open", and could not say how a reservation ended.
+So the state is read from the notices, at either side's own shard. **That is the weak part.** For a reservation older than a gateway's latest 65,536 notices, the gateway reads every notice since.
+At 100 notices a second, a month is 260 million. Such a cooperative must keep the states itself, until gateways index notices on disk.
+
+The gateway serves notices by long polling and not as a stream of events, so generated clients can use them. It follows them only while somebody asks.
