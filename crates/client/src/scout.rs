@@ -7,7 +7,7 @@ use std::{
 };
 
 use tallyport_net::{Event, Links, Peer};
-use tallyport_protocol::{QUORUM, Network, REPLICAS, ReplicaId, ShardId, encode, wire::ToReplica};
+use tallyport_protocol::{Network, QUORUM, REPLICAS, ReplicaId, ShardId, encode, wire::ToReplica};
 
 use crate::clock::Moment;
 

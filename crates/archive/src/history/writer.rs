@@ -19,9 +19,9 @@
 
 use std::{collections::BTreeMap, future::pending, mem, time::Duration};
 
-use tallyport_protocol::{ProofError};
 use bytes::Bytes;
 use tallyport_net::Clock;
+use tallyport_protocol::ProofError;
 use tallyport_store::{Disk, StoreError, checksum};
 
 use super::{History, held::Inventory, holdings::Holdings, loose::Loose};

@@ -4,6 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tallyport_protocol::Network;
 
 use crate::{
     archive::load::{self, Load},
@@ -13,28 +14,28 @@ use crate::{
     harness::{Dev, ONE_SHARD, OPENING, Scratch, TWO_SHARDS, eventually, replica},
 };
 
-const MANUAL: &str = include_str!("../../../../docs/amendments.md");
+pub const MANUAL: &str = include_str!("../../../../docs/amendments.md");
 
 /// Makes a folder with one cooperative's present key, and the manifest of genesis.
-fn party(scratch: &Scratch, name: &str, cooperative: u32) {
+pub fn party(scratch: &Scratch, name: &str, cooperative: u32) {
     let manifest = fs::read_to_string(scratch.path("tallyport-dev/network.toml")).unwrap();
     let key = format!("cooperatives/{cooperative}.key");
     scratch
         .shell(&format!("mkdir -p {name}/cooperatives && cp tallyport-dev/{key} {name}/{key}"))
         .exits(0);
-    let genesis = manifest.split("[[amendments]]").next().unwrap();
+    let genesis = Network::from_toml(&manifest).unwrap().at(0_u32).unwrap().to_toml();
     fs::write(scratch.path(&format!("{name}/network.toml")), genesis).unwrap();
 }
 
 /// The console that `dev` runs.
-fn console(scratch: &Scratch, dev: &Dev) -> Caller {
+pub fn console(scratch: &Scratch, dev: &Dev) -> Caller {
     let output = dev.output();
     let link = output.lines().find_map(|line| line.strip_prefix("The console is at ")).unwrap();
     let (url, token) = link.split_once("/#token=").unwrap();
     Caller { url: url.into(), token: Some(token.into()), ..Caller::spending(scratch, 1) }
 }
 
-fn all_vote_in_epoch(scratch: &Scratch, epoch: u64) {
+pub fn all_vote_in_epoch(scratch: &Scratch, epoch: u64) {
     eventually("every replica votes in the epoch", || {
         let status = scratch.run("status --json").json();
         let is_there =

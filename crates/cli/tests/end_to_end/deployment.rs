@@ -21,6 +21,9 @@ const UNIT: &str = include_str!("../../../../deploy/tallyport.service");
 /// The guide's name for a machine's folder. Here each is named for its host.
 const FOLDER: &str = "/var/lib/tallyport";
 
+/// A machine that is not in the plan.
+pub const NEW_HOST: &str = "127.0.1.9";
+
 pub struct Deployment {
     pub scratch: Scratch,
     pub hosts: Vec<String>,
@@ -57,8 +60,12 @@ impl Deployment {
                 let shown = std::iter::from_fn(|| lines.next_if(|line| !line.contains("$ ")));
                 let shown = Vec::from_iter(shown).join("\n");
                 let (place, command) = line.split_once("$ ").unwrap();
-                let count = if place == "each machine" { self.hosts.len() } else { 1 };
-                for host in &self.hosts.clone()[..count] {
+                let hosts = match place {
+                    "each machine" => self.hosts.clone(),
+                    "new machine" => vec![NEW_HOST.to_owned()],
+                    _ => self.hosts[..1].to_vec(),
+                };
+                for host in &hosts {
                     self.step(host, command, &shown);
                 }
             }

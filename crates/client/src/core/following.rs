@@ -115,7 +115,7 @@ impl Following {
         self.avoided_until[index] = Moment::default();
     }
 
-pub fn avoid(&mut self, replica: ReplicaId, until: Moment) {
+    pub fn avoid(&mut self, replica: ReplicaId, until: Moment) {
         self.avoided_until[usize::from(replica.index)] = self.avoided_until(replica).max(until);
         self.favourite.take_if(|favourite| *favourite == replica);
     }

@@ -83,11 +83,12 @@ pub use self::{
     tether::Tethered,
     venue::{Pace, Retention, Venue},
 };
-use crate::{lines, 
+use crate::{
     balances::{Balance, Opening},
     check::{Kind, Verdict},
     faults::{Faults, Flood, Strike},
     history::Record,
+    lines,
     trace::{Action, Trace},
     workload::Workload,
 };

@@ -83,11 +83,18 @@ impl<'a> Council<'a> {
         self.await_epoch(latest.epoch()).await;
     }
 
-    /// Once the faults have healed, each nominee must get ready.
+    /// Once the faults have healed, each nominee that is no liar must get ready.
     async fn seat_the_rest(&self, rng: &mut ChaCha8Rng) {
-        let World { time, latest, findings, .. } = self.world;
+        let World { scenario, time, latest, findings, .. } = self.world;
         let mut since = time.now();
-        while let Some(seat) = latest.bylaws().nominees.keys().next() {
+        let honest = scenario
+            .successors
+            .keys()
+            .map(|&host| &scenario.machines[host])
+            .filter(|it| it.role != Role::Liar);
+        while let Some(seat) =
+            honest.clone().map(|it| it.id).find(|&it| latest.nominee(it).is_some())
+        {
             let seats = self.seats();
             if !seats.is_empty() && self.pass(seats, rng).await {
                 since = time.now();

@@ -97,6 +97,22 @@ async fn attack_16_a_leader_that_shows_each_peer_one_of_two_blocks_is_caught_wit
 }
 
 #[tokio::test]
+async fn liars_that_were_caught_are_replaced_against_their_will_and_the_alert_ends() {
+    let arena = withstand(&[Lie::Equivocate]).await;
+    until("every liar was caught", async || arena.caught().await == *arena.liars()).await;
+    for seats in ["0-2 1-2", "0-3 1-3"] {
+        let command = format!("amend --dir net --timeout 60 replace-replica {seats}");
+        let tending = until("it is replaced", async || arena.replicas.tend_successors().is_err());
+        tokio::select! {
+            () = tending => panic!("a successor cannot be run"),
+            output = arena.command(&command) => assert!(output.status.success(), "{output:?}"),
+        }
+    }
+    until("the alert has ended", async || arena.caught().await.is_empty()).await;
+    arena.serve_everyone().await;
+}
+
+#[tokio::test]
 async fn attack_16_no_correct_replica_votes_for_an_invalid_block_or_wrong_roots() {
     let arena = withstand(&[Lie::InvalidBlock, Lie::WrongRoots, Lie::VoteForAll]).await;
     until("every liar was caught", async || arena.caught().await == *arena.liars()).await;

@@ -90,7 +90,9 @@ pub fn provision(folder: &Path, key: &SecretKey) -> Result<(), Error> {
     let settings = Settings::default();
     create("replica.toml", 0o644, toml::to_string(&settings).expect("settings are plain TOML"))?;
     let disk = Arc::new(FileDisk::open(folder.join("data"))?);
-    Ok(runtime().build()?.block_on(format(disk, &settings.limits))?)
+    // The caller's thread may have a runtime of its own.
+    let formatting = || Ok(runtime().build()?.block_on(format(disk, &settings.limits))?);
+    std::thread::scope(|it| it.spawn(formatting).join()).expect("formatting does not panic")
 }
 
 /// Runs the replica that `folder` describes until SIGINT or SIGTERM.

@@ -49,7 +49,7 @@ impl Answer {
         self.verdict
     }
 
-/// The same words, with another exit code.
+    /// The same words, with another exit code.
     pub fn with_verdict(self, verdict: Verdict) -> Self {
         Self { verdict, ..self }
     }
