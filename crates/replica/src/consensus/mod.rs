@@ -10,22 +10,24 @@
 //! | `following` | Taking another leader's plan and header |
 //! | `resending` | Blocks and votes that were lost on their way |
 //! | `ballots` | Where our votes and certificates go |
-//! | `gate`, `equivocation` | Our peers' votes |
-//! | `engine/` | commonware's Simplex |
+//! | `equivocation` | Our peers' votes |
+//! | `engine/` | Simplex itself |
 
 mod ballots;
 pub(crate) mod engine;
 mod equivocation;
 mod following;
-mod gate;
 mod proposing;
 mod resending;
 mod trust;
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{
+    mem,
+    sync::Arc,
+    task::{self, Poll},
+    time::Duration,
+};
 
-use futures::{FutureExt, channel::mpsc, future::BoxFuture};
-use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 use tallyport_ledger::Branch;
 use tallyport_protocol::{Digest, SignedVote, VoteKind, leaders};
@@ -34,7 +36,6 @@ use self::{
     ballots::Ballots,
     engine::{Call, Engine, read_vote},
     equivocation::Watch,
-    gate::Gate,
     proposing::{Built, Turn},
     resending::Resending,
     trust::Trust,
@@ -63,15 +64,12 @@ pub(crate) struct Consensus {
     /// The latest view for which we tried to build ahead of our turn, and what came of it.
     ahead: (u64, Option<Built>),
     questions: Vec<Question>,
-    gate: Gate,
     ballots: Ballots,
     resending: Resending,
     trust: Trust,
     watch: Watch,
     proposer: Box<dyn Proposer>,
     signer: Arc<dyn Signer>,
-    /// Where the engine puts its calls, for the loop to bring to [`Self::on_call`].
-    calls: mpsc::UnboundedSender<Call>,
 }
 
 /// All that consensus works on besides its own state. The loop lends it for one call.
@@ -96,11 +94,7 @@ struct Question {
 }
 
 impl Consensus {
-    pub fn new(
-        proposer: Box<dyn Proposer>,
-        signer: Arc<dyn Signer>,
-        calls: mpsc::UnboundedSender<Call>,
-    ) -> Self {
+    pub fn new(proposer: Box<dyn Proposer>, signer: Arc<dyn Signer>) -> Self {
         Self {
             engine: None,
             view: 0,
@@ -108,33 +102,28 @@ impl Consensus {
             turn: None,
             ahead: (0, None),
             questions: Vec::new(),
-            gate: Gate::default(),
             ballots: Ballots::default(),
             resending: Resending::default(),
             trust: Trust::default(),
             watch: Watch::default(),
             proposer,
             signer,
-            calls,
         }
     }
 
-    /// Starts the engine above the final tip, with the certificates that peers have sent. Returns
-    /// the future that runs it, unless it runs already and was only held up.
-    pub fn start(
-        &mut self,
-        cx: &mut Context<'_>,
-        overheard: impl Iterator<Item = (u8, Vec<u8>)>,
-    ) -> Option<BoxFuture<'static, ()>> {
+    /// Starts the engine above the final tip, with the certificates that peers have sent. It may be running
+    /// already, and only have been held up.
+    pub fn start(&mut self, cx: &mut Context<'_>, overheard: impl Iterator<Item = (u8, Vec<u8>)>) {
         cx.storage.marker().begin(cx.chain.tip().view);
-        let running = self.engine.is_none().then(|| self.start_engine(cx));
+        if self.engine.is_none() {
+            self.start_engine(cx);
+        }
         let engine = self.engine.as_mut().expect("it has been started");
         cx.pacemaker.started(self.view, cx.host.clock.elapsed());
-        overheard.for_each(|(peer, bytes)| _ = engine.receive(peer, Channel::Certificates, bytes));
-        running
+        overheard.for_each(|(peer, bytes)| _ = engine.receive(peer, Channel::Certificates, &bytes));
     }
 
-    fn start_engine(&mut self, cx: &mut Context<'_>) -> BoxFuture<'static, ()> {
+    fn start_engine(&mut self, cx: &mut Context<'_>) {
         let setup = engine::Setup {
             network: cx.host.network.latest().clone(),
             me: cx.host.me,
@@ -143,12 +132,19 @@ impl Consensus {
             post: cx.post.clone(),
             wrap: PeerMessage::Engine,
             journal: cx.storage.journal().clone(),
-            calls: self.calls.clone(),
-            seed: cx.rng.random(),
         };
-        let (engine, running) = Engine::start(setup, cx.chain.floor());
-        (self.engine, self.view) = (Some(engine), cx.chain.floor_view() + 1);
-        running.boxed()
+        self.engine = Some(Engine::start(setup, cx.chain.floor()));
+        self.view = cx.chain.floor_view() + 1;
+    }
+
+    /// See [`Engine::poll_call`]. The loop brings the call to [`Self::on_call`].
+    pub fn poll_call(&mut self, context: &mut task::Context<'_>) -> Poll<Call> {
+        self.engine.as_mut().map_or(Poll::Pending, |engine| engine.poll_call(context))
+    }
+
+    /// The engine, for whoever has a question of its to answer.
+    fn asker(&mut self) -> &mut Engine {
+        self.engine.as_mut().expect("it has asked")
     }
 
     pub fn is_voting(&self) -> bool {
@@ -203,14 +199,8 @@ impl Consensus {
             self.note_vote(cx, peer, SignedVote { vote, signature });
         }
         let Some(engine) = &mut self.engine else { return Some(bytes) };
-        let passed = match own {
-            Some((_, vote, _)) => self.gate.pass(peer, &vote, bytes),
-            None => vec![(peer, bytes)],
-        };
-        for (peer, bytes) in passed {
-            let is_taken = engine.receive(peer, channel, bytes);
-            cx.host.setbacks.dropped("engine_not_listening", (!is_taken).into());
-        }
+        let is_taken = engine.receive(peer, channel, &bytes);
+        cx.host.setbacks.dropped("engine_not_listening", (!is_taken).into());
         None
     }
 
@@ -238,7 +228,6 @@ impl Consensus {
         match call {
             Call::Vote { vote, bytes } => self.send_vote(cx, vote, bytes),
             Call::Certificate { view, phase, bytes } => {
-                self.gate.certified(view, phase);
                 self.send_certificate(cx, view, phase, bytes);
             }
             Call::Notarized(it) => {
@@ -286,12 +275,15 @@ impl Consensus {
         }
         let (mut wake, height) = (None, cx.chain.tip().height);
         for Question { call, asked, lacked } in mem::take(&mut self.questions) {
-            let lacked = lacked.filter(|&(then, _)| then == height && !call.has_lapsed());
+            if self.asker().has_lapsed(&call) {
+                continue;
+            }
+            let lacked = lacked.filter(|&(then, _)| then == height);
             let open = match lacked.and_then(|(_, digest)| cx.chain.missing_from(digest)) {
-                Some(digest) => Some((call, Wait::Block(digest))),
-                None => self.answer(cx, call, asked),
+                Some(digest) => Err(Wait::Block(digest)),
+                None => self.answer(cx, &call, asked),
             };
-            let Some((call, wait)) = open else { continue };
+            let Err(wait) = open else { continue };
             let mut lacked = None;
             match wait {
                 Wait::Block(digest) => {
@@ -306,40 +298,36 @@ impl Consensus {
         wake
     }
 
-    /// Gives the question back if it must wait.
     fn answer(
         &mut self,
         cx: &mut Context<'_>,
-        question: Call,
+        question: &Call,
         asked: Duration,
-    ) -> Option<(Call, Wait)> {
-        match question {
-            _ if question.has_lapsed() => {}
-            Call::Propose { view, parent, reply } => match self.await_turn(cx, view, parent, asked)
-            {
-                Ok(()) => self.turn = Some(Turn { view, parent, reply: Some(reply) }),
-                Err(wait) => return Some((Call::Propose { view, parent, reply }, wait)),
-            },
-            Call::Verify { view, parent, block, reply } => {
-                match self.verify(cx, view, parent, block) {
-                    Ok(verdict) => reply.send(verdict),
-                    Err(wait) => return Some((Call::Verify { view, parent, block, reply }, wait)),
-                }
+    ) -> Result<(), Wait> {
+        match *question {
+            Call::Propose { view, parent } => {
+                self.await_turn(cx, view, parent, asked)?;
+                self.turn = Some(Turn { view, parent, is_asked: true });
             }
-            Call::Certify { block, reply } => match cx.chain.execute(block, Some(cx.storage.log()))
-            {
-                Ok(_) => {
-                    // One that is no candidate is final already, and needs no vote of ours.
-                    if let Some(view) = cx.chain.candidate(&block).map(|it| it.header.view) {
-                        cx.note_end_of(view);
-                    }
-                    reply.send(true);
+            Call::Verify { view, parent, block } if self.verify(cx, view, parent, block)? => {
+                self.asker().notarize(view, block);
+            }
+            Call::Certify { view, block } => {
+                cx.chain.execute(block, Some(cx.storage.log()))?;
+                // One that is no candidate is final already, and needs no vote of ours.
+                if let Some(view) = cx.chain.candidate(&block).map(|it| it.header.view) {
+                    cx.note_end_of(view);
                 }
-                Err(gap) => return Some((Call::Certify { block, reply }, gap.into())),
-            },
+                self.asker().certify(view);
+            }
             _ => {}
         }
-        None
+        Ok(())
+    }
+
+    /// See [`Engine::fetch`].
+    pub fn fetch_certificates(&mut self, now: Duration) -> Option<Duration> {
+        self.engine.as_mut()?.fetch(now)
     }
 
     fn await_turn(
@@ -382,10 +370,10 @@ impl Consensus {
     /// Does what the pacemaker says about the present view, and returns when to look again.
     pub fn watch_view(&mut self, cx: &mut Context<'_>, now: Duration) -> Option<Duration> {
         // While it saves a vote, the engine may be in a view that it has not told us of.
-        let engine = self.engine.as_ref().filter(|engine| !engine.is_saving_vote())?;
+        self.engine.as_ref().filter(|engine| !engine.is_saving_vote())?;
         let verdict = cx.pacemaker.watch_view(cx.chain, &*cx.host.clock, self.progress(), now);
         let (Verdict::WaitUntil(until) | Verdict::OutOfTime(until)) = verdict else {
-            engine.give_up();
+            self.engine.as_mut()?.give_up();
             return None;
         };
         Some(until.min(self.remind(cx, matches!(verdict, Verdict::OutOfTime(_)), now)))

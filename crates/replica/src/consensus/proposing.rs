@@ -6,7 +6,7 @@ use rand::RngExt;
 use tallyport_ledger::{Branch, Draft};
 use tallyport_protocol::{Block, Digest, Frame, Inputs, Request, Salt, leaders, wire::MAX_ITEMS};
 
-use super::{Consensus, Context, engine::Reply};
+use super::{Consensus, Context};
 use crate::{
     Plan,
     admission::Throttle,
@@ -20,8 +20,8 @@ use crate::{
 pub(crate) struct Turn {
     pub view: u64,
     pub(super) parent: Digest,
-    /// `None` if the engine has not asked yet.
-    pub(super) reply: Option<Reply<Digest>>,
+    /// Whether the engine has asked for it yet.
+    pub(super) is_asked: bool,
 }
 
 /// A block of ours whose header has not been sent.
@@ -65,7 +65,7 @@ impl Consensus {
         (self.is_voting() && cx.pacemaker.is_full(weight)).then_some(Turn {
             view,
             parent,
-            reply: None,
+            is_asked: false,
         })
     }
 
@@ -74,7 +74,7 @@ impl Consensus {
     pub async fn take_turn(
         &mut self,
         cx: &mut Context<'_>,
-        Turn { view, parent, reply }: Turn,
+        Turn { view, parent, is_asked }: Turn,
     ) -> bool {
         // One that was built before a stall may be overdue, and would lose the view.
         let fits = |Built { block, draft, .. }: &Built| {
@@ -92,9 +92,9 @@ impl Consensus {
             has_planned = true;
             built = self.build(cx, plan).await;
         }
-        match (reply, built) {
-            (None, built) => self.ahead = (view, built),
-            (Some(reply), Some(Built { block, weight, draft, unsent, kept })) => {
+        match (is_asked, built) {
+            (false, built) => self.ahead = (view, built),
+            (true, Some(Built { block, weight, draft, unsent, kept })) => {
                 let (frames, room) = (block.inputs.frames.len(), cx.pacemaker.room());
                 tracing::debug!(view, beat_ms = block.header.beat_ms, weight, frames, room, pace = ?cx.pacemaker.pace(), "proposing");
                 let header = PeerMessage::Proposal(Box::new(block.header.clone()));
@@ -104,10 +104,9 @@ impl Consensus {
                     None => cx.post.to_shard(&header),
                 }
                 let (log, now) = (cx.storage.log(), cx.host.clock.elapsed());
-                reply.send(cx.chain.add_own(block, draft, log, now));
+                self.asker().notarize(view, cx.chain.add_own(block, draft, log, now));
             }
-            // Without an answer the engine gives the view up at once.
-            (Some(_), None) => {}
+            (true, None) => {}
         }
         has_planned
     }

@@ -1,4 +1,4 @@
-//! Work that goes on beside the loop: whatever waits for the disk or the archive, and the engine.
+//! Work that goes on beside the loop: whatever waits for the disk or the archive.
 
 use std::{future::poll_fn, mem, task::Poll};
 

@@ -7,7 +7,7 @@ use tallyport_ledger::Branch;
 use tallyport_protocol::{Digest, ShardId};
 
 use super::{Done, Node};
-use crate::{Error, chain::Finalized, messages::PeerMessage, storage::marker::Mark};
+use crate::{chain::Finalized, messages::PeerMessage, storage::marker::Mark};
 
 /// How often the slow timers are looked at.
 const TICK: Duration = Duration::from_millis(100);
@@ -46,6 +46,7 @@ impl Node {
                 None
             },
             self.fetch(missing),
+            self.consensus.fetch_certificates(now),
             self.with_consensus(|consensus, cx| consensus.chase_certificates(cx, now)),
             // Nor does one that rejoins give up on a view, whose block a witness may know to be final.
             if self.sync.is_rejoining() {
@@ -128,9 +129,10 @@ impl Node {
     fn start_engine(&mut self, overheard: impl Iterator<Item = (u8, Vec<u8>)>) {
         // The blocks that it has caught up with may be in nothing but the log's buffer.
         self.storage.history().owe_sync();
-        match self.with_consensus(|consensus, cx| consensus.start(cx, overheard)) {
-            Some(it) => self.chores.start(it.map(|()| Err(Error::Stopped("consensus engine")))),
-            None => self.post.to_shard(&PeerMessage::Back),
+        let was_held_up = self.consensus.is_voting();
+        self.with_consensus(|consensus, cx| consensus.start(cx, overheard));
+        if was_held_up {
+            self.post.to_shard(&PeerMessage::Back);
         }
     }
 

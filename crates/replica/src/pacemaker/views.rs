@@ -23,8 +23,9 @@ impl Pacemaker {
         now: Duration,
     ) -> Verdict {
         assert_eq!(view, self.timer.view(), "the timer is told of every view");
-        // An engine that was still starting did not hear us. One that did just repeats its vote.
-        let again = self.timer.gave_up.map(|then| then + self.pace.heartbeat() * 2);
+        // The engine then repeats its vote.
+        let again =
+            self.timer.gave_up.map(|then| then + self.pace.heartbeat() + self.timer.waits.slack);
         let leader = leaders::leader(self.me.shard, view);
         // Two that are gone are all the faults that a shard may have.
         let may_lie = leader != self.me.index && self.timer.gone() < FAULTS;

@@ -114,7 +114,7 @@ impl Storage {
             chain,
             log,
             writer,
-            sections,
+            entries,
             checkpoint,
             amnesia,
             is_snapshot_unread,
@@ -122,7 +122,7 @@ impl Storage {
         } = recovery::recover(replayed, limits, &disk, &history).await?;
         let mark = mark.filter(|mark| !amnesia && mark.is_reached_by(&chain));
         let marker = Marker::new(marker, clock.clone(), log.clone());
-        let journal = Journal::new(log.clone(), marker.clone(), sections);
+        let journal = Journal::new(log.clone(), marker.clone(), entries);
         Record::Owner(identity).append_to(&log);
         let replayed_bytes = checkpoint.map(|start| log.end().bytes_since(start));
         let took_ms = (clock.elapsed() - began).as_millis() as u64;

@@ -30,7 +30,7 @@ use tallyport_store::{Disk, Fingerprint, Log, LogConfig, Position, Replay, Store
 use crate::{
     Error, Limits,
     chain::{Chain, Finalized, Notarization, Proved},
-    consensus::engine::{Journal, Sections},
+    consensus::engine::{Entries, Entry, format_1},
     upgrade::Aftercare,
 };
 
@@ -48,21 +48,23 @@ const IDENTITY_DOMAIN: Domain = Domain::new("tallyport data folder");
 /// Makes a disk of format 2 another's, to a program that knows only format 1.
 const OWNER_DOMAIN: Domain = Domain::new("tallyport data folder 2");
 
-/// What the log holds. Format 1's records differ only in their blocks, and an upgraded log begins with those.
+/// What the log holds. Format 1's records differ only in their blocks and their journal, and an upgraded log begins with those.
 #[derive(BorshSerialize, BorshDeserializeBounded)]
 pub(crate) enum Record {
     /// A block that this replica may vote for, or that a quorum has.
     Block(Arc<Block>),
     /// An earlier block is final.
     Final { view: u64, block: Digest, certificate: Certificate },
-    /// New contents for some of the engine's files.
-    Journal(Sections),
+    /// Part of the engine's journal, as format 1 wrote it.
+    OldJournal(format_1::Files),
     /// The [landmark](Chain::landmark) of the snapshot that follows.
     Landmark(Arc<Block>, Certificate),
     /// The latest notarization. It comes before any vote to finalize its block, and can be read without the engine.
     Notarized(Notarization),
     /// Whose log this is. It is logged at each start and with each snapshot.
     Owner(Identity),
+    /// An entry of the engine's journal.
+    Journal(Entry),
 }
 
 /// The first byte of a [`Record::Block`], and of a [`Record::Landmark`].
@@ -87,7 +89,7 @@ pub(crate) struct Recovered {
     pub log: Log,
     pub writer: Writer,
     /// The engine's journal.
-    pub sections: Sections,
+    pub entries: Entries,
     /// Where the log goes on from the snapshot; `None` if it is new, and a snapshot is owed.
     pub checkpoint: Option<Position>,
     /// Whether it knows that it may have forgotten votes.
@@ -185,7 +187,7 @@ pub(crate) async fn open_history(
 
 /// Goes on from a replay, with a log that is ready for more.
 pub(crate) async fn recover(
-    Replayed { mut chain, mut sections, mut checkpoint, rest, is_snapshot_unread, aftercare }: Replayed,
+    Replayed { mut chain, mut entries, mut checkpoint, rest, is_snapshot_unread, aftercare }: Replayed,
     limits: &Limits,
     disk: &Arc<dyn Disk>,
     history: &History,
@@ -195,13 +197,14 @@ pub(crate) async fn recover(
     if is_intact {
         checkpoint.get_or_insert(log.end());
     } else {
-        (amnesia, checkpoint, sections, chain) = (true, None, Sections::new(), chain.without_log());
+        (amnesia, checkpoint, entries, chain) =
+            (true, None, Entries::default(), chain.without_log());
     }
     Ok(Recovered {
         chain,
         log,
         writer,
-        sections,
+        entries,
         checkpoint,
         amnesia,
         is_snapshot_unread,
@@ -233,7 +236,7 @@ pub(crate) async fn reopen_log(
 /// What a disk's snapshot and log lead to.
 pub(crate) struct Replayed {
     chain: Chain,
-    sections: Sections,
+    entries: Entries,
     /// Where the log has the first block beyond the snapshot.
     checkpoint: Option<Position>,
     /// The log, if there is one, read as far as it goes.
@@ -245,7 +248,7 @@ pub(crate) struct Replayed {
 impl Replayed {
     /// The latest view that the log knows of, if there is a log and it has been used.
     pub fn logged_view(&self) -> Option<u64> {
-        let view = self.chain.latest_final_view().max(Journal::latest_view_in(&self.sections));
+        let view = self.chain.latest_final_view().max(self.entries.latest_view());
         (self.rest.is_some() && view > 0).then_some(view)
     }
 
@@ -290,7 +293,7 @@ pub(crate) async fn replay(
         },
     };
 
-    let (mut sections, mut checkpoint) = (Sections::new(), None);
+    let (mut entries, mut checkpoint) = (Entries::default(), None);
     let mut rest = Log::open(disk.clone(), log_config(limits)).await?;
     if let Some(replay) = &mut rest {
         sought.into_iter().for_each(|it| replay.look_for(it));
@@ -310,20 +313,23 @@ pub(crate) async fn replay(
                     chain.add_certificate(view, block, certificate);
                     let finalized = chain.finalize(None).unwrap_or_default();
                     record(history, finalized.into_iter().flat_map(Finalized::into_proved));
-                    Journal::trim(&mut sections, chain.floor_view());
+                    entries.trim(chain.floor_view());
                 }
                 Record::Owner(owner) if owner == Identity::of(network, me) => {}
                 Record::Owner(owner) if owner == Identity::of_format_1(network, me) => {}
                 Record::Owner(_) => return Err(Error::ForeignData),
-                Record::Journal(changed) => sections.extend(changed),
+                Record::Journal(entry) => entries.add(entry),
+                Record::OldJournal(files) => {
+                    format_1::read(me.shard, &files, &mut entries).ok_or(Error::ForeignData)?
+                }
                 Record::Landmark(block, certificate) => chain.restore_landmark(block, certificate),
                 Record::Notarized(notarization) => chain.add_notarization(notarization, None),
             }
         }
     }
-    Journal::trim(&mut sections, chain.floor_view());
+    entries.trim(chain.floor_view());
     chain.share_epoch(history.archive().live_network());
-    Ok(Replayed { chain, sections, checkpoint, rest, is_snapshot_unread, aftercare })
+    Ok(Replayed { chain, entries, checkpoint, rest, is_snapshot_unread, aftercare })
 }
 
 /// Keeps final blocks' decisions and entries.

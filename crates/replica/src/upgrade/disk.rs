@@ -26,7 +26,7 @@ use tallyport_store::{Disk, Log, Replay};
 use super::{OldChain, handover::Ending};
 use crate::{
     Error, Limits,
-    consensus::engine::{Journal, Sections},
+    consensus::engine::{self, Entries},
     storage::recovery::{self, Identity, OWN_ROOM_BYTES, Record, SNAPSHOT, log_config},
 };
 
@@ -136,7 +136,7 @@ pub(super) async fn read_ending(disk: &dyn Disk) -> (Option<Certified>, Option<E
 pub(crate) struct Replayed {
     pub chain: OldChain,
     /// The engine's journal.
-    pub sections: Sections,
+    pub entries: Entries,
     pub votes: LoggedVotes,
     /// The log, if there is one, read as far as it goes.
     pub rest: Option<Replay>,
@@ -189,7 +189,7 @@ pub(crate) async fn replay(
     }
     let mut chain =
         saved.flatten().map_or_else(|| OldChain::genesis(network, me.shard, opening), Ok)?;
-    let (mut sections, mut votes) = (Sections::new(), LoggedVotes::default());
+    let (mut entries, mut votes) = (Entries::default(), LoggedVotes::default());
     let owners = [Identity::of_format_1(network, me), Identity::of(network, me)];
     let mut rest = Log::open(disk.clone(), log_config(limits)).await?;
     while let Some(log) = &mut rest
@@ -212,15 +212,18 @@ pub(crate) async fn replay(
                     .iter()
                     .for_each(|it| votes.note(it.finalize_vote(), &certificate));
                 recovery::record(history, chain.finalize(block, certificate));
-                Journal::trim(&mut sections, chain.tip().view);
+                entries.trim(chain.tip().view);
             }
             Record::Notarized(it) => votes.note(it.vote(chain.tip()), &it.certificate),
-            Record::Journal(changed) => sections.extend(changed),
+            Record::Journal(entry) => entries.add(entry),
+            Record::OldJournal(files) => {
+                engine::format_1::read(me.shard, &files, &mut entries).ok_or(Error::ForeignData)?
+            }
             Record::Owner(owner) if !owners.contains(&owner) => return Err(Error::ForeignData),
             Record::Owner(_) | Record::Block(_) | Record::Landmark(..) => {}
         }
     }
     votes.final_view = votes.final_view.max(chain.tip().view);
-    votes.latest_view = votes.final_view.max(Journal::latest_view_in(&sections));
-    Ok(Replayed { chain, sections, votes, rest })
+    votes.latest_view = votes.final_view.max(entries.latest_view());
+    Ok(Replayed { chain, entries, votes, rest })
 }

@@ -35,7 +35,6 @@ mod voting;
 use std::{mem, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::StreamExt;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use tallyport_archive::{Archive, Store, history::History};
@@ -97,22 +96,22 @@ pub(crate) async fn end_format_1(host: &Host, loan: Loan<'_, impl Links>) -> Res
     let is_named = identity.check(disk, &**clock).await?;
     let archive = Archive::new(store.clone(), network.clone(), me.shard);
     let (history, _) = recovery::open_history(&archive, *me, limits, disk, clock, &mut rng).await?;
-    let disk::Replayed { chain, mut sections, votes, rest } =
+    let disk::Replayed { chain, entries, votes, rest } =
         disk::replay(network.latest(), *me, opening, limits, disk, &history, &mut rng).await?;
     if !is_named {
         identity.claim(disk, &history).await?;
     }
     let (log, writer, is_intact) = recovery::reopen_log(rest, limits, disk, &history).await?;
-    sections.retain(|_, _| is_intact);
+    let entries = if is_intact { entries } else { Default::default() };
     let marker = Marker::new(marker.clone(), clock.clone(), log.clone());
     marker.withdraw();
 
     let amnesia = disk.read(AMNESIA).await?.is_some();
     let signer = signer.filter(|_| !amnesia).cloned();
-    let (post, journal) = (Post::new(*me, links.clone()), Journal::new(log, marker, sections));
+    let (post, journal) = (Post::new(*me, links.clone()), Journal::new(log, marker, entries));
     tracing::info!(height = chain.tip().height, amnesia, "ending format 1");
     let mut upgrade = Upgrade {
-        voting: Voting::new(host, &post, signer, journal, votes, &mut rng),
+        voting: Voting::new(host, &post, signer, journal, votes),
         latest: chain.certified(),
         ending: None,
         answers: Default::default(),
@@ -177,11 +176,10 @@ impl Upgrade<'_> {
                 tokio::select! {
                     biased;
                     () = &mut tick => break,
-                    Some(call) = self.voting.calls.next() => {
+                    call = self.voting.next_call() => {
                         let proved = self.voting.on_call(call, &self.chain, clock.elapsed());
                         self.learn(proved);
                     }
-                    () = &mut self.voting.running => return Err(Error::Stopped("consensus engine")),
                     event = events.recv() => {
                         let event = event.ok_or(Error::Stopped("network"))?;
                         if let Some(handover) = self.on_event(event, links) {

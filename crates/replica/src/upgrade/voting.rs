@@ -8,14 +8,13 @@
 //!
 //! It takes any notarized block as certified, since three correct replicas have that block on disk.
 
-use std::{sync::Arc, time::Duration};
-
-use futures::{
-    FutureExt,
-    channel::mpsc,
-    future::{BoxFuture, pending},
+use std::{
+    future::{pending, poll_fn},
+    sync::Arc,
+    time::Duration,
 };
-use rand::{CryptoRng, RngExt};
+
+use rand::CryptoRng;
 use tallyport_protocol::{Certificate, Certified, QUORUM, REPLICAS, Vote};
 
 use super::{
@@ -42,10 +41,6 @@ const FIRST_TIMEOUTS: u32 = 2;
 const MAX_DOUBLINGS: u32 = 5;
 
 pub(super) struct Voting {
-    /// The engine's questions and reports, for [`Self::on_call`].
-    pub calls: mpsc::UnboundedReceiver<Call>,
-    /// The engine runs while this is polled.
-    pub running: BoxFuture<'static, ()>,
     stage: Stage,
     post: Post,
     /// In whose name the engine is given what no peer's engine has sent.
@@ -60,7 +55,7 @@ pub(super) struct Voting {
 enum Stage {
     /// With the time since which four peers have been heard.
     Rejoining(Setup, Option<Duration>),
-    Voting(Engine),
+    Voting(Box<Engine>),
     /// Format 1 is over, or this replica may not vote in it.
     Out,
 }
@@ -73,11 +68,9 @@ impl Voting {
         signer: Option<Arc<dyn Signer>>,
         journal: Journal,
         votes: LoggedVotes,
-        rng: &mut impl CryptoRng,
     ) -> Self {
         let (network, me, clock) = (host.network.clone(), host.me, host.clock.clone());
         let leader_timeout = Duration::from_millis(network.timing().leader_timeout_ms.into());
-        let ((calls, called), seed) = (mpsc::unbounded(), rng.random());
         let setup = |signer| Setup {
             network: network.latest().clone(),
             me,
@@ -86,12 +79,8 @@ impl Voting {
             post: post.clone(),
             wrap,
             journal,
-            calls,
-            seed,
         };
         Self {
-            calls: called,
-            running: pending().boxed(),
             stage: signer.map(setup).map_or(Stage::Out, |setup| Stage::Rejoining(setup, None)),
             post: post.clone(),
             next_peer: (me.index + 1) % REPLICAS as u8,
@@ -123,7 +112,13 @@ impl Voting {
     }
 
     pub fn stop(&mut self) {
-        (self.stage, self.running) = (Stage::Out, pending().boxed());
+        self.stage = Stage::Out;
+    }
+
+    /// The engine's next question or report, for [`Self::on_call`].
+    pub async fn next_call(&mut self) -> Call {
+        let Stage::Voting(engine) = &mut self.stage else { return pending().await };
+        poll_fn(|context| engine.poll_call(context)).await
     }
 
     /// Starts the engine once that is safe, and gives up on a view whose time is over.
@@ -142,15 +137,15 @@ impl Voting {
                 if has_waited && self.votes.final_view <= latest.map_or(0, |it| it.header.view) {
                     let genesis = Floor::Genesis { view: 0, block: chain.tip().digest() };
                     let floor = latest.map_or(genesis, |it| Floor::Final(it.clone().into()));
-                    let (engine, running) = Engine::start(setup.clone(), floor);
-                    (self.stage, self.running, self.view.1) = (Stage::Voting(engine), running, now);
+                    let engine = Engine::start(setup.clone(), floor).into();
+                    (self.stage, self.view.1) = (Stage::Voting(engine), now);
                 }
             }
             Stage::Voting(engine) => {
+                engine.fetch(now);
                 let doublings = (self.views_entered / REPLICAS as u32).min(MAX_DOUBLINGS);
-                if self.view.1 + self.first_timeout * (1 << doublings) <= now
-                    && !engine.is_saving_vote()
-                {
+                let times = if engine.has_given_up() { 1 } else { 1 << doublings };
+                if self.view.1 + self.first_timeout * times <= now && !engine.is_saving_vote() {
                     engine.give_up();
                     self.view.1 = now;
                 }
@@ -161,7 +156,7 @@ impl Voting {
 
     pub fn receive(&mut self, peer: u8, channel: Channel, bytes: Vec<u8>) {
         if let Stage::Voting(engine) = &mut self.stage {
-            engine.receive(peer, channel, bytes);
+            engine.receive(peer, channel, &bytes);
         }
     }
 
@@ -182,15 +177,16 @@ impl Voting {
         chain: &OldChain,
         now: Duration,
     ) -> (Option<Certified>, Option<Ending>) {
+        let Stage::Voting(engine) = &mut self.stage else { return (None, None) };
         match call {
-            Call::Propose { parent, reply, .. } => reply.send(parent),
-            Call::Verify { parent, block, reply, .. } => reply.send(block == parent),
-            Call::Certify { reply, .. } => reply.send(true),
+            Call::Propose { view, parent } => engine.notarize(view, parent),
+            Call::Verify { view, parent, block } if block == parent => engine.notarize(view, block),
+            Call::Certify { view, .. } => engine.certify(view),
             Call::Vote { bytes, .. } => self.post.to_shard(&wrap(Channel::Votes, bytes)),
             Call::Certificate { bytes, .. } => {
                 self.post.to_shard(&wrap(Channel::Certificates, bytes))
             }
-            Call::Notarized(_) => {}
+            Call::Verify { .. } | Call::Notarized(_) => {}
             Call::Passed { view } => self.enter(view + 1, now),
             Call::Finalized { view, parent_view, block, certificate } => {
                 self.enter(view + 1, now);

@@ -1,32 +1,31 @@
 //! A replica that has its log, and not the snapshot that the log goes on from.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_protocol::{
-    Block, Certified, Inputs, Verified, encode,
+    Block, Certificate, Certified, Inputs, QUORUM, Signature, Verified, Vote, VoteKind, encode,
     wire::{Chunk, ToClient, ToReplica},
 };
 use tallyport_replica::messages::PeerMessage;
 use tallyport_store::{Disk, Log, LogConfig, MAX_RECORD_BYTES, MemoryDisk};
 
-use crate::stage::{START_MS, Stage};
+use crate::stage::{ME, START_MS, Stage};
 
-/// What a view leaves in the engine's journal.
-const VIEW_BYTES: usize = 1_024;
+/// So many certificates do not fit in one record.
+const VIEWS: u64 = (MAX_RECORD_BYTES / size_of::<Certificate>()) as u64;
 
-/// A quiet shard has so many in 256 MiB of log, which is what goes with a snapshot of 64 MiB.
-const VIEWS: u64 = (MAX_RECORD_BYTES / VIEW_BYTES) as u64;
-
-/// The first byte of a journal's record in the log.
-const JOURNAL: u8 = 2;
+/// The first bytes of a record that has a certificate of the engine's journal.
+const JOURNAL: [u8; 2] = [6, 1];
 
 async fn disk_with_a_long_journal() -> Arc<MemoryDisk> {
     let disk = Arc::new(MemoryDisk::new());
     let (log, writer) = Log::create(disk.clone(), LogConfig::default()).await.unwrap();
     for view in 1..=VIEWS {
-        let sections = BTreeMap::from([(view.to_be_bytes().to_vec(), vec![0_u8; VIEW_BYTES])]);
-        log.append(&encode(&(JOURNAL, sections)));
+        let vote = Vote { shard: ME.shard, zero: 0, view, kind: VoteKind::Nullify };
+        let certificate =
+            Certificate { signers: 0b1_1111, signatures: [Signature([0; 64]); QUORUM] };
+        log.append(&encode(&(JOURNAL, vote, certificate)));
     }
     tokio::select! {
         error = writer.run() => panic!("{error}"),

@@ -1,180 +1,121 @@
-//! The engine's journal, kept in memory and made durable through the replica's one log.
+//! What the engine must not forget: its own votes, and the certificates since the latest final block.
 //!
-//! The engine keeps a small file for each view, and syncs it four times a block. Only two of those
-//! syncs protect anything: the ones before a vote of its own leaves. The other two would save
-//! certificates, which it can get again. So a sync is real only while a vote is signed and not yet
-//! sent, and then it writes every changed file as one record. The block that the vote is for
-//! went into the log earlier, so the same fsync makes it durable too. The [marker](crate::storage::marker) is renewed before that sync ends.
+//! Each goes into the replica's one log, which is synced only before a vote leaves. A certificate can be fetched again
+//! until then. The block that a vote is for went into the log earlier, so the same fsync makes it durable too.
+//! The [marker](crate::storage::marker) is renewed between that sync and the vote's leaving.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
-use commonware_runtime::{Blob, Error, Handle, IoBufs, IoBufsMut, ReadOptions, WriteOptions};
-use commonware_utils::sync::Mutex;
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use parking_lot::Mutex;
+use tallyport_protocol::{Certificate, SignedVote, Vote};
 use tallyport_store::Log;
 
+use super::Phase;
 use crate::storage::{marker::Marker, recovery::Record};
 
-/// The journal's files, by name. A name is a view, big-endian.
-pub(crate) type Sections = BTreeMap<Vec<u8>, Vec<u8>>;
-
-#[derive(Clone)]
-pub(crate) struct Journal {
-    log: Log,
-    marker: Marker,
-    state: Arc<Mutex<State>>,
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) enum Entry {
+    /// A vote of this replica's.
+    Cast(SignedVote),
+    /// A vote that a quorum has cast.
+    Quorum(Vote, Box<Certificate>),
 }
 
+/// The entries from some final view on.
 #[derive(Default)]
-struct State {
-    sections: Sections,
-    /// The sections that differ from their last record in the log.
-    changed: BTreeSet<Vec<u8>>,
-    /// Whether a vote has been signed and not yet sent.
-    has_vote: bool,
+pub(crate) struct Entries {
+    cast: BTreeMap<(u64, Phase), SignedVote>,
+    quorums: BTreeMap<(u64, Phase), (Vote, Box<Certificate>)>,
 }
 
-impl Journal {
-    pub fn new(log: Log, marker: Marker, sections: Sections) -> Self {
-        Self { log, marker, state: Arc::new(Mutex::new(State { sections, ..State::default() })) }
-    }
-
-    /// Drops what is below a final view. The engine would skip it, and removals are not logged.
-    pub fn trim(sections: &mut Sections, final_view: u64) {
-        *sections = sections.split_off(final_view.to_be_bytes().as_slice());
-    }
-
-    /// Writes all of it to the log again, so that the log before this point can be pruned.
-    ///
-    /// One record might not hold it: a replay without its snapshot trims nothing.
-    pub fn relog(&self) {
-        for (name, bytes) in &self.state.lock().sections {
-            Record::Journal([(name.clone(), bytes.clone())].into()).append_to(&self.log);
+impl Entries {
+    pub fn add(&mut self, entry: Entry) {
+        match entry {
+            Entry::Cast(it) => _ = self.cast.insert((it.vote.view, Phase::of(&it.vote)), it),
+            Entry::Quorum(vote, certificate) => {
+                if Phase::of(&vote) == Phase::Finalize {
+                    self.trim(vote.view);
+                }
+                self.quorums.insert((vote.view, Phase::of(&vote)), (vote, certificate));
+            }
         }
+    }
+
+    /// Drops what is below a final view.
+    pub fn trim(&mut self, final_view: u64) {
+        let below = ..(final_view, Phase::Notarize);
+        self.cast.extract_if(below, |_, _| true).for_each(drop);
+        self.quorums.extract_if(below, |_, _| true).for_each(drop);
     }
 
     /// No vote of a later view has been saved.
     pub fn latest_view(&self) -> u64 {
-        Self::latest_view_in(&self.state.lock().sections)
+        let latest = self.cast.keys().next_back().max(self.quorums.keys().next_back());
+        latest.map_or(0, |&(view, _)| view)
     }
 
-    /// The same, for a journal that has only been read.
-    pub fn latest_view_in(sections: &Sections) -> u64 {
-        let name = sections.keys().next_back().and_then(|name| name.first_chunk());
-        name.copied().map_or(0, u64::from_be_bytes)
+    fn all(&self) -> impl Iterator<Item = Entry> {
+        let quorums = self.quorums.values().cloned().map(|(vote, it)| Entry::Quorum(vote, it));
+        quorums.chain(self.cast.values().copied().map(Entry::Cast))
+    }
+}
+
+/// The entries, and the log that keeps them.
+#[derive(Clone)]
+pub(crate) struct Journal {
+    log: Log,
+    marker: Marker,
+    entries: Arc<Mutex<Entries>>,
+}
+
+impl Journal {
+    pub fn new(log: Log, marker: Marker, entries: Entries) -> Self {
+        Self { log, marker, entries: Arc::new(Mutex::new(entries)) }
     }
 
-    pub(super) fn vote_signed(&self) {
-        self.state.lock().has_vote = true;
+    /// Writes all of it to the log again, so that the log before this point can be pruned.
+    pub fn relog(&self) {
+        self.entries.lock().all().for_each(|entry| _ = Record::Journal(entry).append_to(&self.log));
     }
 
-    pub(super) fn has_vote(&self) -> bool {
-        self.state.lock().has_vote
+    /// No vote of a later view has been saved.
+    pub fn latest_view(&self) -> u64 {
+        self.entries.lock().latest_view()
     }
 
-    pub(super) fn vote_sent(&self) {
-        self.state.lock().has_vote = false;
+    pub(super) fn add(&self, entry: Entry) {
+        Record::Journal(entry.clone()).append_to(&self.log);
+        self.entries.lock().add(entry);
     }
 
-    pub(super) fn open(&self, name: &[u8]) -> (Section, u64) {
-        let length = self.state.lock().sections.entry(name.to_vec()).or_default().len();
-        (Section { journal: self.clone(), name: name.to_vec() }, length as u64)
-    }
-
-    /// Removes one section, or all.
-    pub(super) fn remove(&self, name: Option<&[u8]>) {
-        let sections = &mut self.state.lock().sections;
-        match name {
-            Some(name) => _ = sections.remove(name),
-            None => sections.clear(),
-        }
-    }
-
-    pub(super) fn names(&self) -> Vec<Vec<u8>> {
-        self.state.lock().sections.keys().cloned().collect()
-    }
-
-    fn sync(&self) -> impl Future<Output = Result<(), Error>> + use<> {
-        let state = &mut *self.state.lock();
-        let durable = state.has_vote.then(|| {
-            let changed = mem::take(&mut state.changed).into_iter();
-            let present =
-                changed.filter_map(|name| Some((name.clone(), state.sections.get(&name)?.clone())));
-            Record::Journal(present.collect()).append_to(&self.log);
-            (self.log.sync(), self.marker.clone())
-        });
+    /// Resolves once every vote so far may leave.
+    pub(super) fn save(&self) -> impl Future<Output = ()> + use<> {
+        let (durable, marker) = (self.log.sync(), self.marker.clone());
         async move {
-            if let Some((durable, marker)) = durable {
-                durable.await;
-                marker.renew();
-            }
-            Ok(())
+            durable.await;
+            marker.renew();
         }
     }
-}
 
-/// One of the journal's files.
-pub(super) struct Section {
-    journal: Journal,
-    name: Vec<u8>,
-}
-
-impl Section {
-    fn edit(&self, edit: impl FnOnce(&mut Vec<u8>)) {
-        let state = &mut *self.journal.state.lock();
-        if let Some(bytes) = state.sections.get_mut(&self.name) {
-            edit(bytes);
-            state.changed.insert(self.name.clone());
-        }
-    }
-}
-
-impl Blob for Section {
-    async fn read_at(&self, offset: u64, len: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
-        let state = self.journal.state.lock();
-        let bytes =
-            state.sections.get(&self.name).and_then(|b| b.get(offset as usize..)?.get(..len));
-        Ok(bytes.ok_or(Error::BlobInsufficientLength)?.to_vec().into())
+    /// Drops what is below a final view, and returns the rest: first the certificates, and each kind oldest first.
+    pub(super) fn since(&self, final_view: u64) -> Vec<Entry> {
+        let mut entries = self.entries.lock();
+        entries.trim(final_view);
+        entries.all().collect()
     }
 
-    async fn read_at_buf(
-        &self,
-        offset: u64,
-        len: usize,
-        _: impl Into<IoBufsMut> + Send,
-        options: ReadOptions,
-    ) -> Result<IoBufsMut, Error> {
-        self.read_at(offset, len, options).await
+    pub(super) fn cast(&self, view: u64, phase: Phase) -> Option<SignedVote> {
+        self.entries.lock().cast.get(&(view, phase)).copied()
     }
 
-    async fn write_at(
-        &self,
-        offset: u64,
-        written: impl Into<IoBufs> + Send,
-        options: WriteOptions,
-    ) -> Result<(), Error> {
-        let written = written.into().coalesce();
-        let range = offset as usize..offset as usize + written.len();
-        self.edit(|bytes| {
-            bytes.resize(bytes.len().max(range.end), 0);
-            bytes[range].copy_from_slice(written.as_ref());
-        });
-        if options.contains(WriteOptions::SYNC) { self.sync().await } else { Ok(()) }
+    pub(super) fn has_quorum(&self, view: u64, phase: Phase) -> bool {
+        self.entries.lock().quorums.contains_key(&(view, phase))
     }
 
-    async fn resize(&self, len: u64) -> Result<(), Error> {
-        self.edit(|bytes| bytes.resize(len as usize, 0));
-        Ok(())
-    }
-
-    async fn sync(&self) -> Result<(), Error> {
-        self.journal.sync().await
-    }
-
-    async fn start_sync(&self) -> Handle<()> {
-        Handle::from_future(self.journal.sync())
+    /// A certificate, as a message.
+    pub(super) fn write_quorum(&self, view: u64, phase: Phase) -> Option<Vec<u8>> {
+        let entries = self.entries.lock();
+        entries.quorums.get(&(view, phase)).map(|(vote, it)| super::wire::write(vote, it))
     }
 }

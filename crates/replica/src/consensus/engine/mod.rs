@@ -1,51 +1,67 @@
-//! The only module that knows commonware's Simplex.
+//! Simplex, as one state machine without tasks or timers.
 //!
 //! The engine orders digests and nothing else. It asks the rest of the replica to propose, verify
-//! and certify them through [`Call`]s, and is given our own signatures (`scheme`), links
-//! (`channels`), disk (`journal`), clock (`time`) and tasks (`context`).
+//! and certify them through [`Call`]s, and is told when to give up on a view.
+//!
+//! | File | Is about |
+//! |---|---|
+//! | `rules`, `model` | Which votes may be cast, and the check that they are safe. Start here |
+//! | `tally` | Signatures, and certificates |
+//! | `journal`, `format_1` | What is kept on disk |
+//! | `calls` | Questions and reports, in order |
+//! | `fetching` | Certificates that were missed |
+//! | `wire` | The bytes of votes and certificates |
 
-mod application;
-mod channels;
-mod context;
+mod calls;
+mod fetching;
+pub(crate) mod format_1;
 mod journal;
-mod scheme;
-mod time;
+#[cfg(test)]
+mod model;
+mod rules;
+mod tally;
+#[cfg(test)]
+mod tests;
+mod wire;
 
-use std::{num::NonZeroUsize, sync::Arc, time::Duration};
-
-use commonware_consensus::{
-    simplex::{self, ForwardPolicy, SkipPolicy},
-    types::{Epoch, ViewDelta},
+use std::{
+    mem,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
 };
-use commonware_parallel::Sequential;
-use commonware_runtime::buffer::paged::CacheRef;
-use commonware_utils::{NZU16, NZUsize, NonZeroDuration};
-use futures::{FutureExt, channel::mpsc, future::BoxFuture};
-use tallyport_net::Clock;
-use tallyport_protocol::{Network, ReplicaId};
 
-pub use self::scheme::{read_vote, write_vote};
+use tallyport_net::Clock;
+use tallyport_protocol::{
+    Certificate, Digest, Network, REPLICAS, ReplicaId, SignedVote, Vote, VoteKind, leaders, term,
+};
+
+pub use self::wire::{read_vote, write_vote};
 use self::{
-    application::Application,
-    channels::{Inbound, Sender},
-    context::Context,
-    scheme::{Rotation, Scheme},
-    time::{FOR_EVER, Time},
+    calls::Calls,
+    fetching::Fetching,
+    rules::{Proposal, Voter},
+    tally::{Ballot, Tally},
 };
 pub(crate) use self::{
-    application::{Call, Phase, Reply},
-    channels::MAX_MESSAGE_BYTES,
-    journal::{Journal, Sections},
-    scheme::{write_finalization, write_notarization},
+    calls::{Call, Phase},
+    journal::{Entries, Entry, Journal},
+    wire::{MAX_MESSAGE_BYTES, write_finalization, write_notarization},
 };
 use crate::{
     Signer,
-    chain::Floor,
+    chain::{Floor, Notarization},
     messages::{Channel, PeerMessage, Post},
 };
 
-/// How many messages may wait in each of the engine's queues.
-const QUEUE: NonZeroUsize = NZUsize!(256);
+/// Votes are counted for this many views either side of the present one.
+const COUNTED_VIEWS: u64 = 32;
+
+/// While so many calls wait behind a vote that is not saved, peers are not heard.
+const MAX_WAITING_CALLS: usize = 1_024;
+
+/// For how long a peer is ignored once it has sent a false signature. Never for good: the shard may need it once it is repaired.
+const MUTE: Duration = Duration::from_secs(2);
 
 /// What the engine is started with.
 #[derive(Clone)]
@@ -58,76 +74,293 @@ pub(crate) struct Setup {
     /// Makes a message of the bytes that it sends by itself.
     pub wrap: fn(Channel, Vec<u8>) -> PeerMessage,
     pub journal: Journal,
-    pub calls: mpsc::UnboundedSender<Call>,
-    pub seed: [u8; 32],
 }
 
-/// A running engine.
+/// One replica's part in one [term] of Simplex.
 pub(crate) struct Engine {
-    inbound: Inbound,
-    journal: Journal,
-    time: Time,
+    setup: Setup,
+    voter: Voter,
+    tally: Tally,
+    calls: Calls,
+    fetching: Fetching,
+    /// The latest view for which it has asked to propose or verify, and the view of that block's parent.
+    asked: (u64, u64),
+    /// Whether anything has happened that may let it ask.
+    has_news: bool,
+    muted_until: [Duration; REPLICAS],
 }
 
 impl Engine {
-    /// Starts an engine that never votes at or below the view of `floor`. It runs while the returned future is polled.
-    pub fn start(setup: Setup, floor: Floor) -> (Self, BoxFuture<'static, ()>) {
-        let Setup { network, me, signer, clock, post, wrap, journal, calls, seed } = setup;
-        let retry = Duration::from_millis(network.timing().leader_timeout_ms.into());
-        let time = Time::new(clock.clone());
-        let (context, tasks) = Context::new(time.clone(), journal.clone(), seed);
-        let (inbound, receivers) = Inbound::new(clock);
-        let application = Application::new(calls.clone());
-        let sender =
-            Sender { channel: Channel::Votes, me, post, wrap, journal: journal.clone(), calls };
-        let config = simplex::Config {
-            scheme: Scheme::new(network, me, signer, journal.clone(), &floor),
-            elector: Rotation(me.shard),
-            blocker: inbound.blocker(),
-            automaton: application.clone(),
-            relay: application.clone(),
-            reporter: application,
-            track_historical_votes: false,
-            strategy: Sequential,
-            partition: "votes".to_owned(),
-            mailbox_size: QUEUE,
-            epoch: Epoch::new(0),
-            floor: scheme::floor(&floor),
-            replay_buffer: NZUsize!(4096),
-            write_buffer: NZUsize!(2048),
-            // With its checksum, such a page has 256 bytes.
-            page_cache: CacheRef::new(NZU16!(244), NZUsize!(16)),
-            leader_timeout: FOR_EVER * 2,
-            certification_timeout: FOR_EVER * 3,
-            timeout_retry: retry,
-            view_retention: ViewDelta::new(4),
-            skip: SkipPolicy::Disabled,
-            fetch_timeout: NonZeroDuration::new_panic(retry * 4),
-            fetch_retry_delay: retry / 4,
-            forward: ForwardPolicy::Disabled,
+    /// Starts an engine that never votes at or below the view of `floor`. It goes on from its journal,
+    /// and repeats its latest votes, which may never have left.
+    pub fn start(setup: Setup, floor: Floor) -> Self {
+        let (floor_view, block) = match floor {
+            Floor::Genesis { view, block } => (view, block),
+            Floor::Final(it) => {
+                setup.journal.add(Entry::Quorum(it.header.finalize_vote(), it.certificate.into()));
+                (it.header.view, it.header.digest())
+            }
         };
-        let [votes, certificates, resolver] = receivers;
-        let stopped = simplex::Engine::new(context, config).start(
-            (sender.clone(), votes),
-            (Sender { channel: Channel::Certificates, ..sender.clone() }, certificates),
-            (Sender { channel: Channel::Resolver, ..sender }, resolver),
-        );
-        let running = futures::future::select(stopped, tasks).map(drop).boxed();
-        (Self { inbound, journal, time }, running)
+        let (entries, voter) = (setup.journal.since(floor_view), Voter::new(floor_view, block));
+        let (tally, calls, fetching, asked, muted_until) = Default::default();
+        let mut engine =
+            Self { setup, voter, tally, calls, fetching, asked, has_news: true, muted_until };
+        for entry in &entries {
+            match *entry {
+                Entry::Quorum(vote, _) => engine.voter.learn(vote.view, vote.kind),
+                Entry::Cast(SignedVote { vote, .. }) => engine.voter.recall(vote.view, vote.kind),
+            }
+        }
+        let passed = engine.voter.view() - 1;
+        for entry in entries {
+            match entry {
+                Entry::Quorum(vote, it) if vote.view > floor_view => engine.report(vote, it),
+                Entry::Cast(it) if it.vote.view >= passed && engine.lacks(&it.vote) => {
+                    engine.cast(it.vote.view, it.vote.kind);
+                }
+                _ => {}
+            }
+        }
+        engine.calls.push(Call::Passed { view: passed });
+        engine
     }
 
-    /// Hands the engine a peer's message, and returns whether it took it.
-    pub fn receive(&mut self, from: u8, channel: Channel, bytes: Vec<u8>) -> bool {
-        self.inbound.deliver(from, channel, bytes)
-    }
-
-    /// Makes the engine vote to nullify the view that it is in, if it still may.
-    pub fn give_up(&self) {
-        self.time.leap(FOR_EVER * 4);
+    /// Its next question or report. Only the disk wakes the caller, who must ask again after telling it anything.
+    pub fn poll_call(&mut self, context: &mut Context<'_>) -> Poll<Call> {
+        // A leader builds its block while its vote for the parent is saved.
+        if (!self.is_saving_vote() || self.leader() == self.setup.me.index)
+            && mem::take(&mut self.has_news)
+            && let Some(question) = self.next_question()
+        {
+            return Poll::Ready(question);
+        }
+        let call = ready!(self.calls.poll_next(context));
+        // Our vote goes into no certificate before it is saved.
+        if let Call::Vote { vote, .. } = &call
+            && let Some(signed) = self.setup.journal.cast(vote.view, Phase::of(vote))
+        {
+            self.count(self.setup.me.index, Ballot { signed, is_checked: true });
+        }
+        Poll::Ready(call)
     }
 
     /// Whether it is waiting for the disk.
     pub fn is_saving_vote(&self) -> bool {
-        self.journal.has_vote()
+        self.calls.has_vote()
+    }
+
+    /// Whether this is a question whose answer it has no more use for.
+    pub fn has_lapsed(&self, call: &Call) -> bool {
+        match *call {
+            Call::Propose { view, .. } | Call::Verify { view, .. } => {
+                view < self.voter.view() || self.voter.has_voted()
+            }
+            Call::Certify { view, .. } => view <= self.voter.final_view(),
+            _ => false,
+        }
+    }
+
+    /// Answers [`Call::Propose`] with our block, or [`Call::Verify`] with a yes.
+    pub fn notarize(&mut self, view: u64, block: Digest) {
+        let (asked_view, parent_view) = self.asked;
+        if (asked_view, self.voter.view()) == (view, view)
+            && let Some(kind) = self.voter.notarize(Proposal { parent_view, block })
+        {
+            self.cast(view, kind);
+        }
+    }
+
+    /// Answers [`Call::Certify`].
+    pub fn certify(&mut self, view: u64) {
+        if self.voter.uncertified(view).is_none() {
+            return;
+        }
+        if let Some(kind) = self.voter.certify(view) {
+            self.cast(view, kind);
+        }
+        self.calls.push(Call::Passed { view });
+        self.has_news = true;
+    }
+
+    /// Votes to nullify the view that it is in. From the second time on, it also repeats the certificate by which that began.
+    pub fn give_up(&mut self) {
+        let (view, kind) = (self.voter.view(), self.voter.nullify());
+        if self.has_given_up() {
+            let phases = [Phase::Finalize, Phase::Nullify, Phase::Notarize];
+            let entry = phases.into_iter().find_map(|phase| self.certificate(view - 1, phase));
+            entry.into_iter().for_each(|call| self.calls.push(call));
+        }
+        self.cast(view, kind);
+    }
+
+    /// Whether it has voted to nullify the view that it is in.
+    pub fn has_given_up(&self) -> bool {
+        self.setup.journal.cast(self.voter.view(), Phase::Nullify).is_some()
+    }
+
+    /// Asks for the certificates that it lacks. Returns when to do so again.
+    pub fn fetch(&mut self, now: Duration) -> Option<Duration> {
+        let Setup { network, me, post, wrap, .. } = &self.setup;
+        let again = now + Duration::from_millis(network.timing().leader_timeout_ms.into());
+        for view in self.fetching.take_due(now, again) {
+            let peers = self.fetching.next_peers(me.index, self.leader());
+            post.to_peers(peers, &wrap(Channel::Resolver, view.to_be_bytes().into()));
+        }
+        self.fetching.next_due()
+    }
+
+    /// Takes a peer's message. Returns false if it was not listening.
+    pub fn receive(&mut self, peer: u8, channel: Channel, bytes: &[u8]) -> bool {
+        let is_stuck = self.is_saving_vote() && self.calls.len() >= MAX_WAITING_CALLS;
+        if is_stuck || self.muted_until[usize::from(peer)] > self.setup.clock.elapsed() {
+            return false;
+        }
+        match (channel, bytes.try_into()) {
+            (Channel::Votes, _) => self.on_vote(peer, bytes),
+            (Channel::Resolver, Ok(view)) => self.on_question(peer, u64::from_be_bytes(view)),
+            (Channel::Resolver | Channel::Certificates, _) => self.on_certificate(peer, bytes),
+        }
+        true
+    }
+
+    fn on_vote(&mut self, peer: u8, bytes: &[u8]) {
+        match read_vote(self.setup.me.shard, bytes) {
+            Some((signer, vote, signature)) if signer == peer => {
+                self.has_news |= (vote.view, peer) == (self.voter.view(), self.leader());
+                let signed = SignedVote { vote, signature };
+                self.count(peer, Ballot { signed, is_checked: false });
+            }
+            _ => self.mute(peer),
+        }
+    }
+
+    fn on_certificate(&mut self, peer: u8, bytes: &[u8]) {
+        match wire::read::<Box<_>>(self.setup.me.shard, bytes) {
+            Some((vote, _)) if !self.lacks(&vote) => {}
+            Some((vote, it)) if self.tally.verify(&self.setup.network, vote, &it) => {
+                self.learn(vote, it);
+            }
+            _ => self.mute(peer),
+        }
+    }
+
+    /// Answers with the view's certificates, or with a finalization that makes them needless.
+    fn on_question(&self, peer: u8, view: u64) {
+        let (Setup { post, wrap, journal, .. }, final_view) =
+            (&self.setup, self.voter.final_view());
+        let phases: &[_] =
+            if view > final_view { &[Phase::Notarize, Phase::Nullify] } else { &[Phase::Finalize] };
+        for bytes in phases.iter().filter_map(|&it| journal.write_quorum(view.max(final_view), it))
+        {
+            post.to_peers([peer], &wrap(Channel::Resolver, bytes));
+        }
+    }
+
+    fn mute(&mut self, peer: u8) {
+        self.muted_until[usize::from(peer)] = self.setup.clock.elapsed() + MUTE;
+    }
+
+    /// Whether a certificate of this vote would be news.
+    fn lacks(&self, vote: &Vote) -> bool {
+        vote.view > self.voter.final_view()
+            && term::start_of(vote.view) == term::start_of(self.voter.view())
+            && !self.setup.journal.has_quorum(vote.view, Phase::of(vote))
+    }
+
+    fn count(&mut self, signer: u8, ballot: Ballot) {
+        let (vote, mut forgers) = (ballot.signed.vote, Vec::new());
+        if vote.view.abs_diff(self.voter.view()) <= COUNTED_VIEWS
+            && self.lacks(&vote)
+            && let Some(certificate) =
+                self.tally.add(&self.setup.network, signer, ballot, |it| forgers.push(it))
+        {
+            self.learn(vote, certificate.into());
+        }
+        forgers.into_iter().for_each(|forger| self.mute(forger));
+    }
+
+    /// Takes a new, true certificate.
+    fn learn(&mut self, vote: Vote, certificate: Box<Certificate>) {
+        let (view, phase) = (vote.view, Phase::of(&vote));
+        self.setup.journal.add(Entry::Quorum(vote, certificate.clone()));
+        self.voter.learn(view, vote.kind);
+        let counted = self.voter.view().saturating_sub(COUNTED_VIEWS);
+        self.tally.forget_before(counted.max(self.voter.final_view() + 1));
+        self.calls.push(Call::Certificate { view, phase, bytes: wire::write(&vote, &certificate) });
+        self.report(vote, certificate);
+        self.has_news = true;
+    }
+
+    fn report(&mut self, Vote { view, kind, .. }: Vote, certificate: Box<Certificate>) {
+        match kind {
+            VoteKind::Notarize { parent_view, block } => {
+                let it = Notarization { view, parent_view, block, certificate: *certificate };
+                self.calls.push(Call::Notarized(it.into()));
+                if self.voter.uncertified(view).is_some() {
+                    self.calls.push(Call::Certify { view, block });
+                }
+            }
+            VoteKind::Nullify => self.calls.push(Call::Passed { view }),
+            VoteKind::Finalize { parent_view, block } => {
+                self.calls.push(Call::Finalized { view, parent_view, block, certificate });
+            }
+        }
+    }
+
+    /// Signs and saves a vote that the rules have allowed, or repeats it.
+    fn cast(&mut self, view: u64, kind: VoteKind) {
+        let Setup { network, me, signer, journal, .. } = &self.setup;
+        let vote = Vote { shard: me.shard, zero: 0, view, kind };
+        let signed = journal.cast(view, Phase::of(&vote)).unwrap_or_else(|| {
+            let signed = SignedVote { vote, signature: signer.sign(network, &vote) };
+            journal.add(Entry::Cast(signed));
+            signed
+        });
+        assert_eq!(signed.vote, vote, "a replica has one vote in each phase");
+        let bytes = write_vote(me.index, &vote, signed.signature);
+        self.calls.push_vote(journal.save(), Call::Vote { vote, bytes });
+    }
+
+    /// Asks for the present view's block, once its parent is known. Notes the certificates that are missing for that.
+    fn next_question(&mut self) -> Option<Call> {
+        let (view, offered) = (self.voter.view(), self.offered());
+        self.fetching.want(self.voter.gaps(offered));
+        if self.asked.0 == view || self.voter.has_voted() {
+            return None;
+        }
+        let (parent_view, question) = match offered {
+            Some(Proposal { parent_view, block }) => {
+                let parent = self.voter.parent_in(parent_view)?;
+                (parent_view, Call::Verify { view, parent, block })
+            }
+            None if self.leader() == self.setup.me.index => {
+                let (parent_view, parent) = self.voter.best_parent()?;
+                (parent_view, Call::Propose { view, parent })
+            }
+            None => return None,
+        };
+        self.asked = (view, parent_view);
+        Some(question)
+    }
+
+    /// The block that a quorum has voted for in the present view, or else its leader.
+    fn offered(&self) -> Option<Proposal> {
+        let view = self.voter.view();
+        let led = self.tally.ballot(self.leader(), view, Phase::Notarize);
+        self.voter.uncertified(view).or(match led.map(|it| it.signed.vote.kind) {
+            Some(VoteKind::Notarize { parent_view, block }) => {
+                Some(Proposal { parent_view, block })
+            }
+            _ => None,
+        })
+    }
+
+    fn certificate(&self, view: u64, phase: Phase) -> Option<Call> {
+        let bytes = self.setup.journal.write_quorum(view, phase)?;
+        Some(Call::Certificate { view, phase, bytes })
+    }
+
+    fn leader(&self) -> u8 {
+        leaders::leader(self.setup.me.shard, self.voter.view())
     }
 }
