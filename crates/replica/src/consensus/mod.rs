@@ -325,9 +325,9 @@ impl Consensus {
         Ok(())
     }
 
-    /// See [`Engine::fetch`].
-    pub fn fetch_certificates(&mut self, now: Duration) -> Option<Duration> {
-        self.engine.as_mut()?.fetch(now)
+    /// See [`Engine::retry`].
+    pub fn retry(&mut self, now: Duration) -> Option<Duration> {
+        self.engine.as_mut()?.retry(now)
     }
 
     fn await_turn(

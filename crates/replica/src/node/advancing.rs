@@ -46,7 +46,7 @@ impl Node {
                 None
             },
             self.fetch(missing),
-            self.consensus.fetch_certificates(now),
+            self.consensus.retry(now),
             self.with_consensus(|consensus, cx| consensus.chase_certificates(cx, now)),
             // Nor does one that rejoins give up on a view, whose block a witness may know to be final.
             if self.sync.is_rejoining() {

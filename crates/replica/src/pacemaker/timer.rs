@@ -68,8 +68,8 @@ pub(super) struct Timer {
     pub entered: Duration,
     /// When our latest vote for a block left.
     voted: Duration,
-    /// When we last told the engine to give up on this view.
-    pub gave_up: Option<Duration>,
+    /// Whether we have told the engine to give up on this view.
+    pub has_given_up: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -181,8 +181,8 @@ impl Timer {
     pub fn new(me: ReplicaId, timing: &Timing) -> Self {
         let slack_ms = timing.leader_timeout_ms - timing.heartbeat_ms;
         let waits = Waits::new(Duration::from_millis(slack_ms.into()));
-        let (peers, view, entered, voted, gave_up) = Default::default();
-        Self { me, timing: timing.clone(), waits, peers, view, entered, voted, gave_up }
+        let (peers, view, entered, voted, has_given_up) = Default::default();
+        Self { me, timing: timing.clone(), waits, peers, view, entered, voted, has_given_up }
     }
 
     pub fn view(&self) -> u64 {
@@ -191,7 +191,7 @@ impl Timer {
 
     pub fn enter(&mut self, view: u64, now: Duration) {
         assert!(view >= self.view, "views only go forward");
-        (self.view, self.entered, self.gave_up) = (view, now, None);
+        (self.view, self.entered, self.has_given_up) = (view, now, false);
         self.peers.iter_mut().for_each(|peer| peer.present_since = None);
         let own = &mut self.peers[usize::from(self.me.index)];
         (own.level_in, own.proposed_in) = (view, view);
@@ -203,7 +203,7 @@ impl Timer {
         // What goes beyond this is an outage, and says nothing of the next block.
         let most = self.waits.wait() + MARGIN * 2;
         let since = |then: Duration| now.saturating_sub(then).min(most);
-        let (index, has_won) = (self.leader_index(), is_notarized && self.gave_up.is_none());
+        let (index, has_won) = (self.leader_index(), is_notarized && !self.has_given_up);
         let is_wait_proven = self.count(|peer| peer.has_won) > FAULTS;
         let leader = &mut self.peers[index];
         leader.has_won = has_won;

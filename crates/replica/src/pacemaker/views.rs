@@ -23,9 +23,6 @@ impl Pacemaker {
         now: Duration,
     ) -> Verdict {
         assert_eq!(view, self.timer.view(), "the timer is told of every view");
-        // The engine then repeats its vote.
-        let again =
-            self.timer.gave_up.map(|then| then + self.pace.heartbeat() + self.timer.waits.slack);
         let leader = leaders::leader(self.me.shard, view);
         // Two that are gone are all the faults that a shard may have.
         let may_lie = leader != self.me.index && self.timer.gone() < FAULTS;
@@ -39,18 +36,14 @@ impl Pacemaker {
         if facts.block == Proposal::Missing && (facts.is_benched || self.timer.is_gone(leader)) {
             self.reputation.pass_over(leader, view);
         }
-        let verdict = match again {
-            Some(again) if now < again => Verdict::WaitUntil(again),
-            Some(_) => Verdict::GiveUp,
-            None => self.timer.verdict(facts, now),
-        };
+        if self.timer.has_given_up {
+            return Verdict::WaitUntil(Duration::MAX);
+        }
+        let verdict = self.timer.verdict(facts, now);
         if verdict == Verdict::GiveUp {
-            if again.is_none() {
-                let (waited, wait) =
-                    (now.saturating_sub(self.timer.entered), self.timer.waits.wait());
-                tracing::debug!(view, ?waited, ?wait, ?facts, "giving up");
-            }
-            self.timer.gave_up = Some(now);
+            let (waited, wait) = (now.saturating_sub(self.timer.entered), self.timer.waits.wait());
+            tracing::debug!(view, ?waited, ?wait, ?facts, "giving up");
+            self.timer.has_given_up = true;
         }
         verdict
     }

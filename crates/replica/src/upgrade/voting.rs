@@ -142,10 +142,11 @@ impl Voting {
                 }
             }
             Stage::Voting(engine) => {
-                engine.fetch(now);
+                engine.retry(now);
                 let doublings = (self.views_entered / REPLICAS as u32).min(MAX_DOUBLINGS);
-                let times = if engine.has_given_up() { 1 } else { 1 << doublings };
-                if self.view.1 + self.first_timeout * times <= now && !engine.is_saving_vote() {
+                if self.view.1 + self.first_timeout * (1 << doublings) <= now
+                    && !engine.is_saving_vote()
+                {
                     engine.give_up();
                     self.view.1 = now;
                 }

@@ -55,7 +55,7 @@ impl Entries {
         latest.map_or(0, |&(view, _)| view)
     }
 
-    fn all(&self) -> impl Iterator<Item = Entry> {
+    pub(super) fn all(&self) -> impl Iterator<Item = Entry> {
         let quorums = self.quorums.values().cloned().map(|(vote, it)| Entry::Quorum(vote, it));
         quorums.chain(self.cast.values().copied().map(Entry::Cast))
     }

@@ -87,12 +87,14 @@ pub(crate) struct Engine {
     asked: (u64, u64),
     /// Whether anything has happened that may let it ask.
     has_news: bool,
+    /// Its latest vote to nullify: the view, and when it was last sent.
+    gave_up: (u64, Duration),
     muted_until: [Duration; REPLICAS],
 }
 
 impl Engine {
     /// Starts an engine that never votes at or below the view of `floor`. It goes on from its journal,
-    /// and repeats its latest votes, which may never have left.
+    /// and repeats its latest votes and certificates, which may never have left.
     pub fn start(setup: Setup, floor: Floor) -> Self {
         let (floor_view, block) = match floor {
             Floor::Genesis { view, block } => (view, block),
@@ -102,9 +104,18 @@ impl Engine {
             }
         };
         let (entries, voter) = (setup.journal.since(floor_view), Voter::new(floor_view, block));
-        let (tally, calls, fetching, asked, muted_until) = Default::default();
-        let mut engine =
-            Self { setup, voter, tally, calls, fetching, asked, has_news: true, muted_until };
+        let (tally, calls, fetching, asked, gave_up, muted_until) = Default::default();
+        let mut engine = Self {
+            setup,
+            voter,
+            tally,
+            calls,
+            fetching,
+            asked,
+            has_news: true,
+            gave_up,
+            muted_until,
+        };
         for entry in &entries {
             match *entry {
                 Entry::Quorum(vote, _) => engine.voter.learn(vote.view, vote.kind),
@@ -114,7 +125,12 @@ impl Engine {
         let passed = engine.voter.view() - 1;
         for entry in entries {
             match entry {
-                Entry::Quorum(vote, it) if vote.view > floor_view => engine.report(vote, it),
+                Entry::Quorum(vote, it) if vote.view > floor_view => {
+                    if vote.view >= passed {
+                        engine.show(vote.view, Phase::of(&vote));
+                    }
+                    engine.report(vote, it);
+                }
                 Entry::Cast(it) if it.vote.view >= passed && engine.lacks(&it.vote) => {
                     engine.cast(it.vote.view, it.vote.kind);
                 }
@@ -182,31 +198,29 @@ impl Engine {
         self.has_news = true;
     }
 
-    /// Votes to nullify the view that it is in. From the second time on, it also repeats the certificate by which that began.
+    /// Votes to nullify the view that it is in, and [repeats](Self::retry) that for as long as the view lasts.
     pub fn give_up(&mut self) {
         let (view, kind) = (self.voter.view(), self.voter.nullify());
-        if self.has_given_up() {
-            let phases = [Phase::Finalize, Phase::Nullify, Phase::Notarize];
-            let entry = phases.into_iter().find_map(|phase| self.certificate(view - 1, phase));
-            entry.into_iter().for_each(|call| self.calls.push(call));
-        }
         self.cast(view, kind);
     }
 
-    /// Whether it has voted to nullify the view that it is in.
-    pub fn has_given_up(&self) -> bool {
-        self.setup.journal.cast(self.voter.view(), Phase::Nullify).is_some()
-    }
-
-    /// Asks for the certificates that it lacks. Returns when to do so again.
-    pub fn fetch(&mut self, now: Duration) -> Option<Duration> {
-        let Setup { network, me, post, wrap, .. } = &self.setup;
-        let again = now + Duration::from_millis(network.timing().leader_timeout_ms.into());
+    /// Repeats a vote to nullify, with the certificate by which its view began, and asks for the certificates that
+    /// it lacks. Returns when to do so again.
+    pub fn retry(&mut self, now: Duration) -> Option<Duration> {
+        let repeat =
+            |it: &Self| (it.gave_up.0 == it.voter.view()).then(|| it.gave_up.1 + it.pause());
+        if repeat(self).is_some_and(|due| due <= now) && !self.is_saving_vote() {
+            self.give_up();
+            let phases = [Phase::Finalize, Phase::Nullify, Phase::Notarize];
+            _ = phases.into_iter().any(|phase| self.show(self.voter.view() - 1, phase));
+        }
+        let (Setup { me, post, wrap, .. }, again) = (&self.setup, now + self.pause());
         for view in self.fetching.take_due(now, again) {
             let peers = self.fetching.next_peers(me.index, self.leader());
             post.to_peers(peers, &wrap(Channel::Resolver, view.to_be_bytes().into()));
         }
-        self.fetching.next_due()
+        let repeat = repeat(self).filter(|_| !self.is_saving_vote());
+        self.fetching.next_due().into_iter().chain(repeat).min()
     }
 
     /// Takes a peer's message. Returns false if it was not listening.
@@ -286,7 +300,7 @@ impl Engine {
         self.voter.learn(view, vote.kind);
         let counted = self.voter.view().saturating_sub(COUNTED_VIEWS);
         self.tally.forget_before(counted.max(self.voter.final_view() + 1));
-        self.calls.push(Call::Certificate { view, phase, bytes: wire::write(&vote, &certificate) });
+        self.show(view, phase);
         self.report(vote, certificate);
         self.has_news = true;
     }
@@ -309,7 +323,10 @@ impl Engine {
 
     /// Signs and saves a vote that the rules have allowed, or repeats it.
     fn cast(&mut self, view: u64, kind: VoteKind) {
-        let Setup { network, me, signer, journal, .. } = &self.setup;
+        let Setup { network, me, signer, journal, clock, .. } = &self.setup;
+        if kind == VoteKind::Nullify {
+            self.gave_up = (view, clock.elapsed());
+        }
         let vote = Vote { shard: me.shard, zero: 0, view, kind };
         let signed = journal.cast(view, Phase::of(&vote)).unwrap_or_else(|| {
             let signed = SignedVote { vote, signature: signer.sign(network, &vote) };
@@ -355,9 +372,15 @@ impl Engine {
         })
     }
 
-    fn certificate(&self, view: u64, phase: Phase) -> Option<Call> {
-        let bytes = self.setup.journal.write_quorum(view, phase)?;
-        Some(Call::Certificate { view, phase, bytes })
+    /// Hands over a certificate for peers, and returns whether it has it.
+    fn show(&mut self, view: u64, phase: Phase) -> bool {
+        let bytes = self.setup.journal.write_quorum(view, phase);
+        bytes.map(|bytes| self.calls.push(Call::Certificate { view, phase, bytes })).is_some()
+    }
+
+    /// The time between two tries.
+    fn pause(&self) -> Duration {
+        Duration::from_millis(self.setup.network.timing().leader_timeout_ms.into())
     }
 
     fn leader(&self) -> u8 {
