@@ -57,6 +57,7 @@ mod request_versions;
 mod resident;
 mod resume;
 mod salt;
+mod series;
 mod standing;
 mod stream;
 mod tags;
@@ -108,7 +109,7 @@ pub use name::RequestName;
 pub use network::{ManifestError, Network};
 pub use opening::{Opening, OpeningBalances, OpeningError};
 pub use promise::{COMMIT_BLOCKS, PROMISE};
-pub use purpose::{MAX_END_TO_END_CHARS, Purpose};
+pub use purpose::{MAX_END_TO_END_CHARS, MAX_RESERVATION_S, Purpose, Return, ReturnReason};
 pub use receipt::{Receipt, ReceiptError, ShardProof};
 pub use request::{
     AccountChange, Action, Leg, MAX_LEGS, MAX_LIFETIME_MS, MAX_REFERENCE_BYTES, Malformed, Request,
@@ -118,6 +119,7 @@ pub use request_versions::Lasting;
 pub use resident::{CountProof, Resident};
 pub use resume::Resume;
 pub use salt::Salt;
+pub use series::Series;
 pub use standing::{Credit, StandingVote};
 pub use stream::{Batch, Delivery, Slice, SliceProof, StreamHead};
 pub use tags::{TagKeys, Tagger, Tags};
