@@ -2,12 +2,19 @@
 //!
 //! Three replicas are correct, and the fourth signs anything, so two correct votes make a quorum. Every leader may
 //! be a liar, and offer each replica any block on any parent. A certificate reaches any replica at any time, or never.
-//! A replica may restart at any time, with its own votes and its latest finalization, and has to learn the rest again.
+//! A replica may restart at any time, with its own votes, and has to learn the rest again.
+//!
+//! A state is only the votes that have been sent. What a replica may know is found by letting it restart, and then learn
+//! and certify in every order. That covers one that has not restarted, which is checked at every step.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use itertools::{Itertools, iproduct};
-use stateright::{Checker, Model, Property};
+use parking_lot::Mutex;
+use stateright::{Checker, HasDiscoveries, Model, Property};
 use tallyport_protocol::{Digest, VoteKind};
 
 use super::rules::{Proposal, Voter};
@@ -50,24 +57,11 @@ impl From<Cast> for VoteKind {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Replica {
-    voter: Voter,
-    /// Every vote that has left it, with its view.
-    sent: BTreeSet<(u64, Cast)>,
-}
+/// Votes, each with its view.
+type Votes = BTreeSet<(u64, Cast)>;
 
-/// The replicas are alike, so they are kept in order.
-type Shard = [Replica; CORRECT];
-
-#[derive(Clone, Debug, PartialEq)]
-enum Event {
-    Offer(Proposal),
-    GiveUp,
-    Certify(u64),
-    Learn(u64, Cast),
-    Restart,
-}
+/// What each correct replica has sent. They are alike, so they are kept in order.
+type Shard = [Votes; CORRECT];
 
 struct Simplex {
     views: u64,
@@ -75,10 +69,60 @@ struct Simplex {
     rivals: u8,
     /// The votes that a restart forgets.
     forgets: fn(Cast) -> bool,
+    /// What a replica can send next, by what it has sent and what quorums have.
+    known: Mutex<BTreeMap<[Votes; 2], Arc<Votes>>>,
 }
 
-fn quorums(shard: &Shard) -> Vec<(u64, Cast)> {
-    let sent = shard.iter().flat_map(|replica| &replica.sent).copied().sorted();
+impl Simplex {
+    /// Every state that a replica can be in without a further vote, and each vote that it can cast, with the state after that.
+    fn explore(&self, sent: &Votes, quorums: &Votes) -> (BTreeSet<Voter>, Vec<(u64, Cast, Voter)>) {
+        let mut restarted = Voter::new(0, Digest::ZERO);
+        let saved = sent.iter().filter(|&&(_, it)| !(self.forgets)(it));
+        saved.for_each(|&(view, it)| restarted.recall(view, it.into()));
+        let (mut seen, mut open, mut votes) = (BTreeSet::new(), vec![restarted], Vec::new());
+        while let Some(before) = open.pop() {
+            if !seen.insert(before.clone()) {
+                continue;
+            }
+            let mut step = |view, event: &dyn Fn(&mut Voter) -> Option<VoteKind>| {
+                let mut after = before.clone();
+                match event(&mut after).map(Cast::from).filter(|&it| !sent.contains(&(view, it))) {
+                    Some(cast) => votes.push((view, cast, after)),
+                    None => open.push(after),
+                }
+            };
+            for &(view, quorum) in quorums {
+                step(view, &|voter| {
+                    voter.learn(view, quorum.into());
+                    None
+                });
+            }
+            (1..=self.views).for_each(|view| step(view, &|voter| voter.certify(view)));
+            if before.view() <= self.views {
+                step(before.view(), &|voter| Some(voter.nullify()));
+                for (parent_view, rival) in iproduct!(0..=self.views, 0..self.rivals) {
+                    let proposal = Proposal { parent_view, block: Digest([rival; 32]) };
+                    step(before.view(), &|voter| voter.notarize(proposal));
+                }
+            }
+        }
+        (seen, votes)
+    }
+
+    fn next_votes(&self, sent: &Votes, quorums: &Votes) -> Votes {
+        let mut restarts = BTreeMap::new();
+        for (view, cast, after) in self.explore(sent, quorums).1 {
+            let restart = || self.explore(&(sent | &[(view, cast)].into()), quorums).0;
+            let restart = restarts.entry((view, cast)).or_insert_with(restart);
+            let forgets = sent.iter().map(|it| it.1).chain([cast]).any(self.forgets);
+            assert!(forgets || restart.contains(&after), "no restart leads to {after:?}");
+        }
+        restarts.into_keys().collect()
+    }
+}
+
+fn quorums(shard: &Shard) -> Votes {
+    let sent = shard.iter().flatten().copied().sorted();
     sent.dedup_with_count().filter(|it| it.0 >= CORRECT_IN_A_QUORUM).map(|it| it.1).collect()
 }
 
@@ -105,54 +149,24 @@ fn has_one_chain(shard: &Shard) -> bool {
 
 impl Model for Simplex {
     type State = Shard;
-    type Action = (usize, Event);
+    type Action = (usize, (u64, Cast));
 
     fn init_states(&self) -> Vec<Shard> {
-        let replica = |()| Replica { voter: Voter::new(0, Digest::ZERO), sent: BTreeSet::new() };
-        vec![[(); CORRECT].map(replica)]
+        vec![Shard::default()]
     }
 
     fn actions(&self, shard: &Shard, actions: &mut Vec<Self::Action>) {
-        let quorums = quorums(shard);
-        for (index, Replica { voter, .. }) in shard.iter().enumerate() {
-            let mut add = |event| actions.push((index, event));
-            if voter.view() <= self.views {
-                for (parent_view, rival) in iproduct!(0..=voter.view(), 0..self.rivals) {
-                    add(Event::Offer(Proposal { parent_view, block: Digest([rival; 32]) }));
-                }
-                add(Event::GiveUp);
-            }
-            (1..=self.views).for_each(|view| add(Event::Certify(view)));
-            quorums.iter().for_each(|&(view, cast)| add(Event::Learn(view, cast)));
-            add(Event::Restart);
+        let (quorums, mut known) = (quorums(shard), self.known.lock());
+        for (index, sent) in shard.iter().enumerate() {
+            let next = known.entry([sent.clone(), quorums.clone()]);
+            let next = next.or_insert_with(|| self.next_votes(sent, &quorums).into());
+            actions.extend(next.iter().map(|&vote| (index, vote)));
         }
     }
 
-    fn next_state(&self, shard: &Shard, (index, event): Self::Action) -> Option<Shard> {
-        let (before, mut cast) = (&shard[index], None);
-        let (mut voter, present) = (before.voter.clone(), before.voter.view());
-        match event {
-            Event::Offer(proposal) => cast = voter.notarize(proposal).map(|it| (present, it)),
-            Event::GiveUp => cast = Some((present, voter.nullify())),
-            Event::Certify(view) => cast = voter.certify(view).map(|it| (view, it)),
-            Event::Learn(view, quorum) => voter.learn(view, quorum.into()),
-            Event::Restart => {
-                voter = Voter::new(0, Digest::ZERO);
-                for (view, quorum) in quorums(shard) {
-                    if view == before.voter.final_view() && matches!(quorum, Cast::Finalize(_)) {
-                        voter.learn(view, quorum.into());
-                    }
-                }
-                let saved = before.sent.iter().filter(|&&(_, it)| !(self.forgets)(it));
-                saved.for_each(|&(view, it)| voter.recall(view, it.into()));
-            }
-        }
-        if cast.is_none() && voter == before.voter {
-            return None;
-        }
+    fn next_state(&self, shard: &Shard, (index, vote): Self::Action) -> Option<Shard> {
         let mut shard = shard.clone();
-        shard[index].voter = voter;
-        shard[index].sent.extend(cast.map(|(view, it)| (view, it.into())));
+        shard[index].insert(vote);
         shard.sort();
         Some(shard)
     }
@@ -165,14 +179,15 @@ impl Model for Simplex {
                 let skips = |&(view, cast): &(u64, Cast)| {
                     view == model.views && matches!(cast, Cast::Finalize(it) if it.parent_view == 0)
                 };
-                quorums.iter().any(skips) && matches!(quorums[0], (1, Cast::Notarize(_)))
+                quorums.iter().any(skips) && matches!(quorums.first(), Some((1, Cast::Notarize(_))))
             }),
         ]
     }
 }
 
 fn check(views: u64, rivals: u8, forgets: fn(Cast) -> bool) -> impl Checker<Simplex> {
-    Simplex { views, rivals, forgets }.checker().threads(4).spawn_dfs().join()
+    let checker = Simplex { views, rivals, forgets, known: Mutex::default() }.checker();
+    checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()
 }
 
 #[test]
