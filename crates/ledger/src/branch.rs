@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use tallyport_protocol::{
     Digest, Fence, Header, Inputs, Network, Request, RequestId, RequestKey, ShardId, SignedRequest,
-    Stamp, Verified, leaders,
+    Stamp, TaggedHead, Verified, leaders,
 };
 
 use crate::{
     Admission, Draft, Forecast, Ledger, ShelfLife,
     accounts::Workspace,
     books::Books,
-    commit::{Claim, Closes, Closing, Execution},
+    commit::{Claim, Closes, Closing, Execution, Reservations},
     entries::Daybook,
     ids::{self, Ids, Turnover},
 };
@@ -45,7 +45,12 @@ impl<'a> Branch<'a> {
         self.drafts.last().map_or(&self.ledger.next_network, |draft| &draft.next_network)
     }
 
-    /// The latest round that has been given up, of the amendment which would follow that.
+    /// The first view of the next term, if its last block has ended one.
+    pub fn next_term(&self) -> Option<u64> {
+        tallyport_protocol::term::after(self.header, self.next_network())
+    }
+
+    /// The latest round that has been given up, of the amendment which the next block could execute.
     pub fn fence(&self) -> Option<Fence> {
         self.books.amending.fence
     }
@@ -102,6 +107,11 @@ impl<'a> Branch<'a> {
         self.clock_ms() > start_by_ms
     }
 
+    /// The earliest time of that clock at which a reservation will expire.
+    pub fn next_expiry_ms(&self) -> Option<u64> {
+        self.books.reservations.iter().filter_map(Reservations::next_deadline_ms).min()
+    }
+
     /// The elapsed time that a block at this date would have.
     pub fn elapsed_ms(&self, date_ms: u64) -> u64 {
         let mut timers = self.books.timers;
@@ -129,6 +139,11 @@ impl<'a> Branch<'a> {
     /// The view of the latest block of `source` whose proof has brought a batch or an acknowledgement, or 0.
     pub fn seen_view(&self, source: ShardId) -> u64 {
         self.books.streams[source.index()].seen_view()
+    }
+
+    /// What those who vote to finalize its last block tag for `receiver`.
+    pub fn tagged_head(&self, receiver: ShardId) -> TaggedHead {
+        TaggedHead::new(self.header, receiver, self.books.streams[receiver.index()].head())
     }
 
     /// Whether `receiver` has been sent anything that it has not acknowledged.

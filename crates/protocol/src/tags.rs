@@ -104,10 +104,30 @@ impl TagKeys {
         }
     }
 
+    /// The public half of the replica's key.
+    pub fn owner(&self) -> PublicKey {
+        self.key.public()
+    }
+
+    /// Goes by this network's replicas from now on.
+    pub fn follow(&mut self, network: &Arc<Network>) {
+        for shard in network.shards() {
+            if !self.are_of(shard, network) {
+                self.shards[shard.index()].take();
+            }
+        }
+        self.network = network.clone();
+    }
+
     /// Whether these were agreed with the keys that a shard has in some epoch.
     pub(crate) fn are_of(&self, shard: ShardId, then: &Directory) -> bool {
         let key = |directory: &Directory, id| directory.replica(id).map(|replica| replica.key);
         shard.replicas().all(|id| key(&self.network, id) == key(then, id))
+    }
+
+    /// This replica's index in its shard.
+    pub(crate) fn index(&self) -> u8 {
+        self.me.index
     }
 
     /// Agrees the keys for a shard ahead of need.

@@ -7,6 +7,7 @@
 //! | File | Is about |
 //! |---|---|
 //! | `proposing`, `trust` | Leading a view |
+//! | `briefing` | What each follower is sent of our plan |
 //! | `following` | Taking another leader's plan and header |
 //! | `resending` | Blocks and votes that were lost on their way |
 //! | `ballots` | Where our votes and certificates go |
@@ -14,6 +15,7 @@
 //! | `engine/` | Simplex itself |
 
 mod ballots;
+mod briefing;
 pub(crate) mod engine;
 mod equivocation;
 mod following;
@@ -30,10 +32,11 @@ use std::{
 
 use rand_chacha::ChaCha20Rng;
 use tallyport_ledger::Branch;
-use tallyport_protocol::{Digest, SignedVote, VoteKind, leaders};
+use tallyport_protocol::{Digest, SignedVote, VoteKind, leaders, term};
 
 use self::{
     ballots::Ballots,
+    briefing::Briefing,
     engine::{Call, Engine, read_vote},
     equivocation::Watch,
     proposing::{Built, Turn},
@@ -42,7 +45,7 @@ use self::{
 };
 use crate::{
     Proposer, Signer,
-    chain::{Chain, Gap},
+    chain::{Chain, Finalization, Gap},
     host::Host,
     mempool::Mempool,
     messages::{Channel, PeerMessage, Post},
@@ -65,6 +68,7 @@ pub(crate) struct Consensus {
     ahead: (u64, Option<Built>),
     questions: Vec<Question>,
     ballots: Ballots,
+    briefing: Briefing,
     resending: Resending,
     trust: Trust,
     watch: Watch,
@@ -103,6 +107,7 @@ impl Consensus {
             ahead: (0, None),
             questions: Vec::new(),
             ballots: Ballots::default(),
+            briefing: Briefing::default(),
             resending: Resending::default(),
             trust: Trust::default(),
             watch: Watch::default(),
@@ -124,8 +129,9 @@ impl Consensus {
     }
 
     fn start_engine(&mut self, cx: &mut Context<'_>) {
+        let term = cx.host.network.at(term::epoch_of_view(cx.chain.floor_view()));
         let setup = engine::Setup {
-            network: cx.host.network.latest().clone(),
+            network: Arc::new(term.expect("a replica knows the term that it is seated in").clone()),
             me: cx.host.me,
             signer: self.signer.clone(),
             clock: cx.host.clock.clone(),
@@ -134,7 +140,14 @@ impl Consensus {
             journal: cx.storage.journal().clone(),
         };
         self.engine = Some(Engine::start(setup, cx.chain.floor()));
-        self.view = cx.chain.floor_view() + 1;
+        self.view = self.view.max(cx.chain.floor_view() + 1);
+    }
+
+    /// Stops the engine, and forgets all that was about its views and its peers.
+    pub fn end_term(&mut self, host: &Host) {
+        (self.engine, self.turn, self.ahead, self.questions) = Default::default();
+        (self.ballots, self.resending) = Default::default();
+        self.watch.forget_retired(&host.network);
     }
 
     /// See [`Engine::poll_call`]. The loop brings the call to [`Self::on_call`].
@@ -194,6 +207,12 @@ impl Consensus {
     ) -> Option<Vec<u8>> {
         let read =
             (channel == Channel::Votes).then(|| read_vote(cx.host.me.shard, &bytes)).flatten();
+        // Its signer may have no seat in this term.
+        if read.is_some_and(|(_, it, _)| {
+            term::start_of(it.view) != term::start_of(cx.chain.floor_view())
+        }) {
+            return None;
+        }
         let own = read.filter(|&(signer, ..)| signer == peer);
         if let Some((_, vote, signature)) = own {
             self.note_vote(cx, peer, SignedVote { vote, signature });
@@ -235,13 +254,18 @@ impl Consensus {
                 cx.chain.add_notarization(*it, Some(cx.storage.log()));
             }
             Call::Passed { view } => self.enter_view(cx, view + 1),
-            Call::Finalized { view, block, certificate, .. } => {
+            Call::Finalized { view, parent_view, block, certificate } => {
                 if let Some((arrived, _)) = cx.chain.proposal(view) {
                     let leader = leaders::leader(cx.host.me.shard, view);
                     let has_voted = self.ballots.has_just_voted(cx.host.me.index, view);
                     cx.pacemaker.finalized(leader, cx.host.clock.elapsed() - arrived, has_voted);
                 }
-                cx.chain.add_certificate(view, block, *certificate);
+                cx.chain.add_finalization(Finalization {
+                    view,
+                    parent_view,
+                    block,
+                    certificate: *certificate,
+                });
                 self.notarized_view = self.notarized_view.max(view);
                 self.enter_view(cx, view + 1);
             }
@@ -307,7 +331,11 @@ impl Consensus {
         match *question {
             Call::Propose { view, parent } => {
                 self.await_turn(cx, view, parent, asked)?;
-                self.turn = Some(Turn { view, parent, is_asked: true });
+                if cx.chain.must_repeat(parent, view) {
+                    self.asker().notarize(view, parent);
+                } else {
+                    self.turn = Some(Turn { view, parent, is_asked: true });
+                }
             }
             Call::Verify { view, parent, block } if self.verify(cx, view, parent, block)? => {
                 self.asker().notarize(view, block);
@@ -356,6 +384,9 @@ impl Consensus {
         digest: Digest,
     ) -> Result<bool, Wait> {
         cx.chain.execute(parent, Some(cx.storage.log()))?;
+        if cx.chain.must_repeat(parent, view) {
+            return Ok(digest == parent);
+        }
         let header = &cx.chain.candidate(&digest).ok_or(Wait::Event)?.header;
         if (header.view, header.parent) != (view, parent) {
             return Ok(false);
@@ -369,8 +400,8 @@ impl Consensus {
 
     /// Does what the pacemaker says about the present view, and returns when to look again.
     pub fn watch_view(&mut self, cx: &mut Context<'_>, now: Duration) -> Option<Duration> {
-        // While it saves a vote, the engine may be in a view that it has not told us of.
-        self.engine.as_ref().filter(|engine| !engine.is_saving_vote())?;
+        // The engine may be in a view that it has not told us of.
+        self.engine.as_ref().filter(|it| !it.is_saving_vote() && it.view() == self.view)?;
         let verdict = cx.pacemaker.watch_view(cx.chain, &*cx.host.clock, self.progress(), now);
         let (Verdict::WaitUntil(until) | Verdict::OutOfTime(until)) = verdict else {
             self.engine.as_mut()?.give_up();
@@ -412,8 +443,12 @@ impl Context<'_> {
         {
             return None;
         }
-        let overhear = |proofs: &[_]| self.relay.overhear(proofs);
-        if !self.chain.validate(digest, &self.host.tag_keys, self.rng, overhear)? {
+        let overhear = |slices: &[_], proofs: &[_]| self.relay.overhear(slices, proofs);
+        let ask = |view| {
+            let leader = leaders::leader(self.host.me.shard, view);
+            self.post.to_peers([leader], &PeerMessage::WantSliceProofs(view));
+        };
+        if !self.chain.validate(digest, &self.host.tag_keys, self.rng, overhear, ask)? {
             return Some(false);
         }
         let (shelf_life, arrived) = self.chain.timeliness(&digest)?;

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use tallyport_ledger::{Branch, Draft};
-use tallyport_protocol::{Block, Digest, Frame, Inputs, Request, Salt, leaders, wire::MAX_ITEMS};
+use tallyport_protocol::{
+    Block, Digest, Frame, Inputs, REPLICAS, Request, Salt, leaders, wire::MAX_ITEMS,
+};
 
 use super::{Consensus, Context};
 use crate::{
@@ -29,10 +31,6 @@ pub(super) struct Built {
     block: Arc<Block>,
     weight: u32,
     draft: Draft,
-    /// Its plan, if that has not been sent either.
-    unsent: Option<Arc<Plan>>,
-    /// Its plan, if that may have to be [sent again](super::resending).
-    kept: Option<Arc<Plan>>,
 }
 
 impl Built {
@@ -62,7 +60,8 @@ impl Consensus {
             Some(digest) => (digest, cx.chain.sighting(&digest).weight),
             None => cx.chain.speculated(view - 1).map(|plan| (plan.digest, plan.weight))?,
         };
-        (self.is_voting() && cx.pacemaker.is_full(weight)).then_some(Turn {
+        let is_due = self.is_voting() && cx.pacemaker.is_full(weight);
+        (is_due && !cx.chain.must_repeat(parent, view)).then_some(Turn {
             view,
             parent,
             is_asked: false,
@@ -94,14 +93,14 @@ impl Consensus {
         }
         match (is_asked, built) {
             (false, built) => self.ahead = (view, built),
-            (true, Some(Built { block, weight, draft, unsent, kept })) => {
+            (true, Some(Built { block, weight, draft })) => {
                 let (frames, room) = (block.inputs.frames.len(), cx.pacemaker.room());
                 tracing::debug!(view, beat_ms = block.header.beat_ms, weight, frames, room, pace = ?cx.pacemaker.pace(), "proposing");
-                let header = PeerMessage::Proposal(Box::new(block.header.clone()));
-                self.resending.keep(kept.map(|plan| (plan, block.header.clone())));
-                match unsent.map(PeerMessage::Plan) {
-                    Some(plan) => self.ballots.send_with_vote(view, vec![plan, header]),
-                    None => cx.post.to_shard(&header),
+                self.briefing.keep_header(&block.header);
+                if weight <= LIGHT {
+                    self.ballots.send_with_vote(view);
+                } else {
+                    cx.post.to_shard(&PeerMessage::Proposal(Box::new(block.header.clone())));
                 }
                 let (log, now) = (cx.storage.log(), cx.host.clock.elapsed());
                 self.asker().notarize(view, cx.chain.add_own(block, draft, log, now));
@@ -143,6 +142,7 @@ impl Consensus {
             let filling = Filling { room, latency, throttle, is_wary, is_risky, now };
             cx.mempool.fill(cx.host, parent, &mut plan, filling, cx.rng)
         })?;
+        plan.inputs.amendment.take_if(|_| !cx.chain.may_amend_in(view));
         hand_over(cx, view, left_out);
         self.proposer.amend(&mut plan);
         Some(plan)
@@ -150,12 +150,11 @@ impl Consensus {
 
     /// Checks and executes a plan. `None` if something in it is false.
     async fn build(&mut self, cx: &mut Context<'_>, plan: Plan) -> Option<Built> {
-        let (weight, plan) = (plan.inputs.weight(), Arc::new(plan));
-        let unsent = (weight <= LIGHT).then(|| plan.clone());
-        let kept = (cx.pacemaker.may_resend() || unsent.is_some()).then(|| plan.clone());
-        if unsent.is_none() {
+        let weight = plan.inputs.weight();
+        self.briefing.keep_plan(&plan);
+        if weight > LIGHT {
             // The plan leaves first, so that the others work on it while we do.
-            cx.post.to_shard(&PeerMessage::Plan(plan.clone()));
+            self.briefing.send_plan(cx, 0..REPLICAS as u8);
             yield_now().await;
         }
         let Host { me, clock, tag_keys, .. } = cx.host;
@@ -168,13 +167,12 @@ impl Consensus {
         let execute = |parent: Branch<'_>| parent.execute(plan.view, plan.time_ms, inputs);
         let draft = cx.chain.on_speculative_branch(plan.parent, execute)?;
         clock.worked(weight, plan.inputs.frames.len());
-        cx.relay.overhear(&plan.proofs);
-        let (header, Plan { view, inputs, proofs, .. }) =
-            (draft.header().clone(), Arc::unwrap_or_clone(plan));
+        cx.relay.overhear(&plan.inputs.deliveries, &plan.proofs);
+        let block = Arc::new(Block { header: draft.header().clone(), inputs: plan.inputs });
         if takes_tags {
-            self.trust.took(view, proofs);
+            self.trust.took(block.clone(), plan.proofs);
         }
-        Some(Built { block: Arc::new(Block { header, inputs }), weight, draft, unsent, kept })
+        Some(Built { block, weight, draft })
     }
 }
 

@@ -9,8 +9,8 @@ use tallyport_archive::Store;
 use tallyport_ledger::GenesisError;
 use tallyport_net::{Clock, Events, tcp::ListenError};
 use tallyport_protocol::{
-    Absence, Digest, Inputs, LapseQuestion, Network, OpeningBalances, Places, ReplicaId,
-    RequestKey, SecretKey, Signature, SliceProof, TagKeys, Vote,
+    Absence, Digest, Evidence, Inputs, LapseQuestion, Network, OpeningBalances, Places, ReplicaId,
+    RequestKey, SecretKey, Signature, TagKeys, Vote,
 };
 use tallyport_store::{Disk, StoreError};
 use tokio::runtime::Handle;
@@ -181,7 +181,7 @@ pub struct Plan {
     /// Its inputs.
     pub inputs: Inputs,
     /// The proof of each delivery.
-    pub proofs: Vec<SliceProof>,
+    pub proofs: Vec<Evidence>,
 }
 
 /// The choices that consensus leaves to a leader.
@@ -273,6 +273,8 @@ pub enum Error {
     HasRoomAgain(StoreError),
     #[error("the operating system refused: {0}")]
     System(#[from] io::Error),
+    #[error("replica {0} has been replaced, and its shard has gone on without it")]
+    Retired(ReplicaId),
     #[error("the {0} stopped")]
     Stopped(&'static str),
     #[error("an invariant is broken, so the replica stopped rather than give a wrong answer")]
@@ -289,7 +291,7 @@ impl Error {
             }
             Self::Store(error) => matches!(error, StoreError::Locked { .. }),
             Self::WouldLoseHistory(_) | Self::System(_) | Self::Stopped(_) | Self::Broken => false,
-            Self::HasRoomAgain(_) | Self::Archive(_) => false,
+            Self::HasRoomAgain(_) | Self::Archive(_) | Self::Retired(_) => false,
         }
     }
 }

@@ -64,10 +64,9 @@ impl Inbox {
 
     /// Whether the sender's last slice of its kind was of this one's block, or of a later block.
     pub fn has_as_late(&self, sender: ReplicaId, slice: &Slice) -> bool {
-        let height = |slice: &Slice| slice.proof.certified.header.height;
         let last =
             self.slices.get(&slice.delivery.source).and_then(|its| its.get(&place(sender, slice)));
-        last.is_some_and(|last| height(last) >= height(slice))
+        last.is_some_and(|last| last.delivery.view >= slice.delivery.view)
     }
 
     pub fn suspect(&mut self, sender: ReplicaId, now: Duration) {
@@ -261,10 +260,11 @@ fn merit(delivery: &Delivery, next: u64, room: u32) -> (Option<u64>, u64) {
     (due.filter(|batch| batch.weight() <= room).map(|_| delivery.end()), delivery.acknowledged)
 }
 
-/// Whether a slice goes beyond what `state` has taken, in its batches or its acknowledgement.
+/// Whether a slice goes beyond what `state` has taken, in its batches or its acknowledgement, under keys that still count.
 fn is_news(Slice { delivery, .. }: &Slice, state: Branch<'_>) -> bool {
-    delivery.end() > state.received(delivery.source)
-        || delivery.acknowledged > state.acknowledged(delivery.source)
+    (delivery.end() > state.received(delivery.source)
+        || delivery.acknowledged > state.acknowledged(delivery.source))
+        && !delivery.is_outdated(state.next_network())
 }
 
 #[cfg(test)]

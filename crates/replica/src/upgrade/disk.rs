@@ -220,7 +220,7 @@ pub(crate) async fn replay(
                 engine::format_1::read(me.shard, &files, &mut entries).ok_or(Error::ForeignData)?
             }
             Record::Owner(owner) if !owners.contains(&owner) => return Err(Error::ForeignData),
-            Record::Owner(_) | Record::Block(_) | Record::Landmark(..) => {}
+            Record::Owner(_) | Record::Block(_) | Record::Landmark(..) | Record::Repeat(_) => {}
         }
     }
     votes.final_view = votes.final_view.max(chain.tip().view);

@@ -160,6 +160,11 @@ impl Engine {
         Poll::Ready(call)
     }
 
+    /// The view that it is in.
+    pub fn view(&self) -> u64 {
+        self.voter.view()
+    }
+
     /// Whether it is waiting for the disk.
     pub fn is_saving_vote(&self) -> bool {
         self.calls.has_vote()
@@ -169,7 +174,7 @@ impl Engine {
     pub fn has_lapsed(&self, call: &Call) -> bool {
         match *call {
             Call::Propose { view, .. } | Call::Verify { view, .. } => {
-                view < self.voter.view() || self.voter.has_voted()
+                view < self.view() || self.voter.has_voted()
             }
             Call::Certify { view, .. } => view <= self.voter.final_view(),
             _ => false,
@@ -179,7 +184,7 @@ impl Engine {
     /// Answers [`Call::Propose`] with our block, or [`Call::Verify`] with a yes.
     pub fn notarize(&mut self, view: u64, block: Digest) {
         let (asked_view, parent_view) = self.asked;
-        if (asked_view, self.voter.view()) == (view, view)
+        if (asked_view, self.view()) == (view, view)
             && let Some(kind) = self.voter.notarize(Proposal { parent_view, block })
         {
             self.cast(view, kind);
@@ -200,19 +205,18 @@ impl Engine {
 
     /// Votes to nullify the view that it is in, and [repeats](Self::retry) that for as long as the view lasts.
     pub fn give_up(&mut self) {
-        let (view, kind) = (self.voter.view(), self.voter.nullify());
+        let (view, kind) = (self.view(), self.voter.nullify());
         self.cast(view, kind);
     }
 
     /// Repeats a vote to nullify, with the certificate by which its view began, and asks for the certificates that
     /// it lacks. Returns when to do so again.
     pub fn retry(&mut self, now: Duration) -> Option<Duration> {
-        let repeat =
-            |it: &Self| (it.gave_up.0 == it.voter.view()).then(|| it.gave_up.1 + it.pause());
+        let repeat = |it: &Self| (it.gave_up.0 == it.view()).then(|| it.gave_up.1 + it.pause());
         if repeat(self).is_some_and(|due| due <= now) && !self.is_saving_vote() {
             self.give_up();
             let phases = [Phase::Finalize, Phase::Nullify, Phase::Notarize];
-            _ = phases.into_iter().any(|phase| self.show(self.voter.view() - 1, phase));
+            _ = phases.into_iter().any(|phase| self.show(self.view() - 1, phase));
         }
         let (Setup { me, post, wrap, .. }, again) = (&self.setup, now + self.pause());
         for view in self.fetching.take_due(now, again) {
@@ -240,7 +244,7 @@ impl Engine {
     fn on_vote(&mut self, peer: u8, bytes: &[u8]) {
         match read_vote(self.setup.me.shard, bytes) {
             Some((signer, vote, signature)) if signer == peer => {
-                self.has_news |= (vote.view, peer) == (self.voter.view(), self.leader());
+                self.has_news |= (vote.view, peer) == (self.view(), self.leader());
                 let signed = SignedVote { vote, signature };
                 self.count(peer, Ballot { signed, is_checked: false });
             }
@@ -277,13 +281,13 @@ impl Engine {
     /// Whether a certificate of this vote would be news.
     fn lacks(&self, vote: &Vote) -> bool {
         vote.view > self.voter.final_view()
-            && term::start_of(vote.view) == term::start_of(self.voter.view())
+            && term::start_of(vote.view) == term::start_of(self.view())
             && !self.setup.journal.has_quorum(vote.view, Phase::of(vote))
     }
 
     fn count(&mut self, signer: u8, ballot: Ballot) {
         let (vote, mut forgers) = (ballot.signed.vote, Vec::new());
-        if vote.view.abs_diff(self.voter.view()) <= COUNTED_VIEWS
+        if vote.view.abs_diff(self.view()) <= COUNTED_VIEWS
             && self.lacks(&vote)
             && let Some(certificate) =
                 self.tally.add(&self.setup.network, signer, ballot, |it| forgers.push(it))
@@ -298,7 +302,7 @@ impl Engine {
         let (view, phase) = (vote.view, Phase::of(&vote));
         self.setup.journal.add(Entry::Quorum(vote, certificate.clone()));
         self.voter.learn(view, vote.kind);
-        let counted = self.voter.view().saturating_sub(COUNTED_VIEWS);
+        let counted = self.view().saturating_sub(COUNTED_VIEWS);
         self.tally.forget_before(counted.max(self.voter.final_view() + 1));
         self.show(view, phase);
         self.report(vote, certificate);
@@ -340,7 +344,7 @@ impl Engine {
 
     /// Asks for the present view's block, once its parent is known. Notes the certificates that are missing for that.
     fn next_question(&mut self) -> Option<Call> {
-        let (view, offered) = (self.voter.view(), self.offered());
+        let (view, offered) = (self.view(), self.offered());
         self.fetching.want(self.voter.gaps(offered));
         if self.asked.0 == view || self.voter.has_voted() {
             return None;
@@ -362,7 +366,7 @@ impl Engine {
 
     /// The block that a quorum has voted for in the present view, or else its leader.
     fn offered(&self) -> Option<Proposal> {
-        let view = self.voter.view();
+        let view = self.view();
         let led = self.tally.ballot(self.leader(), view, Phase::Notarize);
         self.voter.uncertified(view).or(match led.map(|it| it.signed.vote.kind) {
             Some(VoteKind::Notarize { parent_view, block }) => {
@@ -384,6 +388,6 @@ impl Engine {
     }
 
     fn leader(&self) -> u8 {
-        leaders::leader(self.setup.me.shard, self.voter.view())
+        leaders::leader(self.setup.me.shard, self.view())
     }
 }

@@ -1,0 +1,192 @@
+//! Changes of seat, and what retired keys and liars can do about them. The wires have seven ends, so a
+//! nominee here runs in place of its seat's holder. The simulator runs the two side by side.
+
+use std::{sync::Arc, time::Duration};
+
+use rand::{SeedableRng, rngs::StdRng};
+use tallyport_protocol::{
+    Amendment, Certificate, Certified, Change, Header, Network, SecretKey, VoteKind, term,
+    wire::ToReplica,
+};
+use tallyport_replica::{
+    format,
+    messages::{Channel, PeerMessage, write_vote},
+};
+use tokio::time::sleep;
+
+use crate::{
+    amendments::last_step,
+    shard::{ALL, Shard},
+    wires::{SHARD, vote_in},
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn new_key(index: u8) -> SecretKey {
+    SecretKey::generate(&mut StdRng::seed_from_u64(100 + u64::from(index)))
+}
+
+/// A shard with a council, and its network so far.
+struct Changing {
+    shard: Shard,
+    network: Network,
+}
+
+impl Changing {
+    async fn with_nominees(seats: &[u8]) -> Self {
+        let shard = Shard::new(0).await;
+        let network = shard.next(&shard.wires.network, 100);
+        shard.offer(last_step(&network)).await;
+        let nominate = |&index: &u8| {
+            let (address, site) = (format!("new-{index}:1"), "local".to_owned());
+            Change::Nominate {
+                seat: SHARD.replica(index),
+                key: new_key(index).public(),
+                address,
+                site,
+            }
+        };
+        let mut changing = Self { shard, network };
+        changing.amend(seats.iter().map(nominate).collect()).await;
+        changing
+    }
+
+    async fn amend(&mut self, changes: Vec<Change>) {
+        let signed = self.shard.passed(&self.network, Amendment::after(&self.network, 0, changes));
+        self.network = self.network.amended(signed.into()).unwrap();
+        assert_eq!(self.network.amendment_flaw(), None);
+        self.shard.offer(last_step(&self.network)).await;
+    }
+
+    async fn start_nominee(&mut self, index: u8) {
+        let (shard, slot) = (&mut self.shard, usize::from(index));
+        shard.kill(index);
+        (shard.keys[slot], shard.disks[slot]) = (new_key(index), Arc::default());
+        format(shard.disks[slot].clone(), &Default::default()).await.unwrap();
+        shard.start(index);
+        sleep(3 * SECOND).await;
+    }
+
+    async fn seat(&mut self, index: u8) {
+        self.amend(vec![Change::Seat { seat: SHARD.replica(index), key: new_key(index).public() }])
+            .await;
+    }
+
+    /// From now on the next amendment's block gets no certificate of its own, and the next term no vote.
+    fn hold_between_terms(&self) {
+        let mut last_view = None;
+        self.shard.wires.tap(move |_, _, _, message| {
+            if let PeerMessage::Plan(plan) = message
+                && plan.inputs.amendment.is_some()
+            {
+                last_view = Some(plan.view);
+            }
+            vote_in(message).is_none_or(|(vote, _)| {
+                let finalizes = matches!(vote.kind, VoteKind::Finalize { .. });
+                term::start_of(vote.view) == 0 && !(finalizes && Some(vote.view) == last_view)
+            })
+        });
+    }
+
+    /// Whether a replica's engine is in the new term, and its tip is of the old one.
+    async fn is_between_terms(&self, index: u8) -> bool {
+        let status = self.shard.status(index).await;
+        [status.view, status.tip.unwrap().header.view].map(term::epoch_of_view)
+            == [self.network.epoch(), 0]
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_nominee_follows_without_a_vote_and_votes_once_it_is_seated() {
+    let mut it = Changing::with_nominees(&[6]).await;
+    it.start_nominee(6).await;
+    let [own, peers] = [it.shard.status(6).await, it.shard.status(0).await];
+    assert!(!own.voting && own.tip.unwrap().header.height + 2 >= peers.tip.unwrap().header.height);
+
+    it.seat(6).await;
+    [1, 2].into_iter().for_each(|index| it.shard.kill(index));
+    it.shard.must_pay(10 * SECOND).await;
+    assert_eq!(term::epoch_of_view(it.shard.gauges(6).await.final_view), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retired_replica_stays_until_the_next_term_has_a_final_block() {
+    let mut it = Changing::with_nominees(&[6]).await;
+    it.hold_between_terms();
+    it.seat(6).await;
+    sleep(5 * SECOND).await;
+    assert!(it.is_between_terms(0).await && !it.shard.status(6).await.voting);
+
+    it.shard.wires.untap();
+    sleep(10 * SECOND).await;
+    assert!(it.shard.has_stopped(6));
+    assert!(it.shard.last_words(6).await.contains("has been replaced"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_term_that_a_repeat_has_ended_survives_a_power_cut() {
+    let mut it = Changing::with_nominees(&[6]).await;
+    it.start_nominee(6).await;
+    it.hold_between_terms();
+    it.seat(6).await;
+    assert!(it.is_between_terms(6).await);
+
+    ALL.for_each(|index| it.shard.kill(index));
+    it.shard.wires.untap();
+    // Only four of the old term's keys come back, so that term could not end a second time.
+    (2..7).for_each(|index| it.shard.start(index));
+    it.shard.must_pay(10 * SECOND).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_from_which_the_ending_was_hidden_gets_it_while_two_peers_are_silent() {
+    let mut it = Changing::with_nominees(&[6]).await;
+    it.start_nominee(6).await;
+    it.shard.wires.state().cut_off.push(6);
+    it.hold_between_terms();
+    it.seat(6).await;
+    assert!(it.is_between_terms(0).await);
+
+    it.shard.wires.state().cut_off = vec![1, 2];
+    it.shard.wires.untap();
+    it.shard.must_pay(10 * SECOND).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retired_key_completes_no_quorum() {
+    let mut it = Changing::with_nominees(&[6]).await;
+    it.shard.kill(6);
+    it.seat(6).await;
+    [4, 5].into_iter().for_each(|index| it.shard.kill(index));
+    // Seat 6 echoes every vote, first with the new key and then with the retired one.
+    for (key, counts) in [(new_key(6), true), (it.shard.keys[6].clone(), false)] {
+        it.shard.wires.tap(move |wires, from, to, message| {
+            if let Some((vote, _)) = vote_in(message) {
+                let echo = write_vote(6, &vote, key.sign(&vote.digest(&wires.network)));
+                let echo = PeerMessage::Engine(Channel::Votes, echo);
+                [from, to].into_iter().for_each(|peer| wires.say(6, peer, &echo, SECOND / 1_000));
+            }
+            true
+        });
+        assert_eq!(it.shard.pay().await.is_some(), counts);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_retired_keys_cannot_stop_the_shard_with_a_rival_block() {
+    let mut it = Changing::with_nominees(&[2, 3, 4, 5, 6]).await;
+    let old = it.shard.status(0).await.tip.unwrap().header;
+    for index in 2..7 {
+        it.start_nominee(index).await;
+        it.seat(index).await;
+    }
+    let header = Header { time_ms: old.time_ms + 1, ..old };
+    let digest = header.finalize_vote().digest(&it.network);
+    let signatures =
+        std::array::from_fn(|at| it.shard.wires.keyring.replicas[2 + at].sign(&digest));
+    let rival = Certified { header, certificate: Certificate { signers: 0b111_1100, signatures } };
+    assert_eq!(rival.verify(&it.network, SHARD, &mut StdRng::seed_from_u64(0)), Ok(()));
+    it.shard.ask_all(&ToReplica::Witness(rival.into()));
+    sleep(3 * SECOND).await;
+    it.shard.must_pay(10 * SECOND).await;
+}
