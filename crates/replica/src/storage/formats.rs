@@ -43,10 +43,10 @@ const STORED: &[(u32, [&str; 5])] = &[
     (
         2,
         [
-            "e7bd4b968eaa2862",
-            "bd8d548795aebfd2",
-            "f4d58283ed52e6c1",
-            "d2ba377fe3c41d1a",
+            "3b3fbb9b1e68f593",
+            "68db8734ee9a604e",
+            "1f02381b5d8dc835",
+            "b37c1d491a7124ac",
             "ab0a8d42adcd39f5",
         ],
     ),
