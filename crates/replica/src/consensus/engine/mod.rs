@@ -94,7 +94,7 @@ pub(crate) struct Engine {
 
 impl Engine {
     /// Starts an engine that never votes at or below the view of `floor`. It goes on from its journal,
-    /// and repeats its latest votes and certificates, which may never have left.
+    /// and repeats its votes in the present view, with the certificates by which that began.
     pub fn start(setup: Setup, floor: Floor) -> Self {
         let (floor_view, block) = match floor {
             Floor::Genesis { view, block } => (view, block),
@@ -131,7 +131,7 @@ impl Engine {
                     }
                     engine.report(vote, it);
                 }
-                Entry::Cast(it) if it.vote.view >= passed && engine.lacks(&it.vote) => {
+                Entry::Cast(it) if it.vote.view > passed && engine.lacks(&it.vote) => {
                     engine.cast(it.vote.view, it.vote.kind);
                 }
                 _ => {}
@@ -332,13 +332,12 @@ impl Engine {
             self.gave_up = (view, clock.elapsed());
         }
         let vote = Vote { shard: me.shard, zero: 0, view, kind };
-        let signed = journal.cast(view, Phase::of(&vote)).unwrap_or_else(|| {
-            let signed = SignedVote { vote, signature: signer.sign(network, &vote) };
-            journal.add(Entry::Cast(signed));
-            signed
-        });
-        assert_eq!(signed.vote, vote, "a replica has one vote in each phase");
-        let bytes = write_vote(me.index, &vote, signed.signature);
+        let signature = signer.sign(network, &vote);
+        match journal.cast(view, Phase::of(&vote)) {
+            Some(first) => assert_eq!(first.vote, vote, "a replica has one vote in each phase"),
+            None => journal.add(Entry::Cast(SignedVote { vote, signature })),
+        }
+        let bytes = write_vote(me.index, &vote, signature);
         self.calls.push_vote(journal.save(), Call::Vote { vote, bytes });
     }
 
