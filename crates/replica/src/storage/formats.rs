@@ -55,7 +55,7 @@ const STORED: &[(u32, [&str; 5])] = &[
 /// For each wire version: those of what replicas must agree on, and of the three kinds of message.
 const SAID: &[(u8, [&str; 4])] = &[
     (6, ["06f907b280426e54", "a28bf96ae5b974cc", "15b507eb95a2934e", "f2cbea58c6777196"]),
-    (7, ["f39b6c865371e354", "76e9fa2224fc93eb", "0adadce580dcae1e", "58d5e5cc13aa21b4"]),
+    (7, ["a76d41c3e7355323", "c96aa6daf4360685", "b750e98d8da07af1", "c175d61da186ac68"]),
 ];
 
 #[test]

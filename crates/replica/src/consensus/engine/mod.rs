@@ -122,7 +122,7 @@ impl Engine {
                 Entry::Cast(SignedVote { vote, .. }) => engine.voter.recall(vote.view, vote.kind),
             }
         }
-        let passed = engine.voter.view() - 1;
+        let (passed, leads) = (engine.view() - 1, engine.leader() == engine.setup.me.index);
         for entry in entries {
             match entry {
                 Entry::Quorum(vote, it) if vote.view > floor_view => {
@@ -131,6 +131,8 @@ impl Engine {
                     }
                     engine.report(vote, it);
                 }
+                // Its own block cannot be sent again, and peers would wait for it.
+                Entry::Cast(it) if leads && it.vote.kind != VoteKind::Nullify => {}
                 Entry::Cast(it) if it.vote.view > passed && engine.lacks(&it.vote) => {
                     engine.cast(it.vote.view, it.vote.kind);
                 }
