@@ -142,10 +142,3 @@ pub const FAULTS: usize = 2;
 
 /// Signatures in a certificate: 2f + 1.
 pub const QUORUM: usize = REPLICAS - FAULTS;
-
-/// Whether the environment's `TRY` has this letter. It is for one experiment.
-pub fn tries(letter: char) -> bool {
-    static TRY: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TRY").unwrap_or_default());
-    TRY.contains(letter)
-}

@@ -306,7 +306,7 @@ impl Courier {
     ) {
         let Depot { network, waits, .. } = *depot;
         let calm = depot.routes.calm(now, self.home);
-        let is_lagging = calm >= LONGEST_CALM;
+        let is_lagging = calm == LONGEST_CALM;
         let Departure { to, at, late, due_ms } = departure;
         // New requests go to the very next proposer, and not with a copy for the one after, unless packets are rare.
         let is_next = self.next_slot(now, depot.routes).is_some()

@@ -123,12 +123,8 @@ impl Progress {
     pub fn is_overloaded(&self, now: Moment, since: Moment, backlog: usize) -> bool {
         let has_stalled = since < self.resumed_at || self.is_stalled(now);
         let has_paused = since < self.paused_at || self.advanced_at + 2 * PAUSE <= now;
-        let excused = STRAGGLERS
-            + if has_paused || tallyport_protocol::tries('o') { self.answers } else { 0.0 };
-        !(has_paused && tallyport_protocol::tries('o'))
-            && !has_stalled
-            && since < self.awaited_at
-            && backlog as f64 > excused
+        let excused = STRAGGLERS + if has_paused { self.answers } else { 0.0 };
+        !has_stalled && since < self.awaited_at && backlog as f64 > excused
     }
 
     /// A clock that stands still while the shard is stalled.

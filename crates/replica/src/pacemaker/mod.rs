@@ -97,7 +97,7 @@ impl Pacemaker {
         fullness_percent(weight, self.room().min(self.proposal_weight)) == 100
     }
 
-    /// Notes how long another leader's block took to execute here.
+    /// Notes how much of a core's time another leader's block took to execute here.
     pub fn executed(&mut self, weight: u32, took: Duration) {
         self.pace.executed(weight, took);
     }

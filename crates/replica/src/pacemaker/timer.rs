@@ -204,8 +204,7 @@ impl Timer {
         let most = self.waits.wait() + MARGIN * 2;
         let since = |then: Duration| now.saturating_sub(then).min(most);
         let (index, has_won) = (self.leader_index(), is_notarized && self.gave_up.is_none());
-        let is_wait_proven =
-            self.count(|peer| peer.has_won) > FAULTS && !tallyport_protocol::tries('s');
+        let is_wait_proven = self.count(|peer| peer.has_won) > FAULTS;
         let leader = &mut self.peers[index];
         leader.has_won = has_won;
         match has_won {
