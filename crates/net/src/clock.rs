@@ -7,7 +7,6 @@ use std::{
 };
 
 use futures::{FutureExt, future::BoxFuture};
-use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
 /// A clock, real or simulated.
@@ -24,11 +23,6 @@ pub trait Clock: Send + Sync + 'static {
     /// Says that the caller has just executed this many legs, and checked this many signatures. Real
     /// time has passed by itself, and a simulated clock can make it.
     fn worked(&self, _legs: u32, _signatures: usize) {}
-
-    /// For how long the caller's thread has had a core. A clock that knows of no cores counts all time.
-    fn on_core(&self) -> Duration {
-        self.elapsed()
-    }
 
     /// How the caller's thread has fared so far, if that is known.
     fn core_times(&self) -> Option<CoreTimes> {
@@ -75,10 +69,6 @@ impl Clock for TokioClock {
         tokio::time::sleep_until(self.start + elapsed).boxed()
     }
 
-    fn on_core(&self) -> Duration {
-        clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
-    }
-
     fn core_times(&self) -> Option<CoreTimes> {
         thread_local! {
             static STATISTICS: Option<File> = File::open("/proc/thread-self/schedstat").ok();
@@ -94,15 +84,6 @@ impl Clock for TokioClock {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn time_without_a_core_is_not_time_on_one() {
-        let clock = TokioClock::default();
-        let before = clock.on_core();
-        std::thread::sleep(Duration::from_millis(200));
-        let on_core = clock.on_core() - before;
-        assert!(!on_core.is_zero() && on_core < Duration::from_millis(100), "{on_core:?}");
-    }
 
     #[test]
     fn the_system_says_for_how_long_a_thread_has_run() {

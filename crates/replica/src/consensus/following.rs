@@ -15,11 +15,11 @@ impl Consensus {
         let (clock, mut done) = (&cx.host.clock, None);
         if cx.chain.may_speculate(plan.view, self.view) {
             let (overhear, began) =
-                (|slices: &[_], proofs: &[_]| cx.relay.overhear(slices, proofs), clock.on_core());
+                (|slices: &[_], proofs: &[_]| cx.relay.overhear(slices, proofs), clock.elapsed());
             if let Some(draft) = cx.chain.speculate(&plan, &cx.host.tag_keys, cx.rng, overhear) {
                 let weight = plan.inputs.weight();
                 clock.worked(weight, 0);
-                cx.pacemaker.executed(weight, clock.on_core() - began);
+                cx.pacemaker.executed(weight, clock.elapsed() - began);
                 done = Some(Speculated::new(draft, weight));
             }
         }

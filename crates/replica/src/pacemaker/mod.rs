@@ -113,7 +113,7 @@ impl Pacemaker {
         fullness_percent(weight, self.room().min(self.proposal_weight)) == 100
     }
 
-    /// Notes how much of a core's time another leader's block took to execute here.
+    /// Notes how long another leader's block took to execute here.
     pub fn executed(&mut self, weight: u32, took: Duration) {
         self.pace.executed(weight, took);
     }

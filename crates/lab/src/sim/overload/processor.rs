@@ -44,7 +44,6 @@ struct State {
 struct Debt {
     paid_at: Duration,
     worked: Duration,
-    on_core: Duration,
 }
 
 impl Machine {
@@ -118,8 +117,7 @@ impl Processor {
         let wait = if wakes { TIME_SLICE.mul_f64(crowding - 1.0) } else { Duration::ZERO };
         let work = Duration::from_secs_f64(legs / *legs_per_s);
         *idle_at = now.max(*idle_at) + work.div_f64(*cores);
-        let Debt { paid_at, worked, on_core } = &mut debts[self.index];
-        *on_core += work;
+        let Debt { paid_at, worked } = &mut debts[self.index];
         let start = now.max(*paid_at);
         let took = (wait + work.mul_f64(crowding)).min(idle_at.saturating_sub(start)).max(work);
         (*paid_at, *worked) = (start + took, *worked + took);
@@ -137,10 +135,6 @@ impl Clock for Processor {
 
     fn sleep_until(&self, elapsed: Duration) -> BoxFuture<'static, ()> {
         self.time.sleep_until(elapsed).boxed()
-    }
-
-    fn on_core(&self) -> Duration {
-        self.state.lock().debts[self.index].on_core
     }
 
     fn worked(&self, legs: u32, signatures: usize) {
