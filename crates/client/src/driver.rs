@@ -12,7 +12,7 @@ use std::{
 
 use futures::{FutureExt, future};
 use tallyport_net::{Event, Events, Links, Peer};
-use tallyport_protocol::{Contacts, ReplicaId, encode, wire::ToReplica};
+use tallyport_protocol::{Contacts, ReplicaId, encode};
 use tokio::sync::mpsc;
 
 use crate::{
@@ -181,12 +181,11 @@ impl<L: Links> Driver<L> {
         }
     }
 
-    /// Opens a link with the client's epoch, so that the replica sends only the later amendments.
     fn greet(&mut self, replica: ReplicaId) {
-        if self.greeted.insert(replica)
-            && let epoch @ 1.. = self.shared.with_core(|core, _| core.network().epoch())
-        {
-            self.links.send(Peer::Replica(replica), encode(&ToReplica::Epoch(epoch)).into());
+        if self.greeted.insert(replica) {
+            for message in self.shared.with_core(|core, _| core.greeting()) {
+                self.links.send(Peer::Replica(replica), encode(&message).into());
+            }
         }
     }
 }

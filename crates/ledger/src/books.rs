@@ -221,7 +221,7 @@ impl Books {
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
         let earnings = Vec::from_iter(self.streams.iter().map(|it| it.window().earnings()));
-        let others = (self.standing.leases(), earnings, self.amending.next);
+        let others = (self.standing.leases(), earnings, self.amending.next, self.amending.rekeys);
         let rest = Rest {
             clock_ms: self.timers.witnessed_ms(),
             elapsed_ms: self.timers.elapsed_ms(),

@@ -122,7 +122,7 @@ impl Ledger {
         shard: ShardId,
         imported: Option<&OpeningBalances>,
     ) -> Result<Self, GenesisError> {
-        let network = Arc::new(network.first().clone());
+        let network = Arc::new(network.at_genesis());
         let accounts = Table::genesis(&network, shard, imported)?;
         let books = Books::new(&network, shard, &accounts);
         let (roots, heads) = (books.roots(), books.heads());
@@ -164,7 +164,7 @@ impl Ledger {
     /// It keeps that block's header, which does not commit to it. So it can be executed on, but gives
     /// no true proof, slice or snapshot until the next block is final.
     pub fn from_format_1(old: &tallyport_format_1::Ledger) -> Self {
-        let (network, header) = (Arc::new(old.network.first().clone()), old.header().clone());
+        let (network, header) = (Arc::new(old.network.at_genesis()), old.header().clone());
         let cooperatives = network.residents(header.shard);
         let accounts =
             Table::of(cooperatives, old.accounts().map(|(id, it)| (id.into(), it.into())));

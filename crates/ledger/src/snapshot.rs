@@ -45,7 +45,8 @@ impl Frozen {
     /// It is measured first, so that it is never copied.
     fn encode(self, prefix: &impl BorshSerialize) -> io::Result<Vec<u8>> {
         let first = (prefix, self.registers.len() as u32);
-        let last = (&self.books, &self.ids, self.next_network.amendments_after(0));
+        let rekeys = Vec::from_iter(self.next_network.rekeys().iter());
+        let last = (&self.books, &self.ids, rekeys, self.next_network.amendments_after(0));
         let lengths = self.registers.iter().map(FrozenRegister::encoded_bytes);
         let lengths = lengths.chain([borsh::object_length(&(first, &last))]);
         let mut bytes = Vec::with_capacity(lengths.sum::<io::Result<_>>()?);
@@ -97,12 +98,8 @@ impl Ledger {
         snapshot: &[u8],
         room_bytes: usize,
     ) -> Result<Self, SnapshotError> {
-        let (registers, books, ids, amendments): (
-            Vec<Register>,
-            Books,
-            Vec<Vec<RequestId>>,
-            Vec<_>,
-        ) = decode_within(snapshot, room_bytes)?;
+        let (registers, books, ids, amendments): (Vec<Register>, Books, Vec<Vec<RequestId>>, _) =
+            decode_within(snapshot, room_bytes)?;
         let [network, next_network] =
             books.amending.restore(&network, amendments).ok_or(SnapshotError::Mismatch)?;
         // Hashing takes memory too, so the lengths that the manifest fixes come first.

@@ -44,8 +44,9 @@ impl Credentials {
     /// Checks every key against the manifest. A replica gives no reason when it refuses one.
     pub fn check(&self, network: &Network) -> Result<(), CredentialsError> {
         for (&id, key) in &self.cooperatives {
-            let listed = network.cooperative(id).ok_or(CredentialsError::UnknownCooperative(id))?;
-            if listed.key != key.public() {
+            let (_, listed) =
+                network.signing_key(id).ok_or(CredentialsError::UnknownCooperative(id))?;
+            if *listed != key.public() {
                 return Err(CredentialsError::WrongCooperativeKey(id));
             }
         }

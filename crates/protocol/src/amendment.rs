@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Bounds, CertifiedBooks, CooperativeId, Council, Digest, Domain, Limits, Network, Pacing,
-    ProofError, PublicKey, QUORUM, REPLICAS, ReplicaId, SecretKey, ShardId, Signature,
+    ProofError, PublicKey, QUORUM, REPLICAS, Rekey, RekeyError, ReplicaId, SecretKey, ShardId,
+    Signature,
 };
 
 const AMENDMENT: Domain = Domain::new("tallyport amendment");
@@ -245,7 +246,7 @@ pub struct Enactment {
     pub proof: CertifiedBooks,
 }
 
-/// What a block does for the council.
+/// What a block changes of the network.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub enum Step {
     /// Ends the epoch with this block.
@@ -257,6 +258,8 @@ pub enum Step {
     },
     /// Bars a round's amendments.
     Fence(Signed<Fence>),
+    /// Gives a cooperative another signing key. It begins no epoch.
+    Rekey(Box<Rekey>),
 }
 
 impl Step {
@@ -264,6 +267,7 @@ impl Step {
     pub fn check(&self, network: &Network, rng: &mut impl CryptoRng) -> Result<(), AmendmentError> {
         let (signed, executed_by) = match self {
             Self::Fence(signed) => return signed.check(network),
+            Self::Rekey(rekey) => return Ok(rekey.check(network)?),
             Self::Amendment { signed, executed_by } => (signed, executed_by),
         };
         let amended = network.amended(signed.clone())?;
@@ -278,6 +282,8 @@ impl Step {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its variant means")]
 pub enum AmendmentError {
+    #[error(transparent)]
+    Rekey(#[from] RekeyError),
     #[error("it is for another network")]
     OtherNetwork,
     #[error("number {number} has been used, and the next amendment is number {next}")]

@@ -19,7 +19,7 @@ pub type Nonce = [u8; 16];
 /// What a block gives the state machine.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Inputs {
-    /// What the block does for the council, as it ends.
+    /// What the block changes of the network, as it ends.
     pub amendment: Option<Box<Step>>,
     /// At most one from each other shard, ascending by source.
     pub deliveries: Vec<Delivery>,

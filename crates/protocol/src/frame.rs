@@ -8,9 +8,8 @@ use std::{cell::LazyCell, slice};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
-    Cooperative, CooperativeId, Digest, Directory, Domain, KeptFrame, Keyring, Malformed, Network,
-    PublicKey, Request, SecretKey, ShardId, Signature, SignatureBatch, SignedRequest, TagKeys,
-    Tagger, Tags,
+    Cooperative, CooperativeId, Digest, Domain, KeptFrame, Keyring, Malformed, Network, Request,
+    SecretKey, ShardId, Signature, SignatureBatch, SignedRequest, TagKeys, Tagger, Tags,
 };
 
 const ITEM: Domain = Domain::new("tallyport item");
@@ -99,7 +98,7 @@ impl Frame {
         let first = items.first().and_then(Item::whole).expect("a frame has a request");
         let submitter = first.request.key.submitter;
         let home = network.shard_of(submitter).expect("the submitter exists");
-        let (key_number, _) = present_key(network, submitter).expect("the submitter exists");
+        let (key_number, _) = network.signing_key(submitter).expect("the submitter exists");
         let signature = Signature([0; 64]);
         let frame = Self { submitter, home, key_number, start_by_ms, items, signature, tags: None };
         let digest = frame.digest(network);
@@ -196,7 +195,7 @@ impl Frame {
         if !(1..=Self::MAX_ITEMS).contains(&self.items.len()) || self.weight() > Self::MAX_WEIGHT {
             return Err(Malformed::Frame("it is empty or too large"));
         }
-        if present_key(network, self.submitter).is_none_or(|(it, _)| it != self.key_number) {
+        if network.signing_key(self.submitter).is_none_or(|(it, _)| it != self.key_number) {
             return Err(Malformed::Frame("it names a key that is not the submitter's present one"));
         }
         self.requests().try_for_each(|SignedRequest { request, signatures }| {
@@ -223,7 +222,7 @@ impl Frame {
     ) -> Result<(), Malformed> {
         frames.iter().try_for_each(|frame| frame.check(network, shard))?;
         for (frame, digest) in frames.iter().zip(Self::digests(network, frames)) {
-            let (_, key) = present_key(network, frame.submitter).expect("the frame is checked");
+            let (_, key) = network.signing_key(frame.submitter).expect("the frame is checked");
             let is_true = |(keys, tags): (&TagKeys, _)| {
                 keys.is_by_cooperative(
                     frame.submitter,
@@ -254,12 +253,4 @@ impl Keyring {
         };
         Frame::lots(requests).into_iter().map(sign).collect()
     }
-}
-
-/// The key with which a cooperative signs now, and its number. No key has been replaced, so that is 0.
-pub(crate) fn present_key(
-    directory: &Directory,
-    cooperative: CooperativeId,
-) -> Option<(u32, &PublicKey)> {
-    Some((0, &directory.cooperative(cooperative)?.key))
 }

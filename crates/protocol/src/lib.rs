@@ -55,6 +55,7 @@ mod opening;
 mod promise;
 mod purpose;
 mod receipt;
+mod rekey;
 mod request;
 mod request_versions;
 mod resident;
@@ -118,6 +119,7 @@ pub use opening::{Opening, OpeningBalances, OpeningError};
 pub use promise::{COMMIT_BLOCKS, PROMISE};
 pub use purpose::{MAX_END_TO_END_CHARS, MAX_RESERVATION_S, Purpose, Return, ReturnReason};
 pub use receipt::{Receipt, ReceiptError, ShardProof};
+pub use rekey::{Rekey, RekeyError, RekeyNews, Rekeys};
 pub use request::{
     AccountChange, Action, Leg, MAX_LEGS, MAX_LIFETIME_MS, MAX_REFERENCE_BYTES, Malformed, Request,
     SignedRequest, Transfer,

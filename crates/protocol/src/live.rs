@@ -7,7 +7,7 @@ use std::{
 
 use rand::CryptoRng;
 
-use crate::{AmendmentError, Enactment, Network};
+use crate::{AmendmentError, Enactment, Network, Rekey, RekeyError};
 
 /// A handle that dereferences to the latest [`Network`] that any of its clones has been given.
 ///
@@ -39,7 +39,28 @@ impl LiveNetwork {
     pub fn adopt(&self, network: &Arc<Network>) {
         let _alone = self.0.writer.lock().expect("no holder panics");
         if self.is_behind(network.epoch(), network.is_proved()) && network.continues(self) {
-            self.0.networks.push(network.clone());
+            self.0
+                .networks
+                .push(network.with_rekeys(self.rekeys().beyond(network.rekeys())).into());
+        }
+    }
+
+    /// Adds anyone's rekeys, unless one of them does not hold. Those that it has are not checked.
+    pub fn learn_rekeys(&self, rekeys: &[Rekey]) -> Result<(), RekeyError> {
+        let _alone = self.0.writer.lock().expect("no holder panics");
+        let network = self.having_heard(rekeys)?;
+        if network.rekeys().count() > self.rekeys().count() {
+            self.0.networks.push(network.into());
+        }
+        Ok(())
+    }
+
+    /// Adds those of a network that this program has made.
+    pub fn adopt_rekeys(&self, network: &Network) {
+        let _alone = self.0.writer.lock().expect("no holder panics");
+        let new = Vec::from_iter(network.rekeys().beyond(self.rekeys()));
+        if !new.is_empty() {
+            self.0.networks.push(self.with_rekeys(new).into());
         }
     }
 

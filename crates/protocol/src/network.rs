@@ -10,9 +10,10 @@ use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amendment, AmendmentError, Bylaws, CertifiedBooks, Change, Digest, Directory, Enactment,
-    Endorsement, Genesis, MAX_AMENDED_BYTES, MAX_AMENDMENTS, MAX_LIFETIME_MS, Manifest, Motion,
-    ProofError, PublicKey, Replica, RequestId, Signed, VERSION, decode, encode, with_encoding,
+    Amendment, AmendmentError, Bylaws, CertifiedBooks, Change, CooperativeId, Digest, Directory,
+    Enactment, Endorsement, Genesis, MAX_AMENDED_BYTES, MAX_AMENDMENTS, MAX_LIFETIME_MS, Manifest,
+    Motion, ProofError, PublicKey, Rekey, RekeyError, RekeyNews, Rekeys, Replica, RequestId,
+    Signed, VERSION, decode, encode, with_encoding,
 };
 
 /// Why a manifest cannot be used.
@@ -36,6 +37,9 @@ pub enum ManifestError {
     /// Its amendments may have been given up.
     #[error("the manifest has no proof that a shard has executed its amendments")]
     Unexecuted,
+    /// A cooperative's recovery key did not sign one of its rekeys.
+    #[error("the manifest has a change of key that does not hold: {0}")]
+    Rekey(#[from] RekeyError),
 }
 
 /// A network as of one epoch.
@@ -45,6 +49,7 @@ pub struct Network {
     directory: Arc<Directory>,
     previous: Option<Arc<Self>>,
     beginning: Option<Beginning>,
+    rekeys: Rekeys,
 }
 
 /// The amendment that began an epoch.
@@ -80,6 +85,8 @@ struct File {
     manifest: Manifest,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     amendments: Vec<Signed<Amendment>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    rekeys: Vec<Rekey>,
 }
 
 /// What the files of all versions have in common.
@@ -101,7 +108,7 @@ impl Network {
         let bylaws = Bylaws::new(&manifest).map_err(ManifestError::Invalid)?;
         bylaws.check(&manifest, genesis.total, &BTreeSet::new()).map_err(ManifestError::Invalid)?;
         let directory = Arc::new(Directory::new(None, manifest, bylaws));
-        Ok(Self { genesis, directory, previous: None, beginning: None })
+        Ok(Self { genesis, directory, previous: None, beginning: None, rekeys: Rekeys::default() })
     }
 
     /// The network in its next epoch, with this edit, or what is wrong with that. Whether the edit was
@@ -133,6 +140,7 @@ impl Network {
             directory: Arc::new(Directory::new(Some(self), manifest, bylaws)),
             previous: Some(Arc::new(self.clone())),
             beginning: None,
+            rekeys: self.rekeys.clone(),
         })
     }
 
@@ -286,9 +294,11 @@ impl Network {
         Ok(Self::new(manifest)?.caught_up_with(self)?)
     }
 
-    /// This network with the further amendments of `later`, and with that one's proof of them.
+    /// This network with the further amendments of `later`, that one's proof of them, and its rekeys.
     pub fn caught_up_with(&self, later: &Self) -> Result<Self, AmendmentError> {
-        let amended = self.amended_by_all(later.amendments_after(self.epoch()))?;
+        let amended = self
+            .amended_by_all(later.amendments_after(self.epoch()))?
+            .with_rekeys(later.rekeys.iter());
         let proof = later.enactment(later.epoch()).filter(|_| later.continues(&amended));
         Ok(proof.map(|it| amended.proved_by(it.proof)).unwrap_or(amended))
     }
@@ -313,6 +323,7 @@ impl Network {
         let mut amendments = file.amendments.into_iter();
         let network =
             amendments.try_fold(network, |network, signed| network.amended(signed.into()))?;
+        let network = network.having_heard(&file.rekeys)?;
         if file.executed.is_empty() {
             return Ok(network);
         }
@@ -326,9 +337,63 @@ impl Network {
     pub fn to_toml(&self) -> String {
         let amendments = self.amendments_after(0).into_iter().map(Arc::unwrap_or_clone).collect();
         let executed = self.enactment(self.epoch()).map(|it| encode(&it.proof)).unwrap_or_default();
-        let file =
-            File { id: self.id(), executed, manifest: self.first().manifest().clone(), amendments };
+        let file = File {
+            id: self.id(),
+            executed,
+            manifest: self.first().manifest().clone(),
+            amendments,
+            rekeys: self.rekeys.iter().cloned().collect(),
+        };
         toml::to_string(&file).expect("a manifest has only what TOML can carry")
+    }
+
+    /// The key with which a cooperative signs now, and that key's number.
+    pub fn signing_key(&self, id: CooperativeId) -> Option<(u32, &PublicKey)> {
+        let listed = || Some((0, &self.cooperative(id)?.key));
+        self.rekey_of(id).map(|it| (it.number, &it.key)).or_else(listed)
+    }
+
+    /// What has given it that key, unless the directory lists it.
+    pub fn rekey_of(&self, id: CooperativeId) -> Option<&Rekey> {
+        self.rekeys.present(self, id)
+    }
+
+    /// The keys that cooperatives have replaced by themselves.
+    pub fn rekeys(&self) -> &Rekeys {
+        &self.rekeys
+    }
+
+    /// What each end of a link for these cooperatives says first, once any has done that.
+    pub fn rekey_greeting<'a>(
+        &self,
+        cooperatives: impl IntoIterator<Item = &'a CooperativeId>,
+    ) -> Option<RekeyNews> {
+        let theirs = cooperatives.into_iter().filter_map(|&id| self.rekey_of(id));
+        (self.rekeys.count() > 0).then(|| self.rekeys.news(theirs))
+    }
+
+    /// The same network with these rekeys too, which have been checked.
+    #[must_use]
+    pub fn with_rekeys<'a>(&self, rekeys: impl IntoIterator<Item = &'a Rekey>) -> Self {
+        let mut network = self.clone();
+        network.rekeys.extend(rekeys.into_iter().cloned());
+        network
+    }
+
+    /// The same for anyone's, unless one of them does not hold.
+    pub(crate) fn having_heard(&self, rekeys: &[Rekey]) -> Result<Self, RekeyError> {
+        rekeys.iter().try_fold(self.clone(), |network, rekey| {
+            match network.rekeys.has_place_of(rekey) {
+                true => Ok(network),
+                false => rekey.check_past(&network).map(|()| network.with_rekeys([rekey])),
+            }
+        })
+    }
+
+    /// The network with which every ledger begins. It has no rekey, whatever this one's holder has heard of.
+    #[must_use]
+    pub fn at_genesis(&self) -> Self {
+        Self { rekeys: Rekeys::default(), ..self.first().clone() }
     }
 
     /// The network id.

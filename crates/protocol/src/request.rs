@@ -8,7 +8,6 @@ use smallvec::SmallVec;
 use crate::{
     AccountId, Amount, CooperativeId, Digest, Domain, Few, MAX_END_TO_END_CHARS, MAX_RESERVATION_S,
     Network, Posting, Purpose, RequestId, RequestKey, SecretKey, ShardId, Side, Signature,
-    frame::present_key,
 };
 
 const REQUEST: Domain = Domain::new("tallyport request");
@@ -441,7 +440,8 @@ impl SignedRequest {
         let signers = self.request.cosigners(network);
         let has_signed = |at: usize| {
             signers.len() == self.signatures.len()
-                && present_key(network, signers[at])
+                && network
+                    .signing_key(signers[at])
                     .is_some_and(|(_, key)| key.signed(digest, &self.signatures[at]))
         };
         let is_here = |&at: &usize| network.shard_of(signers[at]) == Some(shard);

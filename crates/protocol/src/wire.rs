@@ -10,8 +10,8 @@ use crate::{
     AccountId, BalanceProof, Block, BookRoots, Certified, CertifiedBooks, CooperativeId,
     CountProof, DecisionGroup, DecisionProof, DecodeError, Digest, Enactment, Equivocation,
     ExtractProof, Finality, Fork, Frame, Item, LapseAnswer, LapseQuestion, Network, ProofError,
-    RequestKey, Series, Signature, SignedRequest, Step, StreamHead, Work, decode, decode_within,
-    merkle::Tree, with_encoding,
+    Rekey, RekeyNews, RequestKey, Series, Signature, SignedRequest, Step, StreamHead, Work, decode,
+    decode_within, merkle::Tree, with_encoding,
 };
 
 /// The most requests or keys in one message.
@@ -91,6 +91,8 @@ pub enum ToReplica {
     Epoch(u32),
     /// A motion with enough signatures, for the next block. The shard's [`Status`] shows whether it took it.
     Step(Box<Step>),
+    /// The keys that this client's cooperatives have replaced, or a question for all.
+    Rekeys(RekeyNews),
 }
 
 impl ToReplica {
@@ -161,6 +163,8 @@ pub enum ToClient {
         /// At most [`MAX_ITEMS`] decisions in all.
         groups: Vec<DecisionGroup>,
     },
+    /// Keys that cooperatives have replaced.
+    Rekeys(RekeyNews),
 }
 
 impl ToClient {
@@ -242,6 +246,8 @@ pub struct Status {
     pub ready_nominees: u8,
     /// The proof, if it has found that its shard has forked.
     pub fork: Option<Box<Fork>>,
+    /// Those that count in its final state, of the asker's cooperatives.
+    pub rekeys: Vec<Rekey>,
 }
 
 /// Why a replica holds a cooperative back, mildest first.

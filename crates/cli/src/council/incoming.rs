@@ -2,7 +2,10 @@
 //!
 //! A command that is run again finds the same keys there, and so signs the same amendment.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 use tallyport_protocol::{CooperativeId, PublicKey, SecretKey};
@@ -22,14 +25,27 @@ fn path(folder: &NetworkFolder) -> PathBuf {
 /// The key of this name for the next amendment, which is made if there is none.
 pub fn key(folder: &NetworkFolder, name: &str) -> Result<PublicKey> {
     let file = path(folder).join(format!("{}-{name}.key", folder.network().epoch() + 1));
-    if !file.exists() {
-        let text = format!("{}\n", SecretKey::generate(&mut rand::rng()).reveal());
-        (durable::create_folder(&folder.council_path()))
-            .and_then(|()| durable::create_folder(&path(folder)))
-            .and_then(|()| durable::replace(&file, text.as_bytes()))
-            .with_context(|| format!("cannot write {}", file.display()))?;
-    }
+    durable::create_folder(&folder.council_path())
+        .with_context(|| format!("cannot write {}", file.display()))?;
+    make_if_missing(&file)?;
     Ok(read_secret(&file, "the newcomer")?.public())
+}
+
+pub(super) fn make_if_missing(file: &Path) -> Result<()> {
+    if file.exists() {
+        return Ok(());
+    }
+    let text = format!("{}\n", SecretKey::generate(&mut rand::rng()).reveal());
+    (durable::create_folder(durable::folder_of(file)))
+        .and_then(|()| durable::replace(file, text.as_bytes()))
+        .with_context(|| format!("cannot write {}", file.display()))
+}
+
+pub(super) fn move_key(file: &Path, place: &Path) -> Result<()> {
+    (durable::create_folder(durable::folder_of(place)))
+        .and_then(|()| fs::rename(file, place))
+        .and_then(|()| durable::sync_folder_of(place))
+        .with_context(|| format!("cannot move {} to {}", file.display(), place.display()))
 }
 
 /// Moves each key that the network now lists to its place, over the one that it replaces.
@@ -37,12 +53,7 @@ pub fn install(folder: &NetworkFolder) -> Result<()> {
     let files = fs::read_dir(path(folder)).into_iter().flatten().flatten().map(|it| it.path());
     for file in files.filter(|it| it.extension() == Some("key".as_ref())) {
         if let Some(place) = place_of(folder, read_secret(&file, "the newcomer")?.public()) {
-            (durable::create_folder(durable::folder_of(&place)))
-                .and_then(|()| fs::rename(&file, &place))
-                .and_then(|()| durable::sync_folder_of(&place))
-                .with_context(|| {
-                    format!("cannot move {} to {}", file.display(), place.display())
-                })?;
+            move_key(&file, &place)?;
         }
     }
     Ok(())

@@ -6,13 +6,16 @@
 //! | `proposal` | The file that goes from member to member |
 //! | `signing` | Signing once for each number and round |
 //! | `incoming` | Keys that a folder makes for an amendment, until that is in force |
+//! | `next_key` | The same for a key that a cooperative replaces by itself |
 
 pub mod incoming;
 pub mod limits;
+mod next_key;
 mod proposal;
 mod signing;
 
 pub use self::{
+    next_key::NextKey,
     proposal::{Proposal, Proposed},
     signing::Signer,
 };

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, fs, thread, time::Duration};
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tallyport_client::{Client, Credentials};
-use tallyport_protocol::{CooperativeId, QUORUM, ShardId};
+use tallyport_protocol::{CooperativeId, Network, QUORUM, ShardId};
 
 use super::{AUDITOR_KEY, NetworkFolder, cooperative_key, read_manifest};
 use crate::durable;
@@ -21,6 +21,10 @@ const UNLISTED_PAUSE: Duration = Duration::from_secs(1);
 
 /// How many shards are asked for amendments, beside the home of the keys that ask.
 const SHARDS_ASKED: usize = 3;
+
+fn changes(network: &Network) -> u32 {
+    network.epoch() + network.rekeys().count()
+}
 
 impl NetworkFolder {
     /// Asks the replicas for the latest amendments, with keys that only those may list. Returns
@@ -64,15 +68,16 @@ impl NetworkFolder {
         listed().or_else(|| self.follow().then(listed)?)
     }
 
-    /// Adds to `network.toml` the amendments that it lacks.
+    /// Adds to `network.toml` the amendments and rekeys that it lacks.
     pub fn save_amendments(&self) -> Result<()> {
         let path = self.manifest_path();
-        if self.network.epoch() == 0 {
+        if changes(&self.network) == 0 {
             return Ok(());
         }
         // Its addresses or its timing may have changed since this program started.
         let on_file = read_manifest(&path)?;
-        if on_file.epoch() < self.network.epoch() {
+        let lacks_rekey = self.network.rekeys().beyond(on_file.rekeys()).next().is_some();
+        if on_file.epoch() < self.network.epoch() || lacks_rekey {
             let amended = on_file.caught_up_with(&self.network)?;
             let save = || {
                 let permissions = fs::metadata(&path)?.permissions();
@@ -92,7 +97,7 @@ impl NetworkFolder {
         let files = rights.cooperatives.iter().map(|&id| cooperative_key(&self.path, id));
         let files =
             Vec::from_iter(files.chain(rights.auditor.then(|| self.path.join(AUDITOR_KEY))));
-        let (mut saved_epoch, mut loaded) = (0, Vec::new());
+        let (mut saved, mut loaded) = (0, Vec::new());
         let watch = move || loop {
             thread::sleep(WATCH_PAUSE);
             let dates = Vec::from_iter(
@@ -107,8 +112,8 @@ impl NetworkFolder {
                     Err(_) => thread::sleep(UNLISTED_PAUSE),
                 }
             }
-            if saved_epoch < folder.network.epoch() {
-                saved_epoch = folder.network.epoch();
+            if saved < changes(&folder.network) {
+                saved = changes(&folder.network);
                 folder.save_amendments().unwrap_or_else(warn);
             }
         };

@@ -260,6 +260,20 @@ impl NetworkFolder {
         read_key(&self.path.join(AGENT_KEY), listed, "the settlement agent")
     }
 
+    /// A cooperative's recovery key, from this file or else from its place here.
+    pub fn recovery_key(&self, id: CooperativeId, file: Option<&Path>) -> Result<SecretKey> {
+        let member =
+            self.network.membership(id).with_context(|| format!("there is no cooperative {id}"))?;
+        let listed = member.recovery.with_context(|| {
+            format!("cooperative {id} has no recovery key: see `tallyport amend replace-key`")
+        })?;
+        read_key(
+            file.unwrap_or(&recovery_key(&self.path, id)),
+            listed,
+            &format!("the recovery of cooperative {id}"),
+        )
+    }
+
     fn with_auditor(
         &self,
         cooperatives: impl Iterator<Item = CooperativeId>,

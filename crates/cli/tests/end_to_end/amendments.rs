@@ -2,8 +2,13 @@
 
 use std::fs;
 
+use futures::future::join_all;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tallyport::folder::NetworkFolder;
+use tallyport_client::{Client, Config};
+use tallyport_net::tcp::MAX_CLIENTS_PER_GRANTOR;
+use tallyport_protocol::CooperativeId;
 
 use crate::{
     archive::load::{self, Load},
@@ -22,7 +27,8 @@ fn party(scratch: &Scratch, name: &str, cooperative: u32) {
     scratch
         .shell(&format!("mkdir -p {name}/cooperatives && cp tallyport-dev/{key} {name}/{key}"))
         .exits(0);
-    let genesis = manifest.split("[[amendments]]").next().unwrap();
+    let genesis =
+        manifest.split("[[amendments]]").next().unwrap().split("[[rekeys]]").next().unwrap();
     fs::write(scratch.path(&format!("{name}/network.toml")), genesis).unwrap();
 }
 
@@ -372,4 +378,45 @@ fn money_is_issued_and_redeemed_once_for_each_consent() {
     gateway.get(&format!("/v1/transfers/{key}")).is(200);
     let statement = gateway.get("/v1/accounts/1:7/statement").is(200);
     assert_eq!(statement["data"].as_array().unwrap().len(), 3);
+}
+
+#[test]
+fn attack_a4_a_cooperative_shuts_out_a_thief_who_holds_all_of_its_seats() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(TWO_SHARDS);
+    let (gateway, replicas) = (Caller::spending(&scratch, 1), scratch.replicas());
+    gateway.pay("before", "1:0", "2:0", 1).is(200);
+    party(&scratch, "thief", 1);
+    replicas.kill(replica("0-3")).unwrap();
+    let stolen = NetworkFolder::open(&scratch.path("thief")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let squat = |_| {
+        let credentials = stolen.credentials_of([CooperativeId(1)]).unwrap();
+        let config = Config { stands_witness: true, ..Config::default() };
+        Client::connect(stolen.network().clone(), credentials, config).unwrap()
+    };
+    let squatters = Vec::from_iter((0..=MAX_CLIENTS_PER_GRANTOR).map(squat));
+    let seated = |at| {
+        let answers = runtime.block_on(join_all(squatters.iter().map(|it| it.status(at))));
+        answers.iter().flatten().count()
+    };
+    eventually("the thief has the seats", || seated(replica("1-0")) >= MAX_CLIENTS_PER_GRANTOR - 2);
+
+    scratch.run("amend --dir thief rekey 1 --recovery-key thief/cooperatives/1.key").exits(2);
+    assert_eq!(scratch.json("amend rekey 1", 0)["cooperative"], 1);
+    assert_eq!(seated(replica("1-0")), 0);
+    gateway.pay("after", "1:0", "2:0", 1).is(200);
+    scratch.json("transfer --from 0:0=1.00 --from 1:1=1.00 --to 2:1=2.00", 0);
+    let theft = scratch.run("transfer --dir thief --timeout 2 --from 1:5=1.00 --to 3:5=1.00");
+    assert_ne!(theft.code, Some(0));
+    assert_eq!(scratch.balance("1:5"), (OPENING, 0));
+
+    // Another machine needs only the new key, and a replica that was down hears of it.
+    party(&scratch, "branch", 1);
+    scratch.json("transfer --dir branch --from 1:5=1.00 --to 2:5=1.00", 0);
+    replicas.restart(replica("0-3")).unwrap();
+    all_vote_in_epoch(&scratch, 0);
+    assert_eq!(seated(replica("0-3")), 0);
+    scratch.json("audit", 0);
 }

@@ -30,9 +30,14 @@ impl Signer {
         self.taggers.clear();
     }
 
+    /// Those that it signs for.
+    pub fn cooperatives(&self) -> impl Iterator<Item = &CooperativeId> {
+        self.credentials.cooperatives.keys()
+    }
+
     /// The shard of each cooperative that it signs for.
     pub fn homes(&self, network: &Network) -> impl Iterator<Item = ShardId> {
-        self.credentials.cooperatives.keys().filter_map(|&it| network.shard_of(it))
+        self.cooperatives().filter_map(|&it| network.shard_of(it))
     }
 
     /// Makes a frame of some requests of one of its cooperatives.

@@ -364,8 +364,8 @@ impl Dispatcher {
         let (network, action) = (self.network(), case.record.get().request.action.clone());
         let proposal = IdempotencyKey::from(id).request(self.cooperative, action);
         let signer =
-            network.cooperative(payer).filter(|_| proposal.signers(network).contains(&payer));
-        if !signer.is_some_and(|signer| signer.key.signed(&proposal.digest(network), &signature)) {
+            network.signing_key(payer).filter(|_| proposal.signers(network).contains(&payer));
+        if !signer.is_some_and(|(_, key)| key.signed(&proposal.digest(network), &signature)) {
             return Err(Refusal::FalseSignature(id));
         }
         let is_late = Self::is_late(&proposal, self.now().await);

@@ -46,7 +46,7 @@ impl Liar {
 
     pub(super) fn note_epoch(&mut self, network: &Network) {
         let retired = self.amender.frames.extract_if(.., |&submitter, frame| {
-            let key = network.cooperative(submitter).map(|it| &it.key);
+            let key = network.signing_key(submitter).map(|(_, key)| key);
             key.is_some_and(|key| !key.signed(&frame.digest(network), &frame.signature))
         });
         self.amender.retired = retired.map(|(_, frame)| frame).collect();
@@ -54,9 +54,10 @@ impl Liar {
 
     /// Puts what the council has ended in a plan. Returns whether there was any.
     pub(super) fn revive(&self, inputs: &mut Inputs) -> bool {
-        let number = inputs.amendment.as_deref().map(|step| match step {
-            Step::Amendment { signed, .. } => signed.motion.number,
-            Step::Fence(signed) => signed.motion.number,
+        let number = inputs.amendment.as_deref().and_then(|step| match step {
+            Step::Amendment { signed, .. } => Some(signed.motion.number),
+            Step::Fence(signed) => Some(signed.motion.number),
+            Step::Rekey(_) => None,
         });
         let rival = number.and_then(|number| self.amender.rivals.get(&number));
         if let Some(signed) = rival.cloned() {
@@ -72,6 +73,9 @@ impl Liar {
             (Some(_), PeerMessage::Amended(enactment)) => self.forge_enactment(enactment),
             (Some(_), PeerMessage::Epoch(epoch)) => *epoch = self.rng.random_range(0..*epoch + 3),
             (Some(_), PeerMessage::Step(step)) => strip(step),
+            (Some(_), PeerMessage::Rekeys(news)) => {
+                news.rekeys.iter_mut().for_each(|it| it.number += 1)
+            }
             _ => {}
         }
         self.send(to, &message);
@@ -100,5 +104,6 @@ pub(super) fn strip(step: &mut Step) {
     match step {
         Step::Amendment { signed, .. } => Arc::make_mut(signed).signatures.truncate(1),
         Step::Fence(signed) => signed.signatures.truncate(1),
+        Step::Rekey(rekey) => rekey.number += 1,
     }
 }

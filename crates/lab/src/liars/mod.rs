@@ -306,6 +306,7 @@ impl Liar {
                 self.send(to, &PeerMessage::Proofs(blocks));
             }
             PeerMessage::Step(_)
+            | PeerMessage::Rekeys(_)
             | PeerMessage::Epoch(_)
             | PeerMessage::Amended(_)
             | PeerMessage::Final(_) => self.send_news(to, message),

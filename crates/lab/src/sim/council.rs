@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use tallyport_net::{Links, Peer, Rights};
 use tallyport_protocol::{
     self as protocol, Amendment, Change, Contacts, CooperativeId, Limits, Motion, Network,
-    PublicKey, ReplicaId, SecretKey, Signed, Step, encode, wire::ToReplica,
+    PublicKey, Rekey, ReplicaId, SecretKey, Signed, Step, encode, wire::ToReplica,
 };
 
 use super::{
@@ -62,6 +62,7 @@ impl<'a> Council<'a> {
             if seats.is_empty() || rng.random_ratio(1, 4) {
                 time.sleep(millis(&mut rng, 0..1_000)).await;
                 self.pass(vec![self.draw(&mut rng)], &mut rng).await;
+                self.rekey(&mut rng).await;
                 continue;
             }
             let soon = time.now()..time.now() + Duration::from_millis(1_500);
@@ -117,14 +118,17 @@ impl<'a> Council<'a> {
         self.least_epoch() >= epoch
     }
 
-    /// Calls `renew_keys` soon after any shard has reached a new epoch, and holds the shards to their 10 s. Never ends.
+    /// Calls `renew_keys` soon after any shard has reached a new epoch or executed a rekey, and holds the shards to their 10 s. Never ends.
     pub async fn oversee(&self, renew_keys: impl Fn()) {
         let World { time, findings, latest, watch, .. } = self.world;
         let mut known = 0;
         loop {
             time.sleep(PAUSE).await;
-            let reached: u32 =
-                latest.shards().map(|it| watch.lock().chains.network_of(it).epoch()).sum();
+            let reached: u32 = latest
+                .shards()
+                .map(|it| watch.lock().chains.network_of(it))
+                .map(|it| it.epoch() + it.rekeys().count())
+                .sum();
             if mem::replace(&mut known, reached) < reached {
                 renew_keys();
             }
@@ -191,14 +195,34 @@ impl<'a> Council<'a> {
         key.public()
     }
 
+    /// Has a cooperative replace its own key, by telling one replica at a time, and waits until every shard has that.
+    async fn rekey(&self, rng: &mut ChaCha8Rng) {
+        let World { scenario, watch, latest, keys, findings, .. } = self.world;
+        let able =
+            self.cooperatives().filter_map(|it| Some((it, latest.membership(it)?.recovery?)));
+        let Some((cooperative, recovery)) = able.choose(rng) else { return };
+        let recovery =
+            keys.lock().iter().find(|it| it.public() == recovery).cloned().expect("all are kept");
+        let Ok(rekey) = Rekey::sign(latest, cooperative, self.key(), 0, &recovery) else { return };
+        let one = || Vec::from_iter(scenario.machines.iter().choose(rng).map(|it| it.id));
+        let has_it =
+            |shard| watch.lock().chains.network_of(shard).rekey_of(cooperative) == Some(&rekey);
+        let news = ToReplica::Rekeys(latest.rekeys().news([&rekey]));
+        if self.urge(&news, one, || latest.shards().all(has_it)).await {
+            findings.reached(RarePath::Rekeyed);
+        }
+    }
+
     /// Uses up the next number, for these changes unless a rival wins. Returns whether that was in time.
     async fn pass(&self, changes: Vec<Change>, rng: &mut ChaCha8Rng) -> bool {
         let World { scenario, watch, time, findings, latest, .. } = self.world;
         let (network, mut round) = (latest.latest().clone(), 0);
         let is_spent = || latest.epoch() > network.epoch();
-        let step = |motion| Step::Amendment {
-            signed: Arc::new(self.sign(&network, motion)),
-            executed_by: None,
+        let step = |motion| {
+            ToReplica::Step(Box::new(Step::Amendment {
+                signed: Arc::new(self.sign(&network, motion)),
+                executed_by: None,
+            }))
         };
         while !is_spent() && rng.random_ratio(1, 4) {
             let mut changes = if network.epoch() == 0 { changes.clone() } else { Vec::new() };
@@ -212,7 +236,8 @@ impl<'a> Council<'a> {
             let is_fenced = |shard| watch.lock().chains.fence(shard) == Some(fence);
             let is_over = || is_spent() || network.shards().all(is_fenced);
             let everyone = || scenario.machines.iter().map(|machine| machine.id).collect();
-            if !self.urge(&Step::Fence(self.sign(&network, fence)), everyone, is_over).await {
+            let fence = ToReplica::Step(Step::Fence(self.sign(&network, fence)).into());
+            if !self.urge(&fence, everyone, is_over).await {
                 return false;
             }
             if !is_spent() {
@@ -231,7 +256,7 @@ impl<'a> Council<'a> {
     /// Offers a step again and again until it `is_done`. Returns whether that was in time.
     async fn urge(
         &self,
-        step: &Step,
+        step: &ToReplica,
         mut replicas: impl FnMut() -> Vec<ReplicaId>,
         is_done: impl Fn() -> bool,
     ) -> bool {
@@ -248,9 +273,9 @@ impl<'a> Council<'a> {
         true
     }
 
-    fn offer(&self, step: &Step, replicas: impl IntoIterator<Item = ReplicaId>) {
+    fn offer(&self, step: &ToReplica, replicas: impl IntoIterator<Item = ReplicaId>) {
         self.socket.follow(&Contacts::of_client(self.world.latest.latest().clone()));
-        let frame = encode(&ToReplica::Step(step.clone().into()));
+        let frame = encode(step);
         replicas
             .into_iter()
             .for_each(|to| self.socket.send(Peer::Replica(to), frame.clone().into()));

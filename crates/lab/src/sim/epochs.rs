@@ -35,6 +35,7 @@ impl Epochs {
             return Err(format!("two amendments have begun epoch {}", next.epoch()));
         }
         self.latest.adopt(next);
+        self.latest.adopt_rekeys(next);
         if inputs.deliveries.iter().any(|delivery| delivery.epoch > network.epoch()) {
             return Err("a shard took a delivery from a later epoch".to_owned());
         }
@@ -58,9 +59,15 @@ impl Epochs {
         let is_suspended = |then: &Network| parties(action).any(|it| then.is_suspended(it));
         let is_unsigned = |then: &Network| {
             let is_false = |signed: &SignedRequest| {
-                let key_of = |payer| then.cooperative(payer).map(|it| &it.key);
+                // Any key that the payer has had in that epoch may have been its present one.
+                let keys_of = |payer| {
+                    let listed = then.cooperative(payer).map(|it| it.key);
+                    let own =
+                        self.latest.rekeys().iter().filter(move |it| Some(it.listed[0]) == listed);
+                    listed.into_iter().chain(own.map(|it| it.key))
+                };
                 (signed.request.cosigners(then).into_iter().zip(&signed.signatures))
-                    .any(|(payer, it)| !key_of(payer).is_some_and(|key| key.signed(request, it)))
+                    .any(|(payer, it)| keys_of(payer).any(|key| !key.signed(request, it)))
             };
             copies.iter().any(is_false)
         };
@@ -91,7 +98,9 @@ fn parties(action: &Action) -> impl Iterator<Item = CooperativeId> {
 
 /// A frame may be valid by its tags alone, so a false signature is no fault. One by an earlier key is.
 fn is_retired(network: &Network, frame: &Frame) -> bool {
-    let mut keys = network.epochs().filter_map(|it| Some(&it.cooperative(frame.submitter)?.key));
-    let present = keys.next();
+    let listed = network.epochs().filter_map(|it| Some(&it.cooperative(frame.submitter)?.key));
+    let own = network.rekeys().iter().filter(|it| it.cooperative == frame.submitter);
+    let mut keys = listed.chain(own.map(|it| &it.key));
+    let present = network.signing_key(frame.submitter).map(|(_, key)| key);
     keys.any(|key| Some(key) != present && key.signed(&frame.digest(network), &frame.signature))
 }

@@ -86,7 +86,7 @@ impl World {
 
     /// The key that a network lists for a cooperative.
     pub fn key_in(&self, network: &Network, cooperative: CooperativeId) -> SecretKey {
-        let listed = &network.cooperative(cooperative).expect("it exists").key;
+        let (_, listed) = network.signing_key(cooperative).expect("it exists");
         self.keys.lock().iter().find(|key| key.public() == *listed).expect("all are kept").clone()
     }
 

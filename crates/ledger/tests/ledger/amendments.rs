@@ -7,8 +7,8 @@ use rand_chacha::ChaCha8Rng;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     Amendment, AmendmentError, Amount, Change, Charter, CooperativeId, Council, Enactment, Founder,
-    Inputs, InvalidInputs, Limits, LiveNetwork, Motion, ProofError, SecretKey, ShardId, Signed,
-    Step, encode,
+    Inputs, InvalidInputs, Limits, LiveNetwork, Motion, Network, ProofError, Rekey, RekeyError,
+    SecretKey, ShardId, Signed, Step, encode,
 };
 
 use crate::harness::{World, rng, with_standing_votes};
@@ -320,4 +320,82 @@ fn a_shard_that_lags_pledges_nothing_for_a_transfer_to_a_cooperative_that_it_lac
     let mut world = chartered();
     world.admit(&[0, 1]).play("send opens open 6:0 \n send a 0:0=5 2:0=5 -> 6:0=10 \n preview a");
     world.catch_up(&[2]).play("settle \n expect a committed").aftermath();
+}
+
+impl World {
+    /// Cooperative 1's change to this key, by its first recovery key.
+    fn rekey_to(&self, new: u64, date_s: u64) -> Rekey {
+        Rekey::sign(&self.network.at_genesis(), ONE, key(new).public(), date_s * 1_000, &key(11))
+            .unwrap()
+    }
+
+    fn try_rekey(&mut self, rekey: &Rekey) -> Result<(), RekeyError> {
+        self.try_step(1, Step::Rekey(rekey.clone().into())).map_err(|error| match error {
+            InvalidInputs::Amendment(AmendmentError::Rekey(error)) => error,
+            other => panic!("{other}"),
+        })
+    }
+}
+
+#[test]
+fn attack_a4_nothing_that_a_stolen_key_signed_beforehand_starts_after_a_rekey() {
+    let mut world = chartered();
+    world.play("sign own 1:0=5 -> 1:1=5 \n send drawn 0:0=5 1:0=5 -> 0:1=10");
+    let rekey = world.rekey_to(30, 1);
+    world.try_rekey(&rekey).unwrap();
+    world.play("restart 1");
+    let own = [world.named["own"].clone()];
+    assert!(world.try_block(ShardId(1), &own, &[]).is_err());
+    // The thief can name the new key's number too.
+    world.network = world.network.with_rekeys([&rekey]).into();
+    assert!(world.try_block(ShardId(1), &own, &[]).is_err());
+    world.play("settle \n expect 1:0 has 100 \n expect drawn not_signed at leg 1");
+    world.keys.cooperatives[1] = key(30);
+    world.play("send new 1:0=5 -> 1:1=5 \n send shared 0:0=5 1:0=5 -> 0:1=10 \n settle");
+    world.play("expect new committed \n expect shared committed").aftermath();
+    assert_eq!(world.next_epochs(), [0; 3]);
+}
+
+#[test]
+fn attack_a4_a_thief_can_neither_make_a_rekey_nor_bring_an_old_one_back() {
+    let mut world = chartered();
+    let by_thief =
+        Rekey::sign(&world.network, ONE, key(40).public(), 0, &world.keys.cooperatives[1]);
+    assert_eq!(by_thief, Err(RekeyError::Unlisted));
+    let [first, second, unused] = [1, 2, 3].map(|it| world.rekey_to(30 + it, it));
+    for altered in
+        [Rekey { key: key(40).public(), ..first.clone() }, Rekey { number: 9, ..first.clone() }]
+    {
+        assert_eq!(world.try_rekey(&altered), Err(RekeyError::FalseSignature));
+        assert!(LiveNetwork::from(world.network.clone()).learn_rekeys(&[altered]).is_err());
+    }
+    world.try_rekey(&second).unwrap();
+    assert_eq!(world.try_rekey(&first), Err(RekeyError::Superseded));
+    assert_eq!(world.try_rekey(&second), Err(RekeyError::Superseded));
+
+    // The council overrules them all, even if it leaves the recovery key as it is.
+    let [listed, recovery] = [35, 11].map(|number| key(number).public());
+    world.amend(ALL, Change::Keys { cooperative: ONE, key: listed, recovery });
+    assert_eq!(world.try_rekey(&unused), Err(RekeyError::Unlisted));
+    assert_eq!(world.ledgers[1].settled().next_network().signing_key(ONE), Some((0, &listed)));
+}
+
+#[test]
+fn a_recovery_key_replaces_only_so_many_keys() {
+    let (mut world, most) = (chartered(), Rekey::MAX_PER_RECOVERY_KEY as u64);
+    (1..=most).for_each(|it| world.try_rekey(&world.rekey_to(30 + it, it)).unwrap());
+    assert_eq!(world.try_rekey(&world.rekey_to(99, 99)), Err(RekeyError::TooMany));
+}
+
+#[test]
+fn a_manifest_keeps_rekeys_and_a_ledger_goes_only_by_those_of_its_blocks() {
+    let world = chartered();
+    let rekey = world.rekey_to(30, 1);
+    let text = world.network.with_rekeys([&rekey]).to_toml();
+    let told = Arc::new(Network::from_toml(&text).unwrap());
+    assert_eq!(told.rekey_of(ONE), Some(&rekey));
+    let forged = text.replace(&rekey.key.to_string(), &key(40).public().to_string());
+    assert!(Network::from_toml(&forged).is_err());
+    let ledger = Ledger::genesis(told, ShardId(1), None).unwrap();
+    assert_eq!(ledger.settled().next_network().rekey_of(ONE), None);
 }

@@ -173,6 +173,8 @@ fn has_replaced_key(grantors: &Grantors, network: &Network) -> bool {
 pub async fn serve(endpoint: Arc<Endpoint>, connection: Box<Connection>, grantors: Grantors) {
     let Some((id, outbox, allowance)) = endpoint.clients.seat(&grantors, &endpoint) else {
         tracing::debug!("turned a client away: it has its share of the connections");
+        // Its grant may have brought the news that those connections are a thief's.
+        endpoint.clients.unseat_replaced(&endpoint.identity.network);
         return endpoint.inbox.setbacks.refused("client_without_seat", 1);
     };
     if let Ok(connection) = connection.welcome().await {

@@ -9,14 +9,16 @@
 //! who can make a replica neither buffer hundreds of signatures nor check them. The others are charged
 //! to the first grantor (`vetting.rs`). No grantor may be named twice, and each batch is no larger than
 //! what has already proved true. So a dial costs at most twice as many checks as its sender has keys.
+//!
+//! The first grant brings its cooperative's [`Rekey`], if it has one. So a new key gets in while a thief with the old one holds every seat.
 
 use std::{collections::BTreeMap, io};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use tallyport_protocol::{
-    CooperativeId, Digest, Domain, Network, PublicKey, ReplicaId, SecretKey, ShardId, Signature,
-    SignatureBatch, decode, encode,
+    CooperativeId, Digest, Domain, LiveNetwork, Network, PublicKey, Rekey, ReplicaId, SecretKey,
+    ShardId, Signature, SignatureBatch, decode, encode,
 };
 
 use super::{
@@ -30,6 +32,9 @@ const GRANT: Domain = Domain::new("tallyport grant");
 
 /// The longest encoding of a [`Grant`].
 const GRANT_BYTES: usize = 1 + 4 + 64;
+
+/// That of the first, which may have a rekey with it.
+const FIRST_GRANT_BYTES: usize = GRANT_BYTES + 1 + size_of::<Rekey>();
 
 /// Someone for whom a client can act.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserializeBounded)]
@@ -47,7 +52,7 @@ impl Grantor {
     pub fn listed_key(self, network: &Network) -> Option<&PublicKey> {
         match self {
             Self::Auditor => Some(&network.manifest().auditor),
-            Self::Cooperative(id) => network.cooperative(id).map(|cooperative| &cooperative.key),
+            Self::Cooperative(id) => network.signing_key(id).map(|(_, key)| key),
             Self::Operator(id) => network.replica(id).map(|replica| &replica.key),
         }
     }
@@ -87,7 +92,11 @@ pub fn sign<'a>(
         grantor,
         signature: key.sign(&grantor.statement(network, session)),
     });
-    let first = grants.next().map(|grant| encode(&grant));
+    let rekey_of = |grantor| match grantor {
+        Grantor::Cooperative(id) => network.rekey_of(id),
+        _ => None,
+    };
+    let first = grants.next().map(|grant| encode(&(&grant, rekey_of(grant.grantor))));
     Grants { first, others: encode(&Vec::from_iter(grants)).into() }
 }
 
@@ -103,11 +112,14 @@ impl Grants {
 pub async fn verify(
     reader: &mut Reader,
     vetting: &Vetting,
-    network: &Network,
+    network: &LiveNetwork,
     shard: ShardId,
     session: &PublicKey,
 ) -> io::Result<Grantors> {
-    let first: Grant = decode(&reader.note(GRANT_BYTES).await?).map_err(refused)?;
+    let (first, rekey): (Grant, Option<Rekey>) =
+        decode(&reader.note(FIRST_GRANT_BYTES).await?).map_err(refused)?;
+    network.learn_rekeys(rekey.as_slice()).map_err(refused)?;
+    let network = network.latest();
     let statement = first.grantor.statement(network, session);
     if !first.grantor.key(network, shard)?.signed(&statement, &first.signature) {
         return Err(refused("the first grant is forged"));

@@ -108,7 +108,7 @@ impl Listener {
 /// Finds out who has dialled. Hands a replica to its link, and returns a client.
 async fn greet(endpoint: &Endpoint, stream: TcpStream) -> io::Result<Option<Client>> {
     let Some(mut connection) = endpoint.identity.answer(stream).await? else { return Ok(None) };
-    let (key, network) = (connection.other, endpoint.identity.network.latest());
+    let (key, network) = (connection.other, &endpoint.identity.network);
     let shard = endpoint.identity.replica().expect("only replicas listen").shard;
     tokio::select! {
         biased;

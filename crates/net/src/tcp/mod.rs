@@ -254,6 +254,7 @@ impl Links for TcpLinks {
     fn follow(&self, contacts: &Contacts) {
         let Endpoint { identity, replicas, clients, .. } = &*self.endpoint;
         identity.network.adopt(contacts.network());
+        identity.network.adopt_rekeys(contacts.network());
         clients.unseat_replaced(&identity.network);
         let before = identity.contacts.send_replace(contacts.clone());
         for (&name, link) in replicas {

@@ -10,8 +10,8 @@ use tallyport_archive::history::{Custody, Piece, Progress};
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
     Block, BlockDecisions, Certificate, Contacts, CooperativeId, DecisionProof, Digest, Enactment,
-    Evidence, Finality, Frame, Header, Network, Nonce, REPLICAS, ReplicaId, RequestKey, ShardId,
-    SignedRequest, SignedVote, Slice, SliceProof, Step, Tags,
+    Evidence, Finality, Frame, Header, Network, Nonce, REPLICAS, RekeyNews, ReplicaId, RequestKey,
+    ShardId, SignedRequest, SignedVote, Slice, SliceProof, Step, Tags,
     catalog::Index,
     encode,
     wire::{Chunk, ChunkRequest, ToClient},
@@ -148,6 +148,8 @@ pub enum PeerMessage {
     WantSliceProofs(u64),
     /// The answer: the whole proof of each of those deliveries.
     SliceProofs(u64, Vec<Arc<SliceProof>>),
+    /// Keys that cooperatives have replaced.
+    Rekeys(RekeyNews),
 }
 
 /// Which of a shard's proofs a relay wants.

@@ -154,6 +154,10 @@ impl Mempool {
         let next = Vec::from_iter(unserved.iter().map(|pick| pick.frame.clone()));
         let mut frames =
             Vec::from_iter(picks.iter().map(|pick| (pick.via, pick.to_frame(network))));
+        // A frame that has overtaken its rekey is no forgery.
+        frames.retain(|(_, it)| {
+            network.signing_key(it.submitter).is_none_or(|(number, _)| it.key_number <= number)
+        });
         if is_wary {
             drop_forgeries(host, network, queues, &mut frames, rng);
         }

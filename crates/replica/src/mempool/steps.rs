@@ -1,19 +1,23 @@
-//! The council's motions that wait for a block.
+//! The council's motions, and cooperatives' rekeys, that wait for a block.
 //!
 //! An amendment that any shard has executed comes first, and needs no submission here. Otherwise a
-//! leader takes what has been submitted: a fence, or an amendment that no fence bars.
+//! leader takes what has been submitted: a fence, or an amendment that no fence bars. A rekey goes in a block that has neither.
 
 use std::sync::Arc;
 
 use rand::CryptoRng;
 use tallyport_ledger::Branch;
-use tallyport_protocol::{Amendment, Fence, LiveNetwork, Motion, Signed, Step};
+use tallyport_protocol::{Amendment, Fence, LiveNetwork, Motion, Rekey, Rekeys, Signed, Step};
 
 pub(crate) struct Steps {
     known: LiveNetwork,
     /// The latest of those submitted, by number and then by round. Their signatures are true and enough.
     amendment: Option<Arc<Signed<Amendment>>>,
     fence: Option<Signed<Fence>>,
+    /// The rekeys that `known` had, and how many the final state had, at the last look.
+    seen: (Rekeys, u32),
+    /// Each cooperative's latest, until a final block has it.
+    rekeys: Vec<Rekey>,
 }
 
 fn rank(fence: Fence) -> (u32, u32) {
@@ -22,12 +26,35 @@ fn rank(fence: Fence) -> (u32, u32) {
 
 impl Steps {
     pub fn new(known: LiveNetwork) -> Self {
-        Self { known, amendment: None, fence: None }
+        Self { known, amendment: None, fence: None, seen: Default::default(), rekeys: Vec::new() }
+    }
+
+    /// Shares the rekeys of the final state, and queues those that it lacks. Returns the ones that it has queued.
+    pub fn follow_rekeys(&mut self, settled: Branch<'_>) -> Vec<Rekey> {
+        let executed = settled.next_network();
+        if (self.seen.0.count(), self.seen.1)
+            == (self.known.rekeys().count(), executed.rekeys().count())
+        {
+            return Vec::new();
+        }
+        self.known.adopt_rekeys(executed);
+        let known = self.known.latest();
+        let is_open = |it: &Rekey| {
+            known.rekey_of(it.cooperative) == Some(it)
+                && executed.rekey_of(it.cooperative) != Some(it)
+        };
+        let new =
+            Vec::from_iter(known.rekeys().beyond(&self.seen.0).filter(|it| is_open(it)).cloned());
+        self.rekeys.retain(is_open);
+        self.rekeys.extend_from_slice(&new);
+        self.seen = (known.rekeys().clone(), executed.rekeys().count());
+        new
     }
 
     /// Keeps a submitted step if it is new and true, and returns whether it did.
     pub fn take(&mut self, step: &Step, rng: &mut impl CryptoRng) -> bool {
         let (offered, held) = match step {
+            Step::Rekey(_) => return false,
             Step::Fence(signed) => (signed.motion, self.fence.as_ref().map(|it| it.motion)),
             Step::Amendment { signed, .. } => {
                 (signed.motion.fence(), self.amendment.as_ref().map(|it| it.motion.fence()))
@@ -39,12 +66,18 @@ impl Steps {
         match step {
             Step::Fence(signed) => self.fence = Some(signed.clone()),
             Step::Amendment { signed, .. } => self.amendment = Some(signed.clone()),
+            Step::Rekey(_) => {}
         }
         true
     }
 
     /// The step for a child of `parent`.
     pub fn next(&self, parent: Branch<'_>) -> Option<Step> {
+        let rekey = || self.rekeys.iter().find(|it| it.check_turn(parent.next_network()).is_ok());
+        self.next_motion(parent).or_else(|| Some(Step::Rekey(rekey()?.clone().into())))
+    }
+
+    fn next_motion(&self, parent: Branch<'_>) -> Option<Step> {
         let (network, fence) = (parent.next_network(), parent.fence());
         if let Ok(next) = self.known.at(network.epoch() + 1) {
             let signed =

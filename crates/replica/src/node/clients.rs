@@ -21,6 +21,11 @@ impl Node {
         let Some(rights) = self.service.rights(client) else { return };
         match message {
             ToReplica::Epoch(_) => {}
+            ToReplica::Rekeys(news) => {
+                if let Some(reply) = self.on_rekeys(&news) {
+                    self.post.to_client(client, &ToClient::Rekeys(reply));
+                }
+            }
             ToReplica::Step(step) => self.on_submitted_step(step),
             ToReplica::Follow(follows) => self.service.follow(client, follows),
             ToReplica::Relay(true) => self.relay.serve(client, &rights.cooperatives),

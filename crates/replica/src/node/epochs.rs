@@ -31,6 +31,7 @@ impl Node {
         self.chain.share_epoch(&self.host.network);
         self.follow_term();
         self.tell_of_new_epoch();
+        self.follow_rekeys();
     }
 
     /// Goes on in the epoch that the disk had. The others have been told of that before.
@@ -63,13 +64,17 @@ impl Node {
 
     pub(super) fn remind_of_epoch(&mut self, now: Duration) {
         let network = self.host.network.proved();
-        if network.epoch() > 0 && self.told.reminded + REMINDER <= now {
+        let has_rekeys = self.host.network.rekeys().count() > 0;
+        if (network.epoch() > 0 || has_rekeys) && self.told.reminded + REMINDER <= now {
             self.told.reminded = now;
             self.post.to_shard(&PeerMessage::Epoch(network.epoch()));
             let replicas = &network.manifest().replicas;
             let other = replicas[self.rng.random_range(0..replicas.len())].id;
             if other.shard != self.host.me.shard {
                 self.tell_epoch(other);
+            }
+            if has_rekeys && other != self.host.me {
+                self.remind_of_rekeys(other);
             }
         }
     }

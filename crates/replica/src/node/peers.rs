@@ -23,6 +23,10 @@ impl Node {
             }
             Some(Ok(PeerMessage::Epoch(epoch))) => self.on_epoch(sender, epoch),
             Some(Ok(PeerMessage::Amended(enactment))) => self.on_amended(sender, &enactment),
+            Some(Ok(PeerMessage::Rekeys(news))) => {
+                let reply = self.on_rekeys(&news).map(PeerMessage::Rekeys);
+                self.post.deliver(reply.map(|it| Envelope::to_outsider(sender, it)));
+            }
             Some(Ok(message)) if !is_peer => self.on_outsider(sender, message, frame.len()),
             Some(Ok(message)) if sender != self.host.me => {
                 self.on_peer(sender, message, frame.len())
@@ -91,7 +95,8 @@ impl Node {
             Tags(view, tags) => self.relay.keep_tags(peer, view, tags),
             Final(finalization) => self.on_finalization(*finalization),
             Step(step) => _ = mempool.steps.take(&step, rng),
-            Subscribe(_) | Proofs(_) | WantReach(_) | Seen(_) | Epoch(_) | Amended(_) => {}
+            Subscribe(_) | Proofs(_) | WantReach(_) | Seen(_) | Epoch(_) | Amended(_)
+            | Rekeys(_) => {}
 
             Rejoin(nonce) => {
                 if sync.on_rejoining(peer) {

@@ -11,6 +11,7 @@ impl Node {
         let (tip, clock) = (self.chain.certified(), &self.host.clock);
         let resting = self.admission.resting(clock.elapsed()).map(|it| (it, Hindrance::OverShare));
         let held_back = self.mempool.overloaded(clock.elapsed()).chain(resting);
+        let executed = self.chain.ledger().settled().next_network();
         Box::new(Status {
             streams: Vec::from_iter(self.chain.ledger().stream_heads().filter(|_| tip.is_some())),
             books: self.chain.certified_books().map(|it| it.roots).unwrap_or_default(),
@@ -24,6 +25,12 @@ impl Node {
             resumes: self.host.network.resumes_digest(),
             ready_nominees: self.term.ready_nominees(clock.elapsed()),
             fork: self.halt.fork.clone(),
+            rekeys: asker
+                .cooperatives
+                .iter()
+                .filter_map(|&it| executed.rekey_of(it))
+                .cloned()
+                .collect(),
         })
     }
 

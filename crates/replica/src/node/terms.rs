@@ -30,8 +30,8 @@ pub(super) struct Term {
     first_view: u64,
     /// Whether this replica's key counts in it.
     pub is_seated: bool,
-    /// The epoch, whether that is proved, and the term that the links go by. That term is a later one while the chain is behind.
-    linked: Option<(u32, bool, u64)>,
+    /// The epoch, whether that is proved, the count of rekeys and the term that the links go by. That term is a later one while the chain is behind.
+    linked: Option<(u32, bool, u32, u64)>,
     reminded: Duration,
     /// Until when each seat's nominee counts as ready.
     ready_until: [Duration; REPLICAS],
@@ -58,7 +58,12 @@ impl Node {
     /// Tells the parts of a new epoch or a new term. The engine starts again [later](Self::advance).
     pub(super) fn follow_term(&mut self) {
         let (network, known_view) = (self.host.network.latest(), self.chain.latest_final_view());
-        let linked = Some((network.epoch(), network.is_proved(), term::start_of(known_view)));
+        let linked = Some((
+            network.epoch(),
+            network.is_proved(),
+            network.rekeys().count(),
+            term::start_of(known_view),
+        ));
         if mem::replace(&mut self.term.linked, linked) != linked {
             self.post.follow(Contacts::of_replica(
                 network.clone(),

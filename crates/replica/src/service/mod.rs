@@ -139,6 +139,10 @@ impl Service {
         }
     }
 
+    pub fn clients(&self) -> impl Iterator<Item = ClientId> {
+        self.sessions.keys().copied()
+    }
+
     pub fn joined(&mut self, client: ClientId, rights: Rights) {
         let (waiting, attestations, reads, readers, lapses) = Default::default();
         let session = Session {

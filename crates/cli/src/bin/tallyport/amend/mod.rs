@@ -4,11 +4,13 @@
 //! |---|---|
 //! | This one | The way of a proposal: it is made, shown, signed and submitted |
 //! | `changes` | The flags of each change |
+//! | `rekey` | A cooperative's change of its own key, which needs its recovery key and not the council |
 //! | `shards` | Asking the shards how far they are, and waiting for them |
 //! | `supply` | Issuing and redeeming, which need the settlement agent and not the council |
 //! | `words` | Motions in plain words |
 
 mod changes;
+mod rekey;
 mod shards;
 pub mod supply;
 mod words;
@@ -52,6 +54,8 @@ enum Command {
     Issue(supply::Args),
     /// Take money out of an account, and out of the network. The same two sign
     Redeem(supply::Args),
+    /// Replace a cooperative's signing key at once, by its recovery key and without the council
+    Rekey(rekey::Args),
     /// Give up the proposals for the next amendment, so that those who signed one can sign another
     GiveUp,
     /// Say in plain words what a proposal does, or else list the amendments so far
@@ -96,6 +100,7 @@ pub async fn run(Args { session, propose, command }: Args) -> Result<Answer> {
         (Command::Change(wish), None) => enact_wish(&open()?, &wish).await,
         (Command::Issue(args), _) => supply::run(session, args, Transfer::issue).await,
         (Command::Redeem(args), _) => supply::run(session, args, Transfer::redemption).await,
+        (Command::Rekey(args), _) => rekey::run(&open()?, args).await,
         (Command::GiveUp, file) => give_up(&open()?, file.as_deref()).await,
         (Command::Show { file: Some(file) }, _) => show(&open()?, &file),
         (Command::Show { file: None }, _) => list(&open()?),
