@@ -4,7 +4,7 @@
 [docs/protocol.md](../docs/protocol.md) and [docs/receipt.md](../docs/receipt.md) describe. It uses the latter's notation.
 
 **Status.** In force, and [modelled](../crates/protocol/tests/models/main.rs) where a race decides. A part's text moves into those two documents when it is built.
-Not built: tags on streams' heads, notices, returns, reservations, `Rekey`, and the amendments that change replicas, rules, formats or shards.
+Not built: tags on streams' heads, notices, reservations, `Rekey`, and the amendments that change replicas, rules, formats or shards.
 
 **Key numbers.** A follower's evidence for one slice falls from 1,124–1,238 bytes to 81–97. A receipt keeps its layout, so a verifier of format 1
 accepts an ordinary payment until one of its shards changes a key. These are counted, not measured.
@@ -61,7 +61,6 @@ Built: see [docs/receipt.md](../docs/receipt.md#the-file).
 
 Built: [the protocol](../docs/protocol.md#frames-and-lapses) has frames and the rules, and [receipts](../docs/receipt.md#lapses) the proof. [What changed in building it](a-queue-for-each-cooperative.md#where-the-specification-changed). These parts are left:
 
-- A whole item gains `evidence: Option<CreditProof>` for [returns](#returns). Its digest is then `H("tallyport item", the request's digest, cosignatures, evidence)` if it has either.
 - `Inputs` gains `rekeys: List<Rekey>`. Until then `key_number` is 0.
 - Once an amendment can change a replica's key, a certificate of absence needs an epoch. It can be a lapse with `until_ms` of 2⁶⁴ − 1, which a replica signs only for ids that can never start. One of format 1 goes by the keys of genesis.
 
@@ -91,7 +90,7 @@ Built: see [the protocol](../docs/protocol.md#groups), and [what changed on the 
 Built, with an index beside the pages: see [docs/protocol.md](../docs/protocol.md#accounts). `Resident` gains these fields with their features.
 
 ```text
-notices: u64, key_number: u32, key: Key, returns: Digest, returnable_after: u64, reservations: Digest
+notices: u64, key_number: u32, key: Key, reservations: Digest
 ```
 
 ## Entries and notices
@@ -112,12 +111,7 @@ The submitter reads those legs from its own requests, which history keeps beside
 
 ## Returns
 
-The payee's cooperative submits a return, with the credit's proof as the item's `evidence`. Home checks that the line is that cooperative's credit `entry`, of transfer `of`, to the account that is now debited, from the one
-that is now credited. It keeps `(entry, amount returned)` only for credits that have a return, and counts one from its start until any abort. It aborts as `not_returnable` a return that would pass the credit's amount, or
-whose entry is not after `returnable_after`. That number never falls. It follows the count of entries by 30 days of `clock_ms`, in daily steps, and the records below it are dropped.
-A credit with no `other`, which had several payers or is of format 1, cannot be returned. It is paid back by an ordinary transfer.
-
-`returns` and `reservations` are trees over slots, eight to a leaf, in which a new record takes the lowest free slot.
+Built: see [the protocol](../docs/protocol.md#accounts), and [what changed in building it](evidence-beside-a-return.md).
 
 ## Reservations
 

@@ -141,7 +141,7 @@ def test_a_proof_of_a_credit_gets_its_stated_verdict(case: Case) -> None:
         verdict: Case = {"fails": failure.step}
     else:
         proves = {name: value for name, value in vars(credit).items() if name != "file"}
-        verdict = {"proves": proves | {"id": str(credit.id)}}
+        verdict = {"proves": proves | {"id": str(credit.id), "purpose": stated(credit.purpose)}}
     assert verdict == {name: case[name] for name in ("fails", "proves") if name in case}
 
 

@@ -242,7 +242,7 @@ impl Client {
         };
         let signatures = request.cosigners(&self.network).into_iter().map(sign);
         let signatures = signatures.collect::<Result<Few<_>, _>>()?;
-        Ok(SignedRequest { request, signatures })
+        Ok(SignedRequest::new(request, signatures))
     }
 
     fn check_submitter(&self, RequestKey { submitter, .. }: RequestKey) -> Result<(), Error> {
@@ -281,13 +281,16 @@ impl Client {
     }
 
     /// Sends a request, and returns the receipt of its id. That is another body's, if one was first.
-    /// [`Error::InFlight`] is always about this body.
+    /// [`Error::InFlight`] is always about this body. A return is first [given its evidence](Self::add_evidence).
     pub async fn settle(&self, request: SignedRequest) -> Result<Receipt, Error> {
         Ok(self.decide(request).await?.receipt())
     }
 
     /// The same, but the proofs are not copied into a receipt. Whoever keeps many should keep these.
-    pub async fn decide(&self, request: SignedRequest) -> Result<Decided, Error> {
+    pub async fn decide(&self, mut request: SignedRequest) -> Result<Decided, Error> {
+        if request.request.as_return().is_some() && request.evidence.is_none() {
+            Box::pin(self.add_evidence(&mut request)).await?;
+        }
         let own = request.request.action.clone();
         match self.submit(request).await {
             Err(Error::IdReused(key)) => match self.lookup(key).await {

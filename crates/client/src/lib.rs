@@ -58,6 +58,7 @@ mod config;
 mod core;
 mod driver;
 mod error;
+mod evidence;
 mod feed;
 mod following;
 pub mod format_mark;

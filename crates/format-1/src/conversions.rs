@@ -50,19 +50,19 @@ impl From<&Posting> for present::Posting {
 impl From<&SignedRequest> for present::SignedRequest {
     /// A request keeps its encoding, and so its digest and its signatures.
     fn from(SignedRequest { request, signatures, .. }: &SignedRequest) -> Self {
-        Self { request: recode(request), signatures: signatures.clone() }
+        Self::new(recode(request), signatures.clone())
     }
 }
 
 impl SignedRequest {
     /// A request that has started, without its submitter's signature, which a frame would now have.
     pub fn cosigned(&self) -> present::SignedRequest {
-        let present::SignedRequest { request, signatures } = self.into();
+        let present::SignedRequest { request, signatures, .. } = self.into();
         let debits = request.transfer().into_iter().flat_map(|transfer| &transfer.debits);
         let payers = BTreeSet::from_iter(debits.map(|leg| leg.account.cooperative));
         let own = payers.range(..request.key.submitter).count();
         let others = signatures.iter().enumerate().filter(|&(at, _)| at != own);
-        present::SignedRequest { signatures: others.map(|(_, &it)| it).collect(), request }
+        present::SignedRequest::new(request, others.map(|(_, &it)| it).collect())
     }
 }
 

@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tallyport_protocol::{AccountId, Amount, Network, ShardId, Side};
+use tallyport_protocol::{AccountId, Amount, Network, RequestKey, ShardId, Side};
 
 use crate::{Ledger, stream::Stream};
 
@@ -26,6 +26,8 @@ pub enum AuditError {
         "the hold on account {0} is not that of its undecided debits and reservations, or exceeds its balance"
     )]
     Hold(AccountId),
+    #[error("return {} is undecided, and does not count against its credit", .0.name())]
+    Return(RequestKey),
     #[error("the audit needs the position of each shard, once")]
     Incomplete,
     #[error(
@@ -57,6 +59,8 @@ pub struct Position {
     pub in_flight_to: BTreeMap<ShardId, i128>,
     /// Transfers that it has voted for and that are undecided there.
     pub undecided: u64,
+    /// How many credits within the window have a return.
+    pub returned_credits: u64,
 }
 
 /// The network's money, in minor units.
@@ -122,6 +126,11 @@ impl Ledger {
         if let Some((unheld, _)) = owed.pop_first() {
             return Err(AuditError::Hold(unheld));
         }
+        let is_counted =
+            |request| self.books.returns.covers(&self.network, self.header.shard, request);
+        if let Some(it) = self.books.undecided.values().find(|it| !is_counted(&it.signed.request)) {
+            return Err(AuditError::Return(it.key));
+        }
         let sent = self.network.shards().zip(self.books.streams.iter().map(Stream::in_flight));
         Ok(Position {
             in_flight_to: sent.filter(|&(_, amount)| amount != 0).collect(),
@@ -133,6 +142,9 @@ impl Ledger {
             reserved,
             issued: self.books.issued.iter().copied().map(i128::from).sum(),
             outflow: self.books.streams.iter().map(Stream::outflow).sum(),
+            returned_credits: (0..self.books.entry_counts.len())
+                .map(|slot| self.books.returns.count(slot))
+                .sum(),
             undecided: (self.books.undecided.len() + self.books.yeses().count()) as u64,
         })
     }

@@ -14,7 +14,7 @@ use tallyport_protocol::{
 use crate::{
     accounts::{Summary, Table},
     amending::Amending,
-    commit::{Closing, Promise, Reservations, Standing, Turns, Undecided, Waiting},
+    commit::{Closing, Promise, Reservations, Returns, Standing, Turns, Undecided, Waiting},
     ids::{self, Tally},
     roster::Roster,
     stream::Stream,
@@ -52,6 +52,8 @@ pub(crate) struct Books {
     pub issued: Vec<i64>,
     /// Each cooperative's reservations, by its slot.
     pub reservations: Vec<Reservations>,
+    /// What has been paid back of recent credits.
+    pub returns: Returns,
     /// How many entries each cooperative has had, by its slot.
     pub entry_counts: Vec<u64>,
     /// How many it had had when block time last stepped back.
@@ -99,6 +101,7 @@ impl Books {
             timers: Timers::default(),
             default_limits: accounts.default_limits(network),
             issued: vec![0; network.residents(shard).len()],
+            returns: Returns::new(network.residents(shard).len()),
             entry_counts: vec![0; network.residents(shard).len()],
             eras: vec![0; network.residents(shard).len()],
             reservations: vec![Reservations::default(); network.residents(shard).len()],
@@ -127,6 +130,7 @@ impl Books {
             self.notice_eras.push(0);
             self.reservations.push(Reservations::default());
             self.issued.push(0);
+            self.returns.admit();
             self.holds.push(None);
             self.backdated.push(None);
             self.standing.admit(cooperative);
@@ -255,7 +259,7 @@ impl Books {
             streams,
             ids,
             timers,
-            (eras, notice_eras, &self.default_limits),
+            (eras, notice_eras, &self.default_limits, self.returns.digest()),
             (era, self.furthest_ms, self.ambiguous_until_ms),
         ))
     }
@@ -282,6 +286,7 @@ impl Books {
             timers: format_1::recode(&old.timers),
             default_limits: accounts.default_limits(network),
             issued: vec![0; old.entry_counts.len()],
+            returns: Returns::new(old.entry_counts.len()),
             entry_counts: old.entry_counts.clone(),
             eras: old.eras.clone(),
             reservations: vec![Reservations::default(); old.eras.len()],

@@ -7,7 +7,7 @@ use rand::CryptoRng;
 
 use crate::{
     AccountId, Amount, BookRoots, CooperativeId, DecodeError, Digest, Domain, Finality, Memo,
-    Network, ProofError, RequestKey, Side, decode, encode, merkle::Path,
+    Network, ProofError, RequestKey, Side, SignatureBatch, decode, encode, merkle::Path,
 };
 
 const LINE: Domain = Domain::new("tallyport line");
@@ -102,6 +102,17 @@ impl CreditProof {
 
     /// Checks that the shard of the line's cooperative applied this credit.
     pub fn verify(&self, network: &Network, rng: &mut impl CryptoRng) -> Result<(), CreditError> {
+        let mut batch = SignatureBatch::default();
+        self.check(network, &mut batch)?;
+        if batch.verify(rng) { Ok(()) } else { Err(ProofError::Signature.into()) }
+    }
+
+    /// The same, but leaves the signatures to `batch`.
+    pub(crate) fn check(
+        &self,
+        network: &Network,
+        batch: &mut SignatureBatch,
+    ) -> Result<(), CreditError> {
         let Self { finality, line, .. } = self;
         let header = finality.header();
         let shard = network.at(header.epoch())?.shard_of(line.cooperative);
@@ -110,6 +121,6 @@ impl CreditProof {
             return Err(ProofError::Path.into());
         }
         finality.check_chain()?;
-        Ok(finality.certified.verify(network, shard, rng)?)
+        Ok(finality.certified.check(network, shard, batch)?)
     }
 }

@@ -125,7 +125,7 @@ impl Contents {
 
     pub fn unpack(self) -> io::Result<(Vec<SignedRequest>, BlockEntries)> {
         let Self { requests, roots, extracts, leaves, references, salt } = self;
-        let request = |(request, signatures, Tags::None)| SignedRequest { request, signatures };
+        let request = |(request, signatures, Tags::None)| SignedRequest::new(request, signatures);
         let extract = |PackedExtract { series, first, era, movements }| crate::PackedExtract {
             series,
             first,

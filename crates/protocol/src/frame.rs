@@ -199,21 +199,18 @@ impl Frame {
         if present_key(network, self.submitter).is_none_or(|(it, _)| it != self.key_number) {
             return Err(Malformed::Frame("it names a key that is not the submitter's present one"));
         }
-        self.requests().try_for_each(|SignedRequest { request, signatures }| {
+        self.requests().try_for_each(|signed @ SignedRequest { request, .. }| {
             request.check(network)?;
             request.check_submittable()?;
             if request.key.submitter != self.submitter {
                 return Err(Malformed::Frame("it has another cooperative's request"));
             }
-            if request.transfer().is_some_and(|it| !it.purpose.is_built()) {
-                return Err(Malformed::Frame("the ledger does not carry out its purpose"));
-            }
-            let is_complete = signatures.len() == request.signature_count(network);
-            if is_complete { Ok(()) } else { Err(Malformed::Signatures) }
+            signed.check_complete(network)
         })
     }
 
     /// [Checks](Self::check) each frame, and leaves its signature to `batch` unless a true tag for `keys` stands in for it.
+    /// No tag stands in for a return's evidence.
     pub fn check_each(
         frames: &[Self],
         network: &Network,
@@ -222,6 +219,9 @@ impl Frame {
         batch: &mut SignatureBatch,
     ) -> Result<(), Malformed> {
         frames.iter().try_for_each(|frame| frame.check(network, shard))?;
+        for evidence in frames.iter().flat_map(Self::requests).flat_map(|it| &it.evidence) {
+            evidence.check(network, batch)?;
+        }
         for (frame, digest) in frames.iter().zip(Self::digests(network, frames)) {
             let (_, key) = present_key(network, frame.submitter).expect("the frame is checked");
             let is_true = |(keys, tags): (&TagKeys, _)| {

@@ -59,6 +59,7 @@ mod request;
 mod request_versions;
 mod resident;
 mod resume;
+mod returns;
 mod salt;
 mod series;
 mod standing;
@@ -125,6 +126,7 @@ pub use request::{
 pub use request_versions::Lasting;
 pub use resident::{CountProof, Resident};
 pub use resume::Resume;
+pub use returns::{RETURN_WINDOW_DAYS, ReturnEvidence};
 pub use salt::Salt;
 pub use series::Series;
 pub use standing::{Credit, StandingVote};

@@ -99,11 +99,6 @@ impl Purpose {
     pub fn as_return(self) -> Option<Return> {
         if let Self::Return(it) = self { Some(it) } else { None }
     }
-
-    /// Whether the ledger carries it out. No frame may have any other.
-    pub(crate) fn is_built(self) -> bool {
-        !matches!(self, Self::Return(_))
-    }
 }
 
 /// Which credit a return pays back, and why.

@@ -1,14 +1,14 @@
 //! What a cooperative signs: a transfer, or a change to one of its accounts.
 
-use std::cell::LazyCell;
+use std::{cell::LazyCell, io};
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use smallvec::SmallVec;
 
 use crate::{
     AccountId, Amount, CooperativeId, Digest, Domain, Few, MAX_END_TO_END_CHARS, MAX_RESERVATION_S,
-    Network, Posting, Purpose, RequestId, RequestKey, SecretKey, ShardId, Side, Signature,
-    frame::present_key,
+    Network, Posting, Purpose, RequestId, RequestKey, ReturnEvidence, SecretKey, ShardId, Side,
+    Signature, frame::present_key, returns::RETURN_WEIGHT,
 };
 
 const REQUEST: Domain = Domain::new("tallyport request");
@@ -198,6 +198,10 @@ pub enum Malformed {
         "it needs exactly one signature from each co-payer's cooperative, or the settlement agent's"
     )]
     Signatures,
+    #[error("only a credit that names its one payer can be returned. Pay this back by a transfer")]
+    NoPayer,
+    #[error("a return needs a short, true proof of the credit that it pays back")]
+    Evidence,
     #[error("the frame is malformed: {0}")]
     Frame(&'static str),
 }
@@ -220,11 +224,14 @@ impl Action {
     /// The [weight](Request::weight) of a request for it.
     pub fn weight(&self) -> u32 {
         match self {
-            Self::Transfer(Transfer { debits, credits, reference, end_to_end, .. }) => {
+            Self::Transfer(Transfer {
+                debits, credits, reference, end_to_end, purpose, ..
+            }) => {
                 // A preview may be malformed, and its weight must bound its size all the same.
                 let excess = reference.len().saturating_sub(MAX_REFERENCE_BYTES)
                     + end_to_end.len().saturating_sub(size_of::<char>() * MAX_END_TO_END_CHARS);
-                (debits.len() + credits.len() + excess) as u32
+                let least = if purpose.as_return().is_some() { RETURN_WEIGHT } else { 0 };
+                (least.max(debits.len() + credits.len()) + excess) as u32
             }
             // Closing searches the undecided transfers for a pending credit.
             Self::Account(_, AccountChange::Close) => 256,
@@ -397,7 +404,7 @@ impl Request {
         let signers = self.cosigners(network).into_iter();
         let signatures = signers.map(|signer| Ok(key_of(signer).ok_or(signer)?.sign(&digest)));
         let signatures = signatures.collect::<Result<_, _>>()?;
-        Ok(SignedRequest { request: self, signatures })
+        Ok(SignedRequest::new(self, signatures))
     }
 }
 
@@ -409,22 +416,69 @@ fn ascending<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
 }
 
 /// A request with its co-payers' signatures. The submitter signs the [frame](crate::Frame) around it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SignedRequest {
     /// The body.
     pub request: Request,
     /// One for each of [`Request::cosigners`], in that order, or else the [agent's](Request::needs_agent).
     pub signatures: Few<Signature>,
+    /// What a [return](Request::as_return) needs until it has started. No other request's encoding has a byte for it.
+    pub evidence: Option<ReturnEvidence>,
+}
+
+impl BorshSerialize for SignedRequest {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        (&self.request, &self.signatures).serialize(out)?;
+        self.request.as_return().map_or(Ok(()), |_| self.evidence.serialize(out))
+    }
+}
+
+impl BorshDeserializeBounded for SignedRequest {
+    fn deserialize_bounded_alloc<R: io::Read>(
+        reader: &mut R,
+        budget: &mut Budget,
+    ) -> io::Result<Self> {
+        let request = Request::deserialize_bounded_alloc(reader, budget)?;
+        let signatures = Few::deserialize_bounded_alloc(reader, budget)?;
+        let evidence = match request.as_return() {
+            Some(_) => Option::deserialize_bounded_alloc(reader, budget)?,
+            None => None,
+        };
+        Ok(Self { request, signatures, evidence })
+    }
 }
 
 /// A request that needs no co-signature.
 impl From<Request> for SignedRequest {
     fn from(request: Request) -> Self {
-        Self { request, signatures: Few::default() }
+        Self::new(request, Few::default())
     }
 }
 
 impl SignedRequest {
+    /// One without evidence.
+    pub fn new(request: Request, signatures: Few<Signature>) -> Self {
+        Self { request, signatures, evidence: None }
+    }
+
+    /// The copy that the state and history keep, which has no evidence.
+    pub fn kept(&self) -> Self {
+        Self::new(self.request.clone(), self.signatures.clone())
+    }
+
+    /// Checks that it has the signatures and the evidence that its request needs, but not that they are true.
+    pub fn check_complete(&self, network: &Network) -> Result<(), Malformed> {
+        let Self { request, signatures, evidence } = self;
+        if signatures.len() != request.signature_count(network) {
+            return Err(Malformed::Signatures);
+        }
+        match (request.as_return().and(request.transfer()), evidence) {
+            (None, None) => Ok(()),
+            (Some(transfer), Some(evidence)) if evidence.suits(network, transfer) => Ok(()),
+            _ => Err(Malformed::Evidence),
+        }
+    }
+
     /// What it costs to carry to another shard, in legs.
     pub fn weight(&self) -> u32 {
         self.request.weight().saturating_add(self.signatures.len() as u32)

@@ -1,5 +1,6 @@
 """One cooperative's gateway, as `docs/gateway.md` describes it."""
 
+import re
 import ssl
 from collections.abc import Generator, Iterator, Mapping
 from contextlib import closing
@@ -23,7 +24,7 @@ from .lapse import Lapse
 from .network import Network, checked_network
 from .outcomes import AwaitingSignatures, Consent, Outcome, Proposal
 from .receipt import Receipt
-from .requests import AccountChange, Action, Change, Purpose, Transfer, flaw
+from .requests import RETURN_REASON, AccountChange, Action, Change, Purpose, Transfer, flaw
 
 T = TypeVar("T")
 
@@ -134,6 +135,36 @@ class Client:
                 results[str(key)] = refusal
         results |= _batch.settle(self._http, self._seen, self.timeout, submissions)
         return {str(key): results[str(key)] for key in transfers}
+
+    def return_credit(
+        self, entry: Entry, reason: str, *, idempotency_key: str | UUID, amount: int | None = None
+    ) -> Outcome:
+        """Pays a credit back, or `amount` of it, in the manner of `transfer`.
+
+        `reason` is a code of ISO 20022, such as "AC04". Any other text becomes the reference.
+        It is `Aborted` as `not_returnable` if the credit's returns would add up to more than the
+        credit, or if that is over 30 days old.
+        """
+        entry = of_type("entry", entry, Entry, "an Entry")
+        if entry.payer is None:
+            raise ValueError(must_be("entry", "a credit with a payer", f"entry {entry.cursor}"))
+        reason = _arguments.text("reason", reason)
+        amount = entry.amount if amount is None else _arguments.integer("amount", amount)
+        code, words = (reason, "") if re.fullmatch(RETURN_REASON, reason) else ("NARR", reason)
+        transfer = Transfer(
+            {entry.account: amount},
+            {entry.payer: amount},
+            words,
+            end_to_end=entry.end_to_end,
+            purpose=Purpose("return", entry.name, entry.cursor, code),
+        )
+        body = {
+            "transfer": entry.name,
+            "account": entry.account,
+            "amount": amount,
+            "reason": reason,
+        }
+        return self._submission(transfer, idempotency_key).post("/v1/returns", body)
 
     def change_account(
         self, account: str, change: Change, *, idempotency_key: str | UUID

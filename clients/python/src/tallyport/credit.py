@@ -9,6 +9,7 @@ from ._primitives import keyed_hash
 from .errors import InvalidReceipt
 from .network import Network, checked_network
 from .receipt import check_certificate, check_chain, check_epoch, check_signatures, climb
+from .requests import Purpose
 
 
 @dataclass(frozen=True)
@@ -30,6 +31,7 @@ class Credit:
     leg: int
     reference: str
     end_to_end: str
+    purpose: Purpose
     height: int
     time_ms: int
     file: bytes = field(repr=False)
@@ -60,6 +62,7 @@ def verify_credit(file: bytes, network: Network) -> Credit:
         leg=line.leg,
         reference=line.reference,
         end_to_end=line.end_to_end,
+        purpose=line.purpose,
         height=block.height,
         time_ms=block.time_ms,
         file=file,

@@ -208,7 +208,7 @@ fn read_request(key: RequestKey, from: &mut Reader<'_>) -> Result<SignedRequest,
     if request.version() != version {
         return Err(Flaw::Malformed);
     }
-    Ok(SignedRequest { request, signatures: from.list(Reader::value)? })
+    Ok(SignedRequest::new(request, from.list(Reader::value)?))
 }
 
 fn write_account(out: &mut Writer, account: AccountId) {

@@ -34,7 +34,15 @@ fn the_commands_that_dev_suggests_work() {
 
 /// Each command of the README's blocks in `language`, with the output shown under it.
 pub fn steps(language: &str) -> impl Iterator<Item = (&'static str, &'static str)> {
-    let blocks = README.split("```").filter_map(move |block| block.strip_prefix(language));
+    steps_of(README, language)
+}
+
+/// The same for any document.
+pub fn steps_of(
+    document: &'static str,
+    language: &str,
+) -> impl Iterator<Item = (&'static str, &'static str)> {
+    let blocks = document.split("```").filter_map(move |block| block.strip_prefix(language));
     let steps = blocks.flat_map(|block| block.trim_end().split("\n$ ").skip(1));
     steps.map(|step| {
         // A command goes on over the lines that are indented.

@@ -9,6 +9,7 @@
 //! | The entries of some dates | Each entry's time and [era](Entry::era) | [`dates`] |
 //! | The entries of one account | The account's latest entry, and each one's [link](Entry::previous) | [`account`] |
 //! | The entries of one transfer | The time in its id or its alias | [`search`] |
+//! | One account's credit by one transfer | Both of those | [`credits`] |
 //!
 //! A [`Page`] has every selected entry up to its cursor. What cannot be read ends the page before
 //! it, or is an error. It is never passed over.
@@ -17,6 +18,7 @@
 //! same checks apply to both, so copies may have any holes.
 
 mod account;
+mod credits;
 mod dates;
 mod search;
 mod shelf;

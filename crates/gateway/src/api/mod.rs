@@ -13,6 +13,7 @@ mod names;
 mod operations;
 mod problem;
 mod requests;
+mod returns;
 mod shapes;
 mod signatures;
 mod spreadsheet;
@@ -81,6 +82,7 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
     let mut guarded = OpenApiRouter::new()
         .routes(routes!(requests::create_transfer))
         .routes(routes!(batch::create_transfers))
+        .routes(routes!(returns::create_return))
         .routes(routes!(requests::get_transfer))
         .routes(routes!(requests::change_account))
         .routes(routes!(requests::get_account_change))

@@ -222,7 +222,7 @@ fn advice(reason: AbortReason) -> &'static str {
         }
         Reason::Expired => LATE,
         Reason::LimitReached => {
-            "The cooperative may have no more accounts, or be issued no more money. Have its limit raised, and then use a new key."
+            "The cooperative may have no more accounts or records, or be issued no more money. Have its limit raised, and then use a new key."
         }
         Reason::CooperativeSuspended => {
             "This key will never apply. Wait until the account's cooperative is reinstated, and only then use a new key."

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_client::IdempotencyKey;
 use tallyport_protocol::{
     self as protocol, AccountChange, AccountId, Action, Amount, Network, Outcome, Purpose, Reason,
-    RequestId,
+    RequestId, ReturnReason,
 };
 use utoipa::ToSchema;
 
@@ -149,6 +149,14 @@ pub struct Request {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     purpose: Option<&'static str>,
+    /// For a return, the `transfer` of the entry that it pays back.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    return_of: Option<Id>,
+    /// A return's code of ISO 20022.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, nullable = false)]
+    return_reason: Option<ReturnReason>,
     /// The account that an account change is about.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -240,6 +248,7 @@ impl Request {
     fn pending(record: &Record) -> Self {
         let transfer = record.request.transfer();
         let purpose = transfer.map(|it| it.purpose).filter(|&it| it != Purpose::Payment);
+        let returned = purpose.and_then(Purpose::as_return);
         let (account, change) = match record.request.action {
             Action::Transfer(_) => (None, None),
             Action::Account(account, change) => (Some(AccountNumber(account)), Some(change.into())),
@@ -259,6 +268,8 @@ impl Request {
             reference: transfer.map(|transfer| transfer.reference.clone()),
             end_to_end: transfer.and_then(end_to_end),
             purpose: purpose.map(Purpose::name),
+            return_of: returned.map(|it| Id(it.of.id_at(record.request.key.submitter))),
+            return_reason: returned.map(|it| it.reason),
             account,
             change,
             reason: None,

@@ -66,6 +66,8 @@ struct Chain {
     decided: BTreeSet<RequestKey>,
     /// When each of its blocks that started a request became final.
     starts: Vec<Duration>,
+    /// The sum of the forward steps between the dates of its blocks.
+    age_ms: u64,
 }
 
 impl Chains {
@@ -74,7 +76,7 @@ impl Chains {
         let shards = Vec::from_iter(network.shards().map(|shard| {
             let ledger = Ledger::genesis(network.clone(), shard, None).expect("it is generated");
             let finals = vec![ledger.header().digest()];
-            Chain { ledger, finals, decided: BTreeSet::new(), starts: Vec::new() }
+            Chain { ledger, finals, decided: BTreeSet::new(), starts: Vec::new(), age_ms: 0 }
         }));
         let positions = shards.iter().map(|chain| chain.ledger.position().expect("genesis holds"));
         let positions = positions.collect();
@@ -194,7 +196,7 @@ impl Chains {
 
     fn apply(&mut self, shard: ShardId, Block { header, inputs }: &Block) -> Result<(), String> {
         self.note_messages(shard, inputs);
-        let Chain { ledger, finals, starts, .. } = &mut self.shards[shard.index()];
+        let Chain { ledger, finals, starts, age_ms, .. } = &mut self.shards[shard.index()];
         let &Header { height, view, time_ms, .. } = header;
         tracing::debug!(%shard, height, view, time_ms, frames = inputs.frames.len(), "final");
         if time_ms > self.time.date_ms(self.auditor) + MAX_LIFETIME_MS {
@@ -202,6 +204,9 @@ impl Chains {
         }
         if term::epoch_of_view(view) != ledger.settled().next_network().term_epoch(shard) {
             return Err(format!("shard {shard}'s final block {height} is in another term's view"));
+        }
+        if height > 1 {
+            *age_ms += time_ms.saturating_sub(ledger.header().time_ms);
         }
         let draft = ledger.settled().execute(view, time_ms, Verified::vouched_by_quorum(inputs));
         if draft.header() != header {
@@ -250,6 +255,11 @@ impl Chains {
         self.starts_ms.extend(&fresh);
         fresh.keys().for_each(|key| self.check_lapse(key));
         decisions.into_iter().try_for_each(|d| self.record(shard, d, fresh.contains_key(&d.key)))
+    }
+
+    /// How much time has passed by a shard's dates.
+    pub fn age_ms(&self, shard: ShardId) -> u64 {
+        self.shards[shard.index()].age_ms
     }
 
     /// Holds a shard to its word that no attempt on this id with a deadline up to `until_ms` ever starts.

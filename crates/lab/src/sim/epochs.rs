@@ -70,6 +70,9 @@ impl Epochs {
             Outcome::Aborted { reason, .. } => match reason {
                 Reason::CooperativeSuspended => since.any(is_suspended),
                 Reason::NotSigned => since.any(is_unsigned),
+                Reason::LimitReached if copies[0].request.as_return().is_some() => {
+                    since.any(|then| then.limits(key.submitter).is_some_and(|it| it.records == 0))
+                }
                 Reason::AccountExists | Reason::AccountInUse | Reason::LimitReached => {
                     matches!(action, Action::Account(..))
                 }

@@ -28,8 +28,8 @@ use rand::RngExt;
 use tallyport_client::{Client, Config, IdempotencyKey};
 use tallyport_gateway::dispatcher::{self, Dispatcher, Parts, Refusal, RequestStore, Stage};
 use tallyport_protocol::{
-    Action, CooperativeId, Lapse, Outcome as Verdict, Reason as Abort, Request, RequestId,
-    RequestKey, ShardId,
+    AccountId, Action, CooperativeId, Entry, Lapse, Outcome as Verdict, Reason as Abort, Request,
+    RequestId, RequestKey, ShardId,
 };
 
 use super::{
@@ -180,6 +180,42 @@ impl<'a> Gateways<'a> {
                 record
             }
         }
+    }
+
+    /// Sends a new request that needs no co-payer to one gateway, until that has ended it.
+    pub async fn submit_at(&self, place: usize, request: &Request) {
+        let (id, sent) = (request.key.id, self.world.time.now());
+        let payment = &Payment {
+            key: id.into(),
+            action: request.action.clone(),
+            collector: None,
+            is_born_old: false,
+        };
+        let errand = Errand { gateway: &self.pair[place], payment, request, since: sent.into() };
+        match errand.end(&[]).await.map(|record| self.end_of(payment, &record)) {
+            Some(End::Decided(..)) => {}
+            Some(End::TooLate) => self.too_late.borrow_mut().push(id),
+            _ => self
+                .world
+                .findings
+                .violation(format_args!("key {id}, sent at {sent:.3?}, has no outcome")),
+        }
+    }
+
+    /// Looks at one gateway for a credit that has been made. It may give up, but must not deny it.
+    pub async fn credit(&self, place: usize, account: AccountId, of: RequestKey) -> Option<Entry> {
+        let search = self.pair[place].call(async |dispatcher| {
+            Ok(dispatcher
+                .client
+                .statements(COOPERATIVE, ())?
+                .credit(account.member, of.name())
+                .await?)
+        });
+        let found = search.await?.ok()?;
+        if found.is_none() {
+            self.world.findings.violation(format_args!("the credit by {} was denied", of.id));
+        }
+        found
     }
 
     /// Reads at either gateway. It is sent a token only for what it has not shown itself.

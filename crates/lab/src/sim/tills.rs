@@ -164,6 +164,25 @@ impl<'a> Tills<'a> {
         join_all(cooperatives.iter().copied().map(pay)).await;
     }
 
+    /// Has one till pay another. Returns the transfer and its payee, if it commits.
+    pub async fn pay(
+        &self,
+        payer: &Cooperative<'_>,
+        payee: &Cooperative<'_>,
+        amount: u64,
+    ) -> Option<(RequestKey, AccountId)> {
+        let tills @ [from, to] = [payer, payee].map(|it| till(self.world, it));
+        let [debits, credits] =
+            tills.map(|account| vec![Leg { account, amount: Amount(amount) }].into());
+        let transfer = (from != to).then(|| Transfer { debits, credits, ..Default::default() })?;
+        Some((self.committed(payer, Action::Transfer(transfer)).await?, to))
+    }
+
+    /// Notes a request that may move the tills' money.
+    pub fn note(&self, request: Request) {
+        self.sent.borrow_mut().push(request);
+    }
+
     /// Checks that each of these accounts has what its committed legs come to.
     pub fn check(&self, balances: impl Iterator<Item = Balance>) {
         let World { scenario, watch, findings, .. } = self.world;
@@ -196,18 +215,23 @@ impl<'a> Tills<'a> {
     }
 
     async fn commits(&self, cooperative: &Cooperative<'_>, action: Action) -> bool {
+        self.committed(cooperative, action).await.is_some()
+    }
+
+    /// Sends a request, and returns its name if it commits.
+    async fn committed(&self, cooperative: &Cooperative<'_>, action: Action) -> Option<RequestKey> {
         if !cooperative.is_present() {
-            return false;
+            return None;
         }
         let signed = cooperative.sign(action, MAX_LIFETIME_MS);
-        self.sent.borrow_mut().push(signed.request.clone());
+        self.note(signed.request.clone());
         let answer = cooperative.send(&signed).await;
         if matches!(answer, Err(Error::Lapsed { .. }))
             && !cooperative.is_misdated(signed.request.key.id)
         {
             self.lapsed.borrow_mut().push(signed.request.key);
         }
-        answer.is_ok_and(|it| it.outcome() == Outcome::Committed)
+        answer.is_ok_and(|it| it.outcome() == Outcome::Committed).then_some(signed.request.key)
     }
 }
 

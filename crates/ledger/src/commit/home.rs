@@ -84,6 +84,7 @@ impl Execution<'_> {
     ) -> Result<Started, Refusal> {
         let key = signed.request.key;
         let (postings, elsewhere) = self.split(transfer)?;
+        self.check_return(signed)?;
         match transfer.purpose.answered_reservation() {
             Some(of) => {
                 self.check_answer(&postings, of, Parties::of(transfer).payee, transfer.purpose)?
@@ -104,6 +105,7 @@ impl Execution<'_> {
             .iter()
             .all(|(&it, legs)| !transfer.full_vote && self.can_rely_on(key, it, legs));
         self.hold(&postings, transfer.purpose);
+        self.count_return(&signed.request);
         let shards = 1 + elsewhere.len() as u16;
         elsewhere.keys().for_each(|&shard| self.keep_warm(shard));
         if is_covered {
@@ -118,7 +120,7 @@ impl Execution<'_> {
 
         self.closes.note_vote(&postings);
         self.books.waiting.add(signed);
-        let (ticket, signed) = (self.books.next_ticket(), Arc::new(signed.clone()));
+        let (ticket, signed) = (self.books.next_ticket(), Arc::new(signed.kept()));
         let enlist = |(shard, postings)| Participant { shard, postings, vote: Vote::Unasked };
         let participants = elsewhere.into_iter().map(enlist).collect();
         let undecided = Undecided { key, request, deadline_ms, postings, signed, participants };
@@ -209,6 +211,9 @@ impl Execution<'_> {
         match verdict {
             Ok(()) => self.post(key, &undecided.postings, parties, &memo),
             Err(_) => self.release(&undecided.postings, transfer.purpose),
+        }
+        if verdict.is_err() {
+            self.discount_return(&undecided.signed.request);
         }
         for Participant { shard, postings, vote } in &undecided.participants {
             let stream = &mut self.books.streams[shard.index()];

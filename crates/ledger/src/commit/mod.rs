@@ -30,6 +30,7 @@
 //! | `standing/` | The usual way: a shard votes in advance on credits, and home only tells it |
 //! | `account_changes.rs` | Why no freeze or close can take back a yes |
 //! | `reservations.rs` | Holds that last until the payee has had its say |
+//! | `returns.rs` | Counting what has been paid back of a credit |
 //! | `supply.rs` | Issuing and redeeming, which alone change how much money there is |
 //!
 //! `room.rs` is back-pressure and `prefetch.rs` is speed. Neither bears on the invariants.
@@ -46,6 +47,7 @@
 //! - **Covered.** Home commits on a standing vote only while that vote binds its giver, and an
 //!   account that a vote binds cannot close.
 //! - **Consented.** A shard debits an account only for a request that its owner signed or has reserved for, and once.
+//! - **Returned once.** The returns of a credit that are committed or undecided add up to at most that credit.
 //! - **Answered.** Home sends a draw or a release for every pledge, and only those end it.
 //! - **Obedient.** A promise ends only by home's decision on its ticket.
 //! - **One end.** A reservation is accepted, is rejected or expires, once.
@@ -58,6 +60,7 @@ mod participant;
 mod pledge;
 mod prefetch;
 mod reservations;
+mod returns;
 mod room;
 mod standing;
 mod supply;
@@ -74,6 +77,7 @@ pub(crate) use self::{
     home::Undecided,
     participant::Promise,
     reservations::Reservations,
+    returns::Returns,
     room::{Room, Turns, Waiting, Window, demands},
     standing::Standing,
 };
@@ -126,6 +130,7 @@ impl Execution<'_> {
         let step_ms = self.books.timers.step(parent_ms, self.now_ms, rules);
         self.books.timers.witness(leader, inputs.ahead_ms, self.now_ms != parent_ms);
         self.books.streams.iter_mut().for_each(|it| it.wait(step_ms));
+        self.books.returns.age(self.books.timers.elapsed_ms(), &self.books.entry_counts);
         if parent.height == 0 {
             self.begin_leases();
         }
@@ -269,7 +274,7 @@ impl Execution<'_> {
             Err(refusal) => (outcome_of(Err(refusal)), 1),
         };
         self.decisions.push(Decision { key: *key, request: digest, outcome, shards });
-        self.requests.push(signed.clone());
+        self.requests.push(signed.kept());
         true
     }
 
@@ -302,7 +307,8 @@ impl Execution<'_> {
     /// Whether the ledger may remember one more return or reservation of a resident.
     fn has_room_for_record(&self, cooperative: CooperativeId) -> bool {
         let limit = self.network.limits(cooperative).map_or(DEFAULT_RECORDS, |it| it.records);
-        (self.books.reservations[self.slot(cooperative)].count() as u64) < limit
+        let slot = self.slot(cooperative);
+        self.books.reservations[slot].count() as u64 + self.books.returns.count(slot) < limit
     }
 
     fn slot(&self, resident: CooperativeId) -> usize {

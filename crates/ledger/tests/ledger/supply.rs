@@ -27,7 +27,7 @@ fn leg(amount: u64) -> Leg {
 fn consented(world: &mut World, signer: u64, transfer: Transfer) -> SignedRequest {
     let request = world.request(Action::Transfer(transfer));
     let signatures = vec![key(signer).sign(&request.digest(&world.network))].into();
-    SignedRequest { request, signatures }
+    SignedRequest::new(request, signatures)
 }
 
 fn send(world: &mut World, signed: SignedRequest) -> Result<(), Reason> {

@@ -12,7 +12,7 @@ use tallyport_protocol::{
 use crate::{
     Cases, manifests,
     mint::{self, Mint},
-    step_of,
+    purposes, step_of,
 };
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/credits.json");
@@ -85,6 +85,16 @@ fn generate(mint: &Mint) -> Vec<Value> {
         ("the only entry of its group", certified(|it| it.count = 1)),
         ("the last entry of a full group", certified(|it| it.count = 256)),
         ("several payers", certified(|it| it.movement.other = None)),
+        (
+            "a return",
+            certified(|it| {
+                it.memo = Memo::new(Particulars {
+                    purpose: purposes::a_return(),
+                    ..Particulars::default()
+                })
+                .unwrap()
+            }),
+        ),
         ("no text", certified(|it| it.memo = Memo::default())),
         ("a member number of 64 bits", certified(|it| it.movement.member = 1 << 52)),
         ("the longest reference", certified(|it| it.memo = Memo::of_reference("x".repeat(140)))),
@@ -149,6 +159,7 @@ fn proved(CreditProof { finality, line, .. }: &CreditProof) -> Value {
         "leg": line.leg,
         "reference": line.memo.reference,
         "end_to_end": line.memo.end_to_end,
+        "purpose": purposes::proved(line.memo.purpose),
         "height": finality.header().height,
         "time_ms": finality.header().time_ms,
     })

@@ -70,6 +70,8 @@ pub fn answer(CreditProof { finality, line, .. }: &CreditProof) -> Answer {
         "leg": line.leg,
         "reference": line.memo.reference,
         "end_to_end": line.memo.end_to_end,
+        "purpose": line.memo.purpose.name(),
+        "return_of": line.memo.purpose.as_return().map(|it| it.of.name()),
         "height": header.height,
         "time_ms": header.time_ms,
     }});

@@ -22,7 +22,7 @@ enum Signers {
 }
 
 impl From<SignedRequest> for Filed {
-    fn from(SignedRequest { request, signatures }: SignedRequest) -> Self {
+    fn from(SignedRequest { request, signatures, .. }: SignedRequest) -> Self {
         Self { request, signatures, signers: Signers::CoPayers }
     }
 }
@@ -38,7 +38,7 @@ impl Filed {
         };
         let others = self.signatures.iter().enumerate().filter(|it| Some(it.0) != submitters_place);
         let signatures = others.filter(|_| !self.request.is_withdrawal()).map(|it| *it.1).collect();
-        SignedRequest { request: self.request.clone(), signatures }
+        SignedRequest::new(self.request.clone(), signatures)
     }
 }
 

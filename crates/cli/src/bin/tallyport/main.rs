@@ -31,6 +31,7 @@ mod payroll;
 mod question;
 mod replica;
 mod request;
+mod returns;
 mod session;
 mod statement;
 mod status;
@@ -76,6 +77,8 @@ enum Command {
     Status(status::Args),
     /// Move money, and wait for the certified outcome
     Transfer(request::TransferArgs),
+    /// Pay a credit back, whole or in part, and never more than it brought
+    Return(returns::Args),
     /// Print a new key for `transfer --key`, or for a gateway's Idempotency-Key
     Key,
     /// Show an account's proved balance
@@ -132,7 +135,7 @@ fn main() -> ExitCode {
     let refuse = |error| Answer::error(Verdict::BadInput, error);
     let asks_one_thing = match &cli.command {
         Command::Transfer(args) => !args.is_payroll(),
-        Command::Account(_) | Command::Lookup(_) | Command::Retry(_) => true,
+        Command::Return(_) | Command::Account(_) | Command::Lookup(_) | Command::Retry(_) => true,
         Command::Amend(args) => args.is_request(),
         Command::Balance(_) | Command::Status(_) => true,
         _ => false,
@@ -146,6 +149,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Dev(args) => block_on(dev::run(args, matches, format)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Transfer(args) => await_outcome(request::transfer(args)).map(Answer::of_sending),
+        Command::Return(args) => await_outcome(returns::run(args)).map(Answer::of_sending),
         Command::Key => Ok(key::run()),
         Command::Balance(args) => block_on(balance::run(args)),
         Command::Statement(args) => block_on(statement::run(args)),

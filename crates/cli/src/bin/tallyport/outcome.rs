@@ -180,6 +180,10 @@ fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -> St
         Reason::LimitReached if request.needs_agent() => {
             "the council's limit does not let that much be issued to the cooperative.".to_owned()
         }
+        Reason::LimitReached if request.transfer().is_some() => {
+            "the cooperative has as many records of returns and reservations as its limit allows."
+                .to_owned()
+        }
         Reason::NotSigned => {
             format!("the cooperative of {it} has not signed it with its present key.")
         }

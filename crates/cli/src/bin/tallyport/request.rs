@@ -127,7 +127,7 @@ pub fn is_named(command: &clap::Command, arguments: &[String], error: &clap::Err
     let has_strayed = arguments.first().is_some_and(|it| it.starts_with('-'));
     let mut verbs = verbs.take(if has_strayed { usize::MAX } else { 1 });
     let may_send = verbs
-        .any(|it| ["transfer", "account", "retry", "lookup", "amend"].contains(&it))
+        .any(|it| ["transfer", "return", "account", "retry", "lookup", "amend"].contains(&it))
         || error.kind() == ErrorKind::InvalidSubcommand;
     // Legs beside a file are no payroll that any run can have begun.
     let has_legs = arguments.iter().any(|it| parse_leg(it).is_ok());

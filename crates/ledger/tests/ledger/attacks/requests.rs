@@ -24,7 +24,7 @@ fn twin(world: &World, text: &str) -> Request {
 fn signed_by(world: &World, request: Request, signers: &[usize]) -> [SignedRequest; 1] {
     let digest = request.digest(&world.network);
     let signatures = signers.iter().map(|&c| world.keys.cooperatives[c].sign(&digest)).collect();
-    [SignedRequest { request, signatures }]
+    [SignedRequest::new(request, signatures)]
 }
 
 /// Submits a transfer whose second debit has a false signature.

@@ -1,6 +1,9 @@
 //! A cooperative's entries, read as a client reads them: through their proofs.
 
-use tallyport_protocol::{BlockDecisions, CooperativeId, CountProof, Entry, ExtractProof, Series};
+use tallyport_protocol::{
+    Action, BlockDecisions, CooperativeId, CountProof, Entry, ExtractProof, Leg, RequestKey,
+    ReturnEvidence, Series, SignedRequest, Transfer,
+};
 
 use super::World;
 
@@ -19,6 +22,16 @@ impl World {
                 entries.prove(series.into(), number, decisions, finality)
             },
         )
+    }
+
+    /// A new return of part of an account's credit by a transfer, with its evidence.
+    pub fn returning(&mut self, of: RequestKey, Leg { account, amount }: Leg) -> SignedRequest {
+        let entries = self.entries(account.cooperative);
+        let credit = entries.iter().find(|it| (it.key, it.account) == (of, account)).unwrap();
+        let proof = self.extract(account.cooperative, credit.number).unwrap().credit(credit.number);
+        let transfer = Transfer::returning(credit, Some(amount), "AC04").unwrap();
+        let request = self.request(Action::Transfer(transfer));
+        SignedRequest { evidence: ReturnEvidence::new(proof.unwrap()), ..request.into() }
     }
 
     /// All of them, which must be as many as the state says.

@@ -9,6 +9,7 @@
 //! | `bind a 2` | Signs `a` again, with an id that is bound to the era after two steps back. |
 //! | `permit a 1 2` | Cooperative 1 uses up the id of `a`, bound to its shard's era after two steps back. |
 //! | `insist a` | Signs `a` again, asking for the full vote. |
+//! | `return r a 1:0=10` | Signs a return of that much of the credit that `a` gave the account, and names it `r`. |
 //! | `submit a b` | One block at their home takes these requests. |
 //! | `send a ...` | `sign`, then `submit`. |
 //! | `preview a` | Each shard other than home that `a` debits takes it in a block. |
@@ -76,6 +77,10 @@ impl World {
                 let Action::Transfer(transfer) = &mut request.action else { panic!("no transfer") };
                 transfer.full_vote = true;
                 self.named.insert(name.to_owned(), self.sign(request));
+            }
+            ["return", name, of, leg] => {
+                let signed = self.returning(self.named[of].request.key, legs(leg)[0]);
+                self.named.insert(name.to_owned(), signed);
             }
             ["submit", ref names @ ..] => {
                 self.submit(&Vec::from_iter(names.iter().map(|name| self.named[*name].clone())));

@@ -13,6 +13,7 @@
 
 mod pledges;
 mod reservations;
+mod returns;
 mod shards;
 mod standing_votes;
 

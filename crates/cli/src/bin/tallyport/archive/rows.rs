@@ -14,7 +14,7 @@ use super::table::{
     Table,
 };
 
-const ENTRIES: [(&str, Kind); 18] = [
+const ENTRIES: [(&str, Kind); 22] = [
     ("cooperative", Number),
     ("number", Number),
     ("time", Time),
@@ -33,6 +33,10 @@ const ENTRIES: [(&str, Kind); 18] = [
     ("transfer", Text),
     ("other", Text),
     ("end_to_end", Text),
+    ("purpose", Text),
+    ("return_of", Text),
+    ("returned_entry", Number),
+    ("return_reason", Text),
 ];
 
 const OUTCOMES: [(&str, Kind); 15] = [
@@ -124,6 +128,7 @@ impl Tables {
             for (number, (position, movement)) in extract.numbers().zip(&extract.movements) {
                 let key @ RequestKey { submitter, id } = block.decisions[*position as usize].key;
                 let memo = block.entries.memos.get(position).cloned().unwrap_or_default();
+                let returned = memo.purpose.as_return();
                 self.entries.push([
                     Cell::number(cooperative.0),
                     Cell::number(number),
@@ -143,6 +148,10 @@ impl Tables {
                     Cell::text(key.id_at(cooperative)),
                     movement.other.map_or(Cell::Null, Cell::text),
                     Cell::text(&memo.end_to_end),
+                    Cell::text(memo.purpose.name()),
+                    returned.map_or(Cell::Null, |it| Cell::text(it.of.name())),
+                    returned.map_or(Cell::Null, |it| Cell::number(it.entry)),
+                    returned.map_or(Cell::Null, |it| Cell::text(it.reason)),
                 ])?;
             }
         }

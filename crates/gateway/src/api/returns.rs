@@ -1,0 +1,71 @@
+//! Paying a credit back.
+//!
+//! The request follows from the key, the body and the credit's entry, which never changes. So every gateway makes the same one.
+
+use axum::response::Response;
+use serde::Deserialize;
+use tallyport_client as client;
+use tallyport_protocol::{Action, Amount, RequestName, Transfer};
+use utoipa::ToSchema;
+
+use super::{
+    Shared,
+    fresh::Fresh,
+    guard::check_own,
+    input::{Body, IdempotencyKey, Query, Wait},
+    problem::{Answer, Kind},
+    requests::submit,
+    shapes::{AccountNumber, Id, Request},
+};
+use crate::dispatcher::USUAL_WAIT;
+
+/// All or part of a credit, to be paid back.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewReturn {
+    /// The `transfer` of the credit's entry. Its `name` is taken too.
+    #[schema(value_type = Id)]
+    transfer: RequestName,
+    account: AccountNumber,
+    /// Minor units. Without it, the whole credit.
+    #[schema(minimum = 1, maximum = 9007199254740991_u64)]
+    amount: Option<u64>,
+    /// A code of ISO 20022. Any other text, of at most 140 bytes, becomes the reference, under the code `NARR`.
+    #[schema(max_length = 140, examples("AC04"))]
+    reason: String,
+}
+
+/// Return a credit
+///
+/// It pays the credit's payer from the account that was credited, and is then a transfer like any other. It is aborted as
+/// `not_returnable` if the credit's returns would add up to more than the credit, or if that is over 30 days old.
+/// A credit that the account does not have is a 404.
+#[utoipa::path(
+    post, path = "/v1/returns", tag = "transfers",
+    params(IdempotencyKey, Wait), request_body = NewReturn,
+    responses(
+        (status = 200, body = Request, description = "It is committed."),
+        (status = 202, body = Request, description = "It has no outcome yet. This is no failure."),
+    ),
+)]
+pub async fn create_return(
+    gateway: Shared,
+    key: IdempotencyKey,
+    Query(wait): Query<Wait>,
+    _: Fresh,
+    Body(body): Body<NewReturn>,
+) -> Answer<Response> {
+    let NewReturn { transfer, account: AccountNumber(account), amount, reason } = body;
+    let wait = wait.or(USUAL_WAIT)?;
+    check_own(&gateway, account)?;
+    let credit = match gateway.entries.statements.credit(account.member, transfer).await {
+        // A 410 would pass for the key's outcome.
+        Err(client::Error::TooOld { .. }) => None,
+        found => found?,
+    };
+    let missing = || {
+        Kind::NotFound.because(format!("account {account} has no credit by transfer {transfer}"))
+    };
+    let transfer = Transfer::returning(&credit.ok_or_else(missing)?, amount.map(Amount), &reason)?;
+    submit(&gateway, key, Action::Transfer(transfer), wait, None).await
+}
