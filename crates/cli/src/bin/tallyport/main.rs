@@ -31,6 +31,7 @@ mod payroll;
 mod question;
 mod replica;
 mod request;
+mod reservation;
 mod returns;
 mod session;
 mod statement;
@@ -79,6 +80,9 @@ enum Command {
     Transfer(request::TransferArgs),
     /// Pay a credit back, whole or in part, and never more than it brought
     Return(returns::Args),
+    /// Hold money for a payee, accept or reject that, or see how it ended
+    #[command(subcommand)]
+    Reservation(reservation::Command),
     /// Print a new key for `transfer --key`, or for a gateway's Idempotency-Key
     Key,
     /// Show an account's proved balance
@@ -137,6 +141,7 @@ fn main() -> ExitCode {
         Command::Transfer(args) => !args.is_payroll(),
         Command::Return(_) | Command::Account(_) | Command::Lookup(_) | Command::Retry(_) => true,
         Command::Amend(args) => args.is_request(),
+        Command::Reservation(command) => command.is_request(),
         Command::Balance(_) | Command::Status(_) => true,
         _ => false,
     };
@@ -150,6 +155,10 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Status(args) => block_on(status::run(args)),
         Command::Transfer(args) => await_outcome(request::transfer(args)).map(Answer::of_sending),
         Command::Return(args) => await_outcome(returns::run(args)).map(Answer::of_sending),
+        Command::Reservation(command) if command.is_request() => {
+            await_outcome(reservation::run(command)).map(Answer::of_sending)
+        }
+        Command::Reservation(command) => block_on(reservation::run(command)),
         Command::Key => Ok(key::run()),
         Command::Balance(args) => block_on(balance::run(args)),
         Command::Statement(args) => block_on(statement::run(args)),
