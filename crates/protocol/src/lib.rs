@@ -60,6 +60,7 @@ mod request;
 mod request_versions;
 mod resident;
 mod resume;
+mod returns;
 mod salt;
 mod series;
 mod standing;
@@ -130,6 +131,7 @@ pub use request::{
 pub use request_versions::Lasting;
 pub use resident::{CountProof, Resident};
 pub use resume::Resume;
+pub use returns::{RETURN_WINDOW_DAYS, ReturnEvidence};
 pub use salt::Salt;
 pub use series::Series;
 pub use standing::{Credit, StandingVote};
