@@ -4,7 +4,7 @@
 [docs/protocol.md](../docs/protocol.md) and [docs/receipt.md](../docs/receipt.md) describe. It uses the latter's notation.
 
 **Status.** In force, and [modelled](../crates/protocol/tests/models/main.rs) where a race decides. A part's text moves into those two documents when it is built.
-Not built: tags on streams' heads, `Rekey`, and the amendments that change replicas, rules, formats or shards.
+Not built: tags on streams' heads, and the amendments that change replicas, rules, formats or shards.
 
 **Key numbers.** A follower's evidence for one slice falls from 1,124–1,238 bytes to 81–97. A receipt keeps its layout, so a verifier of format 1
 accepts an ordinary payment until one of its shards changes a key. These are counted, not measured.
@@ -61,7 +61,6 @@ Built: see [docs/receipt.md](../docs/receipt.md#the-file).
 
 Built: [the protocol](../docs/protocol.md#frames-and-lapses) has frames and the rules, and [receipts](../docs/receipt.md#lapses) the proof. [What changed in building it](a-queue-for-each-cooperative.md#where-the-specification-changed). These parts are left:
 
-- `Inputs` gains `rekeys: List<Rekey>`. Until then `key_number` is 0.
 - Once an amendment can change a replica's key, a certificate of absence needs an epoch. It can be a lapse with `until_ms` of 2⁶⁴ − 1, which a replica signs only for ids that can never start. One of format 1 goes by the keys of genesis.
 
 ## Slices
@@ -79,7 +78,7 @@ head = H("tallyport head", network_id, source: u16, receiver: u16, epoch: u32, v
 Five true tags are five votes to finalize that view's block, and three of them say truly what its head is. So **a follower gets only** the chain's `link` before the slice, the digests of any later
 batches, and its own five to seven tags. It asks the leader for the header, path and certificate if those tags fail, and the leader then sends them unasked for that source for an hour.
 
-`Prepare` and `Credit` gain `payer: Option<Account>`, `end_to_end` and `purpose`, and `Draw` has the request with its co-signatures. A new message is `Rekeyed: Rekey`.
+`Prepare` and `Credit` gain `payer: Option<Account>`, `end_to_end` and `purpose`, and `Draw` has the request with its co-signatures.
 
 ## Groups
 
@@ -121,14 +120,12 @@ Step       = … | 2 fence: Fence, without: List<u16>, signatures
 Change     = … | 4 rules | 5 timing | 6 address
            | 12 nominate: seat, key, address, site | 13 seat | 14 halt: shard | 15 resume: shard, height, view, block, 7 keys
            | 16 format | 17 add_shard: 7 replicas | 18 move: cooperative, to | 19 settle_move: cooperative, on | 20 seal: shard, digest
-Rekey      = cooperative: u32, number: u32, key: Key, the recovery key's signature on H("tallyport rekey", network_id, those three)
 ```
 
 - An amendment may give a shard at most one new seat, unless it resumes it.
 - A fence may be `without` some shards, and then halts them. A shard joins any later fence to the one that it has. It yields only to a shard of the previous directory that the fence is not `without`, and that the amendment does not resume.
   A member signs for the next round when every other shard has shown the fence. The new amendment must resume those that were left out, from a block before that number.
-- **A cooperative replaces its own key** with a `Rekey`, which has no deadline, so that it can be signed offline. Anyone may hand it to a leader, and it waits behind no frame. It needs a higher `number` than the resident's
-  and takes effect when the block ends. The council's change of a cooperative's keys replaces the recovery key too, and sets the number to 0. `Rekeyed` tells the other shards, which use it only to refuse the old key's links.
+- **A cooperative replaces its own key** with a which is [built](a-rekey-proves-itself.md) as a kind of step.
 - A nominee follows its shard and has no vote. It gets its seat once it is level. Its folder begins with a whole, empty log, since it could not get a nonce into a block while two peers lie.
 - `halt` makes every shard refuse the halted one's slices. The council signs `resume` once their headers show that the backup's block accounts for all that they took.
 - While a move is open, a verifier lets either shard speak for the cooperative. The source's stream messages switch the routing, or end the move. `settle_move` records which it was.

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{Client, Config};
 use tallyport_net::tcp::MAX_CLIENTS_PER_GRANTOR;
-use tallyport_protocol::CooperativeId;
+use tallyport_protocol::{CooperativeId, Network};
 
 use crate::{
     archive::load::{self, Load},
@@ -27,8 +27,7 @@ fn party(scratch: &Scratch, name: &str, cooperative: u32) {
     scratch
         .shell(&format!("mkdir -p {name}/cooperatives && cp tallyport-dev/{key} {name}/{key}"))
         .exits(0);
-    let genesis =
-        manifest.split("[[amendments]]").next().unwrap().split("[[rekeys]]").next().unwrap();
+    let genesis = Network::from_toml(&manifest).unwrap().at_genesis().to_toml();
     fs::write(scratch.path(&format!("{name}/network.toml")), genesis).unwrap();
 }
 
