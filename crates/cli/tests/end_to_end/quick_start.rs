@@ -56,8 +56,8 @@ pub fn steps_of(
 pub fn matches(pattern: &str, text: &str) -> bool {
     match pattern.split_once("...") {
         None => pattern == text.trim_end(),
-        Some((start, pattern)) => text
-            .strip_prefix(start)
-            .is_some_and(|text| (0..=text.len()).any(|skip| matches(pattern, &text[skip..]))),
+        Some((start, pattern)) => text.strip_prefix(start).is_some_and(|text| {
+            (0..=text.len()).filter_map(|skip| text.get(skip..)).any(|rest| matches(pattern, rest))
+        }),
     }
 }

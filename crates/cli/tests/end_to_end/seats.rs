@@ -73,7 +73,9 @@ fn replicas_are_replaced_under_load_and_the_archive_refutes_what_their_keys_forg
     all_vote_in_epoch(&scratch, 17);
     let verify = |file| scratch.run(&format!("verify --archive tallyport-dev/archive {file}"));
     load.commit(500);
-    eventually("the archive has the present keys' state", || verify("true.receipt").code != Some(3));
+    eventually("the archive has the present keys' state", || {
+        verify("true.receipt").code != Some(3)
+    });
     load.stop();
     load.assert_nothing_is_lost();
     scratch.json("audit", 0);

@@ -3,34 +3,127 @@
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, Amendment, BalanceProof, Change, CooperativeId, Council, Enactment, Inputs, Limits,
-    SecretKey, Signed, Step, Verified,
+    Absence, AccountId, Amendment, BalanceProof, Change, CooperativeId, Council, Enactment, Inputs,
+    Limits, RequestId, RequestKey, SecretKey, ShardId, Signed, Step, Verified,
     wire::{ToClient, ToReplica},
 };
 
-use crate::stage::{HOME, Stage, pass};
+use crate::stage::{HOME, Stage, pass, still_waits};
 
 const ACCOUNT: AccountId = AccountId::new(0, 3);
+const ABROAD: ShardId = ShardId(1);
 
 /// Home's word for a first amendment of this round, and a balance of its epoch.
 fn first_epoch(stage: &Stage, round: u32) -> (Box<Enactment>, Box<BalanceProof>) {
+    let mut ledger = Ledger::genesis(stage.shards.network.clone(), HOME, None).unwrap();
+    let enactment = execute(stage, &mut ledger, founding(stage, round));
+    let balance = ledger.prove(ACCOUNT, &enactment.proof.certified.certificate).unwrap();
+    (enactment, balance.into())
+}
+
+fn key(seed: u8) -> SecretKey {
+    SecretKey::generate(&mut StdRng::seed_from_u64(u64::from(seed) + 70))
+}
+
+/// Names a council, whose only member has key 7.
+fn founding(stage: &Stage, round: u32) -> Signed<Amendment> {
     let network = &stage.shards.network;
     let cooperatives = (0..network.manifest().cooperatives.len() as u32).map(CooperativeId);
     let limits =
         cooperatives.map(|cooperative| Change::Limits { cooperative, limits: Limits::default() });
-    let council = Council::new(vec![SecretKey::generate(&mut StdRng::seed_from_u64(77)).public()]);
+    let council = Council::new(vec![key(7).public()]);
     let motion =
         Amendment::after(network, round, limits.chain([Change::Council(council)]).collect());
-    let signed = Signed::by(motion, network, &stage.shards.keyring.replicas).unwrap().into();
-    let mut ledger = Ledger::genesis(network.clone(), HOME, None).unwrap();
-    for (view, step) in [(1, Some(Step::Amendment { signed, executed_by: None })), (2, None)] {
+    Signed::by(motion, network, &stage.shards.keyring.replicas).unwrap()
+}
+
+fn execute(stage: &Stage, ledger: &mut Ledger, signed: Signed<Amendment>) -> Box<Enactment> {
+    for step in [Some(Step::Amendment { signed: signed.into(), executed_by: None }), None] {
+        let view = ledger.header().view + 1;
         let inputs = Inputs { amendment: step.map(Box::new), ..Inputs::default() };
         ledger.finalize(ledger.settled().execute(view, 1, Verified::vouched_by_quorum(&inputs)));
     }
     let certificate = stage.shards.certify(ledger.header().clone()).certificate;
     let (amendments, proof) =
         (ledger.network().amendments_after(0), ledger.prove_books(&certificate));
-    (Enactment { amendments, proof }.into(), ledger.prove(ACCOUNT, &certificate).unwrap().into())
+    Enactment { amendments, proof }.into()
+}
+
+/// Another shard tells the client that home's first replicas have been replaced. Each has the key of its index.
+async fn retire(stage: &Stage, count: u8) {
+    let mut ledger = Ledger::genesis(stage.shards.network.clone(), ABROAD, None).unwrap();
+    let mut enactment = execute(stage, &mut ledger, founding(stage, 0));
+    for (seat, new) in (0..count).map(|index| (HOME.replica(index), key(index).public())) {
+        let (address, site) = (format!("{seat}:1"), "local".to_owned());
+        for change in
+            [Change::Nominate { seat, key: new, address, site }, Change::Seat { seat, key: new }]
+        {
+            let motion = Amendment::after(ledger.network(), 0, vec![change]);
+            let signed = Signed::by(motion, ledger.network(), &[key(7)]).unwrap();
+            enactment = execute(stage, &mut ledger, signed);
+        }
+    }
+    stage.say(ABROAD.replica(0), ToClient::Amended(enactment));
+    pass(10).await;
+    assert_eq!(stage.client.network().term_epoch(HOME), 1 + 2 * u32::from(count));
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_retired_keys_could_have_forged_needs_the_word_of_three_present_replicas() {
+    let stage = Stage::new();
+    retire(&stage, 3).await;
+    let request = stage.transfer(&[0]);
+    let call = tokio::spawn(stage.client.lookup(request.request.key));
+    for index in [5, 6, 5, 0] {
+        assert!(still_waits(&call).await);
+        stage.say(HOME.replica(index), stage.shards.commit(HOME, 10, &request));
+        stage.say(HOME.replica(index), ToClient::Requests(vec![request.clone()]));
+    }
+    assert!(!still_waits(&call).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_balance_that_retired_keys_could_have_forged_is_refused() {
+    for (retired, is_believed) in [(2, true), (3, false)] {
+        let stage = Stage::new();
+        retire(&stage, retired).await;
+        let balance = stage.shards.balance(ACCOUNT, 5);
+        stage.script(move |_, message| {
+            let ToReplica::Read { serial, .. } = message else { return None };
+            Some(ToClient::Balance(*serial, balance.clone()))
+        });
+        assert_eq!(stage.client.balance(ACCOUNT).await.is_ok(), is_believed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slice_counts_no_more_once_its_source_has_changed_a_seat() {
+    let stage = Stage::new();
+    let ledger = stage.shards.ledger(HOME, 3);
+    let slice =
+        ledger.slice(ABROAD, u32::MAX, &stage.shards.certify(ledger.header().clone()).certificate);
+    let (inputs, proofs) =
+        (Inputs { deliveries: vec![slice.delivery], ..Inputs::default() }, [slice.proof.into()]);
+    let counts =
+        || inputs.verify(stage.client.network(), ABROAD, &proofs, &mut rand::rng()).is_ok();
+    assert!(counts());
+    retire(&stage, 1).await;
+    assert!(!counts());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_certificate_of_absence_names_the_epoch_of_its_signers() {
+    let stage = Stage::new();
+    retire(&stage, 7).await;
+    let network = stage.shards.network.clone();
+    stage.script(move |replica, message| {
+        let ToReplica::AttestAbsence(serial, id) = *message else { return None };
+        Some(ToClient::Absent(serial, key(replica.index).sign(&Absence::digest(&network, id))))
+    });
+    let id = RequestKey { submitter: CooperativeId(0), id: RequestId::default() };
+    let absence = Absence::from_file(&stage.client.absence(id).await.unwrap().to_file()).unwrap();
+    let holds = |it: &Absence| it.verify(stage.client.network(), &mut rand::rng()).is_ok();
+    assert!(holds(&absence) && !holds(&Absence { epoch: 0, ..absence }));
 }
 
 #[tokio::test(start_paused = true)]

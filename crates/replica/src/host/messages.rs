@@ -10,7 +10,7 @@ use tallyport_archive::history::{Custody, Piece, Progress};
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
     Block, BlockDecisions, Certificate, Contacts, CooperativeId, DecisionProof, Digest, Enactment,
-    Evidence, Finality, Frame, Header, Nonce, REPLICAS, ReplicaId, RequestKey, ShardId,
+    Evidence, Finality, Frame, Header, Nonce, REPLICAS, RekeyNews, ReplicaId, RequestKey, ShardId,
     SignedRequest, SignedVote, Slice, SliceProof, Step, Tags,
     catalog::Index,
     encode,
@@ -148,6 +148,8 @@ pub enum PeerMessage {
     WantSliceProofs(u64),
     /// The answer: the whole proof of each of those deliveries.
     SliceProofs(u64, Vec<Arc<SliceProof>>),
+    /// Keys that cooperatives have replaced.
+    Rekeys(RekeyNews),
 }
 
 /// Which of a shard's proofs a relay wants.
