@@ -66,8 +66,8 @@ struct Chain {
     decided: BTreeSet<RequestKey>,
     /// When each of its blocks that started a request became final.
     starts: Vec<Duration>,
-    /// The sum of the forward steps between the dates of its blocks.
-    age_ms: u64,
+    /// The sum of the forward steps between the dates of its blocks, by height.
+    ages_ms: Vec<u64>,
 }
 
 impl Chains {
@@ -76,7 +76,7 @@ impl Chains {
         let shards = Vec::from_iter(network.shards().map(|shard| {
             let ledger = Ledger::genesis(network.clone(), shard, None).expect("it is generated");
             let finals = vec![ledger.header().digest()];
-            Chain { ledger, finals, decided: BTreeSet::new(), starts: Vec::new(), age_ms: 0 }
+            Chain { ledger, finals, decided: BTreeSet::new(), starts: Vec::new(), ages_ms: vec![0] }
         }));
         let positions = shards.iter().map(|chain| chain.ledger.position().expect("genesis holds"));
         let positions = positions.collect();
@@ -196,7 +196,7 @@ impl Chains {
 
     fn apply(&mut self, shard: ShardId, Block { header, inputs }: &Block) -> Result<(), String> {
         self.note_messages(shard, inputs);
-        let Chain { ledger, finals, starts, age_ms, .. } = &mut self.shards[shard.index()];
+        let Chain { ledger, finals, starts, ages_ms, .. } = &mut self.shards[shard.index()];
         let &Header { height, view, time_ms, .. } = header;
         tracing::debug!(%shard, height, view, time_ms, frames = inputs.frames.len(), "final");
         if time_ms > self.time.date_ms(self.auditor) + MAX_LIFETIME_MS {
@@ -205,9 +205,8 @@ impl Chains {
         if term::epoch_of_view(view) != ledger.settled().next_network().term_epoch(shard) {
             return Err(format!("shard {shard}'s final block {height} is in another term's view"));
         }
-        if height > 1 {
-            *age_ms += time_ms.saturating_sub(ledger.header().time_ms);
-        }
+        let step_ms = if height > 1 { time_ms.saturating_sub(ledger.header().time_ms) } else { 0 };
+        ages_ms.push(ages_ms[ages_ms.len() - 1] + step_ms);
         let draft = ledger.settled().execute(view, time_ms, Verified::vouched_by_quorum(inputs));
         if draft.header() != header {
             return Err(format!("shard {shard}'s final block {height} has wrong roots"));
@@ -257,9 +256,9 @@ impl Chains {
         decisions.into_iter().try_for_each(|d| self.record(shard, d, fresh.contains_key(&d.key)))
     }
 
-    /// How much time has passed by a shard's dates.
-    pub fn age_ms(&self, shard: ShardId) -> u64 {
-        self.shards[shard.index()].age_ms
+    /// How much time had passed at a final block, by its shard's dates.
+    pub fn age_ms(&self, shard: ShardId, height: u64) -> u64 {
+        self.shards[shard.index()].ages_ms[height as usize]
     }
 
     /// Holds a shard to its word that no attempt on this id with a deadline up to `until_ms` ever starts.
@@ -366,9 +365,10 @@ impl Chains {
         ledgers.flat_map(|ledger| self.network.shards().map(move |receiver| (ledger, receiver)))
     }
 
-    /// Whether no shard has an undecided transfer, and so no hold, and every stream is empty.
+    /// Whether no shard has an undecided transfer or a reservation, and so no hold, and every stream is empty.
     pub fn is_quiet(&self) -> bool {
         self.positions.iter().all(|position| position.undecided == 0)
+            && self.shards.iter().all(|it| it.ledger.settled().next_expiry_ms().is_none())
             && self.streams().all(|(ledger, receiver)| ledger.unacknowledged(receiver).is_empty())
     }
 

@@ -8,8 +8,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_protocol::{
-    Action, CooperativeId, Decision, Digest, Frame, Inputs, LiveNetwork, Network, Outcome, Reason,
-    SignedRequest,
+    Action, CooperativeId, Decision, Digest, Frame, Inputs, LiveNetwork, Network, Outcome, Purpose,
+    Reason, SignedRequest, Transfer,
 };
 
 pub struct Epochs {
@@ -52,6 +52,10 @@ impl Epochs {
     }
 
     pub fn judge(&self, Decision { key, request, outcome, .. }: &Decision) -> Result<(), String> {
+        if key.name().is_alias() {
+            // It is an expiry, which `reservations` judges.
+            return Ok(());
+        }
         let unstarted = || format!("{} was decided, and never started", key.id);
         let (epoch, copies) = self.offered.get(request).ok_or_else(unstarted)?;
         let action = &copies[0].request.action;
@@ -70,7 +74,12 @@ impl Epochs {
             Outcome::Aborted { reason, .. } => match reason {
                 Reason::CooperativeSuspended => since.any(is_suspended),
                 Reason::NotSigned => since.any(is_unsigned),
-                Reason::LimitReached if copies[0].request.as_return().is_some() => {
+                Reason::LimitReached
+                    if matches!(
+                        copies[0].request.purpose(),
+                        Purpose::Return(_) | Purpose::Reserve { .. }
+                    ) =>
+                {
                     since.any(|then| then.limits(key.submitter).is_some_and(|it| it.records == 0))
                 }
                 Reason::AccountExists | Reason::AccountInUse | Reason::LimitReached => {
@@ -84,8 +93,13 @@ impl Epochs {
     }
 }
 
+/// The cooperatives whose suspension stops it.
 fn parties(action: &Action) -> impl Iterator<Item = CooperativeId> {
     let accounts = match action {
+        Action::Transfer(Transfer { purpose: Purpose::Reject { .. }, .. }) => Vec::new(),
+        Action::Transfer(Transfer { purpose: Purpose::Accept { .. }, credits, .. }) => {
+            vec![credits[0].account]
+        }
         Action::Transfer(transfer) => transfer.legs().map(|leg| leg.account).collect(),
         Action::Account(account, _) => vec![*account],
     };

@@ -11,8 +11,8 @@ use futures::future::join_all;
 use rand::seq::IndexedRandom;
 use tallyport_client::Error;
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, Amount, Leg, MAX_LIFETIME_MS, Outcome, Request, RequestKey,
-    Rules, Transfer,
+    AccountChange, AccountId, Action, Amount, Leg, MAX_LIFETIME_MS, Outcome, Purpose, Request,
+    RequestKey, Rules, Transfer,
 };
 
 use super::{
@@ -183,6 +183,10 @@ impl<'a> Tills<'a> {
         self.sent.borrow_mut().push(request);
     }
 
+    pub fn sent(&self) -> Vec<Request> {
+        self.sent.borrow().clone()
+    }
+
     /// Checks that each of these accounts has what its committed legs come to.
     pub fn check(&self, balances: impl Iterator<Item = Balance>) {
         let World { scenario, watch, findings, .. } = self.world;
@@ -193,7 +197,9 @@ impl<'a> Tills<'a> {
         }
         let committed = sent.iter().filter(|it| chains.outcome(it.key) == Some(Outcome::Committed));
         let transfers = Vec::from_iter(committed.filter_map(|request| match &request.action {
-            Action::Transfer(transfer) => Some(transfer),
+            Action::Transfer(transfer) => Some(transfer).filter(|it| {
+                !matches!(it.purpose, Purpose::Reserve { .. } | Purpose::Reject { .. })
+            }),
             Action::Account(..) => None,
         }));
         for Balance { account, balance, held } in balances {
@@ -219,7 +225,11 @@ impl<'a> Tills<'a> {
     }
 
     /// Sends a request, and returns its name if it commits.
-    async fn committed(&self, cooperative: &Cooperative<'_>, action: Action) -> Option<RequestKey> {
+    pub async fn committed(
+        &self,
+        cooperative: &Cooperative<'_>,
+        action: Action,
+    ) -> Option<RequestKey> {
         if !cooperative.is_present() {
             return None;
         }
@@ -235,7 +245,7 @@ impl<'a> Tills<'a> {
     }
 }
 
-fn till(world: &World, cooperative: &Cooperative<'_>) -> AccountId {
+pub fn till(world: &World, cooperative: &Cooperative<'_>) -> AccountId {
     AccountId {
         cooperative: cooperative.id,
         member: u64::from(world.scenario.size.accounts_per_cooperative),

@@ -2,14 +2,16 @@
 //!
 //! A deadline has passed once three leaders have seen it pass, hence `block 0 0 0`.
 
+use std::time::Instant;
+
 use tallyport_protocol::{
-    Action, Binding, Change, CooperativeId, Limits, Message, Purpose, Request, Series, ShardId,
-    Transfer, Unprovable,
+    AccountId, Action, Amount, Binding, Change, CooperativeId, Inputs, Limits, Message, Opening,
+    Outcome, Purpose, Request, RequestKey, Series, ShardId, Transfer, Unprovable, Verified,
 };
 
 use crate::{
     amendments::chartered,
-    harness::{World, play, with_standing_votes},
+    harness::{World, play, start_by_ms, unsigned_frames, with_standing_votes},
 };
 
 const ALL: &[u16] = &[0, 1, 2];
@@ -314,4 +316,59 @@ fn a_notice_cannot_pass_for_a_credit() {
     proof.extract.series = payee.into();
     assert!(proof.check().is_err());
     assert_ne!(proof.credit(1).unwrap().books(), Some(proof.finality.header().books));
+}
+
+#[test]
+#[ignore = "it is a measurement"]
+fn reservation_costs() {
+    let mut world = World::with(|manifest| {
+        manifest.opening =
+            Opening::Generated { accounts_per_cooperative: 10, balance: Amount(1 << 20) };
+        manifest.total = Amount(60 << 20);
+    });
+    let mut keys = Vec::new();
+    let mut time = |what: &str,
+                    blocks: usize,
+                    purpose: &dyn Fn(&mut Vec<RequestKey>) -> Purpose| {
+        let mut times = Vec::from_iter((0..blocks).map(|_| {
+            world.now_ms += 1;
+            let requests = Vec::from_iter((0..100).map(|_| {
+                let purpose = purpose(&mut keys);
+                let transfer = Transfer::between(
+                    AccountId::new(0, 0),
+                    AccountId::new(3, 0),
+                    Amount(1),
+                    purpose,
+                );
+                let request = world.request(Action::Transfer(transfer));
+                keys.extend(matches!(purpose, Purpose::Reserve { .. }).then_some(request.key));
+                request.into()
+            }));
+            let ledger = &mut world.ledgers[0];
+            let frames =
+                unsigned_frames(ShardId(0), start_by_ms(ledger.settled(), world.now_ms), requests);
+            let (inputs, began) = (Inputs { frames, ..Inputs::default() }, Instant::now());
+            let view = ledger.header().view + 1;
+            let made = ledger.finalize(ledger.settled().execute(
+                view,
+                world.now_ms,
+                Verified::vouched_by_quorum(&inputs),
+            ));
+            assert_eq!(made.list.iter().filter(|it| it.outcome == Outcome::Committed).count(), 100);
+            began.elapsed() / 100
+        }));
+        times.sort();
+        println!(
+            "{what}: {:?} each in the median block, and then {} are open",
+            times[blocks / 2],
+            keys.len()
+        );
+    };
+    time("payments", 200, &|_| Purpose::Payment);
+    time("reservations", 1_000, &|_| Purpose::Reserve { seconds: 3_600 });
+    time("payments", 200, &|_| Purpose::Payment);
+    time("acceptances", 1_000, &|keys| Purpose::Accept {
+        of: keys.swap_remove(2_654_435_761 % keys.len()),
+    });
+    time("payments", 200, &|_| Purpose::Payment);
 }
