@@ -90,6 +90,8 @@ impl BlockProof {
             entries.extracts.append(&mut share.packed(&own));
             records.append(&mut own);
         }
+        let described = records.iter().filter(|record| !record.memo.is_empty());
+        entries.memos.extend(described.map(|record| (record.position, record.memo.clone())));
         records.sort_unstable_by_key(|record| (record.position, record.signed.is_none()));
         records.dedup_by_key(|record| record.position);
         if !records.iter().map(|record| record.position).eq(0..count) {
@@ -99,9 +101,6 @@ impl BlockProof {
         for record in records {
             decisions.push(record.decision);
             requests.extend(record.signed);
-            if !record.memo.is_empty() {
-                entries.memos.insert(record.position, record.memo);
-            }
         }
         let (mut frames, mut is_named) = (Vec::new(), vec![false; decisions.len()]);
         for share in shares {

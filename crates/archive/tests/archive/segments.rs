@@ -6,7 +6,8 @@ use tallyport_archive::{
 };
 use tallyport_protocol::{
     AccountId, Action, Amount, BlockDecisions, CooperativeId, Frame, Item, KeptFrame,
-    MAX_REFERENCE_BYTES, Outcome, ProofError, ShardId, Signature,
+    MAX_REFERENCE_BYTES, Outcome, ProofError, Purpose, Request, RequestId, Series, ShardId,
+    Signature, Transfer,
     catalog::{Catalog, FANOUT, SEGMENT_AGE_MS},
 };
 
@@ -176,4 +177,25 @@ fn a_record_with_a_longer_reference_than_any_request_has_is_not_read() {
     }
     let read = books.build(0, &blocks).blocks(&books.network, |_, _| true);
     assert_eq!(read.err(), Some(Flaw::Malformed));
+}
+
+/// The request that makes a reservation gives its submitter no entry, so only the notices' part has its memo.
+#[test]
+fn a_segment_gives_back_the_notices_of_a_reservation_and_of_its_expiry() {
+    let mut books = Books::new(1 << 20);
+    let transfer = Transfer::between(
+        AccountId::new(0, 1),
+        AccountId::new(2, 1),
+        Amount(5),
+        Purpose::Reserve { seconds: 1 },
+    );
+    let id = RequestId::new(books.now_ms, &mut rng());
+    books.block(
+        0,
+        vec![Request::new(CooperativeId(0), id, 1_000, Action::Transfer(transfer)).into()],
+    );
+    books.fill(1, 0);
+    let proved = books.segment(0).prove(&books.network, &mut rng()).unwrap();
+    assert_eq!(proved.blocks, books.blocks_of(0));
+    assert_eq!(proved.summary.entries(Series::notices(CooperativeId(2))), 1..3);
 }

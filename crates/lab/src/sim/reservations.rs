@@ -4,7 +4,7 @@
 //! Every reservation has one end, which comes no sooner than it may, and both sides have notices of just that.
 //! The tills' balances are checked too.
 
-use std::{cell::RefCell, collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::{join, join_all};
 use rand::{RngExt, seq::IndexedRandom};

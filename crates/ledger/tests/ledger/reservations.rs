@@ -324,7 +324,6 @@ fn reservation_costs() {
     let mut world = World::with(|manifest| {
         manifest.opening =
             Opening::Generated { accounts_per_cooperative: 10, balance: Amount(1 << 20) };
-        manifest.total = Amount(60 << 20);
     });
     let mut keys = Vec::new();
     let mut time = |what: &str,

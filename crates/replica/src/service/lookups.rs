@@ -195,7 +195,8 @@ impl Service {
         let (ledger, mut closed) = (cx.chain.ledger(), BTreeSet::new());
         let undecided = LazyCell::new(|| BTreeSet::from_iter(ledger.settled().undecided()));
         keys.retain(|&key| match ledger.settled().admission(key, 0) {
-            Some(Admission::Fresh | Admission::Premature) => false,
+            // The id of an expiry is the ledger's own, and was never admitted.
+            Some(Admission::Fresh | Admission::Premature) => key.name().is_alias(),
             Some(Admission::Forgotten) => !undecided.contains(&key) && closed.insert(key),
             Some(Admission::Used) | None => true,
         });
