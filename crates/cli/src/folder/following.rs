@@ -3,12 +3,13 @@
 //! Every client learns them from the first replica that it talks to, and shares them with the folder.
 //! They are written to `network.toml`, so that `tallyport verify` and the next command have them too.
 
-use std::{collections::BTreeSet, fs, thread, time::Duration};
+use std::{collections::BTreeSet, fs, mem, path::PathBuf, thread, time::Duration};
 
 use anyhow::{Context, Result};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use tallyport_client::{Client, Credentials};
-use tallyport_protocol::{CooperativeId, Network, QUORUM, ShardId};
+use tallyport_net::tcp;
+use tallyport_protocol::{CooperativeId, Network, QUORUM, REPLICAS, ShardId};
 
 use super::{AUDITOR_KEY, NetworkFolder, cooperative_key, read_manifest};
 use crate::durable;
@@ -90,19 +91,41 @@ impl NetworkFolder {
         Ok(())
     }
 
-    /// From now on, saves the amendments that `client` learns, and gives it the keys that replace its own in
-    /// the folder, once the network lists them.
+    /// Learns amendments without a key, from as many replicas as a shard has. A machine's folder has no other way.
+    pub async fn hear_news(&self) {
+        let network = self.network.latest();
+        let replicas = &network.manifest().replicas;
+        let asked = replicas.iter().step_by(replicas.len() / REPLICAS);
+        let answers = FuturesUnordered::from_iter(asked.map(|it| tcp::ask_for_news(network, it)));
+        let mut answers = answers.filter_map(|it| ready(it.ok())).take(QUORUM);
+        while let Some(answer) = answers.next().await {
+            answer.iter().for_each(|news| _ = self.network.learn(news, &mut rand::rng()));
+        }
+    }
+
+    /// Takes up the amendments of a later manifest that has been put in the folder.
+    fn reread_amendments(&self) -> Result<()> {
+        let news = read_manifest(&self.manifest_path())?.enactment(self.network.epoch());
+        Ok(news.iter().try_for_each(|news| self.network.learn(news, &mut rand::rng()))?)
+    }
+
+    /// From now on, saves the amendments that `client` learns, and tells it of those that others save. It also
+    /// gives it the keys that replace its own in the folder, once the network lists them.
     pub fn keep_current(&self, client: Client, warn: fn(anyhow::Error)) -> std::io::Result<()> {
         let (folder, rights) = (self.clone(), client.rights());
         let files = rights.cooperatives.iter().map(|&id| cooperative_key(&self.path, id));
         let files =
             Vec::from_iter(files.chain(rights.auditor.then(|| self.path.join(AUDITOR_KEY))));
         let (mut saved, mut loaded) = (0, Vec::new());
+        let date = |file: &PathBuf| fs::metadata(file).and_then(|it| it.modified()).ok();
+        let mut read = date(&self.manifest_path());
         let watch = move || loop {
             thread::sleep(WATCH_PAUSE);
-            let dates = Vec::from_iter(
-                files.iter().map(|it| fs::metadata(it).and_then(|it| it.modified()).ok()),
-            );
+            let written = date(&folder.manifest_path());
+            if mem::replace(&mut read, written) != written {
+                folder.reread_amendments().unwrap_or_else(warn);
+            }
+            let dates = Vec::from_iter(files.iter().map(date));
             if dates != loaded {
                 match folder.credentials_for(&rights) {
                     Ok(credentials) => {

@@ -77,6 +77,8 @@ fn replicas_are_replaced_under_load_and_the_archive_refutes_what_their_keys_forg
         verify("true.receipt").code != Some(3)
     });
     load.stop();
+    // No address of the first manifest answers any more.
+    load.reread_manifest();
     load.assert_nothing_is_lost();
     scratch.json("audit", 0);
     party(&scratch, "reader", 0);
@@ -95,6 +97,20 @@ fn replicas_are_replaced_under_load_and_the_archive_refutes_what_their_keys_forg
     scratch.run("verify forged.receipt").says("is a valid receipt").says("have been replaced");
     verify("forged.receipt").exits(1).says("retired keys have forged it");
     verify("true.receipt").says("The history that the present keys certify has it");
+}
+
+#[test]
+fn a_gateway_that_knows_no_address_any_more_takes_up_a_later_manifest() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    party(&scratch, "sleeper", 3);
+    for index in 0..REPLICAS {
+        scratch.json(&format!("amend replace-replica 0-{index}"), 0);
+    }
+    let _sleeper = Process::start(&scratch, "--dir sleeper --as 3");
+    scratch.shell("cp tallyport-dev/network.toml later && mv later sleeper/network.toml").exits(0);
+    let payer = Caller::with(&scratch, "sleeper", 3, "spend.token");
+    eventually("the gateway pays", || payer.pay("late", "3:0", "0:1", 5).status == 200);
 }
 
 #[test]

@@ -61,6 +61,7 @@ pub use self::{
     coalescing::Coalescer,
     hello::{Incompatible, probe},
     limits::MAX_CLIENTS_PER_GRANTOR,
+    news::ask_for_news,
 };
 use crate::{ClientId, Credentials, Events, Links, Peer, Setbacks};
 

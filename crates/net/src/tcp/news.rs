@@ -8,7 +8,9 @@
 
 use std::{io, time::Duration};
 
-use tallyport_protocol::{Enactment, MAX_AMENDED_BYTES, PublicKey, Replica, decode, encode};
+use tallyport_protocol::{
+    Enactment, MAX_AMENDED_BYTES, Network, PublicKey, Replica, decode, encode,
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -42,7 +44,7 @@ pub async fn run(identity: &Identity, mut errands: mpsc::Receiver<Errand>, allow
     while let Some(errand) = errands.recv().await {
         let mut bytes = 0;
         if let Ok(Ok(Some(news))) =
-            timeout(OPENING_TIMEOUT, exchange(identity, errand, &mut bytes)).await
+            timeout(OPENING_TIMEOUT, exchange(identity.network.proved(), errand, &mut bytes)).await
         {
             allowance.report(Event::Amended(news.into())).await;
         }
@@ -50,12 +52,16 @@ pub async fn run(identity: &Identity, mut errands: mpsc::Receiver<Errand>, allow
     }
 }
 
+/// Asks a replica for later amendments, which needs no key. The answer has not been checked.
+pub async fn ask_for_news(network: &Network, replica: &Replica) -> io::Result<Option<Enactment>> {
+    timeout(OPENING_TIMEOUT, exchange(network, Errand::Ask(replica.clone()), &mut 0)).await?
+}
+
 async fn exchange(
-    identity: &Identity,
+    network: &Network,
     errand: Errand,
     bytes: &mut u32,
 ) -> io::Result<Option<Enactment>> {
-    let network = identity.network.proved();
     let mut stream = match errand {
         Errand::Answer(stream) => stream,
         Errand::Ask(replica) => {
