@@ -78,7 +78,8 @@ measurements or bugs, and decides nothing.
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | In force, but for slices |
 | [Accounts lie in rows under an index, so they cost by their count](sparse-accounts.md) | In force |
 | [Standing votes see through check digits](standing-votes-and-check-digits.md) | In force |
-| [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for the upgrade |
+| [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for seats and the upgrade |
+| [A nominee is a guest of its seat, and retired keys are taken to be stolen](replacing-a-replica.md) | In force |
 | [Format 1's state machine is kept as a frozen copy](a-frozen-machine.md) | In force |
 | [Decisions and entries are hashed in groups](hashing-in-groups.md) | In force |
 | [One history has blocks of two formats](one-history-in-two-formats.md) | In force |

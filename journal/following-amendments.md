@@ -67,7 +67,4 @@ A scratch test amended a network of 40 shards and 400 cooperatives, and timed `N
 
 ## What is left open
 
-- A manifest shows that its amendments were signed, and not that they were executed. Commands write only executed ones, `deploy join` drops them, and a replica ignores those in its file.
-  The Python library takes a gateway's manifest, so a lying gateway that holds a given-up amendment can make it refuse true receipts. It accepts no false one while no amendment changes a replica's key. **That must be looked at again when seats change.**
 - Each directory is still a whole copy, and a program rebuilds them all when it reads a manifest. So a network may have 4,000 amendments, and many admissions should share one.
-- A certificate of absence names no epoch. It needs one only when seats change.

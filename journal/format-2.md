@@ -4,7 +4,7 @@
 [docs/protocol.md](../docs/protocol.md) and [docs/receipt.md](../docs/receipt.md) describe. It uses the latter's notation.
 
 **Status.** In force, and [modelled](../crates/protocol/tests/models/main.rs) where a race decides. A part's text moves into those two documents when it is built.
-Not built: tags on streams' heads, and the amendments that change replicas, rules, formats or shards.
+Not built: tags on streams' heads, and the amendments that resume a shard, or change formats or shards.
 
 **Key numbers.** A follower's evidence for one slice falls from 1,124–1,238 bytes to 81–97. A receipt keeps its layout, so a verifier of format 1
 accepts an ordinary payment until one of its shards changes a key. These are counted, not measured.
@@ -117,8 +117,7 @@ Amendments, fences and the charter are built: see [the protocol](../docs/protoco
 
 ```text
 Step       = … | 2 fence: Fence, without: List<u16>, signatures
-Change     = … | 4 rules | 5 timing | 6 address
-           | 12 nominate: seat, key, address, site | 13 seat | 14 halt: shard | 15 resume: shard, height, view, block, 7 keys
+Change     = … | 14 halt: shard | 15 resume: shard, height, view, block, 7 keys
            | 16 format | 17 add_shard: 7 replicas | 18 move: cooperative, to | 19 settle_move: cooperative, on | 20 seal: shard, digest
 ```
 
@@ -126,7 +125,6 @@ Change     = … | 4 rules | 5 timing | 6 address
 - A fence may be `without` some shards, and then halts them. A shard joins any later fence to the one that it has. It yields only to a shard of the previous directory that the fence is not `without`, and that the amendment does not resume.
   A member signs for the next round when every other shard has shown the fence. The new amendment must resume those that were left out, from a block before that number.
 - **A cooperative replaces its own key** with a which is [built](a-rekey-proves-itself.md) as a kind of step.
-- A nominee follows its shard and has no vote. It gets its seat once it is level. Its folder begins with a whole, empty log, since it could not get a nonce into a block while two peers lie.
 - `halt` makes every shard refuse the halted one's slices. The council signs `resume` once their headers show that the backup's block accounts for all that they took.
 - While a move is open, a verifier lets either shard speak for the cooperative. The source's stream messages switch the routing, or end the move. `settle_move` records which it was.
   The cooperative's whole `Resident` moves, with its ids and marks, and a reservation's deadline moves as the time that is left.
@@ -134,15 +132,9 @@ Change     = … | 4 rules | 5 timing | 6 address
 
 ## Terms
 
-A block whose amendment changes its own shard's keys or the format is the **last block** of its term. It has no other inputs.
+[Built](../docs/protocol.md#terms) for changes of seat. A block whose amendment changes the format is a last block too. The next term's first view is `(n + 1) × 2³⁶`, where `n` is the amendment's number.
 
-1. The only proposal that may follow a last block, or a repeat of it, is that block's digest again.
-2. The term is over when a quorum finalizes that digest, in any view.
-3. The next term is a new run of Simplex whose genesis is that block. Its first view is `(n + 1) × 2³⁶`, where `n` is the amendment's number, and no term uses another's views.
-   [That much is built](../docs/protocol.md#terms): the last block counts as final in that view.
-
-So exactly one key counts for a seat in any view. A repeat's certificate never leaves the shard: the next term's first final block proves the last one and its ancestors.
-A retired replica goes on voting for repeats, and serving, until it has seen that block. A resume begins a term in the same way, at the block that the council names. Its first block is the one exception to the rule of epochs: it first executes
+A resume begins a term in the same way, at the block that the council names. Its first block is the one exception to the rule of epochs: it first executes
 every amendment up to the resume, ends no term for them, and has that epoch. It also sets `clock_ms` to `elapsed_ms`.
 
 When the format changes, each shard converts its state after the last block. It encodes its unacknowledged batches anew, under the same numbers, and starts their chain again. So no shard reads another format's wire.

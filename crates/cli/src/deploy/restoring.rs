@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use tallyport_protocol::Network;
 
 use super::{Holder, Part, party::holders_in};
 use crate::folder::{
@@ -36,19 +37,19 @@ pub struct Restored {
 
 /// Creates a party's folder from a copy of it.
 pub fn restore(dir: &Path, backup: &Path) -> Result<Restored> {
-    let part = Part::read(&backup.join(PART))?;
-    let network = read_joined(backup)?
-        .with_context(|| format!("{} has not joined a network", backup.display()))?;
-    let holders = holders_in(backup, &part, &network);
+    let (network, mut holders) = contents(backup)?;
+    let is_retired = |id| tallyport_replica::is_retired(&replica_folder(backup, id));
+    holders.retain(|it| !matches!(*it, Holder::Replica(id) if is_retired(id)));
     ensure!(!holders.is_empty(), "{} has no keys", backup.display());
     let mut files = Vec::new();
     creation::create(dir, "copy of the keys", || {
         let mut copy_named = |name: &str| copy(&backup.join(name), &dir.join(name), &mut files);
         // Keys that belong offline may have been taken away.
-        let optional =
-            [COUNCIL, RECOVERY, AGENT_KEY, OPENING, BUCKET, GATEWAYS, CONSOLE, CLIENT].into_iter();
-        let optional = optional.filter(|name| backup.join(name).exists());
-        [PART, JOINED].into_iter().chain(optional).try_for_each(&mut copy_named)?;
+        let optional = [
+            PART, JOINED, COUNCIL, RECOVERY, AGENT_KEY, OPENING, BUCKET, GATEWAYS, CONSOLE, CLIENT,
+        ]
+        .into_iter();
+        optional.filter(|name| backup.join(name).exists()).try_for_each(&mut copy_named)?;
         let mut copy = |from: PathBuf, to: PathBuf| copy(&from, &to, &mut files);
         for holder in holders {
             match holder {
@@ -65,7 +66,7 @@ pub fn restore(dir: &Path, backup: &Path) -> Result<Restored> {
                 }
             }
         }
-        copy(backup.join(JOINED), dir.join(MANIFEST))
+        write_file(&dir.join(MANIFEST), network.to_toml().as_bytes(), 0o644)
     })?;
     files.retain(|file| file.extension().is_some_and(|it| it == "token"));
     files.sort();
@@ -74,6 +75,21 @@ pub fn restore(dir: &Path, backup: &Path) -> Result<Restored> {
     let mut left = Vec::from_iter(left);
     left.sort();
     Ok(Restored { folder: NetworkFolder::open(dir)?, tokens: files, left })
+}
+
+/// A backup's network, with the amendments that it knows of, and the places whose keys it has.
+fn contents(backup: &Path) -> Result<(Network, Vec<Holder>)> {
+    let amended = NetworkFolder::open(backup).ok().filter(|it| it.live_network().epoch() > 0);
+    // A machine that a council has brought in has no part.
+    if let Some(newcomer) = amended.as_ref().filter(|_| !backup.join(PART).exists()) {
+        let holders = newcomer.held().into_iter().map(Holder::Replica).collect();
+        return Ok((Network::clone(newcomer.network()), holders));
+    }
+    let part = Part::read(&backup.join(PART))?;
+    let joined = read_joined(backup)?
+        .with_context(|| format!("{} has not joined a network", backup.display()))?;
+    let holders = holders_in(backup, &part, &joined);
+    Ok((amended.map_or(joined, |it| Network::clone(it.network())), holders))
 }
 
 /// Copies a file, or a folder with all in it but what a gateway makes again. Adds each file to `files`.

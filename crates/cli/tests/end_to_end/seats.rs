@@ -159,7 +159,12 @@ fn the_runbook_replaces_a_replica_that_was_caught_lying() {
     deployment.on(&host, "tallyport deploy probe --dir $HOST").exits(0).says("14 of 14");
     deployment.on(&host, "tallyport deploy restart --dir $HOST").exits(0);
     deployment.on(NEW_HOST, "tallyport deploy restart --dir $HOST").exits(0);
-    deployment.on(NEW_HOST, "tallyport deploy restore --dir restored --from $HOST").exits(0);
+    deployment.stop(NEW_HOST);
+    deployment
+        .on(NEW_HOST, "mv $HOST backup && tallyport deploy restore --dir $HOST --from backup")
+        .exits(0);
+    deployment.start(NEW_HOST);
+    deployment.wait_until_all_vote();
 }
 
 #[test]
