@@ -99,7 +99,7 @@ async fn a_stranger_is_cut_off_at_its_first_grant() {
     let dial = async || Impostor::dial(&fixture, A, Pose::honest(new_key())).await.unwrap();
 
     let mut forger = dial().await;
-    forger.record(&grant(&fixture, 0, fixture.network.id(), &new_key())).await;
+    forger.first_grant(&grant(&fixture, 0, fixture.network.id(), &new_key())).await;
     closed(&mut forger.stream).await;
 
     let mut boaster = dial().await;

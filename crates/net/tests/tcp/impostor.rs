@@ -68,10 +68,15 @@ impl Impostor {
         grants: &[Vec<u8>],
     ) -> Self {
         let mut impostor = Self::dial(fixture, to, Pose::honest(session.clone())).await.unwrap();
-        impostor.record(&grants[0]).await;
+        impostor.first_grant(&grants[0]).await;
         let count = grants.len() as u32 - 1;
         impostor.record(&frame(&[encode(&count), grants[1..].concat()].concat())).await;
         impostor
+    }
+
+    /// Sends a grant as the first, with no rekey.
+    pub async fn first_grant(&mut self, grant: &[u8]) {
+        self.record(&[grant, &encode(&None::<()>)].concat()).await;
     }
 
     /// Connects as a cooperative whose key it really has.
