@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tallyport_client::{Config, Error, Feed, Heights};
 use tallyport_protocol::{
-    CooperativeId, CountProof, ExtractProof, Finality, QUORUM, ReplicaId, Verified,
+    Action, CooperativeId, CountProof, ExtractProof, Finality, QUORUM, ReplicaId, Transfer,
+    Verified,
     wire::{EntriesRequest, Excerpt, Serial, ToClient, ToReplica},
 };
 use tokio::{
@@ -13,8 +14,9 @@ use tokio::{
 };
 
 use crate::{
+    long_proofs::padded,
     relays::gateway,
-    shards::Shards,
+    shards::{Block, Shards},
     stage::{HOME, Stage, pass},
 };
 
@@ -32,6 +34,11 @@ struct Books(Vec<(CountProof, [ExtractProof; 2])>);
 
 impl Books {
     fn new(stage: &Stage) -> Self {
+        Self::of(stage, OWN)
+    }
+
+    /// With the counts of this cooperative's entries.
+    fn of(stage: &Stage, counted: CooperativeId) -> Self {
         let mut ledger = stage.shards.ledger(HOME, 0);
         let blocks = (1..=BLOCKS).map(|height| {
             let signed = stage.transfer(&[3]);
@@ -40,7 +47,7 @@ impl Books {
             let verified = Verified::vouched_by_quorum(&inputs);
             let made = ledger.finalize(ledger.settled().execute(height, time_ms, verified));
             let certified = stage.shards.certify(ledger.header().clone());
-            let count = ledger.prove_entry_count(OWN, &certified.certificate).unwrap();
+            let count = ledger.prove_entry_count(counted, &certified.certificate).unwrap();
             let finality = Finality { ancestors: Vec::new(), certified };
             let prove = |whose| made.entries.prove(whose, height, &made.list, &finality).unwrap();
             (count, [OWN, NEIGHBOUR].map(Into::into).map(prove))
@@ -295,4 +302,31 @@ async fn a_feed_says_when_its_shard_proves_nothing_new_and_can_then_go_on() {
     assert!(matches!(feed.next().await, Err(Error::Unavailable(HOME))));
     serve(&stage, 0, Books::answer);
     read_all(&mut feed).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_return_gets_its_evidence_though_the_first_two_replicas_pad_or_deny_the_credit() {
+    for denies in [false, true] {
+        let stage = Stage::new();
+        let Books(blocks) = Books::of(&stage, NEIGHBOUR);
+        let (latest, [_, short]) = blocks[1].clone();
+        let transfer = Transfer::returning(&short.entries().next().unwrap(), None, "AC04").unwrap();
+        let block = Block { finality: short.finality.clone(), proofs: Vec::new() };
+        let long = ExtractProof { finality: padded(&stage, block, 65).finality, ..short.clone() };
+        let lie = match denies {
+            true => Excerpt { latest: blocks[0].0.clone(), extracts: Vec::new() },
+            false => Excerpt { latest: latest.clone(), extracts: vec![long] },
+        };
+        let (truth, mut liars) = (Excerpt { latest, extracts: vec![short] }, Vec::new());
+        stage.script(move |replica, message| {
+            let &ToReplica::Entries(serial, _) = message else { return None };
+            if liars.len() < 2 && !liars.contains(&replica) {
+                liars.push(replica);
+            }
+            Some(entries(serial, if liars.contains(&replica) { &lie } else { &truth }.clone()))
+        });
+        let mut signed = stage.client.sign(Action::Transfer(transfer)).unwrap();
+        stage.client.add_evidence(&mut signed).await.unwrap();
+        assert_eq!(signed.check_complete(&stage.shards.network), Ok(()));
+    }
 }

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The same block, proved through so many headers.
-fn padded(stage: &Stage, mut block: Block, ancestors: usize) -> Block {
+pub fn padded(stage: &Stage, mut block: Block, ancestors: usize) -> Block {
     let mut header = block.finality.certified.header;
     for _ in 0..ancestors {
         let child = Header { height: header.height + 1, parent: header.digest(), ..header.clone() };

@@ -1,10 +1,15 @@
 //! `tallyport return`: pays a credit back.
 
 use anyhow::{Context, Result};
-use tallyport_client::{Error, IdempotencyKey};
+use tallyport_client::IdempotencyKey;
 use tallyport_protocol::{AccountId, Action, Amount, RequestName, Transfer};
 
-use crate::{answer::Answer, clearing::Clearing, ending, request::send_new, session::Session};
+use crate::{
+    answer::Answer,
+    ending,
+    request::{fail_new, send_new},
+    session::Session,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,17 +31,12 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<Answer> {
-    let error = match transfer(&args).await {
+    match transfer(&args).await {
         Ok(it) => {
-            return send_new(args.ending, args.key, Action::Transfer(it), &[args.account], None)
-                .await;
+            send_new(args.ending, args.key, Action::Transfer(it), &[args.account], None).await
         }
-        Err(error) => error,
-    };
-    let is_open = args.key.is_some() || matches!(error.downcast_ref(), Some(Error::Unavailable(_)));
-    let mut clearing = Clearing::default();
-    let failure = args.ending.clear(&mut clearing, |_| false).and(Err(error));
-    clearing.end(if is_open { failure.or_else(ending::leave_open) } else { failure })
+        Err(error) => fail_new(&args.ending, args.key.as_ref(), error),
+    }
 }
 
 async fn transfer(

@@ -3,7 +3,7 @@
 use std::{fs, process::Command};
 
 use serde_json::{Value, json};
-use tallyport_protocol::{AccountChange, Action, encode};
+use tallyport_protocol::{AccountChange, Action, Amount, CooperativeId, Transfer, encode};
 
 use super::past::{DAY_MS, Past, days_ago, transfer};
 use crate::harness::{OPENING, Scratch};
@@ -152,4 +152,21 @@ fn a_store_cannot_hide_history_by_calling_it_pruned() {
     let last_pruned_ms = past.blocks[1].last().unwrap().finality.header().time_ms;
     assert_eq!([&kept["outcomes"], &kept["whole_from_ms"]], [6, last_pruned_ms + 1]);
     scratch.run("archive export --out out").exits(0).says("nothing left out from 20");
+}
+
+#[test]
+fn a_return_joins_the_credit_that_it_pays_back() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.block(MARCH_MS, [transfer("1:7", &["2:9", "2:8"], 50, "")]);
+    let credit = past.extract(CooperativeId(2), 2).entries().last().unwrap();
+    let back = Transfer::returning(&credit, Some(Amount(20)), "AC04").unwrap();
+    past.block(MARCH_MS + 30 * DAY_MS, [Action::Transfer(back)]);
+    past.pay_at([MARCH_MS + 32 * DAY_MS]);
+    past.snapshot();
+
+    scratch.json("archive export --from 2026-03-01 --until 2026-04-01 --out march", 0);
+    let returns = "select c.account, c.amount, r.amount, r.purpose, r.return_reason from entries r join entries c \
+        on (c.cooperative, c.number, c.name) = (r.cooperative, r.returned_entry, r.return_of)";
+    assert_eq!(query(&scratch, "march", returns), json!([["2:8", 50, 20, "return", "AC04"]]));
 }

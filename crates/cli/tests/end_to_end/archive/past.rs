@@ -7,9 +7,9 @@ use tallyport_archive::{Archive, MemoryStore, Segment};
 use tallyport_ledger::Ledger;
 use tallyport_net::Credentials;
 use tallyport_protocol::{
-    Action, Amount, BlockDecisions, Certificate, Certified, Finality, Frame, Inputs, Leg, QUORUM,
-    Request, RequestId, SecretKey, ShardId, SignedRequest, Transfer, Verified,
-    catalog::SEGMENT_AGE_MS,
+    Action, Amount, BlockDecisions, Certificate, Certified, CooperativeId, ExtractProof, Finality,
+    Frame, Inputs, Leg, QUORUM, Request, RequestId, Return, ReturnEvidence, SecretKey, ShardId,
+    SignedRequest, Transfer, Verified, catalog::SEGMENT_AGE_MS,
 };
 
 use crate::harness::Scratch;
@@ -151,7 +151,20 @@ impl Past {
         };
         let id = RequestId::new(time_ms, &mut rand::rng());
         let request = Request::new(own.cooperative, id, 30_000, action);
-        request.sign(self.folder.network(), |it| self.credentials.cooperatives.get(&it)).unwrap()
+        let credit =
+            |Return { entry, .. }| self.extract(own.cooperative, entry).credit(entry).unwrap();
+        let evidence = request.as_return().map(credit).and_then(ReturnEvidence::new);
+        let signed =
+            request.sign(self.folder.network(), |it| self.credentials.cooperatives.get(&it));
+        SignedRequest { evidence, ..signed.unwrap() }
+    }
+
+    /// The proof of the extract that has one of a cooperative's entries.
+    pub fn extract(&self, whose: CooperativeId, number: u64) -> ExtractProof {
+        let prove = |it: &BlockDecisions| {
+            it.entries.prove(whose.into(), number, &it.decisions, &it.finality)
+        };
+        self.blocks.iter().flatten().find_map(prove).unwrap()
     }
 }
 
