@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallyport_client::{Config, Error, Feed, Heights};
+use tallyport_client::{Config, Credentials, Error, Feed, Heights};
 use tallyport_protocol::{
     Action, CooperativeId, CountProof, ExtractProof, Finality, QUORUM, ReplicaId, Transfer,
     Verified,
@@ -307,7 +307,16 @@ async fn a_feed_says_when_its_shard_proves_nothing_new_and_can_then_go_on() {
 #[tokio::test(start_paused = true)]
 async fn a_return_gets_its_evidence_though_the_first_two_replicas_pad_or_deny_the_credit() {
     for denies in [false, true] {
-        let stage = Stage::new();
+        let shards = Shards::new(16);
+        let cooperatives = [OWN, NEIGHBOUR]
+            .map(|it| (it, shards.keyring.cooperatives[it.0 as usize].clone()))
+            .into();
+        let stage = Stage::acting_for(
+            Credentials { cooperatives, auditor: None },
+            shards,
+            Config::default(),
+            0,
+        );
         let Books(blocks) = Books::of(&stage, NEIGHBOUR);
         let (latest, [_, short]) = blocks[1].clone();
         let transfer = Transfer::returning(&short.entries().next().unwrap(), None, "AC04").unwrap();
