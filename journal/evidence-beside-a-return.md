@@ -56,3 +56,8 @@ A flag would keep that client working, but would hide who paid from every caller
 ## Checks
 
 Three returns that race for one credit and a freeze of its payer took the model check through 1,171,376 states with no violation, in about three minutes on a busy machine. The freeze was dropped from the test, since the vote deadline gives it aborts too.
+
+`tallyport-lab sim --gateways --returns --seed 100 --seeds 80` passed every seed. In 52 of them a return lost a race against the other gateway's, 145 times in all. With the planted bug `return-twice`, the model found a path of five steps, and the simulator saw 8 returned of a credit of 3.
+With `--amendments` the council's limit of records is 0, so returns there are mostly `limit_reached`, and none raced in 16 seeds.
+
+The cost to ordinary payments is counted above. It was not measured.
