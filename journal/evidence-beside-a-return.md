@@ -60,4 +60,4 @@ Three returns that race for one credit and a freeze of its payer took the model 
 `tallyport-lab sim --gateways --returns --seed 100 --seeds 80` passed every seed. In 52 of them a return lost a race against the other gateway's, 145 times in all. With the planted bug `return-twice`, the model found a path of five steps, and the simulator saw 8 returned of a credit of 3.
 With `--amendments` the council's limit of records is 0, so returns there are mostly `limit_reached`, and none raced in 16 seeds.
 
-The cost to ordinary payments is counted above. It was not measured.
+The cost to ordinary payments is counted above, and was not measured. In memory a request is about 40 bytes larger, for the fields of its purpose.
