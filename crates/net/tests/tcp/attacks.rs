@@ -103,7 +103,7 @@ async fn a_stranger_is_cut_off_at_its_first_grant() {
     closed(&mut forger.stream).await;
 
     let mut boaster = dial().await;
-    boaster.stream.write_all(&100u16.to_le_bytes()).await.unwrap();
+    boaster.stream.write_all(&255u16.to_le_bytes()).await.unwrap();
     closed(&mut boaster.stream).await;
 }
 

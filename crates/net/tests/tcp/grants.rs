@@ -7,7 +7,7 @@ use tokio::io::AsyncWriteExt;
 
 use crate::{
     fixture::{A, Fixture},
-    impostor::{Impostor, Pose, frame, grant},
+    impostor::{Impostor, Pose, as_first, frame, grant},
 };
 
 const COOPERATIVES: u32 = 400;
@@ -48,7 +48,7 @@ async fn grants_cannot_be_spread_over_any_number_of_records() {
     let fixture = Fixture::new();
     let (_replica, session) = (fixture.replica(A).await, SecretKey::generate(&mut rand::rng()));
     let mut dialler = Impostor::dial(&fixture, A, Pose::honest(session.clone())).await.unwrap();
-    let first = grant(&fixture, 0, fixture.network.id(), &session);
+    let first = as_first(&grant(&fixture, 0, fixture.network.id(), &session));
     let records = [&first[..], &[], &frame(&encode(&0u32))].map(|record| dialler.seal(record));
     dialler.stream.write_all(&records.concat()).await.unwrap();
     assert!(!dialler.is_welcomed().await);

@@ -76,7 +76,7 @@ impl Impostor {
 
     /// Sends a grant as the first, with no rekey.
     pub async fn first_grant(&mut self, grant: &[u8]) {
-        self.record(&[grant, &encode(&None::<()>)].concat()).await;
+        self.record(&as_first(grant)).await;
     }
 
     /// Connects as a cooperative whose key it really has.
@@ -123,6 +123,11 @@ pub fn grant(fixture: &Fixture, cooperative: u32, network: Digest, session: &Sec
     let grantor = (1u8, cooperative);
     let statement = Domain::new("tallyport grant").hash(&(network, grantor, session.public()));
     encode(&(grantor, fixture.keys.cooperatives[cooperative as usize].sign(&statement)))
+}
+
+/// The form in which a grant goes first.
+pub fn as_first(grant: &[u8]) -> Vec<u8> {
+    [grant, &encode(&None::<()>)].concat()
 }
 
 /// Waits for the other end to hang up.
