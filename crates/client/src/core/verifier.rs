@@ -1,25 +1,24 @@
-//! Checks certificates, each header's only once.
+//! Checks certificates, each recent header's only once.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use rand::CryptoRng;
-use tallyport_protocol::{
-    Certificate, Certified, Digest, LiveNetwork, ProofError, ShardId, SignatureBatch,
-};
+use tallyport_protocol::{Certified, Header, LiveNetwork, ProofError, ShardId, SignatureBatch};
 
-/// How many verified headers are remembered: several seconds of a large network's blocks.
-const REMEMBERED: usize = 4_096;
+/// How many verified headers of one shard outlast their turn. A header that comes again does so within a few blocks.
+const REMEMBERED: usize = 8;
 
 pub struct Verifier {
     network: LiveNetwork,
-    /// The certificate that was verified, by its header's digest.
-    verified: HashMap<Digest, Certificate>,
-    oldest_first: VecDeque<Digest>,
+    /// The last to be verified first.
+    verified: BTreeMap<ShardId, VecDeque<Certified>>,
+    /// The shards that have been added to in this turn.
+    grown: Vec<ShardId>,
 }
 
 impl Verifier {
     pub fn new(network: LiveNetwork) -> Self {
-        Self { network, verified: HashMap::new(), oldest_first: VecDeque::new() }
+        Self { network, verified: BTreeMap::new(), grown: Vec::new() }
     }
 
     /// Checks that this is a final header of `shard`.
@@ -32,48 +31,43 @@ impl Verifier {
         certified: &mut Certified,
         rng: &mut impl CryptoRng,
     ) -> Result<(), ProofError> {
-        let digest = certified.header.digest();
-        match self.verified.get(&digest) {
+        match self.known(&certified.header) {
             Some(_) if certified.header.shard != shard => return Err(ProofError::Shard),
-            Some(certificate) => certified.certificate = certificate.clone(),
+            Some(known) => certified.certificate = known.certificate.clone(),
             None => {
                 certified.verify(&self.network, shard, rng)?;
-                self.remember(digest, certified.certificate.clone());
+                self.remember(certified);
             }
         }
         Ok(())
     }
 
-    /// Does ahead of [`Self::verify`], in one batch, the work for these headers. If the batch fails
+    /// Begins a turn. It does ahead of [`Self::verify`], in one batch, the work for these headers. If the batch fails
     /// nothing is learnt, and `verify` finds the culprit.
-    pub fn verify_together<'a>(
-        &mut self,
-        headers: impl Iterator<Item = &'a Certified>,
-        rng: &mut impl CryptoRng,
-    ) {
-        let by_digest = headers.map(|certified| (certified.header.digest(), certified));
-        let new = BTreeMap::from_iter(by_digest.filter(|(d, _)| !self.verified.contains_key(d)));
-        if new.len() < 2 {
-            return;
+    pub fn verify_together(&mut self, mut headers: Vec<&Certified>, rng: &mut impl CryptoRng) {
+        for shard in self.grown.drain(..) {
+            let kept = self.verified.entry(shard).or_default();
+            kept.truncate(REMEMBERED);
+            kept.shrink_to(2 * REMEMBERED);
         }
+        headers.retain(|it| self.known(&it.header).is_none());
+        headers.sort_by_key(|it| (it.header.shard, it.header.height));
+        headers.dedup_by(|a, b| a.header == b.header);
         let mut batch = SignatureBatch::default();
-        let well_formed = new.values().all(|certified| {
-            certified.check(&self.network, certified.header.shard, &mut batch).is_ok()
-        });
-        if well_formed && batch.verify(rng) {
-            for (digest, certified) in new {
-                self.remember(digest, certified.certificate.clone());
-            }
+        if headers.len() > 1
+            && headers.iter().all(|it| it.check(&self.network, it.header.shard, &mut batch).is_ok())
+            && batch.verify(rng)
+        {
+            headers.into_iter().for_each(|certified| self.remember(certified));
         }
     }
 
-    fn remember(&mut self, digest: Digest, certificate: Certificate) {
-        if self.oldest_first.len() == REMEMBERED
-            && let Some(oldest) = self.oldest_first.pop_front()
-        {
-            self.verified.remove(&oldest);
-        }
-        self.verified.insert(digest, certificate);
-        self.oldest_first.push_back(digest);
+    fn known(&self, header: &Header) -> Option<&Certified> {
+        self.verified.get(&header.shard)?.iter().find(|it| it.header == *header)
+    }
+
+    fn remember(&mut self, certified: &Certified) {
+        self.grown.push(certified.header.shard);
+        self.verified.entry(certified.header.shard).or_default().push_front(certified.clone());
     }
 }
