@@ -6,7 +6,7 @@
 //!
 //! | An [attempt](Attempt) that | Goes |
 //! |---|---|
-//! | Is new | With the next departure. That is at once if nothing else is under way, or if it has co-payers |
+//! | Is new | With the next departure. That is at once if requests are few and no other is under way, or if it has co-payers |
 //! | Has reached up to f proposers | With any departure to another one, and with one of its own once it is late |
 //! | Has reached f + 1, of which one is correct | To one more replica at doubling intervals, as far as home's [progress](super::progress) allows |
 //! | Would go again, and is half way to its deadline | As a new attempt, to two proposers |
@@ -80,6 +80,8 @@ pub struct Courier {
     /// When new requests last left, and the slot of the last block that had its departure.
     left_at: Option<Moment>,
     served_ms: u64,
+    /// Until when a new request can expect others to share its frame.
+    crowded_until: Moment,
     /// When anything last left.
     sent_at: Moment,
     next_departure: Option<Moment>,
@@ -119,6 +121,7 @@ impl Courier {
             resting,
             left_at,
             served_ms,
+            crowded_until: Moment::ZERO,
             sent_at,
             next_departure,
         }
@@ -271,8 +274,8 @@ impl Courier {
             has_entrants || wanted_from(it.to).is_some_and(|from| from <= it.at.max(now))
         };
         if let Some(timed) = self.timed(now, routes).find(is_wanted) {
-            let is_early =
-                now < timed.at && has_entrants && (self.is_urgent || self.riding.is_empty());
+            let is_alone = self.riding.is_empty() && self.crowded_until <= now;
+            let is_early = now < timed.at && has_entrants && (self.is_urgent || is_alone);
             return Some(if is_early {
                 Departure { at: now, due_ms: None, ..timed }
             } else {
@@ -314,6 +317,9 @@ impl Courier {
         (self.sent_at, self.served_ms) = (now, due_ms.unwrap_or(self.served_ms));
         if (is_next || is_lagging) && !self.entrants.is_empty() {
             (self.left_at, self.is_urgent) = (Some(now), false);
+            if self.entrants.len() > 1 {
+                self.crowded_until = now + first_pause(depot.routes.timing());
+            }
             let entrants = self.entrants.drain(..).filter(|it| waits.needs_home(it.id)).collect();
             let (sent, pause) = (ReplicaSet::default(), first_pause(depot.routes.timing()));
             let trip = |attempt| Trip { attempt, sent, copies: vec![at], is_new: true, pause };
