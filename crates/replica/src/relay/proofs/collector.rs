@@ -5,6 +5,8 @@
 //!
 //! A client can do nothing with half a receipt, so it is not woken for one. Its proofs are held until
 //! some transfer has all of them, or a block of home wakes it anyway, or a proof is overdue.
+//! A [busy](BUSY) client that coalesces its wake-ups is not woken for a whole one either, until home's next block is due.
+//! The slowest proofs take that long anyway, and the client then checks all of a block's certificates in one batch.
 //!
 //! A certificate costs more to check than to carry, and the client checks it in any case. So the
 //! relay checks only the paths, until a client says that it got a false proof.
@@ -12,6 +14,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
+    ops::RangeInclusive,
     time::Duration,
 };
 
@@ -19,7 +22,7 @@ use rand::CryptoRng;
 use tallyport_net::{ClientId, Setbacks};
 use tallyport_protocol::{
     CooperativeId, Decision, DecisionProof, Finality, LiveNetwork, PROMISE, ProofError, ReplicaId,
-    Request, RequestKey, ShardId,
+    Request, RequestKey, ShardId, Timing,
     wire::{MAX_ITEMS, WARY_FOR},
 };
 
@@ -43,6 +46,9 @@ const EARLY_FOR: Duration = Duration::from_secs(1);
 /// How many clients of one cooperative get its proofs here. A further one finds another relay.
 const CLIENTS_PER_COOPERATIVE: usize = 8;
 
+/// The decisions in one block of a *busy* client. With fewer it may have none in the next, and with more its wake-ups cost little.
+const BUSY: RangeInclusive<usize> = 3..=64;
+
 #[expect(clippy::large_enum_variant, reason = "the large variant is the common one")]
 pub(crate) enum Effect {
     Subscribe(ReplicaId, Subscription),
@@ -62,6 +68,11 @@ pub(crate) struct Collector {
     wary: BTreeMap<ClientId, Duration>,
     commits: BTreeMap<RequestKey, Commit>,
     held: BTreeMap<ClientId, Vec<Proofs>>,
+    /// The busy clients of the latest block, and when the next block is late.
+    busy: Vec<ClientId>,
+    late_at: Duration,
+    /// Those of them that have a whole transfer among their held proofs.
+    put_off: BTreeSet<ClientId>,
     effects: Vec<Effect>,
     /// No source has anything to do before this.
     due: Option<Duration>,
@@ -95,6 +106,9 @@ impl Collector {
             wary: BTreeMap::new(),
             commits: BTreeMap::new(),
             held: BTreeMap::new(),
+            busy: Vec::new(),
+            late_at: Duration::ZERO,
+            put_off: BTreeSet::new(),
             effects: Vec::new(),
             due: None,
             next_sweep: Duration::ZERO,
@@ -141,12 +155,14 @@ impl Collector {
         if self.relayed.is_empty() {
             return;
         }
-        let mut woken = BTreeSet::new();
+        let mut woken = BTreeMap::from_iter(self.put_off.iter().map(|&client| (client, 0)));
         for (decision, request) in own {
             let clients = self.relayed.get(&decision.key.submitter).cloned().unwrap_or_default();
             self.owe(&clients, decision, request, false, now);
-            woken.extend(clients);
+            clients.into_iter().for_each(|client| *woken.entry(client).or_default() += 1);
         }
+        self.busy = woken.iter().filter(|it| BUSY.contains(it.1)).map(|it| *it.0).collect();
+        self.late_at = now + self.longest_put_off();
         for shard in 0..self.early.len() {
             let (source, early) = (&self.sources[shard], &mut self.early[shard]);
             early.retain(|it| now < it.arrived + EARLY_FOR);
@@ -156,7 +172,7 @@ impl Collector {
                 self.take(from, block, now, rng);
             }
         }
-        woken.into_iter().for_each(|client| self.pass_on(client));
+        woken.into_keys().for_each(|client| self.pass_on(client));
         self.reschedule();
     }
 
@@ -202,6 +218,9 @@ impl Collector {
     pub fn poll(&mut self, now: Duration) -> Vec<Effect> {
         if self.due.is_some_and(|due| due <= now) {
             self.sweep(now);
+            if self.late_at <= now {
+                mem::take(&mut self.put_off).into_iter().for_each(|it| self.pass_on(it));
+            }
             let subscriptions = self.sources.iter_mut().flat_map(|source| source.poll(now));
             self.effects.extend(subscriptions.map(|(to, it)| Effect::Subscribe(to, it)));
             if self.sources.iter().any(|source| source.is_overdue(now)) {
@@ -263,7 +282,7 @@ impl Collector {
         }
         let keys = Vec::from_iter(block.proofs.iter().map(|proof| proof.decision.key));
         self.sources[shard.index()].delivered(from, &keys, now);
-        self.hold(shard, block);
+        self.hold(shard, block, now);
     }
 
     /// Keeps proofs that may be early, and stops those that nobody here wants.
@@ -309,7 +328,7 @@ impl Collector {
     }
 
     /// Sorts a block's proofs by client, and passes on to those for whom a transfer is now whole.
-    fn hold(&mut self, shard: ShardId, Proofs { finality, proofs }: Proofs) {
+    fn hold(&mut self, shard: ShardId, Proofs { finality, proofs }: Proofs, now: Duration) {
         let (mut by_client, mut woken) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         for proof in proofs {
             let key = proof.decision.key;
@@ -320,8 +339,14 @@ impl Collector {
                 .clients
                 .iter()
                 .for_each(|&it| by_client.entry(it).or_default().push(proof.clone()));
-            if commit.lacking.is_empty() {
-                woken.extend(self.commits.remove(&key).into_iter().flat_map(|it| it.clients));
+            if commit.lacking.is_empty()
+                && let Some(Commit { clients, since, .. }) = self.commits.remove(&key)
+            {
+                let can_wait = now < self.late_at && self.late_at <= since + self.longest_put_off();
+                for client in clients {
+                    let is_put_off = can_wait && self.busy.contains(&client);
+                    if is_put_off { &mut self.put_off } else { &mut woken }.insert(client);
+                }
             }
         }
         for (client, proofs) in by_client {
@@ -333,7 +358,15 @@ impl Collector {
         woken.into_iter().for_each(|client| self.pass_on(client));
     }
 
+    /// Shards that are in step send their proofs with home's next block in any case.
+    fn longest_put_off(&self) -> Duration {
+        let Timing { block_interval_ms, read_ahead_ms, in_step, .. } = *self.network.timing();
+        let is_wanted = read_ahead_ms > 0 && !in_step;
+        Duration::from_millis(if is_wanted { block_interval_ms + read_ahead_ms } else { 0 }.into())
+    }
+
     fn pass_on(&mut self, client: ClientId) {
+        self.put_off.remove(&client);
         let held = self.held.remove(&client).into_iter().flatten();
         self.effects.extend(held.map(|block| Effect::PassOn(client, block)));
     }
@@ -352,7 +385,8 @@ impl Collector {
     }
 
     fn reschedule(&mut self) {
-        self.due = self.sources.iter().filter_map(Source::next_due).min();
+        let late = (!self.put_off.is_empty()).then_some(self.late_at);
+        self.due = self.sources.iter().filter_map(Source::next_due).chain(late).min();
     }
 }
 
