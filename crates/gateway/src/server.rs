@@ -282,7 +282,7 @@ impl Visit {
                 self.mover.move_to(tenant.threads.of(lane).clone(), ready(()).boxed()).await;
             }
         }
-        tenant.router.call(request).await
+        Ok(tenant.answer(holder.scope, request.map(Body::new)).await)
     }
 
     /// Notes the lane where a spender's connection belongs now. Returns that, and whether it has to move there.

@@ -26,7 +26,6 @@ use hyper::{
     Request,
     body::{Frame, Incoming, SizeHint},
     rt::Executor,
-    service::Service,
 };
 use hyper_util::server::conn::auto::Http2Builder;
 use parking_lot::Mutex;
@@ -179,7 +178,7 @@ impl Visit {
             drop(waiting);
             let (head, body) = request.into_parts();
             let body = body_for(Some(holder.scope), Body::new(body)).await;
-            let Ok(response) = tenant.router.call(Request::from_parts(head, body)).await;
+            let response = tenant.answer(holder.scope, Request::from_parts(head, body)).await;
             drop(under_way);
             Ok(place.keep_for(response))
         }

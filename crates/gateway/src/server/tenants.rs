@@ -5,17 +5,19 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use axum::{Router, http::HeaderMap, routing::get};
+use axum::{Router, extract::Request, http::HeaderMap, response::Response, routing::get};
+use futures::FutureExt;
+use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use tallyport_client::IdempotencyKey;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{UNSTARTED, streams::StreamPlaces};
 use crate::{
-    Error, Metrics, Tokens,
-    api::{Kind, Problem},
+    Error, Gateway, Metrics, Scope, Tokens,
+    api::{self, Kind, Problem},
     dispatcher::{
-        Dispatcher, Refusal,
+        Refusal,
         lane::LaneId,
         line::{Behind, Waiting},
     },
@@ -26,13 +28,13 @@ use crate::{
 
 /// What is served to the holders of some tokens.
 pub struct Tenant {
-    pub(super) router: TowerToHyperService<Router>,
+    router: TowerToHyperService<Router>,
     pub(super) threads: Arc<Threads>,
     pub(super) metrics: Arc<Metrics>,
     pub(super) stream_places: StreamPlaces,
     pub(super) unstarted: Arc<Semaphore>,
     tokens: Tokens,
-    dispatcher: Option<Arc<Dispatcher>>,
+    gateway: Option<Arc<Gateway>>,
 }
 
 /// All that one server serves.
@@ -54,28 +56,38 @@ impl Tenant {
             stream_places: StreamPlaces::new(),
             unstarted: Semaphore::new(UNSTARTED).into(),
             tokens,
-            dispatcher: None,
+            gateway: None,
         }
     }
 
-    pub(crate) fn of(gateway: &Arc<crate::Gateway>) -> Self {
+    pub(crate) fn of(gateway: &Arc<Gateway>) -> Self {
         Self {
             threads: gateway.threads.clone(),
             metrics: gateway.metrics.clone(),
-            dispatcher: Some(gateway.dispatcher.clone()),
-            ..Self::new(crate::api::router(gateway), gateway.tokens.clone())
+            gateway: Some(gateway.clone()),
+            ..Self::new(api::router(gateway), gateway.tokens.clone())
+        }
+    }
+
+    /// Answers a call whose token has this scope.
+    pub(super) async fn answer(&self, scope: Scope, request: Request) -> Response {
+        match &self.gateway {
+            Some(gateway) if scope == Scope::Spend && api::is_plain_transfer(&request) => {
+                api::attend_plain_transfer(gateway, request).await
+            }
+            _ => self.router.call(request).map(|Ok(response)| response).boxed().await,
         }
     }
 
     /// What to keep for as long as a spender's call waits for this lane's thread.
     pub(super) fn stand_in_line(&self, lane: LaneId) -> Result<Option<Waiting>, Behind> {
-        self.dispatcher.as_ref().map(|it| it.stand_in_line(lane).ok_or(Behind)).transpose()
+        self.gateway.as_ref().map(|it| it.dispatcher.stand_in_line(lane).ok_or(Behind)).transpose()
     }
 
     /// A repeat's right not to be refused for want of CPU.
     pub(super) fn spare(&self, headers: &HeaderMap) -> Option<OwnedSemaphorePermit> {
         let key: IdempotencyKey = headers.get("idempotency-key")?.to_str().ok()?.parse().ok()?;
-        self.dispatcher.as_ref()?.spare_repeat(key.id())
+        self.gateway.as_ref()?.dispatcher.spare_repeat(key.id())
     }
 
     pub(super) fn refuse_for_cpu(&self) -> Problem {
