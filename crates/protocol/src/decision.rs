@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     CooperativeId, Digest, Domain, GROUP_LEAVES, Header, ProofError, RequestKey, Salt, Seed,
     group::{self, Groups, Kind},
-    merkle::{Path, Tree},
+    merkle::{self, Path, Tree},
 };
 
 const DECISION: Domain = Domain::new("tallyport decision");
@@ -214,6 +214,18 @@ impl DecisionProof {
     pub fn check(&self, header: &Header) -> Result<(), ProofError> {
         let root = self.path.root(self.decision.leaf(), self.position.into());
         if root == Some(header.decisions) { Ok(()) } else { Err(ProofError::Path) }
+    }
+
+    /// [Checks](Self::check) each of them, with their hashes side by side.
+    pub fn check_all(proofs: &[Self], header: &Header) -> Result<(), ProofError> {
+        if proofs.len() < 4 {
+            return proofs.iter().try_for_each(|proof| proof.check(header));
+        }
+        let leaves = Decision::leaves(proofs.iter().map(|it| &it.decision));
+        let paths = proofs.iter().map(|it| (&it.path, it.position.into()));
+        let leads =
+            merkle::roots_from(paths, leaves).iter().all(|&it| it == Some(header.decisions));
+        if leads { Ok(()) } else { Err(ProofError::Path) }
     }
 }
 

@@ -73,12 +73,20 @@ impl Place {
 
 /// The [root](Path::root) that each path reaches from its leaf, all of them at one `position`.
 pub fn roots(paths: &[&Path], leaves: Vec<Digest>, position: u64) -> Vec<Option<Digest>> {
-    let starts = paths.iter().zip(leaves).map(|(path, leaf)| path.fits(position).then_some(leaf));
+    roots_from(paths.iter().map(|&path| (path, position)), leaves)
+}
+
+/// The same, with a position for each path.
+pub(crate) fn roots_from<'a>(
+    paths: impl Iterator<Item = (&'a Path, u64)> + Clone,
+    leaves: Vec<Digest>,
+) -> Vec<Option<Digest>> {
+    let starts = paths.clone().zip(leaves).map(|((path, at), leaf)| path.fits(at).then_some(leaf));
     let mut nodes = Vec::from_iter(starts);
     for level in 0.. {
-        let climbing = paths.iter().zip(&mut nodes).filter(|(path, _)| level < path.0.len());
+        let climbing = paths.clone().zip(&mut nodes).filter(|((path, _), _)| level < path.0.len());
         let (pairs, nodes): (Vec<_>, Vec<_>) = climbing
-            .filter_map(|(path, node)| Some((path.pair(level, (*node)?, position), node)))
+            .filter_map(|((path, at), node)| Some((path.pair(level, (*node)?, at), node)))
             .unzip();
         if pairs.is_empty() {
             break;

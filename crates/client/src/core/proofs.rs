@@ -3,6 +3,7 @@
 //! This file alone says when a call has its outcome: an abort by home's certificate, and a commit by that of
 //! every shard involved, each over the very decision that home made.
 
+use smallvec::{SmallVec, smallvec};
 use tallyport_protocol::{Decision, Digest, Network, Outcome, Request, ShardId};
 
 use crate::{Decided, Error, answers::Evidence};
@@ -12,7 +13,7 @@ pub struct Proofs {
     /// The body that was submitted, with its digest. A lookup has none until it is sent the one that home decided.
     body: Option<(Request, Digest)>,
     /// The shards that are known to be involved, ascending, each with its proof once that has come.
-    shards: Vec<(ShardId, Option<Evidence>)>,
+    shards: SmallVec<[(ShardId, Option<Evidence>); 1]>,
 }
 
 impl Proofs {
@@ -23,7 +24,7 @@ impl Proofs {
     }
 
     pub fn of_lookup(home: ShardId) -> Self {
-        Self { home, body: None, shards: vec![(home, None)] }
+        Self { home, body: None, shards: smallvec![(home, None)] }
     }
 
     pub fn lacks_body(&self) -> bool {

@@ -53,8 +53,8 @@ const RECENT: Duration = Duration::from_secs(3);
 /// By this long after it was first sent, every shard has heard of a request that committed.
 const DELIVERY: Duration = Duration::from_secs(7);
 
-/// The id awaited, and the number of the call.
-pub type WaitId = (RequestKey, u64);
+/// The id awaited, and the call's slot among the [waits](super::waits).
+pub type WaitId = (RequestKey, slotmap::DefaultKey);
 
 pub type Reply = Sender<Result<Decided, Error>>;
 

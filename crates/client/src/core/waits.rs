@@ -5,12 +5,13 @@
 //! Every step goes by an index, so none takes longer for the waits that it does not concern.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
+    collections::{BTreeMap, BTreeSet, HashMap},
+    iter,
     sync::Arc,
     time::Duration,
 };
 
+use slotmap::{DefaultKey, SlotMap};
 use tallyport_protocol::{
     CooperativeId, Decision, Few, Lapse, LiveNetwork, Network, ReplicaId, Request, RequestKey,
     ShardId,
@@ -30,7 +31,9 @@ const MAX_LOOKUPS: usize = 65_536;
 
 pub struct Waits {
     network: LiveNetwork,
-    waits: BTreeMap<WaitId, Box<Wait>>,
+    waits: SlotMap<DefaultKey, Slot>,
+    /// Only ever searched, so its order decides nothing.
+    by_key: HashMap<RequestKey, Few<DefaultKey>>,
     schedule: BTreeSet<(Moment, WaitId)>,
     /// For each shard that is followed.
     involved: BTreeMap<ShardId, Roll>,
@@ -39,8 +42,13 @@ pub struct Waits {
     leftovers: Leftovers,
     windows: BTreeMap<CooperativeId, Window>,
     window_size: usize,
-    calls: u64,
     lookups: usize,
+}
+
+struct Slot {
+    wait: Box<Wait>,
+    /// The courier asks this of whole frames, again and again, and each wait is a cache miss.
+    needs_home: bool,
 }
 
 /// The waits that involve one shard. Those that have ended are cleared out whenever it has doubled.
@@ -52,7 +60,7 @@ struct Roll {
 
 impl Waits {
     pub fn new(network: LiveNetwork, window_size: usize) -> Self {
-        let (waits, schedule, involved, visit_queue, leftovers, windows, calls, lookups) =
+        let (waits, schedule, involved, visit_queue, leftovers, windows, by_key, lookups) =
             Default::default();
         Self {
             network,
@@ -63,7 +71,7 @@ impl Waits {
             leftovers,
             windows,
             window_size,
-            calls,
+            by_key,
             lookups,
         }
     }
@@ -90,29 +98,29 @@ impl Waits {
 
     /// Takes a wait that has begun.
     pub fn add(&mut self, wait: Box<Wait>, routes: &Routes) -> WaitId {
-        self.calls += 1;
-        let id = (wait.key, self.calls);
         if wait.is_lookup() {
             self.lookups += 1;
         } else {
             self.window(wait.key.submitter).enter(wait.key.id, &wait.abroad);
         }
+        let id = (wait.key, self.waits.insert(Slot { wait, needs_home: true }));
+        let wait = &self.waits[id.1].wait;
         for &shard in wait.abroad.iter().chain([&wait.home]).filter(|&&it| !routes.is_abroad(it)) {
             let Roll { ids, clear_at } = self.involved.entry(shard).or_default();
             if ids.len() >= *clear_at {
-                ids.retain(|id| self.waits.contains_key(id));
+                ids.retain(|id| self.waits.contains_key(id.1));
                 *clear_at = 2 * ids.len() + 64;
             }
             ids.push(id);
         }
         self.schedule.insert((wait.due, id));
-        self.waits.insert(id, wait);
+        self.by_key.entry(id.0).or_default().push(id.1);
         id
     }
 
     /// Whether this call still waits for home's decision.
     pub fn needs_home(&self, id: WaitId) -> bool {
-        self.waits.get(&id).is_some_and(|wait| wait.proofs.lacks(wait.home))
+        self.waits.get(id.1).is_some_and(|slot| slot.needs_home)
     }
 
     /// Whether any wait needs this decision from `shard`.
@@ -141,10 +149,14 @@ impl Waits {
         routes: &mut Routes,
     ) -> Option<Duration> {
         let (decision, mut news) = (evidence.proof.decision, None);
+        // The last is no copy.
+        let mut copies = iter::repeat_n(evidence, self.on(decision.key).count());
         self.update_all(decision.key, |wait, network, leftovers| {
-            if wait.proofs.wants(shard, &decision) {
+            if wait.proofs.wants(shard, &decision)
+                && let Some(evidence) = copies.next()
+            {
                 news = news.or(wait.awaited_for(now));
-                wait.proofs.add(network, evidence.clone());
+                wait.proofs.add(network, evidence);
                 if shard == wait.home {
                     leftovers.give_to(network, decision.key, &mut wait.proofs);
                 }
@@ -211,9 +223,10 @@ impl Waits {
 
     /// Ends the lookups of an id that nobody awaits, and that have nothing from home.
     pub fn end_dropped_lookups(&mut self, key: RequestKey) {
-        let dropped = self.waits.range(all_on(key)).filter(|(_, wait)| wait.is_dropped_lookup());
-        for id in Vec::from_iter(dropped.map(|(&id, _)| id)) {
-            self.remove(id);
+        for &slot in self.slots(key).iter() {
+            if self.waits[slot].wait.is_dropped_lookup() {
+                self.remove((key, slot));
+            }
         }
     }
 
@@ -221,7 +234,7 @@ impl Waits {
         while let Some(&(due, id)) = self.schedule.first()
             && due <= now
         {
-            let wait = self.waits.get_mut(&id).expect("only waits are scheduled");
+            let wait = &mut self.waits[id.1].wait;
             if wait.deadline <= now {
                 if routes.stays_home() {
                     self.leftovers.keep(id.0, &wait.proofs);
@@ -258,7 +271,9 @@ impl Waits {
     fn ask_replacements(&self, routes: &mut Routes) {
         for (shard, replicas) in routes.take_replacements() {
             let (ids, relay) = (self.involved.get(&shard).into_iter(), routes.relay());
-            for wait in ids.flat_map(|roll| &roll.ids).filter_map(|id| self.waits.get(id)) {
+            for Slot { wait, .. } in
+                ids.flat_map(|it| &it.ids).filter_map(|id| self.waits.get(id.1))
+            {
                 let able =
                     replicas.iter().filter(|&&it| wait.proofs.lacks(shard) || Some(it) == relay);
                 able.for_each(|&replica| routes.outbox.lookup(replica, wait.key));
@@ -272,13 +287,19 @@ impl Waits {
         while !self.visit_queue.is_empty() && routes.visits.room_at() <= now {
             let ((shard, ids), mut host) = (self.visit_queue.remove(0), None);
             for id in ids {
-                self.waits.entry(id).and_modify(|wait| wait.visit(now, shard, &mut host, routes));
+                if let Some(Slot { wait, .. }) = self.waits.get_mut(id.1) {
+                    wait.visit(now, shard, &mut host, routes);
+                }
             }
         }
     }
 
     fn on(&self, key: RequestKey) -> impl Iterator<Item = &Wait> {
-        self.waits.range(all_on(key)).map(|(_, wait)| &**wait)
+        self.by_key.get(&key).into_iter().flat_map(|it| it.iter()).map(|&it| &*self.waits[it].wait)
+    }
+
+    fn slots(&self, key: RequestKey) -> Few<DefaultKey> {
+        self.by_key.get(&key).cloned().unwrap_or_default()
     }
 
     /// Changes every wait on an id, keeps the schedule true, and ends those that are then over.
@@ -287,23 +308,26 @@ impl Waits {
         key: RequestKey,
         mut change: impl FnMut(&mut Wait, &Network, &Leftovers),
     ) {
-        let mut over = Few::default();
-        for (&id, wait) in self.waits.range_mut(all_on(key)) {
-            let due = wait.due;
+        for &slot in self.slots(key).iter() {
+            let Slot { wait, needs_home } = &mut self.waits[slot];
+            let (id, due) = ((key, slot), wait.due);
             change(wait, &self.network, &self.leftovers);
+            *needs_home = wait.proofs.lacks(wait.home);
             if wait.due != due {
                 self.schedule.remove(&(due, id));
                 self.schedule.insert((wait.due, id));
             }
             if wait.is_over() {
-                over.push(id);
+                self.remove(id).end();
             }
         }
-        over.iter().for_each(|&id| self.remove(id).end());
     }
 
     fn remove(&mut self, id: WaitId) -> Box<Wait> {
-        let wait = self.waits.remove(&id).expect("a wait ends once");
+        let wait = self.waits.remove(id.1).expect("a wait ends once").wait;
+        if let Some(slots) = self.by_key.remove(&id.0).filter(|slots| slots.len() > 1) {
+            self.by_key.insert(id.0, slots.iter().copied().filter(|&it| it != id.1).collect());
+        }
         self.schedule.remove(&(wait.due, id));
         if wait.is_lookup() {
             self.lookups -= 1;
@@ -312,8 +336,4 @@ impl Waits {
         }
         wait
     }
-}
-
-fn all_on(key: RequestKey) -> RangeInclusive<WaitId> {
-    (key, 0)..=(key, u64::MAX)
 }
