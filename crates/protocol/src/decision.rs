@@ -224,7 +224,7 @@ impl DecisionProof {
         let leaves = Decision::leaves(proofs.iter().map(|it| &it.decision));
         let paths = proofs.iter().map(|it| (&it.path, it.position.into()));
         let leads =
-            merkle::roots_from(paths, leaves).iter().all(|&it| it == Some(header.decisions));
+            merkle::roots(paths, leaves).iter().all(|&it| it == Some(header.decisions));
         if leads { Ok(()) } else { Err(ProofError::Path) }
     }
 }

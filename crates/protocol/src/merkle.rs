@@ -71,13 +71,8 @@ impl Place {
     }
 }
 
-/// The [root](Path::root) that each path reaches from its leaf, all of them at one `position`.
-pub fn roots(paths: &[&Path], leaves: Vec<Digest>, position: u64) -> Vec<Option<Digest>> {
-    roots_from(paths.iter().map(|&path| (path, position)), leaves)
-}
-
-/// The same, with a position for each path.
-pub(crate) fn roots_from<'a>(
+/// The [root](Path::root) that each path reaches from its leaf and its position.
+pub(crate) fn roots<'a>(
     paths: impl Iterator<Item = (&'a Path, u64)> + Clone,
     leaves: Vec<Digest>,
 ) -> Vec<Option<Digest>> {
