@@ -223,8 +223,7 @@ impl DecisionProof {
         }
         let leaves = Decision::leaves(proofs.iter().map(|it| &it.decision));
         let paths = proofs.iter().map(|it| (&it.path, it.position.into()));
-        let leads =
-            merkle::roots(paths, leaves).iter().all(|&it| it == Some(header.decisions));
+        let leads = merkle::roots(paths, leaves).iter().all(|&it| it == Some(header.decisions));
         if leads { Ok(()) } else { Err(ProofError::Path) }
     }
 }

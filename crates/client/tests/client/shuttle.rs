@@ -110,6 +110,21 @@ async fn each_leader_gets_one_frame_just_before_its_slot_by_its_own_clock() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_busy_gateway_keeps_to_one_frame_a_block_though_each_is_decided_before_the_next() {
+    let (stage, frames) = gateway([0; REPLICAS], INTERVAL_MS as u16).await;
+    let mut views = Vec::new();
+    for _ in 0..100 {
+        (0..2).for_each(|_| drop(stage.client.submit(stage.transfer(&[0]))));
+        pass(4).await;
+        for frame in writes(&frames) {
+            frame.requests.iter().for_each(|it| decide(&stage, it, INTERVAL_MS as u16));
+            views.push(target(&frame).0);
+        }
+    }
+    assert_eq!(views[1..], Vec::from_iter(12..22));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_request_that_is_put_off_for_a_lull_still_makes_the_same_block() {
     let mut reached = Vec::new();
     for is_put_off in [false, true] {

@@ -107,6 +107,31 @@ fn every_decision_of_every_group_has_a_path_and_a_blind_of_its_own() {
 }
 
 #[test]
+fn paths_that_are_checked_together_fail_if_any_one_is_false() {
+    let block = paid(SECRET).history[HOME.index()].pop().unwrap();
+    let decisions = Vec::from_iter(block.decisions.iter().copied().cycle().take(40));
+    let (tree, mut header) =
+        (Decision::salted_tree(&decisions, SECRET), block.finality.header().clone());
+    header.decisions = tree.root();
+    let spoilers: [fn(&mut DecisionProof); 5] = [
+        |proof| proof.decision.shards += 1,
+        |proof| proof.position ^= 1,
+        |proof| proof.position |= 1 << 31,
+        |proof| proof.path.0[0] = Digest::ZERO,
+        |proof| _ = proof.path.0.pop(),
+    ];
+    for count in [1, 4, 40] {
+        let proofs = Vec::from_iter((0..count).map(|at| DecisionProof::new(&decisions, &tree, at)));
+        assert_eq!(DecisionProof::check_all(&proofs, &header), Ok(()));
+        for (place, spoil) in (0..count).flat_map(|place| spoilers.map(|it| (place, it))) {
+            let mut proofs = proofs.clone();
+            spoil(&mut proofs[place]);
+            assert!(DecisionProof::check_all(&proofs, &header).is_err());
+        }
+    }
+}
+
+#[test]
 fn a_submitter_builds_the_path_of_each_decision_from_one_seed_and_one_path() {
     let block = paid(SECRET).history[HOME.index()].pop().unwrap();
     let decisions = Vec::from_iter(block.decisions.iter().copied().cycle().take(900));

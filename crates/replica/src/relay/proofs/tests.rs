@@ -8,7 +8,7 @@ use tallyport_net::ClientId;
 use tallyport_protocol::{
     AccountId, Action, Amount, Certificate, Certified, CooperativeId, Decision, DecisionProof,
     Finality, Header, Keyring, Leg, Manifest, Network, Opening, Outcome, REPLICAS, ReplicaId,
-    Request, RequestId, Rules, ShardId, Transfer,
+    Request, RequestId, Rules, ShardId, Timing, Transfer,
 };
 
 use super::{Collector, Effect, Subscribers};
@@ -37,12 +37,16 @@ struct Done {
 
 impl Scene {
     fn new() -> Self {
+        Self::with(Timing::local(3))
+    }
+
+    fn with(timing: Timing) -> Self {
         let opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1) };
         let mut rng = StdRng::seed_from_u64(0);
         let (mut manifest, keyring) =
             Manifest::generate(3, 6, opening, Rules::new(3, 1), 1, &mut rng);
         manifest.replicas.iter_mut().for_each(|it| it.site = (it.id.index % 4).to_string());
-        let network = Arc::new(Network::new(manifest).unwrap());
+        let network = Arc::new(Network::new(Manifest { timing, ..manifest }).unwrap());
         let mut collector = Collector::new(&network.clone().into(), ME, Default::default());
         collector.serve(CLIENT, &[CooperativeId(0)].into());
         Self { network, keyring, collector, now: Duration::from_secs(100), rng }
@@ -136,6 +140,27 @@ fn one_subscription_to_a_near_replica_serves_every_later_commit() {
     let second = scene.commit(&[1]);
     assert_eq!(scene.prove(source, second), passed_on());
     assert!(!scene.collector.owes_anything());
+}
+
+#[test]
+fn a_busy_clients_proofs_wait_for_homes_next_block_and_no_longer_than_that_should_take() {
+    let timing = Timing { block_interval_ms: 60, read_ahead_ms: 3, ..Timing::local(3) };
+    for next_block_comes in [true, false] {
+        let mut scene = Scene::with(timing.clone());
+        let block = [(); 3].map(|()| scene.transfer(&[1]));
+        scene.collector.decided(block.iter().map(|it| (&it.0, &it.1)), scene.now, &mut scene.rng);
+        let [source] = scene.after(20).subscribed.try_into().unwrap();
+        assert_eq!(scene.prove(source, block[0].0).passed_on, []);
+        assert_eq!(scene.after(42).passed_on, []);
+        if next_block_comes {
+            scene.collector.decided([].into_iter(), scene.now, &mut scene.rng);
+        }
+        assert_eq!(scene.after((!next_block_comes).into()).passed_on, [(CLIENT, ABROAD)]);
+        assert_eq!(scene.prove(source, block[1].0).passed_on, [(CLIENT, ABROAD)]);
+
+        let lone = scene.commit(&[1]);
+        assert_eq!(scene.prove(source, lone).passed_on, [(CLIENT, ABROAD)]);
+    }
 }
 
 #[test]
