@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tallyport_protocol::{AccountId, Amount, Network, ShardId, Side};
+use tallyport_protocol::{AccountId, Amount, Network, RequestKey, ShardId, Side};
 
 use crate::{Ledger, stream::Stream};
 
@@ -22,8 +22,12 @@ use crate::{Ledger, stream::Stream};
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its variant means")]
 pub enum AuditError {
-    #[error("the hold on account {0} is not that of its undecided debits, or exceeds its balance")]
+    #[error(
+        "the hold on account {0} is not that of its undecided debits and reservations, or exceeds its balance"
+    )]
     Hold(AccountId),
+    #[error("return {} is undecided, and does not count against its credit", .0.name())]
+    Return(RequestKey),
     #[error("the audit needs the position of each shard, once")]
     Incomplete,
     #[error(
@@ -45,6 +49,8 @@ pub struct Position {
     pub balances: i128,
     /// The sum of their holds.
     pub held: i128,
+    /// The part of that which reservations hold.
+    pub reserved: i128,
     /// What it has issued, less what it has redeemed.
     pub issued: i128,
     /// What its commits have paid other shards, less what it has collected from theirs.
@@ -53,6 +59,8 @@ pub struct Position {
     pub in_flight_to: BTreeMap<ShardId, i128>,
     /// Transfers that it has voted for and that are undecided there.
     pub undecided: u64,
+    /// How many credits within the window have a return.
+    pub returned_credits: u64,
 }
 
 /// The network's money, in minor units.
@@ -69,6 +77,8 @@ pub struct Totals {
     pub balances: i128,
     /// The sum of their holds.
     pub held: i128,
+    /// The part of that which reservations hold.
+    pub reserved: i128,
     /// Paid by one shard and not collected by another, at the heights audited. It is negative if
     /// the payee's shard was read later than the payer's.
     pub in_flight: i128,
@@ -88,11 +98,20 @@ impl Ledger {
             || ours.seen_view() > other.header.view
     }
 
-    /// Adds up every account, and checks each hold against the undecided transfers.
+    /// Adds up every account, and checks each hold against the undecided transfers and the reservations.
     pub fn position(&self) -> Result<Position, AuditError> {
         let mut owed = BTreeMap::<AccountId, i128>::new();
         for debit in self.books.postings().filter(|posting| posting.side == Side::Debit) {
             *owed.entry(debit.account).or_default() += i128::from(debit.amount.0);
+        }
+        let mut reserved = 0;
+        for (&cooperative, own) in
+            self.network.residents(self.header.shard).iter().zip(&self.books.reservations)
+        {
+            for (member, Amount(amount)) in own.holds() {
+                *owed.entry(AccountId { cooperative, member }).or_default() += i128::from(amount);
+                reserved += i128::from(amount);
+            }
         }
         let (mut accounts, mut balances, mut held) = (0, 0, 0);
         for (id, account) in self.accounts() {
@@ -107,6 +126,11 @@ impl Ledger {
         if let Some((unheld, _)) = owed.pop_first() {
             return Err(AuditError::Hold(unheld));
         }
+        let is_counted =
+            |request| self.books.returns.covers(&self.network, self.header.shard, request);
+        if let Some(it) = self.books.undecided.values().find(|it| !is_counted(&it.signed.request)) {
+            return Err(AuditError::Return(it.key));
+        }
         let sent = self.network.shards().zip(self.books.streams.iter().map(Stream::in_flight));
         Ok(Position {
             in_flight_to: sent.filter(|&(_, amount)| amount != 0).collect(),
@@ -115,8 +139,12 @@ impl Ledger {
             accounts,
             balances,
             held,
+            reserved,
             issued: self.books.issued.iter().copied().map(i128::from).sum(),
             outflow: self.books.streams.iter().map(Stream::outflow).sum(),
+            returned_credits: (0..self.books.entry_counts.len())
+                .map(|slot| self.books.returns.count(slot))
+                .sum(),
             undecided: (self.books.undecided.len() + self.books.yeses().count()) as u64,
         })
     }
@@ -137,7 +165,8 @@ pub fn reconcile(network: &Network, positions: &[Position]) -> Result<Totals, Au
         return Err(AuditError::Unbalanced { found: balances + in_flight, expected: total });
     }
     let accounts = positions.iter().map(|position| position.accounts).sum();
-    Ok(Totals { total, issued, accounts, balances, held, in_flight, positions })
+    let reserved = sum(|p| p.reserved);
+    Ok(Totals { total, issued, accounts, balances, held, reserved, in_flight, positions })
 }
 
 /// One of these sums as people see it. Unlike an [`Amount`], it may be negative.

@@ -14,7 +14,7 @@ use tallyport_protocol::{
 use crate::{
     accounts::{Summary, Table},
     amending::Amending,
-    commit::{Closing, Promise, Standing, Turns, Undecided, Waiting},
+    commit::{Closing, Promise, Reservations, Returns, Standing, Turns, Undecided, Waiting},
     ids::{self, Tally},
     roster::Roster,
     stream::Stream,
@@ -50,6 +50,10 @@ pub(crate) struct Books {
     pub default_limits: Vec<u64>,
     /// Each cooperative's [`Resident::issued`], by its slot.
     pub issued: Vec<i64>,
+    /// Each cooperative's reservations, by its slot.
+    pub reservations: Vec<Reservations>,
+    /// What has been paid back of recent credits.
+    pub returns: Returns,
     /// How many entries each cooperative has had, by its slot.
     pub entry_counts: Vec<u64>,
     /// How many it had had when block time last stepped back.
@@ -97,8 +101,10 @@ impl Books {
             timers: Timers::default(),
             default_limits: accounts.default_limits(network),
             issued: vec![0; network.residents(shard).len()],
+            returns: Returns::new(network.residents(shard).len()),
             entry_counts: vec![0; network.residents(shard).len()],
             eras: vec![0; network.residents(shard).len()],
+            reservations: vec![Reservations::default(); network.residents(shard).len()],
             notice_counts: vec![0; network.residents(shard).len()],
             notice_eras: vec![0; network.residents(shard).len()],
             era: Era::default(),
@@ -122,7 +128,9 @@ impl Books {
             self.eras.push(0);
             self.notice_counts.push(0);
             self.notice_eras.push(0);
+            self.reservations.push(Reservations::default());
             self.issued.push(0);
+            self.returns.admit();
             self.holds.push(None);
             self.backdated.push(None);
             self.standing.admit(cooperative);
@@ -201,6 +209,7 @@ impl Books {
             issued: self.issued[slot],
             entries: self.entry_counts[slot],
             notices: self.notice_counts[slot],
+            reservations: self.reservations[slot].digest(),
             era: self.era,
             holds: self.holds[slot],
             backdated: self.backdated[slot],
@@ -216,7 +225,7 @@ impl Books {
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
         let earnings = Vec::from_iter(self.streams.iter().map(|it| it.window().earnings()));
-        let others = (self.standing.leases(), earnings, self.amending.next);
+        let others = (self.standing.leases(), earnings, self.amending.next, self.amending.rekeys);
         let rest = Rest {
             clock_ms: self.timers.witnessed_ms(),
             elapsed_ms: self.timers.elapsed_ms(),
@@ -250,7 +259,7 @@ impl Books {
             streams,
             ids,
             timers,
-            (eras, notice_eras, &self.default_limits),
+            (eras, notice_eras, &self.default_limits, self.returns.digest()),
             (era, self.furthest_ms, self.ambiguous_until_ms),
         ))
     }
@@ -277,8 +286,10 @@ impl Books {
             timers: format_1::recode(&old.timers),
             default_limits: accounts.default_limits(network),
             issued: vec![0; old.entry_counts.len()],
+            returns: Returns::new(old.entry_counts.len()),
             entry_counts: old.entry_counts.clone(),
             eras: old.eras.clone(),
+            reservations: vec![Reservations::default(); old.eras.len()],
             notice_counts: vec![0; old.eras.len()],
             notice_eras: vec![0; old.eras.len()],
             era: old.era,

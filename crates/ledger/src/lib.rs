@@ -34,11 +34,16 @@ use tallyport_protocol::{
     Series, ShardId, Slice, Stamp, StreamHead,
     catalog::Catalog,
     merkle::{Place, Tree},
+    threads::Threads,
 };
 
 pub use crate::{
-    accounts::GenesisError, branch::Branch, decisions::Decisions, forecast::Forecast,
-    ids::Admission, snapshot::SnapshotError,
+    accounts::GenesisError,
+    branch::Branch,
+    decisions::Decisions,
+    forecast::Forecast,
+    ids::Admission,
+    snapshot::{Frozen, SnapshotError},
 };
 use crate::{
     accounts::{Changes, Table},
@@ -118,7 +123,7 @@ impl Ledger {
         shard: ShardId,
         imported: Option<&OpeningBalances>,
     ) -> Result<Self, GenesisError> {
-        let network = Arc::new(network.first().clone());
+        let network = Arc::new(network.at_genesis());
         let accounts = Table::genesis(&network, shard, imported)?;
         let books = Books::new(&network, shard, &accounts);
         let (roots, heads) = (books.roots(), books.heads());
@@ -160,14 +165,15 @@ impl Ledger {
     /// It keeps that block's header, which does not commit to it. So it can be executed on, but gives
     /// no true proof, slice or snapshot until the next block is final.
     pub fn from_format_1(old: &tallyport_format_1::Ledger) -> Self {
-        let (network, header) = (Arc::new(old.network.first().clone()), old.header().clone());
+        let (network, header) = (Arc::new(old.network.at_genesis()), old.header().clone());
         let cooperatives = network.residents(header.shard);
         let accounts =
             Table::of(cooperatives, old.accounts().map(|(id, it)| (id.into(), it.into())));
         let books = Books::from_format_1(&old.books, &network, &accounts);
         let residents = books.residents(cooperatives, accounts.summaries());
-        let ids = ids::from_format_1::<Used>(&old.ids).into_iter().zip(&books.ids);
-        let ids = ids.map(|(ids, tally)| ids.restore(tally).expect("the ids are their tally's"));
+        let ids = ids::from_format_1(&old.ids).into_iter().zip(&books.ids);
+        let ids =
+            ids.map(|(ids, tally)| Used::restore(ids, tally).expect("the ids are their tally's"));
         let (ids, roots, heads) = (ids.collect(), books.roots(), books.heads());
         Self {
             next_network: network.clone(),
@@ -210,9 +216,12 @@ impl Ledger {
     /// Makes a child of the latest final block final.
     pub fn finalize(&mut self, draft: Draft) -> Decisions {
         assert_eq!(draft.header.parent, self.header.digest(), "a final block has another parent");
-        self.accounts.apply(draft.accounts);
+        let threads = Threads::for_weight(2 * draft.decisions.list.len());
         self.ids.resize_with(draft.ids.len(), Used::default);
-        self.ids.iter_mut().zip(draft.ids).for_each(|(ids, turnover)| ids.apply(turnover));
+        threads.join(
+            || self.ids.iter_mut().zip(draft.ids).for_each(|(ids, turnover)| ids.apply(turnover)),
+            || self.accounts.apply(draft.accounts, threads),
+        );
         (self.header, self.books, self.heads) = (draft.header, draft.books, draft.heads);
         (self.network, self.next_network) = (draft.network, draft.next_network);
         (self.roots, self.residents) = (draft.roots, draft.residents);

@@ -14,8 +14,9 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CertifiedBooks, CooperativeId, Council, Digest, Domain, Limits, Network, ProofError, PublicKey,
-    QUORUM, REPLICAS, SecretKey, ShardId, Signature,
+    Bounds, CertifiedBooks, CooperativeId, Council, Digest, Domain, Limits, Network, Pacing,
+    ProofError, PublicKey, QUORUM, REPLICAS, Rekey, RekeyError, ReplicaId, SecretKey, ShardId,
+    Signature,
 };
 
 const AMENDMENT: Domain = Domain::new("tallyport amendment");
@@ -60,6 +61,12 @@ pub enum Change {
     Agent { key: PublicKey } = 2,
     /// Names the currency, which can be done once.
     Currency { code: String } = 3,
+    /// Replaces those rules that can change.
+    Rules(Bounds) = 4,
+    /// Replaces the timing.
+    Timing(Pacing) = 5,
+    /// Says where a replica is from now on.
+    Address { seat: ReplicaId, address: String, site: String } = 6,
     /// Adds a cooperative, with the next number and no accounts.
     Admit { shard: ShardId, key: PublicKey, recovery: PublicKey, limits: Limits } = 7,
     /// Stops a cooperative's accounts from paying, being paid and changing.
@@ -70,6 +77,10 @@ pub enum Change {
     Keys { cooperative: CooperativeId, key: PublicKey, recovery: PublicKey } = 10,
     /// Replaces a cooperative's limits.
     Limits { cooperative: CooperativeId, limits: Limits } = 11,
+    /// Names a seat's next holder, in place of any other nominee. It follows the shard, and has no vote.
+    Nominate { seat: ReplicaId, key: PublicKey, address: String, site: String } = 12,
+    /// Gives a seat to the nominee with this key, which begins a [term](crate::term) of its shard.
+    Seat { seat: ReplicaId, key: PublicKey } = 13,
 }
 
 /// Gives up the proposals of one round, and of the rounds before it.
@@ -235,7 +246,7 @@ pub struct Enactment {
     pub proof: CertifiedBooks,
 }
 
-/// What a block does for the council.
+/// What a block changes of the network.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub enum Step {
     /// Ends the epoch with this block.
@@ -247,6 +258,8 @@ pub enum Step {
     },
     /// Bars a round's amendments.
     Fence(Signed<Fence>),
+    /// Gives a cooperative another signing key. It begins no epoch.
+    Rekey(Box<Rekey>),
 }
 
 impl Step {
@@ -254,6 +267,7 @@ impl Step {
     pub fn check(&self, network: &Network, rng: &mut impl CryptoRng) -> Result<(), AmendmentError> {
         let (signed, executed_by) = match self {
             Self::Fence(signed) => return signed.check(network),
+            Self::Rekey(rekey) => return Ok(rekey.check(network)?),
             Self::Amendment { signed, executed_by } => (signed, executed_by),
         };
         let amended = network.amended(signed.clone())?;
@@ -268,6 +282,8 @@ impl Step {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its variant means")]
 pub enum AmendmentError {
+    #[error(transparent)]
+    Rekey(#[from] RekeyError),
     #[error("it is for another network")]
     OtherNetwork,
     #[error("number {number} has been used, and the next amendment is number {next}")]

@@ -19,7 +19,7 @@ pub type Nonce = [u8; 16];
 /// What a block gives the state machine.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Inputs {
-    /// What the block does for the council, as it ends.
+    /// What the block changes of the network, as it ends.
     pub amendment: Option<Box<Step>>,
     /// At most one from each other shard, ascending by source.
     pub deliveries: Vec<Delivery>,
@@ -185,8 +185,8 @@ impl Inputs {
         {
             return Err(InvalidInputs::Deliveries);
         }
-        // Its messages could name a cooperative that this shard has yet to admit.
-        if deliveries.iter().any(|delivery| delivery.epoch > network.epoch()) {
+        // A later epoch's messages could name a cooperative that this shard has yet to admit.
+        if deliveries.iter().any(|it| it.epoch > network.epoch() || it.is_outdated(network)) {
             return Err(ProofError::Epoch.into());
         }
         self.amendment.iter().try_for_each(|step| step.check(network, rng))?;

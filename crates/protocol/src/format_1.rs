@@ -50,7 +50,7 @@ pub(crate) fn leaf(Extract { series, first, era, lines }: &Extract) -> Option<Di
     let lines = lines.iter().map(|ExtractLine { key, request, memo, movement }| {
         let old = Movement::from(*movement);
         let is_covered = crate::Movement::from(old) == *movement && memo.has_only_reference();
-        is_covered.then_some((key, request, &memo.reference, old))
+        is_covered.then_some((key, (*request)?, &memo.reference, old))
     });
     Some(EXTRACT.hash(&(series, first, era, lines.collect::<Option<Vec<_>>>()?)))
 }
@@ -125,7 +125,7 @@ impl Contents {
 
     pub fn unpack(self) -> io::Result<(Vec<SignedRequest>, BlockEntries)> {
         let Self { requests, roots, extracts, leaves, references, salt } = self;
-        let request = |(request, signatures, Tags::None)| SignedRequest { request, signatures };
+        let request = |(request, signatures, Tags::None)| SignedRequest::new(request, signatures);
         let extract = |PackedExtract { series, first, era, movements }| crate::PackedExtract {
             series,
             first,

@@ -16,6 +16,7 @@ mod books;
 mod bylaws;
 pub mod catalog;
 mod charter;
+mod contacts;
 mod cover;
 mod credit;
 mod decision;
@@ -48,26 +49,33 @@ mod message;
 mod money;
 mod name;
 mod network;
+mod notice;
 mod numbering;
 mod opening;
 mod promise;
 mod purpose;
 mod receipt;
+mod rekey;
 mod request;
 mod request_versions;
 mod resident;
 mod resume;
+mod returns;
 mod salt;
 mod series;
 mod standing;
 mod stream;
 mod tags;
 pub mod term;
+pub mod threads;
+mod tuning;
 pub mod wire;
 mod work;
 
 pub use absence::Absence;
-pub use account::{Account, AccountStatus, BalanceProof, EntryLink, PAGE_ACCOUNTS, Page};
+pub use account::{
+    Account, AccountStatus, BalanceProof, EncodedPage, EntryLink, PAGE_ACCOUNTS, Page,
+};
 pub use amendment::{
     Amendment, AmendmentError, Change, Enactment, Endorsement, Fence, MAX_AMENDED_BYTES,
     MAX_AMENDMENTS, Motion, Signed, Step,
@@ -76,6 +84,7 @@ pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
 pub use books::{BookRoots, CertifiedBooks, Rest};
 pub use bylaws::{Bylaws, Membership};
 pub use charter::{Charter, Council, Founder, Limits};
+pub use contacts::{CONTACTS, Contacts};
 pub use cover::Cover;
 pub use credit::{CreditError, CreditProof, Line, Unprovable};
 pub use decision::{Decision, DecisionGroup, DecisionProof, DecisionTree, Outcome, Reason};
@@ -109,10 +118,12 @@ pub use message::{Message, Posting, Refusal, Side, Ticket};
 pub use money::{Amount, MAX_EXACT};
 pub use name::RequestName;
 pub use network::{ManifestError, Network};
+pub use notice::{Notice, NoticeKind};
 pub use opening::{Opening, OpeningBalances, OpeningError};
 pub use promise::{COMMIT_BLOCKS, PROMISE};
 pub use purpose::{MAX_END_TO_END_CHARS, MAX_RESERVATION_S, Purpose, Return, ReturnReason};
 pub use receipt::{Receipt, ReceiptError, ShardProof};
+pub use rekey::{Rekey, RekeyError, RekeyNews, Rekeys};
 pub use request::{
     AccountChange, Action, Leg, MAX_LEGS, MAX_LIFETIME_MS, MAX_REFERENCE_BYTES, Malformed, Request,
     SignedRequest, Transfer,
@@ -120,11 +131,13 @@ pub use request::{
 pub use request_versions::Lasting;
 pub use resident::{CountProof, Resident};
 pub use resume::Resume;
+pub use returns::{RETURN_WINDOW_DAYS, ReturnEvidence};
 pub use salt::Salt;
 pub use series::Series;
 pub use standing::{Credit, StandingVote};
 pub use stream::{Batch, Delivery, Slice, SliceProof, StreamHead};
 pub use tags::{TagKeys, Tagger, Tags};
+pub use tuning::{Bounds, Pacing};
 pub use work::Work;
 
 /// The version of manifests. That of stored data is [`format::FORMAT`].

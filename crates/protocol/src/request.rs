@@ -1,14 +1,14 @@
 //! What a cooperative signs: a transfer, or a change to one of its accounts.
 
-use std::cell::LazyCell;
+use std::{cell::LazyCell, io};
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use smallvec::SmallVec;
 
 use crate::{
     AccountId, Amount, CooperativeId, Digest, Domain, Few, MAX_END_TO_END_CHARS, MAX_RESERVATION_S,
-    Network, Posting, Purpose, RequestId, RequestKey, SecretKey, ShardId, Side, Signature,
-    frame::present_key,
+    Network, Posting, Purpose, RequestId, RequestKey, ReturnEvidence, SecretKey, ShardId, Side,
+    Signature, returns::RETURN_WEIGHT,
 };
 
 const REQUEST: Domain = Domain::new("tallyport request");
@@ -50,6 +50,13 @@ pub struct Transfer {
 }
 
 impl Transfer {
+    /// One debit and one credit.
+    pub fn between(payer: AccountId, payee: AccountId, amount: Amount, purpose: Purpose) -> Self {
+        let [debits, credits] =
+            [payer, payee].map(|account| Few::from_iter([Leg { account, amount }]));
+        Self { debits, credits, purpose, ..Self::default() }
+    }
+
     /// New money for one account.
     pub fn issue(credit: Leg) -> Self {
         Self { credits: vec![credit].into(), purpose: Purpose::Issue, ..Self::default() }
@@ -169,6 +176,10 @@ pub enum Malformed {
     NotTwoLegs,
     #[error("a reservation lasts from 1 to {MAX_RESERVATION_S} seconds")]
     ReservationTime,
+    #[error("only the ledger makes an expiry, or an id of version 5")]
+    OfTheLedger,
+    #[error("the id of an acceptance or a rejection cannot be bound to an era")]
+    BoundAnswer,
     #[error("a transfer has at most {MAX_LEGS} legs")]
     TooManyLegs,
     #[error("a reference has at most {MAX_REFERENCE_BYTES} bytes")]
@@ -187,6 +198,10 @@ pub enum Malformed {
         "it needs exactly one signature from each co-payer's cooperative, or the settlement agent's"
     )]
     Signatures,
+    #[error("only a credit that names its one payer can be returned. Pay this back by a transfer")]
+    NoPayer,
+    #[error("a return needs a short, true proof of the credit that it pays back")]
+    Evidence,
     #[error("the frame is malformed: {0}")]
     Frame(&'static str),
 }
@@ -196,7 +211,7 @@ impl Action {
     pub fn first_account(&self) -> Result<AccountId, Malformed> {
         match self {
             Self::Transfer(transfer) => {
-                let own = match transfer.purpose.ends_reservation() {
+                let own = match transfer.purpose.answered_reservation().is_some() {
                     true => transfer.credits.first(),
                     false => transfer.legs().next(),
                 };
@@ -209,11 +224,14 @@ impl Action {
     /// The [weight](Request::weight) of a request for it.
     pub fn weight(&self) -> u32 {
         match self {
-            Self::Transfer(Transfer { debits, credits, reference, end_to_end, .. }) => {
+            Self::Transfer(Transfer {
+                debits, credits, reference, end_to_end, purpose, ..
+            }) => {
                 // A preview may be malformed, and its weight must bound its size all the same.
                 let excess = reference.len().saturating_sub(MAX_REFERENCE_BYTES)
                     + end_to_end.len().saturating_sub(size_of::<char>() * MAX_END_TO_END_CHARS);
-                (debits.len() + credits.len() + excess) as u32
+                let least = if purpose.as_return().is_some() { RETURN_WEIGHT } else { 0 };
+                (least.max(debits.len() + credits.len()) + excess) as u32
             }
             // Closing searches the undecided transfers for a pending credit.
             Self::Account(_, AccountChange::Close) => 256,
@@ -227,6 +245,26 @@ impl Request {
     pub fn new(submitter: CooperativeId, id: RequestId, lifetime_ms: u64, action: Action) -> Self {
         let expires_ms = id.time_ms().saturating_add(lifetime_ms);
         Self { key: RequestKey { submitter, id }, expires_ms, action }
+    }
+
+    /// What a ledger records in a block of this date, as it ends a reservation whose time is up. Its id is
+    /// of version 5, as that of no request in a frame is.
+    pub fn expiry(of: RequestKey, date_ms: u64, transfer: Transfer) -> Self {
+        let mut id = of.alias();
+        id.0[..6].copy_from_slice(&date_ms.to_be_bytes()[2..]);
+        Self::new(of.submitter, id, 0, Action::Transfer(transfer))
+    }
+
+    /// Checks what a request must be, besides [well formed](Self::check), for a cooperative to submit it.
+    pub fn check_submittable(&self) -> Result<(), Malformed> {
+        match self.purpose() {
+            _ if self.key.name().is_alias() => Err(Malformed::OfTheLedger),
+            Purpose::Expire { .. } => Err(Malformed::OfTheLedger),
+            Purpose::Accept { .. } | Purpose::Reject { .. } if self.key.id.era().is_some() => {
+                Err(Malformed::BoundAnswer)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The same body, expired before any block. It uses up the id and can only be aborted, so the
@@ -299,7 +337,9 @@ impl Request {
 
     /// The signers in any order, and perhaps repeated.
     fn payers(&self, network: &Network) -> impl Iterator<Item = CooperativeId> {
-        let transfer = self.transfer().filter(|_| !self.is_withdrawal());
+        let transfer = self
+            .transfer()
+            .filter(|it| !self.is_withdrawal() && it.purpose.answered_reservation().is_none());
         let debits = transfer.map_or(&[][..], |transfer| &transfer.debits);
         let payers = debits.iter().map(|leg| leg.account.cooperative);
         payers.chain([self.key.submitter]).filter(|&c| network.shard_of(c).is_some())
@@ -317,6 +357,11 @@ impl Request {
         let home = network.shard_of(self.key.submitter);
         let shards = self.payers(network).filter_map(|payer| network.shard_of(payer));
         ascending(shards.filter(|&shard| Some(shard) != home))
+    }
+
+    /// Its transfer's purpose. An account change counts as a payment.
+    pub fn purpose(&self) -> Purpose {
+        self.transfer().map(|it| it.purpose).unwrap_or_default()
     }
 
     /// The transfer, if this is one.
@@ -359,7 +404,7 @@ impl Request {
         let signers = self.cosigners(network).into_iter();
         let signatures = signers.map(|signer| Ok(key_of(signer).ok_or(signer)?.sign(&digest)));
         let signatures = signatures.collect::<Result<_, _>>()?;
-        Ok(SignedRequest { request: self, signatures })
+        Ok(SignedRequest::new(self, signatures))
     }
 }
 
@@ -371,22 +416,69 @@ fn ascending<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
 }
 
 /// A request with its co-payers' signatures. The submitter signs the [frame](crate::Frame) around it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SignedRequest {
     /// The body.
     pub request: Request,
     /// One for each of [`Request::cosigners`], in that order, or else the [agent's](Request::needs_agent).
     pub signatures: Few<Signature>,
+    /// What a [return](Request::as_return) needs until it has started. No other request's encoding has a byte for it.
+    pub evidence: Option<ReturnEvidence>,
+}
+
+impl BorshSerialize for SignedRequest {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        (&self.request, &self.signatures).serialize(out)?;
+        self.request.as_return().map_or(Ok(()), |_| self.evidence.serialize(out))
+    }
+}
+
+impl BorshDeserializeBounded for SignedRequest {
+    fn deserialize_bounded_alloc<R: io::Read>(
+        reader: &mut R,
+        budget: &mut Budget,
+    ) -> io::Result<Self> {
+        let request = Request::deserialize_bounded_alloc(reader, budget)?;
+        let signatures = Few::deserialize_bounded_alloc(reader, budget)?;
+        let evidence = match request.as_return() {
+            Some(_) => Option::deserialize_bounded_alloc(reader, budget)?,
+            None => None,
+        };
+        Ok(Self { request, signatures, evidence })
+    }
 }
 
 /// A request that needs no co-signature.
 impl From<Request> for SignedRequest {
     fn from(request: Request) -> Self {
-        Self { request, signatures: Few::default() }
+        Self::new(request, Few::default())
     }
 }
 
 impl SignedRequest {
+    /// One without evidence.
+    pub fn new(request: Request, signatures: Few<Signature>) -> Self {
+        Self { request, signatures, evidence: None }
+    }
+
+    /// The copy that the state and history keep, which has no evidence.
+    pub fn kept(&self) -> Self {
+        Self::new(self.request.clone(), self.signatures.clone())
+    }
+
+    /// Checks that it has the signatures and the evidence that its request needs, but not that they are true.
+    pub fn check_complete(&self, network: &Network) -> Result<(), Malformed> {
+        let Self { request, signatures, evidence } = self;
+        if signatures.len() != request.signature_count(network) {
+            return Err(Malformed::Signatures);
+        }
+        match (request.as_return().and(request.transfer()), evidence) {
+            (None, None) => Ok(()),
+            (Some(transfer), Some(evidence)) if evidence.suits(network, transfer) => Ok(()),
+            _ => Err(Malformed::Evidence),
+        }
+    }
+
     /// What it costs to carry to another shard, in legs.
     pub fn weight(&self) -> u32 {
         self.request.weight().saturating_add(self.signatures.len() as u32)
@@ -403,7 +495,8 @@ impl SignedRequest {
         let signers = self.request.cosigners(network);
         let has_signed = |at: usize| {
             signers.len() == self.signatures.len()
-                && present_key(network, signers[at])
+                && network
+                    .signing_key(signers[at])
                     .is_some_and(|(_, key)| key.signed(digest, &self.signatures[at]))
         };
         let is_here = |&at: &usize| network.shard_of(signers[at]) == Some(shard);

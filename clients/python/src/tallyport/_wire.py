@@ -9,6 +9,7 @@ from pydantic import BaseModel
 
 from .books import Entry
 from .requests import Transfer
+from .reservations import Notice
 
 
 class Request(BaseModel):
@@ -51,9 +52,13 @@ class Page(BaseModel):
     next: int
 
 
+class Notices(BaseModel):
+    data: list[Notice]
+
+
 def entries(after: int | None) -> dict[str, int | str]:
     """The query for the entries after a cursor, with all their fields."""
-    fields: dict[str, int | str] = {"names": "true", "details": "true"}
+    fields: dict[str, int | str] = {"names": "true"}
     return fields if after is None else fields | {"after": after}
 
 

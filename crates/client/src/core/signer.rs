@@ -25,9 +25,19 @@ impl Signer {
         own.eq(other)
     }
 
+    /// They are agreed again when they are next needed, with the replicas of that time.
+    pub fn forget_tag_keys(&mut self) {
+        self.taggers.clear();
+    }
+
+    /// Those that it signs for.
+    pub fn cooperatives(&self) -> impl Iterator<Item = &CooperativeId> {
+        self.credentials.cooperatives.keys()
+    }
+
     /// The shard of each cooperative that it signs for.
     pub fn homes(&self, network: &Network) -> impl Iterator<Item = ShardId> {
-        self.credentials.cooperatives.keys().filter_map(|&it| network.shard_of(it))
+        self.cooperatives().filter_map(|&it| network.shard_of(it))
     }
 
     /// Makes a frame of some requests of one of its cooperatives.

@@ -13,6 +13,8 @@ mod names;
 mod operations;
 mod problem;
 mod requests;
+mod reservations;
+mod returns;
 mod shapes;
 mod signatures;
 mod spreadsheet;
@@ -84,11 +86,17 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
     let mut guarded = OpenApiRouter::new()
         .routes(routes!(requests::create_transfer))
         .routes(routes!(batch::create_transfers))
+        .routes(routes!(returns::create_return))
         .routes(routes!(requests::get_transfer))
         .routes(routes!(requests::change_account))
         .routes(routes!(requests::get_account_change))
         .routes(routes!(requests::get_receipt))
         .routes(routes!(requests::get_lapse))
+        .routes(routes!(reservations::create_reservation))
+        .routes(routes!(reservations::get_reservation))
+        .routes(routes!(reservations::accept_reservation))
+        .routes(routes!(reservations::reject_reservation))
+        .routes(routes!(reservations::get_notices))
         .routes(routes!(signatures::sign_proposal))
         .routes(routes!(signatures::add_signature))
         .routes(routes!(accounts::get_account))

@@ -4,17 +4,19 @@
 //! reinstates cooperatives, replaces their keys, and passes amendments that cannot apply. It gives some rounds up, after it has
 //! let their amendments race the fence. It goes on as soon as one shard has executed an amendment, so others fall several epochs behind.
 //!
+//! It also nominates the scenario's successors, and seats each once that is ready, by choice just before a fault begins.
+//!
 //! With quorums, a motion must take effect on one shard within 10 s, and an amendment on all within 10 s more, with no further
 //! submission. `epochs` checks what the shards make of it.
 
-use std::{cell::RefCell, mem, sync::Arc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use tallyport_net::{Links, Peer, Rights};
 use tallyport_protocol::{
-    self as protocol, Amendment, Change, CooperativeId, Limits, Motion, Network, PublicKey,
-    ReplicaId, SecretKey, Signed, Step, encode, wire::ToReplica,
+    self as protocol, Amendment, Change, Contacts, CooperativeId, Limits, Motion, Network,
+    PublicKey, Rekey, ReplicaId, SecretKey, Signed, Step, encode, wire::ToReplica,
 };
 
 use super::{
@@ -24,6 +26,7 @@ use super::{
     hosts::Host,
     quorums::Age,
     scenario::{Role, millis},
+    storm::Episode,
     wire::{Identity, Socket},
     world::World,
 };
@@ -49,19 +52,60 @@ impl<'a> Council<'a> {
     }
 
     /// Amends until the storm is over. It leaves nobody suspended, and every shard in the last epoch.
-    pub async fn sit(&self) {
+    pub async fn sit(&self, episodes: &[Episode]) {
         let (World { scenario, time, latest, .. }, mut rng) = (self.world, self.world.rng());
-        time.sleep(millis(&mut rng, 0..3_000)).await;
+        time.sleep(millis(&mut rng, 0..if scenario.successors.is_empty() { 3_000 } else { 300 }))
+            .await;
         self.pass(self.founding(&mut rng), &mut rng).await;
         while time.now() < scenario.calm {
-            time.sleep(millis(&mut rng, 0..1_000)).await;
-            self.pass(vec![self.draw(&mut rng)], &mut rng).await;
+            let seats = self.seats();
+            if seats.is_empty() || rng.random_ratio(1, 4) {
+                time.sleep(millis(&mut rng, 0..1_000)).await;
+                self.pass(vec![self.draw(&mut rng)], &mut rng).await;
+                self.rekey(&mut rng).await;
+                continue;
+            }
+            let soon = time.now()..time.now() + Duration::from_millis(1_500);
+            if let Some(fault) = episodes
+                .iter()
+                .map(|it| it.during.start)
+                .filter(|it| soon.contains(it))
+                .choose(&mut rng)
+            {
+                time.sleep_until(fault.saturating_sub(millis(&mut rng, 0..400))).await;
+            }
+            self.pass(seats, &mut rng).await;
         }
+        self.seat_the_rest(&mut rng).await;
         let amnesty = Vec::from_iter(self.reinstatements());
         // An amendment that is given up may take its place.
         while self.reinstatements().next().is_some() && self.pass(amnesty.clone(), &mut rng).await {
         }
         self.await_epoch(latest.epoch()).await;
+    }
+
+    /// Once the faults have healed, each nominee must get ready.
+    async fn seat_the_rest(&self, rng: &mut ChaCha8Rng) {
+        let World { time, latest, findings, .. } = self.world;
+        let mut since = time.now();
+        while let Some(seat) = latest.bylaws().nominees.keys().next() {
+            let seats = self.seats();
+            if !seats.is_empty() && self.pass(seats, rng).await {
+                since = time.now();
+            } else if self.is_overdue(since + PROMISE) {
+                return findings.violation(format_args!("the nominee for {seat} is not ready"));
+            }
+            time.sleep(PAUSE).await;
+        }
+    }
+
+    /// A change for each shard that has a nominee which is ready.
+    fn seats(&self) -> Vec<Change> {
+        let World { scenario, latest, watch, .. } = self.world;
+        let ready = scenario.successors.keys().filter(|&&host| watch.lock().is_ready(host));
+        let nominees = ready.filter_map(|&host| latest.nominee(scenario.machines[host].id));
+        let changes = nominees.map(|it| (it.id.shard, Change::Seat { seat: it.id, key: it.key }));
+        BTreeMap::from_iter(changes).into_values().collect()
     }
 
     /// Returns whether every shard has got this epoch in force, which is awaited until well after the storm.
@@ -74,14 +118,17 @@ impl<'a> Council<'a> {
         self.least_epoch() >= epoch
     }
 
-    /// Calls `renew_keys` soon after any shard has reached a new epoch, and holds the shards to their 10 s. Never ends.
+    /// Calls `renew_keys` soon after any shard has reached a new epoch or executed a rekey, and holds the shards to their 10 s. Never ends.
     pub async fn oversee(&self, renew_keys: impl Fn()) {
         let World { time, findings, latest, watch, .. } = self.world;
         let mut known = 0;
         loop {
             time.sleep(PAUSE).await;
-            let reached: u32 =
-                latest.shards().map(|it| watch.lock().chains.network_of(it).epoch()).sum();
+            let reached: u32 = latest
+                .shards()
+                .map(|it| watch.lock().chains.network_of(it))
+                .map(|it| it.epoch() + it.rekeys().count())
+                .sum();
             if mem::replace(&mut known, reached) < reached {
                 renew_keys();
             }
@@ -109,7 +156,17 @@ impl<'a> Council<'a> {
         let council = protocol::Council::new(self.members.iter().map(SecretKey::public).collect());
         let admission = Change::Admit { shard, key: self.key(), recovery: self.key(), limits };
         let stated = self.cooperatives().map(|cooperative| Change::Limits { cooperative, limits });
-        stated.chain([Change::Council(council), admission]).collect()
+        let scenario = &self.world.scenario;
+        let nominations = scenario.successors.iter().map(|(&host, key)| {
+            let holder = network.replica(scenario.machines[host].id).expect("it is a seat");
+            Change::Nominate {
+                seat: holder.id,
+                key: key.public(),
+                address: format!("host-{host}:1"),
+                site: holder.site.clone(),
+            }
+        });
+        stated.chain([Change::Council(council), admission]).chain(nominations).collect()
     }
 
     fn draw(&self, rng: &mut ChaCha8Rng) -> Change {
@@ -138,14 +195,34 @@ impl<'a> Council<'a> {
         key.public()
     }
 
+    /// Has a cooperative replace its own key, by telling one replica at a time, and waits until every shard has that.
+    async fn rekey(&self, rng: &mut ChaCha8Rng) {
+        let World { scenario, watch, latest, keys, findings, .. } = self.world;
+        let able =
+            self.cooperatives().filter_map(|it| Some((it, latest.membership(it)?.recovery?)));
+        let Some((cooperative, recovery)) = able.choose(rng) else { return };
+        let recovery =
+            keys.lock().iter().find(|it| it.public() == recovery).cloned().expect("all are kept");
+        let Ok(rekey) = Rekey::sign(latest, cooperative, self.key(), 0, &recovery) else { return };
+        let one = || Vec::from_iter(scenario.machines.iter().choose(rng).map(|it| it.id));
+        let has_it =
+            |shard| watch.lock().chains.network_of(shard).rekey_of(cooperative) == Some(&rekey);
+        let news = ToReplica::Rekeys(latest.rekeys().news([&rekey]));
+        if self.urge(&news, one, || latest.shards().all(has_it)).await {
+            findings.reached(RarePath::Rekeyed);
+        }
+    }
+
     /// Uses up the next number, for these changes unless a rival wins. Returns whether that was in time.
     async fn pass(&self, changes: Vec<Change>, rng: &mut ChaCha8Rng) -> bool {
         let World { scenario, watch, time, findings, latest, .. } = self.world;
         let (network, mut round) = (latest.latest().clone(), 0);
         let is_spent = || latest.epoch() > network.epoch();
-        let step = |motion| Step::Amendment {
-            signed: Arc::new(self.sign(&network, motion)),
-            executed_by: None,
+        let step = |motion| {
+            ToReplica::Step(Box::new(Step::Amendment {
+                signed: Arc::new(self.sign(&network, motion)),
+                executed_by: None,
+            }))
         };
         while !is_spent() && rng.random_ratio(1, 4) {
             let mut changes = if network.epoch() == 0 { changes.clone() } else { Vec::new() };
@@ -159,7 +236,8 @@ impl<'a> Council<'a> {
             let is_fenced = |shard| watch.lock().chains.fence(shard) == Some(fence);
             let is_over = || is_spent() || network.shards().all(is_fenced);
             let everyone = || scenario.machines.iter().map(|machine| machine.id).collect();
-            if !self.urge(&Step::Fence(self.sign(&network, fence)), everyone, is_over).await {
+            let fence = ToReplica::Step(Step::Fence(self.sign(&network, fence)).into());
+            if !self.urge(&fence, everyone, is_over).await {
                 return false;
             }
             if !is_spent() {
@@ -178,7 +256,7 @@ impl<'a> Council<'a> {
     /// Offers a step again and again until it `is_done`. Returns whether that was in time.
     async fn urge(
         &self,
-        step: &Step,
+        step: &ToReplica,
         mut replicas: impl FnMut() -> Vec<ReplicaId>,
         is_done: impl Fn() -> bool,
     ) -> bool {
@@ -195,8 +273,9 @@ impl<'a> Council<'a> {
         true
     }
 
-    fn offer(&self, step: &Step, replicas: impl IntoIterator<Item = ReplicaId>) {
-        let frame = encode(&ToReplica::Step(step.clone().into()));
+    fn offer(&self, step: &ToReplica, replicas: impl IntoIterator<Item = ReplicaId>) {
+        self.socket.follow(&Contacts::of_client(self.world.latest.latest().clone()));
+        let frame = encode(step);
         replicas
             .into_iter()
             .for_each(|to| self.socket.send(Peer::Replica(to), frame.clone().into()));

@@ -11,40 +11,41 @@
 //! | `following` | Taking another leader's plan and header |
 //! | `resending` | Blocks and votes that were lost on their way |
 //! | `ballots` | Where our votes and certificates go |
-//! | `gate`, `equivocation` | Our peers' votes |
-//! | `engine/` | commonware's Simplex |
+//! | `equivocation` | Our peers' votes |
+//! | `engine/` | Simplex itself |
 
 mod ballots;
 mod briefing;
 pub(crate) mod engine;
 mod equivocation;
 mod following;
-mod gate;
 mod proposing;
 mod resending;
 mod trust;
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{
+    mem,
+    sync::Arc,
+    task::{self, Poll},
+    time::Duration,
+};
 
-use futures::{FutureExt, channel::mpsc, future::BoxFuture};
-use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 use tallyport_ledger::Branch;
-use tallyport_protocol::{Digest, SignedVote, VoteKind, leaders};
+use tallyport_protocol::{Digest, SignedVote, VoteKind, leaders, term};
 
 use self::{
     ballots::Ballots,
     briefing::Briefing,
     engine::{Call, Engine, read_vote},
     equivocation::Watch,
-    gate::Gate,
     proposing::{Built, Turn},
     resending::Resending,
     trust::Trust,
 };
 use crate::{
     Proposer, Signer,
-    chain::{Chain, Gap},
+    chain::{Chain, Finalization, Gap},
     host::Host,
     mempool::Mempool,
     messages::{Channel, PeerMessage, Post},
@@ -66,7 +67,6 @@ pub(crate) struct Consensus {
     /// The latest view for which we tried to build ahead of our turn, and what came of it.
     ahead: (u64, Option<Built>),
     questions: Vec<Question>,
-    gate: Gate,
     ballots: Ballots,
     briefing: Briefing,
     resending: Resending,
@@ -74,8 +74,6 @@ pub(crate) struct Consensus {
     watch: Watch,
     proposer: Box<dyn Proposer>,
     signer: Arc<dyn Signer>,
-    /// Where the engine puts its calls, for the loop to bring to [`Self::on_call`].
-    calls: mpsc::UnboundedSender<Call>,
 }
 
 /// All that consensus works on besides its own state. The loop lends it for one call.
@@ -100,11 +98,7 @@ struct Question {
 }
 
 impl Consensus {
-    pub fn new(
-        proposer: Box<dyn Proposer>,
-        signer: Arc<dyn Signer>,
-        calls: mpsc::UnboundedSender<Call>,
-    ) -> Self {
+    pub fn new(proposer: Box<dyn Proposer>, signer: Arc<dyn Signer>) -> Self {
         Self {
             engine: None,
             view: 0,
@@ -112,7 +106,6 @@ impl Consensus {
             turn: None,
             ahead: (0, None),
             questions: Vec::new(),
-            gate: Gate::default(),
             ballots: Ballots::default(),
             briefing: Briefing::default(),
             resending: Resending::default(),
@@ -120,40 +113,51 @@ impl Consensus {
             watch: Watch::default(),
             proposer,
             signer,
-            calls,
         }
     }
 
-    /// Starts the engine above the final tip, with the certificates that peers have sent. Returns
-    /// the future that runs it, unless it runs already and was only held up.
-    pub fn start(
-        &mut self,
-        cx: &mut Context<'_>,
-        overheard: impl Iterator<Item = (u8, Vec<u8>)>,
-    ) -> Option<BoxFuture<'static, ()>> {
+    /// Starts the engine above the final tip, with the certificates that peers have sent. It may be running
+    /// already, and only have been held up.
+    pub fn start(&mut self, cx: &mut Context<'_>, overheard: impl Iterator<Item = (u8, Vec<u8>)>) {
         cx.storage.marker().begin(cx.chain.tip().view);
-        let running = self.engine.is_none().then(|| self.start_engine(cx));
+        if self.engine.is_none() {
+            self.start_engine(cx);
+        }
         let engine = self.engine.as_mut().expect("it has been started");
         cx.pacemaker.started(self.view, cx.host.clock.elapsed());
-        overheard.for_each(|(peer, bytes)| _ = engine.receive(peer, Channel::Certificates, bytes));
-        running
+        overheard.for_each(|(peer, bytes)| _ = engine.receive(peer, Channel::Certificates, &bytes));
     }
 
-    fn start_engine(&mut self, cx: &mut Context<'_>) -> BoxFuture<'static, ()> {
+    fn start_engine(&mut self, cx: &mut Context<'_>) {
+        let term = cx.host.network.at(term::epoch_of_view(cx.chain.floor_view()));
         let setup = engine::Setup {
-            network: cx.host.network.latest().clone(),
+            network: Arc::new(term.expect("a replica knows the term that it is seated in").clone()),
             me: cx.host.me,
             signer: self.signer.clone(),
             clock: cx.host.clock.clone(),
             post: cx.post.clone(),
             wrap: PeerMessage::Engine,
             journal: cx.storage.journal().clone(),
-            calls: self.calls.clone(),
-            seed: cx.rng.random(),
         };
-        let (engine, running) = Engine::start(setup, cx.chain.floor());
-        (self.engine, self.view) = (Some(engine), cx.chain.floor_view() + 1);
-        running.boxed()
+        self.engine = Some(Engine::start(setup, cx.chain.floor()));
+        self.view = self.view.max(cx.chain.floor_view() + 1);
+    }
+
+    /// Stops the engine, and forgets all that was about its views and its peers.
+    pub fn end_term(&mut self, host: &Host) {
+        (self.engine, self.turn, self.ahead, self.questions) = Default::default();
+        (self.ballots, self.resending) = Default::default();
+        self.watch.forget_retired(&host.network);
+    }
+
+    /// See [`Engine::poll_call`]. The loop brings the call to [`Self::on_call`].
+    pub fn poll_call(&mut self, context: &mut task::Context<'_>) -> Poll<Call> {
+        self.engine.as_mut().map_or(Poll::Pending, |engine| engine.poll_call(context))
+    }
+
+    /// The engine, for whoever has a question of its to answer.
+    fn asker(&mut self) -> &mut Engine {
+        self.engine.as_mut().expect("it has asked")
     }
 
     pub fn is_voting(&self) -> bool {
@@ -203,19 +207,19 @@ impl Consensus {
     ) -> Option<Vec<u8>> {
         let read =
             (channel == Channel::Votes).then(|| read_vote(cx.host.me.shard, &bytes)).flatten();
+        // Its signer may have no seat in this term.
+        if read.is_some_and(|(_, it, _)| {
+            term::start_of(it.view) != term::start_of(cx.chain.floor_view())
+        }) {
+            return None;
+        }
         let own = read.filter(|&(signer, ..)| signer == peer);
         if let Some((_, vote, signature)) = own {
             self.note_vote(cx, peer, SignedVote { vote, signature });
         }
         let Some(engine) = &mut self.engine else { return Some(bytes) };
-        let passed = match own {
-            Some((_, vote, _)) => self.gate.pass(peer, &vote, bytes),
-            None => vec![(peer, bytes)],
-        };
-        for (peer, bytes) in passed {
-            let is_taken = engine.receive(peer, channel, bytes);
-            cx.host.setbacks.dropped("engine_not_listening", (!is_taken).into());
-        }
+        let is_taken = engine.receive(peer, channel, &bytes);
+        cx.host.setbacks.dropped("engine_not_listening", (!is_taken).into());
         None
     }
 
@@ -243,7 +247,6 @@ impl Consensus {
         match call {
             Call::Vote { vote, bytes } => self.send_vote(cx, vote, bytes),
             Call::Certificate { view, phase, bytes } => {
-                self.gate.certified(view, phase);
                 self.send_certificate(cx, view, phase, bytes);
             }
             Call::Notarized(it) => {
@@ -251,13 +254,18 @@ impl Consensus {
                 cx.chain.add_notarization(*it, Some(cx.storage.log()));
             }
             Call::Passed { view } => self.enter_view(cx, view + 1),
-            Call::Finalized { view, block, certificate, .. } => {
+            Call::Finalized { view, parent_view, block, certificate } => {
                 if let Some((arrived, _)) = cx.chain.proposal(view) {
                     let leader = leaders::leader(cx.host.me.shard, view);
                     let has_voted = self.ballots.has_just_voted(cx.host.me.index, view);
                     cx.pacemaker.finalized(leader, cx.host.clock.elapsed() - arrived, has_voted);
                 }
-                cx.chain.add_certificate(view, block, *certificate);
+                cx.chain.add_finalization(Finalization {
+                    view,
+                    parent_view,
+                    block,
+                    certificate: *certificate,
+                });
                 self.notarized_view = self.notarized_view.max(view);
                 self.enter_view(cx, view + 1);
             }
@@ -291,12 +299,15 @@ impl Consensus {
         }
         let (mut wake, height) = (None, cx.chain.tip().height);
         for Question { call, asked, lacked } in mem::take(&mut self.questions) {
-            let lacked = lacked.filter(|&(then, _)| then == height && !call.has_lapsed());
+            if self.asker().has_lapsed(&call) {
+                continue;
+            }
+            let lacked = lacked.filter(|&(then, _)| then == height);
             let open = match lacked.and_then(|(_, digest)| cx.chain.missing_from(digest)) {
-                Some(digest) => Some((call, Wait::Block(digest))),
-                None => self.answer(cx, call, asked),
+                Some(digest) => Err(Wait::Block(digest)),
+                None => self.answer(cx, &call, asked),
             };
-            let Some((call, wait)) = open else { continue };
+            let Err(wait) = open else { continue };
             let mut lacked = None;
             match wait {
                 Wait::Block(digest) => {
@@ -311,40 +322,40 @@ impl Consensus {
         wake
     }
 
-    /// Gives the question back if it must wait.
     fn answer(
         &mut self,
         cx: &mut Context<'_>,
-        question: Call,
+        question: &Call,
         asked: Duration,
-    ) -> Option<(Call, Wait)> {
-        match question {
-            _ if question.has_lapsed() => {}
-            Call::Propose { view, parent, reply } => match self.await_turn(cx, view, parent, asked)
-            {
-                Ok(()) => self.turn = Some(Turn { view, parent, reply: Some(reply) }),
-                Err(wait) => return Some((Call::Propose { view, parent, reply }, wait)),
-            },
-            Call::Verify { view, parent, block, reply } => {
-                match self.verify(cx, view, parent, block) {
-                    Ok(verdict) => reply.send(verdict),
-                    Err(wait) => return Some((Call::Verify { view, parent, block, reply }, wait)),
+    ) -> Result<(), Wait> {
+        match *question {
+            Call::Propose { view, parent } => {
+                self.await_turn(cx, view, parent, asked)?;
+                if cx.chain.must_repeat(parent, view) {
+                    self.asker().notarize(view, parent);
+                } else {
+                    self.turn = Some(Turn { view, parent, is_asked: true });
                 }
             }
-            Call::Certify { block, reply } => match cx.chain.execute(block, Some(cx.storage.log()))
-            {
-                Ok(_) => {
-                    // One that is no candidate is final already, and needs no vote of ours.
-                    if let Some(view) = cx.chain.candidate(&block).map(|it| it.header.view) {
-                        cx.note_end_of(view);
-                    }
-                    reply.send(true);
+            Call::Verify { view, parent, block } if self.verify(cx, view, parent, block)? => {
+                self.asker().notarize(view, block);
+            }
+            Call::Certify { view, block } => {
+                cx.chain.execute(block, Some(cx.storage.log()))?;
+                // One that is no candidate is final already, and needs no vote of ours.
+                if let Some(view) = cx.chain.candidate(&block).map(|it| it.header.view) {
+                    cx.note_end_of(view);
                 }
-                Err(gap) => return Some((Call::Certify { block, reply }, gap.into())),
-            },
+                self.asker().certify(view);
+            }
             _ => {}
         }
-        None
+        Ok(())
+    }
+
+    /// See [`Engine::retry`].
+    pub fn retry(&mut self, now: Duration) -> Option<Duration> {
+        self.engine.as_mut()?.retry(now)
     }
 
     fn await_turn(
@@ -373,6 +384,9 @@ impl Consensus {
         digest: Digest,
     ) -> Result<bool, Wait> {
         cx.chain.execute(parent, Some(cx.storage.log()))?;
+        if cx.chain.must_repeat(parent, view) {
+            return Ok(digest == parent);
+        }
         let header = &cx.chain.candidate(&digest).ok_or(Wait::Event)?.header;
         if (header.view, header.parent) != (view, parent) {
             return Ok(false);
@@ -386,11 +400,11 @@ impl Consensus {
 
     /// Does what the pacemaker says about the present view, and returns when to look again.
     pub fn watch_view(&mut self, cx: &mut Context<'_>, now: Duration) -> Option<Duration> {
-        // While it saves a vote, the engine may be in a view that it has not told us of.
-        let engine = self.engine.as_ref().filter(|engine| !engine.is_saving_vote())?;
+        // The engine may be in a view that it has not told us of.
+        self.engine.as_ref().filter(|it| !it.is_saving_vote() && it.view() == self.view)?;
         let verdict = cx.pacemaker.watch_view(cx.chain, &*cx.host.clock, self.progress(), now);
         let (Verdict::WaitUntil(until) | Verdict::OutOfTime(until)) = verdict else {
-            engine.give_up();
+            self.engine.as_mut()?.give_up();
             return None;
         };
         Some(until.min(self.remind(cx, matches!(verdict, Verdict::OutOfTime(_)), now)))

@@ -2,10 +2,10 @@
 
 use futures::FutureExt;
 use tallyport_archive::history::{Custody, Offer, Reach, Want};
-use tallyport_net::Peer;
+
 use tallyport_protocol::{Digest, Frame, ReplicaId, SignedRequest, Slice, decode, wire::Chunk};
 
-use super::{Done, Node, forks};
+use super::{Done, Node, chores::Asker, forks};
 use crate::{
     admission::Account,
     mempool::Arrived,
@@ -19,8 +19,14 @@ impl Node {
     pub(super) fn on_replica(&mut self, sender: ReplicaId, frame: &[u8]) {
         let is_peer = sender.shard == self.host.me.shard;
         match (is_peer || frame.len() <= SLICE_BYTES).then(|| decode(frame)) {
+            Some(Ok(message)) if sender.is_guest() && !self.admits_from_guest(sender, &message) => {
+            }
             Some(Ok(PeerMessage::Epoch(epoch))) => self.on_epoch(sender, epoch),
             Some(Ok(PeerMessage::Amended(enactment))) => self.on_amended(sender, &enactment),
+            Some(Ok(PeerMessage::Rekeys(news))) => {
+                let reply = self.on_rekeys(&news).map(PeerMessage::Rekeys);
+                self.post.deliver(reply.map(|it| Envelope::to_outsider(sender, it)));
+            }
             Some(Ok(message)) if !is_peer => self.on_outsider(sender, message, frame.len()),
             Some(Ok(message)) if sender != self.host.me => {
                 self.on_peer(sender, message, frame.len())
@@ -87,8 +93,10 @@ impl Node {
             Previews(previews) => self.on_previews(sender, previews),
             Slice(slice) => self.on_slice(sender, slice, frame_bytes),
             Tags(view, tags) => self.relay.keep_tags(peer, view, tags),
+            Final(finalization) => self.on_finalization(*finalization),
             Step(step) => _ = mempool.steps.take(&step, rng),
-            Subscribe(_) | Proofs(_) | WantReach(_) | Seen(_) | Epoch(_) | Amended(_) => {}
+            Subscribe(_) | Proofs(_) | WantReach(_) | Seen(_) | Epoch(_) | Amended(_)
+            | Rekeys(_) => {}
 
             Rejoin(nonce) => {
                 if sync.on_rejoining(peer) {
@@ -96,7 +104,7 @@ impl Node {
                 }
                 mempool.take_nonce(peer, nonce);
                 if host.network.epoch() > 0 {
-                    post.to_peers([peer], &Epoch(host.network.epoch()));
+                    post.to_peers([peer], &Epoch(host.network.proved().epoch()));
                 }
                 pacemaker.peer_is_rejoining(now);
                 if let Some(notarization) = chain.notarization() {
@@ -125,10 +133,7 @@ impl Node {
                 post.deliver(sync.ask_for_custody(chain, peer));
                 post.deliver(sync.on_pruned(chain, peer, now));
             }
-            WantChunk(request) => {
-                let chunk = sync.export(Peer::Replica(sender), request, chain, now);
-                post.to_peers([peer], &Chunk(chunk));
-            }
+            WantChunk(request) => self.export(Asker::Peer(sender), request),
             Chunk(chunk) => self.on_chunk(peer, chunk),
 
             Upgrade(message) => post.deliver(storage.aftercare().answer(chain, peer, &message)),

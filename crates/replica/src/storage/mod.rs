@@ -77,7 +77,7 @@ pub(crate) struct Opened {
 impl Storage {
     /// Recovers from the disk.
     pub async fn open(
-        Host { network, me, limits, clock, .. }: &Host,
+        Host { network, me, limits, clock, aside, .. }: &Host,
         disk: Arc<dyn Disk>,
         marker: Option<Arc<dyn MarkerStore>>,
         store: Arc<dyn Store>,
@@ -114,7 +114,7 @@ impl Storage {
             chain,
             log,
             writer,
-            sections,
+            entries,
             checkpoint,
             amnesia,
             is_snapshot_unread,
@@ -122,7 +122,7 @@ impl Storage {
         } = recovery::recover(replayed, limits, &disk, &history).await?;
         let mark = mark.filter(|mark| !amnesia && mark.is_reached_by(&chain));
         let marker = Marker::new(marker, clock.clone(), log.clone());
-        let journal = Journal::new(log.clone(), marker.clone(), sections);
+        let journal = Journal::new(log.clone(), marker.clone(), entries);
         Record::Owner(identity).append_to(&log);
         let replayed_bytes = checkpoint.map(|start| log.end().bytes_since(start));
         let took_ms = (clock.elapsed() - began).as_millis() as u64;
@@ -130,7 +130,7 @@ impl Storage {
 
         history.follow(chain.ledger().catalog());
         let checkpoints = Checkpoints::new(checkpoint, limits, rng);
-        let shipper = Shipper::new(archive, me.index, clock.elapsed());
+        let shipper = Shipper::new(archive, aside.clone(), me.index, clock.elapsed());
         let storage = Self {
             identity,
             disk,
