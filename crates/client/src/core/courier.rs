@@ -13,7 +13,7 @@
 //! | Was made before an outage of home ended, or its clock leapt | Again at once |
 //! | Has used up its [patience](super::attempt::PATIENCE), or has passed its deadline under [overload](super::progress::Progress::is_overloaded) | To [`Lapses`] |
 //!
-//! The more home lags, the [rarer](Routes::calm) all departures are, and at [`LONGEST_CALM`] an attempt goes to one proposer only.
+//! The more home lags, the [rarer](Routes::calm) all departures but [full](FULL_PACKET) ones are, and at [`LONGEST_CALM`] an attempt goes to one proposer only.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -44,6 +44,9 @@ const SAME_SLOT_MS: u64 = 10;
 
 /// The least time between two departures of new requests.
 const LEAST_SPACING: Duration = Duration::from_millis(3);
+
+/// So many new requests cost a shard far more than their packet, so they do not wait for a [calm](Routes::calm) to end.
+const FULL_PACKET: usize = 1_024;
 
 /// What a courier uses of the core.
 pub struct Depot<'a> {
@@ -178,7 +181,7 @@ impl Courier {
                 return;
             }
             let calm = self.sent_at + depot.routes.calm(now, self.home);
-            if now < calm {
+            if now < calm && self.entrants.len() < FULL_PACKET {
                 depot.routes.worry(now, self.home);
                 self.next_departure = Some(calm.min(on_tick(now + LEAST_SPACING)));
                 return;
