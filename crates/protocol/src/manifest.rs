@@ -187,7 +187,7 @@ pub struct Timing {
     #[serde(default, skip_serializing_if = "is_default")]
     pub send_ahead_ms: u32,
     /// How long before that frame leaves a gateway must read its callers' requests. Until then it
-    /// may coalesce its wake-ups for them. With 0, it reads each at once.
+    /// may coalesce its wake-ups for them. With 0, it reads each at once, and its relay holds back no whole receipt.
     #[serde(default, skip_serializing_if = "is_default")]
     pub read_ahead_ms: u32,
 }
