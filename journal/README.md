@@ -189,7 +189,7 @@ measurements or bugs, and decides nothing.
 | [A gateway runs on one thread, and sleeps between its packets](a-gateways-cpu.md) | In force |
 | [A gateway takes batches, and HTTP/2 calls that each go where their token says](batches-and-http2.md) | Partly superseded |
 | [A busy gateway keeps each request on its caller's thread](a-lane-for-each-thread.md) | In force |
-| [A quiet gateway works in about two passes a block](two-passes-a-block.md) | In force |
+| [A quiet gateway can work in about two passes a block](two-passes-a-block.md) | In force |
 | [Cooperatives that share a gateway share only its door](a-gateway-of-several.md) | In force |
 | [The gateway keeps its requests in fjall, since redb and SQLite need help too](keeping-fjall.md) | In force |
 | [A client that is short of CPU asks again less often, and reads answers first](a-client-that-falls-behind.md) | In force |

@@ -211,9 +211,6 @@ pub enum Voting {
 /// From this round trip on, a crossing saved is worth the packets of [`Voting::Broadcast`].
 const DISTANT_MS: u32 = 8;
 
-/// From this interval on, gateways time their frames even on one site. Untimed ones would wait as long for each other.
-const TIMED_INTERVAL_MS: u32 = 6 * SEND_AHEAD_MS;
-
 /// What a frame is allowed for timers that ring late, and for the way through two kernels.
 const SEND_AHEAD_MS: u32 = 5;
 
@@ -233,10 +230,8 @@ impl Timing {
     /// Timing for `shards` shards that share one machine. A block's fixed cost grows with the
     /// number of shards that it hears from, so a larger network cuts blocks less often.
     pub fn local(shards: u16) -> Self {
-        let block_interval_ms = (u32::from(shards) * 3 / 2).clamp(15, 200);
-        let is_timed = block_interval_ms >= TIMED_INTERVAL_MS;
         Self {
-            block_interval_ms,
+            block_interval_ms: (u32::from(shards) * 3 / 2).clamp(15, 200),
             heartbeat_ms: Self::HEARTBEAT_MS,
             leader_timeout_ms: 250,
             clock_tolerance_ms: 2_500,
@@ -244,8 +239,10 @@ impl Timing {
             round_trip_ms: 0,
             voting: Voting::ThroughLeader,
             in_step: false,
-            send_ahead_ms: if is_timed { SEND_AHEAD_MS } else { 0 },
-            read_ahead_ms: if is_timed { READ_AHEAD_MS } else { 0 },
+            // With 5 and 3, quiet gateways take a third less CPU where blocks are 60 ms apart. They are off because p99 grows
+            // by 3 to 20 ms. Turn them on where gateways lack CPU. See journal/two-passes-a-block.md.
+            send_ahead_ms: 0,
+            read_ahead_ms: 0,
         }
     }
 
@@ -271,8 +268,8 @@ impl Timing {
             round_trip_ms,
             voting: if is_distant { Voting::Broadcast } else { Voting::ThroughLeader },
             in_step: is_distant,
-            send_ahead_ms: if is_distant { SEND_AHEAD_MS } else { local.send_ahead_ms },
-            read_ahead_ms: if is_distant { READ_AHEAD_MS } else { local.read_ahead_ms },
+            send_ahead_ms: if round_trip_ms < DISTANT_MS { 0 } else { SEND_AHEAD_MS },
+            read_ahead_ms: if is_distant { READ_AHEAD_MS } else { 0 },
             ..local
         }
     }

@@ -41,9 +41,8 @@ fn nearest_accepted(shards: u16, timing: &Timing) -> Timing {
         leader_timeout_ms: (timing.leader_timeout_ms)
             .clamp(usual.leader_timeout_ms, furthest.leader_timeout_ms),
         least_legs_per_s: timing.least_legs_per_s,
-        send_ahead_ms: (timing.send_ahead_ms)
-            .clamp(Timing::for_round_trip(1, round_trip_ms).send_ahead_ms, usual.send_ahead_ms),
-        read_ahead_ms: timing.read_ahead_ms.min(usual.read_ahead_ms),
+        send_ahead_ms: timing.send_ahead_ms.clamp(usual.send_ahead_ms, furthest.send_ahead_ms),
+        read_ahead_ms: timing.read_ahead_ms.min(furthest.read_ahead_ms),
         ..usual
     }
 }

@@ -185,7 +185,7 @@ pub fn is_plain_transfer(request: &Request) -> bool {
         && request.uri().path_and_query().is_some_and(|it| it == TRANSFERS_ROUTE)
 }
 
-/// Answers such a call by a spender as the router would. The router's search and layers are a tenth of its cost.
+/// Answers such a call by a spender as the router would. The router's search and layers would add about 5% to its cost.
 pub async fn attend_plain_transfer(gateway: &Arc<Gateway>, request: Request) -> Response {
     let began = Instant::now();
     let response = requests::create_transfer.call(request, gateway.clone()).await;
