@@ -85,10 +85,9 @@ measurements or bugs, and decides nothing.
 | [A council gives a proposal up by fencing every shard](giving-up-a-proposal.md) | In force, but for leaving a shard out |
 | [A program follows only what a shard has executed, and is told before it needs to know](following-amendments.md) | In force |
 | [A rekey proves itself, and travels like an amendment](a-rekey-proves-itself.md) | In force |
-| [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force, but for reservations |
+| [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force |
 | [A return's evidence is unsigned, and a credit has no digest](evidence-beside-a-return.md) | In force |
 | [A notice is an entry of a second series, and an expiry is the ledger's own request](a-notice-is-an-entry.md) | In force |
-| [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force, but for returns and reservations |
 
 ### The ledger
 

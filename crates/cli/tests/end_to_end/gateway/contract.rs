@@ -38,6 +38,8 @@ fn schemathesis_finds_no_server_error_and_no_answer_that_is_not_documented() {
     let ran = Command::new("schemathesis")
         .args(["run", &format!("{url}/openapi.json"), "--checks", checks, "--seed", "1"])
         .args(["--header", &format!("Authorization: Bearer {}", token.unwrap())])
+        // A call for notices waits for up to a minute.
+        .args(["--exclude-path", "/v1/notices"])
         // The feed never ends.
         .args(["--exclude-path", "/v1/feed", "--max-examples", "30", "--no-color"])
         .current_dir(scratch.path(""))
