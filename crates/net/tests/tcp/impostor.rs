@@ -68,10 +68,15 @@ impl Impostor {
         grants: &[Vec<u8>],
     ) -> Self {
         let mut impostor = Self::dial(fixture, to, Pose::honest(session.clone())).await.unwrap();
-        impostor.record(&grants[0]).await;
+        impostor.first_grant(&grants[0]).await;
         let count = grants.len() as u32 - 1;
         impostor.record(&frame(&[encode(&count), grants[1..].concat()].concat())).await;
         impostor
+    }
+
+    /// Sends a grant as the first, with no rekey.
+    pub async fn first_grant(&mut self, grant: &[u8]) {
+        self.record(&as_first(grant)).await;
     }
 
     /// Connects as a cooperative whose key it really has.
@@ -118,6 +123,11 @@ pub fn grant(fixture: &Fixture, cooperative: u32, network: Digest, session: &Sec
     let grantor = (1u8, cooperative);
     let statement = Domain::new("tallyport grant").hash(&(network, grantor, session.public()));
     encode(&(grantor, fixture.keys.cooperatives[cooperative as usize].sign(&statement)))
+}
+
+/// The form in which a grant goes first.
+pub fn as_first(grant: &[u8]) -> Vec<u8> {
+    [grant, &encode(&None::<()>)].concat()
 }
 
 /// Waits for the other end to hang up.
