@@ -43,3 +43,33 @@ So the state is read from the notices, at either side's own shard. **That is the
 At 100 notices a second, a month is 260 million. Such a cooperative must keep the states itself, until gateways index notices on disk.
 
 The gateway serves notices by long polling and not as a stream of events, so generated clients can use them. It follows them only while somebody asks.
+
+## Costs
+
+`cargo test --workspace --test ledger -- --ignored --nocapture reservation_costs` executes blocks of 100 requests between two accounts of one shard. This is its one run, in the test profile,
+at a load of 61 from other work. Steal was not recorded.
+
+| Request | Open reservations | µs each, in the median block |
+|---|---|---|
+| Payment | 0, first and last | 2.09 and 1.63 |
+| Payment | 100,000 | 1.61 |
+| Reservation | 0 to 100,000 | 3.68 |
+| Acceptance, in scattered order | 100,000 to 0 | 11.70 |
+
+So open reservations cost a payment nothing that this can show. An acceptance probably costs most because it copies its path in the trie three times, which was not profiled.
+
+The main job was not measured with and without reservations. By count, no request, message, entry or receipt of a payment grows. A resident's leaf gains 9 bytes, and a block's working digest 4.
+
+## What the tests found
+
+The ledger's tests and real networks passed first. The simulator's first 24 seeds then all failed, for two reasons:
+
+- **A segment with a notice could fail its own proof.** Reading a block back kept one record of each decision, the submitter's, and took the memo from it. A reservation gives its submitter no entry, so that record had none.
+  The tests of real networks had missed it, presumably because they end before a segment is proved. Sharing the entries' code had made it seem that history needed no test.
+- Replicas ignored a lookup of an expiry, because its id had never been admitted.
+
+After that 244 seeds passed with `--reservations`: 144 in the usual storms, 16 with colluders, 32 with gateways and returns, 32 with amendments, 12 among distant sites and 8 with disks lost in turn.
+An answer missed its deadline in 1,170 reservations, and one that had been voted for in time was applied after the deadline in 1,145. In the seeds with amendments the council allowed no records, so few reservations were made. It now allows 1,000.
+
+The model check of the real ledger has 18,052 states for an acceptance, a rejection and the deadline. With a third answer it had not ended after 200 s, so a script covers that case.
+All seven [planted bugs](../docs/planted-bugs.md) are caught. The simulator missed `expiry-tells-nobody`, which needs a payee that no standing vote covers, and only the model check catches it.

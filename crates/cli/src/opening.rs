@@ -37,7 +37,7 @@ const LAYOUT: Layout = Layout {
         Checked {
             names: &["held"],
             harmless: &["0"],
-            way_on: "Held money belongs to a transfer that is not decided, and a new network has \
+            way_on: "Held money belongs to a reservation or an undecided transfer, and a new network has \
                      none. Put it in the balance of whoever is to have it, and remove the column.",
         },
     ],

@@ -24,7 +24,7 @@ pub struct Account {
     status: AccountStatus,
     /// Its money, including what is held.
     balance: u64,
-    /// What transfers under way may yet take.
+    /// What reservations and transfers under way may yet take.
     held: u64,
     shard: u16,
     /// The block.

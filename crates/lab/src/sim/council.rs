@@ -151,7 +151,11 @@ impl<'a> Council<'a> {
 
     fn founding(&self, rng: &mut ChaCha8Rng) -> Vec<Change> {
         let network = &self.world.latest;
-        let limits = Limits { accounts: network.rules().member_limit.into(), ..Limits::default() };
+        let limits = Limits {
+            accounts: network.rules().member_limit.into(),
+            records: 1_000,
+            ..Limits::default()
+        };
         let shard = network.shards().choose(rng).expect("there are shards");
         let council = protocol::Council::new(self.members.iter().map(SecretKey::public).collect());
         let admission = Change::Admit { shard, key: self.key(), recovery: self.key(), limits };

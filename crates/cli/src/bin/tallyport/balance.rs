@@ -46,7 +46,7 @@ pub fn answer(id: AccountId, Balance { account, shard, height, .. }: Balance) ->
 fn describe(Account { balance, held, status, .. }: Account) -> String {
     let mut money = format!("has {}", style(balance).bold());
     if held > Amount::ZERO {
-        money += &format!(", of which {held} is held for transfers under way");
+        money += &format!(", of which {held} is held for reservations or transfers under way");
     }
     match status {
         AccountStatus::Frozen => format!("is frozen. It {money}"),

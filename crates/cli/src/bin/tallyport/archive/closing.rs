@@ -150,7 +150,7 @@ impl Closing {
                 file.persist(folder.join(CSV))?;
                 format!(
                     "{CSV} has them for --opening-csv: all of the network's money, with nothing in \
-                     flight. Of that, {} is held for undecided transfers. Frozen or closed: {}.",
+                     flight. Of that, {} is held for reservations or undecided transfers. Frozen or closed: {}.",
                     money(totals.held),
                     count(not_open, "account")
                 )
