@@ -104,7 +104,7 @@ impl NetworkFolder {
     }
 
     /// Takes up the amendments of a later manifest that has been put in the folder.
-    fn reread_amendments(&self) -> Result<()> {
+    pub fn reread_amendments(&self) -> Result<()> {
         let news = read_manifest(&self.manifest_path())?.enactment(self.network.epoch());
         Ok(news.iter().try_for_each(|news| self.network.learn(news, &mut rand::rng()))?)
     }

@@ -12,7 +12,7 @@ use tokio::{
     time::{sleep, sleep_until},
 };
 
-use super::{clock::RunClock, stage::Stage};
+use super::{census, clock::RunClock, meter::Meter, stage::Stage};
 use crate::{
     balances::Balance,
     check::{Kind, Verdict},
@@ -40,6 +40,7 @@ pub struct Council<'a> {
     pub stage: &'a Stage,
     pub binary: &'a Path,
     pub size: Size,
+    pub meter: &'a Meter<'a>,
 }
 
 impl Council<'_> {
@@ -56,8 +57,14 @@ impl Council<'_> {
             for round in 0..REPLICAS as u64 {
                 sleep_until(clock.instant(duration_us * round / REPLICAS as u64)).await;
                 for command in self.round(round) {
+                    // A replica that retires takes its figures with it.
+                    census::pids(self.stage.folder().path())
+                        .into_iter()
+                        .for_each(|it| self.meter.look_at(it));
                     let from_us = clock.now_us();
                     self.run(&command).await.with_context(|| format!("`tallyport {command}`"))?;
+                    // The auditor has no link meanwhile, and every address that it knows may go.
+                    self.stage.folder().reread_amendments()?;
                     acts.push(Act { command, from_us, until_us: clock.now_us() });
                 }
             }

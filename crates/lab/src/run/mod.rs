@@ -227,8 +227,12 @@ impl Run {
         let (meter, first_cpu_s) = (Meter::start(folder.path()), fleet.as_ref().map(Fleet::cpu_s));
         let injector = Injector::new(stage, &auditor, &meter);
         let binary = &plan.build.tallyport();
-        let council =
-            (plan.faults == Some(Faults::Amendments)).then_some(Council { stage, binary, size });
+        let council = (plan.faults == Some(Faults::Amendments)).then_some(Council {
+            stage,
+            binary,
+            size,
+            meter: &meter,
+        });
         let clock = RunClock::start();
         let play = async {
             let played = load.play(clock).await;
