@@ -69,7 +69,8 @@ The ledger's tests and real networks passed first. The simulator's first 24 seed
 - Replicas ignored a lookup of an expiry, because its id had never been admitted.
 
 After that 244 seeds passed with `--reservations`: 144 in the usual storms, 16 with colluders, 32 with gateways and returns, 32 with amendments, 12 among distant sites and 8 with disks lost in turn.
-An answer missed its deadline in 1,170 reservations, and one that had been voted for in time was applied after the deadline in 1,145. In the seeds with amendments the council allowed no records, so few reservations were made. It now allows 1,000.
+An answer missed its deadline in 1,170 reservations, and one that had been voted for in time was applied after the deadline in 1,145. In the seeds with amendments the council allowed no records, so few reservations were made. It now allows 1,000, and on `d28609c1` 47 of 48 such seeds passed.
+In seed 143 a client refused old entries whose signers had since been replaced, which is no fault of reservations.
 
 The model check of the real ledger has 18,052 states for an acceptance, a rejection and the deadline. With a third answer it had not ended after 200 s, so a script covers that case.
 All seven [planted bugs](../docs/planted-bugs.md) are caught. The simulator missed `expiry-tells-nobody`, which needs a payee that no standing vote covers, and only the model check catches it.
