@@ -88,6 +88,7 @@ so the client sent a packet only every 200 ms, and the transfers went round in a
 | Both | 28,400 | 28,283 | 565 |
 
 Those runs halved the places for good. That would refuse more during a short fault, so the gateway halves them only after a second of refusals.
+As built, at `4c919f57` and a load average of about 60, offers of 60,000 and 120,000 gave 39,326 and 62,727 a second within 1 s. The commits had a p99 of 676 and 479 ms. That build also has faster replicas.
 
 ## Not built
 
