@@ -66,7 +66,7 @@ pub fn restore(dir: &Path, backup: &Path) -> Result<Restored> {
                 }
             }
         }
-        Ok(write_file(&dir.join(MANIFEST), network.to_toml().as_bytes(), 0o644)?)
+        Ok(write_file(&dir.join(MANIFEST), network.to_toml().as_bytes(), 0o600)?)
     })?;
     files.retain(|file| file.extension().is_some_and(|it| it == "token"));
     files.sort();

@@ -164,6 +164,6 @@ fn some_liars_lead_one_after_the_other_and_some_have_twins() {
 
 #[tokio::test]
 async fn transfers_commit_while_every_replica_is_replaced_and_leaders_fail() {
-    let (_, evidence) = fresh_run("--faults amendments --rate 200 --seconds 20").await;
+    let (_, evidence) = fresh_run("--faults amendments --seconds 20").await;
     assert!(!evidence.absences.is_empty());
 }
