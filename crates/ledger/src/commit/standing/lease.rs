@@ -13,9 +13,9 @@
 //! such time, or than its id's. After a stall of home both are old, and the ledger cannot tell. So a
 //! lease also has the view of its sending, and each replica knows for itself how long ago that was.
 //!
-//! Traffic renews the lease by itself. Where there is a pause, home sends a heartbeat, but only
-//! while the pair is **warm**. Each transfer keeps it warm for one more lease, up to a limit. So a
-//! transfer causes at most four heartbeats, and an idle network sends none.
+//! Traffic renews the lease by itself. Each transfer keeps the pair **warm** for one more lease, up to a limit.
+//! Where there is a pause, home sends a heartbeat, but only if the lease would otherwise lapse while the pair is warm. So a
+//! transfer causes at most four heartbeats, and a lone one, which seldom has a successor in time, causes none.
 
 use std::collections::VecDeque;
 
@@ -103,7 +103,7 @@ impl Lease {
     /// Whether the block that is ending should send a heartbeat. A giver that owes several
     /// acknowledgements is not asked for more.
     pub fn wants_heartbeat(&self, stream: &Stream, now_ms: u64, lease_ms: u64) -> bool {
-        now_ms < self.warm_until_ms
+        now_ms.max(self.sent.1 + lease_ms) < self.warm_until_ms
             && self.sent.1 + lease_ms / HEARTBEATS <= now_ms
             && !stream.is_being_written()
             && (stream.batches().len() as u64) < HEARTBEATS
