@@ -59,18 +59,22 @@ mod request;
 mod request_versions;
 mod resident;
 mod resume;
+mod returns;
 mod salt;
 mod series;
 mod standing;
 mod stream;
 mod tags;
 pub mod term;
+pub mod threads;
 mod tuning;
 pub mod wire;
 mod work;
 
 pub use absence::Absence;
-pub use account::{Account, AccountStatus, BalanceProof, EntryLink, PAGE_ACCOUNTS, Page};
+pub use account::{
+    Account, AccountStatus, BalanceProof, EncodedPage, EntryLink, PAGE_ACCOUNTS, Page,
+};
 pub use amendment::{
     Amendment, AmendmentError, Change, Enactment, Endorsement, Fence, MAX_AMENDED_BYTES,
     MAX_AMENDMENTS, Motion, Signed, Step,
@@ -125,6 +129,7 @@ pub use request::{
 pub use request_versions::Lasting;
 pub use resident::{CountProof, Resident};
 pub use resume::Resume;
+pub use returns::{RETURN_WINDOW_DAYS, ReturnEvidence};
 pub use salt::Salt;
 pub use series::Series;
 pub use standing::{Credit, StandingVote};
