@@ -6,7 +6,7 @@
 //!
 //! | Who | Gets | Checks |
 //! |---|---|---|
-//! | The leader | The whole [`SliceProof`], with everyone's tags | Its own tags, or else the path and the certificate |
+//! | The leader | The whole [`SliceProof`], with everyone's tags | Its own tags. If too few are true, also the path, and a signature for each that is missing |
 //! | A follower | An [`Excerpt`], with only its own tags | Those. If they fail it asks for the whole |
 
 use std::{iter::zip, sync::Arc};
@@ -142,15 +142,17 @@ impl Evidence {
             evidence.whole().map_or(Ok(()), |proof| proof.check_form(delivery))?;
             let then = network.at(delivery.epoch)?;
             let keys = keys.filter(|keys| keys.are_of(delivery.source, then));
-            if !keys.is_some_and(|keys| evidence.is_tagged_by_quorum(delivery, &digest, keys)) {
+            let taggers = keys.map_or(0, |keys| evidence.true_taggers(delivery, &digest, keys));
+            if (taggers.count_ones() as usize) < QUORUM {
                 let proof = evidence.whole().ok_or(InvalidInputs::Unproved)?;
-                proof.check(network, receiver, delivery, batch)?;
+                proof.check_beside(taggers, network, receiver, delivery, batch)?;
             }
         }
         Ok(())
     }
 
-    fn is_tagged_by_quorum(&self, delivery: &Delivery, digest: &Digest, keys: &TagKeys) -> bool {
+    /// A bit for each replica of the source whose tag is true.
+    fn true_taggers(&self, delivery: &Delivery, digest: &Digest, keys: &TagKeys) -> u8 {
         let tags = match self {
             Self::Whole(proof) => proof.tags_for(keys.index()),
             Self::Excerpt(excerpt) => excerpt.tags,
@@ -158,6 +160,6 @@ impl Evidence {
         let is_true = |&(sender, tag): &(_, Option<u64>)| {
             tag.is_some_and(|tag| keys.is_by_replica(sender, digest, &Tags([tag; REPLICAS])))
         };
-        delivery.source.replicas().zip(tags).filter(is_true).count() >= QUORUM
+        delivery.source.replicas().zip(tags).filter(is_true).map(|(it, _)| 1 << it.index).sum()
     }
 }

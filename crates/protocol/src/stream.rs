@@ -11,8 +11,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
 use crate::{
-    Certified, Credit, Digest, Domain, Evidence, Message, Network, ProofError, REPLICAS, Salt,
-    ShardId, SignatureBatch, TagKeys, TaggedHead, Tags,
+    Certified, Credit, Digest, Domain, Evidence, Message, Network, ProofError, QUORUM, REPLICAS,
+    Salt, ShardId, SignatureBatch, TagKeys, TaggedHead, Tags,
     format::FORMAT,
     merkle::{self, Path},
 };
@@ -174,6 +174,19 @@ impl SliceProof {
         delivery: &Delivery,
         batch: &mut SignatureBatch,
     ) -> Result<(), ProofError> {
+        self.check_beside(0, network, receiver, delivery, batch)
+    }
+
+    /// The same, given a bit for each replica whose tag on the delivery's head is true. It takes only
+    /// as many others' signatures as make a quorum with those.
+    pub(crate) fn check_beside(
+        &self,
+        taggers: u8,
+        network: &Network,
+        receiver: ShardId,
+        delivery: &Delivery,
+        batch: &mut SignatureBatch,
+    ) -> Result<(), ProofError> {
         self.check_form(delivery)?;
         let digests = Batch::digests(delivery.batches.iter().map(Arc::as_ref));
         let head = delivery.head(digests.into_iter(), (self.link, &self.later));
@@ -183,7 +196,16 @@ impl SliceProof {
         {
             return Err(ProofError::Path);
         }
-        self.certified.check(network, delivery.source, batch)
+        let Certified { header, certificate } = &self.certified;
+        self.certified.check(network, delivery.source, &mut SignatureBatch::default())?;
+        let (then, vote) = (network.at(header.epoch())?, header.finalize_vote().digest(network));
+        let others = certificate.signed().filter(|(index, _)| taggers & 1 << index == 0);
+        for (index, signature) in others.take(QUORUM.saturating_sub(taggers.count_ones() as usize))
+        {
+            let signer = then.replica(header.shard.replica(index)).ok_or(ProofError::Signers)?;
+            batch.push(&signer.key, vote, signature);
+        }
+        Ok(())
     }
 
     /// Checks all that takes no hashing: that its header is the one that `delivery` names, and that

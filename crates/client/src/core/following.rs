@@ -27,7 +27,7 @@ const OUTRUN_FOR: Duration = Duration::from_secs(1);
 const STRIDE: usize = 3;
 
 pub struct Following {
-    /// This client's order of preference, from a random start so that clients spread evenly.
+    /// This client's order of preference, from a start that is usually random, so that clients spread evenly.
     order: [ReplicaId; REPLICAS],
     /// The replicas that share a site with each.
     neighbours: [ReplicaSet; REPLICAS],

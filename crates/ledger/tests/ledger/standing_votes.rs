@@ -244,11 +244,13 @@ fn heartbeats_keep_a_vote_fresh_through_a_pause_and_stop_soon_after_the_last_tra
         };
         (0..blocks).filter(beat).count()
     };
-    assert_eq!(beats(&mut world, 25), 3);
+    assert_eq!(beats(&mut world.clone(), 25), 0, "a lone transfer's own lease outlasts its warmth");
+    world.play("send second 0:0=1 -> 1:0=1 \n settle");
+    assert_eq!(beats(&mut world, 25), 4);
     world.play("send a 0:0=1 -> 1:0=1 \n expect a committed \n settle");
 
     (0..20).for_each(|_| _ = world.play("send b 0:0=1 -> 1:0=1 \n settle"));
-    assert_eq!(beats(&mut world, 60), 14);
+    assert_eq!(beats(&mut world, 60), 12);
     assert_eq!(beats(&mut world, 60), 0);
     world.play("send c 0:0=1 -> 1:0=1 \n expect c undecided").aftermath();
 }

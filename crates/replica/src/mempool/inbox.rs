@@ -220,12 +220,15 @@ impl Mempool {
         let (is_direct, is_suspect) = (sender.shard == source, self.inbox.suspects(sender, when));
         let slice = without_past(&slice, settled.received(source), SLICE_WEIGHT);
         // So a liar can have us pass on only one slice of each kind for each of its shard's blocks.
-        if is_direct && self.inbox.has_as_late(sender, &slice) {
+        let is_repeat = self.inbox.has_as_late(sender, &slice);
+        if is_direct && is_repeat {
             return None;
         }
         let proposers @ [next, _] = schedule.reachable_proposers();
         let is_usable = slice.delivery.first <= settled.received(source);
-        let is_passed_on = is_direct && is_usable && next != host.me.index;
+        // One from a peer may have crossed our block, and would otherwise wait for its source to repeat it.
+        let is_stray = is_direct || (!is_repeat && schedule.has_just_proposed());
+        let is_passed_on = is_stray && is_usable && next != host.me.index;
         // A forgery passed on in our name would displace a true slice that we passed on.
         let keys = Some(&host.tag_keys).filter(|_| !is_suspect);
         if (is_passed_on || is_suspect || frame_bytes > UNCHECKED_BYTES)

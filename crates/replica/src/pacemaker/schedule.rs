@@ -70,6 +70,11 @@ impl Schedule<'_> {
         [(); 2].map(|()| upcoming.next().expect("the rotation has no end"))
     }
 
+    /// Whether the latest block that is known to have been chosen is ours. Peers may not know of it yet.
+    pub fn has_just_proposed(&self) -> bool {
+        leaders::leader(self.pacemaker.me.shard, self.open_view() - 1) == self.pacemaker.me.index
+    }
+
     /// The first view whose block is not known to have been chosen.
     fn open_view(&self) -> u64 {
         let mut view = self.chain.next_open_view(self.progress.view.max(self.chain.tip().view + 1));

@@ -296,6 +296,33 @@ async fn a_follower_whose_tags_are_false_asks_each_leader_once_and_no_view_is_lo
     assert_eq!(BTreeSet::from_iter(whole), BTreeSet::from_iter(asked));
 }
 
+/// Its source never repeats it, and the replica that it reaches will not lead again for a rotation.
+#[tokio::test(start_paused = true)]
+async fn a_slice_that_a_peer_passes_on_just_too_late_is_in_the_next_block() {
+    let mut shard = Shard::one_of_two().await;
+    shard.must_pay(Duration::from_secs(5)).await;
+    let (wires, plans) = (shard.wires.clone(), Arc::new(Mutex::new(Vec::new())));
+    let noted = plans.clone();
+    wires.tap(move |_, _, _, message| {
+        if let PeerMessage::Plan(plan) = message {
+            noted.lock().unwrap().push((plan.view, plan.inputs.deliveries.len()));
+        }
+        true
+    });
+    let mut other = Participant::new(&wires);
+    let requests = vec![transfer(&wires, (1, 0), 1, &mut other.rng)];
+    let inputs = Inputs { frames: other.frames(requests), ..Inputs::default() };
+    other.finalize(1, wires.true_date_ms(), &inputs);
+    while plans.lock().unwrap().is_empty() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    let (view, _) = plans.lock().unwrap()[0];
+    let [leader, peer] = [view, view + 3].map(|view| leaders::leader(SHARD, view));
+    wires.say(peer, leader, &PeerMessage::Slice(other.slice().into()), Duration::ZERO);
+    sleep(Duration::from_secs(1)).await;
+    assert!(plans.lock().unwrap().contains(&(view + 1, 1)));
+}
+
 /// A proof stays true if it begins at the stream's first batch, however long ago that was taken. The
 /// liars of nine shards could so make every leader's plan longer than a frame.
 #[tokio::test(start_paused = true)]

@@ -1,24 +1,18 @@
 //! A set of one shard's accounts, which is copied for every block and seldom changes.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{AccountId, CooperativeId, Cover, Digest, Domain};
 
+use super::shared::SharedList;
+
 const COVERS: Domain = Domain::new("tallyport covers");
 
-/// A [`Cover`] for each of some cooperatives. A clone shares them, and their digest.
+/// A [`Cover`] for each of some cooperatives, ascending. A clone shares them, and their digest.
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
-pub(super) struct Covers(Arc<Shared>);
-
-#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
-struct Shared {
-    /// Ascending by cooperative.
-    list: Vec<Arc<Cover>>,
-    #[borsh(skip)]
-    digest: OnceLock<Digest>,
-}
+pub(super) struct Covers(SharedList<Arc<Cover>>);
 
 impl Covers {
     pub fn contains(&self, id: AccountId) -> bool {
@@ -27,46 +21,39 @@ impl Covers {
 
     /// Those of its covers that `other` does not have as they are.
     pub fn beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Arc<Cover>> {
-        let candidates = if self.digest() == other.digest() { &[] } else { &self.0.list[..] };
+        let candidates = if self.digest() == other.digest() { &[] } else { &self.0[..] };
         candidates.iter().filter(|&cover| other.of(cover.cooperative()) != Some(cover))
     }
 
     /// Puts a cover in the place of its cooperative's.
     pub fn replace(&mut self, cover: Arc<Cover>) {
         match self.place(cover.cooperative()) {
-            Ok(place) => self.list_mut()[place] = cover,
-            Err(place) => self.list_mut().insert(place, cover),
+            Ok(place) => self.0.edit()[place] = cover,
+            Err(place) => self.0.edit().insert(place, cover),
         }
     }
 
     /// The cover of a cooperative that has one.
     pub fn edit(&mut self, cooperative: CooperativeId) -> &mut Cover {
         let place = self.place(cooperative).expect("a shard changes only its residents' accounts");
-        Arc::make_mut(&mut self.list_mut()[place])
+        Arc::make_mut(&mut self.0.edit()[place])
     }
 
     pub fn digest(&self) -> Digest {
-        *self.0.digest.get_or_init(|| COVERS.hash(&self.0.list))
+        self.0.digest(|covers| COVERS.hash(covers))
     }
 
     pub fn of(&self, cooperative: CooperativeId) -> Option<&Arc<Cover>> {
-        Some(&self.0.list[self.place(cooperative).ok()?])
+        Some(&self.0[self.place(cooperative).ok()?])
     }
 
     fn place(&self, cooperative: CooperativeId) -> Result<usize, usize> {
-        self.0.list.binary_search_by_key(&cooperative, |cover| cover.cooperative())
-    }
-
-    fn list_mut(&mut self) -> &mut Vec<Arc<Cover>> {
-        let shared = Arc::make_mut(&mut self.0);
-        shared.digest.take();
-        &mut shared.list
+        self.0.binary_search_by_key(&cooperative, |cover| cover.cooperative())
     }
 }
 
 impl From<&format_1::commit::standing::covers::Covers> for Covers {
     fn from(old: &format_1::commit::standing::covers::Covers) -> Self {
-        let list = old.0.list.iter().map(|cover| Arc::new(cover.as_ref().into())).collect();
-        Self(Arc::new(Shared { list, digest: OnceLock::new() }))
+        Self(old.0.list.iter().map(|cover| Arc::new(cover.as_ref().into())).collect())
     }
 }

@@ -34,8 +34,6 @@ pub(super) struct Given {
     heeded: Covers,
     /// What the votes cover with those that it has not answered, if there are any.
     unheeded: Option<Covers>,
-    /// Whether home is to be told of any change in the offer.
-    is_due: bool,
     /// The cooperatives of which the unanswered votes cover an account that has since been withdrawn.
     outdated: BTreeSet<CooperativeId>,
     /// Those of them whose votes have been suspended.
@@ -54,7 +52,7 @@ impl Given {
 
     pub fn summary(&self) -> impl BorshSerialize {
         let covers = (self.heeded.digest(), self.unheeded.as_ref().map(Covers::digest));
-        (self.number, covers, self.is_due, self.outdated.clone(), self.suspended.clone())
+        (self.number, covers, self.outdated.clone(), self.suspended.clone())
     }
 }
 
@@ -67,8 +65,8 @@ impl Standing {
     /// Takes an account off the offer, and has every home told that holds a vote for it.
     pub fn withdraw(&mut self, id: AccountId) {
         self.offer.edit(id.cooperative).remove(id.member);
-        self.given.iter_mut().for_each(|given| given.is_due |= given.latest().contains(id));
-        for given in &mut self.given {
+        for (given, is_due) in self.given.edit().iter_mut().zip(&mut self.is_due) {
+            *is_due |= given.latest().contains(id);
             if given.unheeded.as_ref().is_some_and(|it| it.contains(id)) {
                 given.outdated.insert(id.cooperative);
             }
@@ -83,12 +81,12 @@ impl Standing {
 
     /// Notes that a home pays this shard's accounts, and so has a use for its vote.
     pub fn invite(&mut self, home: ShardId) {
-        self.given[home.index()].is_due = true;
+        self.is_due[home.index()] = true;
     }
 
     /// Takes home's answer. The one to the latest vote ends the handshake.
     pub fn heeded(&mut self, home: ShardId, number: u64) {
-        let given = &mut self.given[home.index()];
+        let given = &mut self.given.edit()[home.index()];
         if let Some(covers) = given.unheeded.take_if(|_| number == given.number) {
             given.heeded = covers;
             given.outdated.clear();
@@ -99,12 +97,16 @@ impl Standing {
 impl Execution<'_> {
     /// Votes on each cooperative whose offer has changed, for each home that is due to be told.
     pub(in crate::commit) fn give_standing_votes(&mut self) {
-        let Standing { offer, given, .. } = &mut self.books.standing;
-        for (given, stream) in given.iter_mut().zip(&mut self.books.streams) {
-            if !given.is_due || given.unheeded.is_some() {
+        let Standing { offer, given, is_due, .. } = &mut self.books.standing;
+        for (home, stream) in self.books.streams.iter_mut().enumerate() {
+            if !is_due[home] || given[home].unheeded.is_some() {
                 continue;
             }
-            given.is_due = false;
+            is_due[home] = false;
+            if given[home].suspended.is_empty() && given[home].heeded.digest() == offer.digest() {
+                continue;
+            }
+            let given = &mut given.edit()[home];
             let suspended = mem::take(&mut given.suspended);
             let changed = offer.beyond(&given.heeded);
             let changed = changed.filter(|cover| !suspended.contains(&cover.cooperative()));
@@ -118,7 +120,11 @@ impl Execution<'_> {
 
     /// Keeps this block's acknowledgement from renewing a vote whose withdrawal has to wait.
     pub(in crate::commit) fn suspend_outdated_votes(&mut self, home: ShardId) {
-        let given = &mut self.books.standing.given[home.index()];
+        let given = &self.books.standing.given[home.index()];
+        if given.outdated.is_subset(&given.suspended) {
+            return;
+        }
+        let given = &mut self.books.standing.given.edit()[home.index()];
         for &cooperative in &given.outdated {
             if given.suspended.insert(cooperative) {
                 let cover = Cover::new(cooperative, []).into();
@@ -153,7 +159,6 @@ impl From<&format_1::commit::standing::giving::Given> for Given {
             number: old.number,
             heeded: (&old.heeded).into(),
             unheeded: old.unheeded.as_ref().map(Covers::from),
-            is_due: old.is_due,
             outdated: old.outdated.clone(),
             suspended: old.suspended.clone(),
         }

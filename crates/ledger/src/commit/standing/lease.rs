@@ -20,6 +20,7 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_format_1::{self as format_1, commit::standing::lease::Lease as OldLease};
 
 use crate::{stream::Stream, timers::Timers};
 
@@ -119,5 +120,11 @@ impl Lease {
                 self.marks.push_back(Mark { sent, at_ms: now_ms, view, told: None });
             }
         }
+    }
+}
+
+impl From<&OldLease> for Lease {
+    fn from(OldLease { ends_ms, view, marks, sent, warm_until_ms, .. }: &OldLease) -> Self {
+        format_1::recode(&(ends_ms, view, marks, sent, warm_until_ms))
     }
 }

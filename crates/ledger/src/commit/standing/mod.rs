@@ -25,13 +25,19 @@ mod covers;
 mod giving;
 mod lease;
 mod relying;
+mod shared;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
-use tallyport_protocol::{AccountId, AccountStatus, CooperativeId, Cover, Network, ShardId};
+use tallyport_protocol::{
+    AccountId, AccountStatus, CooperativeId, Cover, Domain, Network, ShardId,
+};
 
-use self::{covers::Covers, giving::Given, relying::Held};
+use self::{covers::Covers, giving::Given, lease::Lease, shared::SharedList};
 use crate::accounts::Table;
+
+const GIVEN: Domain = Domain::new("tallyport given votes");
+const HELD: Domain = Domain::new("tallyport held votes");
 
 /// The standing votes between this shard and all others.
 #[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
@@ -39,9 +45,13 @@ pub(crate) struct Standing {
     /// The accounts that this shard would vote for now. All are open.
     offer: Covers,
     /// By home.
-    given: Vec<Given>,
+    given: SharedList<Given>,
+    /// Whether each home is to be told of any change in the offer.
+    is_due: Vec<bool>,
+    /// What each giver's votes cover.
+    held: SharedList<Covers>,
     /// By giver.
-    held: Vec<Held>,
+    leases: Vec<Lease>,
 }
 
 impl Standing {
@@ -55,7 +65,13 @@ impl Standing {
             let members = std::iter::from_fn(|| Some(open.next_if(is_member)?.member));
             offer.replace(Cover::new(cooperative, members).into());
         }
-        Self { offer, given: vec![Given::default(); shards], held: vec![Held::default(); shards] }
+        Self {
+            offer,
+            given: (0..shards).map(|_| Given::default()).collect(),
+            is_due: vec![false; shards],
+            held: (0..shards).map(|_| Covers::default()).collect(),
+            leases: vec![Lease::default(); shards],
+        }
     }
 
     /// Begins the offer of a cooperative that has no account yet.
@@ -65,23 +81,24 @@ impl Standing {
 
     /// Whether it is for a network of this many shards.
     pub fn fits(&self, shards: usize) -> bool {
-        [self.given.len(), self.held.len()] == [shards; 2]
+        [self.given.len(), self.is_due.len(), self.held.len(), self.leases.len()] == [shards; 4]
     }
 
     /// Commits to its leases.
     pub fn leases(&self) -> impl BorshSerialize {
-        Vec::from_iter(self.held.iter().map(Held::lease))
+        &self.leases
     }
 
     /// The same without their views, which matter only to a leader that calls some view stale.
     pub fn lease_times(&self) -> impl BorshSerialize {
-        Vec::from_iter(self.held.iter().map(|held| held.lease().times()))
+        Vec::from_iter(self.leases.iter().map(Lease::times))
     }
 
     /// Commits to all the rest of it.
     pub fn summary(&self) -> impl BorshSerialize {
-        let given = Vec::from_iter(self.given.iter().map(Given::summary));
-        (self.offer.digest(), given, Vec::from_iter(self.held.iter().map(Held::summary)))
+        let given = |all: &[Given]| GIVEN.hash(&Vec::from_iter(all.iter().map(Given::summary)));
+        let held = |all: &[Covers]| HELD.hash(&Vec::from_iter(all.iter().map(Covers::digest)));
+        (self.offer.digest(), self.given.digest(given), &self.is_due, self.held.digest(held))
     }
 }
 
@@ -90,7 +107,9 @@ impl From<&format_1::commit::standing::Standing> for Standing {
         Self {
             offer: (&old.offer).into(),
             given: old.given.iter().map(Given::from).collect(),
-            held: old.held.iter().map(Held::from).collect(),
+            is_due: old.given.iter().map(|given| given.is_due).collect(),
+            held: old.held.iter().map(|held| Covers::from(&held.covers)).collect(),
+            leases: old.held.iter().map(|held| Lease::from(&held.lease)).collect(),
         }
     }
 }

@@ -1,36 +1,16 @@
 //! Home's part: keep the votes, and commit on them.
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_format_1 as format_1;
 use tallyport_protocol::{Credit, Message, Posting, RequestKey, ShardId, Side, StandingVote};
 
-use super::{Covers, lease::Lease};
 use crate::{
     books::Books,
     commit::{Execution, home::net},
 };
 
-/// What one giver has told this shard.
-#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
-pub(super) struct Held {
-    covers: Covers,
-    lease: Lease,
-}
-
-impl Held {
-    pub fn summary(&self) -> impl BorshSerialize {
-        self.covers.digest()
-    }
-
-    pub fn lease(&self) -> &Lease {
-        &self.lease
-    }
-}
-
 impl Books {
     /// Whether a shard's lease was fresh as of these books.
     pub fn was_up(&self, shard: ShardId) -> bool {
-        self.standing.held[shard.index()].lease.is_fresh(self.timers.claimed_ms())
+        self.standing.leases[shard.index()].is_fresh(self.timers.claimed_ms())
     }
 
     /// An id's time by the books' timers, given the books' date.
@@ -42,21 +22,20 @@ impl Books {
 impl Execution<'_> {
     /// Takes a vote in place of the last, and says so after every credit made under that one.
     pub(in crate::commit) fn heed(&mut self, giver: ShardId, vote: &StandingVote) {
-        let held = &mut self.books.standing.held[giver.index()];
-        held.covers.replace(vote.cover.clone());
+        self.books.standing.held.edit()[giver.index()].replace(vote.cover.clone());
         self.send(giver, Message::Heeded(vote.number));
     }
 
     /// Whether a shard's lease is fresh for this request.
     pub(in crate::commit) fn is_up(&self, key: RequestKey, shard: ShardId) -> bool {
-        let lease = &self.books.standing.held[shard.index()].lease;
+        let lease = &self.books.standing.leases[shard.index()];
         let now_ms = self.books.timers.claimed_ms().max(self.books.made_ms(key, self.now_ms));
         lease.is_fresh(now_ms) && lease.view() > self.stale_view
     }
 
     /// Tells the block's voters that it has taken a shard to be [up](Self::is_up).
     pub(in crate::commit) fn use_lease(&mut self, shard: ShardId) {
-        let lease = &self.books.standing.held[shard.index()].lease;
+        let lease = &self.books.standing.leases[shard.index()];
         let elapsed_ms = self.books.timers.elapsed_ms();
         let lapse_ms = self.now_ms.saturating_add(lease.ends_ms()).saturating_sub(elapsed_ms);
         self.shelf_life.until_ms = self.shelf_life.until_ms.min(lapse_ms);
@@ -70,7 +49,7 @@ impl Execution<'_> {
         giver: ShardId,
         postings: &[Posting],
     ) -> bool {
-        let covers = &self.books.standing.held[giver.index()].covers;
+        let covers = &self.books.standing.held[giver.index()];
         self.is_up(key, giver)
             && postings.iter().all(|it| it.side == Side::Credit && covers.contains(it.account))
     }
@@ -85,13 +64,13 @@ impl Execution<'_> {
     /// Notes a transfer that could use this shard's vote.
     pub(in crate::commit) fn keep_warm(&mut self, giver: ShardId) {
         let (now_ms, lease_ms) = self.lease_times();
-        self.books.standing.held[giver.index()].lease.warm(now_ms, lease_ms);
+        self.books.standing.leases[giver.index()].warm(now_ms, lease_ms);
     }
 
     /// Takes every shard to be up as the network begins, since none can have been heard from.
     pub(in crate::commit) fn begin_leases(&mut self) {
         let ((now_ms, lease_ms), view) = (self.lease_times(), self.view);
-        self.books.standing.held.iter_mut().for_each(|it| it.lease.begin(now_ms + lease_ms, view));
+        self.books.standing.leases.iter_mut().for_each(|it| it.begin(now_ms + lease_ms, view));
     }
 
     /// Renews a giver's lease by what it has just acknowledged, when it had sent so many batches.
@@ -99,7 +78,7 @@ impl Execution<'_> {
         let stream = &self.books.streams[giver.index()];
         let (acknowledged, received) = (stream.unacknowledged().start, stream.received());
         let (_, lease_ms) = self.lease_times();
-        let lease = &mut self.books.standing.held[giver.index()].lease;
+        let lease = &mut self.books.standing.leases[giver.index()];
         lease.acknowledge(acknowledged, sent);
         lease.renew(received, lease_ms);
     }
@@ -108,34 +87,17 @@ impl Execution<'_> {
     pub(in crate::commit) fn tend_leases(&mut self) {
         let (now_ms, lease_ms) = self.lease_times();
         let has_votes = self.network.rules().standing_vote_ms > 0;
-        for (held, stream) in self.books.standing.held.iter_mut().zip(&mut self.books.streams) {
-            if has_votes && held.lease.wants_heartbeat(stream, now_ms, lease_ms) {
+        for (lease, stream) in self.books.standing.leases.iter_mut().zip(&mut self.books.streams) {
+            if has_votes && lease.wants_heartbeat(stream, now_ms, lease_ms) {
                 stream.send(Message::Heartbeat, 0);
             }
             let sent = stream.unacknowledged().end + u64::from(stream.is_being_written());
-            held.lease.mark(sent, self.view, &self.books.timers, lease_ms);
+            lease.mark(sent, self.view, &self.books.timers, lease_ms);
         }
     }
 
     /// The time now, and the length of a lease.
     fn lease_times(&self) -> (u64, u64) {
         (self.books.timers.elapsed_ms(), self.network.rules().lease_ms())
-    }
-}
-
-impl From<&format_1::commit::standing::relying::Held> for Held {
-    fn from(old: &format_1::commit::standing::relying::Held) -> Self {
-        let format_1::commit::standing::lease::Lease {
-            ends_ms,
-            view,
-            marks,
-            sent,
-            warm_until_ms,
-            ..
-        } = &old.lease;
-        Self {
-            covers: (&old.covers).into(),
-            lease: format_1::recode(&(ends_ms, view, marks, sent, warm_until_ms)),
-        }
     }
 }

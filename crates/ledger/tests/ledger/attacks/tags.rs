@@ -208,6 +208,21 @@ fn attack_24_true_tags_are_replayed_from_another_vote_shard_or_network() {
 }
 
 #[test]
+fn true_tags_and_true_signatures_make_a_quorum_only_if_five_replicas_gave_them() {
+    let (world, _, tagged) = uncertified_slice();
+    let Slice { delivery, proof } = world.slice(SOURCE, RECEIVER);
+    let inputs = Inputs { deliveries: vec![delivery], ..Inputs::default() };
+    let signers = Vec::from_iter(proof.certified.certificate.signed().map(|(index, _)| index));
+    for (taggers, spoiled) in (0..5).flat_map(|taggers| (0..5).map(move |it| (taggers, it))) {
+        let tags = tags(&world, SOURCE, &signers[..taggers], RECEIVER, &tagged);
+        let mut proof = SliceProof { tags, ..proof.clone() };
+        proof.certified.certificate.signatures[spoiled] = SPOILED;
+        let expected = if spoiled < taggers { &EVERYONE[..] } else { &NOBODY };
+        assert_eq!(voters(&world, RECEIVER, &inputs, &[proof.into()]), expected);
+    }
+}
+
+#[test]
 fn tags_on_the_head_of_a_block_of_another_format_prove_nothing() {
     let (world, slice, _) = uncertified_slice();
     let mut old = slice.clone();
