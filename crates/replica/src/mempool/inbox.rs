@@ -227,7 +227,8 @@ impl Mempool {
         let proposers @ [next, _] = schedule.reachable_proposers();
         let is_usable = slice.delivery.first <= settled.received(source);
         // One from a peer may have crossed our block, and would otherwise wait for its source to repeat it.
-        let is_stray = is_direct || (!is_repeat && schedule.has_just_proposed());
+        let is_stray =
+            is_direct || (!is_repeat && next != sender.index && schedule.has_just_proposed());
         let is_passed_on = is_stray && is_usable && next != host.me.index;
         // A forgery passed on in our name would displace a true slice that we passed on.
         let keys = Some(&host.tag_keys).filter(|_| !is_suspect);
