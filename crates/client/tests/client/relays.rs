@@ -302,3 +302,19 @@ async fn a_repeat_of_a_young_commit_dials_as_soon_as_the_relay_has_failed_to_bri
     stage.say(dialled, away);
     assert_eq!(call.await.unwrap().unwrap().outcome(), Outcome::Committed);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_clients_of_a_home_share_a_relay_only_among_many_shards() {
+    for (shards, is_shared) in [(4, false), (16, true)] {
+        let mut relays = BTreeSet::new();
+        for seed in 0..8 {
+            let shards = Shards::new(shards);
+            let cooperatives = [(CooperativeId(0), shards.keyring.cooperatives[0].clone())].into();
+            let credentials = Credentials { cooperatives, auditor: None };
+            let stage = Stage::acting_for(credentials, shards, Config::default(), seed);
+            stage.client.warm_up();
+            relays.extend(appointed(&stage.heard_after(600).await));
+        }
+        assert_eq!(relays.len() == 1, is_shared, "{relays:?}");
+    }
+}

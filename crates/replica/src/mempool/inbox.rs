@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use rand::CryptoRng;
 use tallyport_ledger::Branch;
-use tallyport_protocol::{Batch, Delivery, Network, ReplicaId, ShardId, Slice};
+use tallyport_protocol::{Batch, Delivery, Network, ReplicaId, ShardId, Slice, TagKeys};
 
 use super::Mempool;
 use crate::{
@@ -165,11 +165,12 @@ impl Inbox {
         &mut self,
         network: &Network,
         me: ShardId,
+        keys: Option<&TagKeys>,
         now: Duration,
         rng: &mut impl CryptoRng,
     ) {
         for slices in self.slices.values_mut() {
-            let lies = slices.extract_if(.., |_, slice| !slice.convinces(network, me, None, rng));
+            let lies = slices.extract_if(.., |_, slice| !slice.convinces(network, me, keys, rng));
             self.suspects.extend(lies.map(|((sender, _), _)| (sender, now + SUSPICION)));
         }
     }

@@ -65,6 +65,8 @@ pub(crate) struct Filling<'a> {
     pub throttle: Throttle,
     /// Whether each source of inputs is to be checked by itself.
     pub is_wary: bool,
+    /// Whether the leader takes slices on their tags.
+    pub takes_tags: bool,
     /// Whether a request must wait for a quicker block, or for one that can abort it.
     pub is_risky: &'a dyn Fn(&Request) -> bool,
     pub now: Duration,
@@ -126,7 +128,7 @@ impl Mempool {
         host: &Host,
         parent: Branch<'_>,
         plan: &mut Plan,
-        Filling { room, latency, throttle, is_wary, is_risky, now }: Filling<'_>,
+        Filling { room, latency, throttle, is_wary, takes_tags, is_risky, now }: Filling<'_>,
         rng: &mut impl CryptoRng,
     ) -> Vec<Frame> {
         let Self { queues, inbox, previews, .. } = self;
@@ -134,7 +136,13 @@ impl Mempool {
         let room = room.min(network.rules().block_weight);
         plan.inputs.amendment = self.steps.next(parent).map(Box::new);
         if is_wary {
-            inbox.purge(&host.network, host.me.shard, now, rng);
+            inbox.purge(
+                &host.network,
+                host.me.shard,
+                takes_tags.then_some(&host.tag_keys),
+                now,
+                rng,
+            );
         }
         // What other shards have started cannot lapse, so it goes first.
         let slices = inbox.select(parent, room, view).into_iter();
