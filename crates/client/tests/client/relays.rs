@@ -308,7 +308,7 @@ async fn the_clients_of_a_home_share_a_relay_only_among_many_shards() {
     for (shards, is_shared) in [(4, false), (16, true)] {
         let mut relays = BTreeSet::new();
         for seed in 0..8 {
-            let shards = Shards::new(shards);
+            let shards = Shards::numbering(shards, 16);
             let cooperatives = [(CooperativeId(0), shards.keyring.cooperatives[0].clone())].into();
             let credentials = Credentials { cooperatives, auditor: None };
             let stage = Stage::acting_for(credentials, shards, Config::default(), seed);

@@ -43,10 +43,10 @@ const STORED: &[(u32, [&str; 5])] = &[
     (
         2,
         [
-            "2aeff31d3e53fdff",
-            "6abd4aabc2c91bf3",
-            "50e00027228d73b1",
-            "e426b24bdf6ca638",
+            "dc458e28885faf32",
+            "1d5922c2bbfa3931",
+            "2c812e8972c96f77",
+            "06f26200104f2393",
             "ab0a8d42adcd39f5",
         ],
     ),
@@ -55,7 +55,7 @@ const STORED: &[(u32, [&str; 5])] = &[
 /// For each wire version: those of what replicas must agree on, and of the three kinds of message.
 const SAID: &[(u8, [&str; 4])] = &[
     (6, ["06f907b280426e54", "a28bf96ae5b974cc", "15b507eb95a2934e", "f2cbea58c6777196"]),
-    (7, ["b317b2276cd15f8b", "30fc8e7615789056", "a99946690071be93", "8f1f1f5ff17e1fcb"]),
+    (7, ["3445cc546ffa76b5", "30fc8e7615789056", "a99946690071be93", "8f1f1f5ff17e1fcb"]),
 ];
 
 #[test]
