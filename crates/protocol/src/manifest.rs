@@ -187,7 +187,7 @@ pub struct Timing {
     #[serde(default, skip_serializing_if = "is_default")]
     pub send_ahead_ms: u32,
     /// How long before that frame leaves a gateway must read its callers' requests. Until then it
-    /// may coalesce its wake-ups for them. With 0, it reads each at once.
+    /// may coalesce its wake-ups for them. With 0, it reads each at once, and its relay holds back no whole receipt.
     #[serde(default, skip_serializing_if = "is_default")]
     pub read_ahead_ms: u32,
 }
@@ -239,6 +239,8 @@ impl Timing {
             round_trip_ms: 0,
             voting: Voting::ThroughLeader,
             in_step: false,
+            // With 5 and 3, quiet gateways take a third less CPU where blocks are 60 ms apart. They are off because p99 grows
+            // by 3 to 20 ms. Turn them on where gateways lack CPU. See journal/two-passes-a-block.md.
             send_ahead_ms: 0,
             read_ahead_ms: 0,
         }

@@ -71,6 +71,26 @@ impl Place {
     }
 }
 
+/// The [root](Path::root) that each path reaches from its leaf and its position.
+pub(crate) fn roots<'a>(
+    paths: impl Iterator<Item = (&'a Path, u64)> + Clone,
+    leaves: Vec<Digest>,
+) -> Vec<Option<Digest>> {
+    let starts = paths.clone().zip(leaves).map(|((path, at), leaf)| path.fits(at).then_some(leaf));
+    let mut nodes = Vec::from_iter(starts);
+    for level in 0.. {
+        let climbing = paths.clone().zip(&mut nodes).filter(|((path, _), _)| level < path.0.len());
+        let (pairs, nodes): (Vec<_>, Vec<_>) = climbing
+            .filter_map(|((path, at), node)| Some((path.pair(level, (*node)?, at), node)))
+            .unzip();
+        if pairs.is_empty() {
+            break;
+        }
+        nodes.into_iter().zip(parents(&pairs)).for_each(|(node, above)| *node = Some(above));
+    }
+    nodes
+}
+
 /// A whole tree, built once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Tree {

@@ -44,6 +44,11 @@ pub struct Answer {
 }
 
 impl Answer {
+    /// The exit code.
+    pub fn verdict(&self) -> Verdict {
+        self.verdict
+    }
+
     /// The same words, with another exit code.
     pub fn with_verdict(self, verdict: Verdict) -> Self {
         Self { verdict, ..self }
