@@ -27,7 +27,7 @@ const OUTRUN_FOR: Duration = Duration::from_secs(1);
 const STRIDE: usize = 3;
 
 pub struct Following {
-    /// This client's order of preference, from a random start so that clients spread evenly.
+    /// This client's order of preference, from a start that is usually random, so that clients spread evenly.
     order: [ReplicaId; REPLICAS],
     /// The replicas that share a site with each.
     neighbours: [ReplicaSet; REPLICAS],
@@ -109,6 +109,10 @@ impl Following {
     /// Returns whether the replica was being followed.
     pub fn remove(&mut self, replica: ReplicaId) -> bool {
         self.followed.extract_if(.., |followed| followed.replica == replica).count() > 0
+    }
+
+    pub fn pardon(&mut self, index: usize) {
+        self.avoided_until[index] = Moment::default();
     }
 
     pub fn avoid(&mut self, replica: ReplicaId, until: Moment) {

@@ -195,6 +195,11 @@ impl Waits {
         });
     }
 
+    /// Notes a replica's proof of a decision, which too few have vouched for.
+    pub fn vouched(&mut self, now: Moment, from: ReplicaId, key: RequestKey, routes: &mut Routes) {
+        self.update_all(key, |wait, _, _| wait.vouched(now, from, routes));
+    }
+
     /// Notes a replica's word that an id was never decided.
     pub fn never(&mut self, now: Moment, from: ReplicaId, key: RequestKey, routes: &mut Routes) {
         self.update_all(key, |wait, _, _| wait.never(now, from, routes));
