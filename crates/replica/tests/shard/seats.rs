@@ -1,7 +1,11 @@
 //! Changes of seat, and what retired keys and liars can do about them. The wires have seven ends, so a
 //! nominee here runs in place of its seat's holder. The simulator runs the two side by side.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_protocol::{
@@ -17,6 +21,7 @@ use tokio::time::sleep;
 use crate::{
     amendments::last_step,
     shard::{ALL, Shard},
+    streams::transfer,
     wires::{SHARD, vote_in},
 };
 
@@ -34,7 +39,10 @@ struct Changing {
 
 impl Changing {
     async fn with_nominees(seats: &[u8]) -> Self {
-        let shard = Shard::new(0).await;
+        Self::nominate(Shard::new(0).await, seats).await
+    }
+
+    async fn nominate(shard: Shard, seats: &[u8]) -> Self {
         let network = shard.next(&shard.wires.network, 100);
         shard.offer(last_step(&network)).await;
         let nominate = |&index: &u8| {
@@ -150,6 +158,36 @@ async fn a_newcomer_from_which_the_ending_was_hidden_gets_it_while_two_peers_are
     it.shard.wires.state().cut_off = vec![1, 2];
     it.shard.wires.untap();
     it.shard.must_pay(10 * SECOND).await;
+}
+
+/// A tag names its block's own view. Tags from several repeats would add up to a quorum, though no view had one.
+#[tokio::test(start_paused = true)]
+async fn a_vote_to_finalize_a_repeat_brings_no_tags() {
+    let mut it = Changing::nominate(Shard::one_of_two().await, &[6]).await;
+    // Nobody acknowledges this, so each block has a head to tag.
+    it.shard.submit([transfer(&it.shard.wires, (0, 1), 1, &mut StdRng::seed_from_u64(0))]);
+    let (mut last_view, (tagged, seen)) = (None, mpsc::channel());
+    it.shard.wires.tap(move |_, _, _, message| {
+        match message {
+            PeerMessage::Plan(plan) if plan.inputs.amendment.is_some() => {
+                last_view = Some(plan.view)
+            }
+            PeerMessage::Tags(view, _) if term::start_of(*view) == 0 => {
+                _ = tagged.send(last_view.and_then(|last| view.checked_sub(last)));
+            }
+            _ => {}
+        }
+        vote_in(message).is_none_or(|(vote, _)| {
+            !matches!(vote.kind, VoteKind::Finalize { .. }) || Some(vote.view) != last_view
+        })
+    });
+    it.seat(6).await;
+    it.shard.must_pay(10 * SECOND).await;
+    assert_eq!(
+        BTreeSet::from_iter(seen.try_iter().flatten()),
+        [0].into(),
+        "views since the last block"
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -187,32 +187,20 @@ async fn a_one_way_stream_of_credits_is_acknowledged_in_time_to_keep_the_standin
     }
 }
 
-/// A liar sends each replica every slice, with tags that are true for that one alone and a false
-/// certificate. A leader that always went by its tags would lose every view from then on.
-#[tokio::test(start_paused = true)]
-async fn a_liar_that_spoils_the_followers_tags_wastes_one_view_of_each_leader_at_most() {
-    let mut shard = Shard::one_of_two().await;
-    let (wires, given_up) = (shard.wires.clone(), Arc::new(Mutex::new(BTreeSet::new())));
-    shard.must_pay(Duration::from_secs(5)).await;
-    let noted = given_up.clone();
-    wires.tap(move |_, _, _, message| {
-        let vote = vote_in(message).filter(|(vote, _)| vote.kind == VoteKind::Nullify);
-        noted.lock().unwrap().extend(vote.map(|(vote, _)| vote.view));
-        true
-    });
-
-    let mut other = Participant::new(&wires);
+/// For 4 s a liar sends each of these replicas every slice, with tags that are true for that one alone and a false certificate.
+async fn fool_leaders(wires: &Arc<Wires>, leaders: Range<u8>) -> Participant {
+    let mut other = Participant::new(wires);
     let keys = wires.keyring.replicas[REPLICAS..].iter();
     let taggers = Vec::from_iter(keys.map(|key| Tagger::new(&wires.network, key, SHARD)));
     for view in 1..=40 {
-        let requests = vec![transfer(&wires, (1, 0), 1, &mut other.rng)];
+        let requests = vec![transfer(wires, (1, 0), 1, &mut other.rng)];
         other.finalize(
             view,
             wires.true_date_ms(),
             &Inputs { frames: other.frames(requests), ..Inputs::default() },
         );
         let head = other.tagged_digest();
-        for fooled in ALL {
+        for fooled in leaders.clone() {
             let mut slice = other.slice();
             slice.proof.certified.certificate.signatures.rotate_left(1);
             let tags = taggers.iter().map(|tagger| {
@@ -225,6 +213,23 @@ async fn a_liar_that_spoils_the_followers_tags_wastes_one_view_of_each_leader_at
         }
         sleep(Duration::from_millis(100)).await;
     }
+    other
+}
+
+/// A leader that always went by its tags would lose every view from then on.
+#[tokio::test(start_paused = true)]
+async fn a_liar_that_spoils_the_followers_tags_wastes_one_view_of_each_leader_at_most() {
+    let mut shard = Shard::one_of_two().await;
+    let (wires, given_up) = (shard.wires.clone(), Arc::new(Mutex::new(BTreeSet::new())));
+    shard.must_pay(Duration::from_secs(5)).await;
+    let noted = given_up.clone();
+    wires.tap(move |_, _, _, message| {
+        let vote = vote_in(message).filter(|(vote, _)| vote.kind == VoteKind::Nullify);
+        noted.lock().unwrap().extend(vote.map(|(vote, _)| vote.view));
+        true
+    });
+
+    let other = fool_leaders(&wires, ALL).await;
     let given_up = given_up.lock().unwrap().clone();
     let leaders = Vec::from_iter(given_up.into_iter().map(|view| leaders::leader(SHARD, view)));
     assert!(!leaders.is_empty(), "the lie has had no effect");
@@ -236,6 +241,26 @@ async fn a_liar_that_spoils_the_followers_tags_wastes_one_view_of_each_leader_at
     sleep(Duration::from_secs(1)).await;
     let taken = wires.state().slices.iter().map(|(_, it)| it.delivery.acknowledged).max();
     assert_eq!(taken, Some(other.ledger.unacknowledged(SHARD).end), "a true slice is still taken");
+}
+
+/// The votes to nullify the view of a leader that has missed a turn go only to its stand-in.
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_hears_no_vote_against_its_view_is_still_fooled_only_once() {
+    const FOOLED: Range<u8> = 3..7;
+    let shard = Shard::one_of_two().await;
+    let lost = Arc::new(Mutex::new(BTreeSet::new()));
+    let noted = lost.clone();
+    shard.wires.tap(move |_, from, _, message| {
+        let PeerMessage::Plan(plan) = message else { return true };
+        let mut lost = noted.lock().unwrap();
+        lost.extend(plan.proofs.first().map(|_| (from, plan.view)));
+        // Each misses its turns until it has been fooled.
+        !FOOLED.contains(&from) || lost.iter().any(|&(leader, _)| leader == from)
+    });
+    sleep(Duration::from_secs(10)).await;
+    fool_leaders(&shard.wires, FOOLED).await;
+    let lost = lost.lock().unwrap();
+    assert!(lost.iter().map(|&(leader, _)| leader).eq(FOOLED), "these lost views: {lost:?}");
 }
 
 /// What each follower is sent and asks for in 4 s of slices, whose tags are false for the `spoiled`.

@@ -19,6 +19,8 @@ mod journal;
 #[cfg(test)]
 mod model;
 mod rules;
+#[cfg(test)]
+mod scripts;
 mod tally;
 #[cfg(test)]
 mod tests;
