@@ -231,7 +231,7 @@ impl Default for Limits {
             unarchived_bytes: 64 << 30,
             scrub_bytes_per_s: 256 << 10,
             queue_weight: 32_768,
-            proposal_weight: 12_288,
+            proposal_weight: 32_768,
         }
     }
 }

@@ -146,7 +146,7 @@ impl Mempool {
         let is_wanted =
             |request: &Request| is_fresh(parent, request, time_ms) && !is_risky(request);
         let forecast = parent.forecast(view, time_ms, &plan.inputs);
-        let weights = [left, network.rules().block_weight];
+        let weights = [left, network.rules().block_weight, serving::share(room)];
         let Serving { picks, unserved, is_full, stayed, .. } =
             Serving::new(queues.lines(now, latency), (forecast, &is_wanted), view, weights);
         host.setbacks.deferred("window_full", stayed);

@@ -17,9 +17,14 @@ use tallyport_protocol::{Frame, MAX_LEGS, Network, Places, Request, RequestId};
 
 use super::{Via, queues::first_id};
 
-/// A cooperative gets no more of a block once its frames there [cost](Pick::cost) this. Without it one flood
-/// would fill every block, and a shard that is short of CPU would take seconds over each for everyone.
-const SHARE: u32 = 4 * MAX_LEGS as u32;
+/// A cooperative gets no more of a block with this room, once its frames there [cost](Pick::cost) so much. Without
+/// that one flood would fill every block. The room follows the shard's speed, so a slow shard gives only the least.
+pub(super) fn share(room: u32) -> u32 {
+    room.saturating_sub(KEPT_FOR_OTHERS).max(LEAST_SHARE)
+}
+
+const KEPT_FOR_OTHERS: u32 = 10_000;
+const LEAST_SHARE: u32 = 4 * MAX_LEGS as u32;
 
 /// What a frame's signature costs a leader, and a co-signature every replica, in legs.
 const SIGNATURE_COSTS: [u32; 2] = [4, 16];
@@ -90,12 +95,12 @@ struct Line<'a, Frames: Iterator> {
 }
 
 impl<'a> Serving<'a> {
-    /// Chooses about `room` of weight for the block of `view`, and never more than `limit`.
+    /// Chooses about `room` of weight for the block of `view`, never more than `limit`, and about a `share` at most of one cooperative's.
     pub fn new(
         lines: Vec<impl Iterator<Item = (Via, &'a Frame)>>,
         (forecast, is_wanted): (Forecast<'a>, &'a dyn Fn(&Request) -> bool),
         view: u64,
-        [mut room, limit]: [u32; 2],
+        [mut room, limit, share]: [u32; 3],
     ) -> Self {
         let (picks, unserved, is_full, stayed) = Default::default();
         let mut this = Self { forecast, is_wanted, limit, picks, unserved, is_full, stayed };
@@ -116,7 +121,7 @@ impl<'a> Serving<'a> {
         room = room / 2 + half;
 
         let rank = |at: usize, line: &mut Line<'a, _>| {
-            let &(_, next): &(Via, &Frame) = line.frames.peek().filter(|_| line.cost < SHARE)?;
+            let &(_, next): &(Via, &Frame) = line.frames.peek().filter(|_| line.cost < share)?;
             Some(Reverse((line.cost + next.weight(), at)))
         };
         let ranks = lines.iter_mut().enumerate().filter_map(|(at, line)| rank(at, line));
