@@ -32,6 +32,7 @@ mod question;
 mod replica;
 mod request;
 mod reservation;
+mod returns;
 mod session;
 mod statement;
 mod status;
@@ -77,6 +78,8 @@ enum Command {
     Status(status::Args),
     /// Move money, and wait for the certified outcome
     Transfer(request::TransferArgs),
+    /// Pay a credit back, whole or in part, and never more than it brought
+    Return(returns::Args),
     /// Hold money for a payee, accept or reject that, or see how it ended
     #[command(subcommand)]
     Reservation(reservation::Command),
@@ -136,7 +139,7 @@ fn main() -> ExitCode {
     let refuse = |error| Answer::error(Verdict::BadInput, error);
     let asks_one_thing = match &cli.command {
         Command::Transfer(args) => !args.is_payroll(),
-        Command::Account(_) | Command::Lookup(_) | Command::Retry(_) => true,
+        Command::Return(_) | Command::Account(_) | Command::Lookup(_) | Command::Retry(_) => true,
         Command::Amend(args) => args.is_request(),
         Command::Reservation(command) => command.is_request(),
         Command::Balance(_) | Command::Status(_) => true,
@@ -151,6 +154,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Dev(args) => block_on(dev::run(args, matches, format)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Transfer(args) => await_outcome(request::transfer(args)).map(Answer::of_sending),
+        Command::Return(args) => await_outcome(returns::run(args)).map(Answer::of_sending),
         Command::Reservation(command) if command.is_request() => {
             await_outcome(reservation::run(command)).map(Answer::of_sending)
         }

@@ -126,9 +126,9 @@ pub fn is_named(command: &clap::Command, arguments: &[String], error: &clap::Err
     let verbs = arguments.iter().filter_map(|it| Some(command.find_subcommand(it)?.get_name()));
     let has_strayed = arguments.first().is_some_and(|it| it.starts_with('-'));
     let mut verbs = verbs.take(if has_strayed { usize::MAX } else { 1 });
-    let may_send = verbs
-        .any(|it| ["transfer", "account", "retry", "lookup", "amend", "reservation"].contains(&it))
-        || error.kind() == ErrorKind::InvalidSubcommand;
+    let may_send = verbs.any(|it| {
+        ["transfer", "return", "account", "retry", "lookup", "amend", "reservation"].contains(&it)
+    }) || error.kind() == ErrorKind::InvalidSubcommand;
     // Legs beside a file are no payroll that any run can have begun.
     let has_legs = arguments.iter().any(|it| parse_leg(it).is_ok());
     // The flag of the key or the file may be misspelt, and a payroll's id is no key.
