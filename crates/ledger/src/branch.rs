@@ -12,7 +12,7 @@ use crate::{
     accounts::Workspace,
     books::Books,
     commit::{Claim, Closes, Closing, Execution, Reservations},
-    decisions::Hashed,
+    decisions::{Decided, Hashed},
     entries::Daybook,
     ids::{self, Ids, Turnover},
 };
@@ -170,10 +170,7 @@ impl<'a> Branch<'a> {
         let time_ms = Header::child_time_ms(parent.time_ms, time_ms);
         let earlier = self.drafts.iter().map(|draft| &draft.accounts).collect();
         let turnovers = self.drafts.iter().map(|draft| &draft.ids[..]).collect();
-        let (weight, started) = (
-            inputs.weight() as usize,
-            inputs.frames.iter().map(|it| it.items.len()).sum::<usize>(),
-        );
+        let weight = inputs.weight() as usize;
         let threads = Threads::for_weight(weight);
         let mut books = self.books.clone();
         books.admit(network, parent.shard);
@@ -186,9 +183,9 @@ impl<'a> Branch<'a> {
             accounts: Workspace::new(network, parent.shard, &ledger.accounts, earlier),
             ids: ids::Workspace::new(books.ids.len(), &ledger.ids, turnovers),
             books,
-            // Few decisions weigh less than two legs, and few of a block's requests were waiting before it.
+            // Few decisions weigh less than two legs.
             decisions: Vec::with_capacity(weight / 2),
-            requests: Vec::with_capacity(started + started / 16 + 1),
+            requests: Vec::with_capacity(weight / 2),
             daybook: Daybook::new(network.residents(parent.shard)),
             closes: Closes::default(),
             shelf_life: ShelfLife { until_ms: u64::MAX, lease_view: u64::MAX },
@@ -208,17 +205,23 @@ impl<'a> Branch<'a> {
 
         books.note_holds(network.residents(parent.shard));
         let (entries, salt) = (daybook.close(&mut books), books.salt);
-        let (accounts, (hashed, (ids, heads))) = threads.join(
+        let (accounts, (hashed, (ids, requests))) = threads.join(
             || accounts.seal(),
             || {
                 threads.join(
                     || Hashed::new(decisions, entries, salt, threads),
-                    || (ids.seal(&mut books.ids), books.heads()),
+                    || {
+                        (
+                            ids.seal(&mut books.ids),
+                            requests.into_iter().map(Decided::kept).collect(),
+                        )
+                    },
                 )
             },
         );
         let (decisions, roots) = books.file(network, parent, time_ms, hashed, requests);
         let residents = books.residents(network.residents(parent.shard), &accounts.summaries);
+        let heads = books.heads();
         let header = Header {
             shard: parent.shard,
             zero: 0,

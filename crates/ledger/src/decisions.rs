@@ -1,6 +1,6 @@
 //! What a block leaves to history: its decisions, their requests and frames, and its entries.
 
-use std::mem;
+use std::{mem, sync::Arc};
 
 use tallyport_protocol::{
     BlockDecisions, BlockEntries, BookRoots, Decision, DecisionTree, Digest, Finality, Header,
@@ -34,6 +34,23 @@ impl Decisions {
     pub fn with_finality(self, finality: Finality) -> BlockDecisions {
         let Self { list: decisions, requests, frames, entries, .. } = self;
         BlockDecisions { finality, decisions, requests, frames, entries }
+    }
+}
+
+/// A request that a block has decided. It is copied for history only as the block is sealed, which any thread can do.
+pub(crate) enum Decided<'a> {
+    /// It is among the block's inputs.
+    AtOnce(&'a SignedRequest),
+    /// It has waited in the books, as history keeps it.
+    Later(Arc<SignedRequest>),
+}
+
+impl Decided<'_> {
+    pub fn kept(self) -> SignedRequest {
+        match self {
+            Self::AtOnce(signed) => signed.kept(),
+            Self::Later(signed) => Arc::unwrap_or_clone(signed),
+        }
     }
 }
 

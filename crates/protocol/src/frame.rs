@@ -10,6 +10,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use crate::{
     Cooperative, CooperativeId, Digest, Domain, KeptFrame, Keyring, Malformed, Network, Request,
     SecretKey, ShardId, Signature, SignatureBatch, SignedRequest, TagKeys, Tagger, Tags,
+    threads::Threads,
 };
 
 const ITEM: Domain = Domain::new("tallyport item");
@@ -217,11 +218,15 @@ impl Frame {
         keys: Option<&TagKeys>,
         batch: &mut SignatureBatch,
     ) -> Result<(), Malformed> {
-        frames.iter().try_for_each(|frame| frame.check(network, shard))?;
-        for evidence in frames.iter().flat_map(Self::requests).flat_map(|it| &it.evidence) {
-            evidence.check(network, batch)?;
-        }
-        for (frame, digest) in frames.iter().zip(Self::digests(network, frames)) {
+        let check = |frame: &Self| {
+            frame.check(network, shard)?;
+            frame.requests().flat_map(|it| &it.evidence).try_for_each(|it| it.check(network, batch))
+        };
+        let threads = Threads::for_weight(frames.iter().map(|it| 2 * it.items.len()).sum());
+        let (checked, digests) =
+            threads.join(|| frames.iter().try_for_each(check), || Self::digests(network, frames));
+        checked?;
+        for (frame, digest) in frames.iter().zip(digests) {
             let (_, key) = network.signing_key(frame.submitter).expect("the frame is checked");
             let is_true = |(keys, tags): (&TagKeys, _)| {
                 keys.is_by_cooperative(

@@ -181,12 +181,12 @@ impl SignatureBatch {
     #[must_use]
     pub fn verify(self, rng: &mut impl CryptoRng) -> bool {
         CHECKED.set(CHECKED.get() + self.0.len() as u64);
-        let Some(threads) = Threads::for_weight(self.0.len() * SIGNATURE_WEIGHT).0 else {
+        if !Threads::for_weight(self.0.len() * SIGNATURE_WEIGHT).are_several {
             return all_true(&self.0, rng);
-        };
+        }
         let parts = self.0.chunks(self.0.len().div_ceil(THREADS));
         let parts = Vec::from_iter(parts.map(|part| (part, StdRng::from_rng(rng))));
-        threads.install(|| parts.into_par_iter().all(|(part, mut rng)| all_true(part, &mut rng)))
+        parts.into_par_iter().all(|(part, mut rng)| all_true(part, &mut rng))
     }
 }
 

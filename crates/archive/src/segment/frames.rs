@@ -7,6 +7,7 @@
 //!
 //! Most items are the digest of a request that the same block decided, and take a byte or two.
 
+use foldhash::HashMap;
 use tallyport_protocol::{CooperativeId, Decision, Digest, KeptFrame};
 
 use super::{
@@ -16,16 +17,14 @@ use super::{
 
 /// Writes frames, given the digest and the position of each of their submitter's decisions.
 pub fn write(out: &mut Writer, frames: &[KeptFrame], own: impl Iterator<Item = (Digest, u32)>) {
-    let mut unnamed = Vec::from_iter(own.map(|(digest, position)| (digest, Some(position))));
-    unnamed.sort_unstable_by_key(|&(digest, _)| digest);
+    let mut unnamed = HashMap::from_iter(own);
     for frame in frames {
         out.number(frame.key_number);
         out.number(frame.start_by_ms);
         out.value(&frame.signature);
         out.count(frame.items.len());
         for item in &frame.items {
-            let found = unnamed.binary_search_by(|(digest, _)| digest.cmp(item)).ok();
-            match found.and_then(|at| unnamed[at].1.take()) {
+            match unnamed.remove(item) {
                 Some(position) => out.number(1 + u64::from(position)),
                 None => out.value(&(0u8, item)),
             }

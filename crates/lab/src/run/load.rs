@@ -62,7 +62,12 @@ impl Load {
         mut followers: Option<&mut Followers>,
     ) -> Result<Self> {
         let keys = folder.credentials()?;
-        let config = Config { deadline: DEADLINE, heights: heights.clone(), ..Config::default() };
+        let mut config =
+            Config { deadline: DEADLINE, heights: heights.clone(), ..Config::default() };
+        if plan.floods.is_empty() {
+            // A large cooperative gives its client a second of its traffic, as its gateway would need.
+            config.window = config.window.max(busiest_second_of_one(trace));
+        }
         let mut load = Self::default();
         let mut shares =
             share_out(trace, plan.clients.map_or_else(|| clients_for(trace), NonZero::get));
@@ -190,6 +195,15 @@ fn clients_for(trace: &Trace) -> usize {
     let peak = seconds.map(<[_]>::len).max().unwrap_or(0);
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     peak.div_ceil(OPERATIONS_PER_CLIENT_PER_S).min(cores / 2).max(1)
+}
+
+/// The most operations that one cooperative performs in one second.
+fn busiest_second_of_one(trace: &Trace) -> usize {
+    let mut counts = BTreeMap::<_, usize>::new();
+    for (operation, op) in trace.operations().iter().zip(0..) {
+        *counts.entry((operation.at_us / 1_000_000, trace.cooperative(op))).or_default() += 1;
+    }
+    counts.into_values().max().unwrap_or(0)
 }
 
 /// Which client hosts which cooperatives.

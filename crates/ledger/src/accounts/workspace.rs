@@ -5,7 +5,7 @@ use std::mem;
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use tallyport_protocol::{
-    Account, AccountId, AccountStatus, Digest, IndexPage, Network, Page, ShardId,
+    Account, AccountId, AccountStatus, Digest, IndexPage, Network, Page, ShardId, threads::Threads,
 };
 
 use super::{
@@ -189,9 +189,14 @@ impl<'a> Workspace<'a> {
             }
         }
         let layers = ancestors.iter().map(|changes| &changes.accounts[..]).chain([&accounts[..]]);
+        let threads = Threads::for_weight(accounts.len());
+        let mut positions = Vec::from_iter(accounts.iter().map(|(at, _)| at / u64::from(PAGE)));
+        positions.dedup();
         let (page_trees, roots) = table.page_trees.rehash(
             ancestors.iter().map(|changes| &changes.page_trees),
-            hash_pages(table, layers.collect()),
+            threads.in_halves(positions.len(), |it| {
+                hash_pages(table, &positions[it], layers.clone().collect())
+            }),
             |slot| summaries[slot].account_count.div_ceil(PAGE),
         );
         roots.into_iter().for_each(|(slot, root)| summaries[slot].accounts = root);
@@ -209,11 +214,12 @@ impl<'a> Workspace<'a> {
     }
 }
 
-/// The position and the leaf of each page that the last of these layers of changes touches.
-fn hash_pages(table: &Table, mut layers: Vec<&[(u64, Account)]>) -> Vec<(u64, Digest)> {
-    let mut positions =
-        Vec::from_iter(layers[layers.len() - 1].iter().map(|(at, _)| at / u64::from(PAGE)));
-    positions.dedup();
+/// Each of these positions with the leaf of its page, under these layers of changes.
+fn hash_pages(
+    table: &Table,
+    positions: &[u64],
+    mut layers: Vec<&[(u64, Account)]>,
+) -> Vec<(u64, Digest)> {
     let (mut leaves, mut pages) = (Vec::with_capacity(positions.len()), Vec::new());
     for positions in positions.chunks(PAGES_AT_ONCE) {
         let places = positions.iter().map(|&position| {

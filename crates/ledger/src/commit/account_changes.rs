@@ -23,6 +23,7 @@ use tallyport_protocol::{
 };
 
 use super::{Execution, Started, outcome_of};
+use crate::decisions::Decided;
 
 /// A close that waits for standing votes to be withdrawn.
 #[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
@@ -119,7 +120,7 @@ impl Execution<'_> {
             }
             let outcome = outcome_of(verdict.map(drop));
             self.decisions.push(Decision { key, request, outcome, shards: 1 });
-            self.requests.push(Arc::unwrap_or_clone(closing.signed));
+            self.requests.push(Decided::Later(closing.signed));
         }
         reprieved.into_iter().for_each(|account| self.offer_if_open(account));
     }

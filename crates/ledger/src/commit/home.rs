@@ -10,6 +10,7 @@ use tallyport_protocol::{
 };
 
 use super::{Execution, outcome_of};
+use crate::decisions::Decided;
 
 /// A transfer whose home is this shard, and whose votes are not all in.
 #[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
@@ -230,7 +231,7 @@ impl Execution<'_> {
             }
         }
         self.decisions.push(Decision { key, request, outcome: outcome_of(verdict), shards });
-        self.requests.push(Arc::unwrap_or_clone(undecided.signed));
+        self.requests.push(Decided::Later(undecided.signed));
     }
 
     /// Sorts a transfer's legs into home's and those of each other shard.

@@ -86,6 +86,7 @@ use crate::{
     Admission, ShelfLife,
     accounts::Workspace,
     books::Books,
+    decisions::Decided,
     entries::Daybook,
     ids,
     stream::{Stream, light_load},
@@ -113,7 +114,7 @@ pub(crate) struct Execution<'a> {
     /// The outcomes that it has recorded so far.
     pub decisions: Vec<Decision>,
     /// The requests of those of them whose home is this shard.
-    pub requests: Vec<SignedRequest>,
+    pub requests: Vec<Decided<'a>>,
     /// The entries that it has made so far.
     pub daybook: Daybook<'a>,
     /// What its closes would otherwise each search the books for.
@@ -122,9 +123,9 @@ pub(crate) struct Execution<'a> {
     pub shelf_life: ShelfLife,
 }
 
-impl Execution<'_> {
+impl<'a> Execution<'a> {
     /// Executes the block, given the digest of each of its requests.
-    pub fn run(&mut self, parent: &Header, leader: u8, inputs: &Inputs, mut digests: &[Digest]) {
+    pub fn run(&mut self, parent: &Header, leader: u8, inputs: &'a Inputs, mut digests: &[Digest]) {
         let (rules, parent_ms) = (self.network.rules(), parent.time_ms);
         let step_ms = self.books.timers.step(parent_ms, self.now_ms, rules);
         self.books.timers.witness(leader, inputs.ahead_ms, self.now_ms != parent_ms);
@@ -219,7 +220,7 @@ impl Execution<'_> {
     }
 
     /// Starts those of a frame's requests that can start, given their digests.
-    fn take_frame(&mut self, frame: &Frame, digests: &[Digest]) {
+    fn take_frame(&mut self, frame: &'a Frame, digests: &[Digest]) {
         if !self.books.timers.allow_start(frame.start_by_ms) {
             return;
         }
@@ -234,7 +235,7 @@ impl Execution<'_> {
 
     /// Uses up the request's id and starts on it, if it is fresh and has room. Any other id has no effect
     /// and gets no decision: it may have committed long ago, and only history can say. Returns whether it started.
-    fn admit(&mut self, signed: &SignedRequest, digest: Digest, start_by_ms: u64) -> bool {
+    fn admit(&mut self, signed: &'a SignedRequest, digest: Digest, start_by_ms: u64) -> bool {
         let Request { key, action, .. } = &signed.request;
         let taken = (&self.books.streams[..], &self.books.waiting);
         if Room::find(self.network, self.shard, taken, signed, self.now_ms) > Room::InTurn {
@@ -272,7 +273,7 @@ impl Execution<'_> {
             Err(refusal) => (outcome_of(Err(refusal)), 1),
         };
         self.decisions.push(Decision { key: *key, request: digest, outcome, shards });
-        self.requests.push(signed.kept());
+        self.requests.push(Decided::AtOnce(signed));
         true
     }
 

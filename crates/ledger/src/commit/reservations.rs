@@ -22,6 +22,8 @@
 
 use std::io;
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use tallyport_protocol::{
     AccountId, Amount, CooperativeId, Credit, Decision, Digest, Few, Memo, Message, Outcome,
@@ -29,6 +31,7 @@ use tallyport_protocol::{
 };
 
 use super::Execution;
+use crate::decisions::Decided;
 use crate::records::Records;
 
 /// One block looks at no more reservations whose time is up. Each cooperative's part is at least one.
@@ -271,7 +274,7 @@ impl Execution<'_> {
             );
         }
         self.decisions.push(Decision { key, request, outcome: Outcome::Committed, shards });
-        self.requests.push(expiry.into());
+        self.requests.push(Decided::Later(Arc::new(expiry.into())));
     }
 
     fn reservations(&mut self, payer: CooperativeId) -> &mut Reservations {

@@ -1,9 +1,9 @@
 //! Blocks that are executed before they are final, some of which never will be.
 
-use std::slice::from_ref;
+use std::{slice::from_ref, thread};
 
 use tallyport_ledger::Admission;
-use tallyport_protocol::{Amount, ShardId};
+use tallyport_protocol::{Amount, Opening, Rules, ShardId, threads};
 
 use crate::harness::{START_MS, World};
 
@@ -43,6 +43,50 @@ fn drafts_on_drafts_give_what_block_after_final_block_gives() {
     drafts.into_iter().for_each(|draft| world.finalize(draft));
     assert_eq!(world.ledgers[0].snapshot(), stepwise.ledgers[0].snapshot());
     world.play("restart 0 \n expect 0:40 has 70 held 60");
+}
+
+#[test]
+fn heavy_blocks_give_the_same_state_on_several_threads_as_on_one() {
+    let play = || {
+        let mut world = World::with(|manifest| {
+            manifest.opening =
+                Opening::Generated { accounts_per_cooperative: 9_000, balance: Amount(2) };
+            manifest.rules = Rules::new(3, 9_000);
+        });
+        for round in 1..4 {
+            let text = |it: u32| {
+                format!(
+                    "0:{}=1 -> {}:{}=1",
+                    it * round % 9_000,
+                    [3, 3, 3, 1][it as usize % 4],
+                    it * 7 % 9_000
+                )
+            };
+            let requests = Vec::from_iter((0..3_000).map(|it| world.signed(&text(it))));
+            world.submit(&requests);
+        }
+        assert_eq!(world.decisions(HOME).count(), 9_000);
+        world.restart(HOME);
+        (world.ledgers[0].snapshot(), world.history.remove(0))
+    };
+    let with_workers = thread::spawn(move || {
+        threads::allow_workers();
+        play()
+    });
+    assert!(play() == with_workers.join().unwrap());
+}
+
+#[test]
+fn a_frozen_state_stays_as_it_was_while_blocks_become_final() {
+    let mut world = World::new();
+    let [first, later] = [["0:0=10 -> 1:0=10", "open 0:40"], ["0:0=20 -> 0:40=20", "open 0:41"]]
+        .map(|texts| texts.map(|text| world.signed(text)));
+    world.submit(&first);
+    let (before, frozen) = (world.ledgers[0].snapshot(), world.ledgers[0].freeze());
+    world.submit(&later);
+    world.settle(&[HOME, ShardId(1)]);
+    world.play("expect 0:0 has 70");
+    assert_eq!(frozen.snapshot_after(&()), before);
 }
 
 #[test]

@@ -8,7 +8,8 @@ use super::Roots;
 use crate::{
     Decision, Digest, Extract, ExtractLine, ExtractProof, Finality, Header, Line, Memo, Movement,
     ProofError, Salt, Seed, Series, format_1,
-    group::{Groups, Kind},
+    group::{GROUP_LEAVES, Groups, Kind},
+    threads::Threads,
 };
 
 /// An [`Extract`] as it is kept beside its block's decisions, which have the ids and digests.
@@ -45,6 +46,33 @@ impl PackedExtract {
         salt: Salt,
     ) -> Vec<Digest> {
         let seeds = Seed::of_each(salt, Kind::Entries, extracts.iter().map(|it| it.series));
+        let threads = Threads::for_weight(extracts.iter().map(|it| it.movements.len()).sum());
+        threads.in_halves(extracts.len(), |places| {
+            let (mut extracts, mut seeds) = (&extracts[places.clone()], &seeds[places]);
+            let mut roots = Vec::with_capacity(extracts.len());
+            while !extracts.is_empty() {
+                // About a full group's entries at a time, whose tree fits the nearest cache.
+                let mut entries = 0;
+                let last = extracts.iter().position(|it| {
+                    entries += it.movements.len();
+                    entries >= GROUP_LEAVES
+                });
+                let (count, some, its_seeds);
+                count = last.map_or(extracts.len(), |last| last + 1);
+                ((some, extracts), (its_seeds, seeds)) =
+                    (extracts.split_at(count), seeds.split_at(count));
+                roots.extend(Self::seeded_roots(some, its_seeds, memos, decisions));
+            }
+            roots
+        })
+    }
+
+    fn seeded_roots(
+        extracts: &[Self],
+        seeds: &[Seed],
+        memos: &Memos,
+        decisions: &[Decision],
+    ) -> Vec<Digest> {
         let hash = |extracts: &[Self]| {
             let lines = extracts.iter().flat_map(|extract| {
                 let numbered = extract.lines(2, memos, decisions).zip(extract.numbers());
@@ -55,7 +83,7 @@ impl PackedExtract {
         let mut kinds = extracts.chunk_by(|a, b| a.series.has_notices() == b.series.has_notices());
         let mut leaves = kinds.next().map(hash).unwrap_or_default();
         leaves.extend(kinds.flat_map(hash));
-        let blinds = Seed::blinds(extracts.iter().zip(seeds).flat_map(|(extract, seed)| {
+        let blinds = Seed::blinds(extracts.iter().zip(seeds).flat_map(|(extract, &seed)| {
             let placed = extract.movements.iter().zip(0..);
             placed.map(move |((_, movement), at)| (seed, at, movement.private(extract.era)))
         }));

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_archive::history::Custody;
 use tallyport_ledger::{Draft, ShelfLife};
-use tallyport_protocol::{Block, Digest, Evidence, FAULTS, Header, format::FORMAT};
+use tallyport_protocol::{Block, Digest, Evidence, FAULTS, Header, format::FORMAT, with_encoding};
 use tallyport_store::{Log, Position};
 
 use super::{Chain, WORKING_DEPTH};
@@ -277,10 +277,9 @@ impl Candidate {
     }
 
     pub fn log(&mut self, log: &Log) {
-        if self.logged.is_none() {
-            // Until now it may have been the length of a frame, with proofs that are not kept.
-            self.bytes = borsh::object_length(&self.block).unwrap_or_default();
-        }
-        self.logged = Some(Record::Block(self.block.clone()).append_to(log));
+        with_encoding(&Record::Block(self.block.clone()), |record| {
+            // Until now the length may have been that of a frame, with proofs that are not kept.
+            (self.bytes, self.logged) = (record[1..].len(), Some(log.append(record)));
+        });
     }
 }

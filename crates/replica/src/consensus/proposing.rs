@@ -154,8 +154,10 @@ impl Consensus {
         let weight = plan.inputs.weight();
         self.briefing.keep_plan(&plan);
         if weight > LIGHT {
-            // The plan leaves first, so that the others work on it while we do.
-            self.briefing.send_plan(cx, 0..REPLICAS as u8);
+            // The plan leaves first, so that the others work on it while we do. The next leaders need it soonest.
+            let later =
+                (1..REPLICAS as u64).map(|it| leaders::leader(cx.host.me.shard, plan.view + it));
+            self.briefing.send_plan(cx, later);
             yield_now().await;
         }
         let Host { me, clock, tag_keys, .. } = cx.host;

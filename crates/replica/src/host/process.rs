@@ -177,6 +177,7 @@ impl Folder {
         let coalescer = Arc::new(OnceLock::<Coalescer>::new());
         let idle = coalescer.clone();
         let background = background()?;
+        tallyport_protocol::threads::allow_workers();
         let ended = runtime()
             .on_thread_park(move || idle.get().into_iter().for_each(Coalescer::wait))
             .build()?

@@ -27,7 +27,7 @@ use rand::CryptoRng;
 use tallyport_ledger::{Admission, Branch};
 use tallyport_protocol::{
     CONTACTS, CooperativeId, Frame, Inputs, Network, Nonce, REPLICAS, Request, SignatureBatch,
-    wire::Hindrance,
+    threads::Threads, wire::Hindrance,
 };
 
 pub(crate) use self::{inbox::Arrived, submissions::Submitted};
@@ -152,8 +152,10 @@ impl Mempool {
         host.setbacks.deferred("window_full", stayed);
         host.setbacks.deferred("block_full", is_full.into());
         let next = Vec::from_iter(unserved.iter().map(|pick| pick.frame.clone()));
-        let mut frames =
-            Vec::from_iter(picks.iter().map(|pick| (pick.via, pick.to_frame(network))));
+        let threads = Threads::for_weight(picks.iter().map(|it| 2 * it.frame.items.len()).sum());
+        let mut frames = threads.in_halves(picks.len(), |some| {
+            picks[some].iter().map(|pick| (pick.via, pick.to_frame(network))).collect()
+        });
         // A frame that has overtaken its rekey is no forgery.
         frames.retain(|(_, it)| {
             network.signing_key(it.submitter).is_none_or(|(number, _)| it.key_number <= number)

@@ -6,12 +6,9 @@
 //! 3. Requests that found no room in a stream stay behind. Each cooperative's first that is too heavy for its reserve claims a
 //!    [turn](Forecast::take_in_turn) there.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeSet, BinaryHeap},
-    iter::Peekable,
-};
+use std::{cmp::Reverse, collections::BinaryHeap, iter::Peekable};
 
+use foldhash::HashSet;
 use tallyport_ledger::Forecast;
 use tallyport_protocol::{Frame, MAX_LEGS, Network, Places, Request, RequestId};
 
@@ -89,7 +86,7 @@ struct Line<'a, Frames: Iterator> {
     frames: Peekable<Frames>,
     cost: u32,
     /// Two copies of a frame, or two attempts, may have the same id.
-    ids: BTreeSet<RequestId>,
+    ids: HashSet<RequestId>,
     /// Its first request that needs a turn in a stream.
     claim: Option<(Via, &'a Frame, usize)>,
 }
@@ -110,7 +107,7 @@ impl<'a> Serving<'a> {
         let mut lines = Vec::from_iter(lines.into_iter().map(|frames| Line {
             frames: frames.peekable(),
             cost: 0,
-            ids: BTreeSet::new(),
+            ids: HashSet::default(),
             claim: None,
         }));
         let first = super::opener(view, lines.len());
