@@ -189,14 +189,14 @@ impl<'a> Workspace<'a> {
             }
         }
         let layers = ancestors.iter().map(|changes| &changes.accounts[..]).chain([&accounts[..]]);
+        let layers = Vec::from_iter(layers);
         let threads = Threads::for_weight(accounts.len());
         let mut positions = Vec::from_iter(accounts.iter().map(|(at, _)| at / u64::from(PAGE)));
         positions.dedup();
         let (page_trees, roots) = table.page_trees.rehash(
             ancestors.iter().map(|changes| &changes.page_trees),
-            threads.in_halves(positions.len(), |it| {
-                hash_pages(table, &positions[it], layers.clone().collect())
-            }),
+            threads
+                .in_halves(positions.len(), |it| hash_pages(table, &positions[it], layers.clone())),
             |slot| summaries[slot].account_count.div_ceil(PAGE),
         );
         roots.into_iter().for_each(|(slot, root)| summaries[slot].accounts = root);

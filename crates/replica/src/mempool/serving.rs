@@ -14,12 +14,16 @@ use tallyport_protocol::{Frame, MAX_LEGS, Network, Places, Request, RequestId};
 
 use super::{Via, queues::first_id};
 
-/// A cooperative gets no more of a block with this room, once its frames there [cost](Pick::cost) so much. Without
-/// that one flood would fill every block. The room follows the shard's speed, so a slow shard gives only the least.
-pub(super) fn share(room: u32) -> u32 {
-    room.saturating_sub(KEPT_FOR_OTHERS).max(LEAST_SHARE)
+/// A cooperative gets no more of a block once its frames there [cost](Pick::cost) this, given the block's room and the
+/// time since its parent. Without it one flood would fill every block, and have them follow each other without a pause.
+/// The room follows the shard's speed, so a slow shard gives only the least.
+pub(super) fn share(room: u32, since_ms: u64) -> u32 {
+    let most = room.saturating_sub(KEPT_FOR_OTHERS).max(LEAST_SHARE);
+    since_ms.saturating_mul(SHARE_PER_MS).clamp(LEAST_SHARE.into(), most.into()) as u32
 }
 
+/// About 100,000 transfers a second.
+const SHARE_PER_MS: u64 = 250;
 const KEPT_FOR_OTHERS: u32 = 10_000;
 const LEAST_SHARE: u32 = 4 * MAX_LEGS as u32;
 

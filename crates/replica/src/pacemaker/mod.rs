@@ -45,6 +45,9 @@ use crate::chain::Chain;
 /// Smaller blocks would be mostly overhead. A request or a batch that is heavier goes in by itself.
 const LEAST_ROOM: u32 = 500;
 
+/// A block that fills this much room takes long enough that its child is best built while it is voted on.
+const AMPLE_ROOM: u32 = 12_288;
+
 pub(crate) struct Pacemaker {
     network: Arc<Network>,
     me: ReplicaId,
@@ -107,10 +110,9 @@ impl Pacemaker {
         room.clamp(LEAST_ROOM, self.network.rules().block_weight)
     }
 
-    /// Whether a block is so large that waiting would not make its child any cheaper. One
-    /// cooperative's share is less, unless blocks have had to shrink.
+    /// Whether a block is so large that waiting would not make its child any cheaper.
     pub fn is_full(&self, weight: u32) -> bool {
-        fullness_percent(weight, self.room().min(self.proposal_weight)) == 100
+        fullness_percent(weight, self.room().min(self.proposal_weight).min(AMPLE_ROOM)) == 100
     }
 
     /// Notes how long another leader's block took to execute here.

@@ -94,7 +94,8 @@ impl Bench {
         let is_wanted = |request: &Request| is_fresh(parent, request, self.date_ms);
         let forecast = parent.forecast(view, self.date_ms, inputs);
         let picks =
-            Serving::new(lines, (forecast, &is_wanted), view, [room, 32_768, share(room)]).picks;
+            Serving::new(lines, (forecast, &is_wanted), view, [room, 32_768, share(room, 60)])
+                .picks;
         inputs.frames = picks.into_iter().map(|pick| pick.to_frame(&self.network)).collect();
     }
 
@@ -179,7 +180,7 @@ fn one_flood_has_only_a_share_of_a_block() {
     let mut bench = Bench::new();
     bench.queue(0, 12_000, &[0], 1);
     assert!((4_000..4_512).contains(&bench.shares(0, 12_288)[&0]), "the shard is slow");
-    assert!((22_500..23_300).contains(&bench.shares(0, 32_768)[&0]), "it has all its room");
+    assert!((14_800..15_512).contains(&bench.shares(0, 32_768)[&0]), "it has all its room");
 }
 
 #[test]
