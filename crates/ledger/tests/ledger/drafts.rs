@@ -58,8 +58,8 @@ fn heavy_blocks_give_the_same_state_on_several_threads_as_on_one() {
                 format!(
                     "0:{}=1 -> {}:{}=1",
                     it * round % 9_000,
-                    [3, 3, 3, 1][it as usize % 4],
-                    it * 7 % 9_000
+                    [3, 3, 3, 0][it as usize % 4],
+                    (it * round + 7) % 9_000
                 )
             };
             let requests = Vec::from_iter((0..3_000).map(|it| world.signed(&text(it))));
