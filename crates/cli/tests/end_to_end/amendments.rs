@@ -18,10 +18,10 @@ use crate::{
     harness::{Dev, ONE_SHARD, OPENING, Scratch, TWO_SHARDS, eventually, replica},
 };
 
-const MANUAL: &str = include_str!("../../../../docs/amendments.md");
+pub const MANUAL: &str = include_str!("../../../../docs/amendments.md");
 
 /// Makes a folder with one cooperative's present key, and the manifest of genesis.
-fn party(scratch: &Scratch, name: &str, cooperative: u32) {
+pub fn party(scratch: &Scratch, name: &str, cooperative: u32) {
     let manifest = fs::read_to_string(scratch.path("tallyport-dev/network.toml")).unwrap();
     let key = format!("cooperatives/{cooperative}.key");
     scratch
@@ -32,14 +32,14 @@ fn party(scratch: &Scratch, name: &str, cooperative: u32) {
 }
 
 /// The console that `dev` runs.
-fn console(scratch: &Scratch, dev: &Dev) -> Caller {
+pub fn console(scratch: &Scratch, dev: &Dev) -> Caller {
     let output = dev.output();
     let link = output.lines().find_map(|line| line.strip_prefix("The console is at ")).unwrap();
     let (url, token) = link.split_once("/#token=").unwrap();
     Caller { url: url.into(), token: Some(token.into()), ..Caller::spending(scratch, 1) }
 }
 
-fn all_vote_in_epoch(scratch: &Scratch, epoch: u64) {
+pub fn all_vote_in_epoch(scratch: &Scratch, epoch: u64) {
     eventually("every replica votes in the epoch", || {
         let status = scratch.run("status --json").json();
         let is_there =

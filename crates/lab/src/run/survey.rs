@@ -35,7 +35,7 @@ const SHARDS_AT_ONCE: usize = 20;
 /// A client with the auditor's key that accepts no block older than `heights`.
 pub fn auditor(folder: &NetworkFolder, heights: Heights) -> Result<Client> {
     let config = Config { heights, ..Config::default() };
-    Ok(Client::connect(folder.network().clone(), folder.auditor_credentials()?, config)?)
+    Ok(Client::connect(folder.live_network().clone(), folder.auditor_credentials()?, config)?)
 }
 
 /// The furthest of a shard's first three answers: some replicas may be silent, and some behind.

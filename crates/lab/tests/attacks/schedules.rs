@@ -161,3 +161,9 @@ fn some_liars_lead_one_after_the_other_and_some_have_twins() {
     assert_eq!(cast.keys().filter(precedes_a_liar).count(), 3);
     assert_eq!(cast.values().filter(|role| !role.twin_for.is_empty()).count(), 2);
 }
+
+#[tokio::test]
+async fn transfers_commit_while_every_replica_is_replaced_and_leaders_fail() {
+    let (_, evidence) = fresh_run("--faults amendments --seconds 20").await;
+    assert!(!evidence.absences.is_empty());
+}

@@ -10,8 +10,8 @@ use tallyport_archive::history::{Custody, Piece, Progress};
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
     Block, BlockDecisions, Certificate, Contacts, CooperativeId, DecisionProof, Digest, Enactment,
-    Evidence, Finality, Frame, Header, Network, Nonce, REPLICAS, RekeyNews, ReplicaId, RequestKey,
-    ShardId, SignedRequest, SignedVote, Slice, SliceProof, Step, Tags,
+    Evidence, Finality, Frame, Header, Nonce, REPLICAS, RekeyNews, ReplicaId, RequestKey, ShardId,
+    SignedRequest, SignedVote, Slice, SliceProof, Step, Tags,
     catalog::Index,
     encode,
     wire::{Chunk, ChunkRequest, ToClient},
