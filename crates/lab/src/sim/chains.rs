@@ -242,7 +242,7 @@ impl Chains {
         }
         finals.push(header.digest());
         let started = inputs.requests().filter(|signed| fresh.contains_key(&signed.request.key));
-        self.epochs.follow([&network, ledger.settled().next_network()], inputs, started)?;
+        self.epochs.follow(shard, [&network, ledger.settled().next_network()], inputs, started)?;
         if let Some(Step::Amendment { executed_by: Some(_), .. }) = inputs.amendment.as_deref() {
             self.findings.reached(RarePath::FenceOverridden);
         }

@@ -9,24 +9,27 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_protocol::{
     Action, CooperativeId, Decision, Digest, Frame, Inputs, LiveNetwork, Network, Outcome, Purpose,
-    Reason, SignedRequest, Transfer,
+    Reason, Rekey, ShardId, SignedRequest, Step, Transfer,
 };
 
 pub struct Epochs {
     /// The latest that any shard has reached.
     pub latest: LiveNetwork,
-    /// By digest, the requests of the block in which each could last have started, with its epoch.
-    offered: BTreeMap<Digest, (u32, Vec<SignedRequest>)>,
+    /// By digest, the requests of the block in which each could last have started, with its epoch and the count of `rekeys` before it.
+    offered: BTreeMap<Digest, (u32, usize, Vec<SignedRequest>)>,
+    /// Those that their cooperatives' own shards have executed, oldest first.
+    rekeys: Vec<Rekey>,
 }
 
 impl Epochs {
     pub fn new(genesis: Arc<Network>) -> Self {
-        Self { latest: genesis.into(), offered: BTreeMap::new() }
+        Self { latest: genesis.into(), offered: BTreeMap::new(), rekeys: Vec::new() }
     }
 
     /// Checks a final block that ran under `network` and led to `next`. It started the ids of `started`.
     pub fn follow<'a>(
         &mut self,
+        shard: ShardId,
         [network, next]: [&Arc<Network>; 2],
         inputs: &Inputs,
         started: impl Iterator<Item = &'a SignedRequest>,
@@ -47,7 +50,15 @@ impl Epochs {
         }
         for signed in started {
             let copies = self.offered.entry(signed.request.digest(network));
-            copies.or_insert((network.epoch(), Vec::new())).1.push(signed.clone());
+            copies
+                .or_insert((network.epoch(), self.rekeys.len(), Vec::new()))
+                .2
+                .push(signed.clone());
+        }
+        if let Some(Step::Rekey(rekey)) = inputs.amendment.as_deref()
+            && network.cooperative(rekey.cooperative).is_some_and(|it| it.shard == shard)
+        {
+            self.rekeys.push(Rekey::clone(rekey));
         }
         Ok(())
     }
@@ -58,17 +69,19 @@ impl Epochs {
             return Ok(());
         }
         let unstarted = || format!("{} was decided, and never started", key.id);
-        let (epoch, copies) = self.offered.get(request).ok_or_else(unstarted)?;
+        let (epoch, rekeyed, copies) = self.offered.get(request).ok_or_else(unstarted)?;
+        let (earlier, later) = self.rekeys.split_at(*rekeyed);
         let action = &copies[0].request.action;
         let is_suspended = |then: &Network| parties(action).any(|it| then.is_suspended(it));
         let is_unsigned = |then: &Network| {
             let is_false = |signed: &SignedRequest| {
-                // Any key that the payer has had in that epoch may have been its present one.
+                // Any key that the payer has had since the start may have been its present one.
                 let keys_of = |payer| {
                     let listed = then.cooperative(payer).map(|it| it.key);
-                    let own =
-                        self.latest.rekeys().iter().filter(move |it| Some(it.listed[0]) == listed);
-                    listed.into_iter().chain(own.map(|it| it.key))
+                    let pair = [listed, then.membership(payer).and_then(|it| it.recovery)];
+                    let own = move |it: &Rekey| (it.listed.map(Some) == pair).then_some(it.key);
+                    let first = earlier.iter().rev().find_map(own).or(listed);
+                    first.into_iter().chain(later.iter().filter_map(own))
                 };
                 (signed.request.cosigners(then).into_iter().zip(&signed.signatures))
                     .any(|(payer, it)| keys_of(payer).any(|key| !key.signed(request, it)))

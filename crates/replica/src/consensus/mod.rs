@@ -281,6 +281,9 @@ impl Consensus {
 
     fn enter_view(&mut self, cx: &mut Context<'_>, view: u64) {
         if view > self.view {
+            if self.notarized_view != self.view {
+                self.trust.doubt(self.view, &cx.host.network, cx.host.clock.elapsed(), cx.rng);
+            }
             self.view = view;
             let is_notarized = self.notarized_view >= view - 1;
             cx.pacemaker.entered_view(view, is_notarized, cx.chain, cx.host.clock.elapsed());

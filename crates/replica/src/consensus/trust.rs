@@ -4,8 +4,9 @@
 //! carries it can spoil its path or certificate, and the followers' tags, so that they refuse the block.
 //! Checking every certificate would prevent that, and would be half of a leader's work.
 //!
-//! So a leader checks its block's certificates only once somebody has voted to give up its view. If
-//! one is false, it checks them all in advance for an hour. However many liars there are, they can
+//! So a leader checks its block's certificates only once somebody has voted to give up its view, or the view has ended without
+//! a notarization: those votes may have gone only to a [stand-in](super::ballots). If one certificate
+//! is false, it checks them all in advance for an hour. However many liars there are, they can
 //! therefore waste one view of each leader in an hour, and one more for each restart.
 
 use std::{iter::zip, sync::Arc, time::Duration};
@@ -33,7 +34,7 @@ impl Trust {
         self.unchecked = Some((block, proofs));
     }
 
-    /// Notes a vote to nullify `view`.
+    /// Notes that a follower may have refused the block of `view`.
     pub fn doubt(&mut self, view: u64, network: &Network, now: Duration, rng: &mut impl CryptoRng) {
         let doubted = self.unchecked.take_if(|(block, _)| block.header.view == view);
         let Some((block, proofs)) = doubted else { return };

@@ -41,7 +41,7 @@ use tallyport_protocol::{
 };
 use tallyport_store::Log;
 
-use super::{Synchronizer, leads::Leads, next_peer, witnesses::Witnesses};
+use super::{Synchronizer, leads::Leads, witnesses::Witnesses};
 use crate::{
     chain::{Chain, Notarization, Reach},
     consensus::engine::{MAX_MESSAGE_BYTES, write_notarization},
@@ -313,8 +313,8 @@ impl Synchronizer {
         tracing::info!(height = chain.tip().height, trusting_the_log = !rejoin.is_final, "voting");
         let notarizations = rejoin.leads.into_notarizations();
         let written = notarizations.map(|it| write_notarization(chain.tip(), &it));
-        // They come first, before the engine can have muted the peer in whose name they come.
-        let first = Vec::from_iter(written.map(|bytes| (next_peer(host.me.index, host.me), bytes)));
+        // They come in our own name, since an engine that was only held up may have muted any peer.
+        let first = Vec::from_iter(written.map(|bytes| (host.me.index, bytes)));
         let overheard = (0..).zip(rejoin.overheard);
         let rest = overheard.flat_map(|(peer, its)| its.into_iter().map(move |it| (peer, it)));
         Some(first.into_iter().chain(rest))

@@ -43,8 +43,8 @@ const MAX_DOUBLINGS: u32 = 5;
 pub(super) struct Voting {
     stage: Stage,
     post: Post,
-    /// In whose name the engine is given what no peer's engine has sent.
-    next_peer: u8,
+    /// What no peer's engine has sent is given in this replica's name, which no liar can have muted.
+    own_index: u8,
     votes: LoggedVotes,
     first_timeout: Duration,
     /// The view that the engine is in, and when it entered that, or last gave up on it.
@@ -83,7 +83,7 @@ impl Voting {
         Self {
             stage: signer.map(setup).map_or(Stage::Out, |setup| Stage::Rejoining(setup, None)),
             post: post.clone(),
-            next_peer: (me.index + 1) % REPLICAS as u8,
+            own_index: me.index,
             votes,
             first_timeout: leader_timeout * FIRST_TIMEOUTS,
             view: (0, Duration::ZERO),
@@ -164,7 +164,7 @@ impl Voting {
     /// Tells the engine of a verified certificate.
     pub fn show_final(&mut self, Certified { header, certificate }: &Certified) {
         self.receive(
-            self.next_peer,
+            self.own_index,
             Channel::Certificates,
             write_finalization(header, certificate),
         );

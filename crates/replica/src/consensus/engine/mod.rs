@@ -223,8 +223,8 @@ impl Engine {
             _ = phases.into_iter().any(|phase| self.show(self.view() - 1, phase));
         }
         let (Setup { me, post, wrap, .. }, again) = (&self.setup, now + self.pause());
-        for view in self.fetching.take_due(now, again) {
-            let peers = self.fetching.next_peers(me.index, self.leader());
+        for (view, turn) in self.fetching.take_due(now, again) {
+            let peers = fetching::peers(me.index, self.leader(), turn);
             post.to_peers(peers, &wrap(Channel::Resolver, view.to_be_bytes().into()));
         }
         let repeat = repeat(self).filter(|_| !self.is_saving_vote());

@@ -46,7 +46,7 @@ fn a_false_signature_goes_into_no_certificate_and_has_no_other_checked_twice() {
 
     assert!(Tally::default().verify(&network, VOTE, &certificate));
     assert!(!tally.verify(&network, Vote { view: 10, ..VOTE }, &certificate));
-    for signers in [0b1_1101, 0b1001_1101, 0b101_1101, 0b111_1101] {
+    for signers in [0, 0b1_1101, 0b1001_1101, 0b101_1101, 0b111_1101] {
         assert!(!tally.verify(&network, VOTE, &Certificate { signers, ..certificate.clone() }));
     }
     let mut spoilt = certificate;
