@@ -338,6 +338,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [S14. Several cooperatives together keep a neighbour's transfers out](bug-s14-cartels.md) | Fixed |
 | [S16. The Python client gave its token to `HTTP_PROXY`](bug-s16-token-at-a-proxy.md) | Fixed |
 | [A second reading of format 2: old bytes made money, and one fence could end all amendments](reviewing-format-2.md) | Fixed |
+| [A second reading of the engine and of tags on heads: an absent leader could be fooled in every turn](reviewing-the-engine.md) | Fixed |
 | [T1. When CPU falls in a surge, repeats and lookups choke the shard](bug-t1-the-slump.md) | Open |
 | [T2. What is admitted is not tied to the floor of speed](bug-t2-the-floor.md) | Open |
 | [T3. A liar kept its view open for five to seven waits, or for as long as the last stall](bug-t3-long-turns.md) | Fixed |

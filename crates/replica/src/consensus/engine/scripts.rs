@@ -199,14 +199,14 @@ async fn a_view_that_was_finalized_is_not_given_up_after_a_restart() {
 
 #[tokio::test(start_paused = true)]
 async fn a_block_gets_no_vote_without_its_parents_notarization_and_each_nullification_since() {
-    let needed = [notarize(1, 0, 1), nullify(2), nullify(3)];
+    let needed = [notarize(1, 0, 1), nullify(2), nullify(3), nullify(4)];
     for last in needed {
         let mut it = Stage::new().await;
         needed.iter().filter(|&&vote| vote != last).for_each(|&vote| _ = it.show(vote));
-        it.hear(4..5, notarize(4, 1, 4));
-        assert!(!it.votes().await.contains(&notarize(4, 1, 4)), "it lacks {last:?}");
+        it.hear(5..6, notarize(5, 1, 5));
+        assert!(!it.votes().await.contains(&notarize(5, 1, 5)), "it lacks {last:?}");
         it.show(last);
-        assert!(it.votes().await.contains(&notarize(4, 1, 4)));
+        assert!(it.votes().await.contains(&notarize(5, 1, 5)));
     }
 }
 
