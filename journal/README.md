@@ -122,6 +122,8 @@ measurements or bugs, and decides nothing.
 | [Blocks are made cheaper by collected votes, MACs and fewer wake-ups](cost-of-a-block.md) | Partly superseded |
 | [Shards on one machine take turns, since a block mostly waited for a core](waiting-for-a-core.md) | In force |
 | [All seven replicas execute a block at once, to raise one shard's ceiling](one-shards-ceiling.md) | In force |
+| [A busy shard's loop gets three workers, and a cooperative's share is a rate](a-giants-shard.md) | In force |
+| [A snapshot is read from the live table, and mended from what was overwritten](snapshots-beside-the-loop.md) | In force |
 | [A sender of false signatures is remembered, so that it cannot spoil every batch](liars-on-a-full-machine.md) | In force |
 | [A shard makes a block in every slot, and bears each block's fixed cost](the-fixed-cost.md) | In force |
 | [A thousand shards would be limited by connections, and not by CPU](a-thousand-shards.md) | Record |
