@@ -1,0 +1,45 @@
+# A nominee is a guest of its seat, and retired keys are taken to be stolen
+
+**Decision.** A replacement takes two amendments. The nominee follows as a *guest* of the seat, and then [a term ends](a-term-ends-at-one-block.md).
+Nobody who has heard of a retirement acts on a certificate that retired keys and two liars could have made.
+
+**Status.** In force. [The runbook](../docs/runbook.md#replacing-a-replica) has the steps, and [the protocol](../docs/protocol.md#a-change-of-seat) the rules.
+
+**Key numbers.** `replace-replica` took 1.2 to 2.3 s for four seats at once, under load and failing leaders. Over 28 replacements in 40 s no transfer failed, and the p99 was 530 ms, against 211 ms with failing leaders alone.
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What is a nominee called on a link? | Its seat's index plus 7. The node lets through only what catching up needs | A client with more rights: catching up would have been written twice. The seat's own name: its messages could pass for votes |
+| How is a last block proved after a repeat? | It stays a candidate, and the next term's first final block applies it | Applying it at once, as the upgrade does. Snapshots, reads and history would all need a state without a certificate |
+| May a last block have other inputs? | Yes. The specification said no, but nothing depends on that once the block stays a candidate | |
+| How do two ends meet if one expects a retired key? | After a failed handshake they exchange amendments, without keys | Dialling old holders too: they stop. The price is that amendments are as public as the port |
+| When does a client doubt a certificate? | When three of its five signers are retired. It then needs three present replicas to send the same header | Doubting every earlier term triples the reads of all history after one replacement. Walking the chain of blocks needs the auditor's rights |
+| Who judges that a nominee is level? | Its peers say so, and `seat` waits for three of them | A rule of the ledger: shards would disagree on whether the amendment applies |
+
+## What we got wrong
+
+- Without help, only 1 of 156 simulated terms ended by a repeat. The simulator now drops the finalize votes of every other last block.
+- Clients shunned correct replicas whose proofs were of an epoch that they had missed. A new epoch now pardons everyone.
+- A client's verifier swaps a certificate for one of the same header that it has checked before. So the signers must be counted after that.
+- A client looked elsewhere only when all seven links had failed. But a retired liar goes on answering.
+
+## Measured
+
+`tallyport-lab run --workload clearing --rate 2000 --seconds 40 --shards 6 --follow-feeds`, once each, with a test build on a busy machine of 32 cores. Neither run had a violation or an unknown outcome.
+
+| `--faults` | Replicas replaced | p50 | p99 | Longest | Replicas' CPU for a transfer |
+|---|---|---|---|---|---|
+| `leader-churn` | 0 | 28 ms | 211 ms | 479 ms | 2,712 µs |
+| `amendments` | 28 | 28 ms | 530 ms | 976 ms | 2,673 µs |
+
+In two logs that we read, the next term had a final block 8 and 26 ms after it began. Most of the slow local transfers were on a shard that changed no seat, and we have not found why.
+
+## What is left open
+
+- A replica that is offered a snapshot relies on three peers having logged a block. One of those may have been retired since.
+- A program that has not heard of a retirement trusts the old keys. If the network began without a council, five retired keys of every shard can even show it another first council.
+- The history refutes no certificate of absence or lapse.
+- A nominee talks only to its six peers. If all are replaced while it is down, it needs a later manifest.
+- In `--faults amendments` only the two newcomers change keys or are issued money. The council checks their balances itself.
