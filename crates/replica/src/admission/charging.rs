@@ -60,7 +60,7 @@ impl Account {
             None
             | Some(
                 Engine | Plan | Proposal | Tags | Rejoin | Tip | Clock | FastClock | Pressure
-                | Waiting | WantSliceProofs | SliceProofs,
+                | Waiting | Prompt | WantSliceProofs | SliceProofs,
             ) => Self::Voter(sender.index),
             Some(Frames | Previews) => Self::Forwarder(sender.index),
             Some(_) => Self::Peer(sender.index),

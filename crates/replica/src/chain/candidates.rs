@@ -43,7 +43,9 @@ pub(crate) struct Sighting {
     pub absent: u8,
     pub time_ms: u64,
     pub beat: Duration,
-    /// Whether it had any work. If so its child follows promptly, with work or without.
+    /// Whether it had any work.
+    pub has_work: bool,
+    /// Whether it had so much that its child follows promptly, with work or without.
     pub is_busy: bool,
     /// The weight of its requests and deliveries.
     pub weight: u32,
@@ -77,9 +79,14 @@ impl Chain {
         view > self.tip().view && height > self.tip().height + WORKING_DEPTH
     }
 
-    /// The sighting of the likeliest parent of a block in `view`.
+    /// The likeliest parent of a block in `view`.
+    pub fn likeliest_parent(&self, view: u64) -> Digest {
+        self.proposals.range(..view).next_back().map_or(self.tip, |(_, &digest)| digest)
+    }
+
+    /// Its sighting.
     pub fn newest_before(&self, view: u64) -> Sighting {
-        self.proposals.range(..view).next_back().map_or(self.sighting, |(_, d)| self.sighting(d))
+        self.sighting(&self.likeliest_parent(view))
     }
 
     /// The sightings of the blocks that a correct leader of `view` may build on. The latest f
@@ -263,14 +270,15 @@ impl Candidate {
     pub fn sighting(&self) -> Sighting {
         let Block { header, inputs } = &*self.block;
         let has_batches = || inputs.deliveries.iter().any(|delivery| !delivery.batches.is_empty());
-        let is_busy = !inputs.frames.is_empty() || !inputs.previews.is_empty() || has_batches();
+        let has_work = !inputs.frames.is_empty() || !inputs.previews.is_empty() || has_batches();
         Sighting {
             arrived: self.arrived,
             view: header.view,
             absent: header.absent,
             time_ms: header.time_ms,
             beat: Duration::from_millis(header.beat_ms.into()),
-            is_busy,
+            has_work,
+            is_busy: has_work && self.weight >= crate::knob("B", 16),
             weight: self.weight,
             is_piled: false,
         }

@@ -9,6 +9,7 @@
 //! | `proposing`, `trust` | Leading a view |
 //! | `briefing` | What each follower is sent of our plan |
 //! | `following` | Taking another leader's plan and header |
+//! | `prompting` | Work that waits for a block on demand |
 //! | `resending` | Blocks and votes that were lost on their way |
 //! | `ballots` | Where our votes and certificates go |
 //! | `equivocation` | Our peers' votes |
@@ -19,6 +20,7 @@ mod briefing;
 pub(crate) mod engine;
 mod equivocation;
 mod following;
+mod prompting;
 mod proposing;
 mod resending;
 mod trust;
@@ -31,7 +33,6 @@ use std::{
 };
 
 use rand_chacha::ChaCha20Rng;
-use tallyport_ledger::Branch;
 use tallyport_protocol::{Digest, SignedVote, VoteKind, leaders, term};
 
 use self::{
@@ -370,8 +371,8 @@ impl Consensus {
         if cx.pacemaker.pace().are_blocks_slow() && !self.is_at_rest() {
             return Err(Wait::Event);
         }
-        let has_work = |parent: Branch<'_>, when| cx.mempool.has_work(parent, when);
-        let due = self.schedule(cx).proposal_time(parent, view, asked, has_work);
+        cx.look_for_work(parent, view);
+        let due = self.schedule(cx).proposal_time(parent, view, asked);
         let time = due.max(asked + self.proposer.delay(view));
         if time > cx.host.clock.elapsed() { Err(Wait::Time(time)) } else { Ok(()) }
     }
@@ -402,12 +403,17 @@ impl Consensus {
     pub fn watch_view(&mut self, cx: &mut Context<'_>, now: Duration) -> Option<Duration> {
         // The engine may be in a view that it has not told us of.
         self.engine.as_ref().filter(|it| !it.is_saving_vote() && it.view() == self.view)?;
+        let prompt_time = self.prompt_if_due(cx, now).unwrap_or(Duration::MAX);
         let verdict = cx.pacemaker.watch_view(cx.chain, &*cx.host.clock, self.progress(), now);
         let (Verdict::WaitUntil(until) | Verdict::OutOfTime(until)) = verdict else {
             self.engine.as_mut()?.give_up();
             return None;
         };
-        Some(until.min(self.remind(cx, matches!(verdict, Verdict::OutOfTime(_)), now)))
+        Some(until.min(prompt_time).min(self.remind(
+            cx,
+            matches!(verdict, Verdict::OutOfTime(_)),
+            now,
+        )))
     }
 
     fn schedule<'a>(&self, cx: &'a Context<'_>) -> Schedule<'a> {

@@ -150,6 +150,8 @@ pub enum PeerMessage {
     SliceProofs(u64, Vec<Arc<SliceProof>>),
     /// Keys that cooperatives have replaced.
     Rekeys(RekeyNews),
+    /// Work waits for the block of this view.
+    Prompt(u64),
 }
 
 /// Which of a shard's proofs a relay wants.

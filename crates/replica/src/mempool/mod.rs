@@ -114,7 +114,7 @@ impl Mempool {
             |until_ms| (parent.clock_ms()..parent.elapsed_ms(time_ms)).contains(&until_ms);
         self.queues.frames().any(is_alive)
             || self.inbox.has_batches(parent)
-            || self.previews.any(now)
+            || self.previews.any(parent, time_ms, now)
             || self.steps.has_work(parent)
             || self.awaited_clock_ms.is_some_and(has_come)
             || parent.next_expiry_ms().is_some_and(|it| it <= parent.elapsed_ms(time_ms))

@@ -135,9 +135,10 @@ impl Incoming {
         });
     }
 
-    /// Whether any is alive.
-    pub fn any(&self, now: Duration) -> bool {
-        self.queues.values().any(|queue| queue.previews.back().is_some_and(|(_, end)| now < *end))
+    /// Whether any is alive that a child of `parent` could act on.
+    pub fn any(&self, parent: Branch<'_>, time_ms: u64, now: Duration) -> bool {
+        let mut newest = self.queues.values().filter_map(|queue| queue.previews.back());
+        newest.any(|(preview, end)| now < *end && parent.wants_preview(preview, time_ms))
     }
 
     /// Adds to the plan for a child of `parent` the previews that no earlier block has acted on.

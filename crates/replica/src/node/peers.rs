@@ -74,6 +74,7 @@ impl Node {
             Proposal(header) => self.with_consensus(|it, cx| it.on_proposal(cx, peer, *header)),
             Hearsay(signer, vote) => self.consensus.on_hearsay(host, signer, vote),
             Waiting(waiting) => self.with_consensus(|it, cx| it.on_waiting(cx, peer, waiting)),
+            Prompt(view) => self.with_consensus(|it, cx| it.on_prompt(cx, view)),
             Back => self.with_consensus(|it, cx| it.on_back(cx, peer)),
             WantProposal(view) => self.with_consensus(|it, cx| it.on_want_proposal(cx, peer, view)),
             WantSliceProofs(view) => self.consensus.on_want_slice_proofs(post, peer, view, now),

@@ -10,12 +10,14 @@
 //! | `pace` | The interval between blocks, and their size |
 //! | `pressure` | What a shortage of CPU adds to the interval |
 //! | `schedule` | Who proposes next, and when |
+//! | `demand` | Blocks on demand, in a shard with little work |
 //! | `reputation` | Leaders that keep wasting their views |
 //! | `clocks` | The date, when a clock may be wrong |
 //! | `view_ages` | Whether a lease has lapsed, whatever the date |
 //! | `typical` | Measurements that f liars cannot move |
 
 mod clocks;
+mod demand;
 mod pace;
 mod pressure;
 mod reputation;
@@ -33,7 +35,9 @@ use std::{sync::Arc, time::Duration};
 use tallyport_net::Clock;
 use tallyport_protocol::{Header, Network, ReplicaId};
 
-use self::{clocks::Clocks, reputation::Reputation, timer::Timer, view_ages::ViewAges};
+use self::{
+    clocks::Clocks, demand::Demand, reputation::Reputation, timer::Timer, view_ages::ViewAges,
+};
 pub(crate) use self::{
     pace::Pace,
     schedule::{Progress, Schedule},
@@ -55,6 +59,7 @@ pub(crate) struct Pacemaker {
     view_ages: ViewAges,
     timer: Timer,
     reputation: Reputation,
+    demand: Demand,
 }
 
 impl Pacemaker {
@@ -62,6 +67,7 @@ impl Pacemaker {
         Self {
             pace: Pace::new(&network, me.shard),
             clocks: Clocks::default(),
+            demand: Demand::default(),
             view_ages: ViewAges::default(),
             timer: Timer::new(me, network.timing()),
             reputation: Reputation::new(network.timing()),

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tallyport_ledger::Branch;
 use tallyport_net::Clock;
 use tallyport_protocol::{Digest, FAULTS, REPLICAS, leaders};
 
@@ -97,7 +96,9 @@ impl Schedule<'_> {
     /// The two reachable proposers, unless this replica is one of them and work can stay here.
     pub fn better_proposers(&self) -> Option<[u8; 2]> {
         let proposers = self.reachable_proposers();
-        (!proposers.contains(&self.pacemaker.me.index) || !self.progress.is_voting)
+        // A first proposer that waits for work would keep the second from its turn.
+        let keepers = if self.chain.newest_before(self.open_view()).is_busy { 2 } else { 1 };
+        (!proposers[..keepers].contains(&self.pacemaker.me.index) || !self.progress.is_voting)
             .then_some(proposers)
     }
 
@@ -124,30 +125,23 @@ impl Schedule<'_> {
         self.birth(parent) + self.pace().interval_after(parent) + self.pace().vacancy(parent, view)
     }
 
-    /// When to propose a child of `parent`, which has been executed: when it is due, unless the
-    /// parent had no work and there is still none. `has_work` is given the date and the time.
+    /// When to propose a child of `parent`, which has been executed: when it is due, or after a
+    /// parent with little work [on demand](super::demand).
     ///
     /// Our turn came at `asked`. The others wait from then at the latest, however late the parent reached us.
-    pub fn proposal_time(
-        &self,
-        parent: Digest,
-        view: u64,
-        asked: Duration,
-        has_work: impl FnOnce(Branch<'_>, (u64, Duration)) -> bool,
-    ) -> Duration {
-        let (now, sighting) = (self.clock.elapsed(), self.chain.sighting(&parent));
+    pub fn proposal_time(&self, parent: Digest, view: u64, asked: Duration) -> Duration {
+        let (demand, sighting) = (&self.pacemaker.demand, self.chain.sighting(&parent));
         let sighting = Sighting { arrived: sighting.arrived.min(asked), ..sighting };
-        let has_work = |parent: Branch<'_>| has_work(parent, (self.date_ms(), now));
         let mut paced = self.due_after(&sighting, view);
         // Liars can notarize each block at once, so only its leader can slow a pile that a peer is missing.
         if sighting.is_piled && view > self.chain.floor_view() + LONG_PILE {
             paced = paced.max(self.pacemaker.timer.last_moment(asked + PILED_INTERVAL));
         }
-        if now < paced || sighting.is_busy || self.chain.on_branch(parent, has_work) == Some(true) {
-            paced
-        } else {
-            paced.max(self.birth(&sighting) + self.pace().heartbeat())
+        if sighting.is_busy {
+            return paced;
         }
+        let wanted = demand.own(view).into_iter().chain(demand.prompted(view));
+        paced.max(wanted.fold(self.birth(&sighting) + self.pace().heartbeat(), Duration::min))
     }
 
     /// Whether the shard is short of room or of CPU.

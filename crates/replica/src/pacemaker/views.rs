@@ -52,8 +52,10 @@ impl Pacemaker {
         let (pace, view, entered) = (&self.pace, self.timer.view(), self.timer.entered);
         let due = chain.possible_parents(view).map(|parent| {
             let pause = pace.expected_after(&parent) + pace.vacancy(&parent, view);
-            let pause = if parent.is_busy { pause } else { pause.max(pace.heartbeat()) };
-            parent.arrived.min(entered) + pause
+            let born = parent.arrived.min(entered);
+            let wanted =
+                self.demand.prompted(view).unwrap_or(Duration::MAX).min(born + pace.heartbeat());
+            if parent.is_busy { born + pause } else { wanted.max(born + pause) }
         });
         // On a pile the leader may have had to fetch its parent, and then it pauses from when its turn came.
         let pause = if chain.is_piled() { PILED_INTERVAL } else { Duration::ZERO };

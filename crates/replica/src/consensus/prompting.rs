@@ -1,0 +1,46 @@
+//! Tells the pacemaker of work that waits for a block on demand, and sends its prompts. `pacemaker/demand.rs` has the rules.
+
+use std::time::Duration;
+
+use tallyport_protocol::{Digest, leaders};
+
+use super::{Consensus, Context};
+use crate::messages::PeerMessage;
+
+impl Consensus {
+    /// Prompts everyone if our work has waited too long for the present view's block. Returns when to look again.
+    pub(super) fn prompt_if_due(&self, cx: &mut Context<'_>, now: Duration) -> Option<Duration> {
+        let view = self.view;
+        let has_begun = cx.chain.proposal(view).is_some() || cx.chain.speculated(view).is_some();
+        if has_begun || leaders::leader(cx.host.me.shard, view) == cx.host.me.index {
+            return None;
+        }
+        cx.look_for_work(cx.chain.likeliest_parent(view), view);
+        let time = cx.pacemaker.prompt_time(view)?;
+        if time <= now && cx.pacemaker.prompted(view, now) {
+            cx.post.to_shard(&PeerMessage::Prompt(view));
+        }
+        cx.pacemaker.prompt_time(view)
+    }
+
+    /// A leader may hear of its view before it has entered it.
+    pub fn on_prompt(&self, cx: &mut Context<'_>, view: u64) {
+        let leader = leaders::leader(cx.host.me.shard, view);
+        let is_near = view == self.view || (view, leader) == (self.view + 1, cx.host.me.index);
+        if is_near && cx.pacemaker.prompted(view, cx.host.clock.elapsed()) {
+            cx.post.to_peers([leader], &PeerMessage::Prompt(view));
+        }
+    }
+}
+
+impl Context<'_> {
+    pub(super) fn look_for_work(&mut self, parent: Digest, view: u64) {
+        let (sighting, clock) = (self.chain.sighting(&parent), &*self.host.clock);
+        if self.pacemaker.awaits_work(&sighting, view) {
+            let when = (self.pacemaker.date_ms(clock), clock.elapsed());
+            if self.chain.on_branch(parent, |it| self.mempool.has_work(it, when)) == Some(true) {
+                self.pacemaker.found_work(&sighting, view, clock);
+            }
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Blocks on demand.
+//!
+//! After a block with [little work](crate::chain::Sighting::is_busy) the slots of the timetable stay empty until
+//! there is more, or until a heartbeat is due. Work then goes into the next slot, as it would in a busy shard.
+//!
+//! Only the few replicas that were sent the work know of it, so the others would wait a heartbeat for a leader that has
+//! failed. So a replica that sees its work's slot pass *prompts* everyone, and the block is due from then.
+//! Each passes the prompt on to the leader, so that a liar cannot hurry them behind its back.
+//! A liar that always prompts gets a block in every slot, and no more.
+
+use std::time::Duration;
+
+use tallyport_net::Clock;
+use tallyport_protocol::leaders;
+
+use super::Pacemaker;
+use crate::chain::Sighting;
+
+#[derive(Default)]
+pub(super) struct Demand {
+    /// The latest view in which this replica has had work, and when that should have its block.
+    own: (u64, Duration),
+    /// The latest view in which anyone has prompted, and when.
+    prompted: (u64, Duration),
+}
+
+impl Demand {
+    /// When our own work should have its block.
+    pub fn own(&self, view: u64) -> Option<Duration> {
+        (self.own.0 == view).then_some(self.own.1)
+    }
+
+    pub fn prompted(&self, view: u64) -> Option<Duration> {
+        (self.prompted.0 == view).then_some(self.prompted.1)
+    }
+}
+
+impl Pacemaker {
+    /// Whether the block of this view waits for work, and none is known yet.
+    pub fn awaits_work(&self, parent: &Sighting, view: u64) -> bool {
+        !parent.is_busy && self.demand.own(view).or(self.demand.prompted(view)).is_none()
+    }
+
+    /// Notes that there is work here for a child of `parent`. A shard that has been idle does not wait for a slot.
+    pub fn found_work(&mut self, parent: &Sighting, view: u64, clock: &dyn Clock) {
+        let until_slot_ms =
+            leaders::until_slot_ms(self.me.shard, self.date_ms(clock), self.network.timing());
+        let until_slot_ms = match crate::knob("L", 0) {
+            0 => until_slot_ms,
+            it => it.into(),
+        };
+        let wait = Duration::from_millis(if parent.has_work { until_slot_ms } else { 0 });
+        self.demand.own = (view, clock.elapsed() + wait);
+    }
+
+    /// When we should prompt, unless the view's block has come by then.
+    pub fn prompt_time(&self, view: u64) -> Option<Duration> {
+        let due = self.demand.own(view).filter(|_| self.demand.prompted(view).is_none())?;
+        Some(due + self.timer.waits.slack / 4 + self.pace.crossing() * 2 + self.pace.latency() / 2)
+    }
+
+    /// Notes a prompt, and returns whether it is the first in its view.
+    pub fn prompted(&mut self, view: u64, now: Duration) -> bool {
+        let is_first = self.demand.prompted.0 < view;
+        if is_first {
+            self.demand.prompted = (view, now);
+        }
+        is_first
+    }
+}
