@@ -100,6 +100,11 @@ pub enum Message {
 }
 
 impl Message {
+    /// Whether it is a step of a transfer, which somebody may be waiting for. The others keep standing votes up.
+    pub fn is_of_a_transfer(&self) -> bool {
+        !matches!(self, Self::Standing(_) | Self::Heeded(_) | Self::Heartbeat)
+    }
+
     /// What it costs to carry, in legs.
     pub fn weight(&self) -> u32 {
         match self {

@@ -278,7 +278,7 @@ impl Candidate {
             time_ms: header.time_ms,
             beat: Duration::from_millis(header.beat_ms.into()),
             has_work,
-            is_busy: has_work && self.weight >= crate::knob("B", 16),
+            is_busy: has_work && (inputs.frames.iter().map(|it| it.items.len()).sum::<usize>() + inputs.deliveries.iter().flat_map(|it| &it.batches).flat_map(|it| &it.messages).filter(|it| it.is_of_a_transfer()).count()) as u32 >= crate::knob("B", 8),
             weight: self.weight,
             is_piled: false,
         }

@@ -38,7 +38,7 @@ impl Context<'_> {
         let (sighting, clock) = (self.chain.sighting(&parent), &*self.host.clock);
         if self.pacemaker.awaits_work(&sighting, view) {
             let when = (self.pacemaker.date_ms(clock), clock.elapsed());
-            if self.chain.on_branch(parent, |it| self.mempool.has_work(it, when)) == Some(true) {
+            if self.chain.on_branch(parent, |it| self.mempool.has_work(it, when, !sighting.has_work)) == Some(true) {
                 self.pacemaker.found_work(&sighting, view, clock);
             }
         }

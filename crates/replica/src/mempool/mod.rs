@@ -105,7 +105,7 @@ impl Mempool {
 
     /// Whether anything waits for a child of `parent`. A request that has no room in a stream
     /// does, since a block must take the acknowledgement that makes some.
-    pub fn has_work(&self, parent: Branch<'_>, (time_ms, now): (u64, Duration)) -> bool {
+    pub fn has_work(&self, parent: Branch<'_>, (time_ms, now): (u64, Duration), is_idle: bool) -> bool {
         let is_alive = |frame: &Frame| {
             !parent.has_passed(frame.start_by_ms)
                 && frame.requests().any(|signed| is_fresh(parent, &signed.request, time_ms))
@@ -113,7 +113,7 @@ impl Mempool {
         let has_come =
             |until_ms| (parent.clock_ms()..parent.elapsed_ms(time_ms)).contains(&until_ms);
         self.queues.frames().any(is_alive)
-            || self.inbox.has_batches(parent)
+            || self.inbox.has_batches(parent, is_idle)
             || self.previews.any(parent, time_ms, now)
             || self.steps.has_work(parent)
             || self.awaited_clock_ms.is_some_and(has_come)
