@@ -15,12 +15,19 @@ impl Consensus {
         if has_begun || leaders::leader(cx.host.me.shard, view) == cx.host.me.index {
             return None;
         }
-        cx.look_for_work(cx.chain.likeliest_parent(view), view);
-        let time = cx.pacemaker.prompt_time(view)?;
-        if time <= now && cx.pacemaker.prompted(view, now) {
-            cx.post.to_shard(&PeerMessage::Prompt(view));
+        let parent = cx.chain.likeliest_parent(view);
+        cx.look_for_work(parent, view);
+        let time = cx.pacemaker.prompt_time(&cx.chain.sighting(&parent), view)?;
+        if now < time {
+            return Some(time);
         }
-        cx.pacemaker.prompt_time(view)
+        cx.pacemaker.prompted(view, now);
+        // The leader may never have got the work, and if it has failed, those after it need that.
+        let schedule = cx.pacemaker.schedule(cx.chain, &*cx.host.clock, self.progress());
+        let work = cx.chain.on_branch(parent, |it| cx.mempool.leftovers(cx.host, schedule, it, cx.rng));
+        cx.post.deliver(work.unwrap_or_default());
+        cx.post.to_shard(&PeerMessage::Prompt(view));
+        None
     }
 
     /// A leader may hear of its view before it has entered it.

@@ -54,8 +54,9 @@ impl Pacemaker {
     }
 
     /// When we should prompt, unless the view's block has come by then.
-    pub fn prompt_time(&self, view: u64) -> Option<Duration> {
-        let due = self.demand.own(view).filter(|_| self.demand.prompted(view).is_none())?;
+    pub fn prompt_time(&self, parent: &Sighting, view: u64) -> Option<Duration> {
+        let own = self.demand.own(view).filter(|_| self.demand.prompted(view).is_none())?;
+        let due = own.max(parent.arrived + self.pace.interval_after(parent));
         Some(due + self.timer.waits.slack / 4 + self.pace.crossing() * 2 + self.pace.latency() / 2)
     }
 
