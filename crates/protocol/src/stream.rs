@@ -120,6 +120,11 @@ pub struct Delivery {
 }
 
 impl Delivery {
+    /// How many of its messages are [steps of transfers](Message::is_of_a_transfer).
+    pub fn transfers(&self) -> usize {
+        self.batches.iter().flat_map(|it| &it.messages).filter(|it| it.is_of_a_transfer()).count()
+    }
+
     /// Whether its source has begun another term since, and must prove these batches again.
     pub fn is_outdated(&self, network: &Network) -> bool {
         self.epoch < network.term_epoch(self.source)

@@ -43,14 +43,13 @@ impl Pacemaker {
 
     /// Notes that there is work here for a child of `parent`. A shard that has been idle does not wait for a slot.
     pub fn found_work(&mut self, parent: &Sighting, view: u64, clock: &dyn Clock) {
-        let until_slot_ms =
-            leaders::until_slot_ms(self.me.shard, self.date_ms(clock), self.network.timing());
-        let until_slot_ms = match crate::knob("L", 0) {
-            0 => until_slot_ms,
-            it => it.into(),
+        let timing = self.network.timing();
+        let wait_ms = match (parent.has_work, timing.in_step) {
+            (false, _) => 0,
+            (true, true) => leaders::until_slot_ms(self.me.shard, self.date_ms(clock), timing),
+            (true, false) => u64::from(timing.block_interval_ms * crate::knob("L", 45) / 60),
         };
-        let wait = Duration::from_millis(if parent.has_work { until_slot_ms } else { 0 });
-        self.demand.own = (view, clock.elapsed() + wait);
+        self.demand.own = (view, clock.elapsed() + Duration::from_millis(wait_ms));
     }
 
     /// When we should prompt, unless the view's block has come by then.

@@ -324,11 +324,14 @@ impl Relay {
             }
             let likely = route.likely_proposers(host.me, now_ms, &host.network);
             let likely = likely.filter(|_| urgency != Urgency::Overdue).map(|[first, _]| first);
-            let copies = if urgency == Urgency::Stuck { 2 } else { 1 };
+            let slice = self.relayer.slice(ledger, receiver, certificate);
+            // After a block with little work, none may come soon that would repeat it.
+            let is_lone = !chain.newest_before(view + 1).is_busy
+                && matches!(&slice, PeerMessage::Slice(it) if it.delivery.transfers() > 0);
+            let copies = if urgency == Urgency::Stuck || is_lone { 2 } else { 1 };
             let others = (0..REPLICAS as u8).filter(|&index| Some(index) != likely);
             let random = others.sample(rng, copies - likely.iter().len());
             let takers = likely.into_iter().chain(random).collect();
-            let slice = self.relayer.slice(ledger, receiver, certificate);
             envelopes.push(Envelope::Outsiders(receiver, takers, slice));
         }
         envelopes
