@@ -56,11 +56,6 @@ pub fn wait_ms(shard: ShardId, time_ms: u64, count: u64, timing: &Timing) -> u64
     }
 }
 
-/// How long after this time the shard's next slot is.
-pub fn until_slot_ms(shard: ShardId, time_ms: u64, timing: &Timing) -> u64 {
-    u64::from(timing.block_interval_ms) - late_ms(shard, time_ms, timing)
-}
-
 /// How long after the shard's latest slot this time is.
 fn late_ms(shard: ShardId, time_ms: u64, timing: &Timing) -> u64 {
     // Steps of 2¹⁶ divided by the golden ratio spread any number of shards evenly.

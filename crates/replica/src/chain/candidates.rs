@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_archive::history::Custody;
 use tallyport_ledger::{Draft, ShelfLife};
-use tallyport_protocol::{Block, Digest, Evidence, FAULTS, Header, format::FORMAT};
+use tallyport_protocol::{Block, Delivery, Digest, Evidence, FAULTS, Header, format::FORMAT};
 use tallyport_store::{Log, Position};
 
 use super::{Chain, WORKING_DEPTH};
@@ -16,9 +16,7 @@ use crate::{chain::pending::footprint, storage::recovery::Record};
 pub(super) struct Candidate {
     pub block: Arc<Block>,
     pub bytes: usize,
-    /// The weight of its requests and deliveries.
-    weight: u32,
-    arrived: Duration,
+    pub sighting: Sighting,
     pub standing: Standing,
     pub draft: Option<Draft>,
     pub logged: Option<Position>,
@@ -45,8 +43,8 @@ pub(crate) struct Sighting {
     pub beat: Duration,
     /// Whether it had any work.
     pub has_work: bool,
-    /// Whether it had so much that its child follows promptly, with work or without.
-    pub is_busy: bool,
+    /// How many requests it had, and steps of other shards' transfers.
+    pub transfers: usize,
     /// The weight of its requests and deliveries.
     pub weight: u32,
     /// Whether it is valid, and tops a pile of blocks that are not final and [have no work](WORKING_DEPTH).
@@ -69,7 +67,7 @@ impl Chain {
     pub fn sighting(&self, digest: &Digest) -> Sighting {
         self.candidates.get(digest).map_or(self.sighting, |candidate| {
             let is_deep = candidate.block.header.height > self.tip().height + WORKING_DEPTH;
-            Sighting { is_piled: is_deep && candidate.draft.is_some(), ..candidate.sighting() }
+            Sighting { is_piled: is_deep && candidate.draft.is_some(), ..candidate.sighting }
         })
     }
 
@@ -99,13 +97,13 @@ impl Chain {
     /// When a view's proposal arrived, and whether it was found invalid.
     pub fn proposal(&self, view: u64) -> Option<(Duration, bool)> {
         let candidate = self.candidates.get(self.proposals.get(&view)?)?;
-        Some((candidate.arrived, matches!(candidate.standing, Standing::Invalid)))
+        Some((candidate.sighting.arrived, matches!(candidate.standing, Standing::Invalid)))
     }
 
     /// An executed candidate's [`Draft::shelf_life`], and when it arrived.
     pub fn timeliness(&self, digest: &Digest) -> Option<(ShelfLife, Duration)> {
         let candidate = self.candidates.get(digest)?;
-        Some((candidate.draft.as_ref()?.shelf_life(), candidate.arrived))
+        Some((candidate.draft.as_ref()?.shelf_life(), candidate.sighting.arrived))
     }
 
     /// A view's proposal, if it has been executed.
@@ -254,34 +252,22 @@ impl Chain {
 
 impl Candidate {
     fn new(block: Arc<Block>, standing: Standing, bytes: usize, arrived: Duration) -> Self {
-        let weight = block.inputs.weight();
-        Self {
-            block,
-            bytes,
-            weight,
-            arrived,
-            standing,
-            draft: None,
-            logged: None,
-            is_vouched: false,
-        }
-    }
-
-    pub fn sighting(&self) -> Sighting {
-        let Block { header, inputs } = &*self.block;
+        let Block { header, inputs } = &*block;
         let has_batches = || inputs.deliveries.iter().any(|delivery| !delivery.batches.is_empty());
         let has_work = !inputs.frames.is_empty() || !inputs.previews.is_empty() || has_batches();
-        Sighting {
-            arrived: self.arrived,
+        let requests = inputs.frames.iter().map(|frame| frame.items.len());
+        let sighting = Sighting {
+            arrived,
             view: header.view,
             absent: header.absent,
             time_ms: header.time_ms,
             beat: Duration::from_millis(header.beat_ms.into()),
             has_work,
-            is_busy: has_work && (inputs.frames.iter().map(|it| it.items.len()).sum::<usize>() + inputs.deliveries.iter().flat_map(|it| &it.batches).flat_map(|it| &it.messages).filter(|it| it.is_of_a_transfer()).count()) as u32 >= crate::knob("B", 8),
-            weight: self.weight,
+            transfers: requests.chain(inputs.deliveries.iter().map(Delivery::transfers)).sum(),
+            weight: inputs.weight(),
             is_piled: false,
-        }
+        };
+        Self { block, bytes, sighting, standing, draft: None, logged: None, is_vouched: false }
     }
 
     pub fn log(&mut self, log: &Log) {

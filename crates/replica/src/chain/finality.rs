@@ -114,7 +114,7 @@ impl Chain {
 
         let mut earlier = prove(mem::take(&mut self.unproved), ancestors, &certified);
         let commit = |(index, candidate): (usize, Candidate)| {
-            self.sighting = candidate.sighting();
+            self.sighting = candidate.sighting;
             let Candidate { block, bytes, draft, logged, .. } = candidate;
             self.logged.push_back(Logged {
                 digest: lineage[index],

@@ -24,7 +24,8 @@ impl Consensus {
         cx.pacemaker.prompted(view, now);
         // The leader may never have got the work, and if it has failed, those after it need that.
         let schedule = cx.pacemaker.schedule(cx.chain, &*cx.host.clock, self.progress());
-        let work = cx.chain.on_branch(parent, |it| cx.mempool.leftovers(cx.host, schedule, it, cx.rng));
+        let work =
+            cx.chain.on_branch(parent, |it| cx.mempool.leftovers(cx.host, schedule, it, cx.rng));
         cx.post.deliver(work.unwrap_or_default());
         cx.post.to_shard(&PeerMessage::Prompt(view));
         None
@@ -45,8 +46,12 @@ impl Context<'_> {
         let (sighting, clock) = (self.chain.sighting(&parent), &*self.host.clock);
         if self.pacemaker.awaits_work(&sighting, view) {
             let when = (self.pacemaker.date_ms(clock), clock.elapsed());
-            if self.chain.on_branch(parent, |it| self.mempool.has_work(it, when, !sighting.has_work)) == Some(true) {
-                self.pacemaker.found_work(&sighting, view, clock);
+            if self
+                .chain
+                .on_branch(parent, |it| self.mempool.has_work(it, when, !sighting.has_work))
+                == Some(true)
+            {
+                self.pacemaker.found_work(&sighting, view, when.1);
             }
         }
     }

@@ -85,13 +85,17 @@ impl Inbox {
         });
     }
 
-    /// Whether a child of `parent` could take any batch. An acknowledgement can wait.
+    /// Whether a child of `parent` could take a step of a transfer, or if it `is_idle` any message.
+    /// An acknowledgement can always wait.
     pub fn has_batches(&self, parent: Branch<'_>, is_idle: bool) -> bool {
         self.slices.iter().any(|(&source, slices)| {
             let next = parent.received(source);
             let skipped = |slice: &Slice| next.checked_sub(slice.delivery.first);
-            let new = slices.values().filter_map(|it| it.delivery.batches.get(skipped(it)? as usize..));
-            new.flatten().flat_map(|batch| &batch.messages).any(|it| is_idle || it.is_of_a_transfer())
+            let new =
+                slices.values().filter_map(|it| it.delivery.batches.get(skipped(it)? as usize..));
+            new.flatten()
+                .flat_map(|batch| &batch.messages)
+                .any(|it| is_idle || it.is_of_a_transfer())
         })
     }
 

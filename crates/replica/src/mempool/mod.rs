@@ -104,8 +104,13 @@ impl Mempool {
     }
 
     /// Whether anything waits for a child of `parent`. A request that has no room in a stream
-    /// does, since a block must take the acknowledgement that makes some.
-    pub fn has_work(&self, parent: Branch<'_>, (time_ms, now): (u64, Duration), is_idle: bool) -> bool {
+    /// does, since a block must take the acknowledgement that makes some. A shard `is_idle` if `parent` had no work.
+    pub fn has_work(
+        &self,
+        parent: Branch<'_>,
+        (time_ms, now): (u64, Duration),
+        is_idle: bool,
+    ) -> bool {
         let is_alive = |frame: &Frame| {
             !parent.has_passed(frame.start_by_ms)
                 && frame.requests().any(|signed| is_fresh(parent, &signed.request, time_ms))

@@ -1,17 +1,15 @@
 //! Blocks on demand.
 //!
-//! After a block with [little work](crate::chain::Sighting::is_busy) the slots of the timetable stay empty until
-//! there is more, or until a heartbeat is due. Work then goes into the next slot, as it would in a busy shard.
+//! After a block with [little work](super::Pace::is_busy) the next comes only when there is more, or when a heartbeat is due.
+//! Its leader waits three quarters of an interval from the first of that work, so that more can share the block.
+//! That is less than work may wait in a busy shard.
 //!
 //! Only the few replicas that were sent the work know of it, so the others would wait a heartbeat for a leader that has
-//! failed. So a replica that sees its work's slot pass *prompts* everyone, and the block is due from then.
+//! failed. So a replica whose work has waited longer *prompts* everyone, and the block is due from then.
 //! Each passes the prompt on to the leader, so that a liar cannot hurry them behind its back.
 //! A liar that always prompts gets a block in every slot, and no more.
 
 use std::time::Duration;
-
-use tallyport_net::Clock;
-use tallyport_protocol::leaders;
 
 use super::Pacemaker;
 use crate::chain::Sighting;
@@ -38,18 +36,13 @@ impl Demand {
 impl Pacemaker {
     /// Whether the block of this view waits for work, and none is known yet.
     pub fn awaits_work(&self, parent: &Sighting, view: u64) -> bool {
-        !parent.is_busy && self.demand.own(view).or(self.demand.prompted(view)).is_none()
+        !self.pace.is_busy(parent) && self.demand.own(view).or(self.demand.prompted(view)).is_none()
     }
 
-    /// Notes that there is work here for a child of `parent`. A shard that has been idle does not wait for a slot.
-    pub fn found_work(&mut self, parent: &Sighting, view: u64, clock: &dyn Clock) {
-        let timing = self.network.timing();
-        let wait_ms = match (parent.has_work, timing.in_step) {
-            (false, _) => 0,
-            (true, true) => leaders::until_slot_ms(self.me.shard, self.date_ms(clock), timing),
-            (true, false) => u64::from(timing.block_interval_ms * crate::knob("L", 45) / 60),
-        };
-        self.demand.own = (view, clock.elapsed() + Duration::from_millis(wait_ms));
+    /// Notes that there is work here for a child of `parent`. A shard that has been idle does not wait for more.
+    pub fn found_work(&mut self, parent: &Sighting, view: u64, now: Duration) {
+        let wait = if parent.has_work { self.pace.interval() * 3 / 4 } else { Duration::ZERO };
+        self.demand.own = (view, now + wait);
     }
 
     /// When we should prompt, unless the view's block has come by then.

@@ -64,7 +64,9 @@ impl Schedule<'_> {
             let way_ms = network.way_ms(*me, me.shard.replica(leader));
             let arrival = self.clock.elapsed() + Duration::from_millis(way_ms);
             (is_built_ahead && leader != me.index)
-                || (way_ms > 0 && parent.is_busy && self.due_after(&parent, view) <= arrival)
+                || (way_ms > 0
+                    && self.pace().is_busy(&parent)
+                    && self.due_after(&parent, view) <= arrival)
         });
         [(); 2].map(|()| upcoming.next().expect("the rotation has no end"))
     }
@@ -93,11 +95,11 @@ impl Schedule<'_> {
         leaders::upcoming(self.pacemaker.me.shard, self.open_view(), absent)
     }
 
-    /// The two reachable proposers, unless this replica is one of them and work can stay here.
+    /// The two reachable proposers, unless work can stay here.
     pub fn better_proposers(&self) -> Option<[u8; 2]> {
         let proposers = self.reachable_proposers();
         // A first proposer that waits for work would keep the second from its turn.
-        let keepers = if self.chain.newest_before(self.open_view()).is_busy { 2 } else { 1 };
+        let keepers = if self.is_busy() { 2 } else { 1 };
         (!proposers[..keepers].contains(&self.pacemaker.me.index) || !self.progress.is_voting)
             .then_some(proposers)
     }
@@ -137,11 +139,16 @@ impl Schedule<'_> {
         if sighting.is_piled && view > self.chain.floor_view() + LONG_PILE {
             paced = paced.max(self.pacemaker.timer.last_moment(asked + PILED_INTERVAL));
         }
-        if sighting.is_busy {
+        if self.pace().is_busy(&sighting) {
             return paced;
         }
         let wanted = demand.own(view).into_iter().chain(demand.prompted(view));
         paced.max(wanted.fold(self.birth(&sighting) + self.pace().heartbeat(), Duration::min))
+    }
+
+    /// Whether the next block comes on time, with work or without.
+    pub fn is_busy(&self) -> bool {
+        self.pace().is_busy(&self.chain.newest_before(self.open_view()))
     }
 
     /// Whether the shard is short of room or of CPU.
@@ -167,6 +174,7 @@ impl Schedule<'_> {
             self.next_proposers().iter().position(|&index| index == self.pacemaker.me.index)?;
         // The second wakes in time to pass on what was meant for the first.
         let ahead = WAKE_AHEAD + self.pace().crossing() * 3 * place as u32;
-        (is_quiet && parent.is_busy).then(|| self.due_after(&parent, view).saturating_sub(ahead))
+        (is_quiet && self.pace().is_busy(&parent))
+            .then(|| self.due_after(&parent, view).saturating_sub(ahead))
     }
 }

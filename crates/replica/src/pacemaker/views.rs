@@ -55,7 +55,7 @@ impl Pacemaker {
             let born = parent.arrived.min(entered);
             let wanted =
                 self.demand.prompted(view).unwrap_or(Duration::MAX).min(born + pace.heartbeat());
-            if parent.is_busy { born + pause } else { wanted.max(born + pause) }
+            if pace.is_busy(&parent) { born + pause } else { wanted.max(born + pause) }
         });
         // On a pile the leader may have had to fetch its parent, and then it pauses from when its turn came.
         let pause = if chain.is_piled() { PILED_INTERVAL } else { Duration::ZERO };

@@ -299,6 +299,7 @@ impl Relay {
         let patience =
             intervals.map(|it| (it * ACKNOWLEDGING_BLOCKS).max(schedule.pace().heartbeat()));
 
+        let is_busy = schedule.is_busy();
         for receiver in host.network.shards() {
             let route = &mut self.relayer.routes[receiver.index()];
             // Every proposer repeats what is overdue. A timer could always fall on a liar's turn.
@@ -326,8 +327,8 @@ impl Relay {
             let likely = likely.filter(|_| urgency != Urgency::Overdue).map(|[first, _]| first);
             let slice = self.relayer.slice(ledger, receiver, certificate);
             // After a block with little work, none may come soon that would repeat it.
-            let is_lone = !chain.newest_before(view + 1).is_busy
-                && matches!(&slice, PeerMessage::Slice(it) if it.delivery.transfers() > 0);
+            let is_lone =
+                !is_busy && matches!(&slice, PeerMessage::Slice(it) if it.delivery.transfers() > 0);
             let copies = if urgency == Urgency::Stuck || is_lone { 2 } else { 1 };
             let others = (0..REPLICAS as u8).filter(|&index| Some(index) != likely);
             let random = others.sample(rng, copies - likely.iter().len());
