@@ -345,7 +345,7 @@ mod tests {
         let (mut full, mut inbox) = (bare.clone(), Inbox::default());
         full.delivery.batches.push(Arc::new(Batch { messages: vec![Message::Heartbeat], paid: 0 }));
         [full, bare].into_iter().for_each(|slice| inbox.insert(ShardId(1).replica(0), slice));
-        assert!(inbox.has_batches(home.settled()));
+        assert!(inbox.has_batches(home.settled(), true));
     }
 
     #[test]
