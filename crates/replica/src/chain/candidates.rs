@@ -43,7 +43,7 @@ pub(crate) struct Sighting {
     pub beat: Duration,
     /// Whether it had any work.
     pub has_work: bool,
-    /// How many requests it had, and steps of other shards' transfers.
+    /// How many requests and previews it had, and steps of other shards' transfers.
     pub transfers: usize,
     /// The weight of its requests and deliveries.
     pub weight: u32,
@@ -255,7 +255,8 @@ impl Candidate {
         let Block { header, inputs } = &*block;
         let has_batches = || inputs.deliveries.iter().any(|delivery| !delivery.batches.is_empty());
         let has_work = !inputs.frames.is_empty() || !inputs.previews.is_empty() || has_batches();
-        let requests = inputs.frames.iter().map(|frame| frame.items.len());
+        let requests =
+            inputs.frames.iter().map(|frame| frame.items.len()).chain([inputs.previews.len()]);
         let sighting = Sighting {
             arrived,
             view: header.view,

@@ -43,10 +43,10 @@ const STORED: &[(u32, [&str; 5])] = &[
     (
         2,
         [
-            "3b3fbb9b1e68f593",
-            "68db8734ee9a604e",
-            "1f02381b5d8dc835",
-            "b37c1d491a7124ac",
+            "2aeff31d3e53fdff",
+            "6abd4aabc2c91bf3",
+            "50e00027228d73b1",
+            "e426b24bdf6ca638",
             "ab0a8d42adcd39f5",
         ],
     ),
@@ -55,7 +55,7 @@ const STORED: &[(u32, [&str; 5])] = &[
 /// For each wire version: those of what replicas must agree on, and of the three kinds of message.
 const SAID: &[(u8, [&str; 4])] = &[
     (6, ["06f907b280426e54", "a28bf96ae5b974cc", "15b507eb95a2934e", "f2cbea58c6777196"]),
-    (7, ["a76d41c3e7355323", "c96aa6daf4360685", "b750e98d8da07af1", "c175d61da186ac68"]),
+    (7, ["b317b2276cd15f8b", "4220972c921a903b", "a99946690071be93", "8f1f1f5ff17e1fcb"]),
 ];
 
 #[test]

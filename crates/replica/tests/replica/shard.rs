@@ -133,7 +133,8 @@ impl Shard {
 /// The least work that keeps blocks coming at their shortest interval.
 fn work() -> Inputs {
     let action = Action::Account(AccountId::new(1, 0), AccountChange::Open);
-    let request = Request::new(CooperativeId(1), RequestId([0; 16]), 0, action);
-    let preview = SignedRequest::from(request);
-    Inputs { previews: vec![preview], ..Inputs::default() }
+    let preview = |id| {
+        SignedRequest::from(Request::new(CooperativeId(1), RequestId([id; 16]), 0, action.clone()))
+    };
+    Inputs { previews: (0..8).map(preview).collect(), ..Inputs::default() }
 }

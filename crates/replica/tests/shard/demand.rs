@@ -7,29 +7,30 @@ use tallyport_replica::messages::PeerMessage;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    shard::{ALL, Shard},
+    shard::Shard,
     wires::{SHARD, vote_in},
 };
 
 const MS: Duration = Duration::from_millis(1);
 
-/// How long one transfer takes.
-async fn time_a_payment(shard: &mut Shard) -> Duration {
-    let (signed, began) = (shard.transfer(shard.wires.true_date_ms(), 1), Instant::now());
-    let key = signed.request.key;
+/// How long one transfer takes to be final at this replica, to within 10 ms.
+async fn time_a_payment(shard: &mut Shard, index: u8) -> Duration {
+    let decided = async |shard: &Shard| shard.status(index).await.tip.unwrap().header.decided;
+    let (signed, before) = (shard.transfer(shard.wires.true_date_ms(), 1), decided(shard).await);
+    let began = Instant::now();
     shard.submit([signed]);
-    while shard.wires.state().decisions.iter().all(|it| it.key != key) {
+    while decided(shard).await == before {
         assert!(began.elapsed() < MS * 10_000, "it was never decided");
-        sleep(MS).await;
     }
-    began.elapsed()
+    // An answer is read 10 ms after it was given.
+    began.elapsed() - MS * 10
 }
 
 /// A shard whose leaders have all had a block in good time.
 async fn settled() -> Shard {
     let mut shard = Shard::new(0).await;
     sleep(MS * 3_000).await;
-    time_a_payment(&mut shard).await;
+    time_a_payment(&mut shard, 0).await;
     shard
 }
 
@@ -45,9 +46,9 @@ async fn each_of_a_few_transfers_costs_one_block_and_waits_no_longer_than_for_a_
     });
     let interval = MS * shard.wires.network.timing().block_interval_ms;
     for _ in 0..20 {
-        sleep(interval * 3).await;
-        let took = time_a_payment(&mut shard).await;
-        assert!(took <= interval + MS * 10, "{took:?}");
+        sleep(interval * 3 / 2).await;
+        let took = time_a_payment(&mut shard, 0).await;
+        assert!(took <= interval, "{took:?}");
     }
     assert_eq!(BTreeSet::from_iter(heard.try_iter()).len(), 20);
 }
@@ -57,8 +58,8 @@ async fn a_silent_leader_is_not_given_a_heartbeat_once_work_waits() {
     let mut shard = settled().await;
     let leader = leaders::leader(SHARD, shard.status(0).await.tip.unwrap().header.view + 1);
     shard.wires.tap(move |_, from, _, _| from != leader);
-    let took = time_a_payment(&mut shard).await;
-    assert!((MS * 50..MS * Timing::HEARTBEAT_MS * 3 / 4).contains(&took), "{took:?}");
+    let took = time_a_payment(&mut shard, (leader + 1) % 7).await;
+    assert!((MS * 100..MS * Timing::HEARTBEAT_MS).contains(&took), "{took:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -78,6 +79,9 @@ async fn a_liar_that_prompts_all_but_the_leader_costs_no_view() {
     });
     sleep(MS * 1_000).await;
     let views = BTreeSet::from_iter(heard.try_iter());
-    assert!(views.len() > 3 * ALL.len(), "the prompts were not heard: {views:?}");
+    assert!(
+        views.len() > 2 * 1_000 / Timing::HEARTBEAT_MS as usize,
+        "the prompts were not heard: {views:?}"
+    );
     assert!(views.iter().all(|&(_, is_given_up)| !is_given_up), "{views:?}");
 }
