@@ -78,17 +78,18 @@ measurements or bugs, and decides nothing.
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | In force, but for slices |
 | [Accounts lie in rows under an index, so they cost by their count](sparse-accounts.md) | In force |
 | [Standing votes see through check digits](standing-votes-and-check-digits.md) | In force |
-| [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for the upgrade |
+| [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for seats and the upgrade |
+| [A nominee is a guest of its seat, and retired keys are taken to be stolen](replacing-a-replica.md) | In force |
 | [Format 1's state machine is kept as a frozen copy](a-frozen-machine.md) | In force |
 | [Decisions and entries are hashed in groups](hashing-in-groups.md) | In force |
 | [One history has blocks of two formats](one-history-in-two-formats.md) | In force |
 | [A council gives a proposal up by fencing every shard](giving-up-a-proposal.md) | In force, but for leaving a shard out |
 | [A program follows only what a shard has executed, and is told before it needs to know](following-amendments.md) | In force |
+| [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force |
 | [A rekey proves itself, and travels like an amendment](a-rekey-proves-itself.md) | In force |
-| [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force, but for reservations |
+| [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force |
 | [A return's evidence is unsigned, and a credit has no digest](evidence-beside-a-return.md) | In force |
 | [A notice is an entry of a second series, and an expiry is the ledger's own request](a-notice-is-an-entry.md) | In force |
-| [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force, but for returns and reservations |
 
 ### The ledger
 
@@ -189,6 +190,7 @@ measurements or bugs, and decides nothing.
 | [A gateway runs on one thread, and sleeps between its packets](a-gateways-cpu.md) | In force |
 | [A gateway takes batches, and HTTP/2 calls that each go where their token says](batches-and-http2.md) | Partly superseded |
 | [A busy gateway keeps each request on its caller's thread](a-lane-for-each-thread.md) | In force |
+| [A quiet gateway can work in about two passes a block](two-passes-a-block.md) | In force |
 | [Cooperatives that share a gateway share only its door](a-gateway-of-several.md) | In force |
 | [The gateway keeps its requests in fjall, since redb and SQLite need help too](keeping-fjall.md) | In force |
 | [A client that is short of CPU asks again less often, and reads answers first](a-client-that-falls-behind.md) | In force |

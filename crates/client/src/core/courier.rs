@@ -6,14 +6,14 @@
 //!
 //! | An [attempt](Attempt) that | Goes |
 //! |---|---|
-//! | Is new | With the next departure. That is at once if nothing else is under way, or if it has co-payers |
+//! | Is new | With the next departure. That is at once if requests are few and no other is under way, or if it has co-payers |
 //! | Has reached up to f proposers | With any departure to another one, and with one of its own once it is late |
 //! | Has reached f + 1, of which one is correct | To one more replica at doubling intervals, as far as home's [progress](super::progress) allows |
 //! | Would go again, and is half way to its deadline | As a new attempt, to two proposers |
 //! | Was made before an outage of home ended, or its clock leapt | Again at once |
 //! | Has used up its [patience](super::attempt::PATIENCE), or has passed its deadline under [overload](super::progress::Progress::is_overloaded) | To [`Lapses`] |
 //!
-//! The more home lags, the [rarer](Routes::calm) all departures are, and at [`LONGEST_CALM`] an attempt goes to one proposer only.
+//! The more home lags, the [rarer](Routes::calm) all departures but [full](FULL_PACKET) ones are, and at [`LONGEST_CALM`] an attempt goes to one proposer only.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -44,6 +44,9 @@ const SAME_SLOT_MS: u64 = 10;
 
 /// The least time between two departures of new requests.
 const LEAST_SPACING: Duration = Duration::from_millis(3);
+
+/// So many new requests cost a shard far more than their packet, so they do not wait for a [calm](Routes::calm) to end.
+const FULL_PACKET: usize = 1_024;
 
 /// What a courier uses of the core.
 pub struct Depot<'a> {
@@ -80,6 +83,8 @@ pub struct Courier {
     /// When new requests last left, and the slot of the last block that had its departure.
     left_at: Option<Moment>,
     served_ms: u64,
+    /// Until when a new request can expect others to share its frame.
+    crowded_until: Moment,
     /// When anything last left.
     sent_at: Moment,
     next_departure: Option<Moment>,
@@ -119,6 +124,7 @@ impl Courier {
             resting,
             left_at,
             served_ms,
+            crowded_until: Moment::ZERO,
             sent_at,
             next_departure,
         }
@@ -175,7 +181,7 @@ impl Courier {
                 return;
             }
             let calm = self.sent_at + depot.routes.calm(now, self.home);
-            if now < calm {
+            if now < calm && self.entrants.len() < FULL_PACKET {
                 depot.routes.worry(now, self.home);
                 self.next_departure = Some(calm.min(on_tick(now + LEAST_SPACING)));
                 return;
@@ -271,8 +277,8 @@ impl Courier {
             has_entrants || wanted_from(it.to).is_some_and(|from| from <= it.at.max(now))
         };
         if let Some(timed) = self.timed(now, routes).find(is_wanted) {
-            let is_early =
-                now < timed.at && has_entrants && (self.is_urgent || self.riding.is_empty());
+            let is_alone = self.riding.is_empty() && self.crowded_until <= now;
+            let is_early = now < timed.at && has_entrants && (self.is_urgent || is_alone);
             return Some(if is_early {
                 Departure { at: now, due_ms: None, ..timed }
             } else {
@@ -314,6 +320,9 @@ impl Courier {
         (self.sent_at, self.served_ms) = (now, due_ms.unwrap_or(self.served_ms));
         if (is_next || is_lagging) && !self.entrants.is_empty() {
             (self.left_at, self.is_urgent) = (Some(now), false);
+            if self.entrants.len() > 1 {
+                self.crowded_until = now + first_pause(depot.routes.timing());
+            }
             let entrants = self.entrants.drain(..).filter(|it| waits.needs_home(it.id)).collect();
             let (sent, pause) = (ReplicaSet::default(), first_pause(depot.routes.timing()));
             let trip = |attempt| Trip { attempt, sent, copies: vec![at], is_new: true, pause };

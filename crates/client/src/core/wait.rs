@@ -53,8 +53,8 @@ const RECENT: Duration = Duration::from_secs(3);
 /// By this long after it was first sent, every shard has heard of a request that committed.
 const DELIVERY: Duration = Duration::from_secs(7);
 
-/// The id awaited, and the number of the call.
-pub type WaitId = (RequestKey, u64);
+/// The id awaited, and the call's slot among the [waits](super::waits).
+pub type WaitId = (RequestKey, slotmap::DefaultKey);
 
 pub type Reply = Sender<Result<Decided, Error>>;
 
@@ -95,6 +95,8 @@ struct Talk {
     said_too_old: ReplicaSet,
     /// Who has said "too old" since the last retry, when that could not be believed.
     doubted: ReplicaSet,
+    /// Who has sent a proof that retired keys could have forged.
+    vouched: ReplicaSet,
     offers: Option<Box<Offers>>,
 }
 
@@ -332,6 +334,13 @@ impl Wait {
             self.ask_next(now, from.shard, routes);
         }
         merit
+    }
+
+    /// Asks the next replica at once, since this one's proof needs more to vouch for it.
+    pub fn vouched(&mut self, now: Moment, from: ReplicaId, routes: &mut Routes) {
+        if self.hear(from).is_some_and(|talk| talk.vouched.insert(from)) {
+            self.ask_next(now, from.shard, routes);
+        }
     }
 
     /// A quorum of home's word that the id was never decided ends the wait. Until then it asks the next replica at once.
