@@ -105,7 +105,7 @@ measurements or bugs, and decides nothing.
 
 | Entry | Status |
 |---|---|
-| [The consensus library runs on our own runtime, with two fsyncs a block](the-engine-in-one-future.md) | Partly superseded |
+| [The consensus library runs on our own runtime, with two fsyncs a block](the-engine-in-one-future.md) | Superseded |
 | [Between sites, all shards propose at the same moments, and every vote goes to everyone](blocks-in-step.md) | In force |
 | [The leader changes with every block, since stable leaders lengthen the tail](leaders-in-terms.md) | In force |
 | [Our own pacemaker decides when a view ends, and slows blocks when CPU is short](waiting-for-leaders.md) | Partly superseded |
@@ -123,7 +123,9 @@ measurements or bugs, and decides nothing.
 | [Shards on one machine take turns, since a block mostly waited for a core](waiting-for-a-core.md) | In force |
 | [All seven replicas execute a block at once, to raise one shard's ceiling](one-shards-ceiling.md) | In force |
 | [A sender of false signatures is remembered, so that it cannot spoil every batch](liars-on-a-full-machine.md) | In force |
-| [A shard makes a block in every slot, and bears each block's fixed cost](the-fixed-cost.md) | In force |
+| [A shard makes a block in every slot, and bears each block's fixed cost](the-fixed-cost.md) | Partly superseded |
+| [Simplex is one synchronous state machine of ours](an-engine-of-our-own.md) | In force |
+| [A shard with little work makes its blocks on demand](blocks-on-demand.md) | In force |
 | [A thousand shards would be limited by connections, and not by CPU](a-thousand-shards.md) | Record |
 
 ### The log, and recovery

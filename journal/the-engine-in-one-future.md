@@ -3,7 +3,7 @@
 **Decision.** Consensus is commonware's Simplex, but its tasks, journal, signatures and clock are ours. It is polled inside the
 replica's one future, and its journal goes into the replica's write-ahead log only when a vote is about to leave.
 
-**Status.** Partly superseded. The tasks, the journal and the signatures stand. Votes now go [to the leader](cost-of-a-block.md)
+**Status.** Superseded by [an engine of our own](an-engine-of-our-own.md). The two fsyncs and the signatures stand. Votes now go [to the leader](cost-of-a-block.md)
 on one site and [to everyone](blocks-in-step.md) between sites, and [timeouts are our own](waiting-for-leaders.md).
 
 **Key numbers.** A block costs two fsyncs. The library's stock storage took 19, and managed 3 blocks a second with 280 processes

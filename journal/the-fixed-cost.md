@@ -4,7 +4,7 @@
 empty saved few blocks, and lengthened the tail. We removed only the work that could go without adding any wait, and that is
 little.
 
-**Status.** In force. **The aims for CPU are missed.**
+**Status.** Partly superseded, by [an engine of our own](an-engine-of-our-own.md) and [blocks on demand](blocks-on-demand.md). **The aims for CPU are missed.**
 
 **Key numbers.** Each replica pays a fixed 2.4 ms for each block, which is three fifths of all CPU at full load. Against
 `1a76bef` on one machine, replicas at `d58d38e` take 0.91 of the CPU at 50,000 transfers a second, where the aim was 0.6, and
@@ -43,7 +43,7 @@ No function has 4%. Each replica wakes to cold caches, about seven times a block
 | Tag keys are agreed once for both directions. A stored segment is checked only where it differs | `5bea668` | Not timed alone |
 | A shard that has nothing to send [acknowledges unasked](acknowledging-unasked.md), with tags | `efe8b87` | At 500 a second, two fifths fewer signatures, and a third to three fifths fewer slices |
 | The log [writes zeros ahead](zeros-ahead-of-the-log.md) | `c9977a0` | On a file system with a journal, a sync takes 1.3 ms and not 2.9 |
-| The engine gets [only votes that could make a quorum](../crates/replica/src/consensus/gate.rs) | `3212667` | Up to a third fewer votes, in fewer turns |
+| The engine gets only votes that could make a quorum | `3212667` | Up to a third fewer votes, in fewer turns |
 | Ids are searched from the newest. Watched votes are in one table for each view | `3cfecaf`, `f46f851` | Together they had been 1.6% of the second profile |
 
 The last four rows were timed together, against the same commit without them. Both ran at once, twice, for 20 s with 60 ms blocks.

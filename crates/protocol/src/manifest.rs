@@ -163,7 +163,7 @@ impl Rules {
 pub struct Timing {
     /// The least time between blocks.
     pub block_interval_ms: u32,
-    /// The time between blocks when there is nothing to do, and the last block had nothing either.
+    /// The time between blocks when there is nothing to do, and the last block had little.
     pub heartbeat_ms: u32,
     /// How long a leader has to propose then. What it has beyond the heartbeat is how late a leader
     /// may be at any time. Replicas add to that when blocks are slow.

@@ -169,7 +169,10 @@ impl Consensus {
         let is_thought_absent = is_absent(cx, cx.host.me.index)
             && phase == Phase::Notarize
             && (1..=FAULTS as u64 + 1).any(is_ours);
-        if names_proposal {
+        // A slow disk can hold it up until our next turn, whose block has taken the place of this one's.
+        if names_proposal && self.ballots.rider > Some(vote.view) {
+            return;
+        } else if names_proposal {
             self.send_riders(cx, vote.view);
         }
         if self.ballots.was_let_down_in(vote.view) {
