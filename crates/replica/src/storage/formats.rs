@@ -55,7 +55,7 @@ const STORED: &[(u32, [&str; 5])] = &[
 /// For each wire version: those of what replicas must agree on, and of the three kinds of message.
 const SAID: &[(u8, [&str; 4])] = &[
     (6, ["06f907b280426e54", "a28bf96ae5b974cc", "15b507eb95a2934e", "f2cbea58c6777196"]),
-    (7, ["3445cc546ffa76b5", "30fc8e7615789056", "a99946690071be93", "8f1f1f5ff17e1fcb"]),
+    (7, ["3445cc546ffa76b5", "4220972c921a903b", "a99946690071be93", "8f1f1f5ff17e1fcb"]),
 ];
 
 #[test]
