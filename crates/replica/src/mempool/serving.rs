@@ -6,20 +6,26 @@
 //! 3. Requests that found no room in a stream stay behind. Each cooperative's first that is too heavy for its reserve claims a
 //!    [turn](Forecast::take_in_turn) there.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeSet, BinaryHeap},
-    iter::Peekable,
-};
+use std::{cmp::Reverse, collections::BinaryHeap, iter::Peekable};
 
+use foldhash::HashSet;
 use tallyport_ledger::Forecast;
 use tallyport_protocol::{Frame, MAX_LEGS, Network, Places, Request, RequestId};
 
 use super::{Via, queues::first_id};
 
-/// A cooperative gets no more of a block once its frames there [cost](Pick::cost) this. Without it one flood
-/// would fill every block, and a shard that is short of CPU would take seconds over each for everyone.
-const SHARE: u32 = 4 * MAX_LEGS as u32;
+/// A cooperative gets no more of a block once its frames there [cost](Pick::cost) this, given the block's room and the
+/// time since its parent. Without it one flood would fill every block, and have them follow each other without a pause.
+/// The room follows the shard's speed, so a slow shard gives only the least.
+pub(super) fn share(room: u32, since_ms: u64) -> u32 {
+    let most = room.saturating_sub(KEPT_FOR_OTHERS).max(LEAST_SHARE);
+    since_ms.saturating_mul(SHARE_PER_MS).clamp(LEAST_SHARE.into(), most.into()) as u32
+}
+
+/// About 100,000 transfers a second.
+const SHARE_PER_MS: u64 = 250;
+const KEPT_FOR_OTHERS: u32 = 10_000;
+const LEAST_SHARE: u32 = 4 * MAX_LEGS as u32;
 
 /// What a frame's signature costs a leader, and a co-signature every replica, in legs.
 const SIGNATURE_COSTS: [u32; 2] = [4, 16];
@@ -84,18 +90,18 @@ struct Line<'a, Frames: Iterator> {
     frames: Peekable<Frames>,
     cost: u32,
     /// Two copies of a frame, or two attempts, may have the same id.
-    ids: BTreeSet<RequestId>,
+    ids: HashSet<RequestId>,
     /// Its first request that needs a turn in a stream.
     claim: Option<(Via, &'a Frame, usize)>,
 }
 
 impl<'a> Serving<'a> {
-    /// Chooses about `room` of weight for the block of `view`, and never more than `limit`.
+    /// Chooses about `room` of weight for the block of `view`, never more than `limit`, and about a `share` at most of one cooperative's.
     pub fn new(
         lines: Vec<impl Iterator<Item = (Via, &'a Frame)>>,
         (forecast, is_wanted): (Forecast<'a>, &'a dyn Fn(&Request) -> bool),
         view: u64,
-        [mut room, limit]: [u32; 2],
+        [mut room, limit, share]: [u32; 3],
     ) -> Self {
         let (picks, unserved, is_full, stayed) = Default::default();
         let mut this = Self { forecast, is_wanted, limit, picks, unserved, is_full, stayed };
@@ -105,7 +111,7 @@ impl<'a> Serving<'a> {
         let mut lines = Vec::from_iter(lines.into_iter().map(|frames| Line {
             frames: frames.peekable(),
             cost: 0,
-            ids: BTreeSet::new(),
+            ids: HashSet::default(),
             claim: None,
         }));
         let first = super::opener(view, lines.len());
@@ -116,7 +122,7 @@ impl<'a> Serving<'a> {
         room = room / 2 + half;
 
         let rank = |at: usize, line: &mut Line<'a, _>| {
-            let &(_, next): &(Via, &Frame) = line.frames.peek().filter(|_| line.cost < SHARE)?;
+            let &(_, next): &(Via, &Frame) = line.frames.peek().filter(|_| line.cost < share)?;
             Some(Reverse((line.cost + next.weight(), at)))
         };
         let ranks = lines.iter_mut().enumerate().filter_map(|(at, line)| rank(at, line));
