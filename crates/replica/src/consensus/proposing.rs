@@ -96,6 +96,8 @@ impl Consensus {
             (true, Some(Built { block, weight, draft })) => {
                 let (frames, room) = (block.inputs.frames.len(), cx.pacemaker.room());
                 tracing::debug!(view, beat_ms = block.header.beat_ms, weight, frames, room, pace = ?cx.pacemaker.pace(), "proposing");
+                // We may not have heard yet that this view has begun, and must not build for it again.
+                self.ahead = (view, None);
                 self.briefing.keep_header(&block.header);
                 if weight <= LIGHT {
                     self.ballots.send_with_vote(view);

@@ -54,7 +54,7 @@ pub(super) struct Voting {
 
 enum Stage {
     /// With the time since which four peers have been heard.
-    Rejoining(Setup, Option<Duration>),
+    Rejoining(Box<Setup>, Option<Duration>),
     Voting(Box<Engine>),
     /// Format 1 is over, or this replica may not vote in it.
     Out,
@@ -81,7 +81,9 @@ impl Voting {
             journal,
         };
         Self {
-            stage: signer.map(setup).map_or(Stage::Out, |setup| Stage::Rejoining(setup, None)),
+            stage: signer
+                .map(setup)
+                .map_or(Stage::Out, |setup| Stage::Rejoining(setup.into(), None)),
             post: post.clone(),
             next_peer: (me.index + 1) % REPLICAS as u8,
             votes,
@@ -137,7 +139,7 @@ impl Voting {
                 if has_waited && self.votes.final_view <= latest.map_or(0, |it| it.header.view) {
                     let genesis = Floor::Genesis { view: 0, block: chain.tip().digest() };
                     let floor = latest.map_or(genesis, |it| Floor::Final(it.clone().into()));
-                    let engine = Engine::start(setup.clone(), floor).into();
+                    let engine = Engine::start(Setup::clone(setup), floor).into();
                     (self.stage, self.view.1) = (Stage::Voting(engine), now);
                 }
             }

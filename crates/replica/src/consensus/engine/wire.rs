@@ -78,7 +78,7 @@ pub(super) fn read_after<T: BorshDeserializeBounded>(
 }
 
 pub(super) fn varint(bytes: &mut &[u8]) -> Option<u64> {
-    let mut rest = Copying(*bytes);
+    let mut rest = Copying(bytes);
     let UInt(number) = UInt::read(&mut rest).ok()?;
     *bytes = rest.0;
     Some(number)
