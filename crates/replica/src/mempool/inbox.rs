@@ -85,13 +85,17 @@ impl Inbox {
         });
     }
 
-    /// Whether a child of `parent` could take any batch. An acknowledgement can wait.
-    pub fn has_batches(&self, parent: Branch<'_>) -> bool {
+    /// Whether a child of `parent` could take a step of a transfer, or if it `is_idle` any message.
+    /// An acknowledgement can always wait.
+    pub fn has_batches(&self, parent: Branch<'_>, is_idle: bool) -> bool {
         self.slices.iter().any(|(&source, slices)| {
             let next = parent.received(source);
-            slices
-                .values()
-                .any(|slice| (slice.delivery.first..slice.delivery.end()).contains(&next))
+            let skipped = |slice: &Slice| next.checked_sub(slice.delivery.first);
+            let new =
+                slices.values().filter_map(|it| it.delivery.batches.get(skipped(it)? as usize..));
+            new.flatten()
+                .flat_map(|batch| &batch.messages)
+                .any(|it| is_idle || it.is_of_a_transfer())
         })
     }
 
@@ -346,7 +350,7 @@ mod tests {
         let (mut full, mut inbox) = (bare.clone(), Inbox::default());
         full.delivery.batches.push(Arc::new(Batch { messages: vec![Message::Heartbeat], paid: 0 }));
         [full, bare].into_iter().for_each(|slice| inbox.insert(ShardId(1).replica(0), slice));
-        assert!(inbox.has_batches(home.settled()));
+        assert!(inbox.has_batches(home.settled(), true));
     }
 
     #[test]

@@ -106,8 +106,13 @@ impl Mempool {
     }
 
     /// Whether anything waits for a child of `parent`. A request that has no room in a stream
-    /// does, since a block must take the acknowledgement that makes some.
-    pub fn has_work(&self, parent: Branch<'_>, (time_ms, now): (u64, Duration)) -> bool {
+    /// does, since a block must take the acknowledgement that makes some. A shard `is_idle` if `parent` had no work.
+    pub fn has_work(
+        &self,
+        parent: Branch<'_>,
+        (time_ms, now): (u64, Duration),
+        is_idle: bool,
+    ) -> bool {
         let is_alive = |frame: &Frame| {
             !parent.has_passed(frame.start_by_ms)
                 && frame.requests().any(|signed| is_fresh(parent, &signed.request, time_ms))
@@ -115,8 +120,8 @@ impl Mempool {
         let has_come =
             |until_ms| (parent.clock_ms()..parent.elapsed_ms(time_ms)).contains(&until_ms);
         self.queues.frames().any(is_alive)
-            || self.inbox.has_batches(parent)
-            || self.previews.any(now)
+            || self.inbox.has_batches(parent, is_idle)
+            || self.previews.any(parent, time_ms, now)
             || self.steps.has_work(parent)
             || self.awaited_clock_ms.is_some_and(has_come)
             || parent.next_expiry_ms().is_some_and(|it| it <= parent.elapsed_ms(time_ms))
