@@ -1,5 +1,7 @@
 //! One engine on a real log, among peers that the tests play. It covers what the model takes for granted.
 
+#![expect(clippy::disallowed_methods, reason = "the tests are the engine's host")]
+
 use std::{collections::BTreeSet, future::poll_fn, ops::Range};
 
 use bytes::Bytes;
