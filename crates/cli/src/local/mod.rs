@@ -118,7 +118,14 @@ impl LocalNetwork {
         ports::check_some(replicas.iter().filter_map(|&id| folder.network().replica(id)))?;
         let _rotation = Rotation::start(replicas.iter().map(|&id| folder.log_path(id)).collect());
         self.ownership = Some(Ownership { _lock: lock, _rotation, lifeline: io::pipe()? });
-        replicas.iter().try_for_each(|&id| self.spawn(id))
+        replicas.iter().filter(|&&id| self.machine(id)[0] == id).try_for_each(|&id| self.spawn(id))
+    }
+
+    /// Prototype: the replicas that share a process with this one, if there are `TP_MACHINES`.
+    pub fn machine(&self, id: ReplicaId) -> Vec<ReplicaId> {
+        let count = std::env::var("TP_MACHINES").map_or(usize::MAX, |it| it.parse().unwrap());
+        let place = |id: ReplicaId| (usize::from(id.shard.0) * 7 + usize::from(id.index)) % count;
+        self.folder.replicas().filter(|&other| place(other) == place(id)).collect()
     }
 
     /// Takes hold of a network that another process started.
@@ -218,7 +225,7 @@ impl LocalNetwork {
         let StandIn { program, arguments } =
             self.stand_ins.lock().get(&id).cloned().unwrap_or_else(usual);
         let mut command = Command::new(&program);
-        command.args(arguments).arg(self.folder.replica_path(id));
+        command.args(arguments).args(self.machine(id).into_iter().map(|id| self.folder.replica_path(id)));
         match &self.ownership {
             Some(owner) => command.arg("--exit-with-stdin").stdin(owner.lifeline.0.try_clone()?),
             None => command.stdin(Stdio::null()),
@@ -230,6 +237,15 @@ impl LocalNetwork {
         // Hundreds of replicas must not starve their clients, which would have machines of their own.
         if let Ok(ours) = getpriority_process(None) {
             _ = setpriority_process(Some(Pid::from_child(&child)), ours + self.niceness);
+        }
+        if let Ok(width) = std::env::var("TP_PIN") {
+            use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+            let (width, ours): (usize, _) = (width.parse()?, sched_getaffinity(None)?);
+            let ours = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| ours.is_set(core)));
+            let (mut cores, first) = (CpuSet::new(), self.machine(id)[0]);
+            let place = usize::from(first.shard.0) * 7 + usize::from(first.index);
+            (0..width).for_each(|step| cores.set(ours[(place * width + step) % ours.len()]));
+            sched_setaffinity(Some(Pid::from_child(&child)), &cores)?;
         }
         if self.is_crowded {
             // Or a leader would lose its core to each peer that it wakes, before it has told the rest.
@@ -245,7 +261,8 @@ impl LocalNetwork {
     }
 
     fn process(&self, id: ReplicaId) -> Option<Process> {
-        let own = self.children.lock().get_mut(&id).and_then(|Started { child, .. }| {
+        let first = self.machine(id)[0];
+        let own = self.children.lock().get_mut(&first).and_then(|Started { child, .. }| {
             matches!(child.try_wait(), Ok(None)).then(|| Process::of(child))
         });
         own.or_else(|| Process::find(&self.folder.replica_path(id)))

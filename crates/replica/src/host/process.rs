@@ -93,6 +93,69 @@ pub fn run(folder: &Path) -> Result<(), Error> {
     Folder::open(folder)?.run(|parts| parts)
 }
 
+impl Folder {
+    /// Prototype: many replicas in one process, on `TP_THREADS` shared threads, or with 0 on one each.
+    pub fn run_all(folders: &[PathBuf]) -> Result<(), Error> {
+        let threads: usize = std::env::var("TP_THREADS").map_or(0, |it| it.parse().unwrap());
+        if threads == 0 {
+            return std::thread::scope(|scope| {
+                let all = Vec::from_iter(folders.iter().map(|it| scope.spawn(|| run(it))));
+                all.into_iter().try_for_each(|it| it.join().unwrap())
+            });
+        }
+        let background = background()?;
+        let mut builder = runtime();
+        if threads > 1 {
+            builder = tokio::runtime::Builder::new_multi_thread();
+            builder.worker_threads(threads).enable_all();
+        }
+        let ended = builder.max_blocking_threads(8 * folders.len()).build()?.block_on(async {
+            let mut terminate = signal(SignalKind::terminate())?;
+            let mut replicas = tokio::task::JoinSet::new();
+            tokio::spawn(end_huge_pages());
+            for folder in folders {
+                let folder = Self::open(folder)?;
+                let store = folder.store()?;
+                let Self { path, network, id, key, opening, monitor, limits, .. } = folder;
+                let disk = Arc::new(FileDisk::open(path.join("data"))?);
+                let (links, events) =
+                    tcp::listen(network.first().clone().into(), key.clone()).await?;
+                let announce = || fs::write(path.join("pid"), format!("{}\n", std::process::id()));
+                let marker = MarkerFile::open(&path, &network, &key.public(), announce)?;
+                let tag_keys = TagKeys::new(network.clone(), id, key.clone());
+                tokio::spawn(dial_ahead(network.clone(), id, links.clone()));
+                let (asker, probes) = Probes::open();
+                let is_making_room = probes.is_making_room();
+                tokio::spawn(Monitor { me: id, asker, is_making_room }.run(monitor));
+                replicas.spawn(serve(Parts {
+                    network,
+                    id,
+                    opening,
+                    limits,
+                    signer: Arc::new(key),
+                    tag_keys,
+                    proposer: Box::new(Honest),
+                    links,
+                    events,
+                    probes,
+                    disk,
+                    marker: marker.map(|it| Arc::new(it) as _),
+                    store,
+                    background: Some(background.handle().clone()),
+                    clock: Arc::new(TokioClock::default()),
+                    seed: rand::random(),
+                }));
+            }
+            tokio::select! {
+                Some(stopped) = replicas.join_next() => Err(stopped.unwrap_or(Error::Broken)),
+                _ = terminate.recv() => Ok(()),
+            }
+        });
+        background.shutdown_background();
+        ended
+    }
+}
+
 /// Where the replica in `folder` keeps its history.
 pub fn archive_location(folder: &Path) -> Result<String, Error> {
     let settings: Settings = load(&folder.join("replica.toml"), |text| toml::from_str(text))?;
@@ -253,7 +316,7 @@ async fn dial_ahead(network: Arc<Network>, me: ReplicaId, links: TcpLinks) {
 /// grows later grows when the replica is busiest, and must not be cleared 2 MB at a time.
 async fn end_huge_pages() {
     tokio::time::sleep(LOADING).await;
-    _ = rustix::thread::disable_transparent_huge_pages(true);
+    _ = rustix::thread::disable_transparent_huge_pages(std::env::var_os("TP_HUGE").is_none());
 }
 
 /// One thread does all but the disk's and the history's work, so nothing is handed between cores.

@@ -248,7 +248,9 @@ impl Disk for FileDisk {
     }
 
     fn write_sectors(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()> {
-        if bytes.len() > SMALL_WRITE_BYTES || !self.0.is_quick.load(Ordering::Relaxed) {
+        static IS_SHARED: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var_os("TP_THREADS").is_some());
+        if *IS_SHARED || bytes.len() > SMALL_WRITE_BYTES || !self.0.is_quick.load(Ordering::Relaxed) {
             return self.run("write", name, move |folder, path| {
                 folder.write_sectors(path, offset, &bytes)
             });

@@ -20,6 +20,8 @@ pub struct Args {
     /// The replica's folder
     #[arg(value_name = "DIR/replicas/SHARD-INDEX")]
     folder: PathBuf,
+    #[arg(hide = true)]
+    others: Vec<PathBuf>,
     /// Exit as soon as standard input ends, as it does when the process that holds it dies
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
@@ -37,7 +39,12 @@ pub fn run(args: &Args) -> Result<Answer> {
     }
     // A process that holds standard input is a supervisor, and has seen to this.
     let renewal = if args.exit_with_stdin { None } else { party::admit_replica(&args.folder)? };
-    let ended = tallyport_replica::run(&args.folder);
+    let ended = match args.others.is_empty() {
+        true => tallyport_replica::run(&args.folder),
+        false => tallyport_replica::Folder::run_all(
+            &[std::slice::from_ref(&args.folder), &args.others].concat(),
+        ),
+    };
     drop(renewal);
     if matches!(ended, Err(Error::HasRoomAgain(_))) {
         // Only this ends every thread, and with them any write that could land after the next replay.
