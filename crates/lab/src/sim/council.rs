@@ -84,11 +84,18 @@ impl<'a> Council<'a> {
         self.await_epoch(latest.epoch()).await;
     }
 
-    /// Once the faults have healed, each nominee must get ready.
+    /// Once the faults have healed, each nominee that is no liar must get ready.
     async fn seat_the_rest(&self, rng: &mut ChaCha8Rng) {
-        let World { time, latest, findings, .. } = self.world;
+        let World { scenario, time, latest, findings, .. } = self.world;
         let mut since = time.now();
-        while let Some(seat) = latest.bylaws().nominees.keys().next() {
+        let honest = scenario
+            .successors
+            .keys()
+            .map(|&host| &scenario.machines[host])
+            .filter(|it| it.role != Role::Liar);
+        while let Some(seat) =
+            honest.clone().map(|it| it.id).find(|&it| latest.nominee(it).is_some())
+        {
             let seats = self.seats();
             if !seats.is_empty() && self.pass(seats, rng).await {
                 since = time.now();
@@ -151,7 +158,11 @@ impl<'a> Council<'a> {
 
     fn founding(&self, rng: &mut ChaCha8Rng) -> Vec<Change> {
         let network = &self.world.latest;
-        let limits = Limits { accounts: network.rules().member_limit.into(), ..Limits::default() };
+        let limits = Limits {
+            accounts: network.rules().member_limit.into(),
+            records: 1_000,
+            ..Limits::default()
+        };
         let shard = network.shards().choose(rng).expect("there are shards");
         let council = protocol::Council::new(self.members.iter().map(SecretKey::public).collect());
         let admission = Change::Admit { shard, key: self.key(), recovery: self.key(), limits };

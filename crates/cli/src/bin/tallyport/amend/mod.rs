@@ -5,12 +5,14 @@
 //! | This one | The way of a proposal: it is made, shown, signed and submitted |
 //! | `changes` | The flags of each change |
 //! | `rekey` | A cooperative's change of its own key, which needs its recovery key and not the council |
+//! | `seats` | Replacing a replica |
 //! | `shards` | Asking the shards how far they are, and waiting for them |
 //! | `supply` | Issuing and redeeming, which need the settlement agent and not the council |
 //! | `words` | Motions in plain words |
 
 mod changes;
 mod rekey;
+mod seats;
 mod shards;
 pub mod supply;
 mod words;
@@ -24,7 +26,9 @@ use tallyport::{
     durable,
     folder::write_key,
 };
-use tallyport_protocol::{Amendment, Change, QUORUM, REPLICAS, SecretKey, Signed, Transfer};
+use tallyport_protocol::{
+    Amendment, Change, QUORUM, REPLICAS, ReplicaId, SecretKey, Signed, Transfer,
+};
 
 use self::{changes::Wish, shards::Round};
 use crate::{
@@ -50,6 +54,18 @@ pub struct Args {
 enum Command {
     #[command(flatten)]
     Change(Wish),
+    /// Replace a replica of a running `dev` network with a new one, which has a new key and port
+    ReplaceReplica {
+        /// Its seat. Several may be given, if each is of another shard
+        #[arg(value_name = "SHARD-INDEX", required = true)]
+        seats: Vec<ReplicaId>,
+    },
+    /// Make the key and the folder of a replica that the council is to nominate. It needs no network
+    NewReplica {
+        /// The seat that it is for
+        #[arg(value_name = "SHARD-INDEX")]
+        seat: ReplicaId,
+    },
     /// Put new money in an account. Its cooperative and the settlement agent both sign
     Issue(supply::Args),
     /// Take money out of an account, and out of the network. The same two sign
@@ -92,6 +108,10 @@ impl Args {
 }
 
 pub async fn run(Args { session, propose, command }: Args) -> Result<Answer> {
+    ensure!(
+        !matches!((&command, &propose), (Command::ReplaceReplica { .. }, Some(_))),
+        "a replacement takes two proposals: `nominate`, and then `seat`"
+    );
     let is_motion = matches!(command, Command::Change(_) | Command::GiveUp);
     ensure!(is_motion || propose.is_none(), "--propose goes only with a change, or with give-up");
     let open = || Session::open(&session);
@@ -101,6 +121,8 @@ pub async fn run(Args { session, propose, command }: Args) -> Result<Answer> {
         (Command::Issue(args), _) => supply::run(session, args, Transfer::issue).await,
         (Command::Redeem(args), _) => supply::run(session, args, Transfer::redemption).await,
         (Command::Rekey(args), _) => rekey::run(&open()?, args).await,
+        (Command::ReplaceReplica { seats }, _) => seats::replace(&open()?, seats).await,
+        (Command::NewReplica { seat }, _) => seats::new_replica(&open()?, seat),
         (Command::GiveUp, file) => give_up(&open()?, file.as_deref()).await,
         (Command::Show { file: Some(file) }, _) => show(&open()?, &file),
         (Command::Show { file: None }, _) => list(&open()?),
@@ -129,7 +151,7 @@ async fn propose_change(session: &Session, wish: &Wish, file: &Path) -> Result<A
             ),
         }
     }
-    changes.extend(wish.changes(&session.folder, false)?);
+    changes.extend(wish.changes_once_ready(session, false).await?);
     proposed(session, &draft(session, round, changes)?, file)
 }
 
@@ -173,10 +195,10 @@ async fn enact_wish(session: &Session, wish: &Wish) -> Result<Answer> {
         return Ok(shards::silence(session));
     }
     let mut changes = Vec::new();
-    if session.network().bylaws().council.is_none() {
-        changes = wish.founding(&session.folder)?;
+    if !matches!(wish, Wish::Council { .. }) {
+        changes = changes::founding(&session.folder)?;
     }
-    changes.extend(wish.changes(&session.folder, true)?);
+    changes.extend(wish.changes_once_ready(session, true).await?);
     enact(session, draft(session, round, changes)?).await
 }
 
