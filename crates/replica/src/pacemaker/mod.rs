@@ -10,12 +10,14 @@
 //! | `pace` | The interval between blocks, and their size |
 //! | `pressure` | What a shortage of CPU adds to the interval |
 //! | `schedule` | Who proposes next, and when |
+//! | `demand` | Blocks on demand, in a shard with little work |
 //! | `reputation` | Leaders that keep wasting their views |
 //! | `clocks` | The date, when a clock may be wrong |
 //! | `view_ages` | Whether a lease has lapsed, whatever the date |
 //! | `typical` | Measurements that f liars cannot move |
 
 mod clocks;
+mod demand;
 mod pace;
 mod pressure;
 mod reputation;
@@ -33,7 +35,9 @@ use std::{sync::Arc, time::Duration};
 use tallyport_net::Clock;
 use tallyport_protocol::{Header, Network, ReplicaId};
 
-use self::{clocks::Clocks, reputation::Reputation, timer::Timer, view_ages::ViewAges};
+use self::{
+    clocks::Clocks, demand::Demand, reputation::Reputation, timer::Timer, view_ages::ViewAges,
+};
 pub(crate) use self::{
     pace::Pace,
     schedule::{Progress, Schedule},
@@ -45,6 +49,9 @@ use crate::chain::Chain;
 /// Smaller blocks would be mostly overhead. A request or a batch that is heavier goes in by itself.
 const LEAST_ROOM: u32 = 500;
 
+/// A block that fills this much room takes long enough that its child is best built while it is voted on.
+const AMPLE_ROOM: u32 = 12_288;
+
 pub(crate) struct Pacemaker {
     network: Arc<Network>,
     me: ReplicaId,
@@ -55,6 +62,7 @@ pub(crate) struct Pacemaker {
     view_ages: ViewAges,
     timer: Timer,
     reputation: Reputation,
+    demand: Demand,
 }
 
 impl Pacemaker {
@@ -62,6 +70,7 @@ impl Pacemaker {
         Self {
             pace: Pace::new(&network, me.shard),
             clocks: Clocks::default(),
+            demand: Demand::default(),
             view_ages: ViewAges::default(),
             timer: Timer::new(me, network.timing()),
             reputation: Reputation::new(network.timing()),
@@ -107,10 +116,9 @@ impl Pacemaker {
         room.clamp(LEAST_ROOM, self.network.rules().block_weight)
     }
 
-    /// Whether a block is so large that waiting would not make its child any cheaper. One
-    /// cooperative's share is less, unless blocks have had to shrink.
+    /// Whether a block is so large that waiting would not make its child any cheaper.
     pub fn is_full(&self, weight: u32) -> bool {
-        fullness_percent(weight, self.room().min(self.proposal_weight)) == 100
+        fullness_percent(weight, self.room().min(self.proposal_weight).min(AMPLE_ROOM)) == 100
     }
 
     /// Notes how long another leader's block took to execute here.
