@@ -243,7 +243,9 @@ measurements or bugs, and decides nothing.
 
 | Entry | Status |
 |---|---|
-| [Builds skip link-time optimization, and nextest runs real networks side by side](quick-builds.md) | In force |
+| [Builds skip link-time optimization, and nextest runs real networks side by side](quick-builds.md) | In force, but for [the profiles](the-build.md) |
+| [A release has thin link-time optimization, and the package a profile-guided build](the-build.md) | In force |
+| [Each replica keeps a process of its own](one-process-for-a-machine.md) | In force |
 | [Each of the replica's folders is one type with private state](one-type-for-each-folder.md) | In force |
 
 ### Bugs, by id

@@ -35,7 +35,13 @@ The smaller networks ran four at a time, each held to eight cores, with `--shard
 | 8 processes, each with one thread | 352, 345, 336 | 192, 163, 169 |
 | 8 processes, each with two threads that steal work | 384, 355, 361 | 152, 148, 149 |
 
-STEP
+We suspected that the earlier gain needed shards in step, so that neighbours run the same code one after another. With `--set round_trip_ms=20 --set in_step=true --set voting=broadcast`,
+no link-time optimization, `TP_CALM=1` for both and seeds 51 to 53, the gain was 4% on average, nearly all from one run.
+
+| 10 shards in step, 16.7 to 16.8 blocks a second | Replica µs | p99, ms |
+|---|---|---|
+| 70 processes | 400, 389, 401 | 203, 201, 202 |
+| 8 processes, each with one thread | 403, 381, 352 | 230, 208, 197 |
 
 ## Why it lost
 

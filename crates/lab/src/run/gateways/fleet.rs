@@ -5,12 +5,14 @@ use std::{
     fmt, iter,
     net::Ipv4Addr,
     path::Path,
+    thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use procfs::{net::TcpState, process::FDTarget};
+use rustix::process::{Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tallyport::ports::Ports;
 use tokio::time::sleep;
@@ -26,6 +28,9 @@ use crate::{
     run::{READY_TIMEOUT, build::Subject},
     size::Size,
 };
+
+/// How long gateways have to end by themselves. One that is killed leaves `scripts/optimize` no profile.
+const EXIT_GRACE: Duration = Duration::from_secs(5);
 
 /// What some gateways spent from the first operation to the last answer.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -160,7 +165,13 @@ impl Fleet {
 
 impl Drop for Fleet {
     fn drop(&mut self) {
-        // They die side by side, and each is then waited for.
+        let live = || self.gateways.iter().filter_map(Gateway::live_process);
+        live().for_each(|process| _ = kill_process(process, Signal::TERM));
+        let asked = Instant::now();
+        while live().next().is_some() && asked.elapsed() < EXIT_GRACE {
+            thread::sleep(PAUSE);
+        }
+        // The rest die side by side, and each is then waited for.
         self.gateways.iter().for_each(Gateway::signal_kill);
     }
 }

@@ -17,6 +17,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use procfs::process::Process;
+use rustix::process::Pid;
 
 use super::door::Address;
 use crate::run::{
@@ -92,6 +93,13 @@ impl Gateway {
         command.args(["--listen", &self.listen.to_string(), "--dir"]).arg(&self.folder);
         self.child.replace(Some(command.stdout(Stdio::null()).stderr(log).spawn()?));
         Ok(())
+    }
+
+    /// Its process, unless that has ended.
+    pub fn live_process(&self) -> Option<Pid> {
+        let mut child = self.child.borrow_mut();
+        let child = child.as_mut()?;
+        matches!(child.try_wait(), Ok(None)).then(|| Pid::from_child(child))
     }
 
     /// Sends it SIGKILL, and does not wait.
