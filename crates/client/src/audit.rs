@@ -16,7 +16,7 @@ use tallyport_ledger::{
     audit::{self, Position, Totals},
 };
 use tallyport_protocol::{
-    FAULTS, Header, Limits, Network, REPLICAS, ReplicaId, ShardId, usual_room,
+    FAULTS, Header, Limits, Network, REPLICAS, ReplicaId, ShardId, format, usual_room,
     wire::{CHUNK_BYTES, ChunkRequest, MAX_SNAPSHOT_BYTES},
 };
 
@@ -96,7 +96,9 @@ impl Client {
         let mut budget = Budget::new(&self.network, shard);
         loop {
             for replica in self.shared.with_core(|core, now| core.ranked(now, shard)) {
-                match self.state_from(replica, min_height, &mut budget).await {
+                let state = self.state_from(replica, min_height, &mut budget).await;
+                format::check(self.network.format())?;
+                match state {
                     Ok(ledger) => return Ok(ledger),
                     Err(Failure::False) => self.start(|core, now| core.shun(now, replica)),
                     Err(Failure::Silent | Failure::Large) => {}

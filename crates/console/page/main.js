@@ -40,13 +40,13 @@ async function refresh() {
   }
 }
 
-function drawCharter({ shards, charter: { epoch, currency, members, pending_on } }) {
+function drawCharter({ shards, charter: { epoch, format, currency, members, pending_on } }) {
   const name = (member) => `${member.cooperative}${member.is_suspended ? " (suspended)" : ""}`;
   const residents = (shard) => list(members.filter((member) => member.shard === shard).map(name));
   const pending = list(pending_on.map((shard) => `shard ${shard}`));
   redraw(
     byId("charter"),
-    html("p", `Epoch ${epoch} · ${count(members.length, "cooperative")} · ${currency ?? "no currency named"}`),
+    html("p", `Epoch ${epoch} · ${count(members.length, "cooperative")} · ${currency ?? "no currency named"} · format ${format}`),
     pending && html("p", html("strong", `Amendment ${epoch} is pending on ${pending}.`)),
     shards.map(({ shard }) => html("p.quiet", `On shard ${shard}: ${residents(shard) || "none"}`)),
   );

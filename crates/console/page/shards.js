@@ -111,22 +111,26 @@ function mark(replica, isLeader) {
   return html(`i.mark.${state}.${isLeader && state === "voting" ? "leader" : ""}`, { title: `${replica.id}: ${state}` });
 }
 
+function runs({ version, formats: { oldest, newest } }) {
+  return `${version}, ${oldest === newest ? `format ${oldest}` : `formats ${oldest} to ${newest}`}`;
+}
+
 function details({ shard, condition, block, rates, replicas }) {
   const row = (replica, index) => {
-    const { id, state, caught_in, height, lag, view, missed_turn, site, address } = replica;
+    const { id, state, caught_in, height, lag, view, program, missed_turn, site, address } = replica;
     const remark =
       caught_in != null ? html("b.lie", `caught lying in view ${number(caught_in)}`)
       : index === block?.leader ? "led the latest block"
       : missed_turn && "missed its turn to lead";
     const word = html(state === "voting" ? "span" : state === "down" ? "b.bad" : "b.warn", state);
     const name = [mark(replica, index === block?.leader), " ", id];
-    return [name, word, number(height), number(lag), number(view), html("span.quiet", `${site} ${address}`), remark];
+    return [name, word, number(height), number(lag), number(view), html("span.quiet", program && runs(program)), html("span.quiet", `${site} ${address}`), remark];
   };
   const facts = block ? `Its latest block is ${number(block.height)}, ${duration(block.age_ms)} old.` : "No block of it has been seen.";
   const speed = rates?.p99_ms && ` It starts ${count(Math.round(rates.per_s), "transfer")} a second, with p99 ${duration(rates.p99_ms)}.`;
   return [
     html("h3", `Shard ${shard} ${condition === "doubtful" ? "may be stalled" : `is ${condition}`}. `, html("span.quiet", facts, speed)),
-    table(`The replicas of shard ${shard}`, ["Replica", "State", "Block", "Lag", "View", "Where", ""], replicas.map(row)),
+    table(`The replicas of shard ${shard}`, ["Replica", "State", "Block", "Lag", "View", "Runs", "Where", ""], replicas.map(row)),
   ];
 }
 

@@ -6,6 +6,7 @@ use tallyport_protocol::{CooperativeId, Network, ShardId};
 #[derive(Serialize)]
 pub struct Charter {
     epoch: u32,
+    format: u32,
     currency: Option<String>,
     members: Vec<Member>,
     /// The shards that have yet to show the latest amendment in force.
@@ -30,6 +31,7 @@ impl Charter {
         let epoch = network.epoch();
         Self {
             epoch,
+            format: network.format(),
             currency: network.bylaws().currency.clone(),
             members: members.collect(),
             pending_on: network.shards().filter(|&it| epoch_of(it).unwrap_or(0) < epoch).collect(),

@@ -1,7 +1,7 @@
 //! The network at one moment, as the page and the metrics show it.
 //!
 //! Pulses, heights, block times, leaders, backlogs and equivocations are certified. Whether a replica
-//! votes, its view, its clock, whom it holds back, and all [rates](crate::rates) are replicas' words. That one is down is
+//! votes, its view, its clock, its program, whom it holds back, and all [rates](crate::rates) are replicas' words. That one is down is
 //! the console's. No condition depends on a date.
 
 use std::{
@@ -12,7 +12,7 @@ use std::{
 use serde::Serialize;
 use tallyport_client::health::{ShardHealth, is_clock_wrong, is_date_wrong};
 use tallyport_protocol::{
-    CooperativeId, Digest, FAULTS, Header, Network, QUORUM, REPLICAS, ReplicaId, ShardId, leaders,
+    CooperativeId, Digest, FAULTS, Header, Network, Program, QUORUM, REPLICAS, ReplicaId, ShardId, leaders,
     wire::Hindrance,
 };
 
@@ -100,6 +100,7 @@ pub struct Replica {
     /// Blocks behind the highest of its shard.
     lag: Option<u64>,
     view: Option<u64>,
+    program: Option<Program>,
     missed_turn: bool,
     address: String,
     site: String,
@@ -238,6 +239,7 @@ impl Replica {
             height: own.map(|header| header.height),
             lag: both.map(|(highest, own)| highest.height.saturating_sub(own.height)),
             view: status.map(|status| status.view),
+            program: status.map(|status| status.program.clone()),
             missed_turn: highest.is_some_and(|header| header.absent & (1 << id.index) != 0),
             address: entry.address.clone(),
             site: entry.site.clone(),

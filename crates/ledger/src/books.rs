@@ -15,6 +15,7 @@ use crate::{
     accounts::{Summary, Table},
     amending::Amending,
     commit::{Closing, Promise, Reservations, Returns, Standing, Turns, Undecided, Waiting},
+    converting::TrialState,
     ids::{self, Tally},
     roster::Roster,
     stream::Stream,
@@ -83,6 +84,8 @@ pub(crate) struct Books {
     pub catalog: Catalog,
     /// The latest salt that a block has had.
     pub salt: Salt,
+    #[borsh(skip)]
+    pub trial: TrialState,
 }
 
 impl Books {
@@ -118,6 +121,7 @@ impl Books {
             amending: Amending::new(network),
             catalog: Catalog::default(),
             salt: Salt::default(),
+            trial: TrialState::default(),
         }
     }
 
@@ -233,7 +237,7 @@ impl Books {
             amendment: self.amending.in_force,
             fence: self.amending.fence,
             catalog: self.catalog.digest(),
-            working: WORKING.hash(&(self.working_digest(), others, &self.frames, self.salt)),
+            working: WORKING.hash(&(self.working_digest(), others, &self.frames, self.salt, self.trial)),
         };
         BookRoots { entries: self.extracts, rest }
     }
@@ -303,6 +307,7 @@ impl Books {
             amending: Amending::new(network),
             catalog: format_1::recode(&old.catalog),
             salt: old.salt,
+            trial: TrialState::default(),
         };
         books.undecided.values().for_each(|undecided| books.waiting.add(&undecided.signed));
         for ((home, _), pledge) in books.pledges.iter() {

@@ -176,6 +176,9 @@ impl<'a> Branch<'a> {
         );
         let threads = Threads::for_weight(weight);
         let mut books = self.books.clone();
+        if self.next_term().is_some() && parent.format() < network.format() {
+            books.convert(parent, network.format());
+        }
         books.admit(network, parent.shard);
         let mut execution = Execution {
             network,
@@ -229,7 +232,7 @@ impl<'a> Branch<'a> {
             absent: leaders::absent(parent, view),
             beat_ms: leaders::beat_ms(parent, view, time_ms),
             decided: parent.decided + decisions.list.len() as u64,
-            stamp: Stamp::new(network.epoch()),
+            stamp: Stamp::under(network),
             parent: parent.digest(),
             inputs: inputs_digest,
             residents: residents.root(),

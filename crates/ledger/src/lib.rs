@@ -16,6 +16,7 @@ mod batch_queue;
 mod books;
 mod branch;
 pub mod commit;
+mod converting;
 mod decisions;
 mod entries;
 mod forecast;

@@ -4,13 +4,14 @@ use std::{io, sync::Arc};
 
 use borsh::BorshSerialize;
 use tallyport_protocol::{
-    DecodeError, Header, Network, RequestId, catalog, decode_within, usual_room,
+    DecodeError, Header, Network, RequestId, catalog, decode_within, format::{self, LaterFormat}, usual_room,
 };
 
 use crate::{
     Ledger,
     accounts::{FrozenRegister, Register, Table},
     books::Books,
+    converting::TrialState,
     ids::{self, Queue, Used},
 };
 
@@ -26,6 +27,8 @@ pub enum SnapshotError {
     Decode(#[from] DecodeError),
     #[error("the snapshot does not match its header")]
     Mismatch,
+    #[error(transparent)]
+    Later(#[from] LaterFormat),
 }
 
 /// The state as it was after some final block. Any thread can encode it, while the ledger goes on.
@@ -47,6 +50,7 @@ impl Frozen {
         let first = (prefix, self.registers.len() as u32);
         let rekeys = Vec::from_iter(self.next_network.rekeys().iter());
         let last = (&self.books, &self.ids, rekeys, self.next_network.amendments_after(0));
+        let last = (last, self.books.trial);
         let lengths = self.registers.iter().map(FrozenRegister::encoded_bytes);
         let lengths = lengths.chain([borsh::object_length(&(first, &last))]);
         let mut bytes = Vec::with_capacity(lengths.sum::<io::Result<_>>()?);
@@ -98,8 +102,12 @@ impl Ledger {
         snapshot: &[u8],
         room_bytes: usize,
     ) -> Result<Self, SnapshotError> {
-        let (registers, books, ids, amendments): (Vec<Register>, Books, Vec<Vec<RequestId>>, _) =
+        format::check(header.format())?;
+        let (snapshot, trial) =
+            TrialState::split_off(&header, snapshot).ok_or(SnapshotError::Mismatch)?;
+        let (registers, mut books, ids, amendments): (Vec<Register>, Books, Vec<Vec<RequestId>>, _) =
             decode_within(snapshot, room_bytes)?;
+        books.trial = trial;
         let [network, next_network] =
             books.amending.restore(&network, amendments).ok_or(SnapshotError::Mismatch)?;
         // Hashing takes memory too, so the lengths that the manifest fixes come first.

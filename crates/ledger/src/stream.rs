@@ -161,6 +161,13 @@ impl Stream {
         (!messages.is_empty()).then_some(Batch { messages, paid: self.counts.paid })
     }
 
+    /// Hashes the unacknowledged batches anew, under the same numbers, so that no chain spans two formats.
+    pub fn restart_chain(&mut self) {
+        for batch in mem::take(&mut self.unacknowledged).batches() {
+            self.unacknowledged.push(Batch::clone(batch), batch.digest());
+        }
+    }
+
     /// Notes that block time has moved on by `step_ms`.
     pub fn wait(&mut self, step_ms: u64) {
         if !self.unacknowledged().is_empty() {

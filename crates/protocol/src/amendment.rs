@@ -81,6 +81,8 @@ pub enum Change {
     Nominate { seat: ReplicaId, key: PublicKey, address: String, site: String } = 12,
     /// Gives a seat to the nominee with this key, which begins a [term](crate::term) of its shard.
     Seat { seat: ReplicaId, key: PublicKey } = 13,
+    /// Switches the next format on, which begins a [term](crate::term) of every shard.
+    Format { format: u32 } = 16,
 }
 
 /// Gives up the proposals of one round, and of the rounds before it.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Amount, Change, Charter, Cooperative, CooperativeId, Council, Limits, Manifest, PublicKey,
-    REPLICAS, Replica, ReplicaId,
+    REPLICAS, Replica, ReplicaId, format::FORMAT,
 };
 
 /// The longest address or site that an amendment can give.
@@ -23,6 +23,8 @@ pub struct Bylaws {
     pub memberships: Vec<Membership>,
     /// The replicas that follow a shard, and wait for a seat in it.
     pub nominees: BTreeMap<ReplicaId, Replica>,
+    /// The format of every shard's blocks.
+    pub format: u32,
 }
 
 /// What the council has settled about one cooperative.
@@ -55,7 +57,7 @@ impl Bylaws {
         let Some(charter) = &manifest.charter else {
             let memberships = vec![Membership::default(); manifest.cooperatives.len()];
             let nominees = BTreeMap::new();
-            return Ok(Self { council: None, agent: None, currency: None, memberships, nominees });
+            return Ok(Self { council: None, agent: None, currency: None, memberships, nominees, format: FORMAT });
         };
         if charter.cooperatives.len() != manifest.cooperatives.len() {
             return Err("its charter needs one entry for each cooperative".to_owned());
@@ -66,6 +68,7 @@ impl Bylaws {
             agent: charter.agent,
             currency: charter.currency.clone(),
             nominees: BTreeMap::new(),
+            format: FORMAT,
             memberships: founders.map(|it| Membership::new(it.recovery, it.limits)).collect(),
         })
     }
@@ -101,6 +104,7 @@ impl Bylaws {
                 *holder(manifest, seat)? =
                     nominee.ok_or_else(|| format!("{key} is not the nominee for {seat}"))?;
             }
+            Change::Format { format } => self.format = format,
             Change::Admit { shard, key, recovery, limits } => {
                 manifest.cooperatives.push(Cooperative { shard, key });
                 self.memberships.push(Membership::new(recovery, limits));

@@ -32,7 +32,7 @@ impl Directory {
         let replica_keys = replicas.iter().map(|replica| (replica.key, replica.id)).collect();
         let term_epoch = |(shard, seats): (usize, &[Replica])| {
             let goes_on = |before: &&Self| {
-                seats.iter().all(|it| before.replica_with_key(&it.key) == Some(it.id))
+                before.format() == bylaws.format && seats.iter().all(|it| before.replica_with_key(&it.key) == Some(it.id))
             };
             previous.filter(goes_on).map_or(epoch, |before| before.term_epochs[shard])
         };
@@ -43,6 +43,11 @@ impl Directory {
     /// Its number. Genesis is epoch 0.
     pub fn epoch(&self) -> u32 {
         self.epoch
+    }
+
+    /// The format of its blocks. An upgraded network's epoch 0 also has those of format 1, which prove no slice.
+    pub fn format(&self) -> u32 {
+        self.bylaws.format
     }
 
     /// The manifest as it stands in this epoch.
@@ -110,7 +115,7 @@ impl Directory {
         self.bylaws.nominees.get(&seat)
     }
 
-    /// The epoch in which a shard's present [term](crate::term) began. Some of the keys of any earlier epoch are retired.
+    /// The epoch in which a shard's present [term](crate::term) began. Any earlier epoch has a retired key, or another format.
     pub fn term_epoch(&self, shard: ShardId) -> u32 {
         self.term_epochs.get(shard.index()).copied().unwrap_or(0)
     }

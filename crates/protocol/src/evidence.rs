@@ -15,7 +15,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     Batch, Delivery, Digest, Domain, Header, InvalidInputs, Network, ProofError, QUORUM, REPLICAS,
-    ShardId, SignatureBatch, SliceProof, StreamHead, TagKeys, Tags, format::FORMAT,
+    ShardId, SignatureBatch, SliceProof, StreamHead, TagKeys, Tags,
     leaders::Rotation,
 };
 
@@ -128,18 +128,20 @@ impl Evidence {
     ) -> Result<(), InvalidInputs> {
         let batches = deliveries.iter().flat_map(|delivery| &delivery.batches);
         let mut digests = Batch::digests(batches.map(Arc::as_ref)).into_iter();
-        let heads = Vec::from_iter(zip(deliveries, evidence).map(|(delivery, evidence)| {
+        let heads = zip(deliveries, evidence).map(|(delivery, evidence)| {
             let own = digests.by_ref().take(delivery.batches.len());
             let (head, rotation) =
                 (delivery.head(own, evidence.chain()), evidence.rotation(delivery));
-            TaggedHead { format: FORMAT, epoch: delivery.epoch, rotation, receiver, head }
-        }));
+            let format = network.at(delivery.epoch)?.format();
+            Ok(TaggedHead { format, epoch: delivery.epoch, rotation, receiver, head })
+        });
+        let heads = heads.collect::<Result<Vec<_>, ProofError>>()?;
         let tagged = TaggedHead::digests(network, heads);
         for ((delivery, evidence), digest) in zip(zip(deliveries, evidence), tagged) {
             if delivery.sent != delivery.end().saturating_add(evidence.chain().1.len() as u64) {
                 return Err(ProofError::Path.into());
             }
-            evidence.whole().map_or(Ok(()), |proof| proof.check_form(delivery))?;
+            evidence.whole().map_or(Ok(()), |proof| proof.check_form(network, delivery))?;
             let then = network.at(delivery.epoch)?;
             let keys = keys.filter(|keys| keys.are_of(delivery.source, then));
             if !keys.is_some_and(|keys| evidence.is_tagged_by_quorum(delivery, &digest, keys)) {

@@ -8,23 +8,42 @@
 //!
 //! Whatever names none is of format 1. A mark is a name and not contents, so no damage to a file can change it.
 //! Whoever converts a folder adds the later mark first. Nothing of a later format is read, repaired or replaced.
+//!
+//! A network begins in [`FORMAT`], and an [amendment](crate::Change::Format) switches each later one on. So a
+//! block's format is that of [its epoch](crate::Directory::format), whatever else the program knows.
 
-/// The format of all that is stored. A test holds each format to its bytes.
+use crate::Versions;
+
+/// The format in which a network begins. A test holds each format to its bytes.
 pub const FORMAT: u32 = 2;
 
 /// The name of the empty file which says that a folder is of [`FORMAT`].
 pub const MARK: &str = "format-2";
 
+/// The last format that a header can name.
+pub const MAX_FORMAT: u32 = 127;
+
+/// The name of any format's mark.
+pub fn mark(format: u32) -> String {
+    format!("format-{format}")
+}
+
+/// The latest format that this program knows.
+pub fn newest() -> u32 {
+    Versions::of_formats().newest.into()
+}
+
 /// Something was written by a later version of this program.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "it is of format {0}, and this program reads only up to format {FORMAT}: use a later tallyport"
+    "it is of format {0}, and this program reads only up to format {newest}: use a later tallyport",
+    newest = newest()
 )]
 pub struct LaterFormat(pub u32);
 
 /// Refuses a format that is later than this program's.
 pub fn check(format: u32) -> Result<(), LaterFormat> {
-    if format > FORMAT { Err(LaterFormat(format)) } else { Ok(()) }
+    if format > newest() { Err(LaterFormat(format)) } else { Ok(()) }
 }
 
 /// Refuses a file's name if it is the mark of a later format.

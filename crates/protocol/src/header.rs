@@ -60,9 +60,14 @@ impl Stamp {
     /// What is added to a format's number, so that it is no percentage.
     const FORMAT_BASE: u8 = 128;
 
-    /// That of a block of the present format.
+    /// That of a block of format 2.
     pub fn new(epoch: u32) -> Self {
         Self { format: Self::FORMAT_BASE + 2, epoch, spare: [0; 4] }
+    }
+
+    /// That of a block which runs under this directory.
+    pub fn under(directory: &Directory) -> Self {
+        Self { format: Self::FORMAT_BASE + directory.format() as u8, ..Self::new(directory.epoch()) }
     }
 
     /// That of a block of format 1, with the two figures that it had here.

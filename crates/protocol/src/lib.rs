@@ -52,6 +52,7 @@ mod network;
 mod notice;
 mod numbering;
 mod opening;
+mod program;
 mod promise;
 mod purpose;
 mod receipt;
@@ -68,6 +69,7 @@ mod stream;
 mod tags;
 pub mod term;
 pub mod threads;
+pub mod trial;
 mod tuning;
 pub mod wire;
 mod work;
@@ -132,6 +134,7 @@ pub use request_versions::Lasting;
 pub use resident::{CountProof, Resident};
 pub use resume::Resume;
 pub use returns::{RETURN_WINDOW_DAYS, ReturnEvidence};
+pub use program::{Program, Versions};
 pub use salt::Salt;
 pub use series::Series;
 pub use standing::{Credit, StandingVote};
@@ -143,8 +146,8 @@ pub use work::Work;
 /// The version of manifests. That of stored data is [`format::FORMAT`].
 pub const VERSION: u8 = 1;
 
-/// The version of all that is said on links. Programs that differ in it refuse each other, and
-/// those that do not may run side by side. Unlike [`VERSION`], it is no part of the network id.
+/// The *wire*: the version of all that is said on links. Programs run side by side if they have one
+/// [in common](Versions::of_wires), and refuse each other if not. Unlike [`VERSION`], it is no part of the network id.
 pub const WIRE_VERSION: u8 = 7;
 
 /// Replicas in a shard: 3f + 1.

@@ -13,7 +13,7 @@ use crate::{
     Amendment, AmendmentError, Bylaws, CertifiedBooks, Change, CooperativeId, Digest, Directory,
     Enactment, Endorsement, Genesis, MAX_AMENDED_BYTES, MAX_AMENDMENTS, MAX_LIFETIME_MS, Manifest,
     Motion, ProofError, PublicKey, Rekey, RekeyError, RekeyNews, Rekeys, Replica, RequestId,
-    Signed, VERSION, decode, encode, with_encoding,
+    Signed, VERSION, decode, encode, format::MAX_FORMAT, with_encoding,
 };
 
 /// Why a manifest cannot be used.
@@ -149,8 +149,20 @@ impl Network {
         self.followed_by(|manifest, bylaws| {
             changes.iter().try_for_each(|change| bylaws.change(manifest, change))?;
             self.check_seating(changes)?;
+            self.check_format(changes)?;
             let council = bylaws.council.as_ref().map(drop);
             council.ok_or_else(|| "the first amendment must name a council".to_owned())
+        })
+    }
+
+    /// A state is converted by one format at a time. What this program knows has no say, since all must agree on a flaw.
+    pub fn check_format(&self, changes: &[Change]) -> Result<(), String> {
+        let now = self.format();
+        changes.iter().try_for_each(|change| match *change {
+            Change::Format { format } if format != now + 1 || format > MAX_FORMAT => {
+                Err(format!("format {format} cannot follow format {now}, which is in force"))
+            }
+            _ => Ok(()),
         })
     }
 

@@ -13,7 +13,6 @@ use rand::CryptoRng;
 use crate::{
     Certified, Credit, Digest, Domain, Evidence, Message, Network, ProofError, REPLICAS, Salt,
     ShardId, SignatureBatch, TagKeys, TaggedHead, Tags,
-    format::FORMAT,
     merkle::{self, Path},
 };
 
@@ -174,7 +173,7 @@ impl SliceProof {
         delivery: &Delivery,
         batch: &mut SignatureBatch,
     ) -> Result<(), ProofError> {
-        self.check_form(delivery)?;
+        self.check_form(network, delivery)?;
         let digests = Batch::digests(delivery.batches.iter().map(Arc::as_ref));
         let head = delivery.head(digests.into_iter(), (self.link, &self.later));
         let leaf = StreamHead { link: StreamHead::seal(head.link, self.blind), ..head }.leaf();
@@ -188,12 +187,12 @@ impl SliceProof {
 
     /// Checks all that takes no hashing: that its header is the one that `delivery` names, and that
     /// it is no longer than a true proof.
-    pub(crate) fn check_form(&self, delivery: &Delivery) -> Result<(), ProofError> {
+    pub(crate) fn check_form(&self, network: &Network, delivery: &Delivery) -> Result<(), ProofError> {
         let Self { certified, path, tags, .. } = self;
         if delivery.view != certified.header.view
             || delivery.epoch != certified.header.epoch()
             // Another format's header vouches for the same bytes as other messages.
-            || certified.header.format() != FORMAT
+            || certified.header.format() != network.at(delivery.epoch)?.format()
             || path.0.len() > u16::BITS as usize
         {
             return Err(ProofError::Path);

@@ -33,7 +33,7 @@ pub fn after(block: &Header, next: &Directory) -> Option<u64> {
     is_over(block, next).then(|| first_view(next.epoch()))
 }
 
-/// Whether any key that could have certified this header has been retired since.
+/// Whether the term of this header has ended.
 pub fn is_over(header: &Header, now: &Directory) -> bool {
     header.epoch() < now.term_epoch(header.shard)
 }

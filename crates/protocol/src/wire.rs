@@ -9,7 +9,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use crate::{
     AccountId, BalanceProof, Block, BookRoots, Certified, CertifiedBooks, CooperativeId,
     CountProof, DecisionGroup, DecisionProof, DecodeError, Digest, Enactment, Equivocation,
-    ExtractProof, Finality, Fork, Frame, Item, LapseAnswer, LapseQuestion, Network, ProofError,
+    ExtractProof, Finality, Fork, Frame, Item, LapseAnswer, LapseQuestion, Network, Program, ProofError,
     Rekey, RekeyNews, RequestKey, Series, Signature, SignedRequest, Step, StreamHead, Work, decode,
     decode_within, merkle::Tree, with_encoding,
 };
@@ -248,6 +248,8 @@ pub struct Status {
     pub fork: Option<Box<Fork>>,
     /// Those that count in its final state, of the asker's cooperatives.
     pub rekeys: Vec<Rekey>,
+    /// What it runs.
+    pub program: Program,
 }
 
 /// Why a replica holds a cooperative back, mildest first.
@@ -285,11 +287,12 @@ impl Status {
         books.check().is_ok().then_some(books)
     }
 
-    /// Whether one of its lists is longer than a correct replica's can be.
+    /// Whether one of its lists is longer than a correct replica's can be, or its version is not plain.
     pub fn is_padded(&self, network: &Network) -> bool {
         self.held_back.len() > network.manifest().cooperatives.len() * Hindrance::KINDS
             || self.streams.len() > network.shards().len()
             || self.equivocations.len() > crate::REPLICAS
+            || !self.program.is_plain()
     }
 
     /// Checks that `streams` are those of `tip`, which the caller must also verify.

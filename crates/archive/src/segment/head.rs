@@ -1,6 +1,6 @@
 //! The start of a segment, which says where its parts are.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{Digest, Network, Series, ShardId, catalog::Span, decode, encode, format};
@@ -14,7 +14,9 @@ const MAGIC: &[u8] = b"tallyport segment ";
 const PRELUDE_BYTES: usize = MAGIC.len() + 2 + 8;
 
 /// The formats that can be read, in ASCII.
-const DIGITS: [u8; 2] = *b"12";
+fn digits() -> RangeInclusive<u8> {
+    b'1'..=b'0' + format::newest() as u8
+}
 
 /// No head is longer. That is room for 160,000 cooperatives on one shard.
 const MAX_BYTES: u32 = 2 << 20;
@@ -125,10 +127,10 @@ impl Prelude {
     fn parse(start: &[u8]) -> Result<Self, Flaw> {
         let bytes = start.get(..PRELUDE_BYTES).and_then(|bytes| bytes.strip_prefix(MAGIC));
         let prelude = bytes.and_then(|bytes| decode::<Self>(bytes).ok());
-        if !prelude.is_some_and(|it| DIGITS.contains(&it.digit) || it.has_flipped_digit(start)) {
+        if !prelude.is_some_and(|it| digits().contains(&it.digit) || it.has_flipped_digit(start)) {
             format::check_first_line("segment", start).map_err(Flaw::Later)?;
         }
-        let prelude = prelude.filter(|it| DIGITS.contains(&it.digit) && it.newline == b'\n');
+        let prelude = prelude.filter(|it| digits().contains(&it.digit) && it.newline == b'\n');
         let prelude = prelude.ok_or(Flaw::NotASegment)?;
         if prelude.length <= MAX_BYTES { Ok(prelude) } else { Err(Flaw::Malformed) }
     }
@@ -141,7 +143,7 @@ impl Prelude {
 
     /// Whether this is of a known format but for one bit of the format's number, as an accident leaves it.
     fn has_flipped_digit(self, start: &[u8]) -> bool {
-        let mut near = DIGITS.into_iter().filter(|digit| (digit ^ self.digit).is_power_of_two());
+        let mut near = digits().filter(|digit| (digit ^ self.digit).is_power_of_two());
         near.any(|digit| Self { digit, ..self }.head(start).is_some())
     }
 }

@@ -1,7 +1,7 @@
 //! Proving keys and agreeing on ciphers, with commonware's SAKE.
 //!
-//! The transcript starts from the wire format's version and the network id, so a handshake fails
-//! across either. SAKE's timestamps are always zero, so that a wrong clock cannot stop a link. They
+//! The transcript starts from the dialler's oldest wire and the network id, and ends with both ends' wires. So a link
+//! fails if a hello was altered. SAKE's timestamps are always zero, so that a wrong clock cannot stop a link. They
 //! would only limit the replay of a `Syn`, which earns nothing: the listener believes a dialler
 //! after its `Ack`, which answers a fresh key.
 
@@ -15,7 +15,7 @@ use commonware_cryptography::{
 use commonware_cryptography_curve25519::signing::{SigningKey, VerifyingKey};
 use parking_lot::Mutex;
 use tallyport_protocol::{
-    Contacts, Domain, LiveNetwork, Network, PublicKey, Replica, ReplicaId, SecretKey, WIRE_VERSION,
+    Contacts, Domain, LiveNetwork, Network, PublicKey, Replica, ReplicaId, SecretKey, Versions,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -116,16 +116,17 @@ impl Identity {
             None => socket::dial_eagerly(&self.network, &entry).await?,
         };
 
-        let (state, syn) = sake::dial_start(rand::rng(), self.context(&entry.key));
+        let ours = Versions::of_wires();
+        let (state, syn) = sake::dial_start(rand::rng(), self.context(&entry.key, ours));
         let hello = hello::ours(&self.network);
         stream.write_all(&[&hello, &self.key.public().0[..], &syn.encode()].concat()).await?;
         let heard = hello::hear(&mut stream, &self.network).await;
-        heard.inspect_err(|error| self.about_replicas.note(to, error))?;
+        let theirs = heard.inspect_err(|error| self.about_replicas.note(to, error))?;
         let mut doubt = Doubt(self, Some(&entry));
         let (ack, secret) = sake::dial_end(state, read(&mut stream).await?).map_err(refused)?;
         stream.write_all(&ack.encode()).await?;
 
-        let mut connection = encrypt(stream, entry.key, &secret, FROM_LISTENER, FROM_DIALLER);
+        let mut connection = encrypt(stream, entry.key, secret, [ours, theirs], FROM_LISTENER, FROM_DIALLER);
         if let Role::Client(grants) = &self.role {
             let grants = grants.lock().clone();
             grants.present(&mut connection.writer).await?;
@@ -135,13 +136,14 @@ impl Identity {
 
     /// Answers a dial, as far as learning the dialler's key, unless it only wants news. The caller sets the deadline.
     pub async fn answer(&self, mut stream: TcpStream) -> io::Result<Option<Box<Connection>>> {
-        if let Err(error) = hello::hear(&mut stream, &self.network).await {
-            if Incompatible::behind(&error).is_some() {
+        let theirs = match hello::hear(&mut stream, &self.network).await {
+            Err(error) if Incompatible::behind(&error).is_some() => {
                 self.about_strangers.note(stream.peer_addr()?.ip(), &error);
                 hello::explain(stream, &self.network).await?;
+                return Err(error);
             }
-            return Err(error);
-        }
+            heard => heard?,
+        };
         socket::tune(&stream)?;
         stream.write_all(&hello::ours(&self.network)).await?;
         let dialler = PublicKey(read(&mut stream).await?);
@@ -151,14 +153,15 @@ impl Identity {
         }
         let syn = read(&mut stream).await?;
         let (state, syn_ack) =
-            sake::listen_start(rand::rng(), self.context(&dialler), syn).map_err(refused)?;
+            sake::listen_start(rand::rng(), self.context(&dialler, theirs), syn).map_err(refused)?;
         stream.write_all(&syn_ack.encode()).await?;
         let secret = sake::listen_end(state, read(&mut stream).await?).map_err(refused)?;
-        Ok(Some(encrypt(stream, dialler, &secret, FROM_DIALLER, FROM_LISTENER)))
+        let wires = [theirs, Versions::of_wires()];
+        Ok(Some(encrypt(stream, dialler, secret, wires, FROM_DIALLER, FROM_LISTENER)))
     }
 
-    fn context(&self, other: &PublicKey) -> Context<SigningKey, VerifyingKey> {
-        let namespace = LINK.hash(&(WIRE_VERSION, self.network.id()));
+    fn context(&self, other: &PublicKey, diallers: Versions) -> Context<SigningKey, VerifyingKey> {
+        let namespace = LINK.hash(&(diallers.oldest, self.network.id()));
         let key = self.key.signing_key().clone();
         Context::new(&namespace.0, 0, 0..1, key, other.verifying_key(), Version::V1)
     }
@@ -182,10 +185,12 @@ async fn read<T: FixedSize + DecodeExt<()>>(stream: &mut TcpStream) -> io::Resul
 fn encrypt(
     stream: TcpStream,
     other: PublicKey,
-    secret: &Transcript,
+    mut secret: Transcript,
+    wires: [Versions; 2],
     incoming: &'static [u8],
     outgoing: &'static [u8],
 ) -> Box<Connection> {
+    secret.commit(wires.map(|it| [it.oldest, it.newest]).as_flattened());
     let cipher = |direction| Cipher::new(secret.noise(direction));
     let (read_half, write_half) = stream.into_split();
     Box::new(Connection {

@@ -1,7 +1,7 @@
-//! The first bytes each way: which version of the wire format an end speaks, and on which network.
+//! The first bytes each way: which wires an end speaks, and on which network. Two ends talk if they have a wire in common.
 //!
-//! Their layout never changes, so that any two versions can tell each other why they will not talk.
-//! They are not signed, and only explain. The handshake covers both facts again, and would fail.
+//! The magic, the oldest wire and the network id never move, so that any two versions can tell each other why they will
+//! not talk. From wire 7 on, the newest wire follows. None of it is signed, but the handshake covers it all again.
 
 use std::{
     io,
@@ -9,7 +9,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tallyport_protocol::{Digest, Network, ReplicaId, WIRE_VERSION};
+use tallyport_protocol::{Digest, Network, ReplicaId, Versions};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -20,7 +20,10 @@ use super::{limits::OPENING_TIMEOUT, refused, socket};
 
 const MAGIC: [u8; 4] = *b"TLYP";
 
-/// The magic, the version and the network id.
+/// The first wire whose hello has a range.
+const FIRST_WITH_RANGE: u8 = 7;
+
+/// The magic, the oldest wire and the network id.
 const HELLO_BYTES: usize = MAGIC.len() + 1 + size_of::<Digest>();
 
 /// How much more is read from a dialler that has been refused.
@@ -32,8 +35,8 @@ const COMPLAINT_GAP: Duration = Duration::from_secs(60);
 /// Why the other end, which is Tallyport too, cannot be talked to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Incompatible {
-    /// It speaks this version.
-    #[error("it speaks version {0} of the wire format, and this program version {WIRE_VERSION}")]
+    /// This is the nearest to ours of the wires that it speaks.
+    #[error("it speaks version {0} of the wire format, and this program version {ours}", ours = Versions::of_wires())]
     Version(u8),
     /// Its manifest has this id.
     #[error("it belongs to another network, {0}")]
@@ -54,29 +57,34 @@ pub async fn probe(network: &Network, replica: ReplicaId) -> io::Result<Duration
         let mut stream = socket::dial(entry).await?;
         let began = Instant::now();
         stream.write_all(&ours(network)).await?;
-        hear(&mut stream, network).await.map(|()| began.elapsed())
+        hear(&mut stream, network).await.map(|_| began.elapsed())
     };
     timeout(OPENING_TIMEOUT, exchange).await?
 }
 
 /// This end's hello.
 pub fn ours(network: &Network) -> Vec<u8> {
-    [&MAGIC[..], &[WIRE_VERSION], &network.id().0].concat()
+    let Versions { oldest, newest } = Versions::of_wires();
+    [&MAGIC[..], &[oldest], &network.id().0, &[newest]].concat()
 }
 
-/// Reads the other end's hello, and fails unless it is the same as ours.
-pub async fn hear(stream: &mut TcpStream, network: &Network) -> io::Result<()> {
+/// Reads the other end's hello, and returns its wires unless it is incompatible.
+pub async fn hear(stream: &mut TcpStream, network: &Network) -> io::Result<Versions> {
+    let ours = Versions::of_wires();
     let mut hello = [0; HELLO_BYTES];
     stream.read_exact(&mut hello).await?;
-    let [a, b, c, d, version, id @ ..] = hello;
+    let [a, b, c, d, oldest, id @ ..] = hello;
     if [a, b, c, d] != MAGIC {
         Err(refused("it is not Tallyport"))
-    } else if version != WIRE_VERSION {
-        Err(refused(Incompatible::Version(version)))
+    } else if !(FIRST_WITH_RANGE..=ours.newest).contains(&oldest) {
+        Err(refused(Incompatible::Version(oldest)))
     } else if id != network.id().0 {
         Err(refused(Incompatible::Network(Digest(id))))
     } else {
-        Ok(())
+        match stream.read_u8().await? {
+            newest if newest < ours.oldest.max(oldest) => Err(refused(Incompatible::Version(newest))),
+            newest => Ok(Versions { oldest, newest }),
+        }
     }
 }
 

@@ -61,7 +61,7 @@ async fn exchange(
         Errand::Ask(replica) => {
             let mut stream = socket::dial(&replica).await?;
             stream.write_all(&[&hello::ours(network), &NOBODY.0[..]].concat()).await?;
-            hello::hear(&mut stream, network).await.map(|()| stream)?
+            hello::hear(&mut stream, network).await.map(|_| stream)?
         }
     };
     stream.write_u32_le(network.epoch()).await?;

@@ -53,8 +53,9 @@ impl Impostor {
         let mut syn_ack = [0; SYN_ACK_BYTES];
         stream.read_exact(&mut syn_ack).await.ok()?;
         let syn_ack = DecodeExt::decode(Copying(&syn_ack[..])).unwrap();
-        let (ack, secret) = sake::dial_end(state, syn_ack).unwrap();
+        let (ack, mut secret) = sake::dial_end(state, syn_ack).unwrap();
         stream.write_all(&ack.encode()).await.unwrap();
+        secret.commit(&[WIRE_VERSION; 4][..]);
         let key: [u8; 32] = secret.noise(b"from the dialler").random();
         let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).unwrap());
         Some(Self { stream, key, records: 0 })
@@ -111,7 +112,7 @@ impl Impostor {
 }
 
 pub fn hello(version: u8, network: Digest) -> Vec<u8> {
-    [b"TLYP", &[version][..], &network.0].concat()
+    [b"TLYP", &[version][..], &network.0, &[version]].concat()
 }
 
 pub fn frame(body: &[u8]) -> Vec<u8> {

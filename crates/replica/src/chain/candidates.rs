@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_archive::history::Custody;
 use tallyport_ledger::{Draft, ShelfLife};
-use tallyport_protocol::{Block, Digest, Evidence, FAULTS, Header, format::FORMAT};
+use tallyport_protocol::{Block, Digest, Evidence, FAULTS, Header, Versions};
 use tallyport_store::{Log, Position};
 
 use super::{Chain, WORKING_DEPTH};
@@ -210,7 +210,8 @@ impl Chain {
         let is_new = header.height > tip.height && header.view > tip.view;
         // A draft's header was made from these inputs.
         let is_whole = || candidate.draft.is_some() || header.inputs == inputs.digest();
-        if !is_new || (header.shard, header.format()) != (tip.shard, FORMAT) || !is_whole() {
+        let is_ours = header.shard == tip.shard && Versions::of_formats().has(header.format());
+        if !is_new || !is_ours || !is_whole() {
             return None;
         }
         let digest = header.digest();

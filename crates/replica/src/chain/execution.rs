@@ -7,7 +7,7 @@
 use rand::CryptoRng;
 use tallyport_ledger::{Branch, Draft};
 use tallyport_protocol::{
-    Block, Delivery, Digest, Evidence, Inputs, InvalidInputs, TagKeys, Verified,
+    Block, Delivery, Digest, Evidence, Inputs, InvalidInputs, TagKeys, Verified, format,
 };
 use tallyport_store::Log;
 
@@ -121,6 +121,7 @@ fn execute_child(
     time_ms: u64,
     inputs: Verified<&Inputs>,
 ) -> Option<Draft> {
+    format::check(parent.next_network().format()).ok()?;
     let floor = parent.next_term().unwrap_or(parent.header().view);
     (view > floor).then(|| parent.execute(view, time_ms, inputs))
 }

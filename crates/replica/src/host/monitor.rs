@@ -37,7 +37,7 @@ use prometheus_client::{
 };
 use tallyport_archive::history::Health;
 use tallyport_net::CoreTimes;
-use tallyport_protocol::{ReplicaId, Work};
+use tallyport_protocol::{Program, ReplicaId, Work};
 use tokio::{
     net::{TcpListener, TcpStream},
     time::{sleep, timeout},
@@ -170,6 +170,14 @@ impl Collector for Vitals {
             "How many amendments its latest final block ran under",
             u64::from(tip.epoch()),
         )?;
+        out.gauge("format", "The format of its latest final block", tip.format())?;
+        let Program { version, formats, wires } = Program::own();
+        out.gauges("program", "The version that it runs", "version", [(version, 1)].into_iter())?;
+        for (name, known) in [("known_format", formats), ("known_wire", wires)] {
+            let ends = [("oldest", known.oldest), ("newest", known.newest)];
+            let ends = ends.into_iter().map(|(end, it)| (end.to_owned(), it.into()));
+            out.gauges(name, "The range that its program knows", "end", ends)?;
+        }
         out.gauge("height", "Its latest final block", tip.height)?;
         let block_age = seconds(self.clock_ms) - seconds(tip.time_ms);
         out.gauge("block_age_seconds", "That block's age, by its clock", block_age)?;

@@ -255,6 +255,12 @@ pub enum Error {
     #[error("the data folder was left as it is, since {0}")]
     LaterFormat(#[from] tallyport_protocol::format::LaterFormat),
     #[error(
+        "the network has switched to format {0}, and this program runs only up to format {newest}: \
+         install a later tallyport, and the replica goes on from its data",
+        newest = tallyport_protocol::format::newest()
+    )]
+    LeftBehind(u32),
+    #[error(
         "the data folder is of format 1: run `tallyport upgrade --dir DIR` on the network's folder"
     )]
     NotUpgraded,
@@ -289,6 +295,7 @@ impl Error {
             Self::NotEmpty(_) | Self::LaterFormat(_) | Self::NotUpgraded | Self::OldGenesis(_) => {
                 true
             }
+            Self::LeftBehind(_) => true,
             Self::Store(error) => matches!(error, StoreError::Locked { .. }),
             Self::WouldLoseHistory(_) | Self::System(_) | Self::Stopped(_) | Self::Broken => false,
             Self::HasRoomAgain(_) | Self::Archive(_) | Self::Retired(_) => false,

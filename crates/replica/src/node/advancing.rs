@@ -107,7 +107,7 @@ impl Node {
 
     /// Starts the engine once that is safe, or necessary.
     fn rejoin_if_ready(&mut self) {
-        if !self.term.is_seated {
+        if !self.term.is_seated || self.storage.is_marking_format() {
             return;
         }
         // It has lost no vote, and a new term has begun.

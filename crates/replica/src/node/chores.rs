@@ -26,6 +26,8 @@ pub(super) enum Done {
     Checkpoint(Saved),
     Reread(Bytes),
     Amnesia,
+    /// The mark of this format is on the disk.
+    FormatMarked(u32),
     Forked(Option<Box<Fork>>),
     ForkKept,
     Backup(Step),
@@ -62,6 +64,7 @@ impl Node {
                 self.storage.snapshot_reread(&self.host, &mut self.chain, &bytes, &mut self.rng);
             }
             Done::Amnesia => self.storage.amnesia_marked(),
+            Done::FormatMarked(format) => self.storage.format_marked(format),
             Done::Forked(fork) => self.on_fork(fork),
             Done::ForkKept => {}
             Done::Backup(step) => {

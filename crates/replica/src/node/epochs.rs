@@ -9,10 +9,11 @@
 
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use rand::RngExt;
 use tallyport_protocol::{AmendmentError, Enactment, ReplicaId, Step};
 
-use super::Node;
+use super::{Done, Node};
 use crate::messages::{Envelope, PeerMessage};
 
 /// How often a replica tells its epoch to its peers, and to one replica at random.
@@ -29,6 +30,9 @@ impl Node {
     /// Moves on to the tip's epoch and term. It must come before anything is done with a final block.
     pub(super) fn follow_tip(&mut self) {
         self.chain.share_epoch(&self.host.network);
+        if let Some(mark) = self.storage.mark_format(self.host.network.format()) {
+            self.chores.start(mark.map_ok(Done::FormatMarked));
+        }
         self.follow_term();
         self.tell_of_new_epoch();
         self.follow_rekeys();

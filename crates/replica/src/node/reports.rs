@@ -1,7 +1,7 @@
 //! What the parts say of themselves, put together.
 
 use tallyport_net::Rights;
-use tallyport_protocol::wire::{Hindrance, Status};
+use tallyport_protocol::{Program, wire::{Hindrance, Status}};
 
 use super::Node;
 use crate::host::inspection::Vitals;
@@ -24,6 +24,7 @@ impl Node {
             held_back: held_back.filter(|&(who, _)| asker.may_read(who)).collect(),
             resumes: self.host.network.resumes_digest(),
             ready_nominees: self.term.ready_nominees(clock.elapsed()),
+            program: Program::own(),
             fork: self.halt.fork.clone(),
             rekeys: asker
                 .cooperatives

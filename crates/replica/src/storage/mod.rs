@@ -58,6 +58,8 @@ pub(crate) struct Storage {
     amnesia: bool,
     /// Whether the mark of amnesia is on its way to the disk.
     is_marking: bool,
+    /// The latest format whose mark is on the disk. `None` while another's is on its way.
+    format: Option<u32>,
 }
 
 /// What a replica starts from.
@@ -87,7 +89,8 @@ impl Storage {
         let began = clock.elapsed();
         let mark = marker.as_deref().and_then(|marker| Mark::read(marker, &**clock));
         let identity = Identity::of(network, *me);
-        let is_marked = recovery::check_format(&disk).await?;
+        recovery::check_format(&disk).await?;
+        recovery::check_in_force(network.format())?;
         let is_named = identity.check(&disk, &**clock).await?;
         let archive = Archive::new(store, network.clone(), me.shard);
         let (history, wants) =
@@ -107,9 +110,8 @@ impl Storage {
         if !is_named {
             identity.claim(&disk, &history).await?;
         }
-        if !is_marked {
-            recovery::mark_format(&disk).await?;
-        }
+        let format = network.format();
+        recovery::mark_format(&disk, format).await?;
         let Recovered {
             chain,
             log,
@@ -143,6 +145,7 @@ impl Storage {
             aftercare,
             amnesia,
             is_marking: false,
+            format: Some(format),
         };
         Ok(Opened { storage, chain, writer, wants, is_snapshot_unread, mark })
     }
@@ -204,10 +207,29 @@ impl Storage {
         self.is_marking = false;
     }
 
-    /// Whether the mark of amnesia is on its way to the disk. Until it is there no block may be logged
-    /// as final and no snapshot saved, since either would hide the lost votes from a restart.
+    /// Returns the write that keeps earlier programs off this disk, if a new format is in force. It fails if this program is one of them.
+    pub fn mark_format(
+        &mut self,
+        in_force: u32,
+    ) -> Option<impl Future<Output = Result<u32, Error>> + use<>> {
+        self.format.take_if(|marked| *marked < in_force)?;
+        let disk = self.disk.clone();
+        Some(async move { recovery::mark_format(&disk, in_force).await.map(|()| in_force) })
+    }
+
+    pub fn format_marked(&mut self, format: u32) {
+        self.format = Some(format);
+    }
+
+    /// Whether a mark is on its way to the disk. Until it is there no block may be logged as final and no snapshot
+    /// saved. Either would hide lost votes from a restart, or show a later format to an earlier program.
     pub fn is_marking(&self) -> bool {
-        self.is_marking
+        self.is_marking || self.is_marking_format()
+    }
+
+    /// Whether that is a format's mark.
+    pub fn is_marking_format(&self) -> bool {
+        self.format.is_none()
     }
 
     /// Starts to put the log on disk, for a replica that has no votes to do so.

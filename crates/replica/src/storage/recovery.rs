@@ -2,7 +2,7 @@
 //!
 //! | File | Holds | If it is lost |
 //! |---|---|---|
-//! | `format-2` | Nothing. It is the [mark](format::MARK) of the other files' format | Written again |
+//! | `format-N` | Nothing. There is one [mark](format::mark) for each format that the other files may have | Written again |
 //! | `identity` | The shard's [signing id](Network::signing_id) in this format, and the replica's id | Written again, unless the log or the history is another's |
 //! | `log*` | [`Record`]s: blocks, certificates, and the engine's journal | Amnesia |
 //! | `snapshot` | A certified header, and the state after it | Fetched from peers, or read again if it could not be |
@@ -119,8 +119,21 @@ pub(crate) async fn check_format(disk: &Arc<dyn Disk>) -> Result<bool, Error> {
     Ok(files.iter().any(|(name, _)| name == format::MARK))
 }
 
-pub(crate) async fn mark_format(disk: &Arc<dyn Disk>) -> Result<(), StoreError> {
-    disk.replace(format::MARK, Bytes::new()).await
+/// Refuses a format that is in force, unless this program knows it.
+pub(crate) fn check_in_force(in_force: u32) -> Result<(), Error> {
+    format::check(in_force).map_err(|_| Error::LeftBehind(in_force))
+}
+
+/// Writes the marks that the disk lacks, up to that of a format which is in force.
+pub(crate) async fn mark_format(disk: &Arc<dyn Disk>, in_force: u32) -> Result<(), Error> {
+    check_in_force(in_force)?;
+    let files = disk.list().await?;
+    for mark in (format::FORMAT..=in_force).rev().map(format::mark) {
+        if files.iter().all(|(name, _)| *name != mark) {
+            disk.replace(&mark, Bytes::new()).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Whose a disk is: a shard's latest signing id, and one of its replicas.

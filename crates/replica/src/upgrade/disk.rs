@@ -51,7 +51,7 @@ pub async fn upgrade(
     if is_needed {
         mark_due(&**disk).await?;
         Identity::of(network, me).write(&**disk).await?;
-        recovery::mark_format(disk).await?;
+        recovery::mark_format(disk, tallyport_protocol::format::FORMAT).await?;
     }
     Ok(is_needed)
 }

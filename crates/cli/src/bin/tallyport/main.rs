@@ -28,6 +28,7 @@ mod opening_file;
 mod outcome;
 mod output;
 mod payroll;
+mod programs;
 mod question;
 mod replica;
 mod request;
@@ -124,6 +125,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    version::introduce();
     let parsed = (Cli::command().try_get_matches())
         .and_then(|matches| Ok((Cli::from_arg_matches(&matches)?, matches)));
     let (cli, matches) = match parsed {

@@ -20,6 +20,7 @@ use crate::{
     answer::{Answer, Verdict, keyword},
     equivocation, fork,
     layout::{count, table},
+    programs,
     session::{self, Session},
 };
 
@@ -79,6 +80,7 @@ pub async fn run(args: Args) -> Result<Answer> {
     let json = json!({
         "network": network.id(),
         "epoch": network.epoch(),
+        "format": network.format(),
         "serving": serving == shards.len(),
         "shards": Value::from_iter(zip(&shards, &pulses).map(to_json)),
     });
@@ -103,6 +105,7 @@ pub async fn run(args: Args) -> Result<Answer> {
     let answer = Answer::new(verdict, headline, json)
         .paragraph(table("rrll", &rows))
         .paragraph(format!("  {voting} voting   {behind} catching up   {silent} not answering"))
+        .paragraph(programs::overview(network, &shards))
         .paragraph(wrong_clocks(network, &shards, &pulses));
     equivocation::report(answer, &shards, args.proofs.as_deref())
 }
@@ -150,6 +153,7 @@ fn to_json((shard, pulse): (&ShardHealth, &Option<Pulse>)) -> Value {
             "replica": id,
             "state": State::of(status),
             "height": status.and_then(|status| Some(status.tip.as_ref()?.header.height)),
+            "program": status.map(|status| &status.program),
             "view": status.map(|status| status.view),
             "clock_ahead_ms": shard.clocks_ahead_ms.get(id),
         })

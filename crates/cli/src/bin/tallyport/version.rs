@@ -2,7 +2,11 @@
 //!
 //! A macro asks git, and no build script, so a commit has only this binary built again.
 
-use tallyport_protocol::{VERSION, WIRE_VERSION, format::FORMAT};
+use std::{env, path::Path};
+
+use tallyport_protocol::{Program, VERSION, trial};
+
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// `git archive` puts the commit here, as `.gitattributes` tells it to.
 const EXPORTED: &str = "$Format:%h$";
@@ -12,11 +16,24 @@ const CHECKED_OUT: &str = git_version::git_version!(
     fallback = "unknown"
 );
 
+fn commit() -> &'static str {
+    if EXPORTED.starts_with('$') { CHECKED_OUT } else { EXPORTED }
+}
+
+/// Tells the libraries which program this is. A test installs the [trial] version by making the file that a variable names.
+pub fn introduce() {
+    let is_installed = |file| Path::new(&file).exists();
+    if trial::IS_BUILT && env::var_os("TALLYPORT_TRIAL_FILE").is_some_and(is_installed) {
+        trial::learn();
+    }
+    let suffix = if trial::is_known() { "-trial" } else { "" };
+    Program::set_version(format!("{RELEASE}{suffix}+{}", commit()));
+}
+
 pub fn text() -> &'static str {
-    let commit = if EXPORTED.starts_with('$') { CHECKED_OUT } else { EXPORTED };
-    let release = env!("CARGO_PKG_VERSION");
+    let (commit, Program { formats, wires, .. }) = (commit(), Program::own());
     format!(
-        "{release} (commit {commit}, data format {FORMAT}, manifest version {VERSION}, wire format {WIRE_VERSION})"
+        "{RELEASE} (commit {commit}, data format {formats}, manifest version {VERSION}, wire format {wires})"
     )
     .leak()
 }

@@ -60,7 +60,7 @@ impl Installer {
     pub(crate) async fn if_fit(self) -> Result<Self, Error> {
         recovery::check_format(&self.disk).await?;
         let is_used = |(name, _): &(String, u64)| {
-            ![IDENTITY, format::MARK, DUE].contains(&name.as_str()) && !name.starts_with("original")
+            ![IDENTITY, DUE].contains(&name.as_str()) && !["format-", "original"].iter().any(|it| name.starts_with(it))
         };
         if self.purpose == Purpose::Resume && self.disk.list().await?.iter().any(is_used) {
             return Err(Error::NotEmpty(self.me));
@@ -92,9 +92,9 @@ impl Installer {
         if !is_named {
             identity.claim(disk, &history).await?;
         }
-        recovery::mark_format(disk).await?;
         let Certified { header: base, certificate } =
             backup.base(network, rng).ok_or(Error::ForeignData)?;
+        recovery::mark_format(disk, base.format().max(format::FORMAT)).await?;
         recovery::record(&history, own.finalize(base.view, base.digest(), certificate));
         let chain = backup.replay(network, rng, |block| recovery::record(&history, [block]));
         let chain = chain.ok_or(Error::ForeignData)?;

@@ -148,8 +148,8 @@ impl Object {
     }
 }
 
-async fn mark_format(archive: &Archive) -> Result<(), StoreFailure> {
-    archive.store().put(&archive.name(&format!("{FOLDER}/{}", format::MARK)), Bytes::new()).await
+async fn mark_format(archive: &Archive, format: u32) -> Result<(), StoreFailure> {
+    archive.store().put(&archive.name(&format!("{FOLDER}/{}", format::mark(format))), Bytes::new()).await
 }
 
 /// A block of a shipment. It stays as the log has it, so that shipping decodes nothing.

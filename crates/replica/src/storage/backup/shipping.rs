@@ -317,7 +317,7 @@ impl Turn {
         match own.filter(|&own| Some(base(own).snapshot()) != self.naming.unsound) {
             Some(own) if is_there(own).await? == Some(true) => mark = own,
             _ => {
-                mark_format(archive).await?;
+                mark_format(archive, self.latest.header.format()).await?;
                 base(mark).snapshot().put(archive, snapshot.clone()).await?;
                 let read_back = is_there(mark).await?;
                 if read_back.is_none() && has_later_snapshot(archive, base(mark)).await? {

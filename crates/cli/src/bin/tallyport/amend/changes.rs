@@ -70,6 +70,13 @@ pub enum Wish {
         /// Its ISO 4217 code, such as EUR
         code: String,
     },
+    /// Switch the next format on, once every replica can run it. There is no way back
+    Format {
+        /// Its number
+        format: u32,
+        #[command(flatten)]
+        readiness: Readiness,
+    },
 }
 
 #[derive(clap::Args)]
@@ -163,6 +170,7 @@ impl Wish {
             }
             Self::Auditor { key } => Change::Auditor { key: or_new(key, "key")? },
             Self::Agent { key } => Change::Agent { key: or_new(key, "key")? },
+            &Self::Format { format, .. } => Change::Format { format },
             Self::Currency { code } => Change::Currency { code: code.clone() },
         };
         Ok(vec![change])

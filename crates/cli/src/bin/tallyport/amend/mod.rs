@@ -4,12 +4,14 @@
 //! |---|---|
 //! | This one | The way of a proposal: it is made, shown, signed and submitted |
 //! | `changes` | The flags of each change |
+//! | `formats` | Whether the replicas can run a new format |
 //! | `rekey` | A cooperative's change of its own key, which needs its recovery key and not the council |
 //! | `shards` | Asking the shards how far they are, and waiting for them |
 //! | `supply` | Issuing and redeeming, which need the settlement agent and not the council |
 //! | `words` | Motions in plain words |
 
 mod changes;
+mod formats;
 mod rekey;
 mod shards;
 pub mod supply;
@@ -26,7 +28,7 @@ use tallyport::{
 };
 use tallyport_protocol::{Amendment, Change, QUORUM, REPLICAS, SecretKey, Signed, Transfer};
 
-use self::{changes::Wish, shards::Round};
+use self::{changes::Wish, formats::Readiness, shards::Round};
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
     layout::quoted,
@@ -76,6 +78,8 @@ enum Command {
         /// Copies of the proposal, whose signatures are put together
         #[arg(required = true)]
         files: Vec<PathBuf>,
+        #[command(flatten)]
+        readiness: Readiness,
     },
     /// Make a key, and write its public half to FILE.pub
     Keygen {
@@ -105,7 +109,7 @@ pub async fn run(Args { session, propose, command }: Args) -> Result<Answer> {
         (Command::Show { file: Some(file) }, _) => show(&open()?, &file),
         (Command::Show { file: None }, _) => list(&open()?),
         (Command::Sign { file, key }, _) => sign(&open()?, &file, key.as_deref()),
-        (Command::Submit { files }, _) => submit(&open()?, &files).await,
+        (Command::Submit { files, readiness }, _) => submit(&open()?, &files, &readiness).await,
         (Command::Keygen { file }, _) => keygen(&file),
     }
 }
@@ -240,7 +244,7 @@ fn sign(session: &Session, file: &Path, key: Option<&Path>) -> Result<Answer> {
     words::of_proposal("Signed", &proposal, session.network())
 }
 
-async fn submit(session: &Session, files: &[PathBuf]) -> Result<Answer> {
+async fn submit(session: &Session, files: &[PathBuf], readiness: &Readiness) -> Result<Answer> {
     let read = |file: &PathBuf| Proposal::read(file, session.folder.live_network());
     let mut proposal = read(&files[0])?;
     for file in &files[1..] {
@@ -263,7 +267,13 @@ async fn submit(session: &Session, files: &[PathBuf]) -> Result<Answer> {
         }
     }
     match proposal.check(session.network()) {
-        Ok(None) => shards::submit(session, &proposal, files).await,
+        Ok(None) => {
+            if let Proposed::Amendment(signed) = &proposal.proposed {
+                // A machine may have gone back since the proposal was made.
+                readiness.check(session, &signed.motion.changes).await?;
+            }
+            shards::submit(session, &proposal, files).await
+        }
         Ok(Some(lack)) => Err(refusal(lack.to_string())),
         Err(flaw) => Err(refusal(format!("{flaw:#}"))),
     }

@@ -60,6 +60,9 @@ fn of_changes(changes: &[Change], network: &Network) -> String {
         Change::Seat { seat, key } => {
             format!("Seat {seat} goes to its nominee, and its old key is retired.\n      key {key}")
         }
+        Change::Format { format } => format!(
+            "Every shard switches to format {format}, for good. A replica that cannot run it stops."
+        ),
         Change::Admit { shard, key, recovery, limits } => {
             let number = numbers.next().expect("it has no end");
             format!(

@@ -1,0 +1,87 @@
+//! What a running program is, and which formats and wires it knows.
+
+use std::{fmt, sync::OnceLock};
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use serde::Serialize;
+
+use crate::{WIRE_VERSION, format, trial};
+
+static VERSION: OnceLock<String> = OnceLock::new();
+
+/// A program's account of itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize)]
+pub struct Program {
+    /// Its release and commit.
+    pub version: String,
+    /// The formats in which it can run a shard.
+    pub formats: Versions,
+    /// The wires that it speaks.
+    pub wires: Versions,
+}
+
+impl Program {
+    const MAX_VERSION_BYTES: usize = 64;
+
+    /// This one.
+    pub fn own() -> Self {
+        let version = VERSION.get().map_or(env!("CARGO_PKG_VERSION"), String::as_str).to_owned();
+        Self { version, formats: Versions::of_formats(), wires: Versions::of_wires() }
+    }
+
+    /// Names this one's version, once. Only a binary knows its commit.
+    pub fn set_version(version: String) {
+        _ = VERSION.set(version);
+    }
+
+    /// Whether its version is short, and safe to print.
+    pub fn is_plain(&self) -> bool {
+        let is_plain = |it: u8| it.is_ascii_alphanumeric() || b".+-".contains(&it);
+        self.version.len() <= Self::MAX_VERSION_BYTES && self.version.bytes().all(is_plain)
+    }
+}
+
+impl fmt::Display for Program {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} (format {}, wire {})", self.version, self.formats, self.wires)
+    }
+}
+
+/// Consecutive formats, or consecutive wires.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize)]
+pub struct Versions {
+    /// The first.
+    pub oldest: u8,
+    /// The last.
+    pub newest: u8,
+}
+
+impl Versions {
+    /// The formats in which this program can run a shard.
+    pub fn of_formats() -> Self {
+        Self::from_oldest(format::FORMAT as u8)
+    }
+
+    /// The wires that this program speaks.
+    pub fn of_wires() -> Self {
+        Self::from_oldest(WIRE_VERSION)
+    }
+
+    fn from_oldest(oldest: u8) -> Self {
+        Self { oldest, newest: oldest + u8::from(trial::is_known()) }
+    }
+
+    /// Whether this is one of them.
+    pub fn has(self, version: u32) -> bool {
+        (self.oldest.into()..=self.newest.into()).contains(&version)
+    }
+}
+
+impl fmt::Display for Versions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { oldest, newest } = self;
+        if oldest == newest { write!(f, "{oldest}") } else { write!(f, "{oldest} to {newest}") }
+    }
+}
