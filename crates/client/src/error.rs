@@ -61,6 +61,9 @@ pub enum Error {
     /// The call needs the auditor's key.
     #[error("this needs the auditor's key")]
     NotAuditor,
+    /// The network has switched to a format whose state this program cannot read.
+    #[error("the state cannot be checked, since {0}")]
+    LaterFormat(#[from] tallyport_protocol::format::LaterFormat),
     /// The manifest has no such cooperative.
     #[error("there is no cooperative {0}")]
     NoSuchCooperative(CooperativeId),

@@ -12,8 +12,8 @@ use std::{
 use serde::Serialize;
 use tallyport_client::health::{ShardHealth, is_clock_wrong, is_date_wrong};
 use tallyport_protocol::{
-    CooperativeId, Digest, FAULTS, Header, Network, Program, QUORUM, REPLICAS, ReplicaId, ShardId, leaders,
-    wire::Hindrance,
+    CooperativeId, Digest, FAULTS, Header, Network, Program, QUORUM, REPLICAS, ReplicaId, ShardId,
+    leaders, wire::Hindrance,
 };
 
 use crate::{

@@ -237,7 +237,13 @@ impl Books {
             amendment: self.amending.in_force,
             fence: self.amending.fence,
             catalog: self.catalog.digest(),
-            working: WORKING.hash(&(self.working_digest(), others, &self.frames, self.salt, self.trial)),
+            working: WORKING.hash(&(
+                self.working_digest(),
+                others,
+                &self.frames,
+                self.salt,
+                self.trial,
+            )),
         };
         BookRoots { entries: self.extracts, rest }
     }

@@ -4,7 +4,9 @@ use std::{io, sync::Arc};
 
 use borsh::BorshSerialize;
 use tallyport_protocol::{
-    DecodeError, Header, Network, RequestId, catalog, decode_within, format::{self, LaterFormat}, usual_room,
+    DecodeError, Header, Network, RequestId, catalog, decode_within,
+    format::{self, LaterFormat},
+    usual_room,
 };
 
 use crate::{
@@ -105,8 +107,12 @@ impl Ledger {
         format::check(header.format())?;
         let (snapshot, trial) =
             TrialState::split_off(&header, snapshot).ok_or(SnapshotError::Mismatch)?;
-        let (registers, mut books, ids, amendments): (Vec<Register>, Books, Vec<Vec<RequestId>>, _) =
-            decode_within(snapshot, room_bytes)?;
+        let (registers, mut books, ids, amendments): (
+            Vec<Register>,
+            Books,
+            Vec<Vec<RequestId>>,
+            _,
+        ) = decode_within(snapshot, room_bytes)?;
         books.trial = trial;
         let [network, next_network] =
             books.amending.restore(&network, amendments).ok_or(SnapshotError::Mismatch)?;

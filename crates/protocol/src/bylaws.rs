@@ -57,7 +57,14 @@ impl Bylaws {
         let Some(charter) = &manifest.charter else {
             let memberships = vec![Membership::default(); manifest.cooperatives.len()];
             let nominees = BTreeMap::new();
-            return Ok(Self { council: None, agent: None, currency: None, memberships, nominees, format: FORMAT });
+            return Ok(Self {
+                council: None,
+                agent: None,
+                currency: None,
+                memberships,
+                nominees,
+                format: FORMAT,
+            });
         };
         if charter.cooperatives.len() != manifest.cooperatives.len() {
             return Err("its charter needs one entry for each cooperative".to_owned());

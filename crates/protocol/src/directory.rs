@@ -32,7 +32,8 @@ impl Directory {
         let replica_keys = replicas.iter().map(|replica| (replica.key, replica.id)).collect();
         let term_epoch = |(shard, seats): (usize, &[Replica])| {
             let goes_on = |before: &&Self| {
-                before.format() == bylaws.format && seats.iter().all(|it| before.replica_with_key(&it.key) == Some(it.id))
+                before.format() == bylaws.format
+                    && seats.iter().all(|it| before.replica_with_key(&it.key) == Some(it.id))
             };
             previous.filter(goes_on).map_or(epoch, |before| before.term_epochs[shard])
         };

@@ -15,8 +15,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     Batch, Delivery, Digest, Domain, Header, InvalidInputs, Network, ProofError, QUORUM, REPLICAS,
-    ShardId, SignatureBatch, SliceProof, StreamHead, TagKeys, Tags,
-    leaders::Rotation,
+    ShardId, SignatureBatch, SliceProof, StreamHead, TagKeys, Tags, leaders::Rotation,
 };
 
 const TAGGED_HEAD: Domain = Domain::new("tallyport head");

@@ -67,7 +67,10 @@ impl Stamp {
 
     /// That of a block which runs under this directory.
     pub fn under(directory: &Directory) -> Self {
-        Self { format: Self::FORMAT_BASE + directory.format() as u8, ..Self::new(directory.epoch()) }
+        Self {
+            format: Self::FORMAT_BASE + directory.format() as u8,
+            ..Self::new(directory.epoch())
+        }
     }
 
     /// That of a block of format 1, with the two figures that it had here.

@@ -187,7 +187,11 @@ impl SliceProof {
 
     /// Checks all that takes no hashing: that its header is the one that `delivery` names, and that
     /// it is no longer than a true proof.
-    pub(crate) fn check_form(&self, network: &Network, delivery: &Delivery) -> Result<(), ProofError> {
+    pub(crate) fn check_form(
+        &self,
+        network: &Network,
+        delivery: &Delivery,
+    ) -> Result<(), ProofError> {
         let Self { certified, path, tags, .. } = self;
         if delivery.view != certified.header.view
             || delivery.epoch != certified.header.epoch()

@@ -9,9 +9,9 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use crate::{
     AccountId, BalanceProof, Block, BookRoots, Certified, CertifiedBooks, CooperativeId,
     CountProof, DecisionGroup, DecisionProof, DecodeError, Digest, Enactment, Equivocation,
-    ExtractProof, Finality, Fork, Frame, Item, LapseAnswer, LapseQuestion, Network, Program, ProofError,
-    Rekey, RekeyNews, RequestKey, Series, Signature, SignedRequest, Step, StreamHead, Work, decode,
-    decode_within, merkle::Tree, with_encoding,
+    ExtractProof, Finality, Fork, Frame, Item, LapseAnswer, LapseQuestion, Network, Program,
+    ProofError, Rekey, RekeyNews, RequestKey, Series, Signature, SignedRequest, Step, StreamHead,
+    Work, decode, decode_within, merkle::Tree, with_encoding,
 };
 
 /// The most requests or keys in one message.

@@ -4,6 +4,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
+    path::PathBuf,
     process::Child,
 };
 
@@ -20,6 +21,9 @@ const UNIT: &str = include_str!("../../../../deploy/tallyport.service");
 
 /// The guide's name for a machine's folder. Here each is named for its host.
 const FOLDER: &str = "/var/lib/tallyport";
+
+/// Names the file whose presence makes a test's program the [trial](tallyport_protocol::trial) version.
+pub const TRIAL_FILE: &str = "TALLYPORT_TRIAL_FILE";
 
 pub struct Deployment {
     pub scratch: Scratch,
@@ -86,7 +90,13 @@ impl Deployment {
 
     /// Runs a line of shell as if on this machine.
     pub fn on(&self, host: &str, line: &str) -> Ran {
-        self.scratch.shell(&line.replace(FOLDER, host).replace("$HOST", host))
+        let line = line.replace(FOLDER, host).replace("$HOST", host);
+        self.scratch.shell(&format!("export {TRIAL_FILE}={:?}; {line}", self.trial_file(host)))
+    }
+
+    /// That machine's [`TRIAL_FILE`].
+    pub fn trial_file(&self, host: &str) -> PathBuf {
+        self.scratch.path(&format!("{host}.trial"))
     }
 
     /// Does what the unit says.
@@ -96,6 +106,7 @@ impl Deployment {
         let arguments = start.strip_prefix("/usr/local/bin/tallyport").unwrap();
         let log = File::create(self.scratch.path(&format!("{host}.log"))).unwrap();
         let mut command = self.scratch.command(&arguments.replace(FOLDER, host));
+        command.env(TRIAL_FILE, self.trial_file(host));
         let child = command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
         self.supervisors.insert(host.to_owned(), child);
         eventually("the supervisor has started", || self.said(host).contains('\n'));

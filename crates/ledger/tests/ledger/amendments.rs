@@ -67,7 +67,7 @@ impl World {
     }
 
     /// Has these shards execute the latest amendment, and make a block in its epoch.
-    fn catch_up(&mut self, shards: &[u16]) -> &mut Self {
+    pub fn catch_up(&mut self, shards: &[u16]) -> &mut Self {
         for &shard in shards {
             self.try_step(shard, step(self.network.amendment().unwrap())).unwrap();
             self.play(&format!("block {shard}"));

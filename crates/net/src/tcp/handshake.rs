@@ -126,7 +126,8 @@ impl Identity {
         let (ack, secret) = sake::dial_end(state, read(&mut stream).await?).map_err(refused)?;
         stream.write_all(&ack.encode()).await?;
 
-        let mut connection = encrypt(stream, entry.key, secret, [ours, theirs], FROM_LISTENER, FROM_DIALLER);
+        let mut connection =
+            encrypt(stream, entry.key, secret, [ours, theirs], FROM_LISTENER, FROM_DIALLER);
         if let Role::Client(grants) = &self.role {
             let grants = grants.lock().clone();
             grants.present(&mut connection.writer).await?;
@@ -152,8 +153,8 @@ impl Identity {
             return Ok(None);
         }
         let syn = read(&mut stream).await?;
-        let (state, syn_ack) =
-            sake::listen_start(rand::rng(), self.context(&dialler, theirs), syn).map_err(refused)?;
+        let (state, syn_ack) = sake::listen_start(rand::rng(), self.context(&dialler, theirs), syn)
+            .map_err(refused)?;
         stream.write_all(&syn_ack.encode()).await?;
         let secret = sake::listen_end(state, read(&mut stream).await?).map_err(refused)?;
         let wires = [theirs, Versions::of_wires()];

@@ -82,7 +82,9 @@ pub async fn hear(stream: &mut TcpStream, network: &Network) -> io::Result<Versi
         Err(refused(Incompatible::Network(Digest(id))))
     } else {
         match stream.read_u8().await? {
-            newest if newest < ours.oldest.max(oldest) => Err(refused(Incompatible::Version(newest))),
+            newest if newest < ours.oldest.max(oldest) => {
+                Err(refused(Incompatible::Version(newest)))
+            }
             newest => Ok(Versions { oldest, newest }),
         }
     }

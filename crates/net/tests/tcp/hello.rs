@@ -44,3 +44,24 @@ async fn a_probe_names_the_version_or_the_network_that_it_finds() {
     let found = Incompatible::behind(&probe(&other.network, A).await.unwrap_err());
     assert_eq!(found, Some(Incompatible::Network(fixture.network.id())));
 }
+
+#[tokio::test]
+async fn two_ends_talk_if_they_have_a_wire_in_common() {
+    let fixture = Fixture::new();
+    let other = TcpListener::bind(fixture.address(A)).await.unwrap();
+    let ours = WIRE_VERSION;
+    for (oldest, newest, refused) in
+        [(ours, ours + 2, None), (ours + 1, ours + 2, Some(ours + 1)), (6, 6, Some(6))]
+    {
+        let answer = async {
+            let (mut stream, _) = other.accept().await.unwrap();
+            let mut hello = hello(oldest, fixture.network.id());
+            *hello.last_mut().unwrap() = newest;
+            stream.write_all(&hello).await.unwrap();
+            stream
+        };
+        let (probed, _stream) = tokio::join!(probe(&fixture.network, A), answer);
+        let found = probed.err().map(|it| Incompatible::behind(&it).unwrap());
+        assert_eq!(found, refused.map(Incompatible::Version));
+    }
+}

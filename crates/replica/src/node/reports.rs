@@ -1,7 +1,10 @@
 //! What the parts say of themselves, put together.
 
 use tallyport_net::Rights;
-use tallyport_protocol::{Program, wire::{Hindrance, Status}};
+use tallyport_protocol::{
+    Program,
+    wire::{Hindrance, Status},
+};
 
 use super::Node;
 use crate::host::inspection::Vitals;

@@ -57,6 +57,7 @@ struct Shared {
     /// What each attempt goes through.
     client: Mutex<Option<Client>>,
     decided: Mutex<Vec<(SignedRequest, Outcome)>>,
+    errors: Mutex<Vec<String>>,
 }
 
 impl Load {
@@ -92,6 +93,15 @@ impl Load {
 
     pub fn commits(&self) -> usize {
         self.shared.decided.lock().unwrap().iter().filter(|it| it.1 == Outcome::Committed).count()
+    }
+
+    /// Each submission that got no outcome, and each abort but for want of money.
+    pub fn failures(&self) -> Vec<String> {
+        let decided = self.shared.decided.lock().unwrap();
+        let aborts = decided.iter().filter(|it| it.1 != Outcome::Committed);
+        let aborts = aborts.map(|it| format!("{:?}", it.1));
+        let errors = self.shared.errors.lock().unwrap().clone();
+        aborts.filter(|it| !it.contains("InsufficientFunds")).chain(errors).collect()
     }
 
     #[track_caller]
@@ -166,8 +176,9 @@ async fn send(shared: Arc<Shared>) {
                 }
             };
             tokio::select! {
-                answer = used.submit(signed.clone()) => if let Ok(decided) = answer {
-                    break decided.outcome();
+                answer = used.submit(signed.clone()) => match answer {
+                    Ok(decided) => break decided.outcome(),
+                    Err(error) => shared.errors.lock().unwrap().push(error.to_string()),
                 },
                 () = replaced => {}
             }

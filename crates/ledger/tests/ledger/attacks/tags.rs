@@ -217,6 +217,19 @@ fn tags_on_the_head_of_a_block_of_another_format_prove_nothing() {
 }
 
 #[test]
+fn after_a_change_of_format_only_tags_of_the_new_one_count() {
+    let mut world = crate::converting::switched();
+    world.play("send a 0:0=1 -> 1:0=1");
+    let mut slice = world.slice(SOURCE, RECEIVER);
+    slice.proof.certified.certificate.signatures.swap(0, 1);
+    let mut old = slice.clone();
+    old.proof.certified.header.stamp = Stamp::new(1);
+    let on = |it: &Slice| tags(&world, SOURCE, &EVERYONE, RECEIVER, &it.tagged_head(RECEIVER));
+    assert_eq!(slice_voters(&world, &slice, on(&slice)), EVERYONE);
+    assert_eq!([&slice, &old].map(|it| slice_voters(&world, it, on(&old))), [NOBODY; 2]);
+}
+
+#[test]
 fn attack_24_a_request_has_tags_that_its_submitter_did_not_make_for_it() {
     let mut world = World::new();
     let (unsigned, digest) = unsigned_request(&mut world, "0:0=10 -> 1:0=10");

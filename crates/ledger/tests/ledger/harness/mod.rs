@@ -178,7 +178,8 @@ impl World {
         let ahead_ms = branch.header().ahead_of_ms(self.now_ms);
         let inputs = Inputs { deliveries, frames, ahead_ms, ..Inputs::default() };
         let verified = inputs.verify(branch.next_network(), shard, &proofs, &mut rng())?;
-        Ok(branch.execute(branch.header().view + 1, self.now_ms, verified))
+        let floor = branch.next_term().unwrap_or(branch.header().view);
+        Ok(branch.execute(floor + 1, self.now_ms, verified))
     }
 
     /// Makes a draft final.

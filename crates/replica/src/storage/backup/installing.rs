@@ -60,7 +60,8 @@ impl Installer {
     pub(crate) async fn if_fit(self) -> Result<Self, Error> {
         recovery::check_format(&self.disk).await?;
         let is_used = |(name, _): &(String, u64)| {
-            ![IDENTITY, DUE].contains(&name.as_str()) && !["format-", "original"].iter().any(|it| name.starts_with(it))
+            ![IDENTITY, DUE].contains(&name.as_str())
+                && !["format-", "original"].iter().any(|it| name.starts_with(it))
         };
         if self.purpose == Purpose::Resume && self.disk.list().await?.iter().any(is_used) {
             return Err(Error::NotEmpty(self.me));

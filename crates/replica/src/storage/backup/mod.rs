@@ -149,7 +149,10 @@ impl Object {
 }
 
 async fn mark_format(archive: &Archive, format: u32) -> Result<(), StoreFailure> {
-    archive.store().put(&archive.name(&format!("{FOLDER}/{}", format::mark(format))), Bytes::new()).await
+    archive
+        .store()
+        .put(&archive.name(&format!("{FOLDER}/{}", format::mark(format))), Bytes::new())
+        .await
 }
 
 /// A block of a shipment. It stays as the log has it, so that shipping decodes nothing.

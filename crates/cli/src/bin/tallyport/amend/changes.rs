@@ -7,6 +7,8 @@ use tallyport::{
 };
 use tallyport_protocol::{Amount, Change, CooperativeId, Council, Limits, PublicKey, ShardId};
 
+use super::formats::Readiness;
+
 /// A change as it is typed. A key that is left out is made in the folder, unless the change is only proposed.
 #[derive(clap::Subcommand)]
 pub enum Wish {

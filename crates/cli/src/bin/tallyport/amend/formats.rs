@@ -7,7 +7,6 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tallyport_client::health::survey;
 use tallyport_protocol::{Change, FAULTS, ReplicaId};
 
-use super::changes::holder;
 use crate::{programs, session::Session};
 
 #[derive(clap::Args)]
@@ -28,11 +27,11 @@ impl Readiness {
             return Ok(());
         };
         network.check_format(changes).map_err(|flaw| anyhow!(flaw))?;
-        for &ReplicaId { shard, .. } in left {
+        for &seat @ ReplicaId { shard, .. } in left {
+            ensure!(network.replica(seat).is_some(), "there is no replica {seat}");
             let is_spared = shard.replicas().filter(|it| left.contains(it)).count() <= FAULTS;
             ensure!(is_spared, "shard {shard} would stop: it can spare only {FAULTS} replicas");
         }
-        left.iter().try_for_each(|&seat| holder(&session.folder, seat).map(drop))?;
 
         let key = session.folder.each_key_at_hand().find(|it| it.check(network).is_ok());
         let key = key.context("asking the replicas needs a cooperative's key or the auditor's")?;

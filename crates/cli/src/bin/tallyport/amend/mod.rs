@@ -134,6 +134,9 @@ async fn propose_change(session: &Session, wish: &Wish, file: &Path) -> Result<A
         }
     }
     changes.extend(wish.changes(&session.folder, false)?);
+    if let Wish::Format { readiness, .. } = wish {
+        readiness.check(session, &changes).await?;
+    }
     proposed(session, &draft(session, round, changes)?, file)
 }
 
@@ -181,6 +184,9 @@ async fn enact_wish(session: &Session, wish: &Wish) -> Result<Answer> {
         changes = wish.founding(&session.folder)?;
     }
     changes.extend(wish.changes(&session.folder, true)?);
+    if let Wish::Format { readiness, .. } = wish {
+        readiness.check(session, &changes).await?;
+    }
     enact(session, draft(session, round, changes)?).await
 }
 
