@@ -86,7 +86,7 @@ measurements or bugs, and decides nothing.
 | [A program follows only what a shard has executed, and is told before it needs to know](following-amendments.md) | In force |
 | [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force |
 | [A rekey proves itself, and travels like an amendment](a-rekey-proves-itself.md) | In force |
-| [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force, but for reservations |
+| [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force |
 | [A return's evidence is unsigned, and a credit has no digest](evidence-beside-a-return.md) | In force |
 | [A notice is an entry of a second series, and an expiry is the ledger's own request](a-notice-is-an-entry.md) | In force |
 
@@ -189,6 +189,7 @@ measurements or bugs, and decides nothing.
 | [A gateway runs on one thread, and sleeps between its packets](a-gateways-cpu.md) | In force |
 | [A gateway takes batches, and HTTP/2 calls that each go where their token says](batches-and-http2.md) | Partly superseded |
 | [A busy gateway keeps each request on its caller's thread](a-lane-for-each-thread.md) | In force |
+| [A quiet gateway can work in about two passes a block](two-passes-a-block.md) | In force |
 | [Cooperatives that share a gateway share only its door](a-gateway-of-several.md) | In force |
 | [The gateway keeps its requests in fjall, since redb and SQLite need help too](keeping-fjall.md) | In force |
 | [A client that is short of CPU asks again less often, and reads answers first](a-client-that-falls-behind.md) | In force |
