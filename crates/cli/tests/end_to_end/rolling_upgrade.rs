@@ -31,10 +31,10 @@ fn block(text: &str, words: &str) -> String {
 }
 
 impl Deployment {
-    /// The guide's network, with a council, and segments so small that many are archived.
+    /// The guide's network, with a council, and the smallest segments that a plan may have.
     fn for_upgrading() -> Self {
         let mut deployment = Self::before("## 2.");
-        let shrink = "sed -i 's/^segment_bytes = .*/segment_bytes = 32768/' plan.toml";
+        let shrink = "sed -i 's/^segment_bytes = .*/segment_bytes = 1048576/' plan.toml";
         deployment.scratch.shell(shrink).exits(0);
         deployment
             .follow(&GUIDE[GUIDE.find("## 2.").unwrap()..GUIDE.find("## Upgrading").unwrap()]);
