@@ -115,6 +115,11 @@ fn machines_are_upgraded_in_turn_and_a_format_is_switched_on_with_no_failed_tran
     net.restart(&hosts[0]);
     let upgraded = format!("(format 2 to 3, wire 7 to 8): {}", net.seats(&hosts[0]).join(" "));
     net.scratch.run("status --dir auditor").says("Format 2 is in force").says(&upgraded);
+    let seat = net.replicas(&hosts[0]).folder().held()[0];
+    let port = net.replicas(&hosts[0]).folder().network().replica(seat).unwrap().address.clone();
+    let metrics =
+        format!("curl -s --noproxy '*' 127.0.0.2:{}/metrics", port.split_once(':').unwrap().1);
+    net.scratch.shell(&format!("{metrics} | grep 'known_format.*newest.* 3$'")).exits(0);
     let propose = |rest| net.scratch.run(&format!("amend --dir auditor --propose p format {rest}"));
     let refusal = propose("3").exits(2).says("not ready for format 3").stderr;
     for host in &hosts {
