@@ -78,7 +78,7 @@ measurements or bugs, and decides nothing.
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | In force, but for slices |
 | [Accounts lie in rows under an index, so they cost by their count](sparse-accounts.md) | In force |
 | [Standing votes see through check digits](standing-votes-and-check-digits.md) | In force |
-| [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for seats and the upgrade |
+| [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for seats, formats and the upgrade |
 | [A nominee is a guest of its seat, and retired keys are taken to be stolen](replacing-a-replica.md) | In force |
 | [Format 1's state machine is kept as a frozen copy](a-frozen-machine.md) | In force |
 | [Decisions and entries are hashed in groups](hashing-in-groups.md) | In force |
@@ -153,6 +153,7 @@ measurements or bugs, and decides nothing.
 | [A shard restarts from its backup only if nothing shows a later block](the-way-back.md) | In force |
 | [History is pruned by an age that wrong clocks cannot inflate](pruning-without-a-clock.md) | In force |
 | [Stored data names its format, and a test holds each version to its bytes](naming-the-formats.md) | In force |
+| [A version is installed first, and its format switched on later](switching-a-format-on.md) | In force |
 
 ### Connections
 

@@ -3,7 +3,7 @@
 **Decision.** When a shard's keys or format change, its run of Simplex ends at one block, and a new run begins there, in views of its own. Until that block is final, leaders may only propose it again.
 The upgrade from format 1 ends the same way. [Format 2](format-2.md#terms) has the rules.
 
-**Status.** In force for [the upgrade](../docs/protocol.md#the-upgrade-from-format-1). So are [changes of seat](replacing-a-replica.md). Both are [modelled](../crates/protocol/tests/models/terms.rs). The model checks only safety.
+**Status.** In force for [the upgrade](../docs/protocol.md#the-upgrade-from-format-1). So are [changes of seat](replacing-a-replica.md). Both are [modelled](../crates/protocol/tests/models/terms.rs). The model checks only safety. [A change of format](switching-a-format-on.md) ends a term as a change of seat does.
 
 **Key numbers.** Over five views with two liars, a change of seat has 4,718 states and an upgrade 110,914, and neither forks. Six broken twins do.
 A network of 2 shards that 0.1.0 left under load served again 1.8 to 2.9 s after its start, against 1.9 to 2.2 s for a plain restart.

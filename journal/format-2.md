@@ -4,7 +4,7 @@
 [docs/protocol.md](../docs/protocol.md) and [docs/receipt.md](../docs/receipt.md) describe. It uses the latter's notation.
 
 **Status.** In force, and [modelled](../crates/protocol/tests/models/main.rs) where a race decides. A part's text moves into those two documents when it is built.
-Not built: tags on streams' heads, and the amendments that resume a shard, or change formats or shards.
+Not built: tags on streams' heads, and the amendments that resume a shard, or change shards.
 
 **Key numbers.** A follower's evidence for one slice falls from 1,124–1,238 bytes to 81–97. A receipt keeps its layout, so a verifier of format 1
 accepts an ordinary payment until one of its shards changes a key. These are counted, not measured.
@@ -118,7 +118,7 @@ Amendments, fences and the charter are built: see [the protocol](../docs/protoco
 ```text
 Step       = … | 2 fence: Fence, without: List<u16>, signatures
 Change     = … | 14 halt: shard | 15 resume: shard, height, view, block, 7 keys
-           | 16 format | 17 add_shard: 7 replicas | 18 move: cooperative, to | 19 settle_move: cooperative, on | 20 seal: shard, digest
+           | 17 add_shard: 7 replicas | 18 move: cooperative, to | 19 settle_move: cooperative, on | 20 seal: shard, digest
 ```
 
 - An amendment may give a shard at most one new seat, unless it resumes it.
@@ -137,7 +137,7 @@ Change     = … | 14 halt: shard | 15 resume: shard, height, view, block, 7 key
 A resume begins a term in the same way, at the block that the council names. Its first block is the one exception to the rule of epochs: it first executes
 every amendment up to the resume, ends no term for them, and has that epoch. It also sets `clock_ms` to `elapsed_ms`.
 
-When the format changes, each shard converts its state after the last block. It encodes its unacknowledged batches anew, under the same numbers, and starts their chain again. So no shard reads another format's wire.
+When the format changes, each shard converts its state after the last block. It encodes its unacknowledged batches anew, under the same numbers, and starts their chain again. So no shard reads another format's wire. [That is built](switching-a-format-on.md).
 
 ## The upgrade
 

@@ -84,6 +84,7 @@ class Directory:
     council: Council | None = None
     agent: str | None = None
     currency: str | None = None
+    format: int = 2
 
     def chartered(self, charter: Charter) -> "Directory":
         if len(charter.cooperatives) != len(self.members):

@@ -33,10 +33,16 @@ const LINEAGE: &str = "lineage";
 /// How often the marks of running replicas are renewed.
 const PERIOD: Duration = Duration::from_secs(1);
 
-/// Refuses a replica's data if it is a copy, or has had a successor. Data that has no mark gets one.
+/// Refuses a replica's data if it is of a later format, is a copy, or has had a successor. Data that has no mark gets one.
 pub fn vouch(replica: &Path) -> Result<()> {
-    let (data, path) = (replica.join("data"), replica.join(MARK));
+    let data = replica.join("data");
     tallyport_client::format_mark::check(&data).with_context(|| data.display().to_string())?;
+    vouch_in_any_format(replica)
+}
+
+/// The same, for a replica that may be a later version than this program.
+pub(super) fn vouch_in_any_format(replica: &Path) -> Result<()> {
+    let (data, path) = (replica.join("data"), replica.join(MARK));
     let mut mark = fs::create_dir_all(&data)
         .and_then(|()| File::options().create(true).read(true).append(true).open(&path))
         .with_context(|| format!("cannot write {}", path.display()))?;

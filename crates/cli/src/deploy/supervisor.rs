@@ -103,10 +103,10 @@ impl Supervisor {
         }
     }
 
-    /// The folder may have changed since the first start, so it is checked as it was then.
+    /// The folder may have changed since the first start, so it is checked again. So may the binary, which judges the format itself.
     fn restart(&self, replica: ReplicaId) -> Result<()> {
         let folder = NetworkFolder::open(self.local.folder().path())?;
-        original::vouch(&folder.replica_path(replica))?;
+        original::vouch_in_any_format(&folder.replica_path(replica))?;
         self.local.restart(replica)
     }
 

@@ -107,6 +107,7 @@ fn machines_are_upgraded_in_turn_and_a_format_is_switched_on_with_no_failed_tran
         let (caller, is_stopping) = (callers[payer as usize].clone(), is_stopping.clone());
         thread::spawn(move || till(&caller, payer, &is_stopping))
     });
+    net.scratch.shell("cp -p auditor/auditor.key cooperatives").exits(0);
     let mut load = Load::start(&NetworkFolder::open(&net.scratch.path("cooperatives")).unwrap());
     load.commit(300);
 
@@ -156,12 +157,15 @@ fn machines_are_upgraded_in_turn_and_a_format_is_switched_on_with_no_failed_tran
     net.install(last);
     net.wait_until_all_vote();
 
-    // Nobody can go back now. Its next start replays the log across the boundary.
+    // A supervisor of the old version restarts replicas, which replay their logs across the boundary.
+    net.on(&hosts[4], "tallyport deploy restart --dir $HOST --timeout 20").exits(0);
+
+    // Nobody can go back now.
     net.stop(&hosts[1]);
     net.uninstall(&hosts[1]);
-    net.start(&hosts[1]);
-    eventually("it is refused", || net.said(&hosts[1]).contains("it is of format 3"));
+    net.on(&hosts[1], "tallyport supervise --dir $HOST").exits(2).says("it is of format 3");
     net.install(&hosts[1]);
+    net.start(&hosts[1]);
     net.wait_until_all_vote();
 
     // One machine comes back with empty disks, and one from its archive's backup.
