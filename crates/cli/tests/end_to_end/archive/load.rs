@@ -112,6 +112,11 @@ impl Load {
 
     /// A new client gets every receipt and request, and exactly the entries of the commits.
     pub fn assert_nothing_is_lost(&self) {
+        self.assert_nothing_is_lost_beside(0);
+    }
+
+    /// The same, if other senders have made so many entries.
+    pub fn assert_nothing_is_lost_beside(&self, other_entries: usize) {
         let (client, decided) = (self.client(), self.shared.decided.lock().unwrap().clone());
         let lookups = stream::iter(&decided).for_each_concurrent(256, async |(signed, outcome)| {
             let found = client.lookup(signed.request.key).await.unwrap();
@@ -129,9 +134,9 @@ impl Load {
                 request.transfer().unwrap().legs().map(|leg| (request.key, leg.account, leg.amount))
             }));
         let feeds = join_all((0..COOPERATIVES).map(|it| entries(&client, CooperativeId(it))));
-        for entry in self.runtime.block_on(feeds).concat() {
-            assert!(legs.remove(&(entry.key, entry.account, entry.amount)), "{entry:?}");
-        }
+        let mut others = self.runtime.block_on(feeds).concat();
+        others.retain(|entry| !legs.remove(&(entry.key, entry.account, entry.amount)));
+        assert_eq!(others.len(), other_entries, "{:?}", others.first());
         assert_eq!(legs, BTreeSet::new());
     }
 
