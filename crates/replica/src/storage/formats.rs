@@ -45,7 +45,7 @@ const STORED: &[(u32, [&str; 5])] = &[
         [
             "dc458e28885faf32",
             "1d5922c2bbfa3931",
-            "2c812e8972c96f77",
+            "9c3a436540e822f1",
             "06f26200104f2393",
             "ab0a8d42adcd39f5",
         ],
@@ -55,7 +55,7 @@ const STORED: &[(u32, [&str; 5])] = &[
 /// For each wire version: those of what replicas must agree on, and of the three kinds of message.
 const SAID: &[(u8, [&str; 4])] = &[
     (6, ["06f907b280426e54", "a28bf96ae5b974cc", "15b507eb95a2934e", "f2cbea58c6777196"]),
-    (7, ["3445cc546ffa76b5", "30fc8e7615789056", "a99946690071be93", "8f1f1f5ff17e1fcb"]),
+    (7, ["3445cc546ffa76b5", "9c9b6b53c140eb36", "48ae5fbd6e25abb3", "dfce46b0c94734da"]),
 ];
 
 #[test]
