@@ -7,7 +7,9 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_archive::history::Custody;
 use tallyport_ledger::{Draft, ShelfLife};
-use tallyport_protocol::{Block, Digest, Evidence, FAULTS, Header, Versions};
+use tallyport_protocol::{
+    Block, Delivery, Digest, Evidence, FAULTS, Header, Versions, with_encoding,
+};
 use tallyport_store::{Log, Position};
 
 use super::{Chain, WORKING_DEPTH};
@@ -16,9 +18,7 @@ use crate::{chain::pending::footprint, storage::recovery::Record};
 pub(super) struct Candidate {
     pub block: Arc<Block>,
     pub bytes: usize,
-    /// The weight of its requests and deliveries.
-    weight: u32,
-    arrived: Duration,
+    pub sighting: Sighting,
     pub standing: Standing,
     pub draft: Option<Draft>,
     pub logged: Option<Position>,
@@ -43,8 +43,10 @@ pub(crate) struct Sighting {
     pub absent: u8,
     pub time_ms: u64,
     pub beat: Duration,
-    /// Whether it had any work. If so its child follows promptly, with work or without.
-    pub is_busy: bool,
+    /// Whether it had any work.
+    pub has_work: bool,
+    /// How many requests and previews it had, and steps of other shards' transfers.
+    pub transfers: usize,
     /// The weight of its requests and deliveries.
     pub weight: u32,
     /// Whether it is valid, and tops a pile of blocks that are not final and [have no work](WORKING_DEPTH).
@@ -67,7 +69,7 @@ impl Chain {
     pub fn sighting(&self, digest: &Digest) -> Sighting {
         self.candidates.get(digest).map_or(self.sighting, |candidate| {
             let is_deep = candidate.block.header.height > self.tip().height + WORKING_DEPTH;
-            Sighting { is_piled: is_deep && candidate.draft.is_some(), ..candidate.sighting() }
+            Sighting { is_piled: is_deep && candidate.draft.is_some(), ..candidate.sighting }
         })
     }
 
@@ -77,9 +79,14 @@ impl Chain {
         view > self.tip().view && height > self.tip().height + WORKING_DEPTH
     }
 
-    /// The sighting of the likeliest parent of a block in `view`.
+    /// The likeliest parent of a block in `view`.
+    pub fn likeliest_parent(&self, view: u64) -> Digest {
+        self.proposals.range(..view).next_back().map_or(self.tip, |(_, &digest)| digest)
+    }
+
+    /// Its sighting.
     pub fn newest_before(&self, view: u64) -> Sighting {
-        self.proposals.range(..view).next_back().map_or(self.sighting, |(_, d)| self.sighting(d))
+        self.sighting(&self.likeliest_parent(view))
     }
 
     /// The sightings of the blocks that a correct leader of `view` may build on. The latest f
@@ -92,13 +99,13 @@ impl Chain {
     /// When a view's proposal arrived, and whether it was found invalid.
     pub fn proposal(&self, view: u64) -> Option<(Duration, bool)> {
         let candidate = self.candidates.get(self.proposals.get(&view)?)?;
-        Some((candidate.arrived, matches!(candidate.standing, Standing::Invalid)))
+        Some((candidate.sighting.arrived, matches!(candidate.standing, Standing::Invalid)))
     }
 
     /// An executed candidate's [`Draft::shelf_life`], and when it arrived.
     pub fn timeliness(&self, digest: &Digest) -> Option<(ShelfLife, Duration)> {
         let candidate = self.candidates.get(digest)?;
-        Some((candidate.draft.as_ref()?.shelf_life(), candidate.arrived))
+        Some((candidate.draft.as_ref()?.shelf_life(), candidate.sighting.arrived))
     }
 
     /// A view's proposal, if it has been executed.
@@ -248,40 +255,29 @@ impl Chain {
 
 impl Candidate {
     fn new(block: Arc<Block>, standing: Standing, bytes: usize, arrived: Duration) -> Self {
-        let weight = block.inputs.weight();
-        Self {
-            block,
-            bytes,
-            weight,
-            arrived,
-            standing,
-            draft: None,
-            logged: None,
-            is_vouched: false,
-        }
-    }
-
-    pub fn sighting(&self) -> Sighting {
-        let Block { header, inputs } = &*self.block;
+        let Block { header, inputs } = &*block;
         let has_batches = || inputs.deliveries.iter().any(|delivery| !delivery.batches.is_empty());
-        let is_busy = !inputs.frames.is_empty() || !inputs.previews.is_empty() || has_batches();
-        Sighting {
-            arrived: self.arrived,
+        let has_work = !inputs.frames.is_empty() || !inputs.previews.is_empty() || has_batches();
+        let requests =
+            inputs.frames.iter().map(|frame| frame.items.len()).chain([inputs.previews.len()]);
+        let sighting = Sighting {
+            arrived,
             view: header.view,
             absent: header.absent,
             time_ms: header.time_ms,
             beat: Duration::from_millis(header.beat_ms.into()),
-            is_busy,
-            weight: self.weight,
+            has_work,
+            transfers: requests.chain(inputs.deliveries.iter().map(Delivery::transfers)).sum(),
+            weight: inputs.weight(),
             is_piled: false,
-        }
+        };
+        Self { block, bytes, sighting, standing, draft: None, logged: None, is_vouched: false }
     }
 
     pub fn log(&mut self, log: &Log) {
-        if self.logged.is_none() {
-            // Until now it may have been the length of a frame, with proofs that are not kept.
-            self.bytes = borsh::object_length(&self.block).unwrap_or_default();
-        }
-        self.logged = Some(Record::Block(self.block.clone()).append_to(log));
+        with_encoding(&Record::Block(self.block.clone()), |record| {
+            // Until now the length may have been that of a frame, with proofs that are not kept.
+            (self.bytes, self.logged) = (record[1..].len(), Some(log.append(record)));
+        });
     }
 }
