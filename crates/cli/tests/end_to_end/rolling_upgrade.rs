@@ -191,7 +191,8 @@ fn machines_are_upgraded_in_turn_and_a_format_is_switched_on_with_no_failed_tran
         load.commits()
     );
     assert_eq!(load.failures(), Vec::<String>::new());
-    load.assert_nothing_is_lost_beside(2 * (paid_0 + paid_1 + 2) as usize);
+    // The guide has made one transfer, and two were made for their receipts.
+    load.assert_nothing_is_lost_beside(2 * (paid_0 + paid_1 + 3) as usize);
     assert_eq!(callers[0].balance("0:99"), OPENING + paid_1 - paid_0);
     assert_eq!(callers[1].balance("1:99"), OPENING + paid_0 - paid_1);
     assert_eq!(net.of_format_3(".").matches("data/format-3").count(), 14);

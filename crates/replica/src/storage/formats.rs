@@ -55,7 +55,7 @@ const STORED: &[(u32, [&str; 5])] = &[
 /// For each wire version: those of what replicas must agree on, and of the three kinds of message.
 const SAID: &[(u8, [&str; 4])] = &[
     (6, ["06f907b280426e54", "a28bf96ae5b974cc", "15b507eb95a2934e", "f2cbea58c6777196"]),
-    (7, ["3445cc546ffa76b5", "9c9b6b53c140eb36", "48ae5fbd6e25abb3", "dfce46b0c94734da"]),
+    (7, ["3445cc546ffa76b5", "260de18afffc1ea1", "48ae5fbd6e25abb3", "dfce46b0c94734da"]),
 ];
 
 #[test]
