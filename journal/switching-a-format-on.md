@@ -5,7 +5,7 @@ An amendment then ends every shard's [term](a-term-ends-at-one-block.md), and th
 
 **Status.** In force. No real format follows 2 yet.
 
-**Key numbers.** RESULT
+**Key numbers.** In the test, 2 shards made about 10,000 transfers during the whole upgrade. None failed, and no call to a gateway took over 0.51 s. Nothing was measured at full size.
 
 ## The problem
 
@@ -56,6 +56,13 @@ An old `audit` would have taken each new snapshot for a lie, shunned all seven r
 
 [The test](../crates/cli/tests/end_to_end/rolling_upgrade.rs) runs 2 shards on 8 machines, with a test build. 32 senders and two gateways pay throughout, and only one gateway is ever upgraded.
 
-TABLE
+| Run | Commits of the senders | At gateways | Failed | The longest call to a gateway | The test |
+|---|---|---|---|---|---|
+| 1 | 7,608 | 420 | 0 | 352 ms | Failed near its end, since it did not expect the gateways' entries |
+| 2 | | | At least 1 | | Failed after 368 s. A gateway was "short of CPU", and two replicas led no block in 20 s |
+| 3 | 8,654 | 480 | 0 | 345 ms | Failed near its end, since it did not expect the deployment guide's transfer |
+| 4 | 9,555 | 543 | 0 | 509 ms | Passed |
+
+The machine had 32 cores and a load of 60 to 170. Run 2 had the lowest priority, beside other networks' measurements. Runs 3 and 4 had the usual one.
 
 The simulator does not change formats, so no liar or power cut has met this boundary, other than as a change of seat.
