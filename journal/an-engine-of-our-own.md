@@ -54,6 +54,7 @@ It differs from the library in that it votes to finalize a notarized block whose
 - We left the repeating of a vote to nullify to the pacemaker. After a restart that does not know of the vote, and a shard stood still in two views. The engine repeats it.
 - Repeating every recent vote after a restart seemed free. But a leader then names a block that it cannot send, which the simulator caught.
 - The library took no message while it saved a vote. Ours does, so on a slow disk a leader can have two turns waiting. The first then took the second's block with it (seed 69, with the timing of distant sites).
+- A leader proposes before it has heard that its view has begun. It could then build ahead for that very view, and lose the block that was to leave with its vote. We inferred that from two traces, one with the library's engine, and it has no test of its own.
 
 ## Signatures
 

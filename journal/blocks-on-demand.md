@@ -28,6 +28,21 @@ At that rate a block costs about the same whatever is in it, and every slot had 
 Under `liars` p99 went from 456 to 341 ms, and fsyncs from 10,785 to 7,683. Frames fell only from 46,700 to 38,400 a second, since senders guess the next leader less well.
 The second copy was not tried with a block in every slot, where it would probably shorten the tail too.
 
+## On real processes
+
+    scripts/measure NAME --shards 8 --rate 100 --seconds 8 --seed 2 --set block_interval_ms=60
+
+Each shard then has what it has at 500 a second. The two ran in turn, on a machine that builds kept full, with no steal and no violation. They differ by [the engine](an-engine-of-our-own.md) and by other changes too.
+
+| | Replica µs a transfer | Blocks a second | p50, ms | p99, ms |
+|---|--:|--:|--:|--:|
+| `0d21881e` | 19,338; 18,026; 17,364 | 16.0, 16.1, 16.0 | 61, 61, 59 | 251, 238, 230 |
+| About `67087828` | 11,234; 10,558; 9,610 | 10.5, 10.4, 10.4 | 63, 63, 60 | 259, 253, 240 |
+
+That is 0.57 times the CPU, so the bar of a half is missed, and the simulator's shorter p99 did not show. At 40 shards the machine was too full to tell anything: both fell to 6 to 9 blocks a second.
+
+With a build of `7fe888fa` the lab's closing audit got no answer in time, in every run, though `tallyport audit` passed on the same network. That was also so in step. It was gone at `67087828`, and we did not find its cause.
+
 ## Not between sites
 
 At 20 ms, waiting 45 ms took p99 from 284 to 395. Keeping to the slots gave 292, and 412 against 492 under `leader-churn`, for 0.78 times the blocks. But p50 rose from 85 to 90, and gateways time
