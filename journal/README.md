@@ -78,7 +78,7 @@ measurements or bugs, and decides nothing.
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | In force, but for slices |
 | [Accounts lie in rows under an index, so they cost by their count](sparse-accounts.md) | In force |
 | [Standing votes see through check digits](standing-votes-and-check-digits.md) | In force |
-| [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for seats and the upgrade |
+| [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for seats, formats and the upgrade |
 | [A nominee is a guest of its seat, and retired keys are taken to be stolen](replacing-a-replica.md) | In force |
 | [Format 1's state machine is kept as a frozen copy](a-frozen-machine.md) | In force |
 | [Decisions and entries are hashed in groups](hashing-in-groups.md) | In force |
@@ -122,6 +122,8 @@ measurements or bugs, and decides nothing.
 | [Blocks are made cheaper by collected votes, MACs and fewer wake-ups](cost-of-a-block.md) | Partly superseded |
 | [Shards on one machine take turns, since a block mostly waited for a core](waiting-for-a-core.md) | In force |
 | [All seven replicas execute a block at once, to raise one shard's ceiling](one-shards-ceiling.md) | In force |
+| [A busy shard's loop gets three workers, and a cooperative's share is a rate](a-giants-shard.md) | In force |
+| [A snapshot is read from the live table, and mended from what was overwritten](snapshots-beside-the-loop.md) | In force |
 | [A sender of false signatures is remembered, so that it cannot spoil every batch](liars-on-a-full-machine.md) | In force |
 | [A shard makes a block in every slot, and bears each block's fixed cost](the-fixed-cost.md) | Partly superseded |
 | [Simplex is one synchronous state machine of ours](an-engine-of-our-own.md) | In force |
@@ -155,6 +157,7 @@ measurements or bugs, and decides nothing.
 | [A shard restarts from its backup only if nothing shows a later block](the-way-back.md) | In force |
 | [History is pruned by an age that wrong clocks cannot inflate](pruning-without-a-clock.md) | In force |
 | [Stored data names its format, and a test holds each version to its bytes](naming-the-formats.md) | In force |
+| [A version is installed first, and its format switched on later](switching-a-format-on.md) | In force |
 
 ### Connections
 

@@ -170,6 +170,15 @@ fn unexecuted(plain: &Mint) -> Vec<(&'static str, String)> {
     ]
 }
 
+const SWITCHED: &str = "switched to format 3";
+
+/// The chartered network, after one amendment that admits cooperative 4 and switches format 3 on.
+fn switched(plain: &Mint) -> Mint {
+    let before = chartered(plain);
+    let signed = passed(&before.network, vec![admit(2), Change::Format { format: 3 }]);
+    Mint { network: before.network.amended(signed.into()).unwrap(), ..before }.executed()
+}
+
 /// A network's manifest, with more amendments. A shard has executed them, unless they are false.
 fn with(network: &Network, amendments: &[Signed<Amendment>]) -> String {
     if let Ok(network) =
@@ -272,6 +281,8 @@ fn void(plain: &Mint) -> Vec<(&'static str, String)> {
         ("the currency is EUR for good", void(&[currency("EUR"), currency("CHF")])),
         ("shard 0's limits add up", void(&[limits(all_room), limits(LIMITS)])),
         ("beyond 2^53", void(&[limits(Limits { issued: Amount::MAX, ..LIMITS })])),
+        ("format 2 cannot follow", void(&[Change::Format { format: 2 }])),
+        ("format 4 cannot follow", void(&[3, 4].map(|format| Change::Format { format }))),
         ("must name a council", founding(plain, &changes[1..], |_| true)),
         ("limits for every cooperative", founding(plain, &changes[..5], |_| true)),
     ]
@@ -292,6 +303,7 @@ pub fn manifests(plain: &Mint) -> Vec<Value> {
         broken("an altered charter", zeroth.replace("threshold = 3", "threshold = 4")),
     ];
     cases.push(sound(SEATED, seated(plain)[1].network.to_toml(), 2, &[0, 1, 2, 0, 2]));
+    cases.push(sound(SWITCHED, switched(plain).network.to_toml(), 1, &[0, 1, 2, 0, 2]));
     cases.extend(unexecuted(plain).into_iter().map(|(name, toml)| broken(name, toml)));
     cases.extend(unsafe_changes(plain).into_iter().map(|(flaw, toml)| {
         sound(&format!("a second amendment that changes nothing: {flaw}"), toml, 2, &[0, 1, 2, 0])
@@ -340,6 +352,9 @@ pub fn add_receipts(cases: &mut Cases, plain: &Mint) {
     cases.forged("a payee that was not yet admitted", "shards", &restamped(to_newcomer(), &[0, 1]));
     let alone = first.decide(to_newcomer(), Outcome::Committed, &[ShardId(1)]);
     cases.forged("no proof from an admitted payee's shard", "shards", &alone);
+
+    cases.manifest = SWITCHED;
+    cases.valid("a receipt of a later format", &switched(plain).commit(crossing()));
 
     cases.manifest = SEATED;
     let [before, after] = seated(plain);
