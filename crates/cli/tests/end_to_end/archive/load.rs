@@ -57,6 +57,7 @@ struct Shared {
     /// What each attempt goes through.
     client: Mutex<Option<Client>>,
     decided: Mutex<Vec<(SignedRequest, Outcome)>>,
+    errors: Mutex<Vec<String>>,
 }
 
 impl Load {
@@ -94,6 +95,15 @@ impl Load {
         self.shared.decided.lock().unwrap().iter().filter(|it| it.1 == Outcome::Committed).count()
     }
 
+    /// Each submission that got no outcome, and each abort but for want of money.
+    pub fn failures(&self) -> Vec<String> {
+        let decided = self.shared.decided.lock().unwrap();
+        let aborts = decided.iter().filter(|it| it.1 != Outcome::Committed);
+        let aborts = aborts.map(|it| format!("{:?}", it.1));
+        let errors = self.shared.errors.lock().unwrap().clone();
+        aborts.filter(|it| !it.contains("InsufficientFunds")).chain(errors).collect()
+    }
+
     #[track_caller]
     pub fn commit(&self, more: usize) {
         let wanted = self.commits() + more;
@@ -102,6 +112,11 @@ impl Load {
 
     /// A new client gets every receipt and request, and exactly the entries of the commits.
     pub fn assert_nothing_is_lost(&self) {
+        self.assert_nothing_is_lost_beside(0);
+    }
+
+    /// The same, if other senders have made so many entries.
+    pub fn assert_nothing_is_lost_beside(&self, other_entries: usize) {
         let (client, decided) = (self.client(), self.shared.decided.lock().unwrap().clone());
         let lookups = stream::iter(&decided).for_each_concurrent(256, async |(signed, outcome)| {
             let found = client.lookup(signed.request.key).await.unwrap();
@@ -119,9 +134,9 @@ impl Load {
                 request.transfer().unwrap().legs().map(|leg| (request.key, leg.account, leg.amount))
             }));
         let feeds = join_all((0..COOPERATIVES).map(|it| entries(&client, CooperativeId(it))));
-        for entry in self.runtime.block_on(feeds).concat() {
-            assert!(legs.remove(&(entry.key, entry.account, entry.amount)), "{entry:?}");
-        }
+        let mut others = self.runtime.block_on(feeds).concat();
+        others.retain(|entry| !legs.remove(&(entry.key, entry.account, entry.amount)));
+        assert_eq!(others.len(), other_entries, "{:?}", others.first());
         assert_eq!(legs, BTreeSet::new());
     }
 
@@ -166,8 +181,9 @@ async fn send(shared: Arc<Shared>) {
                 }
             };
             tokio::select! {
-                answer = used.submit(signed.clone()) => if let Ok(decided) = answer {
-                    break decided.outcome();
+                answer = used.submit(signed.clone()) => match answer {
+                    Ok(decided) => break decided.outcome(),
+                    Err(error) => shared.errors.lock().unwrap().push(error.to_string()),
                 },
                 () = replaced => {}
             }

@@ -10,7 +10,7 @@ use tallyport_protocol::{
     ShardId, Timing,
 };
 
-use super::seats::await_nominee;
+use super::{formats::Readiness, seats::await_nominee};
 use crate::session::Session;
 
 /// A change as it is typed. A key that is left out is made in the folder, unless the change is only proposed.
@@ -75,6 +75,13 @@ pub enum Wish {
     Currency {
         /// Its ISO 4217 code, such as EUR
         code: String,
+    },
+    /// Switch the next format on, once every replica can run it. There is no way back
+    Format {
+        /// Its number
+        format: u32,
+        #[command(flatten)]
+        readiness: Readiness,
     },
     /// Name a seat's next holder. It follows the shard, and has no vote until it is seated
     Nominate {
@@ -182,15 +189,17 @@ impl LimitFlags {
 }
 
 impl Wish {
-    /// Its changes, once any nominee that they seat is ready.
+    /// Its changes, once the replicas are ready for them.
     pub async fn changes_once_ready(
         &self,
         session: &Session,
         makes_keys: bool,
     ) -> Result<Vec<Change>> {
         let changes = self.changes(&session.folder, makes_keys)?;
-        if let Self::Seat { seat } = *self {
-            await_nominee(session, seat).await?;
+        match self {
+            &Self::Seat { seat } => await_nominee(session, seat).await?,
+            Self::Format { readiness, .. } => readiness.check(session, &changes).await?,
+            _ => {}
         }
         Ok(changes)
     }
@@ -252,6 +261,7 @@ impl Wish {
             }
             Self::Auditor { key } => Change::Auditor { key: or_new(key, "key")? },
             Self::Agent { key } => Change::Agent { key: or_new(key, "key")? },
+            &Self::Format { format, .. } => Change::Format { format },
             Self::Currency { code } => Change::Currency { code: code.clone() },
             Self::Nominate { place, key } => {
                 let (seat, address, site) = place.in_full(folder)?;
