@@ -39,7 +39,7 @@ A replica that is left behind stops as soon as any shard is proved to have execu
 | A second build with a feature | Builds every crate twice |
 | The lab's binary plays the later version | It runs only replicas. The supervisor, the gateway, `audit` and `archive` would go untested, and the one bug was among those |
 | A hidden flag or variable | It would be in what is shipped |
-| **A feature that only dev-dependencies ask for, and a file that switches it on** | Chosen. `cargo build` lacks it, and one test build plays both versions |
+| **A feature that only dev-dependencies ask for, and a file that switches it on** | Chosen. `cargo build` and every release build lack it, and one test build plays both versions |
 
 The trial format adds one certified field, which ends each snapshot. It starts each stream's chain again, and names itself in headers, tags, segments and marks.
 It does not change how a message, a block or a proof is encoded, and its wire 8 has the bytes of wire 7. So a link does not yet tell its owner which wire to speak: the first wire that differs must add that.

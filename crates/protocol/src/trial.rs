@@ -6,8 +6,8 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-/// Whether this is a build for tests.
-pub const IS_BUILT: bool = cfg!(feature = "trial-format");
+/// Whether this is a build for tests. A release build of an example has their dependencies too.
+pub const IS_BUILT: bool = cfg!(all(feature = "trial-format", debug_assertions));
 
 /// Its number, which follows the last real one.
 pub const FORMAT: u32 = crate::format::FORMAT + 1;
