@@ -62,7 +62,8 @@ An old `audit` would have taken each new snapshot for a lie, shunned all seven r
 | 2 | | | At least 1 | | Failed after 368 s. A gateway was "short of CPU", and two replicas led no block in 20 s |
 | 3 | 8,654 | 480 | 0 | 345 ms | Failed near its end, since it did not expect the deployment guide's transfer |
 | 4 | 9,555 | 543 | 0 | 509 ms | Passed |
+| 5 | 9,674 | 551 | 0 | 397 ms | Passed |
 
-The machine had 32 cores and a load of 60 to 170. Run 2 had the lowest priority, beside other networks' measurements. Runs 3 and 4 had the usual one.
+The machine had 32 cores and a load of 60 to 170. Run 2 had the lowest priority, beside other networks' measurements. Runs 3 to 5 had the usual one.
 
 The simulator does not change formats, so no liar or power cut has met this boundary, other than as a change of seat.

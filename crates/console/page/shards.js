@@ -124,7 +124,7 @@ function details({ shard, condition, block, rates, replicas }) {
       : missed_turn && "missed its turn to lead";
     const word = html(state === "voting" ? "span" : state === "down" ? "b.bad" : "b.warn", state);
     const name = [mark(replica, index === block?.leader), " ", id];
-    return [name, word, number(height), number(lag), number(view), html("span.quiet", program && runs(program)), html("span.quiet", `${site} ${address}`), remark];
+    return [name, word, number(height), number(lag), number(view), program && runs(program), html("span.quiet", `${site} ${address}`), remark];
   };
   const facts = block ? `Its latest block is ${number(block.height)}, ${duration(block.age_ms)} old.` : "No block of it has been seen.";
   const speed = rates?.p99_ms && ` It starts ${count(Math.round(rates.per_s), "transfer")} a second, with p99 ${duration(rates.p99_ms)}.`;
