@@ -39,7 +39,7 @@ A replica that is left behind stops as soon as any shard is proved to have execu
 | A second build with a feature | Builds every crate twice |
 | The lab's binary plays the later version | It runs only replicas. The supervisor, the gateway, `audit` and `archive` would go untested, and the one bug was among those |
 | A hidden flag or variable | It would be in what is shipped |
-| **A feature that only dev-dependencies ask for, and a file that switches it on** | Chosen. `cargo build` lacks it, and one test build plays both versions |
+| **A feature that only dev-dependencies ask for, and a file that switches it on** | Chosen. `cargo build` and every release build lack it, and one test build plays both versions |
 
 The trial format adds one certified field, which ends each snapshot. It starts each stream's chain again, and names itself in headers, tags, segments and marks.
 It does not change how a message, a block or a proof is encoded, and its wire 8 has the bytes of wire 7. So a link does not yet tell its owner which wire to speak: the first wire that differs must add that.
@@ -62,7 +62,8 @@ An old `audit` would have taken each new snapshot for a lie, shunned all seven r
 | 2 | | | At least 1 | | Failed after 368 s. A gateway was "short of CPU", and two replicas led no block in 20 s |
 | 3 | 8,654 | 480 | 0 | 345 ms | Failed near its end, since it did not expect the deployment guide's transfer |
 | 4 | 9,555 | 543 | 0 | 509 ms | Passed |
+| 5 | 9,674 | 551 | 0 | 397 ms | Passed |
 
-The machine had 32 cores and a load of 60 to 170. Run 2 had the lowest priority, beside other networks' measurements. Runs 3 and 4 had the usual one.
+The machine had 32 cores and a load of 60 to 170. Run 2 had the lowest priority, beside other networks' measurements. Runs 3 to 5 had the usual one.
 
 The simulator does not change formats, so no liar or power cut has met this boundary, other than as a change of seat.
