@@ -19,6 +19,12 @@ only once in the 4 s. The likely reason is the bench, which holds at most two le
 A tag names its block's view, where it used to cover the vote. So the rule that a repeat brings no tags has become a rule of safety:
 three correct replicas' tags from three nullified views would pass for a quorum. The rule was there, and now has a test.
 
+## A vote that seemed to leave before its block was durable
+
+On `6cdb3370`, `tallyport-lab sim --in-turn --seed 1` said so of a leader in view 212. A probe showed that the block was on its disk, but had
+never been sent, so the simulator did not know what to look for. A slow disk had held that leader's vote for view 205 until it had built for 212. That vote
+then cleared the note that block 212 was to leave with its own vote. With only the change to `ballots.rs` from `7fe888fa`, the seed reaches the same point and passes.
+
 ## Tests
 
 [`scripts.rs`](../crates/replica/src/consensus/engine/scripts.rs) runs one engine on a real log. Fourteen [planted bugs](../docs/planted-bugs.md) were added, and each
@@ -29,3 +35,4 @@ was planted by itself and caught. `skip-a-live-view` survived at first: with two
 - A follower asks for whole proofs once in a view. If the question or its answer is lost, and the quorum needs that follower, the view runs out.
   That takes spoiled tags and a lost message together.
 - Format 1's journal has a fixture only for a view that was finalized. The numbers for a vote to nullify and its certificate were compared with the library's source.
+- If the later of two such blocks is heavy, the earlier vote can still leave without its block. Its view is long over, so only the simulator could mind. No seed has shown it.
