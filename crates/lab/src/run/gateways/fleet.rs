@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// How long gateways have to end by themselves. One that is killed leaves `scripts/optimize` no profile.
-const EXIT_GRACE: Duration = Duration::from_secs(5);
+const EXIT_GRACE: Duration = Duration::from_secs(30);
 
 /// What some gateways spent from the first operation to the last answer.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
