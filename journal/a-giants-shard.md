@@ -36,6 +36,20 @@ Its share stayed at the least until the room passed 14,000, so the room now grow
     tallyport-lab overload --workload national --rate 150000 --seconds 4 --until 4 --speed 600000 --gateways 4 \
         --round-trip-ms 50 --shards 4 --cooperatives 40 --accounts-per-cooperative 5000
 
+No one limit explains the rest. Each row is one such run with one change, and none was kept.
+
+| Change | Failed | Longest wait, s |
+|---|--:|--:|
+| None, at b6a8e1d0 | 12,121 | 5.5 |
+| Nine times the share | 14,244 | 5.7 |
+| A room that grows twice as fast. It fails the test of one merchant, by 4.9 s against 4.72 | 11,017 | 5.0 |
+| Frames are passed to the next leaders from a queue 30 times as long | 7,117 | 5.3 |
+| Four times `queue_weight` | 5,467 | 5.0 |
+| Four times a stream's first window. 1,252 of these were aborted | 5,158 | 6.5 |
+
+So the share no longer holds the giant back. In a trace of its shard, full blocks of 13,000 to 17,000 legs alternated with much smaller ones, down to 54.
+Our guess is that a client sends a slot's frames to that slot's leaders, so one who builds ahead lacks what did not fit. Handing that on, with a longer queue, is the next thing to try.
+
 ## What changed
 
 Gains by themselves are known only roughly. They were taken beside builds that held every core, where one binary committed from 19,000 to 167,000 a second.
