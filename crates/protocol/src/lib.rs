@@ -52,6 +52,7 @@ mod network;
 mod notice;
 mod numbering;
 mod opening;
+mod program;
 mod promise;
 mod purpose;
 mod receipt;
@@ -68,6 +69,7 @@ mod stream;
 mod tags;
 pub mod term;
 pub mod threads;
+pub mod trial;
 mod tuning;
 pub mod wire;
 mod work;
@@ -120,6 +122,7 @@ pub use name::RequestName;
 pub use network::{ManifestError, Network};
 pub use notice::{Notice, NoticeKind};
 pub use opening::{Opening, OpeningBalances, OpeningError};
+pub use program::{Program, Versions};
 pub use promise::{COMMIT_BLOCKS, PROMISE};
 pub use purpose::{MAX_END_TO_END_CHARS, MAX_RESERVATION_S, Purpose, Return, ReturnReason};
 pub use receipt::{Receipt, ReceiptError, ShardProof};
@@ -143,8 +146,8 @@ pub use work::Work;
 /// The version of manifests. That of stored data is [`format::FORMAT`].
 pub const VERSION: u8 = 1;
 
-/// The version of all that is said on links. Programs that differ in it refuse each other, and
-/// those that do not may run side by side. Unlike [`VERSION`], it is no part of the network id.
+/// The *wire*: the version of all that is said on links. Programs run side by side if they have one
+/// [in common](Versions::of_wires), and refuse each other if not. Unlike [`VERSION`], it is no part of the network id.
 pub const WIRE_VERSION: u8 = 7;
 
 /// Replicas in a shard: 3f + 1.

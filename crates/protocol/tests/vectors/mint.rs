@@ -62,7 +62,7 @@ impl Mint {
     fn stamp(&self) -> Stamp {
         match self.network.epoch() {
             0 => header(ShardId(0), Digest::ZERO).stamp,
-            epoch => Stamp::new(epoch),
+            _ => Stamp::under(&self.network),
         }
     }
 
