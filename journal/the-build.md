@@ -5,7 +5,7 @@ The `dist` profile is gone. The allocator, the use of huge pages, the links and 
 
 **Status.** In force.
 
-**Key numbers.** PGO takes replicas to 0.90 of their CPU at 40 shards. Thin LTO saves about 3%, which is within the runs' spread. It makes a cold build on 32 cores take 211 s (one build), where earlier code took 145 to 167 without it.
+**Key numbers.** PGO takes replicas to 0.90 of their CPU at 40 shards, and gateways to 0.80 in a small network. Thin LTO saves about 3%, which is within the runs' spread. It makes a cold build on 32 cores take 211 s (one build), where earlier code took 145 to 167 without it.
 
 ## The problem
 
@@ -29,7 +29,15 @@ At `13edcf14`, in turn, on seeds 51 to 53. The training has the same workload, o
 
 The 616 ms is not explained. That run's median was 69 ms, and its data is gone. No run had faults.
 
-Gateways gained nothing there, because the lab ended them with SIGKILL, and so they had written no counts. It now asks them to stop first. What they gain by that has not been measured.
+Gateways gained nothing there, because the lab ended them with SIGKILL, and so they had written no counts. It now asks them to stop first.
+These runs, at `797d5ae6` with that lab, were **not** on a quiet machine: its load was 37, with nothing stolen. Both builds ran at the same moment, for 6 s on seeds 61 to 63.
+
+| 3 shards at 3,750 a second through 30 gateways | Thin LTO | With PGO |
+|---|---|---|
+| Gateway µs | 497, 464, 454 | 399, 371, 368 |
+| Replica µs | 345, 320, 330 | 292, 281, 282 |
+| p99, ms | 318, 473, 303 | 314, 351, 235 |
+| Blocks a second | 16.1, 15.5, 15.1 | 16.1, 15.6, 16.0 |
 
 The profile is not kept in the repository. It is megabytes, and goes stale with each change of code or compiler.
 
