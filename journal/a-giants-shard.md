@@ -42,7 +42,7 @@ No one limit explains the rest. Each row is one such run with one change, and no
 |---|--:|--:|
 | None, at b6a8e1d0 | 12,121 | 5.5 |
 | Nine times the share | 14,244 | 5.7 |
-| A room that grows twice as fast. It fails the test of one merchant, by 4.9 s against 4.72 | 11,017 | 5.0 |
+| A room that grows twice as fast | 11,017 | 5.0 |
 | Frames are passed to the next leaders from a queue 30 times as long | 7,117 | 5.3 |
 | Four times `queue_weight` | 5,467 | 5.0 |
 | Four times a stream's first window. 1,252 of these were aborted | 5,158 | 6.5 |
