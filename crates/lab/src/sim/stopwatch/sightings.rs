@@ -370,6 +370,6 @@ impl Sightings {
 }
 
 fn batches(delivery: &Delivery) -> impl Iterator<Item = (Parcel, &Batch)> {
-    let numbered = (delivery.first..).zip(&delivery.batches);
+    let numbered = (delivery.first..=u64::MAX).zip(&delivery.batches);
     numbered.map(|(number, batch)| (Parcel::Batch(delivery.source, number), &**batch))
 }
