@@ -13,7 +13,6 @@ use rand::CryptoRng;
 use crate::{
     Certified, Credit, Digest, Domain, Evidence, Message, Network, ProofError, QUORUM, REPLICAS,
     Salt, ShardId, SignatureBatch, TagKeys, TaggedHead, Tags,
-    format::FORMAT,
     merkle::{self, Path},
 };
 
@@ -120,6 +119,11 @@ pub struct Delivery {
 }
 
 impl Delivery {
+    /// How many of its messages are [steps of transfers](Message::is_of_a_transfer).
+    pub fn transfers(&self) -> usize {
+        self.batches.iter().flat_map(|it| &it.messages).filter(|it| it.is_of_a_transfer()).count()
+    }
+
     /// Whether its source has begun another term since, and must prove these batches again.
     pub fn is_outdated(&self, network: &Network) -> bool {
         self.epoch < network.term_epoch(self.source)
@@ -187,7 +191,7 @@ impl SliceProof {
         delivery: &Delivery,
         batch: &mut SignatureBatch,
     ) -> Result<(), ProofError> {
-        self.check_form(delivery)?;
+        self.check_form(network, delivery)?;
         let digests = Batch::digests(delivery.batches.iter().map(Arc::as_ref));
         let head = delivery.head(digests.into_iter(), (self.link, &self.later));
         let leaf = StreamHead { link: StreamHead::seal(head.link, self.blind), ..head }.leaf();
@@ -210,12 +214,16 @@ impl SliceProof {
 
     /// Checks all that takes no hashing: that its header is the one that `delivery` names, and that
     /// it is no longer than a true proof.
-    pub(crate) fn check_form(&self, delivery: &Delivery) -> Result<(), ProofError> {
+    pub(crate) fn check_form(
+        &self,
+        network: &Network,
+        delivery: &Delivery,
+    ) -> Result<(), ProofError> {
         let Self { certified, path, tags, .. } = self;
         if delivery.view != certified.header.view
             || delivery.epoch != certified.header.epoch()
             // Another format's header vouches for the same bytes as other messages.
-            || certified.header.format() != FORMAT
+            || certified.header.format() != network.at(delivery.epoch)?.format()
             || path.0.len() > u16::BITS as usize
         {
             return Err(ProofError::Path);

@@ -13,6 +13,8 @@ from ._replicas import Move, Nominate, Rules, Seat, Timing, check_seating
 from ._tables import REPLICAS_PER_SHARD, U16, U32, Hex, Table, listed, text, uint
 from .errors import InvalidManifest
 
+_MAX_FORMAT = 127
+
 
 class _NameCouncil(Council):
     kind: Literal["council"]
@@ -103,6 +105,20 @@ class _ReplaceLimits(Table):
         )
 
 
+class _SwitchFormat(Table):
+    kind: Literal["format"]
+    format: U32
+
+    def encode(self) -> bytes:
+        return uint(32, self.format)
+
+    def apply(self, to: Directory) -> Directory:
+        return replace(to, format=self.format)
+
+    def follows(self, last: Directory) -> bool:
+        return last.format + 1 == self.format <= _MAX_FORMAT
+
+
 _Change = Annotated[
     _NameCouncil
     | _NameKey
@@ -115,7 +131,8 @@ _Change = Annotated[
     | Timing
     | Move
     | Nominate
-    | Seat,
+    | Seat
+    | _SwitchFormat,
     Field(discriminator="kind"),
 ]
 _TAGS = {
@@ -133,6 +150,7 @@ _TAGS = {
     "limits": 11,
     "nominate": 12,
     "seat": 13,
+    "format": 16,
 }
 
 
@@ -198,6 +216,8 @@ def _check_signatures(amendment: Amendment, last: Directory) -> None:
 
 def _changed(last: Directory, motion: _Motion) -> Directory:
     """An amendment that would break the directory changes nothing."""
+    if not all(it.follows(last) for it in motion.changes if isinstance(it, _SwitchFormat)):
+        return last
     directory = last
     try:
         for change in motion.changes:
