@@ -48,9 +48,9 @@ pub(super) const HOUR_MS: u64 = 3_600_000;
 #[derive(Default)]
 pub(super) struct Memory {
     turns: BTreeMap<u64, Turn>,
-    /// The replica's last plan, which is held back until its header is known.
-    pub plan: Option<Arc<Plan>>,
-    /// The whole proofs of that plan's deliveries. Each peer's copy has only excerpts.
+    /// The replica's last plan for each peer, which is held back until its header is known.
+    pub plans: BTreeMap<ReplicaId, Arc<Plan>>,
+    /// The whole proofs of that plan's deliveries. A peer's copy may have only excerpts.
     proofs: Vec<Evidence>,
 }
 
@@ -228,14 +228,15 @@ impl Liar {
     }
 
     pub(super) fn send_proposal(&mut self, to: ReplicaId, header: Header) {
-        let plan = self.leader.plan.clone().expect("a plan comes before its header");
+        let plan = self.leader.plans.get(&to).expect("a plan comes before its header").clone();
+        let mut own = plan.proofs.clone();
         let plan = Plan { proofs: self.leader.proofs.clone(), ..Plan::clone(&plan) };
         let Plan { view, inputs, proofs, .. } = plan.clone();
         let block = Arc::new(Block { header, inputs });
         let turn = self.turn(view);
         let Some(lie) = turn.lie.filter(|_| turn.victims.contains(&to)) else {
-            let excerpts = self.excerpts(to, &proofs);
-            return self.show(to, &block, excerpts);
+            self.spoil_excerpt(&mut own);
+            return self.show(to, &block, own);
         };
         let earlier = turn.forgery.take();
         if lie != Lie::SplitByTags {

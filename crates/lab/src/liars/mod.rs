@@ -291,7 +291,7 @@ impl Liar {
 
     fn speak_to_replica(&mut self, to: ReplicaId, message: PeerMessage) {
         match message {
-            PeerMessage::Plan(plan) => self.leader.plan = Some(plan),
+            PeerMessage::Plan(plan) => _ = self.leader.plans.insert(to, plan),
             PeerMessage::Proposal(header) => self.send_proposal(to, *header),
             PeerMessage::Engine(channel, bytes) => self.send_for_engine(to, channel, bytes),
             PeerMessage::Tags(view, mut tags) => {

@@ -1,20 +1,18 @@
 //! Lies about tags, the liar's own and those that it carries for others.
 
 use rand::RngExt;
-use tallyport_protocol::{Evidence, REPLICAS, ReplicaId, Tags};
+use tallyport_protocol::{Evidence, REPLICAS, Tags};
 
 use super::{Liar, Lie};
 
 impl Liar {
-    /// What a follower gets of the proofs in the liar's block. With false tags, it has to ask for the rest.
-    pub(super) fn excerpts(&mut self, to: ReplicaId, proofs: &[Evidence]) -> Vec<Evidence> {
-        let mut excerpts = Vec::from_iter(proofs.iter().map(|proof| proof.for_replica(to.index)));
+    /// Makes a follower ask for the whole proofs of the liar's block, if this liar does that.
+    pub(super) fn spoil_excerpt(&mut self, excerpts: &mut [Evidence]) {
         if let Some(Evidence::Excerpt(excerpt)) = excerpts.last_mut()
             && self.tells(Lie::SpoilExcerpts)
         {
             excerpt.tags.iter_mut().flatten().for_each(|tag| *tag ^= 1);
         }
-        excerpts
     }
 
     /// Spoils these tags, if there are any and this liar does that.
