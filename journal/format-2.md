@@ -65,18 +65,19 @@ Built: [the protocol](../docs/protocol.md#frames-and-lapses) has frames and the 
 
 ## Slices
 
-The tags on heads are not built, nor is `Rekeyed`.
+`Rekeyed` is not built.
 
 A `Delivery` gains `epoch`, that of the header which proves it. A block is invalid if that is later than its own, or if the source's keys or format have changed since. The source then proves the same batches anew.
 
 A replica that votes to finalize tags, for each shard that has something waiting, the stream's head itself:
 
 ```text
-head = H("tallyport head", network_id, source: u16, receiver: u16, epoch: u32, view: u64, sent: u64, link: Digest, received: u64)
+head = H("tallyport head", signing_id, format: u32, epoch: u32, source: u16, view: u64, time_ms: u64, absent: u8, beat_ms: u16,
+         receiver: u16, sent: u64, link: Digest, received: u64)
 ```
 
 Five true tags are five votes to finalize that view's block, and three of them say truly what its head is. So **a follower gets only** the chain's `link` before the slice, the digests of any later
-batches, and its own five to seven tags. It asks the leader for the header, path and certificate if those tags fail, and the leader then sends them unasked for that source for an hour.
+batches, the source's time, absentees and beat, and its own five to seven tags. It asks the leader for the header, path and certificate if those tags fail, and the leader then sends them to it unasked for an hour.
 
 `Prepare` and `Credit` gain `payer: Option<Account>`, `end_to_end` and `purpose`, and `Draw` has the request with its co-signatures.
 
