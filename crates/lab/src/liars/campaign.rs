@@ -123,7 +123,7 @@ impl Liar {
                     return None;
                 }
                 // The others count from now. For these, a plan earns the time to hold the header back.
-                let plan = PeerMessage::Plan(self.leader.plan.clone()?);
+                let plan = PeerMessage::Plan(self.leader.plans.get(&to)?.clone());
                 self.dispatch(Fate::Delayed(self.hesitation() / 2), |liar| liar.send(to, &plan));
                 Some(Fate::Delayed(self.hesitation()))
             }
