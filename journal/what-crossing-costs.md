@@ -42,10 +42,11 @@ The tags of `liars` fail for nearly every follower within seconds, so plans are 
 | Excerpts and fewer heartbeats | 138, 152, 301, 141, 166, 145, 160 |
 | All the changes, and the new engine | 141, 228, 202, 139, 137, 138, 156 |
 | The same without the new lie, `spoil-excerpts` | 170, 143, 171, 200, 137, 146, 150 |
-@ROW@
+| With the new lie, and liars that answer | 148, 179, 145, 148, 135, 137, 167 |
 
 We first blamed the shared relay, and then the new lie. Then we found that the lab's liars sent excerpts even where their replica had chosen whole proofs, and so never answered the question.
 Every liar thus held up some of its views, as a plan without a header does. The last row has that mended, and other work of the same day.
+**Its mean is still 151 ms against 142, and p99.9 is 336 against 274.** Seeds draw other lies than before, so that may be chance, but the cause was not found.
 
 ## What differs from the specification
 
