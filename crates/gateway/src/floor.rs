@@ -13,7 +13,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tallyport_protocol::{Certified, decode_first, encode};
+use tallyport_protocol::{Certified, Network, decode_first, encode};
 
 use crate::Error;
 
@@ -27,8 +27,8 @@ pub struct Floor {
 
 impl Floor {
     /// The file has the height and its complement. Anything else counts as 0. The header follows,
-    /// and is returned unchecked.
-    pub fn open(path: &Path) -> Result<(Self, Option<Certified>), Error> {
+    /// and is returned unchecked. A block that a resume has undone counts as 0 too.
+    pub fn open(path: &Path, network: &Network) -> Result<(Self, Option<Certified>), Error> {
         let file =
             OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path);
         let mut file = file.map_err(|cause| Error::file(path, cause))?;
@@ -39,6 +39,9 @@ impl Floor {
         let mut rest = Vec::new();
         let read = (&file).take(HEADER_BYTES).read_to_end(&mut rest);
         let header = read.ok().and_then(|_| decode_first(&mut &rest[..]).ok());
+        let is_undone =
+            header.as_ref().is_some_and(|it: &Certified| network.has_undone(&it.header));
+        let height = if is_undone { 0 } else { height };
         Ok((Self { file, height: Mutex::new(height) }, header))
     }
 

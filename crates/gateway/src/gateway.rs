@@ -109,7 +109,7 @@ impl Gateway {
             }
             unsettled => unsettled?,
         };
-        let (floor, header) = Floor::open(&folder.join("data/height"))?;
+        let (floor, header) = Floor::open(&folder.join("data/height"), &network)?;
         format_mark::put(&data);
         let tokens = Tokens::open(&folder)?;
 

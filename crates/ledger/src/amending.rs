@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{Amendment, Digest, Domain, Fence, Network, Rekey, Signed, Step};
+use tallyport_protocol::{Amendment, Digest, Domain, Fence, Header, Network, Rekey, Signed, Step};
 
 const REKEYS: Domain = Domain::new("tallyport rekeys");
 
@@ -22,6 +22,14 @@ pub(crate) struct Amending {
 
 fn rekeys_digest(network: &Network) -> Option<Digest> {
     (network.rekeys().count() > 0).then(|| REKEYS.hash(&Vec::from_iter(network.rekeys().iter())))
+}
+
+/// The network of a block's children. That is `next`, unless `known` resumes the shard from this block. The shard
+/// then skips to that epoch, since the amendments between would need blocks under the lost keys.
+pub(crate) fn after_resume(known: &Network, block: &Header, next: Arc<Network>) -> Arc<Network> {
+    let resumed = known.resumed_from(block).and_then(|epoch| known.at(epoch).ok());
+    let skipped = |it: &Network| next.amended_by_all(it.amendments_after(next.epoch())).ok();
+    resumed.and_then(skipped).map_or(next, Arc::new)
 }
 
 impl Amending {
@@ -45,6 +53,11 @@ impl Amending {
             .then(|| [in_force, next].map(Arc::new))
     }
 
+    /// Begins the first block after a resume.
+    pub fn resume(&mut self, network: &Network) {
+        (self.next, self.fence) = (network.amendment_digest(), None);
+    }
+
     /// Ends a block that ran under `network`, and returns the network of its children.
     pub fn end_block(&mut self, network: &Arc<Network>, step: Option<&Step>) -> Arc<Network> {
         assert_eq!(self.next, network.amendment_digest(), "a block ran in the wrong epoch");
@@ -56,12 +69,16 @@ impl Amending {
                 return Arc::new(rekeyed);
             }
             Some(Step::Fence(signed)) => {
-                self.fence =
-                    self.fence.into_iter().chain([signed.motion]).max_by_key(|it| it.round);
+                self.fence = Some(signed.motion.joined(self.fence.as_ref()))
             }
             // A shard that has executed it never fenced it, so no later round has opened.
             Some(Step::Amendment { signed, executed_by })
-                if executed_by.is_some() || !signed.motion.is_barred_by(self.fence) =>
+                if !signed.motion.is_barred_by(self.fence.as_ref())
+                    || self
+                        .fence
+                        .iter()
+                        .zip(executed_by)
+                        .any(|(fence, it)| fence.yields_to(it)) =>
             {
                 let amended = network.amended(signed.clone()).expect("inputs are verified");
                 (self.next, self.fence) = (amended.amendment_digest(), None);

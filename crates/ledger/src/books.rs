@@ -231,7 +231,7 @@ impl Books {
             elapsed_ms: self.timers.elapsed_ms(),
             frames: self.signatures,
             amendment: self.amending.in_force,
-            fence: self.amending.fence,
+            fence: self.amending.fence.as_ref().map(tallyport_protocol::Fence::shown),
             catalog: self.catalog.digest(),
             working: WORKING.hash(&(self.working_digest(), others, &self.frames, self.salt)),
         };

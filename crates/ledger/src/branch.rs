@@ -10,6 +10,7 @@ use tallyport_protocol::{
 use crate::{
     Admission, Draft, Forecast, Ledger, ShelfLife,
     accounts::Workspace,
+    amending::after_resume,
     books::Books,
     commit::{Claim, Closes, Closing, Execution, Reservations},
     decisions::Hashed,
@@ -52,8 +53,8 @@ impl<'a> Branch<'a> {
     }
 
     /// The latest round that has been given up, of the amendment which the next block could execute.
-    pub fn fence(&self) -> Option<Fence> {
-        self.books.amending.fence
+    pub fn fence(&self) -> Option<&'a Fence> {
+        self.books.amending.fence.as_ref()
     }
 
     /// What a block at `time_ms` would make of this id. `None` if its home is another shard.
@@ -177,6 +178,9 @@ impl<'a> Branch<'a> {
         let threads = Threads::for_weight(weight);
         let mut books = self.books.clone();
         books.admit(network, parent.shard);
+        if network.resumed_from(parent).is_some() {
+            books.amending.resume(network);
+        }
         let mut execution = Execution {
             network,
             shard: parent.shard,
@@ -239,7 +243,7 @@ impl<'a> Branch<'a> {
         };
         Draft {
             network: network.clone(),
-            next_network,
+            next_network: after_resume(&ledger.known, &header, next_network),
             header,
             accounts,
             ids,

@@ -38,6 +38,9 @@ impl<'a> Forecast<'a> {
         let (shard, time_ms) = (parent.shard, Header::child_time_ms(parent.time_ms, date_ms));
         let (mut timers, mut streams) = (books.timers, books.streams.clone());
         let step_ms = timers.step(parent.time_ms, time_ms, network.rules());
+        if network.resumed_from(parent).is_some() {
+            timers.resume();
+        }
         timers.witness(leaders::leader(shard, view), inputs.ahead_ms, time_ms != parent.time_ms);
         streams.iter_mut().for_each(|stream| stream.wait(step_ms));
         for delivery in &inputs.deliveries {

@@ -54,6 +54,8 @@ use crate::{
 /// A shard's state as of a final block.
 #[derive(Clone)]
 pub struct Ledger {
+    /// The network that it was opened with. Only its resumes are read, since no block of a lost shard has them.
+    known: Arc<Network>,
     /// As of the epoch in the header.
     network: Arc<Network>,
     /// As of the next block's, which differs if this one has executed an amendment.
@@ -123,7 +125,7 @@ impl Ledger {
         shard: ShardId,
         imported: Option<&OpeningBalances>,
     ) -> Result<Self, GenesisError> {
-        let network = Arc::new(network.at_genesis());
+        let (network, known) = (Arc::new(network.at_genesis()), network);
         let accounts = Table::genesis(&network, shard, imported)?;
         let books = Books::new(&network, shard, &accounts);
         let (roots, heads) = (books.roots(), books.heads());
@@ -148,6 +150,7 @@ impl Ledger {
         };
         let ids = vec![Used::default(); books.ids.len()];
         Ok(Self {
+            known,
             next_network: network.clone(),
             network,
             header,
@@ -176,7 +179,8 @@ impl Ledger {
             ids.map(|(ids, tally)| Used::restore(ids, tally).expect("the ids are their tally's"));
         let (ids, roots, heads) = (ids.collect(), books.roots(), books.heads());
         Self {
-            next_network: network.clone(),
+            known: old.network.clone(),
+            next_network: amending::after_resume(&old.network, &header, network.clone()),
             network,
             header,
             accounts,

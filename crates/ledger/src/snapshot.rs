@@ -10,6 +10,7 @@ use tallyport_protocol::{
 use crate::{
     Ledger,
     accounts::{FrozenRegister, Register, Table},
+    amending::after_resume,
     books::Books,
     ids::{self, Queue, Used},
 };
@@ -46,7 +47,10 @@ impl Frozen {
     fn encode(self, prefix: &impl BorshSerialize) -> io::Result<Vec<u8>> {
         let first = (prefix, self.registers.len() as u32);
         let rekeys = Vec::from_iter(self.next_network.rekeys().iter());
-        let last = (&self.books, &self.ids, rekeys, self.next_network.amendments_after(0));
+        // No header commits to a resume before the block that follows it.
+        let is_executed = |it: &&Network| it.amendment_digest() == self.books.amending.next;
+        let executed = self.next_network.epochs().find(is_executed).expect("a resume continues it");
+        let last = (&self.books, &self.ids, rekeys, executed.amendments_after(0));
         let lengths = self.registers.iter().map(FrozenRegister::encoded_bytes);
         let lengths = lengths.chain([borsh::object_length(&(first, &last))]);
         let mut bytes = Vec::with_capacity(lengths.sum::<io::Result<_>>()?);
@@ -93,7 +97,7 @@ impl Ledger {
 
     /// Like [`Self::restore`], with this much memory for the decoded state.
     pub fn restore_within(
-        network: Arc<Network>,
+        known: Arc<Network>,
         header: Header,
         snapshot: &[u8],
         room_bytes: usize,
@@ -101,7 +105,7 @@ impl Ledger {
         let (registers, books, ids, amendments): (Vec<Register>, Books, Vec<Vec<RequestId>>, _) =
             decode_within(snapshot, room_bytes)?;
         let [network, next_network] =
-            books.amending.restore(&network, amendments).ok_or(SnapshotError::Mismatch)?;
+            books.amending.restore(&known, amendments).ok_or(SnapshotError::Mismatch)?;
         // Hashing takes memory too, so the lengths that the manifest fixes come first.
         let residents = network.residents(header.shard).len();
         if [registers.len(), books.entry_counts.len(), books.holds.len()] != [residents; 3]
@@ -126,6 +130,18 @@ impl Ledger {
         }
         let ids = ids.into_iter().zip(&books.ids).map(|(ids, tally)| Used::restore(ids, tally));
         let ids = ids.collect::<Option<_>>().ok_or(SnapshotError::Mismatch)?;
-        Ok(Self { network, next_network, header, accounts, ids, books, roots, residents, heads })
+        let next_network = after_resume(&known, &header, next_network);
+        Ok(Self {
+            known,
+            network,
+            next_network,
+            header,
+            accounts,
+            ids,
+            books,
+            roots,
+            residents,
+            heads,
+        })
     }
 }

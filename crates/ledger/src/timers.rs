@@ -51,6 +51,11 @@ impl Timers {
         self.claims_ms = self.claims_ms.map(|claim_ms| claim_ms.max(witnessed_ms));
     }
 
+    /// Takes the elapsed time as witnessed. After a resume no frame may start that the lost blocks had let lapse.
+    pub fn resume(&mut self) {
+        self.claims_ms = [self.elapsed_ms; REPLICAS];
+    }
+
     /// The elapsed time, by the word of this block's leader, unless a later one has been witnessed.
     pub fn claimed_ms(&self) -> u64 {
         self.claimed_ms.max(self.witnessed_ms())

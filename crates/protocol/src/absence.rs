@@ -27,8 +27,7 @@ pub struct Absence {
 }
 
 impl Absence {
-    /// What a replica signs. A [resume](crate::Resume) of home voids it, since the blocks that closed
-    /// the id may be among the lost ones.
+    /// What a replica signs.
     pub fn digest(network: &Network, key: RequestKey) -> Digest {
         let home = network.shard_of(key.submitter);
         ABSENCE.hash(&(home.map_or(network.id(), |home| network.signing_id(home, u64::MAX)), key))
@@ -51,10 +50,12 @@ impl Absence {
         Ok(Self { key, certificate, epoch })
     }
 
-    /// Checks that a quorum of the id's home has signed it.
+    /// Checks that a quorum of the id's home has signed it. A [resume](crate::Resume) of home voids it, since the
+    /// blocks that closed the id may be among the lost ones.
     pub fn verify(&self, network: &Network, rng: &mut impl CryptoRng) -> Result<(), ReceiptError> {
         let submitter = self.key.submitter;
         let home = network.shard_of(submitter).ok_or(Malformed::UnknownSubmitter(submitter))?;
+        network.check_kept(home, self.epoch, u64::MAX)?;
         let mut batch = SignatureBatch::default();
         self.certificate.check_signers(
             network.at(self.epoch)?,

@@ -7,7 +7,7 @@
 //! An amendment can so have all its signatures and still be given up. Whoever follows a running network
 //! therefore believes only an [`Enactment`], in which a shard certifies that it has executed them.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
@@ -15,11 +15,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Bounds, CertifiedBooks, CooperativeId, Council, Digest, Domain, Limits, Network, Pacing,
-    ProofError, PublicKey, QUORUM, REPLICAS, Rekey, RekeyError, ReplicaId, SecretKey, ShardId,
-    Signature,
+    ProofError, PublicKey, QUORUM, REPLICAS, Rekey, RekeyError, ReplicaId, Resume, SecretKey,
+    ShardId, Signature,
 };
 
 const AMENDMENT: Domain = Domain::new("tallyport amendment");
+const LEFT_OUT: Domain = Domain::new("tallyport left out");
 const FENCE: Domain = Domain::new("tallyport fence");
 
 /// The most bytes of all of a network's amendments, if everyone had signed each. They travel in one frame.
@@ -81,10 +82,14 @@ pub enum Change {
     Nominate { seat: ReplicaId, key: PublicKey, address: String, site: String } = 12,
     /// Gives a seat to the nominee with this key, which begins a [term](crate::term) of its shard.
     Seat { seat: ReplicaId, key: PublicKey } = 13,
+    /// Makes every shard refuse this one's slices, until it is resumed.
+    Halt { shard: ShardId } = 14,
+    /// Lets a halted shard go on from a block of its backup. It drops the shard's nominees.
+    Resume(Box<Resume>) = 15,
 }
 
 /// Gives up the proposals of one round, and of the rounds before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Fence {
@@ -94,6 +99,53 @@ pub struct Fence {
     pub number: u32,
     /// Their round.
     pub round: u32,
+    /// The lost shards, which need not execute it. Their headers do not open it, and the next round must halt them.
+    #[serde(default)]
+    pub without: Vec<ShardId>,
+}
+
+/// What a header shows of its shard's [`Fence`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+pub struct Fenced {
+    /// [`Fence::number`].
+    pub number: u32,
+    /// [`Fence::round`].
+    pub round: u32,
+    without: Digest,
+}
+
+impl Fence {
+    /// One that bars all that either does, and leaves out all that either does.
+    #[must_use]
+    pub fn joined(&self, other: Option<&Self>) -> Self {
+        let other = other.unwrap_or(self);
+        let without = BTreeSet::from_iter(self.without.iter().chain(&other.without).copied());
+        Self { round: self.round.max(other.round), without: Vec::from_iter(without), ..*self }
+    }
+
+    /// Whether `other` adds nothing to it.
+    pub fn covers(&self, other: &Self) -> bool {
+        let is_within = || other.without.iter().all(|it| self.without.contains(it));
+        self.number > other.number
+            || (self.number == other.number && self.round >= other.round && is_within())
+    }
+
+    /// Whether a shard that has it executes a barred amendment on this proof.
+    pub fn yields_to(&self, enactment: &Enactment) -> bool {
+        enactment.proof.iter().all(|it| !self.without.contains(&it.certified.header.shard))
+    }
+
+    /// What a header shows of it.
+    pub fn shown(&self) -> Fenced {
+        let without = LEFT_OUT.hash(&self.joined(None).without);
+        Fenced { number: self.number, round: self.round, without }
+    }
+
+    /// Whether a header shows it, or one of a later round that leaves out the same shards.
+    pub fn is_shown_by(&self, books: &CertifiedBooks) -> bool {
+        let is_it = |it: Fenced| Fenced { round: it.round.min(self.round), ..it } == self.shown();
+        books.roots.rest.fence.is_some_and(is_it)
+    }
 }
 
 /// What a council signs.
@@ -130,6 +182,11 @@ impl Motion for Fence {
             Err(AmendmentError::Spent { number, next })
         } else if number > next {
             Err(AmendmentError::Early { number, next })
+        } else if !self.without.is_sorted_by(|a, b| a < b)
+            || self.without.last().is_some_and(|it| it.index() >= network.shards().len())
+            || network.shards().all(|it| network.is_halted(it) || self.without.contains(&it))
+        {
+            Err(AmendmentError::LeftOut)
         } else {
             Ok(())
         }
@@ -145,11 +202,16 @@ impl Amendment {
 
     /// What gives it up.
     pub fn fence(&self) -> Fence {
-        Fence { network_id: self.network_id, number: self.number, round: self.round }
+        Fence {
+            network_id: self.network_id,
+            number: self.number,
+            round: self.round,
+            without: Vec::new(),
+        }
     }
 
     /// Whether a shard with this fence needs another shard's word for it.
-    pub fn is_barred_by(&self, fence: Option<Fence>) -> bool {
+    pub fn is_barred_by(&self, fence: Option<&Fence>) -> bool {
         fence.is_some_and(|fence| fence.number == self.number && fence.round >= self.round)
     }
 }
@@ -243,7 +305,16 @@ pub struct Enactment {
     /// Those that the reader may lack, in order, up to the epoch of `proof`.
     pub amendments: Vec<Arc<Signed<Amendment>>>,
     /// Any shard's header of that epoch. Each amendment names the one before, so this vouches for all.
-    pub proof: CertifiedBooks,
+    /// An amendment that [resumes every shard](Network::has_just_resumed_all) has none.
+    pub proof: Option<CertifiedBooks>,
+}
+
+impl Enactment {
+    /// The epoch that it claims to prove.
+    pub fn epoch(&self) -> u32 {
+        let last = self.amendments.last().map_or(0, |it| it.motion.number);
+        self.proof.as_ref().map_or(last, |it| it.certified.header.epoch())
+    }
 }
 
 /// What a block changes of the network.
@@ -290,6 +361,8 @@ pub enum AmendmentError {
     Spent { number: u32, next: u32 },
     #[error("it is number {number}, and amendment {next} must come first")]
     Early { number: u32, next: u32 },
+    #[error("the shards that it leaves out must exist and ascend, and one that runs must be left")]
+    LeftOut,
     #[error("it follows another amendment than the one in force")]
     OtherPredecessor,
     #[error("the key {0} is not one of those that sign this network's amendments")]

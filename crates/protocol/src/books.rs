@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{Certified, Digest, Domain, Fence, ProofError};
+use crate::{Certified, Digest, Domain, Fenced, ProofError};
 
 const BOOKS: Domain = Domain::new("tallyport books 2");
 const REST: Domain = Domain::new("tallyport rest");
@@ -62,7 +62,7 @@ pub struct Rest {
     /// The [digest](crate::Network::amendment_digest) of the amendment that began the block's epoch.
     pub amendment: Digest,
     /// The latest round of the next amendment that the shard has given up.
-    pub fence: Option<Fence>,
+    pub fence: Option<Fenced>,
     /// The digest of the [frames and signatures](crate::Signing) that this block left to history.
     pub frames: Digest,
     /// The digest of the [catalog](crate::catalog) of history.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Amount, Change, Charter, Cooperative, CooperativeId, Council, Limits, Manifest, PublicKey,
-    REPLICAS, Replica, ReplicaId,
+    REPLICAS, Replica, ReplicaId, Resume, ShardId,
 };
 
 /// The longest address or site that an amendment can give.
@@ -23,6 +23,10 @@ pub struct Bylaws {
     pub memberships: Vec<Membership>,
     /// The replicas that follow a shard, and wait for a seat in it.
     pub nominees: BTreeMap<ReplicaId, Replica>,
+    /// The shards whose slices nobody takes.
+    pub halted: BTreeSet<ShardId>,
+    /// Every resume, oldest first, with the epoch that it began.
+    pub resumes: Vec<(u32, Resume)>,
 }
 
 /// What the council has settled about one cooperative.
@@ -55,7 +59,15 @@ impl Bylaws {
         let Some(charter) = &manifest.charter else {
             let memberships = vec![Membership::default(); manifest.cooperatives.len()];
             let nominees = BTreeMap::new();
-            return Ok(Self { council: None, agent: None, currency: None, memberships, nominees });
+            return Ok(Self {
+                council: None,
+                agent: None,
+                currency: None,
+                memberships,
+                halted: BTreeSet::new(),
+                resumes: Vec::new(),
+                nominees,
+            });
         };
         if charter.cooperatives.len() != manifest.cooperatives.len() {
             return Err("its charter needs one entry for each cooperative".to_owned());
@@ -66,6 +78,8 @@ impl Bylaws {
             agent: charter.agent,
             currency: charter.currency.clone(),
             nominees: BTreeMap::new(),
+            halted: BTreeSet::new(),
+            resumes: Vec::new(),
             memberships: founders.map(|it| Membership::new(it.recovery, it.limits)).collect(),
         })
     }
@@ -100,6 +114,20 @@ impl Bylaws {
                 let nominee = self.nominees.remove(&seat).filter(|it| it.key == key);
                 *holder(manifest, seat)? =
                     nominee.ok_or_else(|| format!("{key} is not the nominee for {seat}"))?;
+            }
+            Change::Halt { shard } => {
+                holder(manifest, shard.replica(0))?;
+                self.halted.insert(shard);
+                if self.halted.len() == manifest.replicas.len() / REPLICAS {
+                    return Err("a shard must be left that is not halted".to_owned());
+                }
+            }
+            Change::Resume(ref resume) => {
+                for (seat, key) in resume.shard.replicas().zip(resume.keys) {
+                    holder(manifest, seat)?.key = key;
+                    self.nominees.remove(&seat);
+                }
+                self.halted.remove(&resume.shard);
             }
             Change::Admit { shard, key, recovery, limits } => {
                 manifest.cooperatives.push(Cooperative { shard, key });

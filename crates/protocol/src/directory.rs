@@ -84,6 +84,11 @@ impl Directory {
         self.membership(id).is_some_and(|membership| membership.is_suspended)
     }
 
+    /// Whether the council has halted a shard, and not yet [resumed](crate::Resume) it.
+    pub fn is_halted(&self, shard: ShardId) -> bool {
+        self.bylaws.halted.contains(&shard)
+    }
+
     /// The limits of the state machine.
     pub fn rules(&self) -> &Rules {
         &self.manifest.rules

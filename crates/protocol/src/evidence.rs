@@ -43,7 +43,7 @@ impl TaggedHead {
         Self { format, epoch, rotation: header.into(), receiver, head }
     }
 
-    /// What is tagged, for each head. Like a vote, it covers the network id and each resume before its view.
+    /// What is tagged, for each head. Like a vote, it covers the signing id.
     pub fn digests(network: &Network, heads: impl IntoIterator<Item = Self>) -> Vec<Digest> {
         let signing_id = |it: Rotation| network.signing_id(it.shard, it.view);
         TAGGED_HEAD.hash_each(heads.into_iter().map(|head| (signing_id(head.rotation), head)))

@@ -153,7 +153,7 @@ pub enum VoteKind {
 }
 
 impl Vote {
-    /// What is signed. It covers the network id, and [each resume](crate::Resume) before its view.
+    /// What is signed. It covers the [signing id](Network::signing_id).
     pub fn digest(&self, network: &Network) -> Digest {
         VOTE.hash(&(network.signing_id(self.shard, self.view), self))
     }
@@ -175,6 +175,8 @@ pub enum ProofError {
     Chain,
     #[error("the Merkle path does not lead to the header")]
     Path,
+    #[error("its shard has since resumed from an earlier block, which undid it")]
+    Undone,
 }
 
 /// 2f + 1 signatures on one vote.
@@ -200,6 +202,7 @@ impl Certificate {
         batch: &mut SignatureBatch,
     ) -> Result<(), ProofError> {
         let then = network.at(term::epoch_of_view(vote.view))?;
+        network.check_kept(vote.shard, then.epoch(), vote.view)?;
         self.check_hashed(then, vote, vote.digest(network), batch)
     }
 
@@ -257,6 +260,7 @@ impl Certified {
             return Err(ProofError::Shard);
         }
         let (then, vote) = (network.at(self.header.epoch())?, self.header.finalize_vote());
+        network.check_kept(shard, then.epoch(), vote.view)?;
         self.certificate.check_hashed(then, &vote, vote.digest(network), batch)
     }
 

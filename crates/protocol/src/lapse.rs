@@ -38,8 +38,7 @@ impl LapseQuestion {
         self.ids.iter().map(|&id| RequestKey { submitter: self.submitter, id })
     }
 
-    /// What a replica signs to give this answer. A [resume](crate::Resume) of home voids it, since the
-    /// blocks that passed the deadline may be among the lost ones.
+    /// What a replica signs to give this answer.
     pub fn digest(&self, network: &Network, unused: &Places) -> Digest {
         LAPSE.hash(&(network.signing_id(self.home, u64::MAX), self, unused))
     }
@@ -109,7 +108,8 @@ impl Lapse {
         Ok(decode(bytes.strip_prefix(MAGIC).ok_or(ReceiptError::NotAReceipt)?)?)
     }
 
-    /// Checks that a quorum of the submitter's home has signed these answers.
+    /// Checks that a quorum of the submitter's home has signed these answers. A [resume](crate::Resume) of home
+    /// voids them, since the blocks that passed the deadline may be among the lost ones.
     pub fn verify(&self, network: &Network, rng: &mut impl CryptoRng) -> Result<(), ReceiptError> {
         let (question, then) = (&self.question, network.at(self.epoch)?);
         if question.ids.len() > LapseQuestion::MAX_IDS {
@@ -118,6 +118,7 @@ impl Lapse {
         if then.shard_of(question.submitter) != Some(question.home) {
             return Err(ProofError::Shard.into());
         }
+        network.check_kept(question.home, self.epoch, u64::MAX)?;
         if self.signers.count_ones() as usize != QUORUM {
             return Err(ProofError::Signers.into());
         }

@@ -63,6 +63,7 @@ mod resume;
 mod returns;
 mod salt;
 mod series;
+mod signing_id;
 mod standing;
 mod stream;
 mod tags;
@@ -77,7 +78,7 @@ pub use account::{
     Account, AccountStatus, BalanceProof, EncodedPage, EntryLink, PAGE_ACCOUNTS, Page,
 };
 pub use amendment::{
-    Amendment, AmendmentError, Change, Enactment, Endorsement, Fence, MAX_AMENDED_BYTES,
+    Amendment, AmendmentError, Change, Enactment, Endorsement, Fence, Fenced, MAX_AMENDED_BYTES,
     MAX_AMENDMENTS, Motion, Signed, Step,
 };
 pub use block::{Block, Inputs, InvalidInputs, Nonce, Verified};
@@ -134,6 +135,7 @@ pub use resume::Resume;
 pub use returns::{RETURN_WINDOW_DAYS, ReturnEvidence};
 pub use salt::Salt;
 pub use series::Series;
+pub use signing_id::OldResume;
 pub use standing::{Credit, StandingVote};
 pub use stream::{Batch, Delivery, Slice, SliceProof, StreamHead};
 pub use tags::{TagKeys, Tagger, Tags};

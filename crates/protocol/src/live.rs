@@ -70,7 +70,7 @@ impl LiveNetwork {
         enactment: &Enactment,
         rng: &mut impl CryptoRng,
     ) -> Result<(), AmendmentError> {
-        if self.is_behind(enactment.proof.certified.header.epoch(), true) {
+        if self.is_behind(enactment.epoch(), true) {
             self.adopt(&Arc::new(self.enacted(enactment, rng)?));
         }
         Ok(())

@@ -5,8 +5,8 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    COMMIT_BLOCKS, Charter, Digest, Header, MAX_LEGS, Opening, PAGE_ACCOUNTS, PROMISE, PublicKey,
-    REPLICAS, ReplicaId, Resume, SecretKey, ShardId, VERSION,
+    COMMIT_BLOCKS, Charter, Digest, Header, MAX_LEGS, OldResume, Opening, PAGE_ACCOUNTS, PROMISE,
+    PublicKey, REPLICAS, ReplicaId, SecretKey, ShardId, VERSION,
 };
 
 /// A manifest as written. A [`Directory`](crate::Directory) is one that has been checked.
@@ -42,9 +42,9 @@ pub struct Manifest {
     /// The council, and what it allows each cooperative. A network of format 1 has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub charter: Option<Box<Charter>>,
-    /// Each time that a shard has gone on from a backup, oldest first.
+    /// Each time that a shard went on from a backup in format 1, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub resumes: Vec<Resume>,
+    pub resumes: Vec<OldResume>,
 }
 
 /// A cooperative's entry in the manifest.

@@ -149,21 +149,19 @@ impl Network {
         self.followed_by(|manifest, bylaws| {
             changes.iter().try_for_each(|change| bylaws.change(manifest, change))?;
             self.check_seating(changes)?;
+            self.check_resumes(changes)?;
+            let resumes = changes.iter().filter_map(Change::as_resume);
+            bylaws.resumes.extend(resumes.map(|it| (self.epoch() + 1, it.clone())));
             let council = bylaws.council.as_ref().map(drop);
             council.ok_or_else(|| "the first amendment must name a council".to_owned())
         })
     }
 
     /// A nominee must have had time to catch up, and a shard loses one seat's memory at a time.
-    /// A retired key may be in anyone's hands.
     fn check_seating(&self, changes: &[Change]) -> Result<(), String> {
         let mut shards = BTreeSet::new();
         changes.iter().try_for_each(|change| match change {
-            Change::Nominate { key, .. }
-                if self.epochs().any(|it| it.replica_with_key(key).is_some()) =>
-            {
-                Err(format!("the key {key} has had a seat"))
-            }
+            Change::Nominate { key, .. } => self.check_fresh(key),
             Change::Seat { seat, key } if self.nominee(*seat).is_none_or(|it| it.key != *key) => {
                 Err(format!("an earlier amendment must nominate the new holder of {seat}"))
             }
@@ -172,6 +170,12 @@ impl Network {
             }
             _ => Ok(()),
         })
+    }
+
+    /// A retired key may be in anyone's hands.
+    pub(crate) fn check_fresh(&self, key: &PublicKey) -> Result<(), String> {
+        let is_used = self.epochs().any(|it| it.replica_with_key(key).is_some());
+        if is_used { Err(format!("the key {key} has had a seat")) } else { Ok(()) }
     }
 
     /// How many of these signers, who were a shard's replicas in `epoch`, have been retired since.
@@ -231,8 +235,13 @@ impl Network {
         rng: &mut impl CryptoRng,
     ) -> Result<Self, AmendmentError> {
         let network = self.amended_by_all(amendments.iter().cloned())?;
-        if proof.roots.rest.amendment != network.amendment_digest() {
-            return Err(ProofError::Epoch.into());
+        if network.has_just_resumed_all() {
+            return Ok(network);
+        }
+        let names_it = |it: &&CertifiedBooks| it.roots.rest.amendment == network.amendment_digest();
+        let proof = proof.as_ref().filter(names_it).ok_or(ProofError::Epoch)?;
+        if !network.takes_the_word_of(proof.certified.header.shard) {
+            return Err(ProofError::Shard.into());
         }
         proof.check()?;
         proof.certified.verify(&network, proof.certified.header.shard, rng)?;
@@ -252,13 +261,13 @@ impl Network {
 
     /// What brings someone from `epoch` to this one, if it has been [proved](Self::proved_by).
     pub fn enactment(&self, epoch: u32) -> Option<Enactment> {
-        let proof = self.beginning.as_ref()?.proof.as_deref()?.clone();
-        Some(Enactment { amendments: self.amendments_after(epoch), proof })
+        let proof = self.beginning.as_ref()?.proof.as_deref().cloned();
+        self.is_proved().then(|| Enactment { amendments: self.amendments_after(epoch), proof })
     }
 
     /// Whether it has that proof, or needs none.
     pub fn is_proved(&self) -> bool {
-        self.beginning.as_ref().is_none_or(|beginning| beginning.proof.is_some())
+        self.beginning.as_ref().is_none_or(|it| it.proof.is_some()) || self.has_just_resumed_all()
     }
 
     /// The amendment that began this epoch.
@@ -312,7 +321,7 @@ impl Network {
             .amended_by_all(later.amendments_after(self.epoch()))?
             .with_rekeys(later.rekeys.iter());
         let proof = later.enactment(later.epoch()).filter(|_| later.continues(&amended));
-        Ok(proof.map(|it| amended.proved_by(it.proof)).unwrap_or(amended))
+        Ok(proof.and_then(|it| Some(amended.proved_by(it.proof?))).unwrap_or(amended))
     }
 
     /// The network as it was in `epoch`, unless that is a later one.
@@ -336,10 +345,10 @@ impl Network {
         let network =
             amendments.try_fold(network, |network, signed| network.amended(signed.into()))?;
         let network = network.having_heard(&file.rekeys)?;
-        if network.epoch() == 0 {
+        if network.is_proved() {
             return Ok(network);
         }
-        let proof = decode(&file.executed).map_err(|_| ManifestError::Unexecuted)?;
+        let proof = Some(decode(&file.executed).map_err(|_| ManifestError::Unexecuted)?);
         // One certificate's signatures are checked one by one, which takes no randomness.
         let mut rng = StdRng::from_seed(file.id.0);
         Ok(network.enacted(&Enactment { amendments: Vec::new(), proof }, &mut rng)?)
@@ -348,7 +357,8 @@ impl Network {
     /// The text of `network.toml`, which has the manifest of epoch 0, every amendment, and their proof.
     pub fn to_toml(&self) -> String {
         let amendments = self.amendments_after(0).into_iter().map(Arc::unwrap_or_clone).collect();
-        let executed = self.enactment(self.epoch()).map(|it| encode(&it.proof)).unwrap_or_default();
+        let proof = self.enactment(self.epoch()).and_then(|it| it.proof);
+        let executed = proof.as_ref().map(encode).unwrap_or_default();
         let file = File {
             id: self.id(),
             executed,

@@ -1,22 +1,19 @@
 //! A shard that has lost all its disks, and goes on from a backup.
 //!
-//! It may have certified later blocks than the backup has, and anyone may have kept those
-//! certificates. So the manifest records where it went on, and a vote in any later view is signed
-//! under a new *signing id*. Whoever has that manifest finds the signatures of the lost blocks wrong, and
-//! their tags too. All that was certified up to that block stays valid.
+//! It may have certified later blocks than the backup has, and anyone may have kept their slices. So the
+//! council first *halts* it, after which no shard takes a slice of its. Once the other shards' states show
+//! that the backup accounts for all that they took, a second amendment names that block and seven fresh keys.
 //!
-//! That voids nothing which is lost later, so a resume must happen only once. The record therefore
-//! names a *voucher* of each replica that may take part, which that replica spends as it does.
+//! That begins a [term](crate::term) at the block, and *undoes* whatever the earlier keys certified after it.
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Domain, Header, ManifestError, Network, ShardId};
+use crate::{Change, Digest, Header, Network, ProofError, PublicKey, REPLICAS, ShardId};
 
-const RESUME: Domain = Domain::new("tallyport resume");
-
-/// The block from which a shard went on.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+/// The block from which a shard goes on, and the keys with which it does.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Resume {
     /// Which shard.
@@ -27,45 +24,74 @@ pub struct Resume {
     pub view: u64,
     /// Its digest.
     pub block: Digest,
-    /// The vouchers of the replicas that may go on from it.
-    pub vouchers: Vec<Digest>,
+    /// By seat. None has had a seat before.
+    pub keys: [PublicKey; REPLICAS],
 }
 
-impl Resume {
+impl Change {
     /// Going on from this block.
-    pub fn after(header: &Header, vouchers: Vec<Digest>) -> Self {
+    pub fn resume(header: &Header, keys: [PublicKey; REPLICAS]) -> Self {
         let &Header { shard, height, view, .. } = header;
-        Self { shard, height, view, block: header.digest(), vouchers }
+        Self::Resume(Resume { shard, height, view, block: header.digest(), keys }.into())
     }
 
-    /// Whether it goes on from this block.
-    pub fn is_after(&self, header: &Header) -> bool {
-        *self == Self::after(header, self.vouchers.clone())
-    }
-
-    fn extend(signing_id: Digest, resume: &Self) -> Digest {
-        RESUME.hash(&(signing_id, resume))
+    pub(crate) fn as_resume(&self) -> Option<&Resume> {
+        if let Self::Resume(resume) = self { Some(resume) } else { None }
     }
 }
 
 impl Network {
-    /// The same network, once these shards have resumed.
-    pub fn resumed(&self, more: impl IntoIterator<Item = Resume>) -> Result<Self, ManifestError> {
-        self.edited(|manifest| manifest.resumes.extend(more))
+    /// A shard's resumes, oldest first, each with the epoch that it began.
+    pub fn resumes(&self, shard: ShardId) -> impl DoubleEndedIterator<Item = &(u32, Resume)> {
+        self.bylaws().resumes.iter().filter(move |(_, resume)| resume.shard == shard)
     }
 
-    /// A shard's resumes, oldest first.
-    pub fn resumes(&self, shard: ShardId) -> impl Iterator<Item = &Resume> {
-        self.manifest().resumes.iter().filter(move |resume| resume.shard == shard)
+    /// The digest of the amendment that last resumed a shard. What was stored of the shard under another may be undone.
+    pub fn last_resume(&self, shard: ShardId) -> Option<Digest> {
+        Some(self.at(self.resumes(shard).next_back()?.0).ok()?.amendment_digest())
     }
 
-    /// What a shard's votes in this view are signed under. It is the network id until the shard resumes.
-    pub fn signing_id(&self, shard: ShardId, view: u64) -> Digest {
-        self.resumes(shard).filter(|resume| resume.view < view).fold(self.id(), Resume::extend)
+    /// The epoch in which a shard goes on from this block, if a resume names it. The last to do so has undone the others.
+    pub fn resumed_from(&self, header: &Header) -> Option<u32> {
+        let names_it = |it: &Resume| it.view == header.view && it.block == header.digest();
+        self.resumes(header.shard).rfind(|(_, it)| names_it(it)).map(|&(epoch, _)| epoch)
     }
 
-    /// What two manifests of one network share only if they have the same resumes.
-    pub fn resumes_digest(&self) -> Digest {
-        self.manifest().resumes.iter().fold(Digest::ZERO, Resume::extend)
+    /// Refuses what a shard's keys of `epoch` signed in `view`, if it has since resumed from an earlier view.
+    pub fn check_kept(&self, shard: ShardId, epoch: u32, view: u64) -> Result<(), ProofError> {
+        let is_undone = self.resumes(shard).any(|(began, it)| epoch < *began && it.view < view);
+        if is_undone { Err(ProofError::Undone) } else { Ok(()) }
+    }
+
+    /// Whether a resume has undone this block.
+    pub fn has_undone(&self, header: &Header) -> bool {
+        self.check_kept(header.shard, header.epoch(), header.view).is_err()
+    }
+
+    /// Whether a shard's header can prove the last amendment. A halted shard has no part in giving a proposal
+    /// up, and a resumed one signs with keys that the proposal itself names.
+    pub fn takes_the_word_of(&self, shard: ShardId) -> bool {
+        self.epochs().nth(1).is_none_or(|before| !before.is_halted(shard))
+    }
+
+    /// Whether the last amendment resumed every shard. No shard was left to execute it, so it
+    /// is in force once it is signed, and no member who signs it gives its round up.
+    pub fn has_just_resumed_all(&self) -> bool {
+        let latest = self.bylaws().resumes.iter().filter(|(epoch, _)| *epoch == self.epoch());
+        latest.count() == self.shards().len()
+    }
+
+    /// Other shards must have stopped taking a shard's slices before anyone can say what they have taken.
+    pub(crate) fn check_resumes(&self, changes: &[Change]) -> Result<(), String> {
+        let resumes = Vec::from_iter(changes.iter().filter_map(Change::as_resume));
+        for (place, &&Resume { shard, ref keys, .. }) in resumes.iter().enumerate() {
+            if resumes[..place].iter().any(|it| it.shard == shard) {
+                return Err(format!("it resumes shard {shard} twice"));
+            } else if !self.is_halted(shard) && resumes.len() < self.shards().len() {
+                return Err(format!("an earlier amendment must halt shard {shard}"));
+            }
+            keys.iter().try_for_each(|key| self.check_fresh(key))?;
+        }
+        Ok(())
     }
 }

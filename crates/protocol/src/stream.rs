@@ -120,9 +120,9 @@ pub struct Delivery {
 }
 
 impl Delivery {
-    /// Whether its source has begun another term since, and must prove these batches again.
+    /// Whether its source has been halted or has begun another term since, and must prove these batches again.
     pub fn is_outdated(&self, network: &Network) -> bool {
-        self.epoch < network.term_epoch(self.source)
+        self.epoch < network.term_epoch(self.source) || network.is_halted(self.source)
     }
 
     /// The number of the batch after these.

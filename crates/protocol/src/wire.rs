@@ -8,10 +8,10 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     AccountId, BalanceProof, Block, BookRoots, Certified, CertifiedBooks, CooperativeId,
-    CountProof, DecisionGroup, DecisionProof, DecodeError, Digest, Enactment, Equivocation,
-    ExtractProof, Finality, Fork, Frame, Item, LapseAnswer, LapseQuestion, Network, ProofError,
-    Rekey, RekeyNews, RequestKey, Series, Signature, SignedRequest, Step, StreamHead, Work, decode,
-    decode_within, merkle::Tree, with_encoding,
+    CountProof, DecisionGroup, DecisionProof, DecodeError, Enactment, Equivocation, ExtractProof,
+    Finality, Fork, Frame, Item, LapseAnswer, LapseQuestion, Network, ProofError, Rekey, RekeyNews,
+    RequestKey, Series, Signature, SignedRequest, Step, StreamHead, Work, decode, decode_within,
+    merkle::Tree, with_encoding,
 };
 
 /// The most requests or keys in one message.
@@ -240,8 +240,6 @@ pub struct Status {
     pub work: Work,
     /// The cooperatives that it has lately held back, of those that the asker may read.
     pub held_back: Vec<(CooperativeId, Hindrance)>,
-    /// Its manifest's [`crate::Network::resumes_digest`].
-    pub resumes: Digest,
     /// A bit for each seat whose nominee has just told it that it is ready to vote.
     pub ready_nominees: u8,
     /// The proof, if it has found that its shard has forked.

@@ -9,7 +9,7 @@ from pydantic import Field
 from ._directory import Council, Directory, Limits, Member
 from ._format import QUORUM
 from ._primitives import MESSAGE_PREFIX, keyed_hash, signature_is_valid
-from ._replicas import Move, Nominate, Rules, Seat, Timing, check_seating
+from ._replicas import Move, Nominate, Rules, Seat, Timing, check_seating, Halt, Resume, check_resumes
 from ._tables import REPLICAS_PER_SHARD, U16, U32, Hex, Table, listed, text, uint
 from .errors import InvalidManifest
 
@@ -114,6 +114,8 @@ _Change = Annotated[
     | Rules
     | Timing
     | Move
+    | Halt
+    | Resume
     | Nominate
     | Seat,
     Field(discriminator="kind"),
@@ -133,6 +135,8 @@ _TAGS = {
     "limits": 11,
     "nominate": 12,
     "seat": 13,
+    "halt": 14,
+    "resume": 15,
 }
 
 
@@ -198,11 +202,12 @@ def _check_signatures(amendment: Amendment, last: Directory) -> None:
 
 def _changed(last: Directory, motion: _Motion) -> Directory:
     """An amendment that would break the directory changes nothing."""
-    directory = last
+    directory = last = replace(last, resumed={})
     try:
         for change in motion.changes:
             directory = change.apply(directory)
         check_seating(last, [it for it in motion.changes if isinstance(it, Seat)])
+        check_resumes(last, [it for it in motion.changes if isinstance(it, Resume)])
         directory.check(vetted=frozenset(last.all_keys()))
     except InvalidManifest:
         return last

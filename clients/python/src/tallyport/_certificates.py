@@ -19,12 +19,19 @@ class Keys(Protocol):
 
     def signing_id(self, shard: int, view: int) -> bytes: ...
 
+    def has_undone(self, shard: int, epoch: int, view: int) -> bool: ...
+
     def replica_key(self, shard: int, index: int, epoch: int) -> bytes: ...
 
 
 def check_epoch(epoch: int, network: Keys) -> None:
     if epoch > network.epoch:
         raise InvalidReceipt("epoch", f"it needs a manifest that has amendment {epoch}")
+
+
+def check_kept(shard: int, epoch: int, view: int, network: Keys) -> None:
+    if network.has_undone(shard, epoch, view):
+        raise InvalidReceipt("undone", f"shard {shard} has since resumed from an earlier block")
 
 
 def check_certificate(proof: Finality, shard: int, network: Keys) -> None:
@@ -34,6 +41,7 @@ def check_certificate(proof: Finality, shard: int, network: Keys) -> None:
     if proof.certified.zero != 0:
         raise InvalidReceipt("epoch", f"shard {shard}'s header has a `zero` that is not 0")
     check_epoch(proof.certified.epoch, network)
+    check_kept(shard, proof.certified.epoch, proof.certified.view, network)
     if proof.signers.bit_count() != QUORUM or proof.signers >> REPLICAS_PER_SHARD:
         raise InvalidReceipt("signers", f"shard {shard}'s signers are not {QUORUM} of its replicas")
 

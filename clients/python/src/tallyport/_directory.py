@@ -81,9 +81,16 @@ class Directory:
     nominees: Mapping[int, str] = field(default_factory=dict)
     """By the place of their seat in `replica_keys`. All replicas' keys are in lower case."""
     retired: frozenset[str] = frozenset()
+    halted: frozenset[int] = frozenset()
+    resumed: Mapping[int, int] = field(default_factory=dict)
+    """The shards that this epoch's amendment resumed, each with the view of its block."""
     council: Council | None = None
     agent: str | None = None
     currency: str | None = None
+
+    @property
+    def shards(self) -> int:
+        return len(self.replica_keys) // REPLICAS_PER_SHARD
 
     def chartered(self, charter: Charter) -> "Directory":
         if len(charter.cooperatives) != len(self.members):

@@ -10,7 +10,7 @@ from typing import Literal
 from pydantic import Field
 
 from ._directory import Directory
-from ._tables import REPLICAS_PER_SHARD, U32, Hex, Table, text, uint
+from ._tables import REPLICAS_PER_SHARD, U16, U32, U64, Hex, Table, text, uint
 from .errors import InvalidManifest
 
 
@@ -138,3 +138,51 @@ def check_seating(before: Directory, seats: list[Seat]) -> None:
         seat.check(before)
     shards = {seat.place // REPLICAS_PER_SHARD for seat in seats}
     _require(len(shards) == len(seats), "it changes more than one seat of a shard")
+
+
+class Halt(Table):
+    kind: Literal["halt"]
+    shard: U16
+
+    def encode(self) -> bytes:
+        return uint(16, self.shard)
+
+    def apply(self, to: Directory) -> Directory:
+        halted = to.halted | {self.shard}
+        _require(halted < set(range(to.shards)), "it halts every shard, or an unknown one")
+        return replace(to, halted=halted)
+
+
+class Resume(Table):
+    kind: Literal["resume"]
+    shard: U16
+    height: U64
+    view: U64
+    block: Hex
+    keys: list[Hex] = Field(min_length=REPLICAS_PER_SHARD, max_length=REPLICAS_PER_SHARD)
+
+    def encode(self) -> bytes:
+        numbers = uint(16, self.shard) + uint(64, self.height) + uint(64, self.view)
+        return numbers + bytes.fromhex(self.block + "".join(self.keys))
+
+    def apply(self, to: Directory) -> Directory:
+        _require(self.shard < to.shards, f"there is no shard {self.shard}")
+        _require(self.shard not in to.resumed, "it resumes a shard twice")
+        start, end = (REPLICAS_PER_SHARD * it for it in (self.shard, self.shard + 1))
+        old = to.replica_keys
+        return replace(
+            to,
+            replica_keys=(*old[:start], *map(str.lower, self.keys), *old[end:]),
+            nominees={at: key for at, key in to.nominees.items() if not start <= at < end},
+            retired=to.retired | set(old[start:end]),
+            halted=to.halted - {self.shard},
+            resumed={**to.resumed, self.shard: self.view},
+        )
+
+
+def check_resumes(before: Directory, resumes: list[Resume]) -> None:
+    """Their keys are fresh. An earlier amendment has halted each shard, unless all are resumed."""
+    keys = {key.lower() for resume in resumes for key in resume.keys}
+    _require(keys.isdisjoint({*before.replica_keys, *before.retired}), "a key has had a seat")
+    shards = {resume.shard for resume in resumes}
+    _require(shards <= before.halted or len(shards) == before.shards, "a shard is not halted")

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from uuid import UUID
 
 from . import _arguments
-from ._certificates import check_epoch
+from ._certificates import check_epoch, check_kept
 from ._format import QUORUM
 from ._primitives import MESSAGE_PREFIX, keyed_hash, signature_is_valid
 from ._tables import REPLICAS_PER_SHARD
@@ -39,6 +39,7 @@ def verify_absence(file: bytes, network: Network) -> Absence:
     if home is None:
         raise InvalidReceipt("request", "its submitter is not in this network")
     check_epoch(epoch, network)
+    check_kept(home, epoch, _LAST_VIEW, network)
     if signers.bit_count() != QUORUM or signers >> REPLICAS_PER_SHARD:
         raise InvalidReceipt("signers", f"its signers are not {QUORUM} of shard {home}'s replicas")
     named = struct.pack("<I16s", submitter, id)

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from uuid import UUID
 
 from . import _arguments
+from ._certificates import check_kept
 from ._format import QUORUM
 from ._primitives import MESSAGE_PREFIX, keyed_hash, signature_is_valid
 from ._tables import REPLICAS_PER_SHARD
@@ -50,6 +51,7 @@ def verify_lapse(file: bytes, network: Network) -> Lapse:
         raise InvalidReceipt("not_a_receipt", f"it has over {_MAX_IDS} ids")
     if network.shard_of(submitter, epoch) != home:
         raise InvalidReceipt("shard", f"shard {home} is not its submitter's home")
+    check_kept(home, epoch, _LAST_VIEW, network)
     if signers.bit_count() != QUORUM or signers >> REPLICAS_PER_SHARD:
         raise InvalidReceipt("signers", f"its signers are not {QUORUM} of shard {home}'s replicas")
     signing_id, agreed = network.signing_id(home, _LAST_VIEW), -1

@@ -34,7 +34,7 @@ class Network:
     replica_keys: tuple[bytes, ...] = field(repr=False)
     """Those of genesis. Replica `i` of shard `s` is number `7s + i`."""
     resumes: tuple[tuple[int, int, bytes], ...] = field(default=(), repr=False)
-    """The shard, the view and the encoding of each, oldest first."""
+    """The shard, the view and the encoding of each of format 1's, oldest first."""
     opened_ms: int | None = None
     """When it took its balances over from earlier books, if it did. It knows no earlier key."""
 
@@ -89,7 +89,7 @@ class Network:
     def _take_amendments(self, manifest: "_Manifest") -> None:
         epochs = directories(self._epochs[0], manifest.amendments)
         if len(epochs) > len(self._epochs):
-            _check_execution(manifest.executed, replace(self, _epochs=epochs), epochs[-1].amendment)
+            _check_execution(manifest.executed, replace(self, _epochs=epochs), *epochs[-2:])
             self._epochs[: len(epochs)] = epochs
 
     def replica_key(self, shard: int, index: int, epoch: int = -1) -> bytes:
@@ -103,6 +103,10 @@ class Network:
             if resumed == shard and last_view < view:
                 signing_id = keyed_hash("tallyport resume", signing_id, encoded)
         return signing_id
+
+    def has_undone(self, shard: int, epoch: int, view: int) -> bool:
+        """Whether a later amendment has resumed the shard from an earlier view."""
+        return any(later.resumed.get(shard, view) < view for later in self._epochs[epoch + 1 :])
 
     def shard_of(self, cooperative: int, epoch: int = -1) -> int | None:
         """Where a cooperative's accounts are in an epoch, or in the last, if it is listed."""
@@ -220,8 +224,10 @@ def _parse(text: str) -> _Manifest:
         raise InvalidManifest(f"the manifest is not TOML: {error}") from error
 
 
-def _check_execution(executed: str, network: Network, amendment: bytes) -> None:
-    """An amendment can have all its signatures, and still have been given up."""
+def _check_execution(executed: str, network: Network, before: Directory, last: Directory) -> None:
+    """A signed amendment may have been given up, unless it resumes every shard."""
+    if len(last.resumed) == last.shards:
+        return
     unproved = "the manifest has no proof that a shard has executed its amendments"
     try:
         proof = parse_execution(bytes.fromhex(executed))
@@ -231,7 +237,8 @@ def _check_execution(executed: str, network: Network, amendment: bytes) -> None:
     except (InvalidReceipt, ValueError, IndexError) as error:
         raise InvalidManifest(unproved) from error
     books = keyed_hash("tallyport books 2", proof.entries, keyed_hash("tallyport rest", proof.rest))
-    if (proof.certified.books, proof.amendment) != (books, amendment):
+    is_halted = proof.certified.shard in before.halted
+    if is_halted or (proof.certified.books, proof.amendment) != (books, last.amendment):
         raise InvalidManifest(unproved)
 
 

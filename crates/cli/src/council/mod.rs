@@ -16,6 +16,6 @@ mod signing;
 
 pub use self::{
     next_key::NextKey,
-    proposal::{Proposal, Proposed},
+    proposal::{GivenUp, Proposal, Proposed},
     signing::Signer,
 };

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use tallyport_protocol::{
     Amendment, AmendmentError, CertifiedBooks, Digest, Enactment, Endorsement, Fence, LiveNetwork,
-    Motion, Network, Signed, Step, decode, encode,
+    Motion, Network, ShardId, Signed, Step, decode, encode,
 };
 
 use crate::durable;
@@ -22,8 +22,11 @@ pub struct Proposal {
     pub proposed: Proposed,
 }
 
-/// The amendments so far and, if a round has been given up, each shard's header that shows the fence.
-type Evidence = (Option<Enactment>, Vec<CertifiedBooks>);
+/// The amendments so far and, if a round has been given up, what shows that.
+type Evidence = (Option<Enactment>, GivenUp);
+
+/// The shards that a round's fence leaves out, and the header of each other shard that is not halted.
+pub type GivenUp = (Vec<ShardId>, Vec<CertifiedBooks>);
 
 /// What a council can decide.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,7 +40,7 @@ pub enum Proposed {
 
 impl Proposal {
     /// A motion for this network. `fences` are needed in any round but the first.
-    pub fn new(proposed: Proposed, network: &Network, fences: Vec<CertifiedBooks>) -> Self {
+    pub fn new(proposed: Proposed, network: &Network, fences: GivenUp) -> Self {
         Self { evidence: encode(&(network.enactment(0), fences)), proposed }
     }
 
@@ -103,33 +106,43 @@ impl Proposal {
             }
             checked => checked.map(|()| None)?,
         };
-        let round = match &self.proposed {
+        let (round, spared) = match &self.proposed {
             Proposed::Amendment(Signed { motion, .. }) => {
                 let after = network
                     .changed(&motion.changes)
                     .map_err(|flaw| anyhow!("it cannot apply: {flaw}"))?;
                 crate::deploy::check_amendment(network, &after)?;
-                motion.round
+                (motion.round, Vec::from_iter(after.bylaws().halted.iter().copied()))
             }
-            Proposed::Fence(signed) => signed.motion.round,
+            Proposed::Fence(signed) => (signed.motion.round, signed.motion.without.clone()),
         };
-        self.check_round_is_open(round, network)?;
+        self.check_round_is_open(round, &spared, network)?;
         Ok(lack)
     }
 
     /// A shard that has not fenced the last round could still execute that round's amendment.
     /// A fence that skipped rounds could bar them all, and with them every future amendment.
-    fn check_round_is_open(&self, round: u32, network: &Network) -> Result<()> {
+    /// A shard that was left out may have executed it, and must be among the `spared`: halted, or left out again.
+    fn check_round_is_open(&self, round: u32, spared: &[ShardId], network: &Network) -> Result<()> {
         let Some(round) = round.checked_sub(1) else { return Ok(()) };
-        let (last, (_, fences)) = (Amendment::after(network, round, Vec::new()), self.evidence()?);
-        for shard in network.shards() {
+        let (_, (without, fences)) = self.evidence()?;
+        let last = Fence { without, ..Amendment::after(network, round, Vec::new()).fence() };
+        for shard in network.shards().filter(|&it| !network.is_halted(it)) {
+            if last.without.contains(&shard) {
+                ensure!(
+                    spared.contains(&shard),
+                    "round {round} was given up without shard {shard}, so it must halt that shard"
+                );
+                continue;
+            }
             let shows_it = |books: &CertifiedBooks| {
-                last.is_barred_by(books.roots.rest.fence)
+                books.certified.header.shard == shard
+                    && last.is_shown_by(books)
                     && books.check().is_ok()
                     && books.certified.verify(network, shard, &mut rand::rng()).is_ok()
             };
             ensure!(
-                fences.get(shard.index()).is_some_and(shows_it),
+                fences.iter().any(shows_it),
                 "it does not prove that shard {shard} has given round {round} up"
             );
         }

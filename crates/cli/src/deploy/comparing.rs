@@ -3,12 +3,11 @@
 use std::{collections::BTreeSet, fmt};
 
 use serde::Serialize;
-use tallyport_protocol::{Digest, Domain, Network, Resume, ShardId, Timing};
+use tallyport_protocol::{Digest, Domain, Network, Timing};
 
 use super::{Plan, rules};
 
 const MANIFEST: Domain = Domain::new("tallyport manifest");
-const VOUCHERS: Domain = Domain::new("tallyport list of vouchers");
 
 /// The one value that parties compare. It covers the whole manifest: the network id, and also the
 /// addresses, sites, timing and resumes, which may change under one id. Amendments prove themselves, and are left out.
@@ -31,8 +30,7 @@ impl Change {
     /// All that differs between two manifests that have one id.
     pub fn all(old: &Network, new: &Network) -> Vec<Self> {
         let timing = Self::of_settings(old.timing(), new.timing());
-        let resumes = new.shards().filter_map(|shard| Self::of_resumes(Some(old), new, shard));
-        Self::of_seats(old, new).chain(timing).chain(resumes).collect()
+        Self::of_seats(old, new).chain(timing).collect()
     }
 
     /// The addresses and sites that differ.
@@ -43,21 +41,6 @@ impl Change {
                 .map(|(name, from, to)| Self::of(format!("replica {}'s {name}", old.id), from, to))
         });
         moves.flatten()
-    }
-
-    /// How a shard's resumes differ from those of an earlier manifest, or from none.
-    pub(super) fn of_resumes(old: Option<&Network>, new: &Network, shard: ShardId) -> Option<Self> {
-        let listed = |network: Option<&Network>| {
-            let resumes = network.into_iter().flat_map(|network| network.resumes(shard));
-            let blocks = resumes.map(|Resume { height, view, block, vouchers, .. }| {
-                format!(
-                    "block {height} (view {view}, {block}, vouchers {:.16})",
-                    VOUCHERS.hash(vouchers).to_string()
-                )
-            });
-            blocks.reduce(|all, next| format!("{all} and {next}")).unwrap_or("none".to_owned())
-        };
-        Self::of(format!("shard {shard}'s resumes"), &listed(old), &listed(Some(new)))
     }
 
     /// All that was edited by hand, within what `join` accepts: from what the commands write, to what

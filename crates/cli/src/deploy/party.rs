@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use tallyport_protocol::{Network, Opening, OpeningBalances, SecretKey, ShardId};
+use tallyport_protocol::{Network, Opening, OpeningBalances, SecretKey};
 
 use super::{
     Change, Holder, Part, Plan, Seat,
@@ -70,66 +70,22 @@ pub struct Joined {
     pub has_unchecked_balances: bool,
 }
 
-/// What a party lets a manifest change.
-pub struct Consent<'a> {
-    /// These shards may gain later resumes.
-    pub accepted: &'a [u16],
-    /// These may lose their last, which makes the blocks that it voided count again.
-    pub withdrawn: &'a [u16],
-    /// Whether addresses and sites may change together with the timing.
-    pub moves: bool,
-}
-
-impl Consent<'_> {
-    /// A new timing is assembled over some manifest. If that was out of date, it undoes the later moves.
-    fn check_moves(&self, last: &Network, network: &Network) -> Result<()> {
-        let moves = Vec::from_iter(Change::of_seats(last, network).map(|it| it.to_string()));
-        ensure!(
-            moves.is_empty() || last.timing() == network.timing() || self.moves,
-            "the manifest changes the timing, and also {}. If it was assembled over an out-of-date \
-             manifest, that undoes a move: have it assembled again where the one in force lies. Only \
-             if the replicas' operators say that those places are right, give --accept-moves",
-            moves.join(", and ")
-        );
-        Ok(())
-    }
-
-    fn check_resumes(
-        &self,
-        last: Option<&Network>,
-        network: &Network,
-        shard: ShardId,
-    ) -> Result<()> {
-        let Some(change) = Change::of_resumes(last, network, shard) else { return Ok(()) };
-        let old = Vec::from_iter(last.into_iter().flat_map(|it| it.resumes(shard)));
-        let new = Vec::from_iter(network.resumes(shard));
-        if new.starts_with(&old) && new.is_sorted_by_key(|it| it.view) {
-            ensure!(
-                self.accepted.contains(&shard.0),
-                "the manifest changes {change}. Nothing that a shard certified after the block that it \
-                 resumes from counts any more. If its operators say that it lost all its disks, and \
-                 name that block, give --accept-resumes {shard}"
-            );
-        } else if old.split_last().is_some_and(|(_, earlier)| earlier == new) {
-            ensure!(
-                self.withdrawn.contains(&shard.0),
-                "the manifest changes {change}. The blocks that the last resume voided would count \
-                 again, and can make money if the shard has gone on. Only if its operators say that no \
-                 replica has resumed from that block, give --withdraw-resume {shard}"
-            );
-        } else {
-            bail!(
-                "the manifest changes {change}. That alters or undoes an earlier resume, and no \
-                 option accepts it"
-            );
-        }
-        Ok(())
-    }
+/// A new timing is assembled over some manifest. If that was out of date, it undoes the later moves.
+fn check_moves(last: &Network, network: &Network) -> Result<()> {
+    let moves = Vec::from_iter(Change::of_seats(last, network).map(|it| it.to_string()));
+    ensure!(
+        moves.is_empty() || last.timing() == network.timing(),
+        "the manifest changes the timing, and also {}. If it was assembled over an out-of-date \
+         manifest, that undoes a move: have it assembled again where the one in force lies. Only \
+         if the replicas' operators say that those places are right, give --accept-moves",
+        moves.join(", and ")
+    );
+    Ok(())
 }
 
 /// Installs a manifest that follows the plan, has this party's keys, and can keep the 10 s. After
 /// the first, it takes only another with the same id, in which addresses, sites and timing may differ.
-/// Its resumes decide which certificates count, so a change in those needs the party's consent.
+/// The resumes of format 1 decide which certificates count, so those never change.
 ///
 /// What was agreed to is in the party's part and in its record of the last join. A `network.toml`
 /// that lies in the folder shows nothing, since anyone's file may have been saved there.
@@ -137,7 +93,7 @@ pub fn join(
     dir: &Path,
     network: &Network,
     balances: Option<&OpeningBalances>,
-    consent: &Consent,
+    accepts_moves: bool,
 ) -> Result<Joined> {
     let part = Part::read(&dir.join(PART))?;
     if let Some(holder) = part.missing_from(network) {
@@ -162,8 +118,11 @@ pub fn join(
     } else {
         ensure!(followed.digest() == part.plan, "the manifest departs from the plan");
     }
-    network.shards().try_for_each(|shard| consent.check_resumes(last.as_ref(), network, shard))?;
-    last.iter().try_for_each(|last| consent.check_moves(last, network))?;
+    ensure!(
+        network.manifest().resumes == last.as_ref().map_or(&[][..], |it| &it.manifest().resumes),
+        "the manifest changes `resumes`, which decide what counts as certified. Only the council resumes a shard"
+    );
+    last.iter().filter(|_| !accepts_moves).try_for_each(|last| check_moves(last, network))?;
     followed.check().context("the manifest")?;
     timing::check(network)?;
     check_own_machines(dir, &followed.replicas)?;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use tallyport::{deploy::Plan, folder::read_manifest};
-use tallyport_protocol::{Digest, Manifest, Network, Resume, SecretKey, ShardId};
+use tallyport_protocol::{Digest, Manifest, Network, OldResume, SecretKey, ShardId};
 
 use crate::{
     deployment::Deployment,
@@ -232,66 +232,35 @@ fn a_party_joins_only_what_it_agreed_to_and_later_takes_only_new_addresses_and_t
     deployment.on(FIRST, "tallyport deploy join --dir $HOST --accept-moves").exits(0);
 }
 
+/// A new one would void a running shard's blocks. Without an earlier one, the blocks that it voided would count
+/// again, and a slice kept from them would make money.
 #[test]
-fn a_party_takes_a_resume_or_gives_one_up_only_when_it_says_so() {
-    let deployment = Deployment::before("## 5. Run");
-    let scratch = &deployment.scratch;
-    let resume =
-        Resume { shard: ShardId(0), height: 7, view: 9, block: Digest::ZERO, vouchers: vec![] };
-    let resumed = read_manifest(&scratch.path("network.toml")).unwrap().resumed([resume]).unwrap();
-    fs::write(scratch.path("resumed.toml"), resumed.to_toml()).unwrap();
-    for (file, option, change) in [
-        ("resumed.toml", "--accept-resumes", "from none to block 7"),
-        ("network.toml", "--withdraw-resume", "to none"),
-    ] {
-        let join = format!("deploy join --dir auditor --network {file}");
-        scratch.run(&join).exits(2).says(change);
-        scratch.run(&format!("{join} {option} 0")).exits(0).says(change);
-        scratch.run(&join).exits(0);
-    }
-}
-
-/// The blocks that the first resume voided would count again, and a slice kept from them would make money.
-#[test]
-fn a_coordinator_cannot_drop_or_alter_an_earlier_resume_beside_a_true_one() {
+fn a_coordinator_can_neither_add_drop_nor_alter_a_resume_of_format_1() {
     let deployment = Deployment::before("## 5. Run");
     let scratch = &deployment.scratch;
     let network = read_manifest(&scratch.path("network.toml")).unwrap();
-    let join = |views: &[u64], options: &str| {
-        let (shard, block) = (ShardId(0), Digest::ZERO);
-        let resume = |&view| Resume { shard, height: 7, view, block, vouchers: vec![] };
-        let resumed = network.resumed(views.iter().map(resume)).unwrap();
-        fs::write(scratch.path("resumed.toml"), resumed.to_toml()).unwrap();
-        scratch.run(&format!("deploy join --dir auditor --network resumed.toml {options}"))
+    let join = |resumes: &[(u16, u64)]| {
+        let resume = |&(shard, view)| OldResume {
+            shard: ShardId(shard),
+            height: 7,
+            view,
+            block: Digest::ZERO,
+            vouchers: vec![],
+        };
+        let resumed = network.edited(|it| it.resumes = resumes.iter().map(resume).collect());
+        fs::write(scratch.path("resumed.toml"), resumed.unwrap().to_toml()).unwrap();
+        scratch.run("deploy join --dir auditor --network resumed.toml")
     };
-    join(&[10], "--accept-resumes 0").exits(0);
-    for views in [&[20][..], &[15, 20], &[20, 10], &[10, 5, 20]] {
-        join(views, "--accept-resumes 0").exits(2).says("no option accepts it");
-        join(views, "--accept-resumes 0 --withdraw-resume 0").exits(2);
-    }
-    join(&[], "--accept-resumes 0").exits(2).says("would count again");
-    join(&[10, 20], "--withdraw-resume 0").exits(2);
-    join(&[10, 20], "--accept-resumes 0").exits(0);
-    join(&[], "--withdraw-resume 0").exits(2).says("no option accepts it");
-}
+    join(&[(0, 10)]).exits(2).says("Only the council resumes a shard");
 
-#[test]
-fn a_coordinator_cannot_void_a_running_shards_blocks_beside_a_true_resume() {
-    let deployment = Deployment::before("## 5. Run");
-    let scratch = &deployment.scratch;
-    let resume = |shard| Resume {
-        shard: ShardId(shard),
-        height: 7,
-        view: 9,
-        block: Digest::ZERO,
-        vouchers: vec![],
-    };
-    let network = read_manifest(&scratch.path("network.toml")).unwrap();
-    let resumed = network.resumed([0, 1].map(resume)).unwrap();
-    fs::write(scratch.path("resumed.toml"), resumed.to_toml()).unwrap();
-    let join = "deploy join --dir auditor --network resumed.toml --accept-resumes";
-    scratch.run(&format!("{join} 0")).exits(2).says("shard 1's resumes");
-    scratch.run(&format!("{join} 0,1")).exits(0);
+    // So it is in the folder of a party that took the resume under release 0.1.0.
+    scratch.shell("cp resumed.toml auditor/joined.toml").exits(0);
+    for resumes in
+        [&[][..], &[(0, 20)], &[(0, 10), (0, 20)], &[(0, 10), (1, 10)], &[(0, 5), (0, 10)]]
+    {
+        join(resumes).exits(2).says("Only the council resumes a shard");
+    }
+    join(&[(0, 10)]).exits(0);
 }
 
 #[test]

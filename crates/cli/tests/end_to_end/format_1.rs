@@ -167,16 +167,12 @@ fn a_backup_of_format_1_is_exported_rebuilt_and_resumed() {
     scratch.run("upgrade").exits(0).says("7 replicas");
     let (turn, lost) = (Turn::wait(), Vec::from_iter(ShardId(1).replicas()));
     let running = start_without(&scratch, &lost);
+    scratch.json("amend --timeout 100 halt 1", 0);
     let rebuilt = scratch.json("archive rebuild --shard 1 --out rebuilt --timeout 100", 0);
     let height = &rebuilt["shards"][0]["height"];
-    drop(running);
-    scratch.shell("cp rebuilt/network.toml tallyport-dev").exits(0);
-    let running = start_without(&scratch, &lost);
-    eventually("shard 0 has the new manifest", || {
-        scratch.run("archive rebuild --shard 1 --out rebuilt --confirm").code == Some(0)
-    });
-    drop((running, turn));
     scratch.json(&format!("archive resume rebuilt/1.backup --accept-loss-after {height}"), 0);
+    scratch.json("amend resume rebuilt/1.backup", 0);
+    drop((running, turn));
     let _dev = scratch.dev("--no-gateways");
     assert_eq!(scratch.balance("3:700"), (OPENING, 0));
     scratch.json("transfer --from 0:1=1.00 --to 3:1=1.00", 0);

@@ -3,7 +3,7 @@
 use std::fs;
 
 use tallyport::folder::read_manifest;
-use tallyport_protocol::{Digest, Network, Resume, ShardId};
+use tallyport_protocol::{Digest, Network, OldResume, ShardId};
 
 use crate::{
     deployment::Deployment,
@@ -43,15 +43,16 @@ fn a_new_timing_keeps_moves_and_resumes_and_one_that_undoes_the_moves_is_not_joi
     let scratch = &deployment.scratch;
     let read = || read_manifest(&scratch.path("network.toml")).unwrap();
     let resume =
-        Resume { shard: ShardId(0), height: 7, view: 9, block: Digest::ZERO, vouchers: vec![] };
+        OldResume { shard: ShardId(0), height: 7, view: 9, block: Digest::ZERO, vouchers: vec![] };
     let mut moved = read().manifest().clone();
     (moved.replicas[3].address, moved.replicas[3].site) = ("e1:7400".into(), "essen".into());
     let moved = Network::new(moved).unwrap();
     fs::write(scratch.path("moved.toml"), moved.to_toml()).unwrap();
     scratch.run("deploy join --dir cooperatives --network moved.toml").exits(0);
-    let in_force = moved.resumed([resume]).unwrap();
+    let in_force = moved.edited(|it| it.resumes.push(resume)).unwrap();
     fs::write(scratch.path("network.toml"), in_force.to_toml()).unwrap();
-    scratch.run("deploy join --dir auditor --accept-resumes 0").exits(0);
+    // The auditor took the resume under release 0.1.0.
+    scratch.shell("cp network.toml auditor/joined.toml").exits(0);
 
     let assemble = "tallyport deploy assemble *.part cooperatives/part.toml auditor/part.toml";
     scratch.shell(&format!("{assemble} --round-trip-ms 40")).exits(0);

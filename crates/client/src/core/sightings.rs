@@ -43,6 +43,14 @@ impl Sightings {
         self.lock().heights.raise(shard, height);
     }
 
+    /// Forgets what it has seen of a shard that has resumed from `height`.
+    pub fn go_back(&self, shard: ShardId, height: u64) {
+        let Seen { heights, latest } = &mut *self.lock();
+        let kept = |(it, seen): (_, u64)| (it, if it == shard { seen.min(height) } else { seen });
+        *heights = heights.iter().map(kept).collect();
+        latest.remove(&shard);
+    }
+
     /// Keeps a verified header if it is its shard's latest. Returns whether it is the first.
     pub fn keep(&self, certified: &Certified) -> bool {
         let (header, latest) = (&certified.header, &mut self.lock().latest);

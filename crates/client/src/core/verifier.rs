@@ -80,7 +80,8 @@ impl Verifier {
     }
 
     fn known(&self, header: &Header) -> Option<&Certified> {
-        self.verified.get(&header.shard)?.iter().find(|it| it.header == *header)
+        let known = self.verified.get(&header.shard)?.iter().find(|it| it.header == *header);
+        known.filter(|_| !self.network.has_undone(header))
     }
 
     fn remember(&mut self, certified: &Certified) {

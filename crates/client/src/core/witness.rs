@@ -53,6 +53,11 @@ impl Witness {
         is_news
     }
 
+    /// Owes nothing to a shard that has resumed, until it has one of its new headers.
+    pub fn forget(&mut self, shard: ShardId) {
+        self.owed.retain(|replica, _| replica.shard != shard);
+    }
+
     pub fn answered(&mut self, replica: ReplicaId) {
         self.owed.remove(&replica);
     }

@@ -17,7 +17,8 @@ const ABROAD: ShardId = ShardId(1);
 fn first_epoch(stage: &Stage, round: u32) -> (Box<Enactment>, Box<BalanceProof>) {
     let mut ledger = Ledger::genesis(stage.shards.network.clone(), HOME, None).unwrap();
     let enactment = execute(stage, &mut ledger, founding(stage, round));
-    let balance = ledger.prove(ACCOUNT, &enactment.proof.certified.certificate).unwrap();
+    let balance =
+        ledger.prove(ACCOUNT, &enactment.proof.as_ref().unwrap().certified.certificate).unwrap();
     (enactment, balance.into())
 }
 
@@ -46,7 +47,7 @@ fn execute(stage: &Stage, ledger: &mut Ledger, signed: Signed<Amendment>) -> Box
     let certificate = stage.shards.certify(ledger.header().clone()).certificate;
     let (amendments, proof) =
         (ledger.network().amendments_after(0), ledger.prove_books(&certificate));
-    Enactment { amendments, proof }.into()
+    Enactment { amendments, proof: Some(proof) }.into()
 }
 
 /// Another shard tells the client that home's first replicas have been replaced. Each has the key of its index.
@@ -66,6 +67,37 @@ async fn retire(stage: &Stage, count: u8) {
     stage.say(ABROAD.replica(0), ToClient::Amended(enactment));
     pass(10).await;
     assert_eq!(stage.client.network().term_epoch(HOME), 1 + 2 * u32::from(count));
+}
+
+/// Another shard tells the client that `lost` has been halted, and resumed from its genesis.
+pub async fn resume(stage: &Stage, lost: ShardId) {
+    let (other, network) = (if lost == HOME { ABROAD } else { HOME }, &stage.shards.network);
+    let [mut ledger, backup] =
+        [other, lost].map(|it| Ledger::genesis(network.clone(), it, None).unwrap());
+    let mut enactment = execute(stage, &mut ledger, founding(stage, 0));
+    let keys = std::array::from_fn(|index| key(index as u8).public());
+    for change in [Change::Halt { shard: lost }, Change::resume(backup.header(), keys)] {
+        let motion = Amendment::after(ledger.network(), 0, vec![change]);
+        let signed = Signed::by(motion, ledger.network(), &[key(7)]).unwrap();
+        enactment = execute(stage, &mut ledger, signed);
+    }
+    stage.say(other.replica(0), ToClient::Amended(enactment));
+    pass(10).await;
+    assert_eq!(stage.client.network().term_epoch(lost), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_forgets_the_height_and_the_header_that_a_resume_has_undone() {
+    let stage = Stage::new();
+    let balance = stage.shards.balance(ACCOUNT, 5);
+    stage.script(move |_, message| {
+        let ToReplica::Read { serial, .. } = message else { return None };
+        Some(ToClient::Balance(*serial, balance.clone()))
+    });
+    assert_eq!(stage.client.balance(ACCOUNT).await.unwrap().height, 5);
+    resume(&stage, HOME).await;
+    assert_eq!((stage.client.height(HOME), stage.client.latest(HOME)), (0, None));
+    assert!(stage.client.balance(ACCOUNT).await.is_err());
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,7 +3,7 @@
 use futures::FutureExt;
 use tallyport_client::Error;
 use tallyport_protocol::{
-    Absence, CooperativeId, Digest, ReplicaId, RequestId, RequestKey, Resume, ShardId,
+    Absence, CooperativeId, Digest, OldResume, ReplicaId, RequestId, RequestKey, ShardId,
     wire::{ToClient, ToReplica},
 };
 
@@ -129,8 +129,11 @@ async fn a_certificate_of_absence_does_not_outlast_a_resume_of_its_home() {
     let key = RequestKey { submitter: CooperativeId(0), id: RequestId::default() };
     let absence = stage.client.absence(key).await.unwrap();
     for shard in [HOME, ShardId(1)] {
-        let resume = Resume { shard, height: 7, view: 9, block: Digest::ZERO, vouchers: vec![] };
-        let resumed = stage.shards.network.resumed([resume]).unwrap();
+        let resume = OldResume { shard, height: 7, view: 9, block: Digest::ZERO, vouchers: vec![] };
+        let resumed = stage.shards.network.edited(|it| it.resumes.push(resume)).unwrap();
         assert_eq!(absence.verify(&resumed, &mut rand::rng()).is_ok(), shard != HOME);
+        let later = Stage::new();
+        crate::epochs::resume(&later, shard).await;
+        assert_eq!(absence.verify(later.client.network(), &mut rand::rng()).is_ok(), shard != HOME);
     }
 }

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{HashMap, VecDeque},
+    mem,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
@@ -12,7 +13,7 @@ use std::{
 };
 
 use tallyport_client::Decided;
-use tallyport_protocol::{Lapse, RequestId};
+use tallyport_protocol::{Lapse, Network, RequestId};
 
 use super::{Record, Stage, watched::Watched};
 
@@ -64,9 +65,21 @@ pub struct Cases {
     decided_bytes: usize,
     /// Newest first.
     lapses: VecDeque<Arc<Lapse>>,
+    /// How many resumes the network had when those were kept.
+    resumes: usize,
 }
 
 impl Cases {
+    /// Drops every proof if a shard has resumed, which may have undone it.
+    pub fn follow(&mut self, network: &Network) {
+        let resumes = network.bylaws().resumes.len();
+        if mem::replace(&mut self.resumes, resumes) != resumes {
+            self.decided.drain(..).for_each(|(id, ..)| _ = self.by_id.remove(&id));
+            (self.decided_weight, self.decided_bytes) = (0, 0);
+            self.lapses.clear();
+        }
+    }
+
     pub fn get(&self, id: RequestId) -> Option<Arc<Case>> {
         self.by_id.get(&id).cloned()
     }

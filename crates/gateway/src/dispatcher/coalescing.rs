@@ -40,7 +40,7 @@ impl Drop for Vigil<'_> {
 impl Dispatcher {
     /// Blocks the thread for as long as that delays no transfer.
     pub(crate) fn coalesce_wakeups(&self) {
-        let open = self.cases.lock().open_count();
+        let open = self.cases().open_count();
         if OPEN_REQUESTS.contains(&open) && self.vigils.0.load(Relaxed) == 0 {
             self.client.coalesce_wakeups(self.shard);
         }

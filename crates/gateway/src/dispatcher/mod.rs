@@ -53,7 +53,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, join},
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tallyport_client::{self as client, Client, Clock, IdempotencyKey, WrongClock};
 use tallyport_protocol::{
     Absence, AccountId, Action, CooperativeId, Lapse, Network, PROMISE, Request, RequestId,
@@ -282,7 +282,7 @@ impl Dispatcher {
     ) -> Result<Accepted, Refusal> {
         let request = key.request(self.cooperative, action);
         request.check(self.network()).map_err(client::Error::from)?;
-        let (height, known) = (self.seen(), self.cases.lock().get(key.id()));
+        let (height, known) = (self.seen(), self.cases().get(key.id()));
         let (case, is_new) = match known {
             Some(case) => (case, false),
             None => self.admit(&key, &request).await?,
@@ -346,7 +346,7 @@ impl Dispatcher {
 
     /// The latest proof that attempts on this id have lapsed, if it is still in memory.
     pub fn lapse(&self, id: RequestId) -> Option<Arc<Lapse>> {
-        let lapses = self.cases.lock().lapses();
+        let lapses = self.cases().lapses();
         lapses
             .into_iter()
             .find(|it| it.question.ids.contains(&id) && it.lapsed().any(|key| key.id == id))
@@ -421,7 +421,7 @@ impl Dispatcher {
 
     /// The right not to be refused for want of CPU, if this id is in memory or may have paid.
     pub(crate) fn spare_repeat(&self, id: RequestId) -> Option<OwnedSemaphorePermit> {
-        let may_repeat = self.paid_keys.may_have(id) || self.cases.lock().get(id).is_some();
+        let may_repeat = self.paid_keys.may_have(id) || self.cases().get(id).is_some();
         may_repeat.then(|| self.repeats.clone().try_acquire_owned().ok())?
     }
 
@@ -523,7 +523,7 @@ impl Dispatcher {
             }
             self.client.check_room(&request.action).map_err(|_| Refusal::Overloaded)?;
         }
-        if self.cases.lock().open_count() >= MAX_OPEN {
+        if self.cases().open_count() >= MAX_OPEN {
             self.client.setbacks().refused("too_many_open", 1);
             return Err(Refusal::Overloaded);
         }
@@ -591,7 +591,7 @@ impl Dispatcher {
 
     /// Sees to it that an id is being pursued. Returns its case, and whether that is new.
     fn take_up(&self, record: Record, taken_ms: Option<u64>) -> (Arc<Case>, bool) {
-        let (case, is_new) = self.cases.lock().open(record);
+        let (case, is_new) = self.cases().open(record);
         if is_new {
             self.metrics.pursued.inc();
             // Nothing receives only when the gateway is stopping.
@@ -602,7 +602,7 @@ impl Dispatcher {
 
     /// An id's case in memory, or else one that has the ledger's decision.
     async fn case_of(&self, id: RequestId) -> Result<Option<Arc<Case>>, Refusal> {
-        if let Some(case) = self.cases.lock().get(id) {
+        if let Some(case) = self.cases().get(id) {
             return Ok(Some(case));
         }
         match Box::pin(self.client.find(self.key_of(id))).await {
@@ -639,6 +639,12 @@ impl Dispatcher {
         // Its pursuit may have ended too early to know that it is on file.
         self.request_store.remove(record.id()).await;
         Ok(latest)
+    }
+
+    fn cases(&self) -> MutexGuard<'_, Cases> {
+        let mut cases = self.cases.lock();
+        cases.follow(self.network());
+        cases
     }
 
     fn key_of(&self, id: RequestId) -> RequestKey {

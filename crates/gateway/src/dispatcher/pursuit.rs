@@ -39,7 +39,7 @@ impl Dispatcher {
                 () = &mut misdated => continue,
             };
             if let Err(client::Error::Lapsed { proof, .. }) = &answer {
-                self.cases.lock().keep_lapse(proof);
+                self.cases().keep_lapse(proof);
             }
             let record = case.record.get();
             let stage = match answer {
@@ -69,7 +69,7 @@ impl Dispatcher {
         let id = ended.id();
         self.metrics.count_outcome(&ended);
         self.metrics.pursued.dec();
-        self.cases.lock().close(&ended);
+        self.cases().close(&ended);
         case.record.update(|record| *record = ended.into());
         if case.filed.load(SeqCst) > 0 {
             self.request_store.remove(id).await;

@@ -34,8 +34,8 @@ const UNSAVED_ENTRIES: usize = 65_536;
 /// a large write spent most of its time on page faults.
 const WRITE_ENTRIES: usize = 256;
 
-/// The network and the cooperative whose entries these are.
-type Owner = (Digest, CooperativeId);
+/// The network or their shard's last resume, and the cooperative whose entries these are.
+pub type Owner = (Digest, CooperativeId);
 
 /// The one key of [`Disk::contents`].
 const CONTENTS: &str = "contents";
@@ -49,7 +49,7 @@ pub struct Cache(Arc<Parts>);
 
 struct Parts {
     path: PathBuf,
-    owner: Owner,
+    owner: Mutex<Owner>,
     commit_seconds: Histogram,
     disk: Slot<Disk>,
     recent: Mutex<Recent>,
@@ -74,7 +74,8 @@ struct Disk {
 impl Cache {
     pub async fn open(path: &Path, owner: Owner, commit_seconds: Histogram) -> Result<Self, Error> {
         let (path, disk, recent) = (path.to_owned(), Slot::empty(), Mutex::default());
-        let cache = Self(Arc::new(Parts { path, owner, commit_seconds, disk, recent }));
+        let cache =
+            Self(Arc::new(Parts { path, owner: owner.into(), commit_seconds, disk, recent }));
         match cache.open_disk().await {
             Err(error) if !error.is_of_writing() => Err(error),
             _ => Ok(cache),
@@ -93,15 +94,24 @@ impl Cache {
         self.open_disk().await
     }
 
+    /// Drops every entry, since they are now another owner's. A store that fails to open is [mended](Self::mend) later.
+    pub async fn begin_again(&self, owner: Owner) {
+        *self.0.owner.lock() = owner;
+        self.0.recent.lock().0.clear();
+        self.0.disk.close().await;
+        _ = self.open_disk().await;
+    }
+
     async fn open_disk(&self) -> Result<(), Error> {
         let parts = self.0.clone();
         let opening = async move {
             let Parts { path, owner, commit_seconds, .. } = &*parts;
-            match Disk::open(path, *owner, commit_seconds.clone()).await {
+            let owner = *owner.lock();
+            match Disk::open(path, owner, commit_seconds.clone()).await {
                 Err(error @ (Error::Foreign(_) | Error::Store(_) | Error::Damaged(_))) => {
                     tracing::warn!(%error, "the cache of entries will be filled again");
                     fs::remove_dir_all(path).map_err(|cause| Error::file(path, cause))?;
-                    Disk::open(path, *owner, commit_seconds.clone()).await
+                    Disk::open(path, owner, commit_seconds.clone()).await
                 }
                 opened => opened,
             }

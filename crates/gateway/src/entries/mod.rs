@@ -25,7 +25,7 @@ use tokio::{
 };
 use utoipa::ToSchema;
 
-use self::cache::{Cache, RECENT_ENTRIES};
+use self::cache::{Cache, Owner, RECENT_ENTRIES};
 use crate::{Error, dispatcher::PaidKeys};
 
 /// The pause before a shard that gave no answer is asked again.
@@ -49,6 +49,8 @@ pub struct Entries {
     cooperative: CooperativeId,
     pub statements: Statements<Cache>,
     cache: Cache,
+    /// Whose the cache was at the start.
+    owner: Owner,
     paid_keys: Arc<PaidKeys>,
     /// How many of the latest entries the disk should have.
     kept: u64,
@@ -70,6 +72,12 @@ pub struct Progress {
     pub caught_up: bool,
 }
 
+fn owner(client: &Client, cooperative: CooperativeId) -> Owner {
+    let network = client.network();
+    let resume = network.shard_of(cooperative).and_then(|home| network.last_resume(home));
+    (resume.unwrap_or(network.id()), cooperative)
+}
+
 impl Entries {
     pub async fn open(
         path: &Path,
@@ -79,7 +87,8 @@ impl Entries {
         kept: u64,
         commit_seconds: Histogram,
     ) -> Result<Self, Error> {
-        let cache = Cache::open(path, (client.network().id(), cooperative), commit_seconds).await?;
+        let owner = owner(&client, cooperative);
+        let cache = Cache::open(path, owner, commit_seconds).await?;
         let statements = client.statements(cooperative, cache.clone())?;
         // Until the follower has started, any key may have paid.
         paid_keys.begin_at(u64::MAX);
@@ -88,15 +97,31 @@ impl Entries {
             cooperative,
             statements,
             cache,
+            owner,
             paid_keys,
             kept,
             followed: watch::Sender::new(None),
         })
     }
 
-    /// Follows and copies.
+    /// Follows and copies. It begins again if the shard resumes, which may have undone entries.
     pub async fn run(&self) -> Infallible {
-        tokio::join!(self.follow(), self.copy()).0
+        let mut followed = self.owner;
+        loop {
+            let resume = async {
+                while owner(&self.client, self.cooperative) == followed {
+                    sleep(FOLLOW_PAUSE).await;
+                }
+            };
+            tokio::select! {
+                never = self.follow() => match never {},
+                never = self.copy() => match never {},
+                () = resume => {}
+            }
+            followed = owner(&self.client, self.cooperative);
+            self.followed.send_replace(None);
+            self.cache.begin_again(followed).await;
+        }
     }
 
     /// The latest cursor, once the follower has got to `cursor`.

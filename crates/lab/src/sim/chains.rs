@@ -357,7 +357,7 @@ impl Chains {
     }
 
     pub fn fence(&self, shard: ShardId) -> Option<Fence> {
-        self.shards[shard.index()].ledger.settled().fence()
+        self.shards[shard.index()].ledger.settled().fence().cloned()
     }
 
     fn streams(&self) -> impl Iterator<Item = (&Ledger, ShardId)> {

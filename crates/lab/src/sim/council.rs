@@ -244,10 +244,10 @@ impl<'a> Council<'a> {
             let other = scenario.machines.iter().choose(rng).filter(|_| rng.random());
             self.offer(&rival, liars.chain(other).map(|machine| machine.id));
             time.sleep(millis(rng, 0..100)).await;
-            let is_fenced = |shard| watch.lock().chains.fence(shard) == Some(fence);
+            let is_fenced = |shard| watch.lock().chains.fence(shard).as_ref() == Some(&fence);
             let is_over = || is_spent() || network.shards().all(is_fenced);
             let everyone = || scenario.machines.iter().map(|machine| machine.id).collect();
-            let fence = ToReplica::Step(Step::Fence(self.sign(&network, fence)).into());
+            let fence = ToReplica::Step(Step::Fence(self.sign(&network, fence.clone())).into());
             if !self.urge(&fence, everyone, is_over).await {
                 return false;
             }

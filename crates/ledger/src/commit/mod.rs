@@ -127,6 +127,9 @@ impl Execution<'_> {
     pub fn run(&mut self, parent: &Header, leader: u8, inputs: &Inputs, mut digests: &[Digest]) {
         let (rules, parent_ms) = (self.network.rules(), parent.time_ms);
         let step_ms = self.books.timers.step(parent_ms, self.now_ms, rules);
+        if self.network.resumed_from(parent).is_some() {
+            self.books.timers.resume();
+        }
         self.books.timers.witness(leader, inputs.ahead_ms, self.now_ms != parent_ms);
         self.books.streams.iter_mut().for_each(|it| it.wait(step_ms));
         self.books.returns.age(self.books.timers.elapsed_ms(), &self.books.entry_counts);

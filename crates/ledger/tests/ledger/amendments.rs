@@ -37,21 +37,21 @@ pub fn chartered() -> World {
     })
 }
 
-fn step(signed: &Arc<Signed<Amendment>>) -> Step {
+pub fn step(signed: &Arc<Signed<Amendment>>) -> Step {
     Step::Amendment { signed: signed.clone(), executed_by: None }
 }
 
 impl World {
-    fn passed<T: Motion>(&self, motion: T) -> Signed<T> {
+    pub fn passed<T: Motion>(&self, motion: T) -> Signed<T> {
         Signed::by(motion, &self.network, &[0, 1, 2].map(key)).unwrap()
     }
 
-    fn amendment(&self, round: u32, change: Change) -> Arc<Signed<Amendment>> {
+    pub fn amendment(&self, round: u32, change: Change) -> Arc<Signed<Amendment>> {
         self.passed(Amendment::after(&self.network, round, vec![change])).into()
     }
 
     /// Adds a final block with only this step, if that verifies.
-    fn try_step(&mut self, shard: u16, step: Step) -> Result<(), InvalidInputs> {
+    pub fn try_step(&mut self, shard: u16, step: Step) -> Result<(), InvalidInputs> {
         let inputs = Inputs { amendment: Some(step.into()), ..Inputs::default() };
         let state = self.ledgers[usize::from(shard)].settled();
         let verified = inputs.verify(state.next_network(), ShardId(shard), &[], &mut rng())?;
@@ -82,15 +82,15 @@ impl World {
         self.amend(shards, Change::Admit { shard: ShardId(1), key, recovery, limits: LIMITS })
     }
 
-    fn next_epochs(&self) -> Vec<u32> {
+    pub fn next_epochs(&self) -> Vec<u32> {
         self.ledgers.iter().map(|ledger| ledger.settled().next_network().epoch()).collect()
     }
 
     /// A shard's word for its amendments after `epoch`.
-    fn enactment(&self, shard: u16, epoch: u32) -> Enactment {
+    pub fn enactment(&self, shard: u16, epoch: u32) -> Enactment {
         let ledger = &self.ledgers[usize::from(shard)];
         let proof = ledger.prove_books(&self.tip(ShardId(shard)).certificate);
-        Enactment { amendments: ledger.network().amendments_after(epoch), proof }
+        Enactment { amendments: ledger.network().amendments_after(epoch), proof: Some(proof) }
     }
 }
 
@@ -136,7 +136,10 @@ fn a_fence_bars_its_round_and_the_earlier_ones_but_not_the_next() {
         world.try_step(0, Step::Fence(world.passed(rounds[round].motion.fence()))).unwrap();
     }
     world.play("restart 0");
-    assert_eq!(world.enactment(0, 0).proof.roots.rest.fence, Some(rounds[1].motion.fence()));
+    assert_eq!(
+        world.enactment(0, 0).proof.unwrap().roots.rest.fence,
+        Some(rounds[1].motion.fence().shown())
+    );
     for (signed, epoch) in rounds.iter().zip([0, 0, 1]) {
         world.try_step(0, step(signed)).unwrap();
         assert_eq!(world.next_epochs()[0], epoch);

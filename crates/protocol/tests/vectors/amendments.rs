@@ -21,7 +21,7 @@ const SEATED: &str = "new rules, timing and addresses, and a change of seat";
 const LIMITS: Limits = Limits { accounts: 5_000, records: 600, issued: Amount(70_000) };
 
 /// Keys 0 to 3 are the first council's.
-fn key(number: u64) -> SecretKey {
+pub fn key(number: u64) -> SecretKey {
     SecretKey::generate(&mut ChaCha8Rng::seed_from_u64(5_000 + number))
 }
 
@@ -40,7 +40,7 @@ fn charter() -> Charter {
     }
 }
 
-fn chartered(plain: &Mint) -> Mint {
+pub fn chartered(plain: &Mint) -> Mint {
     plain.with_manifest(|manifest| *manifest = manifest.clone().with_charter(charter()))
 }
 
@@ -57,7 +57,7 @@ fn signed(motion: Amendment, members: &[u16]) -> Signed<Amendment> {
     Signed { signatures: members.iter().map(sign).collect(), motion }
 }
 
-fn passed(network: &Network, changes: Vec<Change>) -> Signed<Amendment> {
+pub fn passed(network: &Network, changes: Vec<Change>) -> Signed<Amendment> {
     signed(Amendment::after(network, 0, changes), &[0, 1, 3])
 }
 

@@ -82,6 +82,14 @@ fn generate() -> Vec<Value> {
         "signature",
         &unanimous(question(resumed.0.into(), 2)).to_file(),
     );
+    cases.manifest = crate::halts::RESUMED;
+    let [before, _, after] = crate::halts::epochs(&mint);
+    let [before, after] = [before, after].map(|mint| Lapse {
+        epoch: mint.network.epoch(),
+        ..signed(&mint, question(2, 1), |_| vec![])
+    });
+    cases.garbled("from before a resume by amendment", "undone", &before.to_file());
+    cases.add("from after it", &after.to_file(), "proves", proved(&after.question, vec![id(0)]));
     cases.manifest = amendments::AMENDED;
     let [.., amended] = amendments::epochs(&mint);
     let admitted =

@@ -9,6 +9,7 @@ mod credits;
 mod epochs;
 mod forged;
 mod genuine;
+mod halts;
 mod lapses;
 mod manifests;
 mod mint;
@@ -63,8 +64,10 @@ fn generate() -> Value {
     cases.manifest = manifests::RESUMED;
     resumes::add(&mut cases, &mint, &resumed);
     amendments::add_receipts(&mut cases, &mint);
+    halts::add_receipts(&mut cases, &mint);
     let mut manifests = manifests::all(&mint.network, &odd.network, &resumed.network);
     manifests.extend(amendments::manifests(&mint));
+    manifests.extend(halts::manifests(&mint));
     json!({ "manifests": manifests, "receipts": cases.list })
 }
 
@@ -118,6 +121,7 @@ fn step(error: ReceiptError) -> &'static str {
 fn step_of(error: ProofError) -> &'static str {
     match error {
         ProofError::Path => "path",
+        ProofError::Undone => "undone",
         ProofError::Chain => "chain",
         ProofError::Shard => "shard",
         ProofError::Epoch => "epoch",

@@ -1,7 +1,8 @@
-//! Receipts from before, between and after two resumes of shard 0.
+//! Receipts from before, between and after two resumes of shard 0 in format 1.
 
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, CooperativeId, Receipt, Request, RequestId, Resume, ShardId,
+    AccountChange, AccountId, Action, CooperativeId, OldResume, Receipt, Request, RequestId,
+    ShardId,
 };
 
 use crate::{
@@ -10,7 +11,7 @@ use crate::{
 };
 
 pub fn resumed(mint: &Mint) -> Mint {
-    let resume = |(shard, view)| Resume {
+    let resume = |(shard, view)| OldResume {
         shard: ShardId(shard),
         height: view - 90,
         view,
@@ -38,7 +39,7 @@ pub fn add(cases: &mut Cases, original: &Mint, twice: &Mint) {
     cases.valid("a block after both resumes", &in_view(twice, 701));
 }
 
-fn in_view(mint: &Mint, view: u64) -> Receipt {
+pub fn in_view(mint: &Mint, view: u64) -> Receipt {
     let freeze = Action::Account(AccountId::new(0, 1), AccountChange::Freeze);
     let mut receipt =
         mint.commit(Request::new(CooperativeId(0), RequestId([1; 16]), 1_000, freeze));

@@ -134,6 +134,7 @@ impl Chain {
     /// Moves `known` on to the tip's epoch, and to that of a term which has just begun, if it is behind.
     pub fn share_epoch(&self, known: &LiveNetwork) {
         if self.tip().epoch() > known.proved().epoch()
+            && self.ledger.network().takes_the_word_of(self.tip().shard)
             && let Some(proof) = self.certified_books()
         {
             known.adopt(&Arc::new(self.ledger.network().proved_by(proof)));

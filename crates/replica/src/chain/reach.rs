@@ -62,14 +62,7 @@ impl Chain {
 
     /// The view of that shard's latest block that proves a delivery in our log beyond the tip, or 0.
     /// A restart can take from all seven replicas the news that such a delivery is final.
-    ///
-    /// The log may be older than the manifest, and have a proof that a resume has voided. So after a
-    /// resume it counts only once the final state has a later proof.
     pub fn logged_view_of(&self, shard: ShardId) -> u64 {
-        let seen_view = self.ledger.settled().seen_view(shard);
-        if self.ledger.network().resumes(shard).any(|resume| resume.view >= seen_view) {
-            return 0;
-        }
         let logged = self.candidates.values().filter(|candidate| candidate.logged.is_some());
         let deliveries = logged.flat_map(|candidate| &candidate.block.inputs.deliveries);
         deliveries.filter(|it| it.source == shard).map(|it| it.view).max().unwrap_or(0)

@@ -126,8 +126,8 @@ pub enum PeerMessage {
     Waiting(Waiting),
     /// Asks the leader of this view to send its block again.
     WantProposal(u64),
-    /// The sender has started, and asks another shard how far its own had got under this signing id.
-    WantReach(Digest),
+    /// The sender has started, and asks another shard how far its own had got.
+    WantReach,
     /// The answer: how far it has seen the asker's shard get with it.
     Seen(Reach),
     /// The latest notarization that the sender has beyond its tip, for a peer that has started.

@@ -105,6 +105,11 @@ pub fn is_retired(folder: &Path) -> bool {
     folder.join(RETIRED).exists()
 }
 
+/// Lets a folder that has been given a fresh key run again.
+pub fn end_retirement(folder: &Path) {
+    _ = fs::remove_file(folder.join(RETIRED));
+}
+
 /// Where the replica in `folder` keeps its history.
 pub fn archive_location(folder: &Path) -> Result<String, Error> {
     let settings: Settings = load(&folder.join("replica.toml"), |text| toml::from_str(text))?;
@@ -130,15 +135,21 @@ pub struct Folder {
 impl Folder {
     /// Reads the key, the settings and the manifest. It changes nothing.
     pub fn open(path: &Path) -> Result<Self, Error> {
+        Self::open_as(path, None)
+    }
+
+    /// The same, but for `seat` if the manifest does not list the key.
+    pub fn open_as(path: &Path, seat: Option<ReplicaId>) -> Result<Self, Error> {
         let key: SecretKey = load(&path.join("key"), |text| text.parse().map_err(|_| "not a key"))?;
         let settings: Settings = load(&path.join("replica.toml"), |text| toml::from_str(text))?;
         let network = load(&path.join(settings.network), Network::from_toml)?;
-        let id = network.last_entry_of(&key.public()).map(|it| it.id).ok_or_else(|| {
-            bad_file(
-                &path.join("key"),
-                "this is not the key of any replica in the manifest, nor of a nominee",
-            )
-        })?;
+        let id =
+            network.last_entry_of(&key.public()).map(|it| it.id).or(seat).ok_or_else(|| {
+                bad_file(
+                    &path.join("key"),
+                    "this is not the key of any replica in the manifest, nor of a nominee",
+                )
+            })?;
         let parse_opening = |text: &str| OpeningBalances::from_csv(text.as_bytes());
         let opening = match network.genesis().opening {
             Opening::Imported { .. } => Some(load(&path.join(settings.opening), parse_opening)?),

@@ -20,8 +20,8 @@ pub(crate) struct Steps {
     rekeys: Vec<Rekey>,
 }
 
-fn rank(fence: Fence) -> (u32, u32) {
-    (fence.number, fence.round)
+fn rank(amendment: &Signed<Amendment>) -> (u32, u32) {
+    (amendment.motion.number, amendment.motion.round)
 }
 
 impl Steps {
@@ -53,14 +53,16 @@ impl Steps {
 
     /// Keeps a submitted step if it is new and true, and returns whether it did.
     pub fn take(&mut self, step: &Step, rng: &mut impl CryptoRng) -> bool {
-        let (offered, held) = match step {
+        let is_held = match step {
             Step::Rekey(_) => return false,
-            Step::Fence(signed) => (signed.motion, self.fence.as_ref().map(|it| it.motion)),
+            Step::Fence(signed) => {
+                self.fence.as_ref().is_some_and(|it| it.motion.covers(&signed.motion))
+            }
             Step::Amendment { signed, .. } => {
-                (signed.motion.fence(), self.amendment.as_ref().map(|it| it.motion.fence()))
+                Some(rank(signed)) <= self.amendment.as_deref().map(rank)
             }
         };
-        if Some(rank(offered)) <= held.map(rank) || step.check(&self.known, rng).is_err() {
+        if is_held || step.check(&self.known, rng).is_err() {
             return false;
         }
         match step {
@@ -84,12 +86,14 @@ impl Steps {
                 next.amendment().filter(|it| it.motion.check_turn(network).is_ok())?.clone();
             let mut executed_by = None;
             if signed.motion.is_barred_by(fence) {
-                executed_by = Some(self.known.enactment(next.epoch())?.into());
+                let enactment = self.known.enactment(next.epoch())?;
+                executed_by = Some(fence?.yields_to(&enactment).then_some(enactment)?.into());
             }
             return Some(Step::Amendment { signed, executed_by });
         }
         let is_news = |it: &&Signed<Fence>| {
-            it.motion.check_turn(network).is_ok() && Some(rank(it.motion)) > fence.map(rank)
+            it.motion.check_turn(network).is_ok()
+                && fence.is_none_or(|fence| !fence.covers(&it.motion))
         };
         if let Some(signed) = self.fence.as_ref().filter(is_news) {
             return Some(Step::Fence(signed.clone()));

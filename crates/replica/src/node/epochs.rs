@@ -94,8 +94,16 @@ impl Node {
         }
     }
 
+    /// Follows anyone's enactment, unless it rests on the word of a shard that our fence leaves out.
+    pub(super) fn learn(&mut self, enactment: &Enactment) -> Result<(), AmendmentError> {
+        match self.chain.ledger().settled().fence() {
+            Some(fence) if !fence.yields_to(enactment) => Ok(()),
+            _ => self.host.network.learn(enactment, &mut self.rng),
+        }
+    }
+
     pub(super) fn on_amended(&mut self, sender: ReplicaId, enactment: &Enactment) {
-        match self.host.network.learn(enactment, &mut self.rng) {
+        match self.learn(enactment) {
             Ok(()) => {}
             Err(AmendmentError::Early { .. }) => self.tell_epoch(sender),
             Err(_) => self.host.setbacks.dropped("malformed", 1),
@@ -104,7 +112,11 @@ impl Node {
 
     /// Takes a step from a client, and passes it on to the other leaders.
     pub(super) fn on_submitted_step(&mut self, step: Box<Step>) {
-        if self.mempool.steps.take(&step, &mut self.rng) {
+        // The only shard that has executed it may be lost, and then tells nobody.
+        if let Step::Amendment { signed, executed_by: Some(mut enactment) } = *step {
+            enactment.amendments.insert(0, signed);
+            _ = self.learn(&enactment);
+        } else if self.mempool.steps.take(&step, &mut self.rng) {
             self.post.to_shard(&PeerMessage::Step(step));
         }
     }

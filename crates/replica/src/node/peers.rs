@@ -3,7 +3,7 @@
 use futures::FutureExt;
 use tallyport_archive::history::{Custody, Offer, Reach, Want};
 
-use tallyport_protocol::{Digest, Frame, ReplicaId, SignedRequest, Slice, decode, wire::Chunk};
+use tallyport_protocol::{Frame, ReplicaId, SignedRequest, Slice, decode, term, wire::Chunk};
 
 use super::{Done, Node, chores::Asker, forks};
 use crate::{
@@ -45,7 +45,7 @@ impl Node {
                 self.post
                     .deliver(self.relay.subscribe(&self.host, past, is_voting, sender, wanted));
             }
-            PeerMessage::WantReach(signing_id) => self.on_want_reach(sender, signing_id),
+            PeerMessage::WantReach => self.on_want_reach(sender),
             PeerMessage::Seen(seen) => self.sync.on_seen(sender, seen),
             PeerMessage::Proofs(blocks) => {
                 self.relay.take_proofs(sender, blocks, self.host.clock.elapsed(), &mut self.rng);
@@ -95,8 +95,7 @@ impl Node {
             Tags(view, tags) => self.relay.keep_tags(peer, view, tags),
             Final(finalization) => self.on_finalization(*finalization),
             Step(step) => _ = mempool.steps.take(&step, rng),
-            Subscribe(_) | Proofs(_) | WantReach(_) | Seen(_) | Epoch(_) | Amended(_)
-            | Rekeys(_) => {}
+            Subscribe(_) | Proofs(_) | WantReach | Seen(_) | Epoch(_) | Amended(_) | Rekeys(_) => {}
 
             Rejoin(nonce) => {
                 if sync.on_rejoining(peer) {
@@ -149,13 +148,14 @@ impl Node {
         }
     }
 
-    /// Under another signing id, a proof that we have verified may be of a block that a resume has
-    /// voided. The final state has none of those, or the resume would have been refused.
-    fn on_want_reach(&mut self, sender: ReplicaId, signing_id: Digest) {
+    /// A proof that we have verified may be of a block that a resume has since undone. The final state has none of
+    /// those, or the resume would have been refused. We know of the resume, since it names the sender's key.
+    fn on_want_reach(&mut self, sender: ReplicaId) {
         let (Self { host, post, chain, relay, .. }, shard) = (self, sender.shard);
-        let is_same = signing_id == host.network.signing_id(shard, u64::MAX);
-        let view =
-            if is_same { relay.heard_view(shard).max(chain.logged_view_of(shard)) } else { 0 };
+        let is_kept =
+            |&view: &u64| host.network.check_kept(shard, term::epoch_of_view(view), view).is_ok();
+        let views = [relay.heard_view(shard), chain.logged_view_of(shard)];
+        let view = views.into_iter().filter(is_kept).max().unwrap_or(0);
         post.deliver([Envelope::to_outsider(
             sender,
             PeerMessage::Seen(chain.seen_of(shard, view)),

@@ -22,7 +22,6 @@ impl Node {
             equivocations: self.consensus.caught(),
             work: self.inspection.work().clone(),
             held_back: held_back.filter(|&(who, _)| asker.may_read(who)).collect(),
-            resumes: self.host.network.resumes_digest(),
             ready_nominees: self.term.ready_nominees(clock.elapsed()),
             fork: self.halt.fork.clone(),
             rekeys: asker

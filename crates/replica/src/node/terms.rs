@@ -106,6 +106,16 @@ impl Node {
             })
     }
 
+    /// Whether the shard has resumed under other keys. This replica may have blocks which that has undone.
+    pub(super) fn is_from_before_a_resume(&self) -> bool {
+        let Host { network, key, me, .. } = &self.host;
+        network.resumes(me.shard).next_back().is_some_and(|(epoch, resume)| {
+            self.chain.tip().epoch() < *epoch
+                && !resume.keys.contains(key)
+                && network.at(*epoch).is_ok_and(|then| then.last_entry_of(key).is_some())
+        })
+    }
+
     pub(super) fn remind_of_term(&mut self, now: Duration) {
         let Host { network, me, .. } = &self.host;
         let is_due = self.chain.is_between_terms() || self.term.reminded + REMINDER <= now;

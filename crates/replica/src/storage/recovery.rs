@@ -3,7 +3,7 @@
 //! | File | Holds | If it is lost |
 //! |---|---|---|
 //! | `format-2` | Nothing. It is the [mark](format::MARK) of the other files' format | Written again |
-//! | `identity` | The shard's [signing id](Network::signing_id) in this format, and the replica's id | Written again, unless the log or the history is another's |
+//! | `identity` | The shard's [signing id](Network::signing_id) or its latest resume, and the replica's id | Written again, unless the log or the history is another's |
 //! | `log*` | [`Record`]s: blocks, certificates, and the engine's journal | Amnesia |
 //! | `snapshot` | A certified header, and the state after it | Fetched from peers, or read again if it could not be |
 //! | `history*` | The newest segments of history | Read from the archive, or refilled from peers |
@@ -24,16 +24,16 @@ use tallyport_ledger::Ledger;
 use tallyport_net::Clock;
 use tallyport_protocol::{
     Block, Certificate, Certified, Digest, Domain, Header, Network, OpeningBalances, ReplicaId,
-    ShardId, decode, decode_first, decode_within, encode, format, with_encoding,
+    ShardId, decode, decode_first, decode_within, encode, format, term, with_encoding,
 };
 use tallyport_store::{Disk, Fingerprint, Log, LogConfig, Position, Replay, StoreError, Writer};
 
 use crate::{
     Error, Limits,
-    chain::{Chain, Finalization, Finalized, Notarization, Proved},
+    chain::{Chain, Finalization, Finalized, Notarization, Proved, TermStart},
     consensus::engine::{Entries, Entry, format_1},
     host::chores::Aside,
-    upgrade::Aftercare,
+    upgrade::{Aftercare, OldChain},
 };
 
 /// What this replica once held in memory is never too large to load. Whoever else can write to its
@@ -123,7 +123,7 @@ pub(crate) async fn mark_format(disk: &Arc<dyn Disk>) -> Result<(), StoreError> 
     disk.replace(format::MARK, Bytes::new()).await
 }
 
-/// Whose a disk is: a shard's latest signing id, and one of its replicas.
+/// Whose a disk is: a shard's signing id or the amendment that last resumed it, and one of its replicas.
 ///
 /// So a disk from before its shard's resume is another's, since it may have the lost blocks. So is
 /// one from after a resume that the manifest lacks.
@@ -132,7 +132,8 @@ pub(crate) struct Identity(Digest, ReplicaId);
 
 impl Identity {
     pub fn of(network: &Network, me: ReplicaId) -> Self {
-        Self(OWNER_DOMAIN.hash(&Self::of_format_1(network, me).0), me)
+        let origin = network.last_resume(me.shard).unwrap_or(Self::of_format_1(network, me).0);
+        Self(OWNER_DOMAIN.hash(&origin), me)
     }
 
     pub fn of_format_1(network: &Network, me: ReplicaId) -> Self {
@@ -280,6 +281,8 @@ pub(crate) async fn replay(
 ) -> Result<Replayed, Error> {
     let saved = history.read_replaceable(SNAPSHOT).await?;
     let is_snapshot_unread = saved.as_ref().is_some_and(Bytes::is_empty);
+    let resumed =
+        saved.as_ref().and_then(|bytes| resumed_from_format_1(network, me.shard, bytes, rng));
     let saved = saved.filter(|bytes| !is_of_format_1(bytes));
     let saved = saved.map(|bytes| load_snapshot(network, me.shard, &bytes, OWN_ROOM_BYTES, rng));
     if matches!(saved, Some(None)) {
@@ -288,7 +291,7 @@ pub(crate) async fn replay(
     let aftercare = Aftercare::open(disk, history).await?;
     let mut chain = match saved.flatten() {
         Some((ledger, certificate)) => Chain::new(ledger, Some(certificate)),
-        None => match aftercare.term_start(network, me.shard, opening.as_ref(), rng)? {
+        None => match resumed.or(aftercare.term_start(network, me.shard, opening.as_ref(), rng)?) {
             Some(start) => Chain::begin_term(start),
             None => {
                 let ledger = Ledger::genesis(network.clone(), me.shard, opening.as_ref())?;
@@ -337,6 +340,19 @@ pub(crate) async fn replay(
     entries.trim(chain.floor_view());
     chain.share_epoch(history.archive().live_network());
     Ok(Replayed { chain, entries, checkpoint, rest, is_snapshot_unread, aftercare })
+}
+
+/// What a shard begins from, if this snapshot is of format 1 and a resume names its block. The resume ends that format.
+fn resumed_from_format_1(
+    network: &Arc<Network>,
+    shard: ShardId,
+    snapshot: &[u8],
+    rng: &mut impl CryptoRng,
+) -> Option<TermStart> {
+    let header = decode_first(&mut &*snapshot).ok().filter(|it: &Header| it.format() == 1)?;
+    let view = term::first_view(network.resumed_from(&header)?);
+    let ledger = OldChain::load(network, shard, snapshot, OWN_ROOM_BYTES, rng)?.converted();
+    Some(TermStart { view, ledger, unproved: Vec::new() })
 }
 
 /// Applies a certificate of the log's, unless the snapshot that its blocks follow is lost.

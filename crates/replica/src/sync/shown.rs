@@ -45,7 +45,9 @@ pub(crate) enum Showing {
 /// Whether a header is of the shard as it is now. One from before a resume may still verify, and be of
 /// a branch that the resume has given up.
 pub(crate) fn is_current(Host { network, me, .. }: &Host, header: &Header) -> bool {
-    header.shard == me.shard && network.resumes(me.shard).all(|resume| resume.view < header.view)
+    let old = network.manifest().resumes.iter().filter(|it| it.shard == me.shard).map(|it| it.view);
+    let mut resumed = old.chain(network.resumes(me.shard).map(|(_, it)| it.view));
+    header.shard == me.shard && resumed.all(|view| view < header.view)
 }
 
 impl Synchronizer {

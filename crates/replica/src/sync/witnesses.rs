@@ -22,7 +22,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_net::Rights;
-use tallyport_protocol::{CooperativeId, Digest, FAULTS, Network, REPLICAS, ReplicaId, ShardId};
+use tallyport_protocol::{CooperativeId, FAULTS, Network, REPLICAS, ReplicaId, ShardId};
 
 use crate::{
     chain::{Chain, Reach},
@@ -49,7 +49,6 @@ const TICKS: usize = 4;
 
 pub(super) struct Witnesses {
     me: ShardId,
-    signing_id: Digest,
     patience: Duration,
     gateway_time: Duration,
     /// Since when silence counts.
@@ -74,7 +73,6 @@ impl Witnesses {
         let round_trip = Duration::from_millis(network.timing().round_trip_ms.into());
         Self {
             me,
-            signing_id: network.signing_id(me, u64::MAX),
             patience: PATIENCE + round_trip * DIAL_ROUND_TRIPS,
             gateway_time: GATEWAY_TIME + round_trip * 2,
             began: None,
@@ -104,8 +102,7 @@ impl Witnesses {
         self.next = asked.last().map_or(self.next, |shard| shard.index() + 1);
         let outsiders = asked.into_iter().map(|shard| {
             let silent = (0..).zip(&self.seen[shard.index()]).filter(|(_, seen)| seen.is_none());
-            let question = PeerMessage::WantReach(self.signing_id);
-            Envelope::Outsiders(shard, silent.map(|it| it.0).collect(), question)
+            Envelope::Outsiders(shard, silent.map(|it| it.0).collect(), PeerMessage::WantReach)
         });
         outsiders.collect()
     }

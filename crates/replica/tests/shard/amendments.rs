@@ -13,8 +13,9 @@ use tallyport_archive::{Archive, MemoryStore};
 use tallyport_ledger::Ledger;
 use tallyport_net::{ClientId, Event, Peer};
 use tallyport_protocol::{
-    Amendment, Certificate, Change, CooperativeId, Council, Enactment, Inputs, Limits, Motion,
-    Network, REPLICAS, SecretKey, ShardId, Signed, Step, Verified, encode, wire::ToReplica,
+    Amendment, Certificate, Change, CooperativeId, Council, Enactment, Header, Inputs, Limits,
+    Motion, Network, OldResume, REPLICAS, SecretKey, ShardId, Signed, Step, Verified, encode,
+    wire::ToReplica,
 };
 use tallyport_replica::messages::PeerMessage;
 use tokio::time::sleep;
@@ -29,6 +30,10 @@ const SECOND: Duration = Duration::from_secs(1);
 
 fn member() -> SecretKey {
     SecretKey::generate(&mut StdRng::seed_from_u64(77))
+}
+
+pub fn fresh_keys() -> [SecretKey; REPLICAS] {
+    std::array::from_fn(|it| SecretKey::generate(&mut StdRng::seed_from_u64(900 + it as u64)))
 }
 
 impl Shard {
@@ -47,6 +52,25 @@ impl Shard {
             Vec::from_iter(cooperatives.map(|cooperative| Change::Limits { cooperative, limits }));
         changes.push(Change::Council(Council::new(vec![member().public()])));
         network.amended(self.passed(network, Amendment::after(network, 0, changes)).into()).unwrap()
+    }
+
+    /// The network once a shard has resumed from this block, under [fresh keys](fresh_keys).
+    pub fn resumed(&self, block: &Header) -> Network {
+        let founded = self.next(&self.wires.network, 100);
+        let halt = (founded.shards().len() > 1).then_some(Change::Halt { shard: block.shard });
+        let resume = Change::resume(block, fresh_keys().map(|it| it.public()));
+        halt.into_iter().chain([resume]).fold(founded, |network, change| {
+            network
+                .amended(self.passed(&network, Amendment::after(&network, 0, vec![change])).into())
+                .unwrap()
+        })
+    }
+
+    /// The same, as format 1 recorded it.
+    pub fn resumed_of_old(&self, block: &Header) -> Network {
+        let &Header { shard, height, view, .. } = block;
+        let resume = OldResume { shard, height, view, block: block.digest(), vouchers: Vec::new() };
+        self.wires.network.edited(|it| it.resumes.push(resume)).unwrap()
     }
 
     /// Gives a step to replica 0 alone.
@@ -70,7 +94,11 @@ impl Shard {
 
     /// The other shard's word that it has executed all of a network's amendments.
     fn enacted_elsewhere(&self, network: &Network) -> Enactment {
-        let mut ledger = Ledger::genesis(self.wires.network.clone(), OTHER, None).unwrap();
+        self.enacted_by(OTHER, network)
+    }
+
+    pub fn enacted_by(&self, shard: ShardId, network: &Network) -> Enactment {
+        let mut ledger = Ledger::genesis(self.wires.network.clone(), shard, None).unwrap();
         for epoch in 1..=network.epoch() + 1 {
             let amendment = network.at(epoch).ok().map(|it| last_step(it).into());
             let inputs = Inputs { amendment, ..Inputs::default() };
@@ -81,10 +109,11 @@ impl Shard {
             ));
         }
         let digest = ledger.header().finalize_vote().digest(network);
-        let signatures =
-            std::array::from_fn(|it| self.wires.keyring.replicas[REPLICAS + it].sign(&digest));
+        let signatures = std::array::from_fn(|it| {
+            self.wires.keyring.replicas[shard.index() * REPLICAS + it].sign(&digest)
+        });
         let proof = ledger.prove_books(&Certificate { signers: 31, signatures });
-        Enactment { amendments: network.amendments_after(0), proof }
+        Enactment { amendments: network.amendments_after(0), proof: Some(proof) }
     }
 
     /// Has one replica of the other shard tell one of ours.
@@ -145,8 +174,8 @@ async fn a_fenced_shard_follows_another_that_won_the_race_and_no_liar_that_says_
     let genesis = &shard.wires.network;
     let first = shard.next(genesis, 100);
     let fence = first.amendment().unwrap().motion.fence();
-    shard.offer(Step::Fence(shard.passed(genesis, fence))).await;
-    assert_eq!(shard.status(0).await.books.rest.fence, Some(fence));
+    shard.offer(Step::Fence(shard.passed(genesis, fence.clone()))).await;
+    assert_eq!(shard.status(0).await.books.rest.fence, Some(fence.shown()));
 
     shard.offer(last_step(&first)).await;
     let truth = shard.enacted_elsewhere(&shard.next(&first, 100));

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyport_archive::MemoryStore;
-use tallyport_protocol::{Digest, Outcome::Committed, REPLICAS, Resume, catalog::SEGMENT_AGE_MS};
+use tallyport_protocol::{Outcome::Committed, catalog::SEGMENT_AGE_MS};
 use tallyport_replica::Limits;
 use tallyport_store::{Disk, MemoryDisk};
 use tokio::time::sleep;
@@ -47,18 +47,19 @@ async fn another_replicas_disk_is_refused_and_still_serves_its_owner() {
 #[tokio::test(start_paused = true)]
 async fn so_is_a_disk_with_the_blocks_that_a_resume_has_voided() {
     let mut shard = Shard::new(0).await;
-    let resume =
-        Resume::after(&shard.status(0).await.tip.unwrap().header, vec![Digest::ZERO; REPLICAS]);
+    let kept = shard.status(0).await.tip.unwrap().header;
     assert_eq!(shard.pay().await, Some(Committed));
     ALL.for_each(|index| shard.kill(index));
-    let resumed = shard.wires.network.resumed([resume]).unwrap();
-    shard.wires = Wires::new(resumed, shard.wires.keyring.clone(), Duration::ZERO);
-    for disk in nameless(&shard.disks[6]).await {
-        shard.disks[6] = disk;
-        shard.start(6);
-        sleep(START).await;
-        assert!(shard.has_stopped(6), "it runs with a payment that was voided");
-        shard.kill(6);
+    let disk = shard.disks[6].clone();
+    for resumed in [shard.resumed(&kept), shard.resumed_of_old(&kept)] {
+        shard.wires = Wires::new(resumed, shard.wires.keyring.clone(), Duration::ZERO);
+        for disk in nameless(&disk).await {
+            shard.disks[6] = disk;
+            shard.start(6);
+            sleep(START).await;
+            assert!(shard.has_stopped(6), "it runs with a payment that was voided");
+            shard.kill(6);
+        }
     }
 }
 
@@ -86,12 +87,27 @@ async fn even_if_it_has_lost_its_log_too() {
         assert!(!shard.has_stopped(6), "it refuses history that is true");
 
         ALL.for_each(|index| shard.kill(index));
-        let resume = Resume::after(&tip, vec![Digest::ZERO; REPLICAS]);
-        let resumed = shard.wires.network.resumed([resume]).unwrap();
-        shard.wires = Wires::new(resumed, shard.wires.keyring.clone(), Duration::ZERO);
-        shard.disks[6] = nameless;
-        shard.start(6);
-        sleep(START).await;
-        assert!(shard.has_stopped(6), "it runs with payments that were voided {age_ms} ms later");
+        for resumed in [shard.resumed(&tip), shard.resumed_of_old(&tip)] {
+            shard.wires = Wires::new(resumed, shard.wires.keyring.clone(), Duration::ZERO);
+            shard.disks[6] = Arc::new(nameless.copy());
+            shard.start(6);
+            sleep(START).await;
+            assert!(
+                shard.has_stopped(6),
+                "it runs with payments that were voided {age_ms} ms later"
+            );
+            shard.kill(6);
+        }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_still_runs_stops_when_it_hears_of_the_resume() {
+    let shard = Shard::new(0).await;
+    let kept = shard.status(0).await.tip.unwrap().header;
+    assert_eq!(shard.pay().await, Some(Committed));
+    let news = shard.resumed(&kept).enactment(0).unwrap();
+    shard.wires.deliver(6, tallyport_net::Event::Amended(news.into()));
+    sleep(START).await;
+    assert!(shard.has_stopped(6));
 }

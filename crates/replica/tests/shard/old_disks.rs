@@ -13,8 +13,8 @@ use tallyport_archive::{MemoryStore, Store};
 use tallyport_ledger::Ledger;
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
-    Digest, Inputs, Outcome::Committed, Resume, Verified, Vote, VoteKind, catalog::SEGMENT_AGE_MS,
-    decode, encode, leaders,
+    Digest, Inputs, Outcome::Committed, Verified, Vote, VoteKind, catalog::SEGMENT_AGE_MS, decode,
+    encode, leaders,
 };
 use tallyport_replica::{
     Limits,
@@ -167,9 +167,9 @@ pub fn testify(shard: &Shard, witnesses: Range<u8>, seen: Reach) {
     });
 }
 
-/// What these real replicas tell one of the other shard that has started under this signing id.
-async fn answers(shard: &Shard, asked: Range<u8>, signing_id: Digest) -> Vec<Reach> {
-    let (from, question) = (PARTICIPANT.replica(0), encode(&PeerMessage::WantReach(signing_id)));
+/// What these real replicas tell one of the other shard that has started.
+async fn answers(shard: &Shard, asked: Range<u8>) -> Vec<Reach> {
+    let (from, question) = (PARTICIPANT.replica(0), encode(&PeerMessage::WantReach));
     for to in asked {
         shard.wires.deliver(to, Event::Frame(Peer::Replica(from), question.clone().into()));
     }
@@ -214,7 +214,7 @@ async fn or_one_whose_batch_was_acknowledged() {
     assert_eq!(shard.status(0).await.streams[1].received, 1);
 
     // This is the real shard's own answer to the same question.
-    let seen = answers(&shard, 0..1, shard.wires.network.id()).await;
+    let seen = answers(&shard, 0..1).await;
     assert_eq!(seen, [Reach { sent: 1, received: 0, view }]);
 
     kill_the_rest(&mut shard);
@@ -512,17 +512,24 @@ async fn a_real_shard_names_that_view_after_a_restart_even_if_it_has_lost_the_ce
         ALL.for_each(|index| shard.kill(index));
         ROLLED_BACK.for_each(|index| shard.start(index));
         sleep(MS * 100).await;
-        let seen = answers(&shard, ROLLED_BACK, shard.wires.network.id()).await;
+        let seen = answers(&shard, ROLLED_BACK).await;
         assert_eq!(seen, [Reach { sent: is_final.into(), received: 0, view }; 3]);
     }
 }
 
-/// Two replicas may still lack the manifest that voids the block, and one liar would make them three.
+fn resume_of_the_other(shard: &Shard) -> tallyport_protocol::Enactment {
+    let genesis = Ledger::genesis(shard.wires.network.clone(), PARTICIPANT, None).unwrap();
+    shard.enacted_by(SHARD, &shard.resumed(genesis.header()))
+}
+
+/// Two replicas have verified a proof of a block that is undone, and one liar would make them three.
 #[tokio::test(start_paused = true)]
 async fn a_proof_that_it_has_not_acted_on_is_not_held_against_a_shard_that_has_resumed() {
     let shard = Shard::one_of_two().await;
     take_a_batch(&shard, false).await;
-    assert_eq!(answers(&shard, 0..2, Digest::ZERO).await, [Reach::default(); 2]);
+    let news = resume_of_the_other(&shard);
+    (0..2).for_each(|to| shard.wires.deliver(to, Event::Amended(news.clone().into())));
+    assert_eq!(answers(&shard, 0..2).await, [Reach::default(); 2]);
 }
 
 /// Nor by a replica that logged it, was down during the resume, and has yet to catch up. Two liars would make it three.
@@ -531,13 +538,12 @@ async fn nor_is_one_that_it_had_logged_before_it_got_the_new_manifest() {
     let mut shard = Shard::one_of_two().await;
     take_a_batch(&shard, false).await;
     ALL.for_each(|index| shard.kill(index));
-    let genesis = Ledger::genesis(shard.wires.network.clone(), PARTICIPANT, None).unwrap();
-    let resumed = shard.wires.network.resumed([Resume::after(genesis.header(), vec![])]).unwrap();
-    let signing_id = resumed.signing_id(PARTICIPANT, u64::MAX);
+    let resumed =
+        shard.wires.network.enacted(&resume_of_the_other(&shard), &mut rand::rng()).unwrap();
     shard.wires = Wires::new(resumed, shard.wires.keyring.clone(), Duration::ZERO);
     shard.start(0);
     sleep(MS * 100).await;
-    assert_eq!(answers(&shard, 0..1, signing_id).await, [Reach::default()]);
+    assert_eq!(answers(&shard, 0..1).await, [Reach::default()]);
 }
 
 /// `recalled` is what the other shard still knows of what it has seen.

@@ -6,7 +6,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use tallyport_net::{ClientId, Clock, Event, Peer, Rights};
 use tallyport_protocol::{
     Block, Certificate, Certified, CooperativeId, Digest, Fork, Header, Inputs, Keyring, Network,
-    Outcome::Committed, REPLICAS, Resume, ShardId, Vote, VoteKind, encode, wire::ToReplica,
+    Outcome::Committed, REPLICAS, ShardId, Vote, VoteKind, encode, wire::ToReplica,
 };
 use tallyport_replica::{Limits, format, messages::PeerMessage};
 use tokio::time::{Instant, sleep};
@@ -249,7 +249,7 @@ async fn nor_does_one_from_before_a_resume() {
     sleep(SECOND * 60).await;
     let lost = tip(&shard, 0).await;
     ALL.for_each(|index| shard.kill(index));
-    let resumed = shard.wires.network.resumed([Resume::after(&kept.header, vec![])]).unwrap();
+    let resumed = shard.resumed_of_old(&kept.header);
     shard.wires = Wires::new(resumed, shard.wires.keyring.clone(), Duration::ZERO);
     shard.disks = Default::default();
     for index in ALL {
@@ -263,6 +263,38 @@ async fn nor_does_one_from_before_a_resume() {
     let given_up = certify(network, keyring, Header { inputs: Digest::ZERO, ..kept.header });
     assert!(given_up.header.view < tip(&shard, 0).await.header.view);
     assert_stop_nothing(&mut shard, &[lost, given_up]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_one_that_an_amendment_has_undone_even_before_the_shard_has_a_new_block() {
+    let limits = Limits { snapshot_interval_bytes: 16 << 10, ..Limits::default() };
+    let mut shard = Shard::with(0, limits, Arc::new(Down)).await;
+    sleep(SECOND * 30).await;
+    let snapshot = shard.disks[0].read("snapshot").await.unwrap().unwrap();
+    let kept: Header = tallyport_protocol::decode_first(&mut &snapshot[..]).unwrap();
+    sleep(SECOND * 60).await;
+    let Wires { network, keyring, .. } = &*shard.wires;
+    let undone = [
+        tip(&shard, 0).await,
+        certify(network, keyring, Header { inputs: Digest::ZERO, ..kept.clone() }),
+    ];
+    let mut keyring = keyring.clone();
+    keyring.replicas = crate::amendments::fresh_keys().into();
+    ALL.for_each(|index| shard.kill(index));
+    shard.wires = Wires::new(shard.resumed(&kept), keyring, Duration::ZERO);
+    shard.disks = Default::default();
+    // Two of them get no backup, and must fetch the state.
+    for index in ALL {
+        let disk = &shard.disks[usize::from(index)];
+        if index < 5 {
+            disk.replace("snapshot", snapshot.clone()).await.unwrap();
+        }
+        format(disk.clone(), &limits).await.unwrap();
+        shard.start(index);
+        undone.iter().for_each(|it| show(&shard, index, it));
+    }
+    sleep(SECOND * 10).await;
+    assert_stop_nothing(&mut shard, &undone).await;
 }
 
 /// Each header is true, and comes before the replica can have its block.

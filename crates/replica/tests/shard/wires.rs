@@ -221,7 +221,7 @@ impl Links for End {
         match to {
             Peer::Replica(to) if to.shard != SHARD => match decode(&frame).unwrap() {
                 PeerMessage::Slice(slice) => wires.state().slices.push((to.index, *slice)),
-                PeerMessage::WantReach(_) => wires.state().asked.push((*index, to.index)),
+                PeerMessage::WantReach => wires.state().asked.push((*index, to.index)),
                 PeerMessage::Seen(seen) => wires.state().seen.push(seen),
                 _ => {}
             },

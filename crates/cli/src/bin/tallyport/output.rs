@@ -18,13 +18,15 @@ use tallyport::{
     folder::NetworkFolder,
 };
 use tallyport_protocol::{
-    Absence, CreditError, CreditProof, Digest, Equivocation, EquivocationError, Fork, ForkError,
-    Network, Receipt, ReceiptError, decode,
+    Absence, CreditError, CreditProof, Domain, Equivocation, EquivocationError, Fork, ForkError,
+    Network, Receipt, ReceiptError,
 };
 use tempfile::{Builder, TempPath};
 
 /// No more of a file is read. Only an export's and a backup are larger, and those are told by their start.
 const MAX_BYTES: u64 = 64 << 20;
+
+const BACKUP: Domain = Domain::new("tallyport backup file");
 
 /// What a file holds.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,11 +89,9 @@ impl Kind {
             Self::Plan => {
                 Some(format!("{:.16}", toml::from_str::<Plan>(text()?).ok()?.digest().to_string()))
             }
-            Self::Backup => {
-                let (signing_id, backup) = bytes.split_at_checked(size_of::<Digest>())?;
-                let id = decode::<Digest>(signing_id).ok()?.to_string();
-                backup.starts_with(b"tallyport backup ").then(|| format!("{id:.16}"))
-            }
+            Self::Backup => bytes
+                .starts_with(b"tallyport backup ")
+                .then(|| format!("{:.16}", BACKUP.hash(&bytes).to_string())),
             Self::Balances => bytes
                 .starts_with(b"account,balance,status,tallyport_network\n")
                 .then(|| "closing".into()),

@@ -37,6 +37,7 @@ pub fn run(args: &Args) -> Result<Answer> {
     }
     // A process that holds standard input is a supervisor, and has seen to this.
     let renewal = if args.exit_with_stdin { None } else { party::admit_replica(&args.folder)? };
+    crate::archive::resume::await_amendment(&args.folder)?;
     let ended = tallyport_replica::run(&args.folder);
     drop(renewal);
     if matches!(ended, Err(Error::HasRoomAgain(_))) {

@@ -11,8 +11,7 @@ use std::{
 use serde_json::Value;
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{Client, Config, health};
-use tallyport_known_issue::known_issue;
-use tallyport_protocol::{Network, ShardId};
+use tallyport_protocol::ShardId;
 use tokio::runtime::Runtime;
 
 use super::{
@@ -20,15 +19,16 @@ use super::{
     past::{Past, days_ago},
     verify::flip_a_bit,
 };
-use crate::harness::{Ran, Scratch, eventually};
+use crate::gateway::caller::Caller;
+use crate::harness::{OPENING, Ran, Scratch, eventually};
 
 const RUNBOOK: &str = include_str!("../../../../../docs/runbook.md");
 
 const LOST: ShardId = ShardId(0);
 
-/// Runs the runbook's `tallyport archive VERB`, with these variables set.
+/// Runs the runbook's `tallyport VERB`, with these variables set.
 fn follow(scratch: &Scratch, verb: &str, variables: &str) -> Ran {
-    let start = format!("tallyport archive {verb} ");
+    let start = format!("tallyport {verb} ");
     let line = RUNBOOK.lines().map(str::trim).find(|line| line.starts_with(&start)).unwrap();
     let usual = "DIR=tallyport-dev AUDITOR=tallyport-dev SHARD=0 STORE=tallyport-dev/archive";
     scratch.shell(&format!("{usual} {variables}; {line} --json"))
@@ -131,14 +131,15 @@ fn a_shard_that_lost_all_seven_disks_comes_back_with_all_that_it_certified() {
     let stranded = "transfer --from 1:1=1.00 --to 0:1=1.00";
     assert_eq!(scratch.abort_reason(stranded), "shard_unavailable");
 
-    let last = rebuild(&scratch, &mut load);
+    let last = rebuild(&scratch);
     scratch.run("archive resume rebuilt/0.backup").exits(2).says("--accept-loss-after");
-    follow(&scratch, "resume", "HEIGHT=1").exits(2).says(&format!("ends at block {last}"));
-    let resume = |height| follow(&scratch, "resume", &format!("HEIGHT={height}"));
+    follow(&scratch, "archive resume", "HEIGHT=1").exits(2).says(&format!("ends at block {last}"));
+    let resume = |height| follow(&scratch, "archive resume", &format!("HEIGHT={height}"));
     resume(last).exits(0);
     resume(last).exits(2).says("has data");
     let replicas = scratch.replicas();
-    LOST.replicas().for_each(|id| replicas.restart(id).unwrap());
+    let others = replicas.pids();
+    start_and_amend(&scratch);
     load.resume();
     load.commit(500);
 
@@ -150,13 +151,14 @@ fn a_shard_that_lost_all_seven_disks_comes_back_with_all_that_it_certified() {
     wait_for_backup(&folder, height(&scratch).unwrap());
     lose_every_disk(&scratch, &folder);
     resume(last).exits(1).says("archive has block");
-    resume(rebuild(&scratch, &mut load)).exits(0);
-    LOST.replicas().for_each(|id| replicas.restart(id).unwrap());
+    resume(rebuild(&scratch)).exits(0);
+    start_and_amend(&scratch);
     load.commit(500);
     load.stop();
 
     load.assert_nothing_is_lost();
     assert_eq!(scratch.abort_reason("transfer --from 0:99=1.00 --to 1:1=1.00"), "account_frozen");
+    assert!(others.iter().all(|(&id, &pid)| replicas.pid(id) == Some(pid)));
     scratch.json("audit", 0);
     scratch.json("archive verify --live", 0);
 }
@@ -176,12 +178,11 @@ fn a_resumed_shard_has_its_amendments_and_takes_those_that_it_missed() {
     scratch.json("amend --timeout 4 suspend 3", 3);
     fs::write(folder.manifest_path(), folder.network().first().to_toml()).unwrap();
 
-    let last = rebuild(&scratch, &mut load);
-    follow(&scratch, "resume", &format!("HEIGHT={last}")).exits(0);
-    let replicas = scratch.replicas();
-    LOST.replicas().for_each(|id| replicas.restart(id).unwrap());
-    eventually("it is in epoch 2", || {
-        scratch.run("status --json").json()["shards"][0]["epoch"] == 2
+    let last = rebuild(&scratch);
+    follow(&scratch, "archive resume", &format!("HEIGHT={last}")).exits(0);
+    start_and_amend(&scratch);
+    eventually("it is in epoch 4", || {
+        scratch.run("status --json").json()["shards"][0]["epoch"] == 4
     });
     for payee in ["2:1", "3:1"] {
         let reason = scratch.abort_reason(&format!("transfer --from 0:1=1.00 --to {payee}=1.00"));
@@ -191,30 +192,82 @@ fn a_resumed_shard_has_its_amendments_and_takes_those_that_it_missed() {
     scratch.json("archive verify --live", 0);
 }
 
-fn install_manifest(scratch: &Scratch) {
-    scratch.shell("cp rebuilt/network.toml tallyport-dev").exits(0);
+/// The council is split, and the shard pays once more than its backup knows. Its gateways stay up, and its disks come back.
+#[test]
+fn running_gateways_and_old_disks_follow_a_resume_that_undoes_a_payment() {
+    let scratch = Scratch::new();
+    let folder = create(&scratch, &[]);
+    let _dev = scratch.dev("");
+    let [own, other] = [0, 1].map(|it| Caller::spending(&scratch, it));
+    scratch.run("amend halt 0").exits(2).says("makes blocks");
+    own.pay("kept", "0:1", "1:1", 3).is(200);
+    scratch.json("account freeze 0:99 --receipt last.receipt", 0);
+    settle(&folder);
+    copy_archive(&scratch, "behind");
+    own.pay("undone", "0:1", "2:1", 5).is(200);
+    scratch.json("transfer --from 0:2=1.00 --to 2:2=1.00 --receipt undone.receipt", 0);
+    let amounts = || {
+        let reply = own.get("/v1/entries?after=0");
+        let page = (reply.status == 200).then(|| reply.is(200))?;
+        Some(Vec::from_iter(page["data"].as_array()?.iter().filter_map(|it| it["amount"].as_u64())))
+    };
+    eventually("its gateway has them", || amounts() == Some(vec![3, 5, 100]));
+    let replicas = scratch.replicas();
+    LOST.replicas().for_each(|id| replicas.kill(id).unwrap());
+    scratch.shell("mkdir -p found/replicas; cd tallyport-dev; cp network.toml ../found; cp -r replicas/0-6 ../found/replicas").exits(0);
+    lose_every_disk(&scratch, &folder);
+    scratch.shell("rm -r tallyport-dev/archive/*/0 tallyport-dev/replicas/0-6; cp -r behind/*/0 tallyport-dev/archive/*/").exits(0);
+
+    scratch.json("amend --propose half.toml suspend 3", 0);
+    scratch.shell("for key in $(ls tallyport-dev/council/*.key | head -2); do tallyport amend sign half.toml --key $key; done").exits(0);
+    scratch.run("amend halt 0").exits(2).says("has signed another amendment");
+    scratch.json("amend give-up --without 0", 0);
+    scratch.run("amend suspend 2").exits(2).says("on only some shards");
+    let last = rebuild(&scratch);
+    follow(&scratch, "archive resume", &format!("HEIGHT={last}")).exits(0);
+    scratch.run("verify undone.receipt").exits(0);
+    start_and_amend(&scratch);
+
+    scratch.run("verify undone.receipt").exits(1).says("undid it");
+    scratch.run("verify last.receipt").exits(0);
+    scratch.run("replica found/replicas/0-6").exits(0).says("has been replaced");
+    eventually("its gateway has dropped them", || amounts() == Some(vec![3]));
+    assert_eq!(own.balance("0:1"), OPENING - 3);
+    // Its key pays again, and once.
+    (0..2).for_each(|_| {
+        assert_eq!(own.pay("undone", "0:1", "2:1", 5).is(200)["status"], "committed")
+    });
+    assert_eq!(own.balance("0:1"), OPENING - 8);
+    let mut keys = (0..).map(|it| format!("back-{it}"));
+    eventually("the other shard pays it", || {
+        other.pay(&keys.next().unwrap(), "1:1", "0:1", 7).is(200)["status"] == "committed"
+    });
+    eventually("the feed goes on", || amounts() == Some(vec![3, 5, 7]));
+    scratch.json("audit", 0);
 }
 
-/// Returns the height that the shard is rebuilt to, with all of its history.
-fn rebuild(scratch: &Scratch, load: &mut Load) -> u64 {
-    let first = follow(scratch, "rebuild", "RECEIPTS=last.receipt").exits(0).json();
-    assert_eq!(first["shards"][0]["file"], Value::Null);
-    let confirm = || follow(scratch, "rebuild", "RECEIPTS='last.receipt --confirm'");
-    confirm().exits(2).says("the manifest does not say");
-    install_manifest(scratch);
-    load.reread_manifest();
+/// Has the council sign and submit what the runbook's `amend VERB` proposes.
+fn amend(scratch: &Scratch, verb: &str) {
+    follow(scratch, &format!("amend {verb}"), "KEYS=").exits(0);
+    scratch.shell(&format!("tallyport amend sign {verb}.toml && tallyport amend submit {verb}.toml && rm {verb}.toml")).exits(0);
+}
+
+/// The replicas start first, and wait for the amendment.
+fn start_and_amend(scratch: &Scratch) {
     let replicas = scratch.replicas();
-    let restart = |id| {
-        replicas.kill(id).unwrap();
-        replicas.restart(id).unwrap();
-    };
-    ShardId(1).replicas().take(4).for_each(restart);
-    confirm().exits(3).says("shard 1 may still take");
-    ShardId(1).replicas().skip(4).for_each(restart);
-    eventually("shard 1 is back", || {
-        scratch.run("status --json").json()["shards"][1]["voting"] == 7
-    });
-    let rebuilt = confirm().exits(0).json();
+    let held = replicas.folder().held().into_iter().filter(|id| id.shard == LOST);
+    held.for_each(|id| replicas.restart(id).unwrap());
+    amend(scratch, "resume");
+}
+
+/// Halts the shard, and returns the height that it is rebuilt to, with all of its history.
+fn rebuild(scratch: &Scratch) -> u64 {
+    let rebuild = || follow(scratch, "archive rebuild", "RECEIPTS=last.receipt");
+    scratch.shell("rm -rf rebuilt").exits(0);
+    rebuild().exits(3).says("shard 1 may still take");
+    assert!(!scratch.path("rebuilt").exists());
+    amend(scratch, "halt");
+    let rebuilt = rebuild().exits(0).json();
     assert_eq!(rebuilt["shards"][0]["missing_segments"], 0);
     rebuilt["shards"][0]["height"].as_u64().unwrap()
 }
@@ -232,8 +285,9 @@ fn a_shard_is_not_rebuilt_while_anything_shows_that_it_went_further() {
     copy_archive(&scratch, "before-local");
     scratch.json("transfer --from 0:1=1.00 --to 2:1=1.00 --receipt new.receipt", 0);
     settle(&folder);
-    let rebuild =
-        |variables| follow(&scratch, "rebuild", &format!("RECEIPTS=old.receipt {variables}"));
+    let rebuild = |variables| {
+        follow(&scratch, "archive rebuild", &format!("RECEIPTS=old.receipt {variables}"))
+    };
     refused(rebuild("STORE=before-local"), "a replica that still runs");
 
     lose_every_disk(&scratch, &folder);
@@ -245,6 +299,7 @@ fn a_shard_is_not_rebuilt_while_anything_shows_that_it_went_further() {
     refused(rebuild(""), "a backup has block");
     assert!(!scratch.path("rebuilt").exists());
 
+    amend(&scratch, "halt");
     // Nothing here knows of the last transfer, so the operators are told what to ask.
     let unknowing = scratch.run("archive rebuild --shard 0 --archive before-local --out rebuilt");
     unknowing.exits(0).says("no proof of none").says("would reverse their commits");
@@ -294,8 +349,6 @@ fn a_spoiled_object_that_may_have_had_a_later_block_refuses_the_way_back() {
     fs::write(past.segment_path(2), [0; 100]).unwrap();
     refused(rebuild(), "is spoiled, and may have had a later one");
     fs::remove_file(past.segment_path(2)).unwrap();
-    resume().exits(2).says("manifest does not say that shard 0 resumes");
-    install_manifest(&scratch);
     resume().exits(0);
 }
 
@@ -314,190 +367,101 @@ fn a_later_segment_in_a_replicas_own_store_refuses_to_resume() {
     fs::write(past.segment_path(1), [0; 100]).unwrap();
     resume().exits(1).says("is spoiled");
     fs::remove_file(past.segment_path(1)).unwrap();
-    install_manifest(&scratch);
     resume().exits(0);
 }
 
-#[test]
-fn a_disk_and_a_manifest_must_agree_on_whether_their_shard_has_resumed() {
+const RESUME: &str = "archive resume rebuilt/0.backup --accept-loss-after 2";
+
+/// A network of one shard that never ran, and has been rebuilt to block 2.
+fn rebuilt_alone() -> Scratch {
     let scratch = Scratch::new();
     let mut past = Past::new(&scratch);
     past.pay_at([days_ago(5)]);
     past.snapshot();
+    scratch.json("archive rebuild --shard 0 --out rebuilt", 0);
+    scratch
+}
+
+fn fresh_keys(ran: Ran) -> Vec<String> {
+    serde_json::from_value(ran.exits(0).json()["keys"].take()).unwrap()
+}
+
+/// How many of the folder's replicas have a key that votes.
+fn seated(scratch: &Scratch) -> usize {
+    let folder = NetworkFolder::open(&scratch.path("tallyport-dev")).unwrap();
+    let keys = LOST.replicas().map(|id| folder.replica_key(id).unwrap().public());
+    keys.filter_map(|key| folder.network().replica_with_key(&key)).count()
+}
+
+#[test]
+fn a_network_that_has_lost_every_shard_resumes_and_no_disk_from_before_starts() {
+    let scratch = rebuilt_alone();
     scratch.json("archive seed 0-3", 0);
-    scratch.json("archive rebuild --shard 0 --out rebuilt", 0);
-    scratch.shell("cp tallyport-dev/network.toml old.toml").exits(0);
-    install_manifest(&scratch);
-    let start = || scratch.run("replica tallyport-dev/replicas/0-3");
-    start().exits(2).says("other resumes");
-
-    scratch.shell("rm -r tallyport-dev/replicas/*/data").exits(0);
-    scratch.json("archive resume rebuilt/0.backup --accept-loss-after 2", 0);
-    scratch.shell("cp old.toml tallyport-dev/network.toml").exits(0);
-    start().exits(2).says("other resumes");
+    scratch
+        .shell("mv tallyport-dev/replicas/0-3/data old; rm -r tallyport-dev/replicas/*/data")
+        .exits(0);
+    scratch.json(RESUME, 0);
+    amend(&scratch, "resume");
+    let dev = scratch.dev("--no-gateways");
+    assert_eq!(scratch.balance("2:1"), (OPENING + 2, 0));
+    scratch.json("transfer --from 0:1=1.00 --to 2:1=1.00", 0);
+    drop(dev);
+    scratch
+        .shell("rm -r tallyport-dev/replicas/0-3/data; mv old tallyport-dev/replicas/0-3/data")
+        .exits(0);
+    scratch.run("replica tallyport-dev/replicas/0-3").exits(2).says("other resumes");
 }
 
-/// The shard may have certified anything in between, and no store need have heard of it.
+/// Such a resume proves itself, so no shard's fence could stop it.
 #[test]
-fn a_second_loss_needs_a_resume_of_its_own_though_the_store_has_nothing_later() {
-    let scratch = Scratch::new();
-    let mut past = Past::new(&scratch);
-    past.pay_at([days_ago(5)]);
-    past.snapshot();
-    let rebuild = "archive rebuild --shard 0 --out rebuilt";
-    let lose_and_resume = || {
+fn no_member_signs_both_a_resume_of_every_shard_and_the_fence_of_its_round() {
+    for (first, second) in [("resume", "fence"), ("fence", "resume")] {
+        let scratch = rebuilt_alone();
         scratch.shell("rm -r tallyport-dev/replicas/*/data").exits(0);
-        scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2")
-    };
-    scratch.json(rebuild, 0);
-    install_manifest(&scratch);
-    lose_and_resume().exits(0);
-    lose_and_resume().exits(1).says("has resumed under this manifest before");
+        scratch.json(RESUME, 0);
+        scratch.json("amend --propose resume resume rebuilt/0.backup", 0);
+        scratch.json("amend --propose fence give-up", 0);
+        scratch.json(&format!("amend sign {first}"), 0);
+        scratch.run(&format!("amend sign {second}")).exits(2).says("every shard");
+    }
+}
 
-    // The second run alone writes a new file, and voids nothing.
-    scratch.json(&format!("{rebuild} --confirm"), 0);
-    let resume = || scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2");
-    resume().exits(1).says("has resumed under this manifest before");
+/// The shard may have certified anything in between, and no store need have heard of it. Hard links stand in
+/// for an image of the disk, which no file can tell from the original.
+#[test]
+fn no_copy_or_image_resumes_twice_under_one_amendment_though_the_store_is_lost_too() {
+    let back = "rm -r replicas archive; mv ../copy/replicas ../copy/archive .";
+    for (copy, loss) in [("-a", "rm -r replicas/*/data"), ("-a", back), ("-al", back)] {
+        let scratch = rebuilt_alone();
+        scratch
+            .shell(&format!("rm -r tallyport-dev/replicas/*/data; cp {copy} tallyport-dev copy"))
+            .exits(0);
+        let first = fresh_keys(scratch.run(&format!("{RESUME} --json")));
+        assert_eq!(seated(&scratch), 0);
+        amend(&scratch, "resume");
+        assert_eq!(seated(&scratch), 7);
 
-    // Nor does the old file stand in for the one that the other shards must confirm.
-    scratch.shell("cp rebuilt/0.backup old.backup").exits(0);
-    scratch.json(rebuild, 0);
-    install_manifest(&scratch);
-    scratch.run("archive resume old.backup --accept-loss-after 2").exits(2).says("other resumes");
-    resume().exits(0);
+        scratch.shell(&format!("cd tallyport-dev; {loss}")).exits(0);
+        scratch.json(RESUME, 0);
+        assert_eq!(seated(&scratch), 0);
+        let again = format!("amend resume rebuilt/0.backup --key {}", first.join(" "));
+        scratch.run(&format!("{again} --propose again.toml")).exits(2).says("has had a seat");
+        amend(&scratch, "resume");
+        assert_eq!(seated(&scratch), 7);
+    }
 }
 
 #[test]
-fn so_does_one_in_which_the_store_is_lost_too() {
-    let scratch = Scratch::new();
-    let mut past = Past::new(&scratch);
-    past.pay_at([days_ago(5)]);
-    past.snapshot();
-    scratch.json("archive rebuild --shard 0 --out rebuilt", 0);
-    install_manifest(&scratch);
-    scratch.shell("cp -r tallyport-dev/archive old-archive").exits(0);
-    let lose_and_resume = || {
-        scratch.shell("rm -r tallyport-dev/replicas/*/data tallyport-dev/archive").exits(0);
-        scratch.shell("cp -r old-archive tallyport-dev/archive").exits(0);
-        scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2")
-    };
-    lose_and_resume().exits(0);
-    lose_and_resume().says("has resumed under this manifest before");
-}
-
-/// Makes a copy of the network's folder that has only these replicas.
-fn party(scratch: &Scratch, name: &str, replicas: &str) {
-    let keep =
-        format!("for id in {replicas}; do cp -r tallyport-dev/replicas/$id {name}/replicas; done");
-    scratch
-        .shell(&format!(
-            "rm -rf {name}; cp -r tallyport-dev {name}; rm -rf {name}/replicas/*; {keep}"
-        ))
-        .exits(0);
-}
-
-/// The operator's whole machine is lost each time, with its store, and comes back from an old copy.
-#[test]
-fn nothing_that_is_left_after_a_second_loss_can_resume_under_the_first_signing_id() {
-    let scratch = Scratch::new();
-    let mut past = Past::new(&scratch);
-    past.pay_at([days_ago(5)]);
-    past.snapshot();
-    scratch.shell("rm -r tallyport-dev/replicas/*/data").exits(0);
-    party(&scratch, "auditor", "");
-    let lose_the_machine = || party(&scratch, "operator", "0-0 0-1 0-2 0-3 0-4");
-    let draw = || {
-        let drawn = follow(&scratch, "voucher", "DIR=operator").exits(0).json();
-        let vouchers = drawn["vouchers"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
-        Vec::from_iter(vouchers.map(str::to_owned))
-    };
-    let rebuild = |vouchers: &[String]| {
-        let given = format!("--voucher {} --archive tallyport-dev/archive", vouchers.join(" "));
-        scratch.run(&format!("archive rebuild --dir auditor --shard 0 {given} --out rebuilt"))
-    };
-    let resume = || {
-        scratch.shell("cp rebuilt/network.toml operator").exits(0);
-        follow(&scratch, "resume", "DIR=operator HEIGHT=2")
-    };
-    let signing_id = || {
-        let manifest = fs::read_to_string(scratch.path("rebuilt/network.toml")).unwrap();
-        Network::from_toml(&manifest).unwrap().signing_id(LOST, u64::MAX)
-    };
-
-    lose_the_machine();
-    let vouchers = draw();
-    rebuild(&vouchers[..4]).exits(2).says("needs the vouchers of 5 replicas");
-    rebuild(&vouchers).exits(0);
-    // To draw again does no harm.
-    draw();
-    resume().exits(0);
-    let first = signing_id();
-    scratch.shell("cp rebuilt/network.toml first.toml").exits(0);
-
-    lose_the_machine();
-    resume().exits(1).says("has no voucher that the manifest names");
-    let new_vouchers = draw();
-    resume().exits(1).says("has no voucher that the manifest names");
-
-    // Even an auditor that has forgotten the first resume does not come to the same signing id.
-    rebuild(&new_vouchers).exits(0);
-    assert_ne!(signing_id(), first);
-    scratch.shell("cp first.toml auditor/network.toml").exits(0);
-    rebuild(&vouchers).exits(2).says("drawn for an earlier resume");
-    rebuild(&new_vouchers).exits(0);
-    resume().exits(0);
-}
-
-#[test]
-fn nor_can_a_copy_from_between_drawing_and_resuming_though_the_store_is_lost() {
-    let scratch = Scratch::new();
-    let mut past = Past::new(&scratch);
-    past.pay_at([days_ago(5)]);
-    past.snapshot();
-    scratch.json("archive rebuild --shard 0 --out rebuilt", 0);
-    install_manifest(&scratch);
-    scratch.shell("rm -r tallyport-dev/replicas/*/data; cp -a tallyport-dev copy").exits(0);
-    let resume = || scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2");
-    resume().exits(0);
-    scratch.shell("rm -r tallyport-dev/replicas/*/data tallyport-dev/archive").exits(0);
-    scratch.shell("cp -a copy/. tallyport-dev").exits(0);
-    resume().exits(1).says("has no voucher that the manifest names");
-}
-
-/// Hard links stand in for an image of the disk, which no file can tell from the original.
-#[test]
-fn a_voucher_that_a_copy_has_brought_back_is_refused_by_the_store() {
-    let scratch = Scratch::new();
-    let mut past = Past::new(&scratch);
-    past.pay_at([days_ago(5)]);
-    past.snapshot();
-    scratch.json("archive rebuild --shard 0 --out rebuilt", 0);
-    install_manifest(&scratch);
-    scratch
-        .shell("rm -r tallyport-dev/replicas/*/data; cp -al tallyport-dev/replicas copy")
-        .exits(0);
-    let resume = || scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2");
-    resume().exits(0);
-    scratch.shell("rm -r tallyport-dev/replicas; mv copy tallyport-dev/replicas").exits(0);
-    resume().exits(1).says("has resumed under this manifest before");
-}
-
-/// The second command sees all that the first did. The shard may have certified anything in between, and
-/// under one signing id those blocks stay valid beside the ones that replace them.
-#[test]
-#[known_issue(L12)]
-fn images_of_a_shards_disks_do_not_resume_twice_though_the_store_is_lost_too() {
-    let scratch = Scratch::new();
-    let mut past = Past::new(&scratch);
-    past.pay_at([days_ago(5)]);
-    past.snapshot();
-    scratch.json("archive rebuild --shard 0 --out rebuilt", 0);
-    install_manifest(&scratch);
-    scratch.shell("rm -r tallyport-dev/replicas/*/data; cp -al tallyport-dev image").exits(0);
-    let resume = || scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2");
-    resume().exits(0);
-    scratch.shell("rm -r tallyport-dev; mv image tallyport-dev").exits(0);
-    resume().exits(1);
+fn a_resume_needs_five_operators_who_have_accepted_its_block() {
+    let scratch = rebuilt_alone();
+    scratch.shell("rm -r tallyport-dev/replicas/*/data; cp -r tallyport-dev auditor; rm -r auditor/replicas/*").exits(0);
+    let keys = fresh_keys(follow(&scratch, "archive resume", "HEIGHT=2"));
+    let propose =
+        |keys: &str| follow(&scratch, "amend resume", &format!("AUDITOR=auditor KEYS='{keys}'"));
+    propose(&keys[..4].join(" ")).exits(2).says("needs the fresh keys of 5 replicas");
+    propose(&keys.join(" ").replace("0-1:2:", "0-1:1:")).exits(2).says("was given block 1");
+    propose("0-1:2").exits(2).says("expected what `archive resume` printed");
+    propose(&keys[..5].join(" ")).exits(0).says("seat 0-6 stays empty");
 }
 
 #[test]
@@ -559,10 +523,10 @@ fn replicas_that_all_lost_their_snapshots_under_load_roll_forward_to_their_last_
     });
     assert_eq!(height(&scratch), None);
 
-    follow(&scratch, "seed", "REPLICA=0-0").exits(2);
+    follow(&scratch, "archive seed", "REPLICA=0-0").exits(2);
     for id in LOST.replicas() {
         replicas.kill(id).unwrap();
-        follow(&scratch, "seed", &format!("REPLICA={id}")).exits(0);
+        follow(&scratch, "archive seed", &format!("REPLICA={id}")).exits(0);
         replicas.restart(id).unwrap();
     }
     load.commit(500);

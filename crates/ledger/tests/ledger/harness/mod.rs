@@ -17,8 +17,8 @@ use tallyport_protocol::{
     Account, AccountId, Action, Amount, BalanceProof, BlockDecisions, Certificate, Certified,
     CooperativeId, Decision, DecisionProof, Finality, Frame, Inputs, InvalidInputs, Item, Keyring,
     MAX_LIFETIME_MS, Manifest, Message, Network, Opening, Outcome, QUORUM, REPLICAS, Receipt,
-    Request, RequestId, RequestKey, Resume, Rules, ShardId, ShardProof, Signature, SignedRequest,
-    Slice, Vote,
+    Request, RequestId, RequestKey, Rules, ShardId, ShardProof, Signature, SignedRequest, Slice,
+    Vote,
 };
 
 pub use self::script::{action, action_among, play};
@@ -178,7 +178,11 @@ impl World {
         let ahead_ms = branch.header().ahead_of_ms(self.now_ms);
         let inputs = Inputs { deliveries, frames, ahead_ms, ..Inputs::default() };
         let verified = inputs.verify(branch.next_network(), shard, &proofs, &mut rng())?;
-        Ok(branch.execute(branch.header().view + 1, self.now_ms, verified))
+        Ok(branch.execute(
+            branch.next_term().unwrap_or(branch.header().view) + 1,
+            self.now_ms,
+            verified,
+        ))
     }
 
     /// Makes a draft final.
@@ -279,13 +283,6 @@ impl World {
         let ledger = &mut self.ledgers[shard.index()];
         let (header, snapshot) = (ledger.header().clone(), ledger.snapshot());
         *ledger = Ledger::restore(self.network.clone(), header, &snapshot).unwrap();
-    }
-
-    /// Gives everyone the manifest by which a shard goes on from its present state.
-    pub fn resume(&mut self, shard: ShardId) {
-        let resume = Resume::after(self.ledgers[shard.index()].header(), Vec::new());
-        self.network = Arc::new(self.network.resumed([resume]).unwrap());
-        self.network.shards().for_each(|shard| self.restart(shard));
     }
 
     /// The shard that decides an id.

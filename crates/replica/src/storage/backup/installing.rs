@@ -6,7 +6,8 @@
 //! A later snapshot is a jump, after which no replay reaches the blocks in the disk's own log. So
 //! their history is synced first. For those that the log does not call final, it comes from the store.
 //!
-//! A state of format 1 goes on the disk as it is, and the replica then [ends that format](mod@crate::upgrade) with its peers.
+//! A state of format 1 goes on the disk as it is, and the replica then [ends that format](mod@crate::upgrade) with its peers,
+//! unless a resume does.
 
 use std::sync::Arc;
 
@@ -29,7 +30,7 @@ use crate::{
 pub enum Purpose {
     /// To catch up from. A certified state is as good from a store as from a peer.
     Seed,
-    /// To vote from. The replica is told that it has cast no later vote, which nothing can prove.
+    /// To vote from, under a fresh key, once an amendment names that key and the backup's last block.
     Resume,
 }
 
@@ -78,7 +79,7 @@ impl Installer {
         }
         let is_due = old::is_due(network, me, limits, disk, &**clock).await?;
         let identity = Identity::of(network, me);
-        let is_named = identity.check(disk, &**clock).await?;
+        let is_named = self.purpose == Purpose::Seed && identity.check(disk, &**clock).await?;
         let (history, _) = recovery::open_history(archive, me, limits, disk, clock, rng).await?;
         let (logged_view, mut own) = if is_due {
             let replayed =
@@ -89,7 +90,10 @@ impl Installer {
                 recovery::replay(network, me, opening, limits, (disk, None), &history, rng).await?;
             (replayed.logged_view(), AnyChain::Present(replayed.into_chain().into()))
         };
-        if !is_named {
+        if self.purpose == Purpose::Resume {
+            // Its owner is an amendment that has yet to be written, so its first start names it.
+            disk.remove(IDENTITY).await?;
+        } else if !is_named {
             identity.claim(disk, &history).await?;
         }
         recovery::mark_format(disk).await?;
@@ -121,14 +125,14 @@ impl Installer {
         }
         match chain {
             AnyChain::Old(_) if old::has(disk, HANDOVER).await? => return Ok(()),
-            AnyChain::Old(_) => old::mark_due(disk).await?,
-            AnyChain::Present(_) => old::mark_done(disk).await?,
+            AnyChain::Old(_) if self.purpose == Purpose::Seed => old::mark_due(disk).await?,
+            _ => old::mark_done(disk).await?,
         }
         disk.replace(SNAPSHOT, chain.snapshot().expect("it has a certificate")).await?;
         Ok(())
     }
 
-    /// Ends a resume, with a new log which says that the replica has cast no later vote.
+    /// Ends a resume, with a new log. The replica's key must be one that has never voted.
     pub async fn begin_log(self) -> Result<(), Error> {
         assert_eq!(self.purpose, Purpose::Resume, "only an empty disk may get a new log");
         Ok(recovery::format(self.disk, &self.limits).await?)

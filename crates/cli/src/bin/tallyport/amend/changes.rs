@@ -10,6 +10,7 @@ use tallyport_protocol::{
     ShardId, Timing,
 };
 
+use super::resumes;
 use super::seats::await_nominee;
 use crate::session::Session;
 
@@ -89,6 +90,13 @@ pub enum Wish {
         #[arg(value_name = "SHARD-INDEX", help = "The seat")]
         seat: ReplicaId,
     },
+    /// Make every shard refuse what these send, because they have lost all their disks. Only a resume ends that
+    Halt {
+        #[arg(value_name = "SHARD", help = "The lost shards", required = true)]
+        shards: Vec<u16>,
+    },
+    /// Let halted shards go on from their backups under fresh keys, and undo whatever they certified later
+    Resume(resumes::Args),
     /// Say where a replica is from now on. It keeps its key
     Address(Place),
     /// Change the timing
@@ -182,6 +190,12 @@ impl LimitFlags {
 }
 
 impl Wish {
+    /// The shards that it halts.
+    pub fn halted(&self) -> Vec<ShardId> {
+        let Self::Halt { shards } = self else { return Vec::new() };
+        shards.iter().copied().map(ShardId).collect()
+    }
+
     /// Its changes, once any nominee that they seat is ready.
     pub async fn changes_once_ready(
         &self,
@@ -189,6 +203,9 @@ impl Wish {
         makes_keys: bool,
     ) -> Result<Vec<Change>> {
         let changes = self.changes(&session.folder, makes_keys)?;
+        if let Self::Halt { shards } = self {
+            resumes::lost(session, shards).await?;
+        }
         if let Self::Seat { seat } = *self {
             await_nominee(session, seat).await?;
         }
@@ -264,6 +281,10 @@ impl Wish {
                 })?;
                 Change::Seat { seat, key: nominee.key }
             }
+            Self::Halt { shards } => {
+                return Ok(shards.iter().map(|&it| Change::Halt { shard: ShardId(it) }).collect());
+            }
+            Self::Resume(args) => return args.changes(folder),
             Self::Address(place) => {
                 let (seat, address, site) = place.in_full(folder)?;
                 Change::Address { seat, address, site }

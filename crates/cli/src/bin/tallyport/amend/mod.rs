@@ -5,6 +5,7 @@
 //! | This one | The way of a proposal: it is made, shown, signed and submitted |
 //! | `changes` | The flags of each change |
 //! | `rekey` | A cooperative's change of its own key, which needs its recovery key and not the council |
+//! | `resumes` | Halting a lost shard, and resuming it |
 //! | `seats` | Replacing a replica |
 //! | `shards` | Asking the shards how far they are, and waiting for them |
 //! | `supply` | Issuing and redeeming, which need the settlement agent and not the council |
@@ -12,6 +13,7 @@
 
 mod changes;
 mod rekey;
+mod resumes;
 mod seats;
 mod shards;
 pub mod supply;
@@ -27,7 +29,7 @@ use tallyport::{
     folder::write_key,
 };
 use tallyport_protocol::{
-    Amendment, Change, QUORUM, REPLICAS, ReplicaId, SecretKey, Signed, Transfer,
+    Amendment, Change, Fence, QUORUM, REPLICAS, ReplicaId, SecretKey, Signed, Transfer,
 };
 
 use self::{changes::Wish, shards::Round};
@@ -73,7 +75,11 @@ enum Command {
     /// Replace a cooperative's signing key at once, by its recovery key and without the council
     Rekey(rekey::Args),
     /// Give up the proposals for the next amendment, so that those who signed one can sign another
-    GiveUp,
+    GiveUp {
+        /// Do not wait for these shards, which are lost. The next amendment must halt them
+        #[arg(long, value_name = "SHARD", value_delimiter = ',')]
+        without: Vec<u16>,
+    },
     /// Say in plain words what a proposal does, or else list the amendments so far
     Show {
         /// The proposal
@@ -112,7 +118,7 @@ pub async fn run(Args { session, propose, command }: Args) -> Result<Answer> {
         !matches!((&command, &propose), (Command::ReplaceReplica { .. }, Some(_))),
         "a replacement takes two proposals: `nominate`, and then `seat`"
     );
-    let is_motion = matches!(command, Command::Change(_) | Command::GiveUp);
+    let is_motion = matches!(command, Command::Change(_) | Command::GiveUp { .. });
     ensure!(is_motion || propose.is_none(), "--propose goes only with a change, or with give-up");
     let open = || Session::open(&session);
     match (command, propose) {
@@ -123,7 +129,7 @@ pub async fn run(Args { session, propose, command }: Args) -> Result<Answer> {
         (Command::Rekey(args), _) => rekey::run(&open()?, args).await,
         (Command::ReplaceReplica { seats }, _) => seats::replace(&open()?, seats).await,
         (Command::NewReplica { seat }, _) => seats::new_replica(&open()?, seat),
-        (Command::GiveUp, file) => give_up(&open()?, file.as_deref()).await,
+        (Command::GiveUp { without }, file) => give_up(&open()?, &without, file.as_deref()).await,
         (Command::Show { file: Some(file) }, _) => show(&open()?, &file),
         (Command::Show { file: None }, _) => list(&open()?),
         (Command::Sign { file, key }, _) => sign(&open()?, &file, key.as_deref()),
@@ -139,7 +145,7 @@ fn settle(session: &Session) -> Result<()> {
 }
 
 async fn propose_change(session: &Session, wish: &Wish, file: &Path) -> Result<Answer> {
-    let round = Round::ask(session).await?;
+    let round = Round::ask_without(session, wish.halted()).await?;
     let mut changes = Vec::new();
     if file.exists() {
         let earlier = read_checked(session, file)?;
@@ -159,7 +165,7 @@ fn draft(session: &Session, round: Round, changes: Vec<Change>) -> Result<Propos
     let network = session.network();
     ensure!(
         !round.is_being_given_up,
-        "round {} has been given up on only some shards. Finish that first, with `tallyport amend give-up`",
+        "round {} has been given up on only some shards. Finish that first, with `tallyport amend give-up`, and --without any shard that is lost",
         round.number
     );
     let signed = Signed::by_nobody(Amendment::after(network, round.number, changes));
@@ -177,9 +183,11 @@ fn proposed(session: &Session, proposal: &Proposal, file: &Path) -> Result<Answe
     )))
 }
 
-async fn give_up(session: &Session, file: Option<&Path>) -> Result<Answer> {
-    let round = Round::ask(session).await?;
-    let fence = Amendment::after(session.network(), round.number, Vec::new()).fence();
+async fn give_up(session: &Session, without: &[u16], file: Option<&Path>) -> Result<Answer> {
+    let without = resumes::lost(session, without).await?;
+    let round = Round::ask_without(session, without.clone()).await?;
+    let fence =
+        Fence { without, ..Amendment::after(session.network(), round.number, Vec::new()).fence() };
     let proposal =
         Proposal::new(Proposed::Fence(Signed::by_nobody(fence)), session.network(), round.fences);
     let Some(file) = file else { return enact(session, proposal).await };
@@ -189,7 +197,7 @@ async fn give_up(session: &Session, file: Option<&Path>) -> Result<Answer> {
 
 /// Does it all, in a folder that holds enough of the signers' keys. A network without a council gets one first.
 async fn enact_wish(session: &Session, wish: &Wish) -> Result<Answer> {
-    let round = Round::ask(session).await?;
+    let round = Round::ask_without(session, wish.halted()).await?;
     signers_enough(session)?;
     if !round.is_heard {
         return Ok(shards::silence(session));

@@ -1,6 +1,6 @@
 //! Asking the shards how far they are with the council's motions, and waiting for them.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::{
@@ -9,9 +9,11 @@ use futures::{
     stream::FuturesUnordered,
 };
 use serde_json::json;
-use tallyport::council::{Proposal, Proposed};
+use tallyport::council::{GivenUp, Proposal, Proposed};
 use tallyport_client::Client;
-use tallyport_protocol::{CertifiedBooks, QUORUM, ReplicaId, ShardId, term};
+use tallyport_protocol::{
+    Amendment, CertifiedBooks, Fence, Network, QUORUM, ReplicaId, ShardId, Step, term,
+};
 use tokio::time::{sleep, timeout};
 
 use super::{settle, words};
@@ -29,7 +31,7 @@ const PAUSE: Duration = Duration::from_millis(50);
 pub struct Round {
     pub number: u32,
     /// Each shard's proof that it has given the round before up. The first round needs none.
-    pub fences: Vec<CertifiedBooks>,
+    pub fences: GivenUp,
     /// Whether some shard has fenced this round too.
     pub is_being_given_up: bool,
     /// Whether any shard has answered.
@@ -39,6 +41,11 @@ pub struct Round {
 impl Round {
     /// Asks the shards, which also brings the folder up to date.
     pub async fn ask(session: &Session) -> Result<Self> {
+        Self::ask_without(session, Vec::new()).await
+    }
+
+    /// The same, but a round also counts as given up if the fence leaves out just these shards.
+    pub async fn ask_without(session: &Session, without: Vec<ShardId>) -> Result<Self> {
         let is_heard = session.folder.follow();
         settle(session)?;
         let mut keys = session.folder.each_key_at_hand();
@@ -47,16 +54,24 @@ impl Round {
             return Ok(Self::default());
         };
         let client = session.connect(key)?;
-        let tips = join_all(session.network().shards().map(|shard| tip(&client, shard))).await;
+        let network = session.network();
+        let running = network.shards().filter(|&it| !network.is_halted(it));
+        let mut tips = join_all(running.map(async |it| (it, tip(&client, it).await))).await;
+        let mut fence = Fence { without, ..Amendment::after(network, 0, Vec::new()).fence() };
+        let mut others = tips.iter().filter(|(shard, _)| !fence.without.contains(shard));
+        if !others.all(|(_, tip)| tip.as_ref().is_some_and(|it| fence.is_shown_by(it))) {
+            fence.without.clear();
+        }
+        tips.retain(|(shard, _)| !fence.without.contains(shard));
+        let (next, tips) = (fence.number, Vec::from_iter(tips.into_iter().map(|(_, tip)| tip)));
 
-        let next = session.network().epoch() + 1;
         let rounds = tips.iter().map(|tip| {
             let fence = tip.as_ref().and_then(|it| it.roots.rest.fence);
             fence.filter(|it| it.number == next).map_or(0, |it| it.round.saturating_add(1))
         });
         let [least, most] = [rounds.clone().min(), rounds.max()].map(Option::unwrap_or_default);
         let is_being_given_up = least < most;
-        let fences = tips.into_iter().flatten().filter(|_| least > 0).collect();
+        let fences = (fence.without, tips.into_iter().flatten().filter(|_| least > 0).collect());
         Ok(Self {
             number: most - u32::from(is_being_given_up),
             fences,
@@ -103,31 +118,49 @@ async fn tip(client: &Client, shard: ShardId) -> Option<CertifiedBooks> {
 /// Hands a complete proposal to every shard, and waits until each shows it. `files` have its signatures.
 pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -> Result<Answer> {
     let (before, step) = (session.folder.network().clone(), proposal.step());
-    let after = match &proposal.proposed {
+    let after: Arc<Network> = match &proposal.proposed {
         Proposed::Amendment(signed) => before.amended(signed.clone().into())?.into(),
         Proposed::Fence(_) => before.clone(),
     };
+    if after.epoch() > before.epoch() && after.has_just_resumed_all() {
+        session.folder.live_network().adopt(&after);
+        session.folder.save_amendments()?;
+        settle(session)?;
+        let manifest = session.folder.manifest_path();
+        return Ok(words::of_enacted(Verdict::Success, "Amended", &after).paragraph(format!(
+            "No shard is left to tell of it, so copy {} to each machine's folder.",
+            manifest.display()
+        )));
+    }
     let mut keys = session.folder.each_key_at_hand();
     let key = keys.find(|it| it.check(&before).and(it.check(&after)).is_ok()).context(
         "submitting needs a cooperative's key or the auditor's, and one that the amendment does not replace",
     )?;
     let client = session.connect(key)?;
-    let shows_it =
-        |tip: CertifiedBooks| match &proposal.proposed {
-            _ if tip.certified.header.epoch() > before.epoch() => true,
-            Proposed::Amendment(_) => false,
-            Proposed::Fence(signed) => tip.roots.rest.fence.is_some_and(|it| {
-                it.number == signed.motion.number && it.round >= signed.motion.round
-            }),
-        };
-    let insist = async |shard| {
-        while !tip(&client, shard).await.is_some_and(shows_it) {
-            client.offer_step(shard, &step);
-            sleep(PAUSE).await;
-        }
+    let fence = if let Step::Fence(signed) = &step { Some(&signed.motion) } else { None };
+    let shows_it = |tip: &CertifiedBooks| {
+        tip.certified.header.epoch() > before.epoch() || fence.is_some_and(|it| it.is_shown_by(tip))
     };
-    let waits = before
-        .shards()
+    // The only shard that has executed an earlier amendment may be lost.
+    let missed = |tip: CertifiedBooks| {
+        let next = before.at(tip.certified.header.epoch() + 1).ok()?;
+        let executed_by = Some(before.enactment(next.epoch())?.into());
+        Some(Step::Amendment { signed: next.amendment()?.clone(), executed_by })
+    };
+    let insist = async |shard| loop {
+        let tip = tip(&client, shard).await;
+        if tip.as_ref().is_some_and(shows_it) {
+            break;
+        }
+        client.offer_step(shard, tip.and_then(missed).as_ref().unwrap_or(&step));
+        sleep(PAUSE).await;
+    };
+    let is_lost = |shard| {
+        before.is_halted(shard)
+            || after.is_halted(shard)
+            || fence.is_some_and(|it| it.without.contains(&shard))
+    };
+    let waits = (before.shards().filter(|&it| !is_lost(it)))
         .map(async |it| timeout(session.timeout, insist(it)).await.err().map(|_| it));
     let lagging = Vec::from_iter(join_all(waits).await.into_iter().flatten());
     settle(session).unwrap_or_else(warn);

@@ -4,7 +4,7 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use tallyport::council::{Proposal, Proposed};
 use tallyport_protocol::{
-    Amendment, Bounds, Change, Council, Fence, Limits, Motion, Network, Pacing, Signed,
+    Amendment, Bounds, Change, Council, Fence, Limits, Motion, Network, Pacing, Resume, Signed,
 };
 
 use crate::{
@@ -60,6 +60,20 @@ fn of_changes(changes: &[Change], network: &Network) -> String {
         Change::Seat { seat, key } => {
             format!("Seat {seat} goes to its nominee, and its old key is retired.\n      key {key}")
         }
+        Change::Halt { shard } => format!(
+            "Shard {shard} is halted: no shard takes what it sends, until it is resumed. Sign only if its operators say that it is lost."
+        ),
+        Change::Resume(resume) => {
+            let Resume { shard, height, block, keys, .. } = &**resume;
+            let seats = shard
+                .replicas()
+                .zip(keys)
+                .map(|(seat, key)| format!("\n      {seat}:{height}:{key}"));
+            format!(
+                "Shard {shard} goes on from block {height}, and whatever it certified later is undone. Sign only if the auditor has rebuilt it to that block, and its operators name these keys.\n      block {block}{}",
+                String::from_iter(seats)
+            )
+        }
         Change::Admit { shard, key, recovery, limits } => {
             let number = numbers.next().expect("it has no end");
             format!(
@@ -112,13 +126,18 @@ pub fn of_proposal(word: &str, proposal: &Proposal, network: &Network) -> Result
             Answer::new(Verdict::Success, text, to_json(it))
                 .paragraph(of_changes(&it.changes, network))
         }
-        Proposed::Fence(Signed { motion: Fence { network_id, number, round }, .. }) => {
+        Proposed::Fence(Signed {
+            motion: Fence { network_id, number, round, without }, ..
+        }) => {
             let text = format!(
                 "{word}  to give up round {round} of amendment {number} of network {network_id}."
             );
-            let json =
-                json!({ "number": number, "gives_up_round": round, "digest": proposal.digest() });
+            let json = json!({ "number": number, "gives_up_round": round, "without": without, "digest": proposal.digest() });
+            let line = |shard| {
+                format!("  - Shard {shard} is left out, and the next round must halt it.\n")
+            };
             Answer::new(Verdict::Success, text, json)
+                .paragraph(String::from_iter(without.iter().map(line)))
         }
     };
     let places = Vec::from_iter(proposal.signatures().iter().map(|it| it.signer));

@@ -6,18 +6,18 @@ mod extent;
 pub mod holding;
 mod prune;
 mod rebuild;
-mod resume;
+pub mod resume;
 mod rows;
 mod source;
 mod table;
 mod verify;
-mod voucher;
 mod walk;
 
 use anyhow::Result;
 use jiff::Timestamp;
 use tallyport_archive::StoreFailure;
 
+pub use self::source::existing_shards;
 use crate::{
     answer::{Answer, Verdict},
     block_on,
@@ -33,11 +33,9 @@ pub enum Command {
     Prune(prune::Args),
     /// Give a stopped replica the archive's state to catch up from; this is always safe
     Seed(resume::SeedArgs),
-    /// Draw the vouchers with which this machine's replicas of a lost shard may resume, once
-    Voucher(voucher::Args),
     /// Rebuild a shard that has lost all seven disks, unless anything proves that it went further
     Rebuild(rebuild::Args),
-    /// Let this machine's replicas of a lost shard go on from what `rebuild` wrote
+    /// Give this machine's replicas of a lost shard what `rebuild` wrote, and fresh keys for `amend resume`
     Resume(resume::Args),
 }
 
@@ -47,7 +45,6 @@ pub fn run(command: Command) -> Result<Answer> {
         Command::Export(args) => block_on(export::run(args)),
         Command::Prune(args) => block_on(prune::run(args)),
         Command::Seed(args) => block_on(resume::seed(args)),
-        Command::Voucher(args) => voucher::run(args),
         Command::Rebuild(args) => block_on(rebuild::run(args)),
         Command::Resume(args) => block_on(resume::run(args)),
     };

@@ -13,31 +13,26 @@
 //! A block that left none of these traces cannot be known of. The answer says so, and
 //! [`resume`](super::resume) makes each operator accept it.
 //!
-//! Another shard could still take a slice of such a block after it has been asked. So there are two
-//! runs. The first writes a manifest with the [`Resume`] and its [vouchers](voucher), under which the lost blocks' certificates are
-//! void. The second, `--confirm`, sees that five replicas of every other shard have that manifest, and
-//! only then asks those shards again. At most four are left to vote for such a slice, so that answer is
-//! final. Only the second run writes the backup, unless there is no other shard to ask.
+//! Another shard could still take a slice of such a block after it has been asked. So the backup is written
+//! only if each other shard's state is of an epoch in which the lost one is halted, and so is its last word.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
     fs,
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde_json::{Value, json};
-use tallyport::{durable, folder::NetworkFolder};
+use tallyport::durable;
 use tallyport_archive::{Archive, ArchiveError, StoreFailure};
 use tallyport_client::{PULSE_PATIENCE, health::survey_shard};
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{Header, Network, QUORUM, Receipt, Resume, encode, format};
+use tallyport_protocol::{Header, Network, Receipt, format};
 use tallyport_replica::backup::{Findings, Rebuilt};
 
 use super::{
     date,
     source::{existing_shards, latest_state, open_store},
-    voucher::{self, Voucher},
     walk::{self, Pruned},
 };
 use crate::{
@@ -59,16 +54,9 @@ pub struct Args {
     /// The latest receipts that its cooperatives hold
     #[arg(long, value_name = "FILE", num_args = 1..)]
     receipt: Vec<PathBuf>,
-    /// What `archive voucher` printed for its replicas, of which five are needed. Those of DIR's own
-    /// replicas are drawn here
-    #[arg(long, value_name = "VOUCHER", num_args = 0..)]
-    voucher: Vec<Voucher>,
-    /// The folder for the new network.toml, and for SHARD.backup, which its operators resume from
+    /// The folder for SHARD.backup, which its operators resume from
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
-    /// Every party has installed the first run's network.toml: check that, and write the backup
-    #[arg(long)]
-    confirm: bool,
     #[command(flatten)]
     session: session::Args,
 }
@@ -81,15 +69,19 @@ struct Lost {
 
 pub async fn run(args: Args) -> Result<Answer> {
     let session = Session::open(&args.session)?;
-    let (network, client) = (session.network(), session.connect_as_auditor()?);
+    session.folder.follow();
+    let client = session.connect_as_auditor()?;
     let shards = existing_shards(&session, &args.shard)?;
     let locations = args.archive.iter().map(|location| Some(location.as_str()));
     let locations = locations.chain(args.archive.is_empty().then_some(None));
     let stores = locations.map(|it| open_store(&session, it)).collect::<Result<Vec<_>>>()?;
     for (store, &shard) in stores.iter().flat_map(|store| shards.iter().map(move |it| (store, it)))
     {
-        Archive::new(store.clone(), network.clone(), shard).follow(&mut rand::rng()).await?;
+        let archive = Archive::new(store.clone(), session.folder.live_network().clone(), shard);
+        archive.follow(&mut rand::rng()).await?;
     }
+    session.folder.save_amendments().unwrap_or_else(warn);
+    let network = session.network();
     let receipts = args.receipt.iter().map(|path| read_receipt(network, path));
     let receipts = receipts.collect::<Result<Vec<_>>>()?;
 
@@ -106,22 +98,23 @@ pub async fn run(args: Args) -> Result<Answer> {
         let mut spoiled = Vec::from_iter(findings.spoiled_beyond(height).cloned());
         let proofs = receipts.iter().flat_map(|receipt| &receipt.proofs);
         let headers = proofs.map(|proof| &proof.finality.certified.header);
+        let old =
+            network.manifest().resumes.iter().filter(|it| it.shard == shard).map(|it| it.height);
         let witnesses = [
             ("a backup", findings.latest.map(|header| header.height)),
             ("a segment", last_in_segments(&archives, &rebuilt.ledger, &mut spoiled).await?),
             ("a replica that still runs", survey_shard(&client, shard).await.height()),
             ("a receipt", headers.filter(|it| it.shard == shard).map(|it| it.height).max()),
-            ("an earlier resume", network.resumes(shard).map(|it| it.height).max()),
+            ("an earlier resume", network.resumes(shard).map(|(_, it)| it.height).chain(old).max()),
         ];
-        ensure!(
-            !args.confirm
-                || network
-                    .resumes(shard)
-                    .last()
-                    .is_some_and(|it| it.is_after(rebuilt.ledger.header())),
-            "the manifest does not say that shard {shard} resumes from block {height}: install the \
-             one that this command writes without --confirm"
-        );
+        let executed = rebuilt.ledger.settled().next_network();
+        traces.extend((!network.continues(executed)).then(|| {
+            format!(
+                "Shard {shard} has executed an amendment {} that is not in force. Submit that one. If it \
+                 has been given up, move the blocks that have it out of the store, to accept that loss.",
+                executed.epoch()
+            )
+        }));
         traces.extend(spoiled.iter().map(|name| {
             format!(
                 "Shard {shard} is rebuilt to block {height}, but {name} is spoiled, and may have had \
@@ -146,14 +139,15 @@ pub async fn run(args: Args) -> Result<Answer> {
         let other = match ledgers.iter().find(|ledger| ledger.header().shard == shard) {
             Some(ledger) => Some(*ledger),
             None => {
-                if args.confirm {
-                    let (health, ours) =
-                        (survey_shard(&client, shard).await, network.resumes_digest());
-                    let aware = health.statuses().filter(|it| it.resumes == ours).count();
-                    unaware = unaware.or((aware < QUORUM).then_some((shard, aware)));
-                }
                 running =
                     latest_state(&session, shard, session.timeout.max(PULSE_PATIENCE)).await?;
+                let is_open = |it: &Ledger| {
+                    let own = it.network();
+                    shards.iter().any(|&lost| {
+                        !own.is_halted(lost) || own.term_epoch(lost) < network.term_epoch(lost)
+                    })
+                };
+                unaware = unaware.or(running.as_ref().is_some_and(is_open).then_some(shard));
                 running.as_ref()
             }
         };
@@ -165,10 +159,10 @@ pub async fn run(args: Args) -> Result<Answer> {
     if !traces.is_empty() {
         return Ok(refusal(&traces));
     }
-    if let Some((shard, aware)) = unaware {
+    if let Some(shard) = unaware {
         let why = format!(
-            "shard {shard} may still take what the lost blocks sent: {aware} of its replicas run with \
-             this manifest, and {QUORUM} must"
+            "shard {shard} may still take what the lost blocks sent: the council must first halt each \
+             lost shard, with `amend halt`"
         );
         return Ok(Answer::error(Verdict::Unknown, why));
     }
@@ -176,7 +170,7 @@ pub async fn run(args: Args) -> Result<Answer> {
         let why = format!("shard {shard} makes no blocks, so nothing says what it was sent");
         return Ok(Answer::error(Verdict::Unknown, why));
     }
-    publish(&session.folder, &lost, &args)
+    publish(network, &lost, &args.out)
 }
 
 fn read_receipt(network: &Network, path: &PathBuf) -> Result<Receipt> {
@@ -249,54 +243,13 @@ fn refusal(reasons: &[String]) -> Answer {
         .paragraph("Look for another operator's store, or for any replica's disk.")
 }
 
-/// The record of going on from this block, with one voucher of each replica that has any.
-fn new_resume(folder: &NetworkFolder, header: &Header, given: &[Voucher]) -> Result<Resume> {
-    let (shard, network, mut vouchers) = (header.shard, folder.network(), BTreeMap::new());
-    for voucher in given.iter().filter(|it| it.replica.shard == shard) {
-        ensure!(
-            !network.resumes(shard).any(|it| it.vouchers.contains(&voucher.digest)),
-            "voucher {voucher} was drawn for an earlier resume: its operator must draw a new one"
-        );
-        vouchers.insert(voucher.replica, voucher.digest);
-    }
-    for id in folder.held().into_iter().filter(|id| id.shard == shard) {
-        if let Entry::Vacant(place) = vouchers.entry(id) {
-            place.insert(voucher::draw(folder, id)?.digest);
-        }
-    }
-    ensure!(
-        vouchers.len() >= QUORUM,
-        "no trace of a later block was found, but shard {shard} needs the vouchers of {QUORUM} \
-         replicas to resume, and has {}. Each operator draws one with `archive voucher`: give those \
-         with --voucher",
-        vouchers.len()
-    );
-    Ok(Resume::after(header, vouchers.into_values().collect()))
-}
-
-fn publish(folder: &NetworkFolder, lost: &[Lost], args: &Args) -> Result<Answer> {
-    let (network, Args { out, confirm, voucher, .. }) = (folder.network(), args);
+fn publish(network: &Network, lost: &[Lost], out: &Path) -> Result<Answer> {
     let backup_of = |shard| out.join(format!("{shard}.backup"));
     if out.is_dir() {
-        Kind::Manifest.check(&out.join("network.toml"))?;
         let mut shards = lost.iter().map(|it| it.rebuilt.ledger.header().shard);
         shards.try_for_each(|shard| Kind::Backup.check(&backup_of(shard)))?;
     }
-    let headers = lost.iter().filter(|_| !confirm).map(|it| it.rebuilt.ledger.header());
-    let resumes = headers.map(|it| new_resume(folder, it, voucher)).collect::<Result<Vec<_>>>()?;
     durable::create_folder(out).with_context(|| format!("cannot create {}", out.display()))?;
-    let (manifest, is_settled) =
-        (out.join("network.toml"), *confirm || lost.len() == network.shards().len());
-    let resumed = network.resumed(resumes)?;
-    Kind::Manifest.write(&manifest, resumed.to_toml().as_bytes())?;
-    let install = format!(
-        "every party installs this manifest, and restarts its gateways and the other shards' replicas:\n  \
-         {} deploy join --dir DIR --network {} --accept-resumes {}",
-        program(),
-        quoted(&manifest),
-        Vec::from_iter(lost.iter().map(|it| it.rebuilt.ledger.header().shard.to_string()))
-            .join(",")
-    );
     let word = keyword(Verdict::Success, "Rebuilt");
     let headline =
         format!("{word}  No trace of a later block was found, which is no proof of none.");
@@ -304,22 +257,12 @@ fn publish(folder: &NetworkFolder, lost: &[Lost], args: &Args) -> Result<Answer>
     for Lost { rebuilt: Rebuilt { ledger, backup, .. }, missing_segments } in lost {
         let &Header { shard, height, time_ms, .. } = ledger.header();
         let path = backup_of(shard);
-        if is_settled {
-            Kind::Backup.write(
-                &path,
-                &[encode(&resumed.signing_id(shard, u64::MAX)), backup.to_file()].concat(),
-            )?;
-        }
-        let resume = format!(
+        Kind::Backup.write(&path, &backup.to_file())?;
+        let next = format!(
             "on each of the shard's machines:\n  {} archive resume --dir DIR {} --accept-loss-after {height}",
             program(),
             quoted(&path)
         );
-        let next = match (confirm, is_settled) {
-            (true, _) => resume,
-            (false, true) => format!("{install}\nThen, {resume}"),
-            (false, false) => format!("{install}\nThen run this command again, with --confirm."),
-        };
         let residents = network.residents(shard).iter();
         let entries =
             Vec::from_iter(residents.map(|&id| (id, ledger.entry_count(id).unwrap_or(0))));
@@ -343,12 +286,9 @@ fn publish(folder: &NetworkFolder, lost: &[Lost], args: &Args) -> Result<Answer>
         let entries = entries.iter().map(|(id, last)| (id.to_string(), Value::from(*last)));
         shards.push(json!({
             "shard": shard, "height": height, "time_ms": time_ms,
-            "file": is_settled.then(|| path.to_string_lossy()),
+            "file": path.to_string_lossy(),
             "last_entries": Value::from_iter(entries), "missing_segments": missing_segments,
         }));
     }
-    Ok(answer
-        .field("rebuilt", true)
-        .field("manifest", manifest.to_string_lossy())
-        .field("shards", shards))
+    Ok(answer.field("rebuilt", true).field("shards", shards))
 }

@@ -3,27 +3,37 @@
 //! | | The replica gets | It then votes | Safe |
 //! |---|---|---|---|
 //! | `seed` | A later state. Its log stays as it is, or missing | By the usual rules | Always |
-//! | `resume` | The state, and a new log that says that it has cast no later vote | At once | Only if the shard certified nothing later |
+//! | `resume` | The state, a fresh key and a new log | Once the council's amendment names that key | Only if the shard certified nothing later |
 //!
-//! A resume voids the blocks that were lost before it, and none that are lost after it. So a file serves only
-//! under the signing id for which it was confirmed, and each replica spends its [`voucher`] for that id. Its store
-//! records that too, in case an image of the replica's disk brings the voucher back.
+//! A log is made only together with a key. So however often `resume` runs, and from whatever copy, no key votes from two logs.
 
-use std::{fs, path::PathBuf, slice};
+use std::{
+    fmt, fs, io,
+    path::{Path, PathBuf},
+    slice,
+    str::FromStr,
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tallyport::folder::NetworkFolder;
+use tallyport::{
+    deploy::original,
+    durable,
+    folder::{NetworkFolder, write_key},
+};
 use tallyport_archive::Archive;
-use tallyport_protocol::{Digest, Header, ReplicaId, decode_first, format};
+use tallyport_ledger::Ledger;
+use tallyport_protocol::{Header, PublicKey, ReplicaId, SecretKey, format};
 use tallyport_replica::{
     Folder,
     backup::{Backup, Findings, Purpose},
 };
 
-use super::{date, rebuild::last_in_segments, source::open_location, voucher};
+use super::{date, rebuild::last_in_segments, source::open_location};
 use crate::{
-    answer::{Answer, Verdict, keyword},
+    answer::{Answer, Verdict, keyword, warn},
     layout::count,
     session::DEFAULT_DIR,
 };
@@ -53,6 +63,93 @@ pub struct Args {
     accept_loss_after: u64,
 }
 
+/// A replica's fresh key, as its operator hands it to the council.
+#[derive(Clone, Copy)]
+pub struct FreshKey {
+    pub seat: ReplicaId,
+    /// The block that the replica has been given, after which its operator accepts the loss.
+    pub height: u64,
+    pub key: PublicKey,
+}
+
+/// The file in a replica's folder that has its [`FreshKey`].
+const FRESH_KEY: &str = "resume.pub";
+
+const NEWS_PAUSE: Duration = Duration::from_secs(1);
+
+impl FreshKey {
+    /// The one that was last made in a replica's folder.
+    pub fn read(replica: &Path) -> Option<Self> {
+        fs::read_to_string(replica.join(FRESH_KEY)).ok()?.trim().parse().ok()
+    }
+
+    /// Makes one in a replica's folder. The `old` key stays beside it, with the record of what that has signed.
+    fn make(replica: &Path, old: PublicKey, seat: ReplicaId, height: u64) -> io::Result<Self> {
+        let (key, kept) = (SecretKey::generate(&mut rand::rng()), format!("old-{old}.key"));
+        let [file, next, kept] = ["key", "key.next", &kept].map(|it| replica.join(it));
+        [&next, &kept, &replica.join(FRESH_KEY)].iter().for_each(|it| _ = fs::remove_file(it));
+        write_key(&next, &key)?;
+        fs::hard_link(&file, &kept)?;
+        let [signed, kept] = [&file, &kept].map(|it| it.with_added_extension("signed"));
+        if signed.exists() {
+            fs::rename(signed, kept)?;
+        }
+        fs::rename(next, &file)?;
+        durable::sync_folder_of(&file)?;
+        Ok(Self { seat, height, key: key.public() })
+    }
+}
+
+impl fmt::Display for FreshKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}:{}", self.seat, self.height, self.key)
+    }
+}
+
+impl FromStr for FreshKey {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let [seat, height, key] = Vec::from_iter(text.split(':'))[..] else { return None };
+            Some(Self {
+                seat: seat.parse().ok()?,
+                height: height.parse().ok()?,
+                key: key.parse().ok()?,
+            })
+        };
+        parse().ok_or("expected what `archive resume` printed")
+    }
+}
+
+/// Waits until the manifest lists a replica's fresh key, if it has one. It asks the other shards for the amendment.
+pub fn await_amendment(replica: &Path) -> Result<()> {
+    let Some(fresh) = FreshKey::read(replica) else { return Ok(()) };
+    for attempt in 0_u64.. {
+        let folder = NetworkFolder::open(&replica.join("../.."))?;
+        if folder.network().last_entry_of(&fresh.key).is_some() {
+            break;
+        } else if attempt == 0 {
+            warn(format!("replica {} waits for the amendment that resumes its shard", fresh.seat));
+        }
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(folder.hear_news());
+        folder.save_amendments()?;
+        thread::sleep(NEWS_PAUSE);
+    }
+    Ok(())
+}
+
+/// Reads a file of `archive rebuild`, and replays it.
+pub fn read_backup(folder: &NetworkFolder, file: &Path) -> Result<(Backup, Ledger)> {
+    let name = file.display();
+    let bytes = fs::read(file).with_context(|| format!("cannot read {name}"))?;
+    format::check_first_line("backup", &bytes).with_context(|| name.to_string())?;
+    let backup = Backup::from_file(&bytes).with_context(|| format!("{name} is not a backup"))?;
+    let ledger = backup.state(folder.network(), &mut rand::rng());
+    Ok((backup, ledger.with_context(|| format!("{name} proves nothing"))?))
+}
+
 pub async fn seed(SeedArgs { replica, dir, archive }: SeedArgs) -> Result<Answer> {
     let folder = NetworkFolder::open(&dir)?;
     ensure!(folder.held().contains(&replica), "{} has no replica {replica}", dir.display());
@@ -78,23 +175,19 @@ pub async fn seed(SeedArgs { replica, dir, archive }: SeedArgs) -> Result<Answer
 
 pub async fn run(Args { file, dir, accept_loss_after }: Args) -> Result<Answer> {
     let (folder, name) = (NetworkFolder::open(&dir)?, file.display());
-    let bytes = fs::read(&file).with_context(|| format!("cannot read {name}"))?;
-    let mut rest = &bytes[..];
-    let signing_id = decode_first::<Digest>(&mut rest).ok();
-    format::check_first_line("backup", rest).with_context(|| name.to_string())?;
-    let backup = Backup::from_file(rest);
-    let (signing_id, backup) =
-        signing_id.zip(backup).with_context(|| format!("{name} is not a backup"))?;
-    let ledger = backup.state(folder.network(), &mut rand::rng());
-    let ledger = ledger.with_context(|| format!("{name} proves nothing"))?;
+    folder.hear_news().await;
+    folder.save_amendments()?;
+    let (backup, ledger) = read_backup(&folder, &file)?;
     let &Header { shard, height, .. } = ledger.header();
     ensure!(accept_loss_after == height, "{name} ends at block {height}, not {accept_loss_after}");
-    let held = Vec::from_iter(folder.held().into_iter().filter(|id| id.shard == shard));
+    let held = Vec::from_iter(shard.replicas().filter(|&id| folder.replica_path(id).exists()));
     ensure!(!held.is_empty(), "{} has no replica of shard {shard}", dir.display());
 
-    let mut disks = Vec::new();
+    let (mut disks, mut old_keys) = (Vec::new(), Vec::new());
     for &id in &held {
-        disks.push(Folder::open(&folder.replica_path(id))?.lock_disk(Purpose::Resume).await?);
+        let replica = Folder::open_as(&folder.replica_path(id), Some(id))?;
+        disks.push(replica.lock_disk(Purpose::Resume).await?);
+        old_keys.push(replica.key.public());
     }
     for (id, disk) in held.iter().zip(&disks) {
         let findings = findings(disk.archive()).await?;
@@ -117,43 +210,25 @@ pub async fn run(Args { file, dir, accept_loss_after }: Args) -> Result<Answer> 
             return Ok(Answer::error(Verdict::Negative, why));
         }
     }
-    let mark = |id: &ReplicaId, archive: &Archive| {
-        archive.name(&format!("resumed/{signing_id}-{}", id.index))
-    };
-    for (id, archive) in held.iter().zip(disks.iter().map(|disk| disk.archive())) {
-        let resume = archive.network().resumes(shard).last();
-        let resume = resume.filter(|it| it.is_after(ledger.header())).with_context(|| {
-            format!(
-                "replica {id}'s manifest does not say that shard {shard} resumes from block \
-                 {height}: install the one that `archive rebuild` wrote"
-            )
-        })?;
-        ensure!(
-            archive.network().signing_id(shard, u64::MAX) == signing_id,
-            "{name} was written for other resumes than replica {id}'s manifest has: use the file \
-             that `archive rebuild --confirm` writes under that manifest"
-        );
-        let is_marked = archive.store().get_range(&mark(id, archive), 0..1).await?.is_some();
-        if is_marked || !voucher::is_held(&folder, *id, resume)? {
-            let why = format!(
-                "replica {id} has resumed under this manifest before, or has no voucher that the \
-                 manifest names. If five others have resumed and still run, just start the replica. \
-                 If not, begin again with `archive voucher` and `archive rebuild`, without --confirm"
-            );
-            return Ok(Answer::error(Verdict::Negative, why));
-        }
-    }
-    for (id, disk) in held.iter().zip(disks) {
-        // The log comes last, so that no replica can vote and keep its voucher.
+    let mut keys = Vec::new();
+    for ((&id, disk), old) in held.iter().zip(disks).zip(old_keys) {
+        // The log comes after the key, so that the old one never has a log that lacks its votes.
+        let path = folder.replica_path(id);
         disk.install(&backup, &mut rand::rng()).await?;
-        disk.archive().store().put(&mark(id, disk.archive()), format!("{height}\n").into()).await?;
-        voucher::spend(&folder, *id)?;
+        let key = FreshKey::make(&path, old, id, height)
+            .with_context(|| format!("cannot replace the key in {}", path.display()))?;
         disk.begin_log().await?;
+        original::vouch(&path)?;
+        tallyport_replica::end_retirement(&path);
+        durable::replace(&path.join(FRESH_KEY), format!("{key}\n").as_bytes())?;
+        keys.push(key.to_string());
     }
-    let (word, replicas) = (keyword(Verdict::Success, "Resumed"), count(held.len(), "replica"));
-    let headline = format!("{word}  {replicas} of shard {shard} at block {height}.");
-    Ok(Answer::new(Verdict::Success, headline, json!({ "replicas": held, "height": height }))
-        .paragraph("The shard goes on once five have been started. Never use this file again."))
+    let (word, replicas) = (keyword(Verdict::Success, "Prepared"), count(held.len(), "replica"));
+    let headline =
+        format!("{word}  {replicas} of shard {shard} at block {height}, with these fresh keys:");
+    Ok(Answer::new(Verdict::Success, headline, json!({ "replicas": held, "height": height, "keys": keys }))
+        .paragraph(keys.join("\n"))
+        .paragraph("The shard goes on once the council has named them, with `amend resume`. Back this folder up again."))
 }
 
 async fn findings(archive: &Archive) -> Result<Findings> {

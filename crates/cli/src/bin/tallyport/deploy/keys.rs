@@ -62,12 +62,6 @@ pub struct JoinArgs {
     network: PathBuf,
     #[command(flatten)]
     opening: OpeningFile,
-    /// Accept that these shards go on from an earlier block, after losing all their disks
-    #[arg(long, value_name = "SHARD", value_delimiter = ',')]
-    accept_resumes: Vec<u16>,
-    /// Accept that these shards give up their last resume, of which no replica has made use
-    #[arg(long, value_name = "SHARD", value_delimiter = ',')]
-    withdraw_resume: Vec<u16>,
     /// Accept new addresses or sites together with a new timing
     #[arg(long)]
     accept_moves: bool,
@@ -134,14 +128,9 @@ pub fn keygen(args: &KeygenArgs) -> Result<Answer> {
 
 pub fn join(args: &JoinArgs) -> Result<Answer> {
     let network = read_manifest(&args.network)?.first().clone();
-    let consent = party::Consent {
-        accepted: &args.accept_resumes,
-        withdrawn: &args.withdraw_resume,
-        moves: args.accept_moves,
-    };
     let balances = args.opening.read(Some(&network.genesis().opening))?.map(|it| it.balances);
     let Joined { holders, changes, has_unchecked_balances } =
-        party::join(&args.dir, &network, balances.as_ref(), &consent)?;
+        party::join(&args.dir, &network, balances.as_ref(), args.accept_moves)?;
     let (plan, fingerprint) = (Plan::of(network.manifest()), fingerprint(&network));
     let (edits, retention_days) = (Change::by_hand(&network), plan.rules.retention_days);
     let survival = Survival::of(&plan.replicas, &[]);

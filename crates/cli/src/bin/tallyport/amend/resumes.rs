@@ -1,0 +1,75 @@
+//! Halting a lost shard, and resuming it from what `archive rebuild` and `archive resume` have made.
+
+use std::{array, path::PathBuf};
+
+use anyhow::{Result, ensure};
+use tallyport::folder::NetworkFolder;
+use tallyport_protocol::{Change, Header, QUORUM, REPLICAS, SecretKey, ShardId};
+
+use super::shards;
+use crate::{
+    answer::warn,
+    archive::resume::{FreshKey, read_backup},
+    session::Session,
+};
+
+/// The shards with these numbers, ascending, unless one of them is seen to make blocks.
+pub async fn lost(session: &Session, numbers: &[u16]) -> Result<Vec<ShardId>> {
+    let lost = crate::archive::existing_shards(session, numbers)?;
+    for &shard in &lost {
+        if let Ok(client) = shards::connect(session) {
+            ensure!(
+                client.pulse(shard).await.is_err(),
+                "shard {shard} makes blocks, so it is not lost"
+            );
+        }
+    }
+    Ok(lost)
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// What `archive rebuild` wrote for each lost shard
+    #[arg(value_name = "BACKUP", required = true)]
+    files: Vec<PathBuf>,
+    /// What `archive resume` printed for its replicas, of which five are needed. Those of DIR's own are added
+    #[arg(long = "key", value_name = "KEY", num_args = 0..)]
+    keys: Vec<FreshKey>,
+}
+
+impl Args {
+    pub fn changes(&self, folder: &NetworkFolder) -> Result<Vec<Change>> {
+        let resume = |file: &PathBuf| self.after(folder, read_backup(folder, file)?.1.header());
+        self.files.iter().map(resume).collect()
+    }
+
+    fn after(&self, folder: &NetworkFolder, header: &Header) -> Result<Change> {
+        let (&Header { shard, height, .. }, mut keys) = (header, [None; REPLICAS]);
+        let at_hand =
+            shard.replicas().filter_map(|seat| FreshKey::read(&folder.replica_path(seat)));
+        let unused = at_hand.filter(|it| folder.network().last_entry_of(&it.key).is_none());
+        for fresh in unused.chain(self.keys.iter().copied().filter(|it| it.seat.shard == shard)) {
+            ensure!(
+                fresh.height == height,
+                "replica {} was given block {}, and the backup ends at block {height}",
+                fresh.seat,
+                fresh.height
+            );
+            keys[usize::from(fresh.seat.index)] = Some(fresh.key);
+        }
+        let given = keys.iter().flatten().count();
+        ensure!(
+            given >= QUORUM,
+            "shard {shard} needs the fresh keys of {QUORUM} replicas to resume, and has {given}. Each \
+             operator makes one with `archive resume`: give those with --key"
+        );
+        // An old key must not keep its seat, since its disk may turn up.
+        let nobodys = |index: usize| {
+            warn(format!(
+                "seat {shard}-{index} stays empty, until a replica is nominated and seated"
+            ));
+            SecretKey::generate(&mut rand::rng()).public()
+        };
+        Ok(Change::resume(header, array::from_fn(|at| keys[at].unwrap_or_else(|| nobodys(at)))))
+    }
+}
