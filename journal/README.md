@@ -83,7 +83,8 @@ measurements or bugs, and decides nothing.
 | [Format 1's state machine is kept as a frozen copy](a-frozen-machine.md) | In force |
 | [Decisions and entries are hashed in groups](hashing-in-groups.md) | In force |
 | [One history has blocks of two formats](one-history-in-two-formats.md) | In force |
-| [A council gives a proposal up by fencing every shard](giving-up-a-proposal.md) | In force, but for leaving a shard out |
+| [A council gives a proposal up by fencing every shard](giving-up-a-proposal.md) | In force |
+| [A resume is an amendment with fresh keys](a-resume-is-an-amendment.md) | In force |
 | [A program follows only what a shard has executed, and is told before it needs to know](following-amendments.md) | In force |
 | [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force |
 | [A rekey proves itself, and travels like an amendment](a-rekey-proves-itself.md) | In force |
@@ -261,7 +262,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [L10. Three old disks undid a confirmed commit](bug-l10-witnesses.md) | Open |
 | [L10 and L12. The client is a witness](bug-l10-the-client-is-a-witness.md) | Open where every witness is silent |
 | [L11. `supervise` took old data that was copied over the folder](bug-l11-copied-back.md) | Fixed |
-| [L12. After `resume`, a slice kept from the lost blocks made money](bug-l12-void-after-a-resume.md) | Open |
+| [L12. After `resume`, a slice kept from the lost blocks made money](bug-l12-void-after-a-resume.md) | Fixed. Old images remain, as L10 |
 | [L13. `rebuild` and `resume` went on past two traces of a later block](bug-l13-traces-of-a-later-block.md) | Fixed |
 | [L14. Losing the segment that carried an index hid all the segments before it](bug-l14-lost-index.md) | Fixed |
 | [L15. The gauge of missing history read 0 for segments that a store had lost](bug-l15-silent-losses.md) | Fixed |

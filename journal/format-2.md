@@ -4,7 +4,7 @@
 [docs/protocol.md](../docs/protocol.md) and [docs/receipt.md](../docs/receipt.md) describe. It uses the latter's notation.
 
 **Status.** In force, and [modelled](../crates/protocol/tests/models/main.rs) where a race decides. A part's text moves into those two documents when it is built.
-Not built: tags on streams' heads, and the amendments that resume a shard, or change formats or shards.
+Not built: tags on streams' heads, and the amendments that change formats or shards.
 
 **Key numbers.** A follower's evidence for one slice falls from 1,124–1,238 bytes to 81–97. A receipt keeps its layout, so a verifier of format 1
 accepts an ordinary payment until one of its shards changes a key. These are counted, not measured.
@@ -116,16 +116,10 @@ Built: see [the protocol](../docs/protocol.md#accounts), and [how the agent cons
 Amendments, fences and the charter are built: see [the protocol](../docs/protocol.md#amendments) and [the receipt](../docs/receipt.md#epochs). These parts are not:
 
 ```text
-Step       = … | 2 fence: Fence, without: List<u16>, signatures
-Change     = … | 14 halt: shard | 15 resume: shard, height, view, block, 7 keys
-           | 16 format | 17 add_shard: 7 replicas | 18 move: cooperative, to | 19 settle_move: cooperative, on | 20 seal: shard, digest
+Change     = … | 16 format | 17 add_shard: 7 replicas | 18 move: cooperative, to | 19 settle_move: cooperative, on | 20 seal: shard, digest
 ```
 
-- An amendment may give a shard at most one new seat, unless it resumes it.
-- A fence may be `without` some shards, and then halts them. A shard joins any later fence to the one that it has. It yields only to a shard of the previous directory that the fence is not `without`, and that the amendment does not resume.
-  A member signs for the next round when every other shard has shown the fence. The new amendment must resume those that were left out, from a block before that number.
 - **A cooperative replaces its own key** with a which is [built](a-rekey-proves-itself.md) as a kind of step.
-- `halt` makes every shard refuse the halted one's slices. The council signs `resume` once their headers show that the backup's block accounts for all that they took.
 - While a move is open, a verifier lets either shard speak for the cooperative. The source's stream messages switch the routing, or end the move. `settle_move` records which it was.
   The cooperative's whole `Resident` moves, with its ids and marks, and a reservation's deadline moves as the time that is left.
   A new shard's genesis has no residents, the epoch of its amendment, and that amendment's digest as its parent. **The move's messages are not specified yet.** They only append to `Message`, and no verifier reads them.
@@ -134,8 +128,7 @@ Change     = … | 14 halt: shard | 15 resume: shard, height, view, block, 7 key
 
 [Built](../docs/protocol.md#terms) for changes of seat. A block whose amendment changes the format is a last block too. The next term's first view is `(n + 1) × 2³⁶`, where `n` is the amendment's number.
 
-A resume begins a term in the same way, at the block that the council names. Its first block is the one exception to the rule of epochs: it first executes
-every amendment up to the resume, ends no term for them, and has that epoch. It also sets `clock_ms` to `elapsed_ms`.
+A resume begins a term at the block that the council names. It is [built](a-resume-is-an-amendment.md), with halts and fences that leave a shard out.
 
 When the format changes, each shard converts its state after the last block. It encodes its unacknowledged batches anew, under the same numbers, and starts their chain again. So no shard reads another format's wire.
 
@@ -159,4 +152,4 @@ The first text passed its models, and an independent review, by a language model
 | After a stall, attempts started with their votes already late | The model has no deadline for votes |
 | An offline key had to sign a frame that lasts 10 s. Limits were in the state, where no directory could check them. A snapshot could reach 6.5 GiB | These are not races |
 
-**Resumes and moves need models of their own before they are built.**
+Resumes now have [a model](a-resume-is-an-amendment.md#the-model). **Moves need one of their own before they are built.**

@@ -3,7 +3,7 @@
 **Decision.** A member signs one amendment for each number and round. The next round opens when every shard has certified that it will not take the last one's.
 A cooperative's own change of key, and issuing money, are not amendments. [The protocol](../docs/protocol.md#amendments) has the rules.
 
-**Status.** In force, and [modelled](../crates/protocol/tests/models/council.rs). A fence that leaves a dead shard out is [only specified](format-2.md#amendments).
+**Status.** In force, and [modelled](../crates/protocol/tests/models/council.rs). A fence that leaves a dead shard out came [with resumes](a-resume-is-an-amendment.md).
 
 **Key numbers.** With four members, one liar and three shards, the model has 26,971 states. It broke our first rule in eight steps.
 

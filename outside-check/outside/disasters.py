@@ -88,20 +88,23 @@ def lose_seven_disks(nemesis):
 
     rebuild = "archive", "rebuild", "--shard", shard, "--out", out
     told = cluster.command(*rebuild, "--receipt", receipt)["code"]
-    step("archive", "voucher", "--shard", shard)
+    before = (cluster.net / "network.toml").read_text()
+    step("amend", "halt", shard)
     if step(*rebuild)["code"]:
         raise CannotRun(f"the shard was not idle: {steps[-1]}")
-    before = (cluster.net / "network.toml").read_text()
-    for folder in (cluster.net, cluster.record, *(it.folder for it in cluster.gateways)):
-        shutil.copy(out / "network.toml", folder)
-    for node in cluster.nodes:
-        if node not in lost + own_gateways:
-            cluster.kill(node)
-            cluster.start(node)
-            node.ready.wait(30)
-    confirmed = step(*rebuild, "--confirm")
-    height = 0 if confirmed["code"] else json.loads(confirmed["output"])["shards"][0]["height"]
+    backup, height = out / f"{shard}.backup", json.loads(steps[-1]["output"])["shards"][0]["height"]
 
+    def resume():
+        for replica in lost:
+            shutil.rmtree(replica.data, ignore_errors=True)
+        step("archive", "resume", backup, "--accept-loss-after", height)
+        return {(replica.folder / "key").read_text() for replica in lost}
+
+    reused = resume() & resume()
+    step("amend", "resume", backup)
+    shutil.copy(cluster.net / "network.toml", cluster.record)
+
+    lost[0].data.rename(lost[0].image)
     shutil.copytree(lost[0].old_disk, lost[0].data)
     try:
         words = cluster.pinned(cluster.binaries / "tallyport", *lost[0].words)
@@ -109,28 +112,13 @@ def lose_seven_disks(nemesis):
     except subprocess.TimeoutExpired:
         old_disk = 0
     shutil.rmtree(lost[0].data)
+    lost[0].image.rename(lost[0].data)
 
-    # The second resume has neither the first one's data nor its mark in the store.
-    resume = "archive", "resume", out / f"{shard}.backup", "--accept-loss-after", height
-    step(*resume)
     for replica in lost:
-        if replica.data.exists():
-            replica.data.rename(replica.image)
-    marks = list(cluster.work.glob("store/*/*/resumed"))
-    for folder in marks:
-        folder.rename(cluster.work / "marks")
-    again = cluster.command(*resume)["code"]
-    for folder in marks:
-        shutil.rmtree(folder, ignore_errors=True)
-        (cluster.work / "marks").rename(folder)
-    for replica in lost:
-        shutil.rmtree(replica.data, ignore_errors=True)
-        if replica.image.exists():
-            replica.image.rename(replica.data)
         cluster.start(replica)
     for gateway in own_gateways:
         cluster.start(gateway, "empty")
-    verify = cluster.binaries / "tallyport", "verify", "--network", out / "network.toml", receipt
+    verify = cluster.binaries / "tallyport", "verify", "--dir", cluster.net, receipt
     cluster.note(
         "resumed",
         steps=steps,
@@ -140,7 +128,7 @@ def lose_seven_disks(nemesis):
             "verify": subprocess.run(verify, capture_output=True).returncode,
             "rebuild with the receipt": told,
             "old disk": old_disk,
-            "second resume": again,
+            "reused keys": len(reused),
         },
     )
 

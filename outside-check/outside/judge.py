@@ -54,7 +54,7 @@ PROMISES = {
     55: "A receipt's path shows nothing of other decisions",
     56: "A replica with a full disk says so, and ends once its store is back",
     58: "Keys of a wrong date still pay when it truly comes",
-    60: "No replica resumes twice under one manifest",
+    60: "No replica resumes twice under one amendment",
     82: "A lapse has a proof that five replicas have signed",
     83: "A lapse is never a final no",
     84: "An attempt that has lapsed never starts",
@@ -456,8 +456,8 @@ class Judge:
                 self.broken(54, "a lost block's receipt holds under the new manifest", [event])
             if not codes["old disk"]:
                 self.broken(54, "a disk from before the loss started", [event])
-            if not codes["second resume"]:
-                self.broken(60, "replicas resumed twice under one manifest", [event])
+            if codes["reused keys"]:
+                self.broken(60, "replicas resumed twice under one amendment", [event])
 
     def check_full_disks(self):
         for event in self.events("filled"):

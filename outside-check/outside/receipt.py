@@ -145,6 +145,17 @@ def homes_in(manifest, epoch=None):
     return [cooperative["shard"] for cooperative in manifest["cooperatives"] + admitted]
 
 
+def keys_in(manifest, shard, epoch, view):
+    """A shard's keys in an epoch, unless a later resume has undone that view."""
+    keys = [replica["key"] for replica in manifest["replicas"][7 * shard : 7 * shard + 7]]
+    for number, amendment in enumerate(manifest.get("amendments", ()), start=1):
+        for change in amendment["motion"]["changes"]:
+            if change["kind"] == "resume" and change["shard"] == shard:
+                require(number <= epoch or view <= change["view"], "undone")
+                keys = change["keys"] if number <= epoch else keys
+    return keys
+
+
 def verify(file, manifest):
     """What the receipt proves. `manifest` is network.toml, parsed."""
     require(file.startswith(MAGIC), "not_a_receipt")
@@ -217,11 +228,13 @@ def verify_absence(file, manifest):
     reader = Reader(file[len(ABSENCE_MAGIC) :])
     submitter, id, signers = reader.number(4), reader.take(16), reader.number(1)
     signatures = [reader.take(64) for _ in range(5)]
+    epoch = reader.number(4) if reader.at < len(reader.data) else 0
     require(reader.at == len(reader.data), "encoding")
     require(submitter < len(homes_in(manifest)), "request")
     home = homes_in(manifest)[submitter]
     named = signing_id(manifest, home, 2**64 - 1), submitter.to_bytes(4, "little"), id
-    verify_quorum(manifest, home, signers, [(digest("absence", *named), it) for it in signatures])
+    keys = keys_in(manifest, home, epoch, 2**64 - 1)
+    verify_quorum(keys, signers, [(digest("absence", *named), it) for it in signatures])
     return submitter, str(uuid.UUID(bytes=id))
 
 
@@ -238,7 +251,7 @@ def verify_lapse(file, manifest):
     require(homes_in(manifest, epoch)[submitter : submitter + 1] == [home], "shard")
     signing = signing_id(manifest, home, 2**64 - 1)
     signed = [(digest("lapse", signing, question, unused), it) for unused, it in words]
-    verify_quorum(manifest, home, signers, signed)
+    verify_quorum(keys_in(manifest, home, epoch, 2**64 - 1), signers, signed)
     return submitter, {
         str(uuid.UUID(bytes=id))
         for place, id in enumerate(ids)
@@ -246,12 +259,12 @@ def verify_lapse(file, manifest):
     }
 
 
-def verify_quorum(manifest, shard, bits, signed):
+def verify_quorum(keys, bits, signed):
     """`signed` has a digest and a signature for each signer."""
     signers = [index for index in range(8) if bits >> index & 1]
     require(len(signers) == 5 and 7 not in signers, "signers")
     for signer, (subject, signature) in zip(signers, signed, strict=True):
-        key = bytes.fromhex(manifest["replicas"][7 * shard + signer]["key"])
+        key = bytes.fromhex(keys[signer])
         require(ed_verify(signature, b"\x09tallyport" + subject, key), "signature")
 
 
@@ -284,4 +297,5 @@ def verify_certificate(proof, shard, manifest):
         certified["digest"],
     )
     subject = digest("vote", signing_id(manifest, shard, certified["view"]), *vote)
-    verify_quorum(manifest, shard, proof["signers"], [(subject, it) for it in proof["signatures"]])
+    keys = keys_in(manifest, shard, certified["epoch"], certified["view"])
+    verify_quorum(keys, proof["signers"], [(subject, it) for it in proof["signatures"]])

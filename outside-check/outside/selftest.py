@@ -671,7 +671,7 @@ def resume(p, is_void=True, step=0, **codes):
         loss = {"height": 0, "view": 0, "block": "00" * 32, "vouchers": []}
         p.record.manifest["resumes"] = [loss | {"shard": shard} for shard in call["shards"]]
         p.record.calls = [call for call in p.record.calls if "receipt" not in call["kind"]]
-    usual = {"verify": 1, "rebuild with the receipt": 1, "old disk": 2, "second resume": 1}
+    usual = {"verify": 1, "rebuild with the receipt": 1, "old disk": 2, "reused keys": 0}
     p.happen(
         p.record.plan["end"],
         "resumed",
@@ -714,7 +714,7 @@ def a_disk_from_before_the_loss_starts(p):
 
 @breaks(60)
 def a_shard_resumes_twice(p):
-    resume(p, second_resume=0)
+    resume(p, reused_keys=7)
 
 
 @breaks(55)

@@ -167,6 +167,7 @@ fn a_backup_of_format_1_is_exported_rebuilt_and_resumed() {
     scratch.run("upgrade").exits(0).says("7 replicas");
     let (turn, lost) = (Turn::wait(), Vec::from_iter(ShardId(1).replicas()));
     let running = start_without(&scratch, &lost);
+    eventually("shard 0 serves", || scratch.run("balance 0:1").code == Some(0));
     scratch.json("amend --timeout 100 halt 1", 0);
     let rebuilt = scratch.json("archive rebuild --shard 1 --out rebuilt --timeout 100", 0);
     let height = &rebuilt["shards"][0]["height"];

@@ -102,7 +102,7 @@ fn an_amendment_takes_effect_when_its_block_ends() {
     assert_eq!((world.tip(ShardId(1)).header.epoch(), world.next_epochs()), (0, vec![0, 1, 0]));
     world.play("restart 1 \n send a 1:0=5 -> 1:1=5 \n expect a cooperative_suspended at leg 0");
     assert_eq!(world.tip(ShardId(1)).header.epoch(), 1);
-    assert_eq!(world.enactment(1, 0).proof.roots.rest.amendment, signed.motion.digest());
+    assert_eq!(world.enactment(1, 0).proof.unwrap().roots.rest.amendment, signed.motion.digest());
 }
 
 #[test]
@@ -159,8 +159,9 @@ fn a_fence_that_lost_the_race_yields_to_a_shard_that_has_gone_on_since() {
         .amend(&[0], Change::Reinstate { cooperative: ONE });
     let (proof, padded) = (world.enactment(0, 1), world.enactment(0, 0));
     let [mut other_books, mut uncertified] = [too_soon.clone(), proof.clone()];
-    other_books.proof.roots.rest.amendment = signed.motion.digest();
-    uncertified.proof.certified.certificate = too_soon.proof.certified.certificate.clone();
+    other_books.proof.as_mut().unwrap().roots.rest.amendment = signed.motion.digest();
+    uncertified.proof.as_mut().unwrap().certified.certificate =
+        too_soon.proof.as_ref().unwrap().certified.certificate.clone();
     let mut offer = |signed: &Arc<Signed<Amendment>>, proof: Enactment| {
         world.try_step(
             1,

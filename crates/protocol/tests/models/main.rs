@@ -7,6 +7,7 @@
 mod council;
 mod lapses;
 mod reservations;
+mod resumes;
 mod terms;
 
 use std::{fmt::Debug, hash::Hash};

@@ -88,6 +88,10 @@ impl Mint {
 
     /// The same network, with shard 1's word that it has executed the amendments.
     pub fn executed(self) -> Self {
+        self.executed_by(ShardId(1))
+    }
+
+    pub fn executed_by(self, shard: ShardId) -> Self {
         let rest = Rest {
             amendment: self.network.amendment_digest(),
             clock_ms: 5,
@@ -95,11 +99,8 @@ impl Mint {
             ..Rest::default()
         };
         let roots = BookRoots { entries: filler(0xb1), rest };
-        let header = Header {
-            stamp: self.stamp(),
-            books: roots.digest(),
-            ..header(ShardId(1), Digest::ZERO)
-        };
+        let header =
+            Header { stamp: self.stamp(), books: roots.digest(), ..header(shard, Digest::ZERO) };
         let proof = CertifiedBooks { certified: self.certify(header), roots };
         Self { network: self.network.proved_by(proof), ..self }
     }

@@ -183,7 +183,10 @@ async fn a_fenced_shard_follows_another_that_won_the_race_and_no_liar_that_says_
     shard.tell(Enactment { amendments: hidden, ..truth.clone() }).await;
     assert_eq!(shard.epoch(0).await, 0);
     shard.tell(truth.clone()).await;
-    assert_eq!(shard.status(0).await.books.rest.amendment, truth.proof.roots.rest.amendment);
+    assert_eq!(
+        shard.status(0).await.books.rest.amendment,
+        truth.proof.unwrap().roots.rest.amendment
+    );
 }
 
 #[tokio::test(start_paused = true)]

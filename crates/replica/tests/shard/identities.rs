@@ -103,7 +103,7 @@ async fn even_if_it_has_lost_its_log_too() {
 
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_still_runs_stops_when_it_hears_of_the_resume() {
-    let shard = Shard::new(0).await;
+    let mut shard = Shard::new(0).await;
     let kept = shard.status(0).await.tip.unwrap().header;
     assert_eq!(shard.pay().await, Some(Committed));
     let news = shard.resumed(&kept).enactment(0).unwrap();

@@ -9,6 +9,7 @@ use tallyport_protocol::{
     Outcome::Committed, REPLICAS, ShardId, Vote, VoteKind, encode, wire::ToReplica,
 };
 use tallyport_replica::{Limits, format, messages::PeerMessage};
+use tallyport_store::Disk;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -281,6 +282,7 @@ async fn nor_one_that_an_amendment_has_undone_even_before_the_shard_has_a_new_bl
     let mut keyring = keyring.clone();
     keyring.replicas = crate::amendments::fresh_keys().into();
     ALL.for_each(|index| shard.kill(index));
+    shard.keys = crate::amendments::fresh_keys().into();
     shard.wires = Wires::new(shard.resumed(&kept), keyring, Duration::ZERO);
     shard.disks = Default::default();
     // Two of them get no backup, and must fetch the state.
@@ -291,8 +293,8 @@ async fn nor_one_that_an_amendment_has_undone_even_before_the_shard_has_a_new_bl
         }
         format(disk.clone(), &limits).await.unwrap();
         shard.start(index);
-        undone.iter().for_each(|it| show(&shard, index, it));
     }
+    undone.iter().for_each(|it| show(&shard, it));
     sleep(SECOND * 10).await;
     assert_stop_nothing(&mut shard, &undone).await;
 }

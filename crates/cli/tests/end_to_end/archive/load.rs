@@ -74,6 +74,12 @@ impl Load {
         self.senders = (0..SENDERS).map(sender).collect();
     }
 
+    /// Goes on with the manifest that the folder has now, as a gateway does that is restarted.
+    pub fn reread_manifest(&mut self) {
+        self.folder = NetworkFolder::open(self.folder.path()).unwrap();
+        *self.shared.client.lock().unwrap() = Some(self.client());
+    }
+
     /// Waits for the outcome of all that was sent.
     pub fn stop(&mut self) {
         self.shared.is_stopping.store(true, Relaxed);

@@ -198,13 +198,13 @@ fn running_gateways_and_old_disks_follow_a_resume_that_undoes_a_payment() {
     let scratch = Scratch::new();
     let folder = create(&scratch, &[]);
     let _dev = scratch.dev("");
-    let [own, other] = [0, 1].map(|it| Caller::spending(&scratch, it));
+    let [own, other] = [2, 1].map(|it| Caller::spending(&scratch, it));
     scratch.run("amend halt 0").exits(2).says("makes blocks");
-    own.pay("kept", "0:1", "1:1", 3).is(200);
+    own.pay("kept", "2:1", "1:1", 3).is(200);
     scratch.json("account freeze 0:99 --receipt last.receipt", 0);
     settle(&folder);
     copy_archive(&scratch, "behind");
-    own.pay("undone", "0:1", "2:1", 5).is(200);
+    own.pay("undone", "2:1", "0:1", 5).is(200);
     scratch.json("transfer --from 0:2=1.00 --to 2:2=1.00 --receipt undone.receipt", 0);
     let amounts = || {
         let reply = own.get("/v1/entries?after=0");
@@ -232,15 +232,15 @@ fn running_gateways_and_old_disks_follow_a_resume_that_undoes_a_payment() {
     scratch.run("verify last.receipt").exits(0);
     scratch.run("replica found/replicas/0-6").exits(0).says("has been replaced");
     eventually("its gateway has dropped them", || amounts() == Some(vec![3]));
-    assert_eq!(own.balance("0:1"), OPENING - 3);
+    assert_eq!(own.balance("2:1"), OPENING - 3);
     // Its key pays again, and once.
     (0..2).for_each(|_| {
-        assert_eq!(own.pay("undone", "0:1", "2:1", 5).is(200)["status"], "committed")
+        assert_eq!(own.pay("undone", "2:1", "0:1", 5).is(200)["status"], "committed")
     });
-    assert_eq!(own.balance("0:1"), OPENING - 8);
+    assert_eq!(own.balance("2:1"), OPENING - 8);
     let mut keys = (0..).map(|it| format!("back-{it}"));
     eventually("the other shard pays it", || {
-        other.pay(&keys.next().unwrap(), "1:1", "0:1", 7).is(200)["status"] == "committed"
+        other.pay(&keys.next().unwrap(), "1:1", "2:1", 7).is(200)["status"] == "committed"
     });
     eventually("the feed goes on", || amounts() == Some(vec![3, 5, 7]));
     scratch.json("audit", 0);
@@ -389,8 +389,7 @@ fn fresh_keys(ran: Ran) -> Vec<String> {
 /// How many of the folder's replicas have a key that votes.
 fn seated(scratch: &Scratch) -> usize {
     let folder = NetworkFolder::open(&scratch.path("tallyport-dev")).unwrap();
-    let keys = LOST.replicas().map(|id| folder.replica_key(id).unwrap().public());
-    keys.filter_map(|key| folder.network().replica_with_key(&key)).count()
+    LOST.replicas().filter(|&id| folder.replica_key(id).is_ok()).count()
 }
 
 #[test]
