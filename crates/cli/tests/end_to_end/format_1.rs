@@ -26,7 +26,11 @@ const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1");
 
 /// Unpacks the network, on this test's ports. Addresses are no part of a network's id.
 pub fn unpack(scratch: &Scratch) {
-    scratch.shell(&format!("tar --no-same-owner -xJf '{FIXTURE}/network.tar.xz'")).exits(0);
+    unpack_named(scratch, "network");
+}
+
+fn unpack_named(scratch: &Scratch, name: &str) {
+    scratch.shell(&format!("tar --no-same-owner -xJf '{FIXTURE}/{name}.tar.xz'")).exits(0);
     let path = scratch.path("tallyport-dev/network.toml");
     let mut manifest = read_manifest(&path).unwrap().manifest().clone();
     for (port, replica) in (scratch.port()..).zip(&mut manifest.replicas) {
@@ -180,6 +184,37 @@ fn a_backup_of_format_1_is_exported_rebuilt_and_resumed() {
     scratch.run("verify commit.receipt").exits(0);
     scratch.json("audit", 0);
     eventually("the archive is whole", || scratch.run("archive verify --live").code == Some(0));
+}
+
+/// `make_resumed.sh` made it.
+#[test]
+fn a_network_that_had_resumed_in_format_1_upgrades_and_resumes_again() {
+    let scratch = Scratch::new();
+    unpack_named(&scratch, "resumed");
+    scratch.run("upgrade").exits(0).says("7 replicas");
+    let go_on = |paid| {
+        let _dev = scratch.dev("--no-gateways");
+        assert_eq!(scratch.balance("1:1"), (OPENING + paid, 0));
+        scratch.json("transfer --from 0:1=8.00 --to 1:1=8.00 --receipt last.receipt", 0);
+        for (name, code) in [("kept", 0), ("undone", 1), ("later", 0)] {
+            scratch.run(&format!("verify {name}.receipt")).exits(code);
+        }
+        scratch.json("audit", 0);
+        eventually("the archive is whole", || scratch.run("archive verify --live").code == Some(0));
+    };
+    go_on(500);
+
+    let dev = scratch.dev("--no-gateways");
+    scratch.json("amend currency EUR", 0);
+    (0..3).for_each(|index| scratch.replicas().kill(ShardId(0).replica(index)).unwrap());
+    let rebuild = "archive rebuild --shard 0 --receipt last.receipt --out rebuilt";
+    eventually("the backup has it all", || scratch.run(rebuild).code == Some(0));
+    drop(dev);
+    scratch.shell("rm -r tallyport-dev/replicas/*/data").exits(0);
+    let height = scratch.json(rebuild, 0)["shards"][0]["height"].take();
+    scratch.json(&format!("archive resume rebuilt/0.backup --accept-loss-after {height}"), 0);
+    scratch.json("amend resume rebuilt/0.backup", 0);
+    go_on(1_300);
 }
 
 /// Runs all replicas but these.

@@ -27,7 +27,7 @@ use rand::CryptoRng;
 use tallyport_ledger::{Admission, Branch};
 use tallyport_protocol::{
     CONTACTS, CooperativeId, Frame, Inputs, Network, Nonce, REPLICAS, Request, SignatureBatch,
-    wire::Hindrance,
+    threads::Threads, wire::Hindrance,
 };
 
 pub(crate) use self::{inbox::Arrived, submissions::Submitted};
@@ -106,8 +106,13 @@ impl Mempool {
     }
 
     /// Whether anything waits for a child of `parent`. A request that has no room in a stream
-    /// does, since a block must take the acknowledgement that makes some.
-    pub fn has_work(&self, parent: Branch<'_>, (time_ms, now): (u64, Duration)) -> bool {
+    /// does, since a block must take the acknowledgement that makes some. A shard `is_idle` if `parent` had no work.
+    pub fn has_work(
+        &self,
+        parent: Branch<'_>,
+        (time_ms, now): (u64, Duration),
+        is_idle: bool,
+    ) -> bool {
         let is_alive = |frame: &Frame| {
             !parent.has_passed(frame.start_by_ms)
                 && frame.requests().any(|signed| is_fresh(parent, &signed.request, time_ms))
@@ -115,8 +120,8 @@ impl Mempool {
         let has_come =
             |until_ms| (parent.clock_ms()..parent.elapsed_ms(time_ms)).contains(&until_ms);
         self.queues.frames().any(is_alive)
-            || self.inbox.has_batches(parent)
-            || self.previews.any(now)
+            || self.inbox.has_batches(parent, is_idle)
+            || self.previews.any(parent, time_ms, now)
             || self.steps.has_work(parent)
             || self.awaited_clock_ms.is_some_and(has_come)
             || parent.next_expiry_ms().is_some_and(|it| it <= parent.elapsed_ms(time_ms))
@@ -154,14 +159,17 @@ impl Mempool {
         let is_wanted =
             |request: &Request| is_fresh(parent, request, time_ms) && !is_risky(request);
         let forecast = parent.forecast(view, time_ms, &plan.inputs);
-        let weights = [left, network.rules().block_weight];
+        let share = serving::share(room, time_ms.saturating_sub(parent.header().time_ms));
+        let weights = [left, network.rules().block_weight, share];
         let Serving { picks, unserved, is_full, stayed, .. } =
             Serving::new(queues.lines(now, latency), (forecast, &is_wanted), view, weights);
         host.setbacks.deferred("window_full", stayed);
         host.setbacks.deferred("block_full", is_full.into());
         let next = Vec::from_iter(unserved.iter().map(|pick| pick.frame.clone()));
-        let mut frames =
-            Vec::from_iter(picks.iter().map(|pick| (pick.via, pick.to_frame(network))));
+        let threads = Threads::for_weight(picks.iter().map(|it| 2 * it.frame.items.len()).sum());
+        let mut frames = threads.in_halves(picks.len(), |some| {
+            picks[some].iter().map(|pick| (pick.via, pick.to_frame(network))).collect()
+        });
         // A frame that has overtaken its rekey is no forgery.
         frames.retain(|(_, it)| {
             network.signing_key(it.submitter).is_none_or(|(number, _)| it.key_number <= number)

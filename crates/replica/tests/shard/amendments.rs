@@ -218,3 +218,29 @@ async fn the_store_proves_the_amendments_and_a_spoiled_copy_is_mended() {
     sleep(65 * SECOND).await;
     assert_eq!(proved().await, 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_shards_amendment_comes_from_a_client_unless_a_fence_has_left_that_shard_out() {
+    for without in [vec![], vec![OTHER]] {
+        let (shard, is_heeded) = (Shard::one_of_two().await, without.is_empty());
+        let genesis = &shard.wires.network;
+        let first = shard.next(genesis, 100);
+        let signed = first.amendment().unwrap().clone();
+        let fence = tallyport_protocol::Fence { without, ..signed.motion.fence() };
+        shard.offer(Step::Fence(shard.passed(genesis, fence))).await;
+        let word = Enactment { amendments: Vec::new(), ..shard.enacted_elsewhere(&first) };
+        let second = Amendment { round: 1, ..signed.motion.clone() };
+        shard.offer(Step::Amendment { signed, executed_by: Some(word.into()) }).await;
+        assert_eq!(shard.epoch(3).await, u32::from(is_heeded));
+
+        shard.tell(shard.enacted_elsewhere(&first)).await;
+        shard
+            .offer(Step::Amendment {
+                signed: shard.passed(genesis, second).into(),
+                executed_by: None,
+            })
+            .await;
+        let in_force = shard.status(3).await.books.rest.amendment;
+        assert_eq!((shard.epoch(3).await, in_force == first.amendment_digest()), (1, is_heeded));
+    }
+}

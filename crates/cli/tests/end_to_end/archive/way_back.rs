@@ -19,8 +19,12 @@ use super::{
     past::{Past, days_ago},
     verify::flip_a_bit,
 };
-use crate::gateway::caller::Caller;
-use crate::harness::{OPENING, Ran, Scratch, eventually};
+use crate::{
+    amendments::MANUAL,
+    deployment::Deployment,
+    gateway::caller::Caller,
+    harness::{OPENING, Ran, Scratch, eventually},
+};
 
 const RUNBOOK: &str = include_str!("../../../../../docs/runbook.md");
 
@@ -190,6 +194,72 @@ fn a_resumed_shard_has_its_amendments_and_takes_those_that_it_missed() {
     }
     load.assert_nothing_is_lost();
     scratch.json("archive verify --live", 0);
+}
+
+/// Each machine has its own store and a supervisor, and replicas of the other shard too.
+#[test]
+fn the_parties_of_a_deployment_follow_the_runbook() {
+    let mut deployment = Deployment::before("## Upgrading");
+    deployment.wait_until_all_vote();
+    deployment.follow(MANUAL.split_once("### A new member").unwrap().0);
+    let hosts = LOST.replicas().map(|id| {
+        let has_it =
+            |host: &&String| deployment.scratch.path(&format!("{host}/replicas/{id}")).exists();
+        (id, deployment.hosts.iter().find(has_it).unwrap().clone())
+    });
+    let hosts = Vec::from_iter(hosts);
+    let pass = |scratch: &Scratch, verb: &str, keys: &[String]| {
+        follow(
+            scratch,
+            &format!("amend {verb}"),
+            &format!("AUDITOR=auditor KEYS='{}'", keys.join(" ")),
+        )
+        .exits(0);
+        let sign =
+            format!("for m in ann bo di; do tallyport amend --dir $m sign {verb}.toml; done");
+        scratch
+            .shell(&format!("{sign}; tallyport amend --dir auditor submit {verb}.toml"))
+            .exits(0);
+    };
+    let lose = |deployment: &mut Deployment, (id, host): &(_, String)| {
+        deployment.stop(host);
+        deployment.scratch.shell(&format!("rm -r {host}/replicas/{id}/data")).exits(0);
+    };
+    let stores =
+        Vec::from_iter(hosts.iter().map(|(_, host)| format!("{host}/archive"))).join(" --archive ");
+    let variables = format!("AUDITOR=auditor RECEIPTS=last.receipt STORE='{stores}'");
+    deployment.scratch.json("account freeze 0:99 --dir cooperatives --receipt last.receipt", 0);
+    for (lost, machine) in hosts.iter().enumerate() {
+        if lost == 3 {
+            pass(&deployment.scratch, "halt", &[]);
+            eventually("the others' stores have its last block", || {
+                follow(&deployment.scratch, "archive rebuild", &variables).code == Some(0)
+            });
+        }
+        lose(&mut deployment, machine);
+        deployment.start(&machine.1);
+    }
+
+    let height = follow(&deployment.scratch, "archive rebuild", &variables).exits(0).json()["shards"][0]["height"].take();
+    let mut keys = Vec::new();
+    for machine @ (_, host) in &hosts[..6] {
+        lose(&mut deployment, machine);
+        keys.extend(fresh_keys(follow(
+            &deployment.scratch,
+            "archive resume",
+            &format!("DIR={host} HEIGHT={height}"),
+        )));
+        deployment.start(host);
+    }
+    let (scratch, (absent, host)) = (&deployment.scratch, &hosts[6]);
+    pass(scratch, "resume", &keys);
+    eventually("it pays", || {
+        scratch.run("transfer --dir cooperatives --from 0:1=1.00 --to 1:1=1.00").code == Some(0)
+    });
+    scratch.json("audit --dir auditor", 0);
+    eventually("the replica that kept its old key stops", || {
+        tallyport_replica::is_retired(&scratch.path(&format!("{host}/replicas/{absent}")))
+    });
 }
 
 /// The council is split, and the shard pays once more than its backup knows. Its gateways stay up, and its disks come back.
