@@ -9,7 +9,17 @@ from pydantic import Field
 from ._directory import Council, Directory, Limits, Member
 from ._format import QUORUM
 from ._primitives import MESSAGE_PREFIX, keyed_hash, signature_is_valid
-from ._replicas import Move, Nominate, Rules, Seat, Timing, check_seating, Halt, Resume, check_resumes
+from ._replicas import (
+    Halt,
+    Move,
+    Nominate,
+    Resume,
+    Rules,
+    Seat,
+    Timing,
+    check_resumes,
+    check_seating,
+)
 from ._tables import REPLICAS_PER_SHARD, U16, U32, Hex, Table, listed, text, uint
 from .errors import InvalidManifest
 

@@ -296,6 +296,9 @@ async fn nor_one_that_an_amendment_has_undone_even_before_the_shard_has_a_new_bl
     }
     undone.iter().for_each(|it| show(&shard, it));
     sleep(SECOND * 10).await;
+    shard.redial();
+    assert_eq!(shard.pay().await, Some(Committed));
+    assert!(shard.status(6).await.voting);
     assert_stop_nothing(&mut shard, &undone).await;
 }
 

@@ -229,16 +229,14 @@ fn the_parties_of_a_deployment_follow_the_runbook() {
         Vec::from_iter(hosts.iter().map(|(_, host)| format!("{host}/archive"))).join(" --archive ");
     let variables = format!("AUDITOR=auditor RECEIPTS=last.receipt STORE='{stores}'");
     deployment.scratch.json("account freeze 0:99 --dir cooperatives --receipt last.receipt", 0);
-    for (lost, machine) in hosts.iter().enumerate() {
-        if lost == 3 {
-            pass(&deployment.scratch, "halt", &[]);
-            eventually("the others' stores have its last block", || {
-                follow(&deployment.scratch, "archive rebuild", &variables).code == Some(0)
-            });
-        }
-        lose(&mut deployment, machine);
-        deployment.start(&machine.1);
-    }
+    hosts[..3].iter().for_each(|machine| lose(&mut deployment, machine));
+    hosts[..3].iter().for_each(|(_, host)| deployment.start(host));
+    pass(&deployment.scratch, "halt", &[]);
+    eventually("the others' stores have its last block", || {
+        follow(&deployment.scratch, "archive rebuild", &variables).code == Some(0)
+    });
+    lose(&mut deployment, &hosts[6]);
+    deployment.start(&hosts[6].1);
 
     let height = follow(&deployment.scratch, "archive rebuild", &variables).exits(0).json()["shards"][0]["height"].take();
     let mut keys = Vec::new();
