@@ -179,8 +179,8 @@ impl Ledger {
             ids.map(|(ids, tally)| Used::restore(ids, tally).expect("the ids are their tally's"));
         let (ids, roots, heads) = (ids.collect(), books.roots(), books.heads());
         Self {
-            known: old.network.clone(),
-            next_network: amending::after_resume(&old.network, &header, network.clone()),
+            known: network.clone(),
+            next_network: network.clone(),
             network,
             header,
             accounts,
@@ -190,6 +190,13 @@ impl Ledger {
             residents,
             heads,
         }
+    }
+
+    /// The same state, which goes on as `known` says wherever that has [resumed](tallyport_protocol::Resume) its shard.
+    #[must_use]
+    pub fn with_resumes_of(self, known: Arc<Network>) -> Self {
+        let next_network = amending::after_resume(&known, &self.header, self.next_network);
+        Self { known, next_network, ..self }
     }
 
     /// The header of the latest final block.

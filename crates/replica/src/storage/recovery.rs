@@ -24,7 +24,7 @@ use tallyport_ledger::Ledger;
 use tallyport_net::Clock;
 use tallyport_protocol::{
     Block, Certificate, Certified, Digest, Domain, Header, Network, OpeningBalances, ReplicaId,
-    ShardId, decode, decode_first, decode_within, encode, format, term, with_encoding,
+    ShardId, decode, decode_first, decode_within, encode, format, with_encoding,
 };
 use tallyport_store::{Disk, Fingerprint, Log, LogConfig, Position, Replay, StoreError, Writer};
 
@@ -350,9 +350,10 @@ fn resumed_from_format_1(
     rng: &mut impl CryptoRng,
 ) -> Option<TermStart> {
     let header = decode_first(&mut &*snapshot).ok().filter(|it: &Header| it.format() == 1)?;
-    let view = term::first_view(network.resumed_from(&header)?);
+    network.resumed_from(&header)?;
     let ledger = OldChain::load(network, shard, snapshot, OWN_ROOM_BYTES, rng)?.converted();
-    Some(TermStart { view, ledger, unproved: Vec::new() })
+    let ledger = ledger.with_resumes_of(network.clone());
+    Some(TermStart { view: ledger.settled().next_term()?, ledger, unproved: Vec::new() })
 }
 
 /// Applies a certificate of the log's, unless the snapshot that its blocks follow is lost.

@@ -275,7 +275,7 @@ fn running_gateways_and_old_disks_follow_a_resume_that_undoes_a_payment() {
     own.pay("undone", "2:1", "0:1", 5).is(200);
     scratch.json("transfer --from 0:2=1.00 --to 2:2=1.00 --receipt undone.receipt", 0);
     let amounts = || {
-        let reply = own.get("/v1/entries?after=0");
+        let reply = own.get("/v1/feed?after=0");
         let page = (reply.status == 200).then(|| reply.is(200))?;
         Some(Vec::from_iter(page["data"].as_array()?.iter().filter_map(|it| it["amount"].as_u64())))
     };
