@@ -4,7 +4,7 @@
 [docs/protocol.md](../docs/protocol.md) and [docs/receipt.md](../docs/receipt.md) describe. It uses the latter's notation.
 
 **Status.** In force, and [modelled](../crates/protocol/tests/models/main.rs) where a race decides. A part's text moves into those two documents when it is built.
-Not built: tags on streams' heads, and the amendments that change formats or shards.
+Not built: tags on streams' heads, and the amendments that change shards.
 
 **Key numbers.** A follower's evidence for one slice falls from 1,124–1,238 bytes to 81–97. A receipt keeps its layout, so a verifier of format 1
 accepts an ordinary payment until one of its shards changes a key. These are counted, not measured.
@@ -116,7 +116,7 @@ Built: see [the protocol](../docs/protocol.md#accounts), and [how the agent cons
 Amendments, fences and the charter are built: see [the protocol](../docs/protocol.md#amendments) and [the receipt](../docs/receipt.md#epochs). These parts are not:
 
 ```text
-Change     = … | 16 format | 17 add_shard: 7 replicas | 18 move: cooperative, to | 19 settle_move: cooperative, on | 20 seal: shard, digest
+Change     = … | 17 add_shard: 7 replicas | 18 move: cooperative, to | 19 settle_move: cooperative, on | 20 seal: shard, digest
 ```
 
 - **A cooperative replaces its own key** with a which is [built](a-rekey-proves-itself.md) as a kind of step.
@@ -130,7 +130,7 @@ Change     = … | 16 format | 17 add_shard: 7 replicas | 18 move: cooperative, 
 
 A resume begins a term at the block that the council names. It is [built](a-resume-is-an-amendment.md), with halts and fences that leave a shard out.
 
-When the format changes, each shard converts its state after the last block. It encodes its unacknowledged batches anew, under the same numbers, and starts their chain again. So no shard reads another format's wire.
+When the format changes, each shard converts its state after the last block. It encodes its unacknowledged batches anew, under the same numbers, and starts their chain again. So no shard reads another format's wire. [That is built](switching-a-format-on.md).
 
 ## The upgrade
 

@@ -4,7 +4,9 @@ use std::{io, sync::Arc};
 
 use borsh::BorshSerialize;
 use tallyport_protocol::{
-    DecodeError, Header, Network, RequestId, catalog, decode_within, usual_room,
+    DecodeError, Header, Network, RequestId, catalog, decode_within,
+    format::{self, LaterFormat},
+    usual_room,
 };
 
 use crate::{
@@ -12,6 +14,7 @@ use crate::{
     accounts::{FrozenRegister, Register, Table},
     amending::after_resume,
     books::Books,
+    converting::TrialState,
     ids::{self, Queue, Used},
 };
 
@@ -27,6 +30,8 @@ pub enum SnapshotError {
     Decode(#[from] DecodeError),
     #[error("the snapshot does not match its header")]
     Mismatch,
+    #[error(transparent)]
+    Later(#[from] LaterFormat),
 }
 
 /// The state as it was after some final block. Any thread can encode it, while the ledger goes on.
@@ -51,6 +56,7 @@ impl Frozen {
         let is_executed = |it: &&Network| it.amendment_digest() == self.books.amending.next;
         let executed = self.next_network.epochs().find(is_executed).expect("a resume continues it");
         let last = (&self.books, &self.ids, rekeys, executed.amendments_after(0));
+        let last = (last, self.books.trial);
         let lengths = self.registers.iter().map(FrozenRegister::encoded_bytes);
         let lengths = lengths.chain([borsh::object_length(&(first, &last))]);
         let mut bytes = Vec::with_capacity(lengths.sum::<io::Result<_>>()?);
@@ -102,8 +108,16 @@ impl Ledger {
         snapshot: &[u8],
         room_bytes: usize,
     ) -> Result<Self, SnapshotError> {
-        let (registers, books, ids, amendments): (Vec<Register>, Books, Vec<Vec<RequestId>>, _) =
-            decode_within(snapshot, room_bytes)?;
+        format::check(header.format())?;
+        let (snapshot, trial) =
+            TrialState::split_off(&header, snapshot).ok_or(SnapshotError::Mismatch)?;
+        let (registers, mut books, ids, amendments): (
+            Vec<Register>,
+            Books,
+            Vec<Vec<RequestId>>,
+            _,
+        ) = decode_within(snapshot, room_bytes)?;
+        books.trial = trial;
         let [network, next_network] =
             books.amending.restore(&known, amendments).ok_or(SnapshotError::Mismatch)?;
         // Hashing takes memory too, so the lengths that the manifest fixes come first.

@@ -86,6 +86,8 @@ pub enum Change {
     Halt { shard: ShardId } = 14,
     /// Lets a halted shard go on from a block of its backup. It drops the shard's nominees.
     Resume(Box<Resume>) = 15,
+    /// Switches the next format on, which begins a [term](crate::term) of every shard.
+    Format { format: u32 } = 16,
 }
 
 /// Gives up the proposals of one round, and of the rounds before it.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Amount, Change, Charter, Cooperative, CooperativeId, Council, Limits, Manifest, PublicKey,
-    REPLICAS, Replica, ReplicaId, Resume, ShardId,
+    REPLICAS, Replica, ReplicaId, Resume, ShardId, format::FORMAT,
 };
 
 /// The longest address or site that an amendment can give.
@@ -27,6 +27,8 @@ pub struct Bylaws {
     pub halted: BTreeSet<ShardId>,
     /// Every resume, oldest first, with the epoch that it began.
     pub resumes: Vec<(u32, Resume)>,
+    /// The format of every shard's blocks.
+    pub format: u32,
 }
 
 /// What the council has settled about one cooperative.
@@ -67,6 +69,7 @@ impl Bylaws {
                 halted: BTreeSet::new(),
                 resumes: Vec::new(),
                 nominees,
+                format: FORMAT,
             });
         };
         if charter.cooperatives.len() != manifest.cooperatives.len() {
@@ -80,6 +83,7 @@ impl Bylaws {
             nominees: BTreeMap::new(),
             halted: BTreeSet::new(),
             resumes: Vec::new(),
+            format: FORMAT,
             memberships: founders.map(|it| Membership::new(it.recovery, it.limits)).collect(),
         })
     }
@@ -129,6 +133,7 @@ impl Bylaws {
                 }
                 self.halted.remove(&resume.shard);
             }
+            Change::Format { format } => self.format = format,
             Change::Admit { shard, key, recovery, limits } => {
                 manifest.cooperatives.push(Cooperative { shard, key });
                 self.memberships.push(Membership::new(recovery, limits));

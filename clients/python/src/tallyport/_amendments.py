@@ -23,6 +23,8 @@ from ._replicas import (
 from ._tables import REPLICAS_PER_SHARD, U16, U32, Hex, Table, listed, text, uint
 from .errors import InvalidManifest
 
+_MAX_FORMAT = 127
+
 
 class _NameCouncil(Council):
     kind: Literal["council"]
@@ -113,6 +115,20 @@ class _ReplaceLimits(Table):
         )
 
 
+class _SwitchFormat(Table):
+    kind: Literal["format"]
+    format: U32
+
+    def encode(self) -> bytes:
+        return uint(32, self.format)
+
+    def apply(self, to: Directory) -> Directory:
+        return replace(to, format=self.format)
+
+    def follows(self, last: Directory) -> bool:
+        return last.format + 1 == self.format <= _MAX_FORMAT
+
+
 _Change = Annotated[
     _NameCouncil
     | _NameKey
@@ -127,7 +143,8 @@ _Change = Annotated[
     | Halt
     | Resume
     | Nominate
-    | Seat,
+    | Seat
+    | _SwitchFormat,
     Field(discriminator="kind"),
 ]
 _TAGS = {
@@ -147,6 +164,7 @@ _TAGS = {
     "seat": 13,
     "halt": 14,
     "resume": 15,
+    "format": 16,
 }
 
 
@@ -213,6 +231,8 @@ def _check_signatures(amendment: Amendment, last: Directory) -> None:
 def _changed(last: Directory, motion: _Motion) -> Directory:
     """An amendment that would break the directory changes nothing."""
     directory = last = replace(last, resumed={})
+    if not all(it.follows(last) for it in motion.changes if isinstance(it, _SwitchFormat)):
+        return last
     try:
         for change in motion.changes:
             directory = change.apply(directory)

@@ -87,6 +87,7 @@ class Directory:
     council: Council | None = None
     agent: str | None = None
     currency: str | None = None
+    format: int = 2
 
     @property
     def shards(self) -> int:

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | This one | The way of a proposal: it is made, shown, signed and submitted |
 //! | `changes` | The flags of each change |
+//! | `formats` | Whether the replicas can run a new format |
 //! | `rekey` | A cooperative's change of its own key, which needs its recovery key and not the council |
 //! | `resumes` | Halting a lost shard, and resuming it |
 //! | `seats` | Replacing a replica |
@@ -12,6 +13,7 @@
 //! | `words` | Motions in plain words |
 
 mod changes;
+mod formats;
 mod rekey;
 mod resumes;
 mod seats;
@@ -32,7 +34,7 @@ use tallyport_protocol::{
     Amendment, Change, Fence, QUORUM, REPLICAS, ReplicaId, SecretKey, Signed, Transfer,
 };
 
-use self::{changes::Wish, shards::Round};
+use self::{changes::Wish, formats::Readiness, shards::Round};
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
     layout::quoted,
@@ -98,6 +100,8 @@ enum Command {
         /// Copies of the proposal, whose signatures are put together
         #[arg(required = true)]
         files: Vec<PathBuf>,
+        #[command(flatten)]
+        readiness: Readiness,
     },
     /// Make a key, and write its public half to FILE.pub
     Keygen {
@@ -133,7 +137,7 @@ pub async fn run(Args { session, propose, command }: Args) -> Result<Answer> {
         (Command::Show { file: Some(file) }, _) => show(&open()?, &file),
         (Command::Show { file: None }, _) => list(&open()?),
         (Command::Sign { file, key }, _) => sign(&open()?, &file, key.as_deref()),
-        (Command::Submit { files }, _) => submit(&open()?, &files).await,
+        (Command::Submit { files, readiness }, _) => submit(&open()?, &files, &readiness).await,
         (Command::Keygen { file }, _) => keygen(&file),
     }
 }
@@ -270,7 +274,7 @@ fn sign(session: &Session, file: &Path, key: Option<&Path>) -> Result<Answer> {
     words::of_proposal("Signed", &proposal, session.network())
 }
 
-async fn submit(session: &Session, files: &[PathBuf]) -> Result<Answer> {
+async fn submit(session: &Session, files: &[PathBuf], readiness: &Readiness) -> Result<Answer> {
     let read = |file: &PathBuf| Proposal::read(file, session.folder.live_network());
     let mut proposal = read(&files[0])?;
     for file in &files[1..] {
@@ -293,7 +297,13 @@ async fn submit(session: &Session, files: &[PathBuf]) -> Result<Answer> {
         }
     }
     match proposal.check(session.network()) {
-        Ok(None) => shards::submit(session, &proposal, files).await,
+        Ok(None) => {
+            if let Proposed::Amendment(signed) = &proposal.proposed {
+                // A machine may have gone back since the proposal was made.
+                readiness.check(session, &signed.motion.changes).await?;
+            }
+            shards::submit(session, &proposal, files).await
+        }
         Ok(Some(lack)) => Err(refusal(lack.to_string())),
         Err(flaw) => Err(refusal(format!("{flaw:#}"))),
     }

@@ -74,6 +74,9 @@ fn of_changes(changes: &[Change], network: &Network) -> String {
                 String::from_iter(seats)
             )
         }
+        Change::Format { format } => format!(
+            "Every shard switches to format {format}, for good. A replica that cannot run it stops."
+        ),
         Change::Admit { shard, key, recovery, limits } => {
             let number = numbers.next().expect("it has no end");
             format!(
