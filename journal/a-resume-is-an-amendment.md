@@ -56,6 +56,11 @@ These were compared by reasoning, and only the chosen ones were built.
 
 The manifest's old `[[resumes]]` are still read, since votes are signed under them for good. `join` refuses any change to them.
 
+## Wrong guesses
+
+- We first meant to draw the keys before the amendment, as the vouchers were. Porting the test of an operator's own store showed that its refusal would have come too late.
+- A backup of format 1 is replayed under the unamended network, so its ledger did not skip to the resume's epoch, though its replica began that term. It certified headers that were void at once. The term now comes from the ledger.
+
 ## What is left
 
 - Five images of disks that have resumed can still undo commits if no witness is heard. That is L10, and [no rule prevents it](bug-l12-void-after-a-resume.md#what-no-rule-can-prevent). The shard's gateways now stay up, so more witnesses are there.

@@ -203,7 +203,8 @@ async fn give_up(session: &Session, without: &[u16], file: Option<&Path>) -> Res
 async fn enact_wish(session: &Session, wish: &Wish) -> Result<Answer> {
     let round = Round::ask_without(session, wish.halted()).await?;
     signers_enough(session)?;
-    if !round.is_heard {
+    let is_all_lost = matches!(wish, Wish::Resume(it) if it.names_every_shard(&session.folder));
+    if !round.is_heard && !is_all_lost {
         return Ok(shards::silence(session));
     }
     let mut changes = Vec::new();

@@ -38,6 +38,10 @@ pub struct Args {
 }
 
 impl Args {
+    pub fn names_every_shard(&self, folder: &NetworkFolder) -> bool {
+        self.files.len() == folder.network().shards().len()
+    }
+
     pub fn changes(&self, folder: &NetworkFolder) -> Result<Vec<Change>> {
         let resume = |file: &PathBuf| self.after(folder, read_backup(folder, file)?.1.header());
         self.files.iter().map(resume).collect()
