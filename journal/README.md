@@ -245,7 +245,9 @@ measurements or bugs, and decides nothing.
 
 | Entry | Status |
 |---|---|
-| [Builds skip link-time optimization, and nextest runs real networks side by side](quick-builds.md) | In force |
+| [Builds skip link-time optimization, and nextest runs real networks side by side](quick-builds.md) | In force, but for [the profiles](the-build.md) |
+| [A release has thin link-time optimization, and the package a profile-guided build](the-build.md) | In force |
+| [Each replica keeps a process of its own](one-process-for-a-machine.md) | In force |
 | [Each of the replica's folders is one type with private state](one-type-for-each-folder.md) | In force |
 
 ### Bugs, by id
@@ -344,6 +346,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [S14. Several cooperatives together keep a neighbour's transfers out](bug-s14-cartels.md) | Fixed |
 | [S16. The Python client gave its token to `HTTP_PROXY`](bug-s16-token-at-a-proxy.md) | Fixed |
 | [A second reading of format 2: old bytes made money, and one fence could end all amendments](reviewing-format-2.md) | Fixed |
+| [A second reading of the engine and of tags on heads: an absent leader could be fooled in every turn](reviewing-the-engine.md) | Fixed |
 | [T1. When CPU falls in a surge, repeats and lookups choke the shard](bug-t1-the-slump.md) | Open |
 | [T2. What is admitted is not tied to the floor of speed](bug-t2-the-floor.md) | Open |
 | [T3. A liar kept its view open for five to seven waits, or for as long as the last stall](bug-t3-long-turns.md) | Fixed |
