@@ -9,7 +9,7 @@ without that block. Shard 1 then took the slice. The payee was credited and the 
 what they had taken, but nothing kept them from taking more afterwards. The same certificates could stop one of the shard's own
 replicas, or make it look caught.
 
-**Fix.** The manifest records each [resume](../crates/protocol/src/resume.rs): the shard, and the block that it went on from. A vote in any later
+**Fix.** The manifest records each [resume](../crates/protocol/src/signing_id.rs): the shard, and the block that it went on from. A vote in any later
 view is signed under a *signing id* that covers that record. Certificates, tags and proofs of equivocation are all checked through
 that one digest, by replicas, clients and both verifiers. What was certified up to that block stays valid, and the network id does not change.
 
@@ -34,7 +34,7 @@ to the replica's store, and refuses if the mark is there. The file names its sig
 `a_second_loss_needs_a_resume_of_its_own_though_the_store_has_nothing_later` shows the refusals, and does not replay the slice. It costs `resume` one read and one write, so the store must take writes.
 
 **The mark was lost with the store.** With the stores gone too, the command saw just what it had seen the first time, and took the old file. No record that a resume leaves behind can help, since any can be lost.
-So a resume now uses something up. Each replica draws a secret, whose digest is its [voucher](../crates/cli/src/bin/tallyport/archive/voucher.rs). `rebuild` puts five to seven vouchers in the manifest's record, and so in the signing id.
+So a resume now uses something up. Each replica draws a secret, whose digest is its *voucher*. `rebuild` puts five to seven vouchers in the manifest's record, and so in the signing id.
 `resume` demands the secret, and deletes it before the replica gets a log. A replica that has lost more has less to resume with, and a new voucher gives a new signing id, even if the auditor has forgotten the first resume.
 Tests: `so_does_one_in_which_the_store_is_lost_too`, `nothing_that_is_left_after_a_second_loss_…`, `a_voucher_that_a_copy_has_brought_back_…` and one more receipt among the vectors. None of them replays a slice, which `resuming::` does for any new signing id.
 
