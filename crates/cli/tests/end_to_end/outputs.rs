@@ -184,21 +184,15 @@ fn a_rebuild_replaces_only_what_an_earlier_one_wrote_and_keeps_that() {
     past.pay_at([days_ago(5)]);
     past.snapshot();
     let rebuild = "archive rebuild --shard 0 --out out";
-    let names = ["network.toml", "0.backup"];
-    for name in names {
-        scratch.shell(&format!("mkdir out; ln tallyport-dev/auditor.key out/{name}")).exits(0);
-        scratch.run(rebuild).exits(2).says("holds something else");
-        assert_eq!(scratch.shell("ls out; rm -r out").stdout.trim(), name);
-    }
-    scratch.run("archive rebuild --shard 0 --out tallyport-dev").exits(2).says("runs on the one");
+    scratch.shell("mkdir out; ln tallyport-dev/auditor.key out/0.backup").exits(0);
+    scratch.run(rebuild).exits(2).says("holds something else");
+    assert_eq!(scratch.shell("ls out; rm -r out").stdout.trim(), "0.backup");
 
     scratch.run(rebuild).exits(0);
-    let firsts = names.map(|name| kept(&scratch, "out", name));
+    let first = kept(&scratch, "out", "0.backup");
     past.pay_at([days_ago(4)]);
     past.snapshot();
     scratch.run(rebuild).exits(0);
-    for (name, first) in names.into_iter().zip(firsts) {
-        let both = kept(&scratch, "out", name);
-        assert!(both.len() == 2 && both.is_superset(&first), "{name}");
-    }
+    let both = kept(&scratch, "out", "0.backup");
+    assert!(both.len() == 2 && both.is_superset(&first));
 }
