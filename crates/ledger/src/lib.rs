@@ -55,6 +55,8 @@ use crate::{
 /// A shard's state as of a final block.
 #[derive(Clone)]
 pub struct Ledger {
+    /// The network that it was opened with. Only its resumes are read, since no block of a lost shard has them.
+    known: Arc<Network>,
     /// As of the epoch in the header.
     network: Arc<Network>,
     /// As of the next block's, which differs if this one has executed an amendment.
@@ -124,7 +126,7 @@ impl Ledger {
         shard: ShardId,
         imported: Option<&OpeningBalances>,
     ) -> Result<Self, GenesisError> {
-        let network = Arc::new(network.at_genesis());
+        let (network, known) = (Arc::new(network.at_genesis()), network);
         let accounts = Table::genesis(&network, shard, imported)?;
         let books = Books::new(&network, shard, &accounts);
         let (roots, heads) = (books.roots(), books.heads());
@@ -149,6 +151,7 @@ impl Ledger {
         };
         let ids = vec![Used::default(); books.ids.len()];
         Ok(Self {
+            known,
             next_network: network.clone(),
             network,
             header,
@@ -177,6 +180,7 @@ impl Ledger {
             ids.map(|(ids, tally)| Used::restore(ids, tally).expect("the ids are their tally's"));
         let (ids, roots, heads) = (ids.collect(), books.roots(), books.heads());
         Self {
+            known: network.clone(),
             next_network: network.clone(),
             network,
             header,
@@ -187,6 +191,13 @@ impl Ledger {
             residents,
             heads,
         }
+    }
+
+    /// The same state, which goes on as `known` says wherever that has [resumed](tallyport_protocol::Resume) its shard.
+    #[must_use]
+    pub fn with_resumes_of(self, known: Arc<Network>) -> Self {
+        let next_network = amending::after_resume(&known, &self.header, self.next_network);
+        Self { known, next_network, ..self }
     }
 
     /// The header of the latest final block.

@@ -12,6 +12,7 @@ use tallyport_protocol::{
 use crate::{
     Ledger,
     accounts::{FrozenRegister, Register, Table},
+    amending::after_resume,
     books::Books,
     converting::TrialState,
     ids::{self, Queue, Used},
@@ -51,7 +52,10 @@ impl Frozen {
     fn encode(self, prefix: &impl BorshSerialize) -> io::Result<Vec<u8>> {
         let first = (prefix, self.registers.len() as u32);
         let rekeys = Vec::from_iter(self.next_network.rekeys().iter());
-        let last = (&self.books, &self.ids, rekeys, self.next_network.amendments_after(0));
+        // No header commits to a resume before the block that follows it.
+        let is_executed = |it: &&Network| it.amendment_digest() == self.books.amending.next;
+        let executed = self.next_network.epochs().find(is_executed).expect("a resume continues it");
+        let last = (&self.books, &self.ids, rekeys, executed.amendments_after(0));
         let last = (last, self.books.trial);
         let lengths = self.registers.iter().map(FrozenRegister::encoded_bytes);
         let lengths = lengths.chain([borsh::object_length(&(first, &last))]);
@@ -99,7 +103,7 @@ impl Ledger {
 
     /// Like [`Self::restore`], with this much memory for the decoded state.
     pub fn restore_within(
-        network: Arc<Network>,
+        known: Arc<Network>,
         header: Header,
         snapshot: &[u8],
         room_bytes: usize,
@@ -115,7 +119,7 @@ impl Ledger {
         ) = decode_within(snapshot, room_bytes)?;
         books.trial = trial;
         let [network, next_network] =
-            books.amending.restore(&network, amendments).ok_or(SnapshotError::Mismatch)?;
+            books.amending.restore(&known, amendments).ok_or(SnapshotError::Mismatch)?;
         // Hashing takes memory too, so the lengths that the manifest fixes come first.
         let residents = network.residents(header.shard).len();
         if [registers.len(), books.entry_counts.len(), books.holds.len()] != [residents; 3]
@@ -140,6 +144,18 @@ impl Ledger {
         }
         let ids = ids.into_iter().zip(&books.ids).map(|(ids, tally)| Used::restore(ids, tally));
         let ids = ids.collect::<Option<_>>().ok_or(SnapshotError::Mismatch)?;
-        Ok(Self { network, next_network, header, accounts, ids, books, roots, residents, heads })
+        let next_network = after_resume(&known, &header, next_network);
+        Ok(Self {
+            known,
+            network,
+            next_network,
+            header,
+            accounts,
+            ids,
+            books,
+            roots,
+            residents,
+            heads,
+        })
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Amount, Change, Charter, Cooperative, CooperativeId, Council, Limits, Manifest, PublicKey,
-    REPLICAS, Replica, ReplicaId, format::FORMAT,
+    REPLICAS, Replica, ReplicaId, Resume, ShardId, format::FORMAT,
 };
 
 /// The longest address or site that an amendment can give.
@@ -23,6 +23,10 @@ pub struct Bylaws {
     pub memberships: Vec<Membership>,
     /// The replicas that follow a shard, and wait for a seat in it.
     pub nominees: BTreeMap<ReplicaId, Replica>,
+    /// The shards whose slices nobody takes.
+    pub halted: BTreeSet<ShardId>,
+    /// Every resume, oldest first, with the epoch that it began.
+    pub resumes: Vec<(u32, Resume)>,
     /// The format of every shard's blocks.
     pub format: u32,
 }
@@ -62,6 +66,8 @@ impl Bylaws {
                 agent: None,
                 currency: None,
                 memberships,
+                halted: BTreeSet::new(),
+                resumes: Vec::new(),
                 nominees,
                 format: FORMAT,
             });
@@ -75,6 +81,8 @@ impl Bylaws {
             agent: charter.agent,
             currency: charter.currency.clone(),
             nominees: BTreeMap::new(),
+            halted: BTreeSet::new(),
+            resumes: Vec::new(),
             format: FORMAT,
             memberships: founders.map(|it| Membership::new(it.recovery, it.limits)).collect(),
         })
@@ -110,6 +118,20 @@ impl Bylaws {
                 let nominee = self.nominees.remove(&seat).filter(|it| it.key == key);
                 *holder(manifest, seat)? =
                     nominee.ok_or_else(|| format!("{key} is not the nominee for {seat}"))?;
+            }
+            Change::Halt { shard } => {
+                holder(manifest, shard.replica(0))?;
+                self.halted.insert(shard);
+                if self.halted.len() == manifest.replicas.len() / REPLICAS {
+                    return Err("a shard must be left that is not halted".to_owned());
+                }
+            }
+            Change::Resume(ref resume) => {
+                for (seat, key) in resume.shard.replicas().zip(resume.keys) {
+                    holder(manifest, seat)?.key = key;
+                    self.nominees.remove(&seat);
+                }
+                self.halted.remove(&resume.shard);
             }
             Change::Format { format } => self.format = format,
             Change::Admit { shard, key, recovery, limits } => {

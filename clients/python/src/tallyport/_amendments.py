@@ -9,7 +9,17 @@ from pydantic import Field
 from ._directory import Council, Directory, Limits, Member
 from ._format import QUORUM
 from ._primitives import MESSAGE_PREFIX, keyed_hash, signature_is_valid
-from ._replicas import Move, Nominate, Rules, Seat, Timing, check_seating
+from ._replicas import (
+    Halt,
+    Move,
+    Nominate,
+    Resume,
+    Rules,
+    Seat,
+    Timing,
+    check_resumes,
+    check_seating,
+)
 from ._tables import REPLICAS_PER_SHARD, U16, U32, Hex, Table, listed, text, uint
 from .errors import InvalidManifest
 
@@ -130,6 +140,8 @@ _Change = Annotated[
     | Rules
     | Timing
     | Move
+    | Halt
+    | Resume
     | Nominate
     | Seat
     | _SwitchFormat,
@@ -150,6 +162,8 @@ _TAGS = {
     "limits": 11,
     "nominate": 12,
     "seat": 13,
+    "halt": 14,
+    "resume": 15,
     "format": 16,
 }
 
@@ -216,13 +230,14 @@ def _check_signatures(amendment: Amendment, last: Directory) -> None:
 
 def _changed(last: Directory, motion: _Motion) -> Directory:
     """An amendment that would break the directory changes nothing."""
+    directory = last = replace(last, resumed={})
     if not all(it.follows(last) for it in motion.changes if isinstance(it, _SwitchFormat)):
         return last
-    directory = last
     try:
         for change in motion.changes:
             directory = change.apply(directory)
         check_seating(last, [it for it in motion.changes if isinstance(it, Seat)])
+        check_resumes(last, [it for it in motion.changes if isinstance(it, Resume)])
         directory.check(vetted=frozenset(last.all_keys()))
     except InvalidManifest:
         return last

@@ -37,21 +37,21 @@ pub fn chartered() -> World {
     })
 }
 
-fn step(signed: &Arc<Signed<Amendment>>) -> Step {
+pub fn step(signed: &Arc<Signed<Amendment>>) -> Step {
     Step::Amendment { signed: signed.clone(), executed_by: None }
 }
 
 impl World {
-    fn passed<T: Motion>(&self, motion: T) -> Signed<T> {
+    pub fn passed<T: Motion>(&self, motion: T) -> Signed<T> {
         Signed::by(motion, &self.network, &[0, 1, 2].map(key)).unwrap()
     }
 
-    fn amendment(&self, round: u32, change: Change) -> Arc<Signed<Amendment>> {
+    pub fn amendment(&self, round: u32, change: Change) -> Arc<Signed<Amendment>> {
         self.passed(Amendment::after(&self.network, round, vec![change])).into()
     }
 
     /// Adds a final block with only this step, if that verifies.
-    fn try_step(&mut self, shard: u16, step: Step) -> Result<(), InvalidInputs> {
+    pub fn try_step(&mut self, shard: u16, step: Step) -> Result<(), InvalidInputs> {
         let inputs = Inputs { amendment: Some(step.into()), ..Inputs::default() };
         let state = self.ledgers[usize::from(shard)].settled();
         let verified = inputs.verify(state.next_network(), ShardId(shard), &[], &mut rng())?;
@@ -82,15 +82,15 @@ impl World {
         self.amend(shards, Change::Admit { shard: ShardId(1), key, recovery, limits: LIMITS })
     }
 
-    fn next_epochs(&self) -> Vec<u32> {
+    pub fn next_epochs(&self) -> Vec<u32> {
         self.ledgers.iter().map(|ledger| ledger.settled().next_network().epoch()).collect()
     }
 
     /// A shard's word for its amendments after `epoch`.
-    fn enactment(&self, shard: u16, epoch: u32) -> Enactment {
+    pub fn enactment(&self, shard: u16, epoch: u32) -> Enactment {
         let ledger = &self.ledgers[usize::from(shard)];
         let proof = ledger.prove_books(&self.tip(ShardId(shard)).certificate);
-        Enactment { amendments: ledger.network().amendments_after(epoch), proof }
+        Enactment { amendments: ledger.network().amendments_after(epoch), proof: Some(proof) }
     }
 }
 
@@ -102,7 +102,7 @@ fn an_amendment_takes_effect_when_its_block_ends() {
     assert_eq!((world.tip(ShardId(1)).header.epoch(), world.next_epochs()), (0, vec![0, 1, 0]));
     world.play("restart 1 \n send a 1:0=5 -> 1:1=5 \n expect a cooperative_suspended at leg 0");
     assert_eq!(world.tip(ShardId(1)).header.epoch(), 1);
-    assert_eq!(world.enactment(1, 0).proof.roots.rest.amendment, signed.motion.digest());
+    assert_eq!(world.enactment(1, 0).proof.unwrap().roots.rest.amendment, signed.motion.digest());
 }
 
 #[test]
@@ -136,7 +136,10 @@ fn a_fence_bars_its_round_and_the_earlier_ones_but_not_the_next() {
         world.try_step(0, Step::Fence(world.passed(rounds[round].motion.fence()))).unwrap();
     }
     world.play("restart 0");
-    assert_eq!(world.enactment(0, 0).proof.roots.rest.fence, Some(rounds[1].motion.fence()));
+    assert_eq!(
+        world.enactment(0, 0).proof.unwrap().roots.rest.fence,
+        Some(rounds[1].motion.fence().shown())
+    );
     for (signed, epoch) in rounds.iter().zip([0, 0, 1]) {
         world.try_step(0, step(signed)).unwrap();
         assert_eq!(world.next_epochs()[0], epoch);
@@ -156,8 +159,9 @@ fn a_fence_that_lost_the_race_yields_to_a_shard_that_has_gone_on_since() {
         .amend(&[0], Change::Reinstate { cooperative: ONE });
     let (proof, padded) = (world.enactment(0, 1), world.enactment(0, 0));
     let [mut other_books, mut uncertified] = [too_soon.clone(), proof.clone()];
-    other_books.proof.roots.rest.amendment = signed.motion.digest();
-    uncertified.proof.certified.certificate = too_soon.proof.certified.certificate.clone();
+    other_books.proof.as_mut().unwrap().roots.rest.amendment = signed.motion.digest();
+    uncertified.proof.as_mut().unwrap().certified.certificate =
+        too_soon.proof.as_ref().unwrap().certified.certificate.clone();
     let mut offer = |signed: &Arc<Signed<Amendment>>, proof: Enactment| {
         world.try_step(
             1,

@@ -10,7 +10,7 @@ use tallyport_protocol::{
     ShardId, Timing,
 };
 
-use super::{formats::Readiness, seats::await_nominee};
+use super::{formats::Readiness, resumes, seats::await_nominee};
 use crate::session::Session;
 
 /// A change as it is typed. A key that is left out is made in the folder, unless the change is only proposed.
@@ -96,6 +96,13 @@ pub enum Wish {
         #[arg(value_name = "SHARD-INDEX", help = "The seat")]
         seat: ReplicaId,
     },
+    /// Make every shard refuse what these send, because they have lost all their disks. Only a resume ends that
+    Halt {
+        #[arg(value_name = "SHARD", help = "The lost shards", required = true)]
+        shards: Vec<u16>,
+    },
+    /// Let halted shards go on from their backups under fresh keys, and undo whatever they certified later
+    Resume(resumes::Args),
     /// Say where a replica is from now on. It keeps its key
     Address(Place),
     /// Change the timing
@@ -189,6 +196,12 @@ impl LimitFlags {
 }
 
 impl Wish {
+    /// The shards that it halts.
+    pub fn halted(&self) -> Vec<ShardId> {
+        let Self::Halt { shards } = self else { return Vec::new() };
+        shards.iter().copied().map(ShardId).collect()
+    }
+
     /// Its changes, once the replicas are ready for them.
     pub async fn changes_once_ready(
         &self,
@@ -199,6 +212,7 @@ impl Wish {
         match self {
             &Self::Seat { seat } => await_nominee(session, seat).await?,
             Self::Format { readiness, .. } => readiness.check(session, &changes).await?,
+            Self::Halt { shards } => _ = resumes::lost(session, shards).await?,
             _ => {}
         }
         Ok(changes)
@@ -274,6 +288,10 @@ impl Wish {
                 })?;
                 Change::Seat { seat, key: nominee.key }
             }
+            Self::Halt { shards } => {
+                return Ok(shards.iter().map(|&it| Change::Halt { shard: ShardId(it) }).collect());
+            }
+            Self::Resume(args) => return args.changes(folder),
             Self::Address(place) => {
                 let (seat, address, site) = place.in_full(folder)?;
                 Change::Address { seat, address, site }
