@@ -3,9 +3,9 @@
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Absence, AccountId, Amendment, BalanceProof, Change, CooperativeId, Council, Enactment, Inputs,
+    Absence, AccountId, Amendment, BalanceProof, Change, CooperativeId, Council, Enactment, Finality, Fork, Header, Stamp, Inputs,
     Limits, RequestId, RequestKey, SecretKey, ShardId, Signed, Step, Verified,
-    wire::{ToClient, ToReplica},
+    wire::{Status, ToClient, ToReplica},
 };
 
 use crate::stage::{HOME, Stage, pass, still_waits};
@@ -100,10 +100,12 @@ async fn a_client_forgets_the_height_and_the_header_that_a_resume_has_undone() {
     assert!(stage.client.balance(ACCOUNT).await.is_err());
 }
 
+/// Two correct replicas may have voted to finalize a block that was then given up. Two liars and one retired key make that five.
 #[tokio::test(start_paused = true)]
 async fn what_retired_keys_could_have_forged_needs_the_word_of_three_present_replicas() {
+    for retired in [3, 1] {
     let stage = Stage::new();
-    retire(&stage, 3).await;
+    retire(&stage, retired).await;
     let request = stage.transfer(&[0]);
     let call = tokio::spawn(stage.client.lookup(request.request.key));
     for index in [5, 6, 5, 0] {
@@ -112,13 +114,31 @@ async fn what_retired_keys_could_have_forged_needs_the_word_of_three_present_rep
         stage.say(HOME.replica(index), ToClient::Requests(vec![request.clone()]));
     }
     assert!(!still_waits(&call).await);
+}}
+
+#[tokio::test(start_paused = true)]
+async fn retired_keys_raise_no_alarm_with_headers_that_name_the_present_epoch() {
+    let stage = Stage::new();
+    retire(&stage, 5).await;
+    let stamp = Stamp::under(stage.client.network());
+    let header = Header { stamp, ..stage.shards.ledger(HOME, 3).header().clone() };
+    let fork = Fork([1, 2].map(|time_ms| Finality {
+        ancestors: Vec::new(),
+        certified: stage.shards.certify(Header { time_ms, ..header.clone() }),
+    }));
+    stage.script(move |_, message| {
+        let ToReplica::Status(serial) = *message else { return None };
+        let status = Status { fork: Some(fork.clone().into()), ..Status::default() };
+        Some(ToClient::Status(serial, status.into()))
+    });
+    assert_eq!(stage.client.status(HOME.replica(6)).await.unwrap().fork, None);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_balance_that_retired_keys_could_have_forged_is_refused() {
-    for (retired, is_believed) in [(2, true), (3, false)] {
+    for (retired, is_believed) in [(0, true), (1, false), (3, false)] {
         let stage = Stage::new();
-        retire(&stage, retired).await;
+        if retired > 0 { retire(&stage, retired).await; }
         let balance = stage.shards.balance(ACCOUNT, 5);
         stage.script(move |_, message| {
             let ToReplica::Read { serial, .. } = message else { return None };

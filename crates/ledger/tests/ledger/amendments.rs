@@ -8,7 +8,7 @@ use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     Amendment, AmendmentError, Amount, Change, Charter, CooperativeId, Council, Enactment, Founder,
     Inputs, InvalidInputs, Limits, LiveNetwork, Motion, Network, ProofError, Rekey, RekeyError,
-    SecretKey, ShardId, Signed, Step, encode,
+    SecretKey, ShardId, Signed, Stamp, Step, encode,
 };
 
 use crate::harness::{World, rng, with_standing_votes};
@@ -145,6 +145,19 @@ fn a_fence_bars_its_round_and_the_earlier_ones_but_not_the_next() {
         assert_eq!(world.next_epochs()[0], epoch);
     }
     assert_eq!(world.ledgers[0].settled().fence(), None);
+}
+
+/// Such a header is checked under that epoch's keys, which may be retired. It could open a round beside one that was executed.
+#[test]
+fn attack_a2_a_header_of_an_earlier_epoch_shows_no_fence() {
+    let mut world = chartered();
+    world.amend(ALL, Change::Suspend { cooperative: ONE });
+    let fence = world.amendment(0, Change::Reinstate { cooperative: ONE }).motion.fence();
+    world.try_step(0, Step::Fence(world.passed(fence.clone()))).unwrap();
+    let mut books = world.enactment(0, 0).proof.unwrap();
+    assert!(fence.is_shown_by(&books));
+    books.certified.header.stamp = Stamp::new(0);
+    assert!(!fence.is_shown_by(&books));
 }
 
 #[test]

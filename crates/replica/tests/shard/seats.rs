@@ -8,9 +8,10 @@ use std::{
 };
 
 use rand::{SeedableRng, rngs::StdRng};
+use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Amendment, Certificate, Certified, Change, Header, Network, SecretKey, VoteKind, term,
-    wire::ToReplica,
+    Amendment, Block, Certificate, Certified, Change, Header, Inputs, Network, SecretKey, Verified, VoteKind, term,
+    wire::{Chunk, ToReplica},
 };
 use tallyport_replica::{
     format,
@@ -78,6 +79,27 @@ impl Changing {
     async fn seat(&mut self, index: u8) {
         self.amend(vec![Change::Seat { seat: SHARD.replica(index), key: new_key(index).public() }])
             .await;
+    }
+
+    /// Also returns a header from before.
+    async fn with_five_retired() -> (Self, Header) {
+        let mut it = Self::with_nominees(&[2, 3, 4, 5, 6]).await;
+        let old = it.shard.status(0).await.tip.unwrap().header;
+        for index in 2..7 {
+            it.start_nominee(index).await;
+            it.seat(index).await;
+        }
+        (it, old)
+    }
+
+    /// Those five sign a header of their term.
+    fn forge(&self, header: Header) -> Certified {
+        let digest = header.finalize_vote().digest(&self.network);
+        let signatures =
+            std::array::from_fn(|at| self.shard.wires.keyring.replicas[2 + at].sign(&digest));
+        let it = Certified { header, certificate: Certificate { signers: 0b111_1100, signatures } };
+        assert_eq!(it.verify(&self.network, SHARD, &mut StdRng::seed_from_u64(0)), Ok(()));
+        it
     }
 
     /// From now on the next amendment's block gets no certificate of its own, and the next term no vote.
@@ -212,19 +234,73 @@ async fn a_retired_key_completes_no_quorum() {
 
 #[tokio::test(start_paused = true)]
 async fn five_retired_keys_cannot_stop_the_shard_with_a_rival_block() {
-    let mut it = Changing::with_nominees(&[2, 3, 4, 5, 6]).await;
-    let old = it.shard.status(0).await.tip.unwrap().header;
-    for index in 2..7 {
-        it.start_nominee(index).await;
-        it.seat(index).await;
-    }
-    let header = Header { time_ms: old.time_ms + 1, ..old };
-    let digest = header.finalize_vote().digest(&it.network);
-    let signatures =
-        std::array::from_fn(|at| it.shard.wires.keyring.replicas[2 + at].sign(&digest));
-    let rival = Certified { header, certificate: Certificate { signers: 0b111_1100, signatures } };
-    assert_eq!(rival.verify(&it.network, SHARD, &mut StdRng::seed_from_u64(0)), Ok(()));
+    let (mut it, old) = Changing::with_five_retired().await;
+    let rival = it.forge(Header { time_ms: old.time_ms + 1, ..old });
     it.shard.ask_all(&ToReplica::Witness(rival.into()));
     sleep(3 * SECOND).await;
     it.shard.must_pay(10 * SECOND).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_retired_keys_cannot_stop_the_shard_with_a_liars_chain() {
+    let (mut it, old) = Changing::with_five_retired().await;
+    let tip = it.shard.status(0).await.tip.unwrap().header;
+    for height in tip.height..tip.height + 4 {
+        let chain = chain_of(it.forge(Header { height, ..old.clone() }));
+        (1..7).for_each(|to| it.shard.wires.say(0, to, &chain, Duration::ZERO));
+    }
+    sleep(3 * SECOND).await;
+    it.shard.must_pay(10 * SECOND).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_retired_keys_cannot_give_an_empty_disk_a_false_state() {
+    let mut fooled = Vec::new();
+    for way in ["chain", "snapshot", "finalization"] {
+        let (mut it, _) = Changing::with_five_retired().await;
+        let mut ledger = Ledger::genesis(it.shard.wires.network.clone(), SHARD, None).unwrap();
+        let inputs = Inputs::default();
+        ledger.finalize(ledger.settled().execute(9, 1, Verified::vouched_by_quorum(&inputs)));
+        let (certified, bytes) = (it.forge(ledger.header().clone()), ledger.snapshot());
+        let lies = match way {
+            "chain" => vec![chain_of(certified)],
+            "snapshot" => {
+                let chunk = Chunk { certified, total_bytes: bytes.len() as u64, offset: 0, bytes };
+                vec![PeerMessage::Pruned, PeerMessage::Chunk(Some(chunk.into()))]
+            }
+            _ => {
+                let block = Block { header: certified.header.clone(), inputs };
+                vec![PeerMessage::Final(Box::new(certified.into())), PeerMessage::Block(block.into())]
+            }
+        };
+
+        // It hears of the amendments, and then the liar is the quickest.
+        it.shard.wires.tap(|_, _, to, message| {
+            to != 6 || matches!(message, PeerMessage::Amended(_) | PeerMessage::Epoch(_))
+        });
+        it.shard.kill(6);
+        it.shard.disks[6] = Arc::default();
+        it.shard.start(6);
+        sleep(3 * SECOND).await;
+        for lie in lies {
+            it.shard.wires.say(0, 6, &lie, Duration::ZERO);
+            sleep(SECOND / 10).await;
+        }
+        let tip = it.shard.status(6).await.tip;
+        if tip.is_some_and(|it| it.header == *ledger.header()) {
+            fooled.push(way);
+            continue;
+        }
+        it.shard.wires.untap();
+        sleep(10 * SECOND).await;
+        [0, 1].into_iter().for_each(|index| it.shard.kill(index));
+        it.shard.must_pay(10 * SECOND).await;
+    }
+    assert_eq!(fooled, [""; 0]);
+}
+
+/// A peer's answer with one empty block.
+fn chain_of(Certified { header, certificate }: Certified) -> PeerMessage {
+    let block = Block { header, inputs: Inputs::default() };
+    PeerMessage::Chain(vec![(block.into(), Some(certificate))])
 }
