@@ -15,7 +15,7 @@ Nobody who has heard of a retirement acts on a certificate that retired keys and
 | How is a last block proved after a repeat? | It stays a candidate, and the next term's first final block applies it | Applying it at once, as the upgrade does. Snapshots, reads and history would all need a state without a certificate |
 | May a last block have other inputs? | Yes. The specification said no, but nothing depends on that once the block stays a candidate | |
 | How do two ends meet if one expects a retired key? | After a failed handshake they exchange amendments, without keys | Dialling old holders too: they stop. The price is that amendments are as public as the port |
-| When does a client doubt a certificate? | When three of its five signers are retired. It then needs three present replicas to send the same header | Doubting every earlier term triples the reads of all history after one replacement. Walking the chain of blocks needs the auditor's rights |
+| When does a client doubt a certificate? | When one of its signers is retired. It then needs three present replicas to send the same header, which triples the reads of that history | Waiting for three retired signers, as we first did: see [the review](#what-a-review-found). Walking the chain of blocks needs the auditor's rights |
 | Who judges that a nominee is level? | Its peers say so, and `seat` waits for three of them | A rule of the ledger: shards would disagree on whether the amendment applies |
 
 ## What we got wrong
@@ -24,6 +24,19 @@ Nobody who has heard of a retirement acts on a certificate that retired keys and
 - Clients shunned correct replicas whose proofs were of an epoch that they had missed. A new epoch now pardons everyone.
 - A client's verifier swaps a certificate for one of the same header that it has checked before. So the signers must be counted after that.
 - A client looked elsewhere only when all seven links had failed. But a retired liar goes on answering.
+
+## What a review found
+
+Each has a test that failed before its fix.
+
+| Who | Could | Cause |
+|---|---|---|
+| One liar with five retired keys | Stop every replica of a shard for good | A client's rival header was held to the present term, but a peer's rival chain was not |
+| Two liars with one retired key | Make a client believe a block that was given up | We took one correct signer for proof. But a vote to finalize says only that the block is notarized, and two correct replicas may cast one in a view that is nullified |
+| One liar with five retired keys | Give a replica that catches up any state | Chains, snapshots and finalizations were checked only by the keys of their own term |
+| A coordinator with five retired keys | Show members a fence that a shard never executed, and so get two amendments under one number | The header could be of any epoch |
+| A replica with five retired keys | Show clients a false fork | Signers were counted by the header's epoch, and checked by its view's |
+| The thief of a cooperative's first key | Sign again, once the council replaced only the recovery key | That voids the rekeys. Members now refuse a signing key that the cooperative has had |
 
 ## Measured
 
@@ -39,6 +52,10 @@ In two logs that we read, the next term had a final block 8 and 26 ms after it b
 ## What is left open
 
 - A replica that is offered a snapshot relies on three peers having logged a block. One of those may have been retired since.
+- A replica that lags needs the leaving key's certificates, so it takes those with one or two retired signers. Two liars can so give it a block that was given up. It then stops at the fork, and needs an empty disk.
+- The engine of a replica that was paused while three seats changed still counts their keys, until it learns that its term is over.
+- A shard goes by the amendments that it has executed. If it was down while another's seats changed, its first block may take a slice under the retired keys.
+- Retired keys can forge the credit that a return names. The return still pays only its signer's own money.
 - A program that has not heard of a retirement trusts the old keys. If the network began without a council, five retired keys of every shard can even show it another first council.
 - The history refutes no certificate of absence or lapse.
 - A nominee talks only to its six peers. If all are replaced while it is down, it needs a later manifest.

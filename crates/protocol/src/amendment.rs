@@ -146,7 +146,9 @@ impl Fence {
     /// Whether a header shows it, or one of a later round that leaves out the same shards.
     pub fn is_shown_by(&self, books: &CertifiedBooks) -> bool {
         let is_it = |it: Fenced| Fenced { round: it.round.min(self.round), ..it } == self.shown();
-        books.roots.rest.fence.is_some_and(is_it)
+        // An earlier epoch's keys may be retired.
+        self.number.checked_sub(1) == Some(books.certified.header.epoch())
+            && books.roots.rest.fence.is_some_and(is_it)
     }
 }
 

@@ -202,6 +202,12 @@ impl Certificate {
         (0..8).filter(|index| self.signers & (1 << index) != 0).zip(&self.signatures)
     }
 
+    /// Whether its signers, a shard's of `epoch`, could all be liars, since no more than f of them still have their
+    /// seats. A retired key may be in anyone's hands.
+    pub fn is_forgeable(&self, network: &Network, shard: ShardId, epoch: u32) -> bool {
+        network.retired_signers(shard, epoch, self.signers) >= QUORUM - FAULTS
+    }
+
     /// Checks the signers by the [term] of the vote's view, and leaves their signatures to `batch`.
     pub fn check(
         &self,
@@ -304,10 +310,21 @@ impl Certified {
         if batch.verify(rng) { Ok(()) } else { Err(ProofError::Signature) }
     }
 
-    /// Whether its signers could all be liars, since no more than f of them still have their seats. A retired key may be in anyone's hands.
+    /// Whether its certificate is [forgeable](Certificate::is_forgeable).
     pub fn is_forgeable(&self, network: &Network) -> bool {
-        network.retired_signers(self.header.shard, self.header.epoch(), self.certificate.signers)
-            >= QUORUM - FAULTS
+        self.epochs().any(|it| self.certificate.is_forgeable(network, self.header.shard, it))
+    }
+
+    /// Whether it may be of a block that was given up. Up to f correct replicas may have voted to finalize such a
+    /// block, so beside f liars it lacks only one retired key.
+    pub fn is_in_doubt(&self, network: &Network) -> bool {
+        let (shard, signers) = (self.header.shard, self.certificate.signers);
+        self.epochs().any(|it| network.retired_signers(shard, it, signers) > 0)
+    }
+
+    /// Those whose keys it may be checked by. A forger can name one epoch, and a view of another's term.
+    fn epochs(&self) -> impl Iterator<Item = u32> {
+        [self.header.epoch(), term::epoch_of_view(self.header.view)].into_iter()
     }
 
     /// The same, but by the keys of its view's [term]. So a replica can tell its own shard's blocks

@@ -5,8 +5,8 @@ use std::{fs, path::Path, sync::Arc};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use tallyport_protocol::{
-    Amendment, AmendmentError, CertifiedBooks, Digest, Enactment, Endorsement, Fence, LiveNetwork,
-    Motion, Network, ShardId, Signed, Step, decode, encode,
+    Amendment, AmendmentError, CertifiedBooks, Change, Digest, Enactment, Endorsement, Fence,
+    LiveNetwork, Motion, Network, ShardId, Signed, Step, decode, encode,
 };
 
 use crate::durable;
@@ -112,6 +112,7 @@ impl Proposal {
                     .changed(&motion.changes)
                     .map_err(|flaw| anyhow!("it cannot apply: {flaw}"))?;
                 crate::deploy::check_amendment(network, &after)?;
+                motion.changes.iter().try_for_each(|it| check_key_is_new(network, it))?;
                 (motion.round, Vec::from_iter(after.bylaws().halted.iter().copied()))
             }
             Proposed::Fence(signed) => (signed.motion.round, signed.motion.without.clone()),
@@ -152,4 +153,17 @@ impl Proposal {
     fn evidence(&self) -> Result<Evidence> {
         decode(&self.evidence).context("its evidence is damaged")
     }
+}
+
+/// New keys void a cooperative's rekeys, even one made while the council signs. So an old signing key may be a thief's by then.
+fn check_key_is_new(network: &Network, change: &Change) -> Result<()> {
+    let &Change::Keys { cooperative, key, .. } = change else { return Ok(()) };
+    let could_rekey = network.membership(cooperative).is_some_and(|it| it.recovery.is_some());
+    let listed = network.epochs().filter_map(|it| Some(it.cooperative(cooperative)?.key));
+    let own = network.rekeys().iter().filter(|it| it.cooperative == cooperative).map(|it| it.key);
+    ensure!(
+        !could_rekey || listed.chain(own).all(|it| it != key),
+        "cooperative {cooperative} has had that signing key, which may be stolen: make a new one with `tallyport amend keygen`"
+    );
+    Ok(())
 }

@@ -411,6 +411,10 @@ fn attack_a4_a_cooperative_shuts_out_a_thief_who_holds_all_of_its_seats() {
     assert_ne!(theft.code, Some(0));
     assert_eq!(scratch.balance("1:5"), (OPENING, 0));
 
+    // A new recovery key would void the rekey.
+    let old = stolen.network().cooperative(CooperativeId(1)).unwrap().key;
+    scratch.run(&format!("amend replace-key 1 --key {old}")).exits(2).says("may be stolen");
+
     // Another machine needs only the new key, and a replica that was down hears of it.
     party(&scratch, "branch", 1);
     scratch.json("transfer --dir branch --from 1:5=1.00 --to 2:5=1.00", 0);

@@ -50,10 +50,11 @@ impl Core {
                 Err(Lie::Gap) if request.sequels > 0 => return Ok(()),
                 statement => statement?,
             };
-            // The next replica is asked, until enough have vouched for the first block.
-            if statement.extracts.is_empty() && offered > 0 {
+            // The next replica is asked, until present keys have signed the count, and enough have vouched for the first block.
+            let Some(statement) = statement.filter(|it| !it.extracts.is_empty() || offered == 0)
+            else {
                 return Ok(());
-            }
+            };
             let next = sequel.filter(|_| statement.extracts.len() == offered).map(|request| {
                 let (reply, answer) = oneshot::channel();
                 let question = Question::Entries { replica: from, request, reply };
@@ -79,9 +80,12 @@ impl Core {
         from: ReplicaId,
         EntriesRequest { series, after, .. }: EntriesRequest,
         Excerpt { mut latest, mut extracts }: Excerpt,
-    ) -> Result<Statement, Lie> {
+    ) -> Result<Option<Statement>, Lie> {
         latest.check(&self.network, series.cooperative())?;
         self.accept(now, from.shard, &mut latest.certified)?;
+        if latest.certified.is_in_doubt(&self.network) {
+            return Ok(None);
+        }
         let (mut entries, mut cursor, mut believed) = (Vec::new(), after, 0);
         for (place, proof) in extracts.iter_mut().enumerate() {
             proof.check()?;
@@ -107,7 +111,7 @@ impl Core {
         let Header { height, time_ms, .. } = latest.certified.header;
         let (era, holds, backdated) =
             (latest.resident.era, latest.resident.holds, latest.resident.backdated);
-        Ok(Statement {
+        Ok(Some(Statement {
             entries,
             extracts,
             latest: latest.resident.count(series),
@@ -116,6 +120,6 @@ impl Core {
             era,
             holds,
             backdated,
-        })
+        }))
     }
 }

@@ -3,8 +3,9 @@
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Absence, AccountId, Amendment, BalanceProof, Change, CooperativeId, Council, Enactment, Finality, Fork, Header, Stamp, Inputs,
-    Limits, RequestId, RequestKey, SecretKey, ShardId, Signed, Step, Verified,
+    Absence, AccountId, Amendment, BalanceProof, Change, CooperativeId, Council, Enactment,
+    Finality, Fork, Header, Inputs, Limits, RequestId, RequestKey, SecretKey, ShardId, Signed,
+    Stamp, Step, Verified,
     wire::{Status, ToClient, ToReplica},
 };
 
@@ -104,17 +105,18 @@ async fn a_client_forgets_the_height_and_the_header_that_a_resume_has_undone() {
 #[tokio::test(start_paused = true)]
 async fn what_retired_keys_could_have_forged_needs_the_word_of_three_present_replicas() {
     for retired in [3, 1] {
-    let stage = Stage::new();
-    retire(&stage, retired).await;
-    let request = stage.transfer(&[0]);
-    let call = tokio::spawn(stage.client.lookup(request.request.key));
-    for index in [5, 6, 5, 0] {
-        assert!(still_waits(&call).await);
-        stage.say(HOME.replica(index), stage.shards.commit(HOME, 10, &request));
-        stage.say(HOME.replica(index), ToClient::Requests(vec![request.clone()]));
+        let stage = Stage::new();
+        retire(&stage, retired).await;
+        let request = stage.transfer(&[0]);
+        let call = tokio::spawn(stage.client.lookup(request.request.key));
+        for index in [5, 6, 5, 0] {
+            assert!(still_waits(&call).await);
+            stage.say(HOME.replica(index), stage.shards.commit(HOME, 10, &request));
+            stage.say(HOME.replica(index), ToClient::Requests(vec![request.clone()]));
+        }
+        assert!(!still_waits(&call).await);
     }
-    assert!(!still_waits(&call).await);
-}}
+}
 
 #[tokio::test(start_paused = true)]
 async fn retired_keys_raise_no_alarm_with_headers_that_name_the_present_epoch() {
@@ -138,13 +140,17 @@ async fn retired_keys_raise_no_alarm_with_headers_that_name_the_present_epoch() 
 async fn a_balance_that_retired_keys_could_have_forged_is_refused() {
     for (retired, is_believed) in [(0, true), (1, false), (3, false)] {
         let stage = Stage::new();
-        if retired > 0 { retire(&stage, retired).await; }
+        if retired > 0 {
+            retire(&stage, retired).await;
+        }
         let balance = stage.shards.balance(ACCOUNT, 5);
         stage.script(move |_, message| {
             let ToReplica::Read { serial, .. } = message else { return None };
             Some(ToClient::Balance(*serial, balance.clone()))
         });
         assert_eq!(stage.client.balance(ACCOUNT).await.is_ok(), is_believed);
+        // A height that no correct replica has signed could keep every true answer out.
+        assert_eq!(stage.client.height(HOME), if retired < 3 { 5 } else { 0 });
     }
 }
 

@@ -22,7 +22,7 @@ pub(crate) mod process;
 use std::sync::Arc;
 
 use tallyport_net::{Clock, Setbacks};
-use tallyport_protocol::{LiveNetwork, PublicKey, ReplicaId, TagKeys, term};
+use tallyport_protocol::{Certificate, LiveNetwork, PublicKey, ReplicaId, TagKeys, term};
 
 use self::parts::Limits;
 
@@ -45,5 +45,10 @@ impl Host {
     pub fn is_seated_in(&self, view: u64) -> bool {
         let then = self.network.at(term::epoch_of_view(view));
         then.is_ok_and(|it| it.replica(self.me).is_some_and(|holder| holder.key == self.key))
+    }
+
+    /// Whether a certificate of this shard's view is [forgeable](Certificate::is_forgeable).
+    pub fn is_forgeable(&self, view: u64, certificate: &Certificate) -> bool {
+        certificate.is_forgeable(&self.network, self.me.shard, term::epoch_of_view(view))
     }
 }

@@ -90,7 +90,9 @@ impl Node {
 
     /// Goes after the blocks that clients have shown.
     pub(super) fn seek_shown(&mut self, missing: &mut Vec<Digest>, now: Duration) {
-        if let Some(rival) = self.sync.seek_shown(&mut self.chain, missing, now) {
+        if let Some(rival) = self.sync.seek_shown(&mut self.chain, missing, now)
+            && !rival.is_in_doubt(&self.host.network)
+        {
             self.prove_fork(rival);
         }
         let height = self.sync.lacked_height(now);

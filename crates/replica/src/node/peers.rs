@@ -3,7 +3,7 @@
 use futures::FutureExt;
 use tallyport_archive::history::{Custody, Offer, Reach, Want};
 
-use tallyport_protocol::{Frame, ReplicaId, SignedRequest, Slice, decode, term, wire::Chunk};
+use tallyport_protocol::{Fork, Frame, ReplicaId, SignedRequest, Slice, decode, term, wire::Chunk};
 
 use super::{Done, Node, chores::Asker, forks};
 use crate::{
@@ -117,9 +117,12 @@ impl Node {
             WantBlock(digest) => post.deliver(sync::blocks_for(chain, peer, digest)),
             Block(block) => sync.on_block(host, chain, block),
             WantChain(after) => self.on_want_chain(peer, after),
+            // Only a later state, which present keys certify, can take this replica past such blocks.
+            Chain(blocks) if sync::are_forgeable(host, &blocks) => self.on_pruned(peer),
             Chain(blocks) => {
+                let counts = |it: &Fork| !it.0[1].certified.is_in_doubt(&host.network);
                 if let Some(fork) =
-                    chain.forked_by(&blocks).filter(|it| forks::holds(host, it, rng))
+                    chain.forked_by(&blocks).filter(|it| counts(it) && forks::holds(host, it, rng))
                 {
                     return self.on_fork(Some(fork.into()));
                 }
@@ -129,10 +132,7 @@ impl Node {
             WantCustody(wanted) => self.on_want_custody(peer, wanted),
             Custody(custody) => sync.heard_custody(chain, peer, custody),
             Landmark(block, certificate) => sync.heard_landmark(host, (block, certificate), rng),
-            Pruned => {
-                post.deliver(sync.ask_for_custody(chain, peer));
-                post.deliver(sync.on_pruned(chain, peer, now));
-            }
+            Pruned => self.on_pruned(peer),
             WantChunk(request) => self.export(Asker::Peer(sender), request),
             Chunk(chunk) => self.on_chunk(peer, chunk),
 
@@ -231,5 +231,11 @@ impl Node {
         self.chores.start_in_background(
             timed.map(move |(bill, offer)| Ok(Done::billed(bill, Done::Offered(peer, offer)))),
         );
+    }
+
+    fn on_pruned(&mut self, peer: u8) {
+        let Self { host, post, chain, sync, .. } = self;
+        post.deliver(sync.ask_for_custody(chain, peer));
+        post.deliver(sync.on_pruned(chain, peer, host.clock.elapsed()));
     }
 }

@@ -145,6 +145,7 @@ impl Node {
             (&finalization, SignatureBatch::default());
         let vote = finalization.vote(self.host.me.shard);
         if *view > self.chain.latest_final_view()
+            && !self.host.is_forgeable(*view, certificate)
             && certificate.check(&self.host.network, &vote, &mut batch).is_ok()
             && batch.verify(&mut self.rng)
         {

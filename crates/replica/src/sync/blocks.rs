@@ -62,6 +62,11 @@ pub(super) struct Fetcher {
     answering: [bool; CONTACTS],
 }
 
+/// Whether retired keys and liars could have made one of these certificates.
+pub(crate) fn are_forgeable(host: &Host, blocks: &[FinalBlock]) -> bool {
+    blocks.iter().any(|(block, it)| it.iter().any(|it| host.is_forgeable(block.header.view, it)))
+}
+
 impl Synchronizer {
     /// The questions about what is missing that are due. A replica that does not vote yet
     /// hears nothing from the engine, so it asks all the time.

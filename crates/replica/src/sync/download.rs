@@ -234,6 +234,7 @@ impl Synchronizer {
     ) -> Option<Sequel> {
         let download = self.downloads.current.get_mut(&peer)?;
         if download.certified.is_none() {
+            (!chunk.certified.is_forgeable(&host.network)).then_some(())?;
             chunk.certified.verify_in_term(&host.network, host.me.shard, rng).ok()?;
         }
         let Certified { header, certificate } = download.certified.get_or_insert(chunk.certified);

@@ -35,6 +35,7 @@ use self::{
 };
 
 pub(crate) use self::{
+    blocks::are_forgeable,
     blocks::blocks_for,
     download::Sequel,
     exports::Exported,

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use rand::CryptoRng;
 use tallyport_net::Rights;
-use tallyport_protocol::{Certified, Digest, Header, QUORUM, term};
+use tallyport_protocol::{Certified, Digest, Header, QUORUM};
 
 use super::{Synchronizer, witnesses::PATIENCE};
 use crate::{chain::Chain, host::Host};
@@ -63,11 +63,12 @@ impl Synchronizer {
         let Shown { sought, next } = &self.shown;
         let highest = next.as_ref().or(sought.as_ref().map(|(it, _)| it)).map(|it| it.header.view);
         // Retired keys can sign anything, and must not stop the shard with it.
-        let [its_keys, ours] = [header, chain.tip()].map(|it| term::epoch_of_view(it.view));
-        let is_rival = its_keys >= ours && chain.contradicts(header);
+        let is_rival = !certified.is_in_doubt(&host.network) && chain.contradicts(header);
+        let is_ahead = header.view > highest.unwrap_or(0).max(chain.tip().view)
+            && !certified.is_forgeable(&host.network);
         if !is_current(host, header) {
             return Showing::Void;
-        } else if !is_rival && header.view <= highest.unwrap_or(0).max(chain.tip().view) {
+        } else if !is_rival && !is_ahead {
             return Showing::Known;
         }
         host.clock.worked(0, QUORUM);

@@ -10,7 +10,8 @@ use std::{
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Amendment, Block, Certificate, Certified, Change, Header, Inputs, Network, SecretKey, Verified, VoteKind, term,
+    Amendment, Block, Certificate, Certified, Change, Header, Inputs, Network, SecretKey, Verified,
+    VoteKind, term,
     wire::{Chunk, ToReplica},
 };
 use tallyport_replica::{
@@ -270,7 +271,10 @@ async fn five_retired_keys_cannot_give_an_empty_disk_a_false_state() {
             }
             _ => {
                 let block = Block { header: certified.header.clone(), inputs };
-                vec![PeerMessage::Final(Box::new(certified.into())), PeerMessage::Block(block.into())]
+                vec![
+                    PeerMessage::Final(Box::new(certified.into())),
+                    PeerMessage::Block(block.into()),
+                ]
             }
         };
 
