@@ -1,6 +1,6 @@
 //! Whom a program has links with, and under which names.
 //!
-//! Other shards go by the latest directory. A replica's own shard goes by its [term](crate::term), since
+//! Other shards go by the latest directory. A replica's own shard goes by its [term], since
 //! it needs a seat's old holder until the term's last block, however far the other shards have got.
 //!
 //! Each seat of its own shard may also have a *guest*, whose index is the seat's plus [`REPLICAS`]. That is the

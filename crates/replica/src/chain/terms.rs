@@ -1,4 +1,4 @@
-//! The end of a [term](tallyport_protocol::term), whose last block is the genesis of the next.
+//! The end of a [term], whose last block is the genesis of the next.
 //!
 //! The term is over when that block is finalized, in its own view or as a *repeat* in a later one. No receipt
 //! can carry a repeat's certificate. So after a repeat the block stays a candidate, the next term builds
