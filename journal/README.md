@@ -74,6 +74,7 @@ measurements or bugs, and decides nothing.
 | [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | In force |
 | [A client sends at once, and slows down only by what it sees](a-client-sends-at-once.md) | In force |
 | [A block takes 50 ms to execute, and overload sheds what is too old](blocks-of-fifty-milliseconds.md) | In force |
+| [Blocks that are rare for want of CPU must be large](rare-blocks-must-be-large.md) | In force |
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | In force |
 | [Followers get only their own tags, and a home's clients share one relay](what-crossing-costs.md) | In force |
 | [Accounts lie in rows under an index, so they cost by their count](sparse-accounts.md) | In force |
