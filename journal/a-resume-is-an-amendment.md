@@ -60,6 +60,7 @@ The manifest's old `[[resumes]]` are still read, since votes are signed under th
 
 - We first meant to draw the keys before the amendment, as the vouchers were. Porting the test of an operator's own store showed that its refusal would have come too late.
 - A backup of format 1 is replayed under the unamended network, so its ledger did not skip to the resume's epoch, though its replica began that term. It certified headers that were void at once. The term now comes from the ledger.
+- We took a backup's file for proof that `rebuild` had passed. A review resumed from the file of an earlier loss, and no command refused, though another shard had been paid since. `amend resume` now asks the other shards too.
 
 ## What is left
 

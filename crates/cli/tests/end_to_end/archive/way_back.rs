@@ -381,6 +381,31 @@ fn a_shard_is_not_rebuilt_while_anything_shows_that_it_went_further() {
     silent.exits(3).says("shard 1 makes no blocks");
 }
 
+/// A rebuild that refuses leaves the file of an earlier one in its place.
+#[test]
+fn no_resume_is_proposed_from_a_backup_that_would_make_money() {
+    let scratch = Scratch::new();
+    let folder = create(&scratch, &[]);
+    let _dev = scratch.dev("--no-gateways");
+    scratch.json("transfer --from 0:1=1.00 --to 2:1=1.00 --receipt last.receipt", 0);
+    settle(&folder);
+    lose_every_disk(&scratch, &folder);
+    copy_archive(&scratch, "behind");
+    let height = format!("HEIGHT={}", rebuild(&scratch));
+    follow(&scratch, "archive resume", &height).exits(0);
+    start_and_amend(&scratch);
+    eventually("it pays", || scratch.run("transfer --from 0:1=1.00 --to 1:1=1.00").code == Some(0));
+
+    lose_every_disk(&scratch, &folder);
+    scratch
+        .shell("rm -r tallyport-dev/archive/*/0; cp -r behind/*/0 tallyport-dev/archive/*/")
+        .exits(0);
+    amend(&scratch, "halt");
+    refused(follow(&scratch, "archive rebuild", "RECEIPTS=last.receipt"), "Shard 1 took messages");
+    follow(&scratch, "archive resume", &height).exits(0);
+    follow(&scratch, "amend resume", "KEYS=").exits(2).says("Shard 1 took messages");
+}
+
 #[test]
 fn a_later_segment_refuses_a_rebuild_and_a_missing_one_is_told() {
     let scratch = Scratch::new();

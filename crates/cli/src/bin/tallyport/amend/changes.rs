@@ -213,6 +213,7 @@ impl Wish {
             &Self::Seat { seat } => await_nominee(session, seat).await?,
             Self::Format { readiness, .. } => readiness.check(session, &changes).await?,
             Self::Halt { shards } => _ = resumes::lost(session, shards).await?,
+            Self::Resume(args) => args.check_backups(session).await?,
             _ => {}
         }
         Ok(changes)

@@ -2,14 +2,19 @@
 
 use std::{array, path::PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tallyport::folder::NetworkFolder;
+use tallyport_client::PULSE_PATIENCE;
+use tallyport_ledger::Ledger;
 use tallyport_protocol::{Change, Header, QUORUM, REPLICAS, SecretKey, ShardId};
 
 use super::shards;
 use crate::{
     answer::warn,
-    archive::resume::{FreshKey, read_backup},
+    archive::{
+        contradiction, latest_state,
+        resume::{FreshKey, read_backup},
+    },
     session::Session,
 };
 
@@ -45,6 +50,27 @@ impl Args {
     pub fn changes(&self, folder: &NetworkFolder) -> Result<Vec<Change>> {
         let resume = |file: &PathBuf| self.after(folder, read_backup(folder, file)?.1.header());
         self.files.iter().map(resume).collect()
+    }
+
+    /// A file may be left from an earlier loss. Going on from it would make money, since its payers would have back what other shards were paid.
+    pub async fn check_backups(&self, session: &Session) -> Result<()> {
+        let read = |file: &PathBuf| Ok(read_backup(&session.folder, file)?.1);
+        let backups = self.files.iter().map(read).collect::<Result<Vec<_>>>()?;
+        let check = |other: &Ledger| match backups.iter().find_map(|it| contradiction(it, other)) {
+            Some(trace) => bail!("a backup is too old: run `archive rebuild` again. {trace}"),
+            None => Ok(()),
+        };
+        backups.iter().try_for_each(check)?;
+        let network = session.network();
+        let is_lost =
+            |shard| network.is_halted(shard) || backups.iter().any(|it| it.header().shard == shard);
+        for shard in network.shards().filter(|&it| !is_lost(it)) {
+            let state = latest_state(session, shard, session.timeout.max(PULSE_PATIENCE)).await?;
+            check(&state.with_context(|| {
+                format!("shard {shard} makes no blocks, so nothing says what it was sent")
+            })?)?;
+        }
+        Ok(())
     }
 
     fn after(&self, folder: &NetworkFolder, header: &Header) -> Result<Change> {

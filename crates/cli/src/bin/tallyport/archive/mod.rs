@@ -17,7 +17,10 @@ use anyhow::Result;
 use jiff::Timestamp;
 use tallyport_archive::StoreFailure;
 
-pub use self::source::existing_shards;
+pub use self::{
+    rebuild::contradiction,
+    source::{existing_shards, latest_state},
+};
 use crate::{
     answer::{Answer, Verdict},
     block_on,

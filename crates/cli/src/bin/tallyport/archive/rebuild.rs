@@ -228,7 +228,8 @@ async fn missing_segments(archives: &[Archive], rebuilt: &Rebuilt) -> Result<u64
     Ok(present.gaps(&(pruned.min(end)..end)).map(|gap| gap.end - gap.start).sum())
 }
 
-fn contradiction(rebuilt: &Ledger, other: &Ledger) -> Option<String> {
+/// What another shard has taken that a rebuilt one does not account for, in words.
+pub fn contradiction(rebuilt: &Ledger, other: &Ledger) -> Option<String> {
     let (&Header { shard, height, .. }, witness) = (rebuilt.header(), other.header().shard);
     other.has_seen_beyond(rebuilt).then(|| {
         format!("Shard {witness} took messages or acknowledgements that shard {shard} sent after block {height}.")
