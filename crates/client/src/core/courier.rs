@@ -149,7 +149,7 @@ impl Courier {
         }
     }
 
-    /// Signs and sends everything again, because no frame by a retired key can start. The deadlines stay.
+    /// Signs and sends everything again, because no frame with a retired key or key number can start. The deadlines stay.
     pub fn sign_again(&mut self, now: Moment, network: &Network, signer: &mut Signer) {
         self.resting.entry(now).or_default().append(&mut self.riding);
         self.start_over(now, network.timing());
@@ -332,6 +332,11 @@ impl Courier {
                     .into_iter()
                     .map(trip),
             );
+        }
+
+        if self.riding.iter().any(|it| !depot.signer.is_listed(network, it.attempt.frame.submitter))
+        {
+            depot.routes.outbox.ask_for_news(to, network);
         }
 
         let [mut wanted, mut spares, mut withdrawals, mut co_paid] = Default::default();

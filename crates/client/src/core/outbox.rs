@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use tallyport_net::MAX_CLIENT_FRAME_BYTES;
 use tallyport_protocol::{
-    Frame, ReplicaId, RequestKey, ShardId, encode,
+    Frame, Network, ReplicaId, RequestKey, ShardId, encode,
     wire::{MAX_ITEMS, ToReplica},
 };
 
@@ -60,6 +60,12 @@ impl Outbox {
     /// Sends a message without delay, ahead of any batch.
     pub fn send(&mut self, to: ReplicaId, message: &ToReplica) {
         self.ready.push(Output::Send(to, encode(message).into()));
+    }
+
+    /// Asks for the amendments and rekeys that `known` lacks. It is for when news of them has been lost.
+    pub fn ask_for_news(&mut self, to: ReplicaId, known: &Network) {
+        self.send(to, &ToReplica::Epoch(known.epoch()));
+        self.send(to, &ToReplica::Rekeys(known.rekeys().news([])));
     }
 
     /// Sends frames without delay, in as few messages as replicas accept.

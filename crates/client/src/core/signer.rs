@@ -1,21 +1,39 @@
 //! Signs and tags frames. Nothing else in the core has a key.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, mem, sync::Arc};
 
 use tallyport_net::Credentials;
 use tallyport_protocol::{
-    CooperativeId, Frame, Network, SecretKey, ShardId, SignedRequest, Tagger,
+    CooperativeId, Frame, LiveNetwork, Network, SecretKey, ShardId, SignedRequest, Tagger,
 };
 
 pub struct Signer {
     credentials: Arc<Credentials>,
     /// For each cooperative, made when it first signs.
     taggers: BTreeMap<CooperativeId, Tagger>,
+    /// The network as it was when it was last [followed](Self::follow).
+    followed: Arc<Network>,
 }
 
 impl Signer {
-    pub fn new(credentials: Arc<Credentials>) -> Self {
-        Self { credentials, taggers: BTreeMap::new() }
+    pub fn new(credentials: Arc<Credentials>, network: &LiveNetwork) -> Self {
+        Self { credentials, taggers: BTreeMap::new(), followed: network.latest().clone() }
+    }
+
+    /// Returns whether the key number that a frame must name has changed, for any of its cooperatives.
+    pub fn follow(&mut self, network: &LiveNetwork) -> bool {
+        if Arc::ptr_eq(&self.followed, network.latest()) {
+            return false;
+        }
+        let before = mem::replace(&mut self.followed, network.latest().clone());
+        let number = |network: &Network, id| network.signing_key(id).map(|(number, _)| number);
+        self.cooperatives().any(|&id| number(&before, id) != number(&self.followed, id))
+    }
+
+    /// Whether its key for a cooperative is the present one in this network.
+    pub fn is_listed(&self, network: &Network, id: CooperativeId) -> bool {
+        let own = self.credentials.cooperatives[&id].public();
+        network.signing_key(id).is_some_and(|(_, listed)| *listed == own)
     }
 
     /// Whether it has these very keys.

@@ -1,14 +1,18 @@
 //! Learning amendments from replicas, which may lie or lose a frame.
 
 use rand::{SeedableRng, rngs::StdRng};
+use tallyport_client::{Config, Credentials};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     Absence, AccountId, Amendment, BalanceProof, Change, CooperativeId, Council, Enactment, Inputs,
-    Limits, RequestId, RequestKey, SecretKey, ShardId, Signed, Step, Verified,
+    Limits, Rekey, RequestId, RequestKey, SecretKey, ShardId, Signed, Step, Verified,
     wire::{ToClient, ToReplica},
 };
 
-use crate::stage::{HOME, Stage, pass, still_waits};
+use crate::{
+    shards::Shards,
+    stage::{HOME, Stage, frames_in, pass, still_waits},
+};
 
 const ACCOUNT: AccountId = AccountId::new(0, 3);
 const ABROAD: ShardId = ShardId(1);
@@ -51,7 +55,7 @@ fn execute(stage: &Stage, ledger: &mut Ledger, signed: Signed<Amendment>) -> Box
 }
 
 /// Another shard tells the client that home's first replicas have been replaced. Each has the key of its index.
-async fn retire(stage: &Stage, count: u8) {
+pub async fn retire(stage: &Stage, count: u8) {
     let mut ledger = Ledger::genesis(stage.shards.network.clone(), ABROAD, None).unwrap();
     let mut enactment = execute(stage, &mut ledger, founding(stage, 0));
     for (seat, new) in (0..count).map(|index| (HOME.replica(index), key(index).public())) {
@@ -182,4 +186,48 @@ async fn a_liar_cannot_lead_a_client_to_an_amendment_that_was_given_up() {
     stage.say(HOME.replica(1), ToClient::Amended(executed.clone()));
     pass(10).await;
     assert_eq!(stage.client.network().amendments_after(0), executed.amendments);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_questions_about_an_amendment_were_lost_too_soon_asks_again() {
+    let (stage, began) = (Stage::new(), tokio::time::Instant::now());
+    let (enactment, balance) = first_epoch(&stage, 0);
+    stage.script(move |_, message| match message {
+        ToReplica::Read { serial, .. } => Some(ToClient::Balance(*serial, balance.clone())),
+        ToReplica::Epoch(0) if began.elapsed().as_millis() > 100 => {
+            Some(ToClient::Amended(enactment.clone()))
+        }
+        _ => None,
+    });
+    assert_eq!(stage.client.balance(ACCOUNT).await.unwrap().height, 2);
+    assert!(began.elapsed().as_secs() < 3, "a liar is shunned for 10 s");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_missed_the_news_of_its_own_key_asks_for_it_and_signs_again() {
+    let (own, [new, recovery]) = (CooperativeId(0), [20, 21].map(key));
+    let credentials = Credentials { cooperatives: [(own, new.clone())].into(), auditor: None };
+    let stage = Stage::acting_for(credentials, Shards::new(16), Config::default(), 0);
+    let mut ledger = Ledger::genesis(stage.shards.network.clone(), HOME, None).unwrap();
+    execute(&stage, &mut ledger, founding(&stage, 0));
+    let keys =
+        Change::Keys { cooperative: own, key: key(22).public(), recovery: recovery.public() };
+    let motion = Amendment::after(ledger.network(), 0, vec![keys]);
+    let signed = Signed::by(motion, ledger.network(), &[key(7)]).unwrap();
+    let enactment = execute(&stage, &mut ledger, signed);
+    let rekey = Rekey::sign(ledger.network(), own, new.public(), 0, &recovery).unwrap();
+    let network = ledger.network().with_rekeys([&rekey]);
+
+    let _call = tokio::spawn(stage.client.submit(stage.transfer(&[0])));
+    pass(10).await;
+    let rekeys = network.rekeys().clone();
+    stage.script(move |_, message| match message {
+        ToReplica::Epoch(0) => Some(ToClient::Amended(enactment.clone())),
+        ToReplica::Rekeys(news) => news.answer(&rekeys).map(ToClient::Rekeys),
+        _ => None,
+    });
+    // That is too soon for a new attempt.
+    let heard = stage.heard_after(1_000).await;
+    let mut frames = heard.0.iter().flat_map(|it| frames_in(&it.1));
+    assert!(frames.any(|it| it.check(&network, HOME).is_ok()));
 }

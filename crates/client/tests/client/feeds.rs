@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tallyport_client::{Config, Credentials, Error, Feed, Heights};
 use tallyport_protocol::{
-    Action, CooperativeId, CountProof, ExtractProof, Finality, QUORUM, ReplicaId, Transfer,
-    Verified,
+    Action, Certificate, CooperativeId, CountProof, ExtractProof, Finality, QUORUM, ReplicaId,
+    Transfer, Verified,
     wire::{EntriesRequest, Excerpt, Serial, ToClient, ToReplica},
 };
 use tokio::{
@@ -14,6 +14,7 @@ use tokio::{
 };
 
 use crate::{
+    epochs::retire,
     long_proofs::padded,
     relays::gateway,
     shards::{Block, Shards},
@@ -337,5 +338,25 @@ async fn a_return_gets_its_evidence_though_the_first_two_replicas_pad_or_deny_th
         let mut signed = stage.client.sign(Action::Transfer(transfer)).unwrap();
         stage.client.add_evidence(&mut signed).await.unwrap();
         assert_eq!(signed.check_complete(&stage.shards.network), Ok(()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn entries_that_retired_keys_could_have_forged_need_the_word_of_three_present_replicas() {
+    for (vouching, is_believed) in [(2, false), (3, true)] {
+        let stage = Stage::new();
+        let mut excerpt = Books::new(&stage).excerpt(BLOCKS, 0, 7);
+        // Of the latest block's signers only one retires.
+        let Shards { network, keyring } = &stage.shards;
+        let vote = excerpt.latest.certified.header.finalize_vote().digest(network);
+        let signatures = std::array::from_fn(|index| keyring.replicas[2 + index].sign(&vote));
+        excerpt.latest.certified.certificate = Certificate { signers: 0b111_1100, signatures };
+        retire(&stage, 3).await;
+        stage.script(move |replica, message| {
+            let &ToReplica::Entries(serial, _) = message else { return None };
+            (replica.index < vouching).then(|| entries(serial, excerpt.clone()))
+        });
+        let count = stage.client.statement(OWN, 0).await.ok().map(|it| it.entries.len());
+        assert_eq!(count, is_believed.then_some(7));
     }
 }

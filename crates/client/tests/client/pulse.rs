@@ -1,14 +1,11 @@
 //! A shard has a pulse only if more than f different leaders prove new final blocks.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::SeqCst},
-};
+use std::collections::BTreeSet;
 
 use tallyport_client::{Error, PulseWatch};
 use tallyport_protocol::{
     Finality, Header, ReplicaId,
-    wire::{ToClient, ToReplica},
+    wire::{Serial, ToClient, ToReplica},
 };
 use tokio::{spawn, time::Instant};
 
@@ -21,8 +18,16 @@ fn block(stage: &Stage, height: u64, view: u64) -> Finality {
 }
 
 fn answer_with(stage: &Stage, blocks: Vec<Finality>) {
+    answer_all_but(stage, BTreeSet::new(), blocks);
+}
+
+fn serial_of(message: &ToReplica) -> Option<Serial> {
+    if let ToReplica::Lead(serial) = *message { Some(serial) } else { None }
+}
+
+fn answer_all_but(stage: &Stage, ignored: BTreeSet<Serial>, blocks: Vec<Finality>) {
     stage.script(move |ReplicaId { index, .. }, message| {
-        let ToReplica::Lead(serial) = *message else { return None };
+        let serial = serial_of(message).filter(|it| !ignored.contains(it))?;
         Some(ToClient::Led(serial, Box::new(blocks.get(usize::from(index))?.clone())))
     });
 }
@@ -87,12 +92,7 @@ async fn a_watch_answers_at_once_while_it_is_read_often_and_never_from_long_ago(
 /// A replica keeps eight questions of one client.
 #[tokio::test(start_paused = true)]
 async fn a_crowd_of_callers_displaces_no_question_and_none_takes_a_pulse_from_before_it_came() {
-    let (stage, questions) = (Stage::new(), Arc::new(AtomicUsize::new(0)));
-    let counted = questions.clone();
-    stage.script(move |ReplicaId { index, .. }, message| {
-        counted.fetch_add(usize::from(index == 0 && matches!(message, ToReplica::Lead(_))), SeqCst);
-        None
-    });
+    let stage = Stage::new();
     let call = || {
         let client = stage.client.clone();
         spawn(async move { client.pulse(HOME).await.map(|pulse| pulse.height).ok() })
@@ -102,10 +102,27 @@ async fn a_crowd_of_callers_displaces_no_question_and_none_takes_a_pulse_from_be
         pass(10).await;
         call();
     }
-    assert!(questions.load(SeqCst) <= 8, "{questions:?}");
+    let heard = stage.heard_after(0).await.0.into_iter().filter(|it| it.0.index == 0);
+    let questions = BTreeSet::from_iter(heard.filter_map(|it| serial_of(&it.1)));
+    assert!(questions.len() <= 8, "{questions:?}");
 
-    // Only questions that are sent from now on are answered.
-    answer_with(&stage, Vec::from_iter((7..10).map(|view| block(&stage, view, view))));
+    // Only questions that are first sent from now on are answered.
+    answer_all_but(
+        &stage,
+        questions,
+        Vec::from_iter((7..10).map(|view| block(&stage, view, view))),
+    );
     assert_eq!(call().await.unwrap(), Some(9));
     assert_eq!(first.await.unwrap(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pulse_whose_questions_were_lost_takes_only_a_second_longer() {
+    let (stage, began) = (Stage::new(), Instant::now());
+    let heal = async {
+        pass(100).await;
+        answer_with(&stage, Vec::from_iter((7..10).map(|view| block(&stage, view, view))));
+    };
+    assert_eq!(tokio::join!(stage.client.pulse(HOME), heal).0.unwrap().height, 9);
+    assert!(began.elapsed().as_millis() < 1_100);
 }

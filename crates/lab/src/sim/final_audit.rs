@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use tallyport_client::{Client, Credentials, Error};
+use tallyport_client::{Client, Credentials, Decided, Error};
 use tallyport_ledger::audit;
 use tallyport_net::{Event, Events, Links, Peer, Rights};
 use tallyport_protocol::{
@@ -54,9 +54,15 @@ pub async fn look_back(world: &World) {
     for shard in scenario.network.shards() {
         let oldest = watch.lock().chains.decided(shard).iter().copied().min_by_key(|key| key.id);
         let Some(key) = oldest else { continue };
-        let found = look_up(key).await.and_then(Result::ok);
-        let proved = found.and_then(|it| it.receipt().verify(&world.latest, &mut world.rng()).ok());
-        if proved != watch.lock().chains.outcome(key) {
+        // Like a command, it asks the replicas before it says that there is no such cooperative.
+        if client.network().shard_of(key.submitter).is_none() {
+            let replicas = scenario.network.shards().flat_map(|it| it.replicas());
+            futures::future::join_all(replicas.map(|it| client.status(it))).await;
+        }
+        let verify = |it: Decided| it.receipt().verify(&world.latest, &mut world.rng());
+        let proved = look_up(key).await.map(|found| found.map(verify));
+        let outcome = watch.lock().chains.outcome(key);
+        if !matches!(proved, Some(Ok(Ok(it))) if Some(it) == outcome) {
             findings.violation(format_args!("a lookup of {} proved {proved:?}", key.id));
         }
         if watch.lock().chains.is_forgotten(next_to(key)) {

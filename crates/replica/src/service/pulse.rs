@@ -15,7 +15,7 @@ use tallyport_protocol::{
     wire::{Serial, ToClient},
 };
 
-/// How many of one client's questions wait. One more displaces the oldest.
+/// How many of one client's questions wait. One more displaces the oldest, unless it is a repeat.
 const QUESTIONS: usize = 8;
 
 pub(super) struct Pulse {
@@ -39,6 +39,9 @@ impl Pulse {
 
     pub fn asked(&mut self, client: ClientId, serial: Serial) {
         let questions = self.questions.entry(client).or_default();
+        if questions.iter().any(|it| it.serial == serial) {
+            return;
+        }
         if questions.len() == QUESTIONS {
             questions.remove(0);
         }

@@ -9,13 +9,14 @@ use std::{
 
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_protocol::{
-    Amendment, Certificate, Certified, Change, Header, Network, SecretKey, VoteKind, term,
-    wire::ToReplica,
+    Amendment, Certificate, Certified, Change, Header, Network, SecretKey, VoteKind,
+    catalog::SEGMENT_AGE_MS, term, wire::ToReplica,
 };
 use tallyport_replica::{
     format,
     messages::{Channel, PeerMessage, write_vote},
 };
+use tallyport_store::Disk;
 use tokio::time::sleep;
 
 use crate::{
@@ -227,4 +228,22 @@ async fn five_retired_keys_cannot_stop_the_shard_with_a_rival_block() {
     it.shard.ask_all(&ToReplica::Witness(rival.into()));
     sleep(3 * SECOND).await;
     it.shard.must_pay(10 * SECOND).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_of_a_term_that_a_damaged_disk_has_forgotten_is_not_taken_for_anothers() {
+    let mut it = Changing::with_nominees(&[6]).await;
+    it.start_nominee(6).await;
+    it.seat(6).await;
+    it.shard.must_pay(10 * SECOND).await;
+    sleep(Duration::from_millis(SEGMENT_AGE_MS + 5_000)).await;
+    it.shard.kill(5);
+    for (name, _) in it.shard.disks[5].files() {
+        if !name.starts_with("history") {
+            it.shard.disks[5].remove(&name).await.unwrap();
+        }
+    }
+    it.shard.start(5);
+    sleep(10 * SECOND).await;
+    assert!(!it.shard.has_stopped(5) && it.shard.status(5).await.voting);
 }
