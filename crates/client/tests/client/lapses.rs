@@ -1,8 +1,10 @@
 //! What the client takes for the proof of a lapse, and what it does not.
 
 use tallyport_client::{Credentials, Decided, Error};
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{
-    LapseQuestion, Outcome, QUORUM, ReplicaId, RequestKey, SecretKey, ShardId, SignedRequest,
+    Frame, LapseQuestion, Outcome, QUORUM, ReplicaId, RequestKey, SecretKey, ShardId,
+    SignedRequest,
     wire::{Serial, ToClient, ToReplica},
 };
 use tokio::{spawn, task::JoinHandle};
@@ -135,4 +137,17 @@ async fn an_attempt_that_is_under_way_is_signed_again_with_a_new_key() {
     let heard = stage.heard_after(100).await;
     let mut frames = heard.0.iter().flat_map(|it| frames_in(&it.1));
     assert!(frames.any(|it| key.public().signed(&it.digest(&stage.shards.network), &it.signature)));
+}
+
+#[tokio::test(start_paused = true)]
+#[known_issue(T31)]
+async fn no_attempt_can_start_later_than_the_sum_of_the_ten_seconds_allows() {
+    let stage = Stage::new();
+    let _call = spawn(stage.client.submit(stage.transfer(&[0])));
+    for height in 1..60 {
+        stage.set_tip(height);
+        for frame in stage.heard_after(100).await.0.iter().flat_map(|it| frames_in(&it.1)) {
+            assert!(frame.start_by_ms <= Frame::START_WITHIN_MS + 100, "{}", frame.start_by_ms);
+        }
+    }
 }
