@@ -77,6 +77,7 @@ measurements or bugs, and decides nothing.
 | [Blocks that are rare for want of CPU must be large](rare-blocks-must-be-large.md) | In force |
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | In force |
 | [Followers get only their own tags, and a home's clients share one relay](what-crossing-costs.md) | In force |
+| [Why the replicas' cost did not halve](why-the-cost-did-not-halve.md) | A record |
 | [Accounts lie in rows under an index, so they cost by their count](sparse-accounts.md) | In force |
 | [Standing votes see through check digits](standing-votes-and-check-digits.md) | In force |
 | [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for seats, formats and the upgrade |
@@ -89,7 +90,6 @@ measurements or bugs, and decides nothing.
 | [A program follows only what a shard has executed, and is told before it needs to know](following-amendments.md) | In force |
 | [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force |
 | [A rekey proves itself, and travels like an amendment](a-rekey-proves-itself.md) | In force |
-| [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force |
 | [A return's evidence is unsigned, and a credit has no digest](evidence-beside-a-return.md) | In force |
 | [A notice is an entry of a second series, and an expiry is the ledger's own request](a-notice-is-an-entry.md) | In force |
 

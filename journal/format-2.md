@@ -4,7 +4,7 @@
 [docs/protocol.md](../docs/protocol.md) and [docs/receipt.md](../docs/receipt.md) describe. It uses the latter's notation.
 
 **Status.** In force, and [modelled](../crates/protocol/tests/models/main.rs) where a race decides. A part's text moves into those two documents when it is built.
-Not built: tags on streams' heads, and the amendments that change shards.
+Not built: notices of changes to accounts, `seal`, and the amendments that add shards or move cooperatives.
 
 **Key numbers.** A follower's evidence for one slice falls from 1,124–1,238 bytes to 81–97. A receipt keeps its layout, so a verifier of format 1
 accepts an ordinary payment until one of its shards changes a key. These are counted, not measured.
@@ -65,7 +65,7 @@ Built: [the protocol](../docs/protocol.md#frames-and-lapses) has frames and the 
 
 ## Slices
 
-`Rekeyed` is not built.
+Built: see [what changed on the way](what-crossing-costs.md).
 
 A `Delivery` gains `epoch`, that of the header which proves it. A block is invalid if that is later than its own, or if the source's keys or format have changed since. The source then proves the same batches anew.
 
