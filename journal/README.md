@@ -82,6 +82,7 @@ measurements or bugs, and decides nothing.
 | [Standing votes see through check digits](standing-votes-and-check-digits.md) | In force |
 | [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for seats, formats and the upgrade |
 | [A nominee is a guest of its seat, and retired keys are taken to be stolen](replacing-a-replica.md) | In force |
+| [A client asks again for news that it has lost](lost-news.md) | In force |
 | [Format 1's state machine is kept as a frozen copy](a-frozen-machine.md) | In force |
 | [Decisions and entries are hashed in groups](hashing-in-groups.md) | In force |
 | [One history has blocks of two formats](one-history-in-two-formats.md) | In force |
@@ -377,6 +378,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T27. With two replicas down, one slow disk breaks the 10 s](bug-t27-one-slow-disk.md) | Fixed |
 | [T30. With syncs of 100 ms and failing leaders, transfers take over 10 s](bug-t30-slow-disks-under-churn.md) | Open |
 | [T31. A request that waits for room can take over 10 s](bug-t31-late-lapses.md) | Open |
+| [T32. Changes of seat in quick succession stop a shard's streams](bug-t32-seats-in-a-row.md) | Open |
 | [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
 
 ### Other systems

@@ -1,6 +1,6 @@
 # T31. A request that waits for room can take over 10 s
 
-**This is open.** It covers three findings, which may have three causes. Only the first has a test.
+**This is open.** It covers three findings, which may have three causes. The first is fixed. The third has the marked test, `no_attempt_can_start_later_than_the_sum_of_the_ten_seconds_allows`.
 
 | Finding | Evidence | Cause |
 |---|---|---|
@@ -36,9 +36,9 @@ That the second wait was for room in the stream is inferred from the seed's limi
 The sweeps' record suspected what is left of seed 901076, in which a gateway retried without end after a 202. This request never lapsed before its 10 s ended, so no withdrawal was due.
 The seed's key replacements were not the cause either: the last took effect at 10.9 s, before the request's first frame was signed.
 
-## What could be tried
+## The seed's fix
 
-Neither was built.
+Since `96c93697` a client repeats a pulse's unanswered questions each second, under the same serial, and a replica ignores a serial that it holds. The seed's longest wait with quorums is then 5.7 s.
+`a_pulse_whose_questions_were_lost_takes_only_a_second_longer` fails without that.
 
-- Repeat a pulse's unanswered questions within its patience. That should save most of the first wait.
-- Count a request's patience from the call's arrival at the gateway, so that the two waits cannot add up.
+The two waits still add up. Counting a request's patience from the call's arrival at the gateway would prevent it, and was not built.
