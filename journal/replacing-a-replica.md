@@ -52,7 +52,7 @@ In two logs that we read, the next term had a final block 8 and 26 ms after it b
 ## What is left open
 
 - A replica that is offered a snapshot relies on three peers having logged a block. One of those may have been retired since.
-- A replica that lags needs the leaving key's certificates, so it takes those with one or two retired signers. Two liars can so give it a block that was given up. It then stops at the fork, and needs an empty disk.
+- A replica that lags needs the leaving key's certificates, so it takes those with one or two retired signers. Two liars can so give it a block that was given up. It then follows no further, and needs an empty disk.
 - The engine of a replica that was paused while three seats changed still counts their keys, until it learns that its term is over.
 - A shard goes by the amendments that it has executed. If it was down while another's seats changed, its first block may take a slice under the retired keys.
 - Retired keys can forge the credit that a return names. The return still pays only its signer's own money.

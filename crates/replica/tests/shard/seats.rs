@@ -11,13 +11,16 @@ use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     Amendment, Block, Certificate, Certified, Change, Header, Inputs, Network, SecretKey, Verified,
-    VoteKind, term,
+    VoteKind,
+    catalog::SEGMENT_AGE_MS,
+    term,
     wire::{Chunk, ToReplica},
 };
 use tallyport_replica::{
     format,
     messages::{Channel, PeerMessage, write_vote},
 };
+use tallyport_store::Disk;
 use tokio::time::sleep;
 
 use crate::{
@@ -307,4 +310,22 @@ async fn five_retired_keys_cannot_give_an_empty_disk_a_false_state() {
 fn chain_of(Certified { header, certificate }: Certified) -> PeerMessage {
     let block = Block { header, inputs: Inputs::default() };
     PeerMessage::Chain(vec![(block.into(), Some(certificate))])
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_of_a_term_that_a_damaged_disk_has_forgotten_is_not_taken_for_anothers() {
+    let mut it = Changing::with_nominees(&[6]).await;
+    it.start_nominee(6).await;
+    it.seat(6).await;
+    it.shard.must_pay(10 * SECOND).await;
+    sleep(Duration::from_millis(SEGMENT_AGE_MS + 5_000)).await;
+    it.shard.kill(5);
+    for (name, _) in it.shard.disks[5].files() {
+        if !name.starts_with("history") {
+            it.shard.disks[5].remove(&name).await.unwrap();
+        }
+    }
+    it.shard.start(5);
+    sleep(10 * SECOND).await;
+    assert!(!it.shard.has_stopped(5) && it.shard.status(5).await.voting);
 }
