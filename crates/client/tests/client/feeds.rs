@@ -343,15 +343,17 @@ async fn a_return_gets_its_evidence_though_the_first_two_replicas_pad_or_deny_th
 
 #[tokio::test(start_paused = true)]
 async fn entries_that_retired_keys_could_have_forged_need_the_word_of_three_present_replicas() {
-    for (vouching, is_believed) in [(2, false), (3, true)] {
+    for (retired, vouching, is_believed) in
+        [(2, 2, false), (2, 3, true), (3, 2, false), (3, 3, false)]
+    {
         let stage = Stage::new();
         let mut excerpt = Books::new(&stage).excerpt(BLOCKS, 0, 7);
-        // Of the latest block's signers only one retires.
+        // The third to retire has signed the latest block too, which then proves no count.
         let Shards { network, keyring } = &stage.shards;
         let vote = excerpt.latest.certified.header.finalize_vote().digest(network);
         let signatures = std::array::from_fn(|index| keyring.replicas[2 + index].sign(&vote));
         excerpt.latest.certified.certificate = Certificate { signers: 0b111_1100, signatures };
-        retire(&stage, 3).await;
+        retire(&stage, retired).await;
         stage.script(move |replica, message| {
             let &ToReplica::Entries(serial, _) = message else { return None };
             (replica.index < vouching).then(|| entries(serial, excerpt.clone()))
