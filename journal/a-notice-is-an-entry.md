@@ -36,6 +36,18 @@ Now the money is released at once, and only the notices wait.
 
 The trie's digest follows from its records alone. So a snapshot is a sorted list, a draft is a clone, and a cooperative that moves can take the list along.
 
+## Whose texts an acceptance has
+
+The payer signs no acceptance, yet its debit shows the acceptance's `reference` and `end_to_end`. At first only gateways copied those from the reservation. A review found that a payee with its own client
+could put any texts in the payer's statement, such as the end-to-end id of another invoice. Nothing else linked that debit to its reservation.
+
+| Option | Against |
+|---|---|
+| Keep the texts in the record | Up to 288 bytes more for each |
+| **Keep their digest, and refuse an answer with other texts** | 32 bytes more for each, and one hash for each step. The costs below are from before this |
+
+The notice of an acceptance now also names its entry's transfer. A return had the same gap for `end_to_end`, and its evidence must now show that id.
+
 ## Reading one reservation
 
 Only the payer's shard has the record, and only while it is open. A proof from that record could say "open", and could not say how a reservation ended.

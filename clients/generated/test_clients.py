@@ -5,7 +5,8 @@ some keys. It makes a transfer that commits and one that aborts, and saves the r
 then freezes the payer's account, and reads its statement, which begins with another's transfer.
 
 So do the clients that were made from the document of 0.1.0, with that release's programs.
-But its Java client throws at an entry's new fields, so that one reads no statement.
+But its Java client throws at an entry's new fields, so that one reads no statement until the
+changelog's step has been taken.
 """
 
 import json
@@ -33,6 +34,13 @@ def credited(dev: Dev) -> str:
     account = fresh(2)
     run(dev.folder, BINARY, "transfer", "--from", f"{fresh(1)}=0.05", "--to", f"{account}=0.05")
     return account
+
+
+def edit(program: Path, pattern: str, replacement: str) -> None:
+    """Changes a program in exactly one place."""
+    text, count = re.subn(pattern, replacement, program.read_text())
+    assert count == 1
+    program.write_text(text)
 
 
 def build_python(folder: Path, programs: Path) -> Command:
@@ -75,8 +83,7 @@ def programs(release: Path, document: Path) -> Iterator[dict[str, Future[Command
     sources = HERE
     if release.name == "0.1.0":
         document, sources = FIRST_DOCUMENT, first_release(release) / "generated"
-        java = sources / "programs/Pay.java"
-        java.write_text(re.sub(r".*[sS]tatement.*\n", "", java.read_text()))
+        edit(sources / "programs/Pay.java", r".*getStatement.*\n.*getBalance.*\n", "")
 
     def make(language: str) -> Command:
         generate = ["generate", "-i", document, "-g", language, "-o", language]
@@ -91,20 +98,36 @@ def programs(release: Path, document: Path) -> Iterator[dict[str, Future[Command
 def test_a_generated_client_makes_a_transfer_an_abort_and_their_receipts(
     dev: Dev, release: Path, programs: dict[str, Future[Command]], language: str
 ) -> None:
-    program, folder = programs[language].result(), release / language
+    reads = (release.name, language) != ("0.1.0", "java")
+    check_program(dev, programs[language].result(), release / language, reads_statement=reads)
+
+
+@pytest.mark.parametrize("release", ["today"], indirect=True)
+def test_the_first_releases_java_program_reads_a_statement_after_the_changelogs_step(
+    dev: Dev, release: Path, programs: dict[str, Future[Command]], tmp_path: Path
+) -> None:
+    *java, _ = programs["java"].result()
+    source = first_release(tmp_path) / "generated/programs/Pay.java"
+    edit(source, r"(getStatement\(.*)\)", r"\1, null)")
+    check_program(dev, [*java, source], release / "java", reads_statement=True)
+
+
+def check_program(dev: Dev, program: Command, folder: Path, *, reads_statement: bool) -> None:
+    """Runs it in the folder of its language's client."""
     gateway = [dev.gateway_file(2, name) for name in ("url", "spend.token")]
     keys = [new_key() for _ in range(4)]
     payer = credited(dev)
     said = run(folder, *program, *gateway, payer, fresh(1), *keys)
 
     expected = ["committed 1250", f"insufficient_funds {2**53 - 1}", "committed freeze"]
-    rounded = ["invalid_request"] if language == "typescript-fetch" else []
-    balance = [] if (release.name, language) == ("0.1.0", "java") else [str(OPENING + 5)]
+    rounded = ["invalid_request"] if folder.name == "typescript-fetch" else []
+    balance = [str(OPENING + 5)] if reads_statement else []
     assert said.splitlines() == [*expected, *balance, *rounded]
     for outcome, code in [("committed", 0), ("aborted", 1)]:
         verify = ["verify", "--json", "--network", dev.dir / "network.toml", f"{outcome}.receipt"]
         verdict = json.loads(run(folder, BINARY, *verify, exits=code))
         assert (verdict["valid"], verdict["outcome"]) == (True, outcome)
+        (folder / f"{outcome}.receipt").unlink()
 
 
 def test_answers_have_only_the_fields_that_the_changelog_adds_and_may_have_more_by_todays(
@@ -118,10 +141,12 @@ def test_answers_have_only_the_fields_that_the_changelog_adds_and_may_have_more_
         leg = {"account": credited(dev), "amount": 1}
         body = {"debits": [leg], "credits": [leg | {"account": fresh(1)}]}
         paid = gateway.post("/v1/transfers", json=body, headers={"Idempotency-Key": new_key()})
-        credit = gateway.get(f"/v1/accounts/{leg['account']}/statement").json()["data"][0]
+        page = gateway.get(f"/v1/accounts/{leg['account']}/statement").json()
+    credit, debit = page["data"]
     assert UUID(credit["transfer"]).version == 5
     for added in ["payer", "payee", "end_to_end", "return_of", "return_reason"]:
-        del credit[added]
-    for name, answer in [("Request", paid.json()), ("Entry", credit)]:
+        del credit[added], debit[added]
+    answers = [("Request", paid.json()), ("Statement", page), ("Entry", credit), ("Entry", debit)]
+    for name, answer in answers:
         assert set(first[name]["required"]) <= answer.keys() <= first[name]["properties"].keys()
         assert today[name]["additionalProperties"] is True

@@ -7,8 +7,9 @@ const NAMED_LEGS = 6;
 
 const [WIDTH, LEFT, RIGHT, LANE, RADIUS] = [880, 120, 40, 62, 11];
 
-export function outcome({ outcome, reason, account }) {
+export function outcome({ outcome, state, reason, account }) {
   if (outcome === "committed") return html("b.good", "Committed");
+  if (outcome === "unpaid") return html("b.warn", `${state[0].toUpperCase()}${state.slice(1)}: nothing was paid`);
   if (outcome === "never_decided") return html("b.bad", "Too late: it never applied, and never will");
   return html("b.bad", `Aborted: ${reason.replaceAll("_", " ")}`, account && ` (${account})`);
 }
@@ -52,7 +53,7 @@ function download(hex, id) {
 }
 
 function deed({ kind, from }, { shard }, { home, outcome }) {
-  const decision = shard !== home ? "Home's commit, applied." : outcome === "committed" ? "The decision: commit." : "The decision: abort.";
+  const decision = shard !== home ? "Home's commit, applied." : outcome === "aborted" ? "The decision: abort." : "The decision: commit.";
   return {
     request: "The signed request.",
     preview: "A preview of the request, to hold and vote on early.",

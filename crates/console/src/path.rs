@@ -41,6 +41,10 @@ pub struct Path {
 #[serde(tag = "outcome", rename_all = "snake_case")]
 pub enum Verdict {
     Committed,
+    /// It committed, and moved no money: it is `reserved` or `released`.
+    Unpaid {
+        state: &'static str,
+    },
     /// With the account at fault, unless none is.
     Aborted {
         reason: Reason,
@@ -273,8 +277,13 @@ impl Body {
 
 impl Verdict {
     pub fn new(outcome: Outcome, request: &Request) -> Self {
-        let Outcome::Aborted { reason, leg } = outcome else { return Self::Committed };
-        let account = request.account_of(leg).filter(|_| reason != Reason::Expired);
-        Self::Aborted { reason, account }
+        match outcome {
+            Outcome::Committed if request.purpose().moves_money() => Self::Committed,
+            Outcome::Committed => Self::Unpaid { state: request.purpose().commit_name() },
+            Outcome::Aborted { reason, leg } => {
+                let account = request.account_of(leg).filter(|_| reason != Reason::Expired);
+                Self::Aborted { reason, account }
+            }
+        }
     }
 }

@@ -64,6 +64,23 @@ def test_an_abort_shows_the_vote_that_caused_it(network: Network, page: Page) ->
     expect(page.locator("#path")).to_contain_text("Shard 2's no. The decision: abort.")
 
 
+def test_a_reservation_and_its_rejection_do_not_look_like_payments(
+    network: Network, page: Page
+) -> None:
+    where = ["--dir", network.folder]
+    terms = "--from 1:30 --to 2:30 --amount 5.00 --seconds 600".split()
+    made = network.run("reservation", "make", *where, *terms)
+    refused = network.run("reservation", "reject", *where, 2, made["name"])
+    page.goto(f"{network.url}/#token={network.token('spend')}")
+    for request, word in ((made, "Reserved"), (refused, "Released")):
+        page.get_by_label("Submitting cooperative").fill(str(request["submitter"]))
+        page.get_by_label("Transfer id").fill(request["id"])
+        page.get_by_role("button", name="Follow").click()
+        expect(page.locator("#path")).to_contain_text(request["id"])
+        assert page.locator("#path .summary b").text_content() == f"{word}: nothing was paid"
+        expect(page.locator("#path")).to_contain_text("The decision: commit.")
+
+
 def follow_one_with(event: str, network: Network, page: Page, transfer: Any) -> Locator:
     """Shows the path of the first such transfer that has this event in it, and returns its rows."""
     url, spend = network.url, bearer(network.token("spend"))

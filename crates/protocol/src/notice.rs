@@ -5,7 +5,7 @@
 
 use serde::Serialize;
 
-use crate::{AccountId, Amount, Entry, Memo, Purpose, RequestKey, Side, Transfer};
+use crate::{AccountId, Amount, Entry, Memo, Purpose, RequestId, RequestKey, Side, Transfer};
 
 /// What has become of a reservation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -82,6 +82,12 @@ impl Notice {
     /// For how many seconds the reservation was made, if this is the notice of that.
     pub fn seconds(&self) -> Option<u32> {
         if let Purpose::Reserve { seconds } = self.memo.purpose { Some(seconds) } else { None }
+    }
+
+    /// What its side's entry [calls](RequestKey::id_at) the acceptance, if this is the notice of one.
+    pub fn transfer(&self) -> Option<RequestId> {
+        let own = if self.side == Side::Debit { self.payer } else { self.payee };
+        (self.kind == NoticeKind::Accepted).then(|| self.request.id_at(own.cooperative))
     }
 
     /// The transfer that takes so much of the reservation which this announces, or else all of it.

@@ -76,6 +76,7 @@ impl ReturnEvidence {
         let accounts = transfer.legs().map(|leg| Some(leg.account));
         transfer.purpose.as_return().is_some_and(|it| (it.of, it.entry) == (line.key, line.number))
             && accounts.eq([Some(line.account()), line.other])
+            && transfer.end_to_end == line.memo.end_to_end
             && finality.certified.header.epoch() <= network.epoch()
     }
 

@@ -31,6 +31,8 @@ class Reservation(Terms):
     expires_in_s: int
     """It counts from when the payer's shard recorded the reservation."""
     ended_ms: int | None = None
+    transfer: UUID | None = None
+    """If it was accepted, the `transfer` of the cooperative's entry."""
 
 
 @dataclass(frozen=True)
@@ -47,3 +49,5 @@ class Notice(Terms):
     height: int
     time_ms: int
     expires_in_s: int | None = None
+    transfer: UUID | None = None
+    """For `accepted`, the `transfer` of the cooperative's entry."""

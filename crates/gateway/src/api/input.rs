@@ -33,6 +33,11 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
     }
 }
 
+/// Reads an amount that may be left out to mean everything. A null is more likely a mistake, and is refused.
+pub fn present<'de, D: serde::Deserializer<'de>>(amount: D) -> Result<Option<u64>, D::Error> {
+    u64::deserialize(amount).map(Some)
+}
+
 pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Answer<T> {
     // Axum's reader names the field at fault, and pays for that on every field of every body.
     let explain = |_| axum::Json::from_bytes(json).map(|axum::Json(body)| body);

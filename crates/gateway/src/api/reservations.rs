@@ -18,7 +18,7 @@ use super::{
     Shared,
     fresh::{Fresh, Seen, await_present},
     guard::check_own,
-    input::{Body, IdempotencyKey, Path, Query, Wait, parse, read_body},
+    input::{Body, IdempotencyKey, Path, Query, Wait, parse, present, read_body},
     problem::{Answer, Kind},
     requests::submit,
     shapes::{AccountNumber, Id, Leg, NewTransfer, Request},
@@ -70,11 +70,6 @@ pub struct Acceptance {
     amount: Option<u64>,
 }
 
-/// A null is more likely a mistake than a wish to take everything.
-fn present<'de, D: serde::Deserializer<'de>>(amount: D) -> Result<Option<u64>, D::Error> {
-    u64::deserialize(amount).map(Some)
-}
-
 #[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(names("id"), parameter_in = Path)]
 pub struct Name(
@@ -99,6 +94,10 @@ pub struct Reservation {
     amount: u64,
     /// What has been paid, which is 0 unless it is `accepted`.
     paid: u64,
+    /// If it is `accepted`: the `transfer` of the cooperative's entry.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    transfer: Option<Id>,
     reference: String,
     end_to_end: String,
     /// When the cooperative's shard recorded it.
@@ -147,6 +146,10 @@ pub struct Notice {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     expires_in_s: Option<u32>,
+    /// For `accepted`: the `transfer` of the cooperative's entry.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    transfer: Option<Id>,
     /// The block that gave it.
     height: u64,
     time_ms: u64,
@@ -219,7 +222,7 @@ pub async fn accept_reservation(
 
 /// Reject a reservation
 ///
-/// It releases the payer's money. If the reservation has ended, it is aborted as `no_such_reservation`.
+/// It releases all of the payer's money, and takes no amount. If the reservation has ended, it is aborted as `no_such_reservation`.
 #[utoipa::path(
     post, path = "/v1/reservations/{id}/reject", tag = "reservations",
     params(Name, IdempotencyKey, Wait),
@@ -348,6 +351,7 @@ impl Reservation {
             payee: AccountNumber(made.payee),
             amount: made.amount.0,
             paid,
+            transfer: end.as_ref().and_then(protocol::Notice::transfer).map(Id),
             reference: made.memo.reference.clone(),
             end_to_end: made.memo.end_to_end.clone(),
             time_ms: made.time_ms,
@@ -371,6 +375,7 @@ impl Notice {
             reference: notice.memo.reference.clone(),
             end_to_end: notice.memo.end_to_end.clone(),
             expires_in_s: notice.seconds(),
+            transfer: notice.transfer().map(Id),
             height: notice.height,
             time_ms: notice.time_ms,
         }

@@ -12,7 +12,7 @@ use super::{
     Shared,
     fresh::Fresh,
     guard::check_own,
-    input::{Body, IdempotencyKey, Query, Wait},
+    input::{Body, IdempotencyKey, Query, Wait, present},
     problem::{Answer, Kind},
     requests::submit,
     shapes::{AccountNumber, Id, Request},
@@ -28,7 +28,8 @@ pub struct NewReturn {
     transfer: RequestName,
     account: AccountNumber,
     /// Minor units. Without it, the whole credit.
-    #[schema(minimum = 1, maximum = 9007199254740991_u64)]
+    #[serde(default, deserialize_with = "present")]
+    #[schema(minimum = 1, maximum = 9007199254740991_u64, nullable = false)]
     amount: Option<u64>,
     /// A code of ISO 20022. Any other text, of at most 140 bytes, becomes the reference, under the code `NARR`.
     #[schema(max_length = 140, examples("AC04"))]

@@ -400,7 +400,9 @@ impl<'a> Cooperative<'a> {
         if id.time_ms().abs_diff(time.date_ms(scenario.auditor_host())) > 2 * SKEW_MS as u64 {
             self.misdated.borrow_mut().insert(id);
         }
-        if let Action::Transfer(transfer) = &mut action {
+        if let Action::Transfer(transfer) = &mut action
+            && transfer.purpose.answered_reservation().is_none()
+        {
             transfer.reference = reference(id);
         }
         let request = Request::new(self.id, id, lifetime_ms, action);

@@ -97,9 +97,10 @@ impl Reader {
         let decision = world.watch.lock().chains.decision(told.key);
         let is_debit = told.side == protocol::Side::Debit;
         let decided = decision.map(|it| (is_debit.then_some(it.request), it.outcome));
+        let author = told.memo.purpose.answered_reservation().unwrap_or(told.key);
         if told.number != self.cursor.replace(told.number) + 1
             || decided != Some((told.request, Outcome::Committed))
-            || told.memo.reference != reference(told.key.id)
+            || told.memo.reference != reference(author.id)
         {
             world.findings.violation(format_args!("a feed gave {told:?}"));
         }

@@ -88,7 +88,7 @@ impl Execution<'_> {
         self.check_return(signed)?;
         match transfer.purpose.answered_reservation() {
             Some(of) => {
-                self.check_answer(&postings, of, Parties::of(transfer).payee, transfer.purpose)?
+                self.check_answer(&postings, of, Parties::of(transfer).payee, &Memo::of(transfer))?
             }
             None => self.accounts.check(&postings)?,
         }

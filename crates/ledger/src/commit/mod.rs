@@ -295,7 +295,7 @@ impl<'a> Execution<'a> {
         let position = self.decisions.len() as u32;
         self.daybook.describe(position, memo);
         if memo.purpose.reservation(key).is_some() {
-            self.post_reservation(key, postings, parties, memo.purpose);
+            self.post_reservation(key, postings, parties, memo);
         }
         if !memo.purpose.moves_money() {
             return;

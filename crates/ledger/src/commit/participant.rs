@@ -76,7 +76,7 @@ impl Execution<'_> {
         let debit = postings.iter().find(|posting| posting.side == Side::Debit);
         let refusal = match (debit, purpose.answered_reservation()) {
             (Some(_), Some(of)) if is_payees => {
-                self.check_answer(postings, of, parties.payee, purpose).err()
+                self.check_answer(postings, of, parties.payee, &promise.memo).err()
             }
             (Some(debit), _) => no_consent(debit.leg),
             (None, _) => self.check(postings).err(),

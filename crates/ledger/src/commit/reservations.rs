@@ -20,19 +20,20 @@
 //! A reservation is itself a yes, so no later freeze or suspension of the payer stops its acceptance. One of the payee does.
 //! Neither stops a rejection or an expiry.
 
-use std::io;
-
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use tallyport_protocol::{
-    AccountId, Amount, CooperativeId, Credit, Decision, Digest, Few, Memo, Message, Outcome,
-    Parties, Posting, Purpose, Reason, Refusal, Request, RequestId, RequestKey, Side, Transfer,
+    AccountId, Amount, CooperativeId, Credit, Decision, Digest, Domain, Few, Memo, Message,
+    Outcome, Parties, Posting, Purpose, Reason, Refusal, Request, RequestId, RequestKey, Side,
+    Transfer,
 };
 
 use super::Execution;
 use crate::decisions::Decided;
 use crate::records::Records;
+
+const TEXTS: Domain = Domain::new("tallyport reservation texts");
 
 /// One block looks at no more reservations whose time is up. Each cooperative's part is at least one.
 const EXPIRIES_PER_BLOCK: usize = 256;
@@ -53,6 +54,8 @@ struct Reservation {
     /// The payer.
     member: u64,
     payee: AccountId,
+    /// The [digest](texts_of) of its texts. An answer must repeat them, since the payer's debit shows the answer's.
+    texts: Digest,
     /// What it holds, apart from the debit that it is promised to.
     amount: Amount,
     /// By the ledger's clock.
@@ -66,6 +69,10 @@ enum State {
     Promised,
     /// Its time is up, and it holds nothing. Its deadline says when to look again for room to tell the payee's shard.
     PutOff,
+}
+
+fn texts_of(memo: &Memo) -> Digest {
+    TEXTS.hash(&(&memo.reference, &memo.end_to_end))
 }
 
 impl Reservations {
@@ -143,13 +150,13 @@ impl Execution<'_> {
         postings: &[Posting],
         of: RequestKey,
         payee: Option<AccountId>,
-        purpose: Purpose,
+        memo: &Memo,
     ) -> Result<(), Refusal> {
         postings.iter().try_for_each(|posting| match posting.side {
             Side::Debit => self
-                .check_reserved(posting, of, payee, purpose)
+                .check_reserved(posting, of, payee, memo)
                 .map_err(|reason| Refusal { reason, leg: posting.leg }),
-            Side::Credit if purpose.moves_money() => self.check(&[*posting]),
+            Side::Credit if memo.purpose.moves_money() => self.check(&[*posting]),
             Side::Credit => Ok(()),
         })
     }
@@ -159,13 +166,14 @@ impl Execution<'_> {
         debit: &Posting,
         of: RequestKey,
         payee: Option<AccountId>,
-        purpose: Purpose,
+        memo: &Memo,
     ) -> Result<(), Reason> {
         let slot = self.network.slot(self.shard, of.submitter);
         let found = slot.and_then(|slot| self.books.reservations[slot].by_id.get(of.id));
         let is_meant = |it: &&Reservation| {
             debit.account == AccountId { cooperative: of.submitter, member: it.member }
                 && payee == Some(it.payee)
+                && texts_of(memo) == it.texts
         };
         let reservation = found.filter(is_meant).ok_or(Reason::NoSuchReservation)?;
         let is_in_time = self.books.timers.witnessed_ms() < reservation.deadline_ms;
@@ -176,7 +184,8 @@ impl Execution<'_> {
             }
             // A rejection is of the whole, so that its notices say what was released.
             State::Open
-                if is_in_time && (purpose.moves_money() || debit.amount == reservation.amount) =>
+                if is_in_time
+                    && (memo.purpose.moves_money() || debit.amount == reservation.amount) =>
             {
                 Ok(())
             }
@@ -206,9 +215,9 @@ impl Execution<'_> {
         key: RequestKey,
         postings: &[Posting],
         parties: Parties,
-        purpose: Purpose,
+        memo: &Memo,
     ) {
-        let position = self.decisions.len() as u32;
+        let (position, purpose) = (self.decisions.len() as u32, memo.purpose);
         for posting in postings {
             let balance = self.accounts.get(posting.account).balance;
             self.daybook.notify(position, posting, parties.other(posting.side), balance);
@@ -219,8 +228,8 @@ impl Execution<'_> {
         if let Purpose::Reserve { seconds } = purpose {
             let (member, payee) = (account.member, parties.payee.expect("it has one credit"));
             let deadline_ms = self.books.timers.elapsed_ms() + 1_000 * u64::from(seconds);
-            let reservation =
-                Reservation { member, payee, amount, deadline_ms, state: State::Open };
+            let (texts, state) = (texts_of(memo), State::Open);
+            let reservation = Reservation { member, payee, texts, amount, deadline_ms, state };
             self.reservations(key.submitter).insert(key.id, reservation);
         } else if let Some(of) = purpose.answered_reservation() {
             let rest = self.reservations(of.submitter).remove(of.id).amount;

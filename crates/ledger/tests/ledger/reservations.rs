@@ -105,6 +105,25 @@ fn only_its_payee_can_take_it_and_only_from_its_payer_and_no_more_than_it_holds(
     );
 }
 
+/// The payer signs no answer, and knows its debit by these texts.
+#[test]
+fn its_payee_cannot_write_other_texts_into_the_payers_statement() {
+    let edits: [fn(&mut Transfer); 2] = [|it| it.reference.push('1'), |it| it.end_to_end.push('1')];
+    for payee in ["3:0", "1:0"] {
+        let mut world = World::new();
+        world.play(&format!("send r reserve 60 0:0=30 -> {payee}=30 \n settle"));
+        for (verb, edit) in ["accept", "reject"].into_iter().flat_map(|it| edits.map(|e| (it, e))) {
+            world.play(&format!("sign forged {verb} r 0:0=30 -> {payee}=30"));
+            let forged = &mut world.named.get_mut("forged").unwrap().request.action;
+            let Action::Transfer(transfer) = forged else { unreachable!() };
+            edit(transfer);
+            world.play("submit forged \n settle \n expect forged no_such_reservation at leg 0");
+        }
+        world.play(&format!("send yes accept r 0:0=30 -> {payee}=30"));
+        world.play("settle \n expect 0:0 has 70").aftermath();
+    }
+}
+
 #[test]
 fn a_freeze_of_the_payee_stops_an_acceptance_and_one_of_the_payer_does_not() {
     after_reserving(

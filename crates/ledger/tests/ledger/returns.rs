@@ -132,6 +132,7 @@ fn no_block_has_a_return_whose_evidence_is_missing_false_or_of_another_credit() 
         asked(|it| it.debits[0].account = AccountId::new(1, 1)),
         asked(|it| it.credits[0].account = AccountId::new(0, 1)),
         asked(|it| it.purpose = Purpose::Payment),
+        asked(|it| it.end_to_end = "another payment".to_owned()),
         asked(|it| {
             if let Purpose::Return(returned) = &mut it.purpose {
                 returned.entry += 1

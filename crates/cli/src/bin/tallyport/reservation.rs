@@ -249,6 +249,7 @@ fn with_notices(answer: Answer, notices: &[Notice]) -> Answer {
             "reference": it.memo.reference,
             "end_to_end": it.memo.end_to_end,
             "expires_in_s": it.seconds(),
+            "transfer": it.transfer(),
             "height": it.height,
             "time_ms": it.time_ms,
         })

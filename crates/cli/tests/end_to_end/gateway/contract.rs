@@ -34,12 +34,13 @@ fn schemathesis_finds_no_server_error_and_no_answer_that_is_not_documented() {
     // A batch refuses a bad transfer in its line, under a 200. `batches.rs` checks those lines.
     let batch = "[[operations]]\ninclude-path = '/v1/transfers/batch'\n\
         checks.negative_data_rejection.expected-statuses = [200, 400, 401]";
-    fs::write(scratch.path("schemathesis.toml"), batch).unwrap();
+    // A call for notices would wait for up to a minute. With `wait` fixed, a call that was to have a bad one is valid.
+    let notices = "[[operations]]\ninclude-path = '/v1/notices'\nparameters = { wait = 0 }\n\
+        checks.negative_data_rejection.enabled = false";
+    fs::write(scratch.path("schemathesis.toml"), format!("{batch}\n{notices}")).unwrap();
     let ran = Command::new("schemathesis")
         .args(["run", &format!("{url}/openapi.json"), "--checks", checks, "--seed", "1"])
         .args(["--header", &format!("Authorization: Bearer {}", token.unwrap())])
-        // A call for notices waits for up to a minute.
-        .args(["--exclude-path", "/v1/notices"])
         // The feed never ends.
         .args(["--exclude-path", "/v1/feed", "--max-examples", "30", "--no-color"])
         .current_dir(scratch.path(""))

@@ -84,6 +84,25 @@ fn of_two_gateways_that_answer_a_reservation_at_once_one_wins_and_each_key_keeps
 }
 
 #[test]
+fn each_side_can_tell_which_of_two_like_reservations_an_entry_has_paid() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 1,2"));
+    let [payer, payee] = [1, 2].map(|it| Caller::spending(&scratch, it));
+    let body = reservation("1:7", "2:9", 600);
+    let [open, paid] = ["r", "s"].map(|key| payer.post("/v1/reservations", key, &body).is(200));
+    payee.post(&path(&paid["id"], "/accept"), "a", &json!({})).is(200);
+    for (caller, cooperative) in [(&payer, 1), (&payee, 2)] {
+        let notice = caller.get("/v1/notices?after=2&wait=60").is(200)["data"][0].take();
+        let transfer = caller.get("/v1/statement").is(200)["data"][0]["transfer"].take();
+        assert!(transfer.is_string());
+        let shown = |it: &Value| caller.get(&path(&it["id"], "")).is(200)["transfer"].take();
+        let listed = scratch.json(&format!("reservation notices {cooperative}"), 0);
+        let links = [&notice["transfer"], &shown(&paid), &listed["notices"][2]["transfer"]];
+        assert_eq!((links, shown(&open)), ([&transfer; 3], Value::Null));
+    }
+}
+
+#[test]
 fn a_wrong_call_about_a_reservation_changes_nothing() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 1,2,3"));
@@ -108,6 +127,8 @@ fn a_wrong_call_about_a_reservation_changes_nothing() {
         payee.post(&accept, "a", &body).is_problem(400, "invalid_request");
     }
     payee.post(&accept, "a", &json!({ "amount": 501 })).is_problem(402, "insufficient_funds");
+    let part = json!({ "amount": 1 });
+    payee.post(&path(&id, "/reject"), "b", &part).is_problem(400, "invalid_request");
     payer.post(&path(&id, "/reject"), "b", &json!({})).is_problem(403, "foreign_account");
     third.post(&accept, "c", &json!({})).is_problem(404, "not_found");
     third.get(&path(&id, "")).is_problem(404, "not_found");

@@ -57,6 +57,7 @@ fn two_gateways_return_one_credit_at_once_and_a_new_one_knows_both_outcomes() {
     for (key, field, value, status, code) in [
         ("one", "amount", json!(1), 409, "idempotency_key_reused"),
         ("new", "amount", json!(0), 400, "invalid_request"),
+        ("new", "amount", json!(null), 400, "invalid_request"),
         ("new", "reason", json!("x".repeat(141)), 400, "invalid_request"),
         ("new", "account", json!("2:1"), 403, "foreign_account"),
         ("new", "account", json!("1:3"), 404, "not_found"),

@@ -184,6 +184,12 @@ fn one_flood_has_only_a_share_of_a_block() {
 }
 
 #[test]
+fn a_share_grows_with_the_time_since_the_parent_and_always_leaves_room_for_others() {
+    let shares = [0, 16, 60, 1_000, u64::MAX].map(|since_ms| share(32_768, since_ms));
+    assert_eq!(shares, [4_000, 4_000, 15_000, 22_768, 22_768]);
+}
+
+#[test]
 fn a_cartel_that_keeps_two_streams_full_costs_a_neighbour_no_transfer_of_any_size() {
     let mut bench = Bench::new();
     for _ in 0..3 {
