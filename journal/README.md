@@ -77,10 +77,12 @@ measurements or bugs, and decides nothing.
 | [Blocks that are rare for want of CPU must be large](rare-blocks-must-be-large.md) | In force |
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | In force |
 | [Followers get only their own tags, and a home's clients share one relay](what-crossing-costs.md) | In force |
+| [Why the replicas' cost did not halve](why-the-cost-did-not-halve.md) | A record |
 | [Accounts lie in rows under an index, so they cost by their count](sparse-accounts.md) | In force |
 | [Standing votes see through check digits](standing-votes-and-check-digits.md) | In force |
 | [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for seats, formats and the upgrade |
 | [A nominee is a guest of its seat, and retired keys are taken to be stolen](replacing-a-replica.md) | In force |
+| [A client asks again for news that it has lost](lost-news.md) | In force |
 | [Format 1's state machine is kept as a frozen copy](a-frozen-machine.md) | In force |
 | [Decisions and entries are hashed in groups](hashing-in-groups.md) | In force |
 | [One history has blocks of two formats](one-history-in-two-formats.md) | In force |
@@ -89,7 +91,6 @@ measurements or bugs, and decides nothing.
 | [A program follows only what a shard has executed, and is told before it needs to know](following-amendments.md) | In force |
 | [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force |
 | [A rekey proves itself, and travels like an amendment](a-rekey-proves-itself.md) | In force |
-| [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force |
 | [A return's evidence is unsigned, and a credit has no digest](evidence-beside-a-return.md) | In force |
 | [A notice is an entry of a second series, and an expiry is the ledger's own request](a-notice-is-an-entry.md) | In force |
 
@@ -377,6 +378,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T27. With two replicas down, one slow disk breaks the 10 s](bug-t27-one-slow-disk.md) | Fixed |
 | [T30. With syncs of 100 ms and failing leaders, transfers take over 10 s](bug-t30-slow-disks-under-churn.md) | Open |
 | [T31. A request that waits for room can take over 10 s](bug-t31-late-lapses.md) | Open |
+| [T32. Changes of seat in quick succession stop a shard's streams](bug-t32-seats-in-a-row.md) | Open |
 | [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
 
 ### Other systems
