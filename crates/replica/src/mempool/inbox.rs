@@ -126,7 +126,6 @@ impl Inbox {
             };
             let first_batch =
                 usable.clone().filter_map(due).max().filter(|_| mem::take(&mut is_first));
-            let share = if std::env::var_os("G_FAIR").is_some() { 750 } else { share }; // TMP
             let share = share.min(room).max(first_batch.unwrap_or(0).min(Batch::MAX_WEIGHT));
             let best = usable.max_by_key(|slice| merit(&slice.delivery, next, share))?;
             let slice = without_past(best, next, share);

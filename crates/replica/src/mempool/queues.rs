@@ -244,7 +244,6 @@ impl Queue {
         let frames = self.lanes.iter().flat_map(|(&(via, withdraws), lane)| {
             let is_stale =
                 move |stay: &Stay| stands && !withdraws && stay.since + longest_stay < now;
-            let always = std::env::var_os("G_STALE").is_some(); let is_stale = move |stay: &Stay| is_stale(stay) || (always && !withdraws && stay.since + longest_stay < now); // TMP
             lane.frames.values().filter(move |(_, stay)| !is_stale(stay)).map(move |(frame, _)| {
                 let age = first_id(frame).map_or(0, |id| id.time_ms());
                 ((!withdraws, if stands { !age } else { age }, via), frame)
