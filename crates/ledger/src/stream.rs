@@ -84,8 +84,7 @@ impl Stream {
     ) -> &'a [Arc<Batch>] {
         let before = (self.counts.acknowledged, self.counts.received);
         if self.counts.acknowledged < delivery.acknowledged {
-            let views = delivery.view.saturating_sub(self.counts.seen_view);
-            self.window.fade(timers.witnessed_ms(), views);
+            self.window.fade(timers.witnessed_ms(), delivery.view);
         }
         while self.counts.acknowledged < delivery.acknowledged
             && let Some(link) = self.unacknowledged.pop()

@@ -16,7 +16,7 @@
 //! Home's own legs are in no stream, nor are those of a shard that has not been asked yet. Every block copies the
 //! transfers that wait for votes, so each cooperative has a [limit](Waiting) for them too.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
@@ -116,8 +116,9 @@ pub(crate) struct Window {
     by_submitter: Weights,
     /// The weight that it has acknowledged, fading.
     earned: u32,
-    /// The clock at its last acknowledgement.
+    /// The clock at its last acknowledgement, and the view in which it made that.
     earned_ms: u64,
+    earned_view: u64,
 }
 
 impl Window {
@@ -131,9 +132,10 @@ impl Window {
         self.by_submitter.add(submitter, weight);
     }
 
-    /// Fades what was earned before an acknowledgement that comes so many of the other shard's views after the last.
-    pub fn fade(&mut self, clock_ms: u64, views: u64) {
-        if let Ok(h) = std::env::var("G_H") { let (h, v) = h.split_once(',').unwrap(); let (h, v): (u64, u64) = (h.parse().unwrap(), v.parse().unwrap()); let s = (clock_ms - self.earned_ms).min(views.saturating_mul(h / v)); self.earned = (u64::from(self.earned) * h.saturating_sub(s) / h) as u32; self.earned_ms = clock_ms; return; } // TMP
+    /// Fades what was earned before an acknowledgement that the other shard made in this view.
+    pub fn fade(&mut self, clock_ms: u64, view: u64) {
+        let views = view.saturating_sub(mem::replace(&mut self.earned_view, view));
+        if let Ok(h) = std::env::var("G_H") { let (h, v) = h.split_once(',').unwrap(); let (h, v): (u64, u64) = (h.parse().unwrap(), v.parse().unwrap()); let s = (clock_ms - self.earned_ms).min(views.saturating_mul(h / v)); self.earned = (u64::from(self.earned) * h.saturating_sub(s).max(h / 5) / h) as u32; if std::env::var_os("G_T").is_some() { eprintln!("FADE {clock_ms} since {} views {views} used {} earned {}", clock_ms - self.earned_ms, self.used, self.earned); } self.earned_ms = clock_ms; return; } // TMP
         let since_ms =
             (clock_ms - self.earned_ms).min(views.saturating_mul(HORIZON_MS / HORIZON_VIEWS));
         self.earned = (u64::from(self.earned) * HORIZON_MS / (HORIZON_MS + since_ms)) as u32;
@@ -159,7 +161,7 @@ impl Window {
 
     /// Commits to how fast the other shard has been.
     pub fn earnings(&self) -> impl BorshSerialize {
-        (self.earned, self.earned_ms)
+        (self.earned, self.earned_ms, self.earned_view)
     }
 
     fn room(
