@@ -61,6 +61,7 @@ measurements or bugs, and decides nothing.
 | [A shard with nothing to send acknowledges messages unasked](acknowledging-unasked.md) | In force |
 | [The second half of a stream is reserved for cooperatives that use little of it](sharing-a-stream.md) | Superseded |
 | [A stream's window is a second of what its receiver has acknowledged, and its last place goes in turn](a-window-of-one-second.md) | In force |
+| [A window fades by the time since its last acknowledgement, however rare those are](one-merchants-margin.md) | In force |
 
 ### Format 2
 

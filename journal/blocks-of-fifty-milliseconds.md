@@ -34,7 +34,7 @@ Seeds differ by about 0.4 s in the longest wait. The switches are in `4ae07eb7`.
 | C: B and both, with shedding in its final form | 784, 3.7 s | 8,512, 4.7 s | 9.7 s, 1.9 s |
 | C and **true weights** | Not run | 11,429, 4.8 s | 7.1 s, 0.26 s |
 
-The rules in bold are in force, and with all of them the tests pass. One merchant passes narrowly, and other seeds may not. With C, none of 101,893 transfers fails at 8,500 a second on two shards, where 4,837 did.
+The rules in bold are in force, and with all of them the tests pass. One merchant passed narrowly, until [its windows were corrected](one-merchants-margin.md). With C, none of 101,893 transfers fails at 8,500 a second on two shards, where 4,837 did.
 
 ## Wrong guesses
 

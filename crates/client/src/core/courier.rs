@@ -189,9 +189,7 @@ impl Courier {
             match (self.plan(now, depot.routes), depot.routes.times(now, self.home)) {
                 (Some(next), Some(_)) if now < next.at => self.next_departure = Some(next.at),
                 (Some(next), Some(times)) => {
-                    if std::env::var_os("G_RIDE").is_some() { // TMP
                     self.set_down_the_lapsed(now, times.0, depot);
-                    } // TMP
                     self.depart(now, next, times, depot);
                     self.next_departure = Some(now);
                 }
@@ -224,7 +222,6 @@ impl Courier {
         let left = ends.saturating_sub(progress.running_time(now));
         let has_passed = times.is_some_and(|(elapsed_ms, _)| until_ms <= elapsed_ms);
         if (can_lapse && left.is_zero()) || (is_overloaded && has_passed) {
-            for id in trip.attempt.calls() { tracing::debug!(target: "tmp", key = ?id.0, is_overloaded, "giveup"); } // TMP
             let open = trip.attempt.calls().filter(|&id| depot.waits.needs_home(id));
             open.for_each(|id| depot.lapses.add(now, self.home, id, until_ms));
         } else if (calm < left || !can_lapse)
@@ -361,7 +358,6 @@ impl Courier {
                 copies.pop().is_some_and(|from| at.max(now) < from) && attempt.place.is_some();
             let is_renewed = !is_overloaded && attempt.renew(now, times, network, depot.signer);
             if is_renewed || *is_new {
-                for id in attempt.calls() { tracing::debug!(target: "tmp", key = ?id.0, is_renewed, life = attempt.until_ms as i64 - times.0 as i64, backlog = waits.outstanding(id.0.submitter), "attempt"); } // TMP
                 // A renewal is most likely for a queue, which more copies would only lengthen.
                 let more = if mem::take(is_new) { &late[..] } else { &late[..1] };
                 *copies = more.iter().rev().copied().collect();

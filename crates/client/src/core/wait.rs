@@ -176,7 +176,6 @@ impl Wait {
 
     /// Moves on, now that it has this shard's proof.
     pub fn answered(&mut self, now: Moment, shard: ShardId, routes: &mut Routes) {
-        tracing::debug!(target: "tmp", key = ?self.key, %shard, home = %self.home, self.retries, "answered"); // TMP
         routes.progress(shard).answered(now, self.place(shard));
         if self.proofs.lacks_body() {
             // A decision that was asked for has its request just behind it. One that was not has none.

@@ -133,12 +133,15 @@ impl Window {
     }
 
     /// Fades what was earned before an acknowledgement that the other shard made in this view.
+    ///
+    /// The new weight replaces as much of the horizon as it took to earn, so rare acknowledgements earn no more than
+    /// frequent ones. One view's worth always stays, so that a window still grows fast when round trips are long.
     pub fn fade(&mut self, clock_ms: u64, view: u64) {
         let views = view.saturating_sub(mem::replace(&mut self.earned_view, view));
-        if let Ok(h) = std::env::var("G_H") { let (h, v) = h.split_once(',').unwrap(); let (h, v): (u64, u64) = (h.parse().unwrap(), v.parse().unwrap()); let s = (clock_ms - self.earned_ms).min(views.saturating_mul(h / v)); self.earned = (u64::from(self.earned) * h.saturating_sub(s).max(h / 5) / h) as u32; if std::env::var_os("G_T").is_some() { eprintln!("FADE {clock_ms} since {} views {views} used {} earned {}", clock_ms - self.earned_ms, self.used, self.earned); } self.earned_ms = clock_ms; return; } // TMP
-        let since_ms =
-            (clock_ms - self.earned_ms).min(views.saturating_mul(HORIZON_MS / HORIZON_VIEWS));
-        self.earned = (u64::from(self.earned) * HORIZON_MS / (HORIZON_MS + since_ms)) as u32;
+        let view_ms = HORIZON_MS / HORIZON_VIEWS;
+        let since_ms = (clock_ms - self.earned_ms).min(views.saturating_mul(view_ms));
+        let kept_ms = HORIZON_MS.saturating_sub(since_ms).max(view_ms);
+        self.earned = (u64::from(self.earned) * kept_ms / HORIZON_MS) as u32;
         self.earned_ms = clock_ms;
     }
 

@@ -340,6 +340,11 @@ fn no_window_lets_a_stream_outgrow_its_weight() {
 /// Home starts all that it has room for in each of `rounds` round trips, in each of which shard 1 takes at most
 /// `speed`. Returns the weight that was under way in each. A window starts at 125, with room for 2,000 more in turns.
 fn under_way_at(speed: u32, round_trip_ms: u64, rounds: usize) -> Vec<u32> {
+    under_way_beside("", speed, round_trip_ms, rounds)
+}
+
+/// The same, with a `script` that is played in each round before shard 1 takes anything.
+fn under_way_beside(script: &str, speed: u32, round_trip_ms: u64, rounds: usize) -> Vec<u32> {
     let mut world = World::with(|manifest| {
         (manifest.rules.standing_vote_ms, manifest.rules.block_weight) = (600_000, 2_000);
         manifest.opening =
@@ -355,6 +360,7 @@ fn under_way_at(speed: u32, round_trip_ms: u64, rounds: usize) -> Vec<u32> {
             let payrolls = [(); 10].map(|()| world.signed(&payroll));
             world.submit(&payrolls);
         }
+        world.play(script);
         (0..speed / 2_000).for_each(|_| {
             let next = world.ledgers[1].settled().received(home);
             let slice = world.ledgers[0].slice(giver, u32::MAX, &world.tip(home).certificate);
@@ -383,6 +389,20 @@ fn it_grows_too_if_each_round_trip_takes_seconds() {
 fn it_settles_at_about_a_second_of_the_shards_real_speed() {
     let weights = under_way_at(2_000, 100, 50);
     assert!(weights[40..].iter().all(|it| (10_000..20_000).contains(it)), "{weights:?}");
+}
+
+#[test]
+fn it_settles_there_too_if_acknowledgements_are_rare() {
+    let weights = under_way_at(8_000, 400, 15);
+    assert!(weights[10..].iter().all(|it| (10_000..20_000).contains(it)), "{weights:?}");
+}
+
+/// Shard 1 takes 5,000 a second.
+#[test]
+fn the_shards_own_messages_do_not_keep_it_from_fading() {
+    let script = "block 1 1 \n send back 1:0=1 -> 0:1=1 \n deliver 1>0";
+    let weights = under_way_beside(script, 2_000, 400, 15);
+    assert!(weights[10..].iter().all(|it| (2_500..7_000).contains(it)), "{weights:?}");
 }
 
 #[test]

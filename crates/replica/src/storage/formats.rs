@@ -43,10 +43,10 @@ const STORED: &[(u32, [&str; 5])] = &[
     (
         2,
         [
-            "dc458e28885faf32",
-            "1d5922c2bbfa3931",
-            "13eb5e6808d4de14",
-            "06f26200104f2393",
+            "406e3f501d2a141f",
+            "baeab190243f7bcf",
+            "b0937656bdb47ba1",
+            "9b51459d5df16932",
             "ab0a8d42adcd39f5",
         ],
     ),
@@ -55,7 +55,7 @@ const STORED: &[(u32, [&str; 5])] = &[
 /// For each wire version: those of what replicas must agree on, and of the three kinds of message.
 const SAID: &[(u8, [&str; 4])] = &[
     (6, ["06f907b280426e54", "a28bf96ae5b974cc", "15b507eb95a2934e", "f2cbea58c6777196"]),
-    (7, ["3445cc546ffa76b5", "a37404868369961a", "6d337ed83629cf73", "b1408b0a377cdbc9"]),
+    (7, ["3e2146343e11f42f", "a37404868369961a", "6d337ed83629cf73", "b1408b0a377cdbc9"]),
 ];
 
 #[test]

@@ -136,10 +136,8 @@ impl Scene {
             let signed = self.sign(transfer);
             let gateway = self.rng.random_range(0..gateways);
             let client = gateway * cooperatives + signed.request.key.submitter.0;
-            let key = signed.request.key; // TMP
             answers.push(clients[client as usize].submit(signed).map(move |answer| {
                 let done_us = (time.now() - WARMING).as_micros() as u64;
-                tracing::debug!(target: "tmp", ?key, ms = (done_us - at_us) / 1000, ok = answer.is_ok(), "end"); // TMP
                 with_decision(Record::new(op, at_us, done_us, Outcome::Unknown), answer)
             }));
         }

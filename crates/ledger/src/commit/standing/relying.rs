@@ -30,7 +30,6 @@ impl Execution<'_> {
     pub(in crate::commit) fn is_up(&self, key: RequestKey, shard: ShardId) -> bool {
         let lease = &self.books.standing.leases[shard.index()];
         let now_ms = self.books.timers.claimed_ms().max(self.books.made_ms(key, self.now_ms));
-        if !(lease.is_fresh(now_ms) && lease.view() > self.stale_view) && std::env::var_os("G_T").is_some() { eprintln!("DOWN {} view {} now {} left {} stale {}", self.shard, self.view, self.books.timers.claimed_ms(), lease.ends_ms() as i64 - self.books.timers.claimed_ms() as i64, lease.view() <= self.stale_view); } // TMP
         lease.is_fresh(now_ms) && lease.view() > self.stale_view
     }
 
