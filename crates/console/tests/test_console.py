@@ -68,7 +68,7 @@ def test_a_reservation_and_its_rejection_do_not_look_like_payments(
     network: Network, page: Page
 ) -> None:
     where = ["--dir", network.folder]
-    terms = "--from 1:30 --to 2:30 --amount 5.00 --seconds 600".split()
+    terms = ["--from", "1:30", "--to", "2:30", "--amount", "5.00", "--seconds", "600"]
     made = network.run("reservation", "make", *where, *terms)
     refused = network.run("reservation", "reject", *where, 2, made["name"])
     page.goto(f"{network.url}/#token={network.token('spend')}")
