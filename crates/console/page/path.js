@@ -39,8 +39,10 @@ export function describe({ debits, credits, reference }) {
     const named = legs.slice(0, NAMED_LEGS).map(([account, amount]) => `${account} (${money(amount)})`);
     return list(legs.length > NAMED_LEGS ? [...named, `${legs.length - NAMED_LEGS} more`] : named);
   };
-  if (debits.length === 0) return "a change to an account";
-  return [`from ${side(debits)} to ${side(credits)}`, reference && [" · ", html("q", html("bdi", reference))]];
+  if (debits.length + credits.length === 0) return "a change to an account";
+  const from = debits.length === 0 ? "issued" : `from ${side(debits)}`;
+  const to = credits.length === 0 ? "out of the network" : `to ${side(credits)}`;
+  return [`${from} ${to}`, reference && [" · ", html("q", html("bdi", reference))]];
 }
 
 function download(hex, id) {

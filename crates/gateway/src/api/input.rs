@@ -39,6 +39,10 @@ pub fn present<'de, D: serde::Deserializer<'de>>(amount: D) -> Result<Option<u64
 }
 
 pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Answer<T> {
+    // Serde would take a list's items for the fields, and an empty list for their defaults.
+    if json.trim_ascii_start().starts_with(b"[") {
+        return Err(Kind::InvalidRequest.because("a JSON object was expected, and this is a list"));
+    }
     // Axum's reader names the field at fault, and pays for that on every field of every body.
     let explain = |_| axum::Json::from_bytes(json).map(|axum::Json(body)| body);
     let body = serde_json::from_slice(json).or_else(explain);

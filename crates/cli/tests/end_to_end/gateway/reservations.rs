@@ -123,7 +123,9 @@ fn a_wrong_call_about_a_reservation_changes_nothing() {
     let id = payer.post("/v1/reservations", "r", &body).is(200)["id"].take();
 
     let accept = path(&id, "/accept");
-    for body in [json!({ "amount": 0 }), json!({ "amount": null }), json!({ "amonut": 1 })] {
+    for body in
+        [json!({ "amount": 0 }), json!({ "amount": null }), json!({ "amonut": 1 }), json!([])]
+    {
         payee.post(&accept, "a", &body).is_problem(400, "invalid_request");
     }
     payee.post(&accept, "a", &json!({ "amount": 501 })).is_problem(402, "insufficient_funds");
