@@ -25,6 +25,7 @@ pub async fn withstand(lies: &[Lie]) -> Arena {
     let arena = Arena::with_lies(lies).await;
     until("every lie was told", async || {
         arena.serve_everyone().await;
+        println!("told so far: {:?}", arena.tally().told);
         arena.has_told(lies)
     })
     .await;

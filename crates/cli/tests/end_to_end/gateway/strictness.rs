@@ -18,6 +18,11 @@ fn body_of(schema: &str) -> Value {
             "id": ID, "expires_ms": 1, "debits": [leg("2:1", 1), leg("1:1", 1)],
             "credits": [leg("3:1", 2)], "reference": ""
         }),
+        "NewReservation" => json!({
+            "debits": [leg("1:1", 1)], "credits": [leg("2:1", 1)], "expires_in_s": 60
+        }),
+        "Acceptance" => json!({ "amount": 1 }),
+        "NewReturn" => json!({ "transfer": format!("2.{ID}"), "account": "1:1", "reason": "AC04" }),
         other => panic!("this test needs an example of {other}"),
     }
 }
