@@ -5,7 +5,7 @@ Nobody who has heard of a retirement acts on a certificate that retired keys and
 
 **Status.** In force. [The runbook](../docs/runbook.md#replacing-a-replica) has the steps, and [the protocol](../docs/protocol.md#a-change-of-seat) the rules.
 
-**Key numbers.** `replace-replica` took 1.2 to 2.3 s for four seats at once, under load and failing leaders. Over 28 replacements in 40 s no transfer failed, and the p99 was 530 ms, against 211 ms with failing leaders alone.
+**Key numbers.** `replace-replica` took 1.2 to 2.3 s for four seats at once, under load and failing leaders. Over 28 replacements in 40 s no transfer failed, and the p99 was 266 to 380 ms, against 230 ms with failing leaders alone.
 
 ## Choices
 
@@ -47,7 +47,19 @@ Each has a test that failed before its fix.
 | `leader-churn` | 0 | 28 ms | 211 ms | 479 ms | 2,712 µs |
 | `amendments` | 28 | 28 ms | 530 ms | 976 ms | 2,673 µs |
 
-In two logs that we read, the next term had a final block 8 and 26 ms after it began. Most of the slow local transfers were on a shard that changed no seat, and we have not found why.
+In two logs that we read, the next term had a final block 8 and 26 ms after it began.
+
+The pause came after that. A newcomer [knows the age of no earlier view](../crates/replica/src/pacemaker/view_ages.rs), so it refused each block that used an older lease. With two peers down, each refusal cost 170 to 310 ms.
+Leaders now use no lease from before their term. These are alternate runs of the same command, with 26 to 32 cores busy and at most 0.1 stolen:
+
+| Pair | p99 before | After | Refused blocks before | After | Blocks a second before | After |
+|---|---|---|---|---|---|---|
+| 1 | 769 ms | 346 ms | 104 | 31 | 26 | 37 |
+| 2 | 359 ms | 380 ms | 89 | 27 | 51 | 40 |
+| 3 | 883 ms | 266 ms | 131 | 15 | 46 | 52 |
+
+The machine's load varied, so the counts say more than the times. `leader-churn` had 230 ms and 3 refusals after the third pair. The other refusals were not traced.
+The first two pairs used an older lab, which got no final balances, so only the third was fully checked.
 
 ## What is left open
 

@@ -12,7 +12,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::REPLICAS;
+use tallyport_protocol::{REPLICAS, term};
 
 use super::Pacemaker;
 
@@ -109,12 +109,13 @@ impl Pacemaker {
 
     /// The [`Inputs::stale_view`](tallyport_protocol::Inputs::stale_view) of a block that we make now, for this view.
     /// Liars can ask to rejoin for ever, so that counts only while more turns are lost than their own.
+    /// They cannot begin a term, whose newcomer knows the age of no earlier view.
     pub fn stale_view(&self, view: u64, now: Duration) -> u64 {
         let ViewAges { notes, forgotten_until } = &self.view_ages;
         let forgotten_until =
             forgotten_until.filter(|_| !self.reputation.have_five_led(REPLICAS as u64, view));
         let forgotten = forgotten_until.map_or(0, |then| notes.older_than(Duration::ZERO, then));
-        notes.older_than(self.lease(), now).max(forgotten)
+        notes.older_than(self.lease(), now).max(forgotten).max(term::start_of(view))
     }
 
     /// Whether a lease from this view had lapsed when a block `arrived`.

@@ -143,6 +143,25 @@ async fn a_nominee_follows_without_a_vote_and_votes_once_it_is_seated() {
     assert_eq!(term::epoch_of_view(it.shard.gauges(6).await.final_view), 3);
 }
 
+/// The newcomer would refuse the block, and a quorum may need its vote.
+#[tokio::test(start_paused = true)]
+async fn no_leader_relies_on_a_lease_from_before_its_term() {
+    let mut it = Changing::with_nominees(&[6]).await;
+    it.start_nominee(6).await;
+    let (plans, seen) = mpsc::channel();
+    it.shard.wires.tap(move |_, _, _, message| {
+        if let PeerMessage::Plan(plan) = message
+            && term::start_of(plan.view) > 0
+        {
+            _ = plans.send(plan.inputs.stale_view >= term::start_of(plan.view));
+        }
+        true
+    });
+    it.seat(6).await;
+    it.shard.must_pay(10 * SECOND).await;
+    assert_eq!(BTreeSet::from_iter(seen.try_iter()), [true].into());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_retired_replica_stays_until_the_next_term_has_a_final_block() {
     let mut it = Changing::with_nominees(&[6]).await;
