@@ -35,7 +35,7 @@ Each row is seeds 0 to 5, of about 55,500 transfers each. The switches and the t
 | A and C, with a horizon of 0.4 s or four views | 4,060 to 4,501 | 0 | 11,302 to 14,157 |
 | A without its fifth, C, and at most half of a block for one home | 4,304 to 4,778 | 1 | 15,054 to 16,712 |
 
-With all three, seeds 0 to 11 take 4,113 to 4,370 ms. With C, the slowest lapse of a seed takes about 3.6 s, where it took 4.0 to 4.7 s.
+With all three, seeds 0 to 11 take 4,113 to 4,370 ms. With A and C, the slowest lapse of a seed takes about 3.6 s, where it took 4.0 to 4.7 s.
 
 **Cost.** A shorter queue holds less of a surge. Over the 12 seeds a mean of 12,431 transfers lapsed, where 11,668 had.
 

@@ -62,6 +62,16 @@ fn transfers_that_all_pay_one_merchant_are_decided_in_time() {
     assert!(report.latency_ms.max < Some(LONGEST_STEADY_WAIT_MS), "{report}");
 }
 
+/// Any change of timing makes a seed another run, so one seed cannot show a margin.
+#[test]
+fn so_they_are_with_other_seeds() {
+    for seed in 1..3 {
+        let report = play_on(4, &format!("{ONE_MERCHANT} --seed {seed}"));
+        assert_in_time(&report);
+        assert!(report.latency_ms.max < Some(LONGEST_STEADY_WAIT_MS), "seed {seed}\n{report}");
+    }
+}
+
 /// The longest payroll, to members of one cooperative.
 fn payroll(payer: Account, cooperative: u32) -> Action {
     let credits = (1_000..1_999).map(|member| (Account { cooperative, member }, 1)).collect();

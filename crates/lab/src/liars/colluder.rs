@@ -175,8 +175,12 @@ impl Liar {
             // A view that is drawn out lasts up to three times a leader's allowance.
             return length / 4;
         }
-        let interval = Duration::from_millis(self.network.timing().block_interval_ms.into());
-        if self.plays(Strategy::Dawdle) { interval + self.slack() * 3 / 5 } else { Duration::ZERO }
+        if self.plays(Strategy::Dawdle) { self.tolerated_delay() } else { Duration::ZERO }
+    }
+
+    /// For how long it can hold a block back, and keep its view even in a quick shard.
+    pub(super) fn tolerated_delay(&self) -> Duration {
+        Duration::from_millis(self.network.timing().block_interval_ms.into()) + self.slack() * 3 / 5
     }
 
     /// Takes out of its own plan whatever would do a victim good.

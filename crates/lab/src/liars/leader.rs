@@ -105,10 +105,11 @@ impl Proposer for LyingProposer {
     fn delay(&mut self, view: u64) -> Duration {
         let mut liar = self.0.lock();
         let timeout = Duration::from_millis(liar.network.timing().leader_timeout_ms.into());
-        if liar.turn(view).lie == Some(Lie::Dawdle) {
-            timeout * 4 / 5
-        } else {
-            liar.procrastinate(view)
+        let is_sparing = liar.script.plot.sparing;
+        match liar.turn(view).lie {
+            Some(Lie::Dawdle) if is_sparing => liar.tolerated_delay(),
+            Some(Lie::Dawdle) => timeout * 4 / 5,
+            _ => liar.procrastinate(view),
         }
     }
 

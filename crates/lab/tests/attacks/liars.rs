@@ -22,7 +22,10 @@ const PAYEE: AccountId = AccountId::new(1, 7);
 
 /// Serves everyone, for as many rounds as it takes the liars to have told all of these lies.
 pub async fn withstand(lies: &[Lie]) -> Arena {
-    let arena = Arena::with_lies(lies).await;
+    serve_until_told(Arena::with_lies(lies).await, lies).await
+}
+
+async fn serve_until_told(arena: Arena, lies: &[Lie]) -> Arena {
     until("every lie was told", async || {
         arena.serve_everyone().await;
         println!("told so far: {:?}", arena.tally().told);
@@ -146,18 +149,24 @@ async fn attack_17_leaders_fill_their_blocks_with_junk_previews() {
     withstand(&[Lie::JunkPreviews]).await;
 }
 
+/// A liar that wastes its turns is benched, and then tells no lie for minutes.
+async fn with_sparing_liars(lies: &[Lie]) -> Arena {
+    let sparing = Role { plot: Plot { sparing: true, ..Plot::default() }, ..liar(lies) };
+    Arena::new(Setup { liars: Some([sparing.clone(), sparing]), ..Setup::default() }).await
+}
+
 #[tokio::test]
 async fn attack_17_leaders_dawdle_propose_nothing_and_censor() {
-    withstand(&[Lie::Dawdle, Lie::EmptyBlocks, Lie::CensorCooperative, Lie::CensorStream]).await;
+    let lies = [Lie::Dawdle, Lie::EmptyBlocks, Lie::CensorCooperative, Lie::CensorStream];
+    // These dawdle for longer than a quick shard waits, and may be benched before they have told every lie.
+    Arena::with_lies(&lies).await.serve_everyone().await;
+    serve_until_told(with_sparing_liars(&lies).await, &lies).await;
 }
 
 #[tokio::test]
 async fn attack_18_block_time_stays_near_the_clock_and_never_goes_back() {
     let lies = [Lie::TimeForward, Lie::TimeLeap, Lie::TimeBack];
-    // A liar that wastes two turns in a row is benched, and then tells no lie for minutes.
-    let sparing = Role { plot: Plot { sparing: true, ..Plot::default() }, ..liar(&lies) };
-    let liars = Some([sparing.clone(), sparing]);
-    let arena = Arena::new(Setup { liars, ..Setup::default() }).await;
+    let arena = with_sparing_liars(&lies).await;
     let client = arena.client();
     let tolerance_ms = u64::from(client.network().timing().clock_tolerance_ms);
     let (mut latest_ms, mut has_run_ahead) = (0, false);
