@@ -156,7 +156,7 @@ impl<L: Links> Driver<L> {
                 self.links.follow(&Contacts::of_client(latest.clone()));
                 self.shared.with_core(|core, now| core.follow_epoch(now));
             }
-            outputs.into_iter().for_each(|output| self.carry_out(output));
+            outputs.into_iter().for_each(|output| self.carry_out(output, &mut scout));
             scout.ask(latest, &self.links, &self.greeted, self.shared.clock.elapsed());
             match due {
                 None if !has_handles => return,
@@ -170,14 +170,14 @@ impl<L: Links> Driver<L> {
         }
     }
 
-    fn carry_out(&mut self, output: Output) {
+    fn carry_out(&mut self, output: Output, scout: &mut Scout) {
         match output {
             Output::Send(replica, frame) => {
                 self.greet(replica);
                 self.links.send(Peer::Replica(replica), frame);
             }
             Output::Connect(replica) => self.links.connect(replica),
-            Output::Disconnect(replica) => self.links.disconnect(Peer::Replica(replica)),
+            Output::Disconnect(replica) => scout.hang_up(&self.links, replica),
         }
     }
 

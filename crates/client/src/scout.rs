@@ -1,4 +1,4 @@
-//! Asking other shards for amendments while most replicas of some shard cannot be reached. All seven may have
+//! Asking other shards for amendments while no quorum of some shard can be reached. All seven may have
 //! been replaced since the client last heard.
 
 use std::{
@@ -7,7 +7,7 @@ use std::{
 };
 
 use tallyport_net::{Event, Links, Peer};
-use tallyport_protocol::{Network, QUORUM, REPLICAS, ReplicaId, ShardId, encode, wire::ToReplica};
+use tallyport_protocol::{FAULTS, Network, REPLICAS, ReplicaId, ShardId, encode, wire::ToReplica};
 
 use crate::clock::Moment;
 
@@ -22,6 +22,8 @@ pub(crate) struct Scout {
     search: Option<(ShardId, usize)>,
     /// Who was asked last, and until when that one is waited for.
     asked: Option<(ReplicaId, Moment)>,
+    /// The links that the client is closing itself, which is no failure.
+    closing: BTreeSet<ReplicaId>,
     turn: usize,
 }
 
@@ -31,6 +33,7 @@ impl Scout {
             Event::Frame(Peer::Replica(from), _) => {
                 self.failed.entry(from.shard).and_modify(|it| *it &= !(1 << from.index));
             }
+            Event::Left(Peer::Replica(replica)) if self.closing.remove(&replica) => {}
             Event::Left(Peer::Replica(replica)) => match &mut self.asked {
                 Some((asked, until)) if *asked == replica => {
                     *until = until.saturating_sub(PATIENCE * 9 / 10)
@@ -39,6 +42,11 @@ impl Scout {
             },
             _ => {}
         }
+    }
+
+    pub fn hang_up(&mut self, links: &impl Links, replica: ReplicaId) {
+        self.closing.insert(replica);
+        links.disconnect(Peer::Replica(replica));
     }
 
     /// Asks the next replica, if that is due. Those that the client has `greeted` tell it unasked.
@@ -51,10 +59,10 @@ impl Scout {
     ) {
         let done = self.asked.take_if(|(_, until)| *until <= now);
         if let Some((replica, _)) = done.filter(|(it, _)| !greeted.contains(it)) {
-            links.disconnect(Peer::Replica(replica));
+            self.hang_up(links, replica);
         }
-        // Faulty replicas may go on answering after they have retired.
-        let is_lost = |_: &ShardId, failed: &mut u8| failed.count_ones() as usize >= QUORUM;
+        // Retired replicas may go on answering: liars, and any that was started again.
+        let is_lost = |_: &ShardId, failed: &mut u8| failed.count_ones() as usize > FAULTS;
         if let Some((lost, _)) = self.failed.extract_if(.., is_lost).next() {
             self.search = Some((lost, REPLICAS));
         }

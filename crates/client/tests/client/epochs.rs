@@ -231,3 +231,28 @@ async fn a_client_that_missed_the_news_of_its_own_key_asks_for_it_and_signs_agai
     let mut frames = heard.0.iter().flat_map(|it| frames_in(&it.1));
     assert!(frames.any(|it| it.check(&network, HOME).is_ok()));
 }
+
+/// Those are two liars, and a correct one that was started again after it had retired.
+#[tokio::test(start_paused = true)]
+async fn a_client_asks_other_shards_for_amendments_even_if_three_retired_replicas_still_listen() {
+    let stage = Stage::new();
+    let (enactment, _) = first_epoch(&stage, 0);
+    stage.script(move |replica, message| {
+        let is_asked = replica.shard != HOME && *message == ToReplica::Epoch(0);
+        is_asked.then(|| ToClient::Amended(enactment.clone()))
+    });
+    (0..4).for_each(|index| stage.kill(HOME.replica(index)));
+    pass(10).await;
+    assert_eq!(stage.client.network().epoch(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_links_that_such_a_search_closes_begin_no_other_search() {
+    let stage = Stage::new();
+    HOME.replicas().for_each(|replica| stage.kill(replica));
+    for _ in 0..60 {
+        stage.say(HOME.replica(0), ToClient::Witnessed);
+        pass(1_000).await;
+    }
+    assert_eq!(stage.heard_after(0).await.by(|it| *it == ToReplica::Epoch(0)).len(), 7);
+}
