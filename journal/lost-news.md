@@ -19,6 +19,15 @@ Each row has a test in the client's `epochs.rs`, which failed before. The first 
 
 A reminder from every replica to every client would also heal this. It was not built, since it costs packets when nothing is wrong.
 
+## A shard that has moved
+
+A client whose shard has been replaced as a whole asks other shards. It began that search when five of the shard's links had failed, which allowed for two retired liars.
+In seeds 941215 and 941323 of `sim --amendments`, at `375b2c50`, a correct retired replica was still running too, with an old epoch. So the auditor's lookup timed out.
+
+The search now begins at three failed links, when no quorum is left. Both seeds then pass. The price is that a client of a shard with three replicas down also dials other shards, about once a second.
+That change alone made the search endless in a test, with 60 questions in 60 s instead of 7, because the links that it closed counted as failures. They no longer do.
+Five retired replicas that still listen, and know of no later epoch, would still hide a shard.
+
 ## Wrong guesses
 
 The trace's warnings about "an unknown epoch" looked like the cause. They name the two liars, which hide amendments.
