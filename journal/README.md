@@ -61,6 +61,7 @@ measurements or bugs, and decides nothing.
 | [A shard with nothing to send acknowledges messages unasked](acknowledging-unasked.md) | In force |
 | [The second half of a stream is reserved for cooperatives that use little of it](sharing-a-stream.md) | Superseded |
 | [A stream's window is a second of what its receiver has acknowledged, and its last place goes in turn](a-window-of-one-second.md) | In force |
+| [A window fades by the time since its last acknowledgement, however rare those are](one-merchants-margin.md) | In force |
 
 ### Format 2
 
@@ -378,6 +379,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T27. With two replicas down, one slow disk breaks the 10 s](bug-t27-one-slow-disk.md) | Fixed |
 | [T30. With syncs of 100 ms and failing leaders, transfers take over 10 s](bug-t30-slow-disks-under-churn.md) | Open |
 | [T31. A request that waits for room can take over 10 s](bug-t31-late-lapses.md) | Open |
+| [H30. A half-signed proposal blocks the resume of every shard](bug-h30-half-signed-when-all-is-lost.md) | Open |
 | [T32. Changes of seat in quick succession stop a shard's streams](bug-t32-seats-in-a-row.md) | Open |
 | [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
 

@@ -7,8 +7,9 @@ const NAMED_LEGS = 6;
 
 const [WIDTH, LEFT, RIGHT, LANE, RADIUS] = [880, 120, 40, 62, 11];
 
-export function outcome({ outcome, reason, account }) {
+export function outcome({ outcome, state, reason, account }) {
   if (outcome === "committed") return html("b.good", "Committed");
+  if (outcome === "unpaid") return html("b.warn", `${state[0].toUpperCase()}${state.slice(1)}: nothing was paid`);
   if (outcome === "never_decided") return html("b.bad", "Too late: it never applied, and never will");
   return html("b.bad", `Aborted: ${reason.replaceAll("_", " ")}`, account && ` (${account})`);
 }
@@ -38,8 +39,10 @@ export function describe({ debits, credits, reference }) {
     const named = legs.slice(0, NAMED_LEGS).map(([account, amount]) => `${account} (${money(amount)})`);
     return list(legs.length > NAMED_LEGS ? [...named, `${legs.length - NAMED_LEGS} more`] : named);
   };
-  if (debits.length === 0) return "a change to an account";
-  return [`from ${side(debits)} to ${side(credits)}`, reference && [" · ", html("q", html("bdi", reference))]];
+  if (debits.length + credits.length === 0) return "a change to an account";
+  const from = debits.length === 0 ? "issued" : `from ${side(debits)}`;
+  const to = credits.length === 0 ? "out of the network" : `to ${side(credits)}`;
+  return [`${from} ${to}`, reference && [" · ", html("q", html("bdi", reference))]];
 }
 
 function download(hex, id) {
@@ -52,7 +55,7 @@ function download(hex, id) {
 }
 
 function deed({ kind, from }, { shard }, { home, outcome }) {
-  const decision = shard !== home ? "Home's commit, applied." : outcome === "committed" ? "The decision: commit." : "The decision: abort.";
+  const decision = shard !== home ? "Home's commit, applied." : outcome === "aborted" ? "The decision: abort." : "The decision: commit.";
   return {
     request: "The signed request.",
     preview: "A preview of the request, to hold and vote on early.",

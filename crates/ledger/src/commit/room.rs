@@ -16,7 +16,7 @@
 //! Home's own legs are in no stream, nor are those of a shard that has not been asked yet. Every block copies the
 //! transfers that wait for votes, so each cooperative has a [limit](Waiting) for them too.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
@@ -116,8 +116,9 @@ pub(crate) struct Window {
     by_submitter: Weights,
     /// The weight that it has acknowledged, fading.
     earned: u32,
-    /// The clock at its last acknowledgement.
+    /// The clock at its last acknowledgement, and the view in which it made that.
     earned_ms: u64,
+    earned_view: u64,
 }
 
 impl Window {
@@ -131,11 +132,16 @@ impl Window {
         self.by_submitter.add(submitter, weight);
     }
 
-    /// Fades what was earned before an acknowledgement that comes so many of the other shard's views after the last.
-    pub fn fade(&mut self, clock_ms: u64, views: u64) {
-        let since_ms =
-            (clock_ms - self.earned_ms).min(views.saturating_mul(HORIZON_MS / HORIZON_VIEWS));
-        self.earned = (u64::from(self.earned) * HORIZON_MS / (HORIZON_MS + since_ms)) as u32;
+    /// Fades what was earned before an acknowledgement that the other shard made in this view.
+    ///
+    /// The new weight replaces as much of the horizon as it took to earn, so rare acknowledgements earn no more than
+    /// frequent ones. One view's worth always stays, so that a window still grows fast when round trips are long.
+    pub fn fade(&mut self, clock_ms: u64, view: u64) {
+        let views = view.saturating_sub(mem::replace(&mut self.earned_view, view));
+        let view_ms = HORIZON_MS / HORIZON_VIEWS;
+        let since_ms = (clock_ms - self.earned_ms).min(views.saturating_mul(view_ms));
+        let kept_ms = HORIZON_MS.saturating_sub(since_ms).max(view_ms);
+        self.earned = (u64::from(self.earned) * kept_ms / HORIZON_MS) as u32;
         self.earned_ms = clock_ms;
     }
 
@@ -158,7 +164,7 @@ impl Window {
 
     /// Commits to how fast the other shard has been.
     pub fn earnings(&self) -> impl BorshSerialize {
-        (self.earned, self.earned_ms)
+        (self.earned, self.earned_ms, self.earned_view)
     }
 
     fn room(

@@ -11,6 +11,7 @@ use std::{
 use serde_json::Value;
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{Client, Config, health};
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::ShardId;
 use tokio::runtime::Runtime;
 
@@ -381,6 +382,31 @@ fn a_shard_is_not_rebuilt_while_anything_shows_that_it_went_further() {
     silent.exits(3).says("shard 1 makes no blocks");
 }
 
+/// A rebuild that refuses leaves the file of an earlier one in its place.
+#[test]
+fn no_resume_is_proposed_from_a_backup_that_would_make_money() {
+    let scratch = Scratch::new();
+    let folder = create(&scratch, &[]);
+    let _dev = scratch.dev("--no-gateways");
+    scratch.json("transfer --from 0:1=1.00 --to 2:1=1.00 --receipt last.receipt", 0);
+    settle(&folder);
+    lose_every_disk(&scratch, &folder);
+    copy_archive(&scratch, "behind");
+    let height = format!("HEIGHT={}", rebuild(&scratch));
+    follow(&scratch, "archive resume", &height).exits(0);
+    start_and_amend(&scratch);
+    eventually("it pays", || scratch.run("transfer --from 0:1=1.00 --to 1:1=1.00").code == Some(0));
+
+    lose_every_disk(&scratch, &folder);
+    scratch
+        .shell("rm -r tallyport-dev/archive/*/0; cp -r behind/*/0 tallyport-dev/archive/*/")
+        .exits(0);
+    amend(&scratch, "halt");
+    refused(follow(&scratch, "archive rebuild", "RECEIPTS=last.receipt"), "Shard 1 took messages");
+    follow(&scratch, "archive resume", &height).exits(0);
+    follow(&scratch, "amend resume", "KEYS=").exits(2).says("Shard 1 took messages");
+}
+
 #[test]
 fn a_later_segment_refuses_a_rebuild_and_a_missing_one_is_told() {
     let scratch = Scratch::new();
@@ -477,6 +503,30 @@ fn a_network_that_has_lost_every_shard_resumes_and_no_disk_from_before_starts() 
         .shell("rm -r tallyport-dev/replicas/0-3/data; mv old tallyport-dev/replicas/0-3/data")
         .exits(0);
     scratch.run("replica tallyport-dev/replicas/0-3").exits(2).says("other resumes");
+}
+
+/// Such a network, whose operators are ready. Two members have signed another proposal.
+fn lost_while_half_signed() -> Scratch {
+    let scratch = rebuilt_alone();
+    scratch.json("amend --propose half.toml suspend 0", 0);
+    scratch.shell("for key in $(ls tallyport-dev/council/*.key | head -2); do tallyport amend sign half.toml --key $key; done").exits(0);
+    scratch.shell("rm -r tallyport-dev/replicas/*/data").exits(0);
+    scratch.json(RESUME, 0);
+    scratch
+}
+
+#[test]
+#[known_issue(H30)]
+fn a_half_signed_proposal_does_not_block_a_resume_of_every_shard() {
+    amend(&lost_while_half_signed(), "resume");
+}
+
+#[test]
+fn members_who_set_a_half_signed_proposal_aside_can_resume_every_shard() {
+    let scratch = lost_while_half_signed();
+    scratch.shell("rm half.toml tallyport-dev/council/*.signed/*-1-0").exits(0);
+    amend(&scratch, "resume");
+    assert_eq!(seated(&scratch), 7);
 }
 
 /// Such a resume proves itself, so no shard's fence could stop it.
