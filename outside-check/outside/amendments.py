@@ -31,12 +31,12 @@ def persist(cluster, *words, folder=None):
         time.sleep(0.2)
 
 
-def amend(cluster, change, *cooperative):
+def amend(cluster, change, *words):
     """Returns what the command printed, or None if it failed. Its timeout is all of the patience,
     so it is run again only if it gave up at once, and signed nothing."""
     began = time.monotonic()
-    result = persist(cluster, "amend", change, *cooperative, "--timeout", PATIENCE)
-    cluster.note("amended", change=change, of=list(cooperative), began=began, **result)
+    result = persist(cluster, "amend", change, *words, "--timeout", PATIENCE)
+    cluster.note("amended", change=change, of=list(words), began=began, **result)
     return None if result["code"] else json.loads(result["output"].splitlines()[0])
 
 
@@ -46,7 +46,18 @@ def suspend(nemesis, cooperative):
     amend(nemesis.cluster, "reinstate", cooperative)
 
 
-def replace_key(nemesis, cooperative):
+def rekey(nemesis):
+    """That needs no council, so it goes on beside other amendments."""
+    while nemesis.wait(1, 4):
+        replace_key(nemesis, nemesis.random.randrange(nemesis.plan["cooperatives"]), "rekey")
+
+
+def suspend_in_turn(nemesis):
+    while nemesis.wait(0.2, 1.5):
+        suspend(nemesis, nemesis.random.randrange(nemesis.plan["cooperatives"]))
+
+
+def replace_key(nemesis, cooperative, change="replace-key"):
     """Its gateways run throughout. Then a machine that has heard nothing pays with the old key."""
     cluster, file = nemesis.cluster, f"cooperatives/{cooperative}.key"
     stale = cluster.new_machine(cooperative)
@@ -56,7 +67,7 @@ def replace_key(nemesis, cooperative):
             claims.enter_context(node.claim)
         for node in gateways:
             cluster.note("key", node, valid=False)
-        replaced = amend(cluster, "replace-key", cooperative)
+        replaced = amend(cluster, change, cooperative)
         for node in gateways:
             shutil.copy(cluster.net / file, node.folder / "new.key")
             (node.folder / "new.key").rename(node.folder / file)
@@ -109,8 +120,10 @@ def update_manifest(cluster):
 def check(judge):
     for event in judge.events("amended"):
         judge.figures["amendments"] += 1
+        judge.figures["replaced replicas"] += event["change"] == "seat" and not event["code"]
         if event["code"]:
-            judge.broken(88, f"`amend {event['change']}` failed: {event['output']}", [event])
+            promise = {"nominate": 101, "seat": 101, "rekey": 102}.get(event["change"], 88)
+            judge.broken(promise, f"`amend {event['change']}` failed: {event['output']}", [event])
     for event in judge.events("newcomer"):
         check_newcomer(judge, event)
     for event in judge.events("old key"):
@@ -153,6 +166,8 @@ def check_suspensions(judge):
     spells = list(suspensions(judge))
     for key in (key for key in judge.keys if key.outcome):
         legs = key.outcome.get("debits", [key.outcome]) + key.outcome.get("credits", [])
+        # A reservation was promised before, so only the payee of an acceptance can be stopped.
+        legs = {"accept": legs[1:], "reject": []}.get(key.purpose, legs)
         named = {owner(leg["account"]) for leg in legs if "account" in leg}
         sent, told = key.first_call, key.answers[0]["end"]
         own = [(sure, possible) for cooperative, sure, possible in spells if cooperative in named]
@@ -167,7 +182,8 @@ def check_suspensions(judge):
 def had_a_new_key(judge, cooperative, calls):
     """Whether its gateways may have signed, during these calls, with a key that was replaced."""
     return any(
-        (event["change"], event["of"]) == ("replace-key", [cooperative])
+        event["change"] in ("replace-key", "rekey")
+        and event["of"] == [cooperative]
         and calls[0]["start"] < event["at"] + TAKING_UP
         and event["began"] < max(call["end"] for call in calls)
         for event in judge.events("amended")

@@ -30,11 +30,18 @@ MERCHANT, HOT_PAYER = "0:0", "1:1"
 RACERS = range(2, 6)  # members whose money is spent in races. The ordinary ones follow them.
 NOBODY = 60_000  # a member that is never opened
 WINDING_DOWN = 75  # seconds after the load, for stories to end
+LONG_RESERVATION = 3600  # seconds, which no run lasts
 VOLLEY_EVERY = 6  # seconds between the payrolls of a crowd
 
 
 def owner(account):
     return int(account.split(":")[0])
+
+
+def own_account(body):
+    """The account whose cooperative sends this."""
+    side = "credits" if body.get("purpose") in ("accept", "reject") else "debits"
+    return body[side][0]["account"]
 
 
 class Callers:
@@ -43,6 +50,7 @@ class Callers:
         self.random, self.numbers = random.Random(f"{plan['seed']}/{name}"), itertools.count()
         self.cooperatives = range(plan["cooperatives"])
         self.seen = [0 for _ in self.cooperatives]
+        self.noticed = [0 for _ in self.cooperatives]  # the cursor of the last notice that was read
         self.changing = []  # accounts that are being opened, frozen and closed
         self.decided = []  # calls that had outcomes, to repeat much later
         self.staffs = [
@@ -78,14 +86,14 @@ class Callers:
     def gateway(self, cooperative):
         return f"g{cooperative}{self.random.choice('ab')}"
 
-    def key(self, age=None):
+    def key(self, age=None, is_id=False):
         if age is None:
             age = self.random.uniform(-2, 40) if self.random.random() < 0.15 else 0
         start, end, ahead = self.plan["shared_date"] or (0, 0, 0)
         if start < now() - self.plan["start"] < end:
             age -= ahead
         ms = int((time.time() - age) * 1000)
-        if self.random.random() < 0.25:
+        if self.random.random() < 0.25 and not is_id:
             return f"{ms}/{self.name}-{next(self.numbers)}"
         return str(uuid.UUID(int=ms << 80 | 7 << 76 | 2 << 62 | self.random.getrandbits(62)))
 
@@ -120,7 +128,7 @@ class Callers:
         calls, gives_up = itertools.count(), self.random.random() < give_up
         call = await self.ask(
             "send",
-            gateway or self.gateway(owner(body["debits"][0]["account"])),
+            gateway or self.gateway(owner(own_account(body))),
             "/v1/transfers",
             method="POST",
             key=key or self.key(),
@@ -163,7 +171,7 @@ class Callers:
         elif draw < 0.26:
             await self.ask("lookup", other, f"/v1/transfers/{outcome['id']}", seen=seen, **about)
         elif draw < 0.32:
-            await self.read(body["debits"][0]["account"], call["gateway"])
+            await self.read(own_account(body), call["gateway"])
         elif draw < 0.44:
             account = self.random.choice(body["debits"] + body["credits"])["account"]
             await self.read(
@@ -482,6 +490,108 @@ class Callers:
         if self.changing:
             pair = [self.member()], [self.random.choice(self.changing)]
             await self.send(self.body(*(pair if self.random.random() < 0.7 else pair[::-1])))
+
+    def traced(self, body):
+        return body | {
+            "end_to_end": f"Nº {next(self.numbers)}".ljust(self.random.randint(1, 35), "é")
+        }
+
+    async def pay_and_return(self):
+        """Both of a payee's gateways return one credit at once, and then do so again."""
+        payment = self.traced(self.any_body())
+        outcome = outcome_in(await self.send(payment))
+        if outcome.get("status") != "committed":
+            return
+        payer, credit = own_account(payment), self.random.choice(payment["credits"])
+
+        async def return_at(side):
+            amount = max(1, credit["amount"] * self.random.choice((1, 2, 2, 3, 4)) // 4)
+            body = self.body([credit["account"]], [payer], amount) | {
+                "full_vote": False,
+                "end_to_end": payment["end_to_end"],
+                "purpose": "return",
+                "of": f"{owner(payer)}.{outcome['id']}",
+            }
+            await self.send(body, gateway=f"g{owner(credit['account'])}{side}")
+
+        for _ in range(2):
+            await asyncio.gather(*map(return_at, "ab"))
+            await asyncio.sleep(self.random.uniform(0, 3))
+
+    async def reserve(self, payer=None, payee=None, amount=None):
+        """Answers race each other, at once or at about the deadline. A long reservation is
+        answered until it has ended, so that nothing is held when the run closes."""
+        payer = payer or self.member()
+        body = self.traced(
+            self.body([payer], [payee] if payee else self.members(1, [payer]), amount)
+        )
+        seconds = self.random.choice((1, 1, 2, 5, LONG_RESERVATION))
+        body |= {"purpose": "reserve", "expires_in_s": seconds}
+        outcome = outcome_in(await self.send(body, self.key(is_id=True)))
+        if outcome.get("status") != "committed":
+            return
+        for side in ("debits", "credits"):
+            party = owner(body[side][0]["account"])
+            self.seen[party] = max(
+                self.seen[party], outcome["heights"].get(str(self.home(party)), 0)
+            )
+        name, is_long = f"{owner(payer)}.{outcome['id']}", seconds == LONG_RESERVATION
+        delay = self.random.choice(
+            (0, seconds + self.random.uniform(-0.4, 0.3), 6 * (seconds == 1))
+        )
+        await asyncio.gather(self.balance(payer), asyncio.sleep(0 if is_long else delay))
+        purposes = self.random.sample(("accept", "accept", "reject"), self.random.randint(0, 3))
+        await asyncio.gather(*(self.answer(body, name, purpose) for purpose in purposes))
+        while await self.is_open(body, name):
+            await asyncio.sleep(self.random.uniform(0.2, 1))
+            if is_long:
+                await self.answer(body, name, self.random.choice(("accept", "reject")))
+
+    async def answer(self, reservation, name, purpose):
+        [debit], [credit] = reservation["debits"], reservation["credits"]
+        amount = debit["amount"]
+        if purpose == "accept":
+            amount = self.random.choice((amount, amount, amount // 2 + 1, 1, amount + 1))
+        body = {
+            "debits": [debit | {"amount": amount}],
+            "credits": [credit | {"amount": amount}],
+            "reference": reservation["reference"],
+            "end_to_end": reservation["end_to_end"],
+            "purpose": purpose,
+            "of": name,
+        }
+        await self.send(body, self.key(is_id=True))
+
+    async def is_open(self, reservation, name):
+        role, side = self.random.choice((("payer", "debits"), ("payee", "credits")))
+        cooperative = owner(reservation[side][0]["account"])
+        path = f"/v1/reservations/{name}"
+        call = await self.ask_home("reservation", cooperative, path, of=name, role=role)
+        return call["answer"].get("status") == "open"
+
+    async def ask_home(self, kind, cooperative, path, **notes):
+        about = {"shards": [self.home(cooperative)], "seen": self.seen[cooperative]}
+        return await self.ask(kind, self.gateway(cooperative), path, **about, **notes)
+
+    async def reserve_a_racers_money(self):
+        payer = f"{self.random.choice(self.cooperatives)}:{self.random.choice(RACERS)}"
+        amount = await self.balance(payer) * 3 // 5 + 1
+        payee = f"{(owner(payer) + 1) % len(self.cooperatives)}:{self.random.choice(RACERS)}"
+        await self.reserve(payer, payee, amount)
+
+    async def reserve_with_a_changing_account(self):
+        if self.changing:
+            await self.reserve(
+                **{self.random.choice(("payer", "payee")): self.random.choice(self.changing)}
+            )
+
+    async def read_notices(self):
+        cooperative = self.random.choice(self.cooperatives)
+        after = self.noticed[cooperative]
+        call = await self.ask_home(
+            "notices", cooperative, f"/v1/notices?after={after}", after=after
+        )
+        self.noticed[cooperative] = call["answer"].get("next", after)
 
     async def read_a_balance(self):
         await self.read(self.random.choice((MERCHANT, HOT_PAYER, self.member())))

@@ -7,6 +7,7 @@ import json
 import random
 
 from .callers import owner
+from .names import name_of
 from .record import Record, keys_of
 from .recorder import Recorder
 
@@ -19,7 +20,7 @@ async def close(folder, plan):
         key for key in keys_of(Record(folder, "calls-[!f]*.jsonl").calls) if not key.is_trespass
     ]
     recorder, chance = Recorder(plan, folder, "closing"), random.Random(plan["seed"])
-    ends = [0] * plan["cooperatives"]
+    ends, heights, credits = [0] * plan["cooperatives"], {}, []
 
     def ask(kind, cooperative, path, **details):
         details.setdefault("shards", [cooperative % plan["shards"]])
@@ -64,6 +65,27 @@ async def close(folder, plan):
             if call["status"] != 200:
                 return
             ends[cooperative], more = call["answer"]["next"], call["answer"]["has_more"]
+            heights[cooperative] = call["answer"]["height"]
+            credits.extend(it for it in call["answer"]["data"] if it["side"] == "credit")
+
+    async def prove(entry):
+        path = f"/v1/entries/{entry['cursor']}/proof"
+        await ask("proof of credit", owner(entry["account"]), path, entry=entry)
+
+    async def read_notices(cooperative):
+        page = {"next": 0, "latest": 1}
+        while page["next"] < page["latest"]:
+            path = f"/v1/notices?after={page['next']}"
+            call = await ask("final notices", cooperative, path, seen=heights.get(cooperative))
+            if call["status"] != 200:
+                return
+            page = call["answer"]
+
+    async def read_reservation(key):
+        role, side = chance.choice((("payer", "debits"), ("payee", "credits")))
+        cooperative, name = owner(key.body[side][0]["account"]), name_of(key)
+        about = {"of": name, "role": role, "seen": heights.get(cooperative)}
+        await ask("reservation", cooperative, f"/v1/reservations/{name}", **about)
 
     async def read_balance(account):
         await ask("final balance", owner(account), f"/v1/accounts/{account}", account=account)
@@ -84,6 +106,12 @@ async def close(folder, plan):
         (folder / "ends.tmp").write_text(json.dumps(ends))
         (folder / "ends.tmp").rename(folder / "ends.json")
         await for_each(read_balance, sorted(accounts))
+        await for_each(prove, sample(credits, 100))
+        await for_each(read_notices, range(plan["cooperatives"]))
+        await for_each(
+            read_reservation,
+            sample([k for k in keys if k.purpose == "reserve" and k.committed], 100),
+        )
         await for_each(repeat, sample([key for key in keys if key.outcome], 600))
         await for_each(
             fetch_receipt, sample([key for key in keys if "receipt" in key.outcome], 600)

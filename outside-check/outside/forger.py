@@ -26,12 +26,18 @@ def changed(file, kind, place):
 
 
 def specimens(folder):
-    """The shortest receipt of each sort, as (whether it is of a commit, its bytes)."""
+    """The shortest receipt of each sort, as (whether `verify` must exit 0, its bytes)."""
     sorts = {}
     for key in keys_of(Record(folder, "calls-[!f]*.jsonl").calls):
         for call in key.calls:
             if "receipt" in call["kind"] and call["status"] == 200:
-                sort = key.committed, "change" in key.outcome, len(key.outcome.get("heights", ()))
+                paid = key.committed and key.purpose not in ("reserve", "reject")
+                sort = (
+                    paid,
+                    key.committed and not paid,
+                    "change" in key.outcome,
+                    paid and len(key.outcome["heights"]),
+                )
                 sorts.setdefault(sort, []).append(bytes.fromhex(call["answer"]["hex"]))
     return [(sort[0], min(files, key=len)) for sort, files in sorted(sorts.items())]
 

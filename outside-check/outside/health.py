@@ -1,7 +1,7 @@
 """Works out from the nemesis's events when the 10 s promise applied.
 
 A replica is *correct* from when it answers /healthz, or /readyz if its disk was wiped or old,
-unless it is a liar, is paused,
+unless it is a liar, is paused, has no seat or is about to lose it,
 or has a wrong clock or a full or hung disk. A gateway is *up* from when it answers /healthz,
 with the same exceptions, but for a full disk, and not while its key is being replaced.
 Harm is dated just before it is done and a cure just after, so any doubt is in the product's
@@ -132,6 +132,8 @@ def states_of(events):
                 (full.add if event["trouble"] == "full" else full.discard)(node)
             case "key":
                 (keyless.discard if event["valid"] else keyless.add)(node)
+            case "retired":
+                keyless.add(node)
             case "cuts":
                 cuts = frozenset(map(tuple, event["links"]))
             case "store":

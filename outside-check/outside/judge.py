@@ -2,14 +2,14 @@
 
 import contextlib
 import tomllib
-import uuid
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
 
-from . import amendments, batches, lapses, receipt, upgrade
+from . import amendments, batches, credits, lapses, receipt, reservations, upgrade
 from .callers import owner
 from .health import Health, is_excused_by, is_joint
+from .names import alias, name_in
 from .record import keys_of
 from .recorder import code_in, cooperative_of, is_refusal, outcome_in, reason_in_receipt, request_in
 
@@ -64,6 +64,15 @@ PROMISES = {
     90: "A key that was replaced starts nothing",
     91: "`upgrade` takes any stopped folder of release 0.1.0",
     93: "The verifier of release 0.1.0 accepts today's ordinary receipts",
+    94: "An entry says who paid, and a payee can prove a credit",
+    95: "No more of a credit is returned than was received",
+    96: "A return names its payment, and is refused only for a true reason",
+    97: "A reservation has exactly one ending, and every answer agrees with it",
+    98: "Reserved money is held",
+    99: "A reservation lasts until its deadline, and no longer",
+    100: "Notices are whole and true",
+    101: "A replica is replaced while its shard serves",
+    102: "A cooperative replaces its own key",
 }
 SYSTEM_FAILURES = ("expired", "too_late", "shard_unavailable")
 LOOKUPS = (
@@ -74,18 +83,6 @@ LOOKUPS = (
 )  # of an id whose outcome the caller has seen
 TRESPASSES = ("unauthorized", "read_only_token", "foreign_account", "idempotency_key_undated")
 STATUS_AFTER = {"open": "open", "freeze": "frozen", "unfreeze": "open", "close": "closed"}
-
-
-def alias(submitter, id):
-    """Written from docs/gateway.md."""
-    id = uuid.UUID(id).bytes
-    digest = receipt.digest("request alias", submitter.to_bytes(4, "little"), id)
-    return str(uuid.UUID(bytes=id[:6] + digest[:10], version=5))
-
-
-def name_in(entry, submitter, id):
-    """What an entry must call a transfer: an id is one of its own cooperative's."""
-    return id if owner(entry["account"]) == submitter else alias(submitter, id)
 
 
 def less_true_name(entry):
@@ -115,7 +112,9 @@ class Judge:
         self.violations, self.figures = defaultdict(list), Counter()
         self.doubts = []  # why the run is void, unless it breaks a promise all the same
         self.keys = keys_of(record.calls)
-        self.key_of = {reference: key for key in self.keys for reference in key.bodies}
+        self.key_of = {  # The answers to a reservation come after it, and share its reference.
+            reference: key for key in reversed(self.keys) for reference in key.bodies
+        }
         self.clocks_were_wrong = any(state.clocks_wrong for state in self.health.states)
         self.read_final_statements()
         self.upgraded_at = min((event["at"] for event in self.events("upgraded")), default=0)
@@ -134,7 +133,7 @@ class Judge:
         for name in dir(self):
             if name.startswith("check_"):
                 getattr(self, name)()
-        for topic in (amendments, batches, lapses, upgrade):
+        for topic in (amendments, batches, credits, lapses, reservations, upgrade):
             topic.check(self)
         self.doubts += [f"it had no {it}" for it in self.plan["shows"] if not self.figures[it]]
         return self
@@ -166,6 +165,16 @@ class Judge:
             for entry in entries:
                 self.of_account[entry["account"]].append(entry)
                 self.of_reference[entry.get("reference")].append(entry)
+
+    def entries_of(self, key, reference):
+        """The entries that one body of a key has made."""
+        entries = self.of_reference.get(reference, [])
+        if key.purpose in ("payment", "return"):
+            return entries
+        return [it for it in entries if it["transfer"] == name_in(it, key.cooperative, key.id)]
+
+    def has_entries(self, key):
+        return any(self.entries_of(key, reference) for reference in key.bodies)
 
     def as_of_today(self, entries, at):
         """Release 0.1.0 showed an id where today's entries have an alias, as the changelog says."""
@@ -240,8 +249,8 @@ class Judge:
         orders |= {event["reference"] for event in self.events("newcomer") if event["legs"]}
         for reference in self.of_reference.keys() - self.key_of.keys() - wages - orders:
             self.broken(2, f"nobody asked for {self.of_reference[reference][0]}")
-        for reference, key in self.key_of.items():
-            entries, body = self.of_reference.get(reference, []), key.bodies[reference]
+        for key, reference in ((it, body) for it in self.keys for body in it.bodies):
+            entries, body = self.entries_of(key, reference), key.bodies[reference]
             applied = Counter(
                 (entry["account"], entry["side"], entry["amount"]) for entry in entries
             )
@@ -249,7 +258,10 @@ class Judge:
                 {leg: n for leg, n in legs_of(body).items() if owner(leg[0]) in self.complete}
             )
             won = key.committed and key.outcome["reference"] == reference
-            if won and due and not entries:
+            if key.purpose in ("reserve", "reject"):
+                if entries:
+                    self.broken(97, f"{key} is to {key.purpose}, and has moved money", key.calls)
+            elif won and due and not entries:
                 self.broken(1, f"{key} was committed, and is in no statement", key.calls)
             elif entries and (applied - legs_of(body) or due - applied):
                 self.broken(
@@ -593,7 +605,7 @@ class Judge:
             if call["kind"] == "sign"
         }
         for key in self.keys:
-            paid = key.committed or any(reference in self.of_reference for reference in key.bodies)
+            paid = key.committed or self.has_entries(key)
             undecided = (
                 key.outcome.get("reason") == "too_late"
             )  # Then every body of the key gets that answer.
@@ -639,8 +651,10 @@ class Judge:
                 self.broken(17, f"{key} was in flight, and then aborted", key.calls)
             for reference, body in key.bodies.items():
                 unsigned = {owner(leg["account"]) for leg in body["debits"]} - {key.cooperative}
-                if reference in self.of_reference and any(
-                    (reference, payer) not in signed for payer in unsigned
+                if (
+                    key.purpose == "payment"
+                    and reference in self.of_reference
+                    and any((reference, payer) not in signed for payer in unsigned)
                 ):
                     self.broken(16, f"{key} debited a cooperative that had not signed", key.calls)
             for call in key.calls:
@@ -681,7 +695,7 @@ class Judge:
         for key in self.keys:
             for call in key.posts:
                 retry = (call.get("answer") or {}).get("retry")
-                paid = (call["body"] or {}).get("reference", 0) in self.of_reference
+                paid = self.entries_of(key, (call["body"] or {}).get("reference", 0))
                 if paid and retry in ("never", "new_key"):
                     self.broken(
                         37, f"{key} got {code_in(call)}, with `{retry}`, and paid", key.calls
@@ -770,6 +784,8 @@ class Judge:
         for key in self.keys:
             reason, account = key.outcome.get("reason"), key.outcome.get("account_at_fault")
             if not account or not key.bodies or owner(account) not in self.complete:
+                continue
+            if (key.purpose, reason) == ("accept", "insufficient_funds"):  # That is P97.
                 continue
             at_home = self.shard(account) == key.cooperative % self.plan["shards"]
             first, last = (
@@ -1054,6 +1070,8 @@ class Judge:
                         if is_excused_by(event)
                         else min(excused_until[node], event["at"] + 0.5)
                     )
+                case "retired":
+                    excused_until[node] = float("inf")
                 case "died" if not starts[node]["liar"] and event["at"] > excused_until[node]:
                     self.broken(
                         5,

@@ -44,7 +44,7 @@ def ids_of(key, otherwise):
 
 def has_started_by_itself(judge, key):
     if key.never_sent:
-        return key.outcome or any(reference in judge.of_reference for reference in key.bodies)
+        return key.outcome or judge.has_entries(key)
     sent = min(call["start"] for call in key.posts if not is_refusal(call))
     return key.outcome and key.answers[0]["end"] < sent
 

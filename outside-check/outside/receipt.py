@@ -2,6 +2,7 @@
 
 import itertools
 import uuid
+from functools import cache
 from typing import NamedTuple
 
 from blake3 import blake3
@@ -10,6 +11,8 @@ from ed25519_zebra import ed_verify
 MAGIC = b"tallyport receipt 1\n"
 ABSENCE_MAGIC = b"tallyport absence 1\n"
 LAPSE_MAGIC = b"tallyport lapse 1\n"
+CREDIT_MAGIC = b"tallyport credit 1\n"
+PURPOSES = ("payment", "return", "reserve", "accept", "reject", "issue", "redeem", "expire")
 CHANGES = ("open", "freeze", "unfreeze", "close")
 REASONS = (
     "insufficient_funds",
@@ -23,8 +26,8 @@ REASONS = (
     "shard_unavailable",
     "cooperative_suspended",
     "limit_reached",
-    None,
-    None,
+    "not_returnable",
+    "no_such_reservation",
     "not_signed",
 )
 
@@ -69,7 +72,7 @@ class Reader:
 
     def choice(self, cases):
         tag = self.number(1)
-        require(tag < len(cases) and cases[tag] is not None, "encoding")
+        require(tag < len(cases), "encoding")
         return cases[tag]
 
     def many(self, read):
@@ -80,6 +83,40 @@ class Reader:
 
     def leg(self):
         return {"account": self.account(), "amount": self.number(8)}
+
+    def text(self):
+        return self.take(self.number(4)).decode(errors="replace")
+
+    def id(self):
+        return str(uuid.UUID(bytes=self.take(16)))
+
+    def purpose(self):
+        """As the fields that a record's body has for it."""
+        kind = self.choice(PURPOSES)
+        fields = {} if kind == "payment" else {"purpose": kind}
+        if kind in ("return", "accept", "reject", "expire"):
+            fields["of"] = f"{self.number(4)}.{self.id()}"
+        if kind == "return":
+            self.take(8 + 4)  # the credit's cursor, and the code of the reason
+        if kind == "reserve":
+            fields["expires_in_s"] = self.number(4)
+        return fields
+
+    def line(self):
+        """As the fields of an entry, but that `transfer` is always the id."""
+        cooperative = self.number(4)
+        line = {"cursor": self.number(8), "submitter": self.number(4), "transfer": self.id()}
+        self.take(self.choice((0, 32)) + 2)  # the request's digest, and the leg
+        line |= {
+            "side": self.choice(("debit", "credit")),
+            "account": f"{cooperative}:{self.number(8)}",
+            "amount": self.number(8),
+            "payer": f"{self.number(4)}:{self.number(8)}" if self.choice((False, True)) else None,
+            "reference": self.text(),
+            "end_to_end": self.text(),
+        }
+        self.purpose()
+        return line
 
     def request(self):
         start = self.at
@@ -95,11 +132,13 @@ class Reader:
             action = {
                 "debits": self.many(self.leg),
                 "credits": self.many(self.leg),
-                "reference": self.take(self.number(4)).decode(errors="replace"),
+                "reference": self.text(),
                 "full_vote": self.choice((False, True)),
             }
-            if self.version == 2:  # No caller here gives an `end_to_end`.
-                require(self.take(5) == bytes(5), "encoding")
+            if self.version == 2:
+                if end_to_end := self.text():
+                    action["end_to_end"] = end_to_end
+                action |= self.purpose()
         else:
             action = {"account": self.account(), "change": self.choice(CHANGES)}
         return request | {"action": action, "bytes": self.data[start : self.at]}
@@ -111,6 +150,7 @@ class Reader:
         return {name: fields.number(size) for name, size in sizes.items()} | {
             "epoch": int.from_bytes(raw[50:54], "little") if raw[49] >= 128 else 0,
             "parent": raw[58:90],
+            "books": raw[154:186],
             "decisions": raw[186:218],
             "digest": digest("header", raw),
         }
@@ -125,11 +165,15 @@ class Reader:
         )
         return decision | {"shards": self.number(2), "bytes": self.data[start : self.at]}
 
-    def proof(self):
+    def certificate(self):
         return {
             "headers": [*self.many(self.header), self.header()],
             "signers": self.number(1),
             "signatures": [self.take(64) for _ in range(5)],
+        }
+
+    def proof(self):
+        return self.certificate() | {
             "decision": self.decision(),
             "position": self.number(4),
             "path": self.many(lambda: self.take(32)),
@@ -153,6 +197,11 @@ def keys_in(manifest, shard, epoch, view):
             if change["kind"] == "resume" and change["shard"] == shard:
                 require(number <= epoch or view <= change["view"], "undone")
                 keys = change["keys"] if number <= epoch else keys
+            if change["kind"] == "seat" and number <= epoch:
+                keys = [
+                    change["key"] if change["seat"] == f"{shard}-{index}" else key
+                    for index, key in enumerate(keys)
+                ]
     return keys
 
 
@@ -189,7 +238,10 @@ def verify(file, manifest):
         require(
             all(proof["decision"][name] == value for name, value in expected.items()), "decision"
         )
-        verify_path(proof)
+        root = root_of(
+            digest("decision", proof["decision"]["bytes"]), proof["position"], proof["path"]
+        )
+        require(root == proof["headers"][0]["decisions"], "path")
         verify_certificate(proof, shard, manifest)
     return Proved(
         request["submitter"],
@@ -238,6 +290,22 @@ def verify_absence(file, manifest):
     return submitter, str(uuid.UUID(bytes=id))
 
 
+def verify_credit(file, manifest):
+    """The line that it proves, with its `height`."""
+    require(file.startswith(CREDIT_MAGIC), "not_a_receipt")
+    reader = Reader(file[len(CREDIT_MAGIC) :])
+    certificate, start, line = reader.certificate(), reader.at, reader.line()
+    leaf = digest("line", reader.data[start : reader.at])
+    position, path, rest = reader.number(4), reader.many(lambda: reader.take(32)), reader.take(32)
+    require(reader.at == len(reader.data), "encoding")
+    block, cooperative = certificate["headers"][0], int(line["account"].split(":")[0])
+    homes = homes_in(manifest, block["epoch"])
+    require(line["side"] == "credit" and cooperative < len(homes), "line")
+    require(digest("books 2", root_of(leaf, position, path), rest) == block["books"], "path")
+    verify_certificate(certificate, homes[cooperative], manifest)
+    return line | {"height": block["height"]}
+
+
 def verify_lapse(file, manifest):
     """The submitter, and those of its ids whose attempts have lapsed."""
     require(file.startswith(LAPSE_MAGIC), "not_a_receipt")
@@ -264,20 +332,19 @@ def verify_quorum(keys, bits, signed):
     signers = [index for index in range(8) if bits >> index & 1]
     require(len(signers) == 5 and 7 not in signers, "signers")
     for signer, (subject, signature) in zip(signers, signed, strict=True):
-        key = bytes.fromhex(keys[signer])
-        require(ed_verify(signature, b"\x09tallyport" + subject, key), "signature")
+        require(is_signed(keys[signer], subject, signature), "signature")
 
 
-def verify_path(proof):
-    require(len(proof["path"]) <= 64 and proof["position"] < 2 ** len(proof["path"]), "path")
-    node = digest("decision", proof["decision"]["bytes"])
-    for place, sibling in enumerate(proof["path"]):
-        node = (
-            digest("node", sibling, node)
-            if proof["position"] >> place & 1
-            else digest("node", node, sibling)
-        )
-    require(node == proof["headers"][0]["decisions"], "path")
+@cache  # Many receipts share a block, and the self-test judges each again and again.
+def is_signed(key, subject, signature):
+    return ed_verify(signature, b"\x09tallyport" + subject, bytes.fromhex(key))
+
+
+def root_of(node, position, path):
+    require(len(path) <= 64 and position < 2 ** len(path), "path")
+    for place, sibling in enumerate(path):
+        node = digest("node", *((sibling, node) if position >> place & 1 else (node, sibling)))
+    return node
 
 
 def verify_certificate(proof, shard, manifest):

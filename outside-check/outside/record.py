@@ -43,6 +43,8 @@ class Key:
             for call in self.posts
             if "reference" in (call["body"] or {})
         }
+        self.body = next(iter(self.bodies.values()), {})  # Only a payment's key may have several.
+        self.purpose = self.body.get("purpose", "payment")
         self.answers = sorted(
             (call for call in calls if outcome_in(call)), key=lambda call: call["end"]
         )
@@ -51,6 +53,15 @@ class Key:
         self.first_call = calls[0]["start"]
         self.is_trespass = calls[0]["kind"] == "trespass"
         self.never_sent = all(map(is_refusal, self.posts))
+
+    @property
+    def id(self):
+        """That of a key of the form TIME/NAME is known only from its outcome."""
+        return self.outcome.get("id") if "/" in self.name else self.name
+
+    @property
+    def amount(self):
+        return sum(leg["amount"] for leg in self.body["credits"])
 
     def __str__(self):
         return f"key {self.name} of cooperative {self.cooperative}"

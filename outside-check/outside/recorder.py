@@ -72,6 +72,26 @@ def cooperative_of(gateway):
     return int(gateway[1:-1])
 
 
+def as_sent(path, body):
+    """A record has every request as the transfer that it stands for, with its `purpose`. This is
+    the route and the body with which the documents say to ask for it."""
+    if "purpose" not in (body or {}):
+        return path, body
+    [debit], query = body["debits"], path.removeprefix("/v1/transfers")
+    match body["purpose"]:
+        case "return":
+            return f"/v1/returns{query}", debit | {
+                "transfer": body["of"],
+                "reason": body["reference"],
+            }
+        case "reserve":
+            return f"/v1/reservations{query}", {it: body[it] for it in body if it != "purpose"}
+        case "accept":
+            return f"/v1/reservations/{body['of']}/accept{query}", {"amount": debit["amount"]}
+        case "reject":
+            return f"/v1/reservations/{body['of']}/reject{query}", None
+
+
 class Recorder:
     def __init__(self, plan, folder, name):
         self.plan, self.name, self.numbers = plan, name, itertools.count()
@@ -232,6 +252,7 @@ class Recorder:
 
     async def send(self, reader, writer, gateway, method, path, headers, body=None, token="spend"):
         """Sends a call, and returns the status and the headers of its answer."""
+        path, body = as_sent(path, body)
         content = json.dumps(body, separators=(",", ":")).encode() if body else b""
         headers = headers | {
             "Host": "127.0.0.1",

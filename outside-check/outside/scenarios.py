@@ -6,9 +6,10 @@ from functools import partial
 
 from . import disasters
 from . import nemesis as n
-from .amendments import govern
+from .amendments import govern, rekey, suspend_in_turn
 from .nemesis import each_shard, gateways, lose_quorums, one_replica_at_a_time
 from .payrolls import change_while_in_doubt, meddle, rerun_across_a_minute
+from .seats import replace_replicas
 from .turns import in_turn, with_a_hanging_store
 from .upgrade import upgrade, upgrade_and_govern, upgrade_with_latecomers
 
@@ -43,6 +44,30 @@ LIGHT = {
         "walk_away": 20,
         "read_a_balance": 100,
     },
+}
+
+PURPOSES = {
+    "pay_and_return": 100,
+    "reserve": 200,
+    "reserve_a_racers_money": 10,
+    "reserve_with_a_changing_account": 30,
+    "read_notices": 30,
+}
+RESERVED = {
+    "rate": 150,
+    "mix": PURPOSES | {"pay": 300, "life_of_an_account": 8},
+    "shows": (
+        "returns",
+        "not_returnable",
+        "reads of reserved money",
+        *(f"reservations {ending}" for ending in ("accepted", "rejected", "expired")),
+    ),
+}
+RESEATED = RESERVED | {
+    "seconds": 60,
+    "rate": 100,
+    "amended": True,
+    "shows": ("replaced replicas", "replaced keys"),
 }
 
 SURGE = {"seconds": 40, "surge": 800, "overloaded": True, "payroll_files": False}
@@ -116,7 +141,7 @@ class Scenario:
 
 
 SCENARIOS = {
-    "calm": Scenario("No faults.", seconds=20),
+    "calm": Scenario("No faults.", seconds=20, rate=250, mix=PURPOSES),
     "kills": Scenario(
         "Two replicas of each shard, and gateways, are killed and restarted.",
         each_shard(one_replica_at_a_time, ("kill",), times=2) + gateways("kill"),
@@ -314,7 +339,11 @@ SCENARIOS = {
         liars_per_shard=1,
         **FORGETFUL,
     ),
-    "light": Scenario("No faults, and little load. The quick self-test doctors this.", **LIGHT),
+    "light": Scenario(
+        "No faults, and little load. The quick self-test doctors this.",
+        **LIGHT
+        | {"mix": LIGHT["mix"] | PURPOSES | {"pay": 100, "pay_and_return": 40, "reserve": 90}},
+    ),
     "short": Scenario(
         "Under little load, a replica of each shard, and a gateway, are killed or paused.",
         each_shard(one_replica_at_a_time, ("kill", "pause")) + gateways("kill"),
@@ -551,6 +580,33 @@ SCENARIOS = {
         liars=("answers", "consensus", "streams"),
         liars_per_shard=1,
         **AMENDED | {"seconds": 80},
+    ),
+    "reservations": Scenario(
+        "Returns race, and so do answers to reservations, while nodes, disks and quorums fail.",
+        lose_quorums("kill", "pause") + each_shard(one_replica_at_a_time, ANY) + gateways(*ANY),
+        seconds=60,
+        **RESERVED,
+        **FORGETFUL,
+    ),
+    "reserve-liars": Scenario(
+        "The same races, while two replicas of each shard lie and cooperatives are suspended.",
+        [suspend_in_turn, *gateways(*ANY)],
+        liars=("colluders", "misdating droppers", "answers"),
+        amended=True,
+        **RESERVED,
+        **LITTLE_HISTORY,
+    ),
+    "seats": Scenario(
+        "Replicas are replaced, and cooperatives replace their keys, while nodes and disks fail.",
+        [replace_replicas, rekey, *each_shard(one_replica_at_a_time, ANY), *gateways(*ANY)],
+        **RESEATED,
+        **LITTLE_HISTORY,
+    ),
+    "seats-liars": Scenario(
+        "The same replacements, while two replicas of each shard lie, even once they are retired.",
+        [replace_replicas, rekey, *gateways("kill", "empty")],
+        liars=("answers", "colluders", "streams"),
+        **RESEATED,
     ),
     "upgrade": Scenario(
         "A network of release 0.1.0 is killed under load and upgraded, while nodes and disks fail.",

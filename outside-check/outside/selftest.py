@@ -1,6 +1,7 @@
 """Shows that the judge can fail. It must pass a calm run's record, and reject each doctored copy
 for the right promise."""
 
+import copy
 import multiprocessing
 import os
 import struct
@@ -8,7 +9,7 @@ import uuid
 from types import SimpleNamespace
 
 from . import judge as judge_module
-from . import receipt
+from . import receipt, reservations
 from .callers import owner
 from .judge import PROMISES, Judge
 from .record import Record
@@ -31,13 +32,34 @@ class Patient:
         self.record, self.truth = record, Judge(record)
         self.keys = sorted(self.truth.keys, key=lambda key: duration(key.calls[0]))
 
-    def key(self, test=lambda key: True, status="committed"):
+    def key(self, test=lambda key: True, status="committed", purpose="payment"):
         """The one whose first call was quickest, since the machine may have been busy."""
         return next(
             key
             for key in self.keys
-            if key.bodies and key.outcome.get("status") == status and test(key)
+            if key.bodies
+            and (key.outcome.get("status"), key.purpose) == (status, purpose)
+            and test(key)
         )
+
+    def reservation(self, ending, test=lambda it: True):
+        """The last that ended so."""
+        made = reservations.gather(self.truth, reservations.final_notices(self.truth))
+        return next(
+            it for it in reversed(made) if it.key.committed and it.ending[0] == ending and test(it)
+        )
+
+    def echo(self, key, at, reason=None, **changes):
+        """Another key has asked for the same, and at once had a commit, or this abort."""
+        call = copy.deepcopy(next(call for call in key.posts if outcome_in(call)))
+        call.update(key=str(uuid.uuid4()), ask="doctored/1", start=at, end=at)
+        call["body"].update(changes)
+        outcome = outcome_in(call) | {"id": call["key"]} | changes
+        call.update(status=200, answer=outcome)
+        if reason:
+            outcome.update(status="aborted", reason=reason)
+            call.update(status=402, answer={"code": reason, "request": outcome})
+        self.record.calls.append(call)
 
     def simple_key(self, test=lambda key: True):
         """A commit across shards, which its first call had. Later calls are removed."""
@@ -55,10 +77,10 @@ class Patient:
         return key
 
     def call(self, kind, test=lambda call: True):
+        """The first that is about a payment, or about no request."""
+        others = {key.name for key in self.keys if key.purpose != "payment"}
         return next(
-            call
-            for call in self.record.calls
-            if call["kind"] == kind and call["status"] == 200 and test(call)
+            call for call in self.truth.answered(kind) if call["key"] not in others and test(call)
         )
 
     def entries(self, key):
@@ -670,7 +692,7 @@ def resume(p, is_void=True, step=0, **codes):
     if is_void:
         loss = {"height": 0, "view": 0, "block": "00" * 32, "vouchers": []}
         p.record.manifest["resumes"] = [loss | {"shard": shard} for shard in call["shards"]]
-        p.record.calls = [call for call in p.record.calls if "receipt" not in call["kind"]]
+        p.record.calls = [call for call in p.record.calls if "hex" not in call.get("answer", {})]
     usual = {"verify": 1, "rebuild with the receipt": 1, "old disk": 2, "reused keys": 0}
     p.happen(
         p.record.plan["end"],
@@ -971,6 +993,213 @@ def a_feed_has_an_id_for_an_alias_before_the_upgrade(p):
 @breaks(23)
 def a_feed_has_an_id_for_an_alias_after_the_upgrade(p):
     feed_an_id_for_an_alias(p, upgraded=1)
+
+
+@breaks(94)
+def a_credit_names_another_payer(p):
+    next(it for it in p.entries(p.simple_key()) if it["side"] == "credit")["payer"] = "0:60000"
+
+
+@breaks(94)
+def a_debit_names_no_payee(p):
+    key = p.simple_key(lambda key: len(key.body["credits"]) == 1)
+    next(it for it in p.entries(key) if it["side"] == "debit")["payee"] = None
+
+
+@breaks(94)
+def an_entry_has_lost_its_end_to_end_id(p):
+    p.entries(p.key(lambda key: "end_to_end" in key.body))[0]["end_to_end"] = ""
+
+
+@breaks(94)
+def a_credit_has_no_proof(p):
+    answer(p.call("proof of credit"), 404, "not_found")
+
+
+@breaks(94)
+def a_proof_of_credit_has_one_bit_changed(p):
+    proof = p.call("proof of credit")["answer"]
+    proof["hex"] = f"{proof['hex'][:-1]}{int(proof['hex'][-1], 16) ^ 1:x}"
+
+
+@breaks(94)
+def a_proof_is_of_another_credit(p):
+    call = p.call("proof of credit")
+    call["answer"] = p.call("proof of credit", lambda other: other is not call)["answer"]
+
+
+@breaks(95)
+def a_credit_is_returned_again_and_again(p):
+    key = p.key(purpose="return")
+    for _ in range(8):  # A return is of over an eighth of its credit.
+        p.echo(key, key.first_call)
+
+
+@breaks(96)
+def a_return_names_no_payment(p):
+    p.entries(p.key(purpose="return"))[0]["return_of"] = None
+
+
+@breaks(96)
+def the_first_return_of_a_credit_is_not_returnable(p):
+    p.echo(p.key(purpose="return"), p.record.plan["start"], "not_returnable", reference="echo")
+
+
+def lose_sight_of(p, key):
+    p.record.calls.append(key.posts[0] | {"status": 404, "answer": {"code": "not_found"}})
+
+
+@breaks(96)
+def a_return_does_not_find_its_credit(p):
+    lose_sight_of(p, p.key(purpose="return"))
+
+
+@breaks(97)
+def a_reservation_is_accepted_and_rejected(p):
+    [key] = p.reservation("accepted").winners
+    p.echo(key, key.first_call, purpose="reject")
+
+
+@breaks(97)
+def a_reservation_is_accepted_and_expires(p):
+    p.reservation("accepted").notices["payer"][1]["kind"] = "expired"
+
+
+@breaks(97)
+def more_is_accepted_than_was_reserved(p):
+    p.reservation("accepted").winners[0].body["credits"][0]["amount"] += 10**9
+
+
+@breaks(97)
+def an_expired_reservation_has_paid(p):
+    p.entries(p.simple_key())[0]["reference"] = p.reservation("expired").key.body["reference"]
+
+
+@breaks(97)
+def a_rejection_has_paid(p):
+    it = p.reservation("accepted")
+    it.winners[0].body["purpose"] = "reject"
+    for _, ending in it.notices.values():
+        ending["kind"] = "rejected"
+    p.record.calls = [call for call in p.record.calls if call["kind"] != "reservation"]
+
+
+@breaks(97)
+def a_reservation_is_open_after_its_end_was_seen(p):
+    call = p.call("reservation", lambda call: call["ask"].startswith("closing/"))
+    call["answer"].update(status="open", paid=0)
+
+
+@breaks(97)
+def a_reservation_is_not_found(p):
+    answer(p.call("reservation"), 404, "not_found")
+
+
+@breaks(97)
+def an_acceptance_does_not_find_its_reservation(p):
+    lose_sight_of(p, p.key(purpose="accept"))
+
+
+@breaks(None)
+def an_answer_finds_a_reservation_ended(p):
+    key = p.key(purpose="accept")
+    p.echo(key, key.answers[0]["end"], "no_such_reservation")
+
+
+@breaks(97)
+def a_reservation_has_ended_and_is_then_accepted(p):
+    p.echo(p.key(purpose="accept"), p.record.plan["start"], "no_such_reservation")
+
+
+@breaks(97)
+def an_answer_meets_a_rival_that_was_never_sent(p):
+    p.echo(p.key(purpose="accept"), p.record.plan["start"], "funds_held")
+
+
+@breaks(97)
+def reserved_money_is_gone_when_it_is_accepted(p):
+    key = p.key(purpose="accept")
+    p.echo(key, key.first_call, "insufficient_funds")
+
+
+@breaks(97)
+def a_freeze_stops_a_rejection(p):
+    key = p.key(purpose="accept")
+    p.echo(key, key.first_call, "account_frozen", purpose="reject")
+
+
+@breaks(98)
+def reserved_money_is_not_held(p):
+    it, call = p.reservation("accepted"), p.call("read")
+    call["account"] = it.accounts["payer"]
+    call["answer"].update(height=it.notices["payer"][0]["height"], held=it.key.amount - 1)
+
+
+@breaks(99)
+def a_reservation_expires_early(p):
+    p.reservation("expired", lambda it: it.reads).key.body["expires_in_s"] = 600
+
+
+@breaks(99)
+def a_reservation_is_accepted_long_after_its_deadline(p):
+    it = p.reservation("accepted")
+    it.key.body["expires_in_s"] = -600
+    first, *_, last = p.truth.statements[it.key.cooperative]
+    first["time_ms"] = last["time_ms"] = first["time_ms"] - 200_000
+    last["height"] += reservations.ROUNDS_OF_LEADERS + 1
+
+
+@breaks(100)
+def a_notice_has_another_amount(p):
+    p.reservation("accepted").notices["payee"][0]["amount"] += 1
+
+
+@breaks(100)
+def notices_skip_a_number(p):
+    p.call("final notices", lambda call: call["answer"]["data"])["answer"]["data"][-1][
+        "cursor"
+    ] += 1
+
+
+@breaks(100)
+def a_page_leaves_a_notice_out(p):
+    call = p.call("final notices", lambda call: call["answer"]["data"])
+    page = call["answer"] | {"data": call["answer"]["data"][1:]}
+    p.record.calls.append(call | {"kind": "notices", "after": 0, "answer": page})
+
+
+@breaks(100)
+def a_notice_is_of_no_reservation(p):
+    p.reservation("accepted").notices["payee"][0]["name"] = f"0.{uuid.uuid4()}"
+
+
+@breaks(100)
+def the_last_notices_never_come(p):
+    p.record.calls = [call for call in p.record.calls if call["kind"] != "final notices"]
+
+
+@breaks(101)
+def a_nominee_is_never_seated(p):
+    amend(p, p.record.plan["end"], "seat", "0-3", code=3)
+
+
+@breaks(1)
+def receipts_are_signed_by_retired_keys(p):
+    seats = [{"kind": "seat", "seat": f"0-{index}", "key": "58" + "66" * 31} for index in range(3)]
+    p.record.manifest["amendments"] = [{"motion": {"changes": seats}}]
+    keys_in = receipt.keys_in  # A header's epoch is signed, so it is changed where it is used.
+    receipt.keys_in = lambda manifest, shard, _, view: keys_in(manifest, shard, 1, view)
+
+
+@breaks(None)
+def a_retired_replica_stops(p):
+    p.happen(p.record.plan["end"], "retired", node="0-3")
+    p.happen(p.record.plan["end"] + 1, "died", node="0-3", code=0, log="")
+
+
+@breaks(102)
+def a_cooperative_cannot_replace_its_key(p):
+    amend(p, p.record.plan["end"], "rekey", 1, code=3)
 
 
 def try_case(number):
