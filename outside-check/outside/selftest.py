@@ -12,6 +12,7 @@ from . import judge as judge_module
 from . import receipt, reservations
 from .callers import owner
 from .judge import PROMISES, Judge
+from .names import name_of
 from .record import Record
 from .recorder import cooperative_of, outcome_in, request_in
 
@@ -30,7 +31,10 @@ class Patient:
 
     def __init__(self, record):
         self.record, self.truth = record, Judge(record)
-        self.keys = sorted(self.truth.keys, key=lambda key: duration(key.calls[0]))
+        # A payment that has returns is left alone, since they would have to change with it.
+        returned = {key.body["of"] for key in self.truth.keys if key.purpose == "return"}
+        keys = (key for key in self.truth.keys if name_of(key) not in returned)
+        self.keys = sorted(keys, key=lambda key: duration(key.calls[0]))
 
     def key(self, test=lambda key: True, status="committed", purpose="payment"):
         """The one whose first call was quickest, since the machine may have been busy."""
@@ -78,9 +82,9 @@ class Patient:
 
     def call(self, kind, test=lambda call: True):
         """The first that is about a payment, or about no request."""
-        others = {key.name for key in self.keys if key.purpose != "payment"}
+        plain = {None, *(key.name for key in self.keys if key.purpose == "payment")}
         return next(
-            call for call in self.truth.answered(kind) if call["key"] not in others and test(call)
+            call for call in self.truth.answered(kind) if call["key"] in plain and test(call)
         )
 
     def entries(self, key):
@@ -966,11 +970,12 @@ def the_old_verifier_refuses_a_receipt(p):
 
 
 def feed_an_id_for_an_alias(p, upgraded):
+    payments = {it for it, key in p.truth.key_of.items() if key.purpose == "payment"}
     part, entry = next(
         (part, entry)
         for part in p.record.feeds
         for entry in part["entries"]
-        if entry["submitter"] != owner(entry["account"]) and entry["reference"] in p.truth.key_of
+        if entry["submitter"] != owner(entry["account"]) and entry["reference"] in payments
     )
     entry["transfer"] = p.truth.key_of[entry["reference"]].outcome["id"]
     p.record.feeds[p.record.feeds.index(part) : p.record.feeds.index(part) + 1] = [
@@ -1008,7 +1013,7 @@ def a_debit_names_no_payee(p):
 
 @breaks(94)
 def an_entry_has_lost_its_end_to_end_id(p):
-    p.entries(p.key(lambda key: "end_to_end" in key.body))[0]["end_to_end"] = ""
+    p.entries(p.key(purpose="accept"))[0]["end_to_end"] = ""
 
 
 @breaks(94)
