@@ -341,8 +341,7 @@ SCENARIOS = {
     ),
     "light": Scenario(
         "No faults, and little load. The quick self-test doctors this.",
-        **LIGHT
-        | {"mix": LIGHT["mix"] | PURPOSES | {"pay": 100, "pay_and_return": 40, "reserve": 90}},
+        **LIGHT | {"mix": LIGHT["mix"] | {"pay": 200, "pay_and_return": 30, "reserve": 70}},
     ),
     "short": Scenario(
         "Under little load, a replica of each shard, and a gateway, are killed or paused.",
