@@ -82,6 +82,7 @@ LOOKUPS = (
     "old receipt",
 )  # of an id whose outcome the caller has seen
 TRESPASSES = ("unauthorized", "read_only_token", "foreign_account", "idempotency_key_undated")
+OF_FORMAT_1 = dict.fromkeys(("payer", "payee", "return_of", "return_reason")) | {"end_to_end": ""}
 STATUS_AFTER = {"open": "open", "freeze": "frozen", "unfreeze": "open", "close": "closed"}
 
 
@@ -177,10 +178,14 @@ class Judge:
         return any(self.entries_of(key, reference) for reference in key.bodies)
 
     def as_of_today(self, entries, at):
-        """Release 0.1.0 showed an id where today's entries have an alias, as the changelog says."""
+        """Release 0.1.0 showed an id where today's entries have an alias, and lacked the fields
+        that are empty in an entry of format 1."""
         if at > self.upgraded_at:
             return entries
-        return [it | {"transfer": name_in(it, it["submitter"], it["transfer"])} for it in entries]
+        return [
+            OF_FORMAT_1 | it | {"transfer": name_in(it, it["submitter"], it["transfer"])}
+            for it in entries
+        ]
 
     def shard(self, account):
         return owner(account) % self.plan["shards"]
