@@ -60,6 +60,7 @@ The manifest's old `[[resumes]]` are still read, since votes are signed under th
 
 - We first meant to draw the keys before the amendment, as the vouchers were. Porting the test of an operator's own store showed that its refusal would have come too late.
 - A backup of format 1 is replayed under the unamended network, so its ledger did not skip to the resume's epoch, though its replica began that term. It certified headers that were void at once. The term now comes from the ledger.
+- We took a backup's file for proof that `rebuild` had passed. A review resumed from the file of an earlier loss, and no command refused, though another shard had been paid since. `amend resume` now asks the other shards too.
 
 ## What is left
 
@@ -67,7 +68,7 @@ The manifest's old `[[resumes]]` are still read, since votes are signed under th
 - A member cannot check offline that the backup accounts for all that was taken.
 - A program that has followed an amendment on the lost shard's word, which is then given up without that shard, follows no further. It needs the true manifest and a restart, and a store that has kept that amendment needs it removed.
 - A fenced shard ignores a left-out shard's proof. If the shards that did execute the amendment hold only that proof, the fenced one waits for the next amendment.
-- If every shard is lost while a proposal is half signed, those members cannot sign the resume.
+- If every shard is lost while a proposal is half signed, those members [cannot sign the resume](bug-h30-half-signed-when-all-is-lost.md).
 - Only a resume ends a halt. A halted shard that still runs goes on deciding, and what it sends waits.
 - Clients believe a decision from before the resume only from three present replicas, since all its signers are retired.
 - `client/heights.json` has no epochs, so a command that saw a lost block waits until the shard has passed its height.

@@ -149,7 +149,7 @@ impl Courier {
         }
     }
 
-    /// Signs and sends everything again, because no frame by a retired key can start. The deadlines stay.
+    /// Signs and sends everything again, because no frame with a retired key or key number can start. The deadlines stay.
     pub fn sign_again(&mut self, now: Moment, network: &Network, signer: &mut Signer) {
         self.resting.entry(now).or_default().append(&mut self.riding);
         self.start_over(now, network.timing());
@@ -189,6 +189,7 @@ impl Courier {
             match (self.plan(now, depot.routes), depot.routes.times(now, self.home)) {
                 (Some(next), Some(_)) if now < next.at => self.next_departure = Some(next.at),
                 (Some(next), Some(times)) => {
+                    self.set_down_the_lapsed(now, times.0, depot);
                     self.depart(now, next, times, depot);
                     self.next_departure = Some(now);
                 }
@@ -232,6 +233,15 @@ impl Courier {
         } else {
             self.rest(now, RECHECK, trip);
         }
+    }
+
+    /// Gives up on the frames whose deadlines have passed, under overload, while they waited for a proposer that has not
+    /// had them. Departures are rare then, so that wait can be over a second.
+    fn set_down_the_lapsed(&mut self, now: Moment, elapsed_ms: u64, depot: &mut Depot<'_>) {
+        let lapsed = self.riding.extract_if(.., |Trip { attempt, .. }| {
+            attempt.until_ms <= elapsed_ms && depot.is_overloaded(now, attempt)
+        });
+        Vec::from_iter(lapsed).into_iter().for_each(|trip| self.review(now, trip, depot));
     }
 
     fn rest(&mut self, now: Moment, length: Duration, trip: Trip) {
@@ -332,6 +342,11 @@ impl Courier {
                     .into_iter()
                     .map(trip),
             );
+        }
+
+        if self.riding.iter().any(|it| !depot.signer.is_listed(network, it.attempt.frame.submitter))
+        {
+            depot.routes.outbox.ask_for_news(to, network);
         }
 
         let [mut wanted, mut spares, mut withdrawals, mut co_paid] = Default::default();

@@ -1,14 +1,19 @@
 //! Learning amendments from replicas, which may lie or lose a frame.
 
 use rand::{SeedableRng, rngs::StdRng};
+use tallyport_client::{Config, Credentials};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Absence, AccountId, Amendment, BalanceProof, Change, CooperativeId, Council, Enactment, Inputs,
-    Limits, RequestId, RequestKey, SecretKey, ShardId, Signed, Step, Verified,
-    wire::{ToClient, ToReplica},
+    Absence, AccountId, Amendment, BalanceProof, Change, CooperativeId, Council, Enactment,
+    Finality, Fork, Header, Inputs, Limits, Rekey, RequestId, RequestKey, SecretKey, ShardId,
+    Signed, Stamp, Step, Verified,
+    wire::{Status, ToClient, ToReplica},
 };
 
-use crate::stage::{HOME, Stage, pass, still_waits};
+use crate::{
+    shards::Shards,
+    stage::{HOME, Stage, frames_in, pass, still_waits},
+};
 
 const ACCOUNT: AccountId = AccountId::new(0, 3);
 const ABROAD: ShardId = ShardId(1);
@@ -51,7 +56,7 @@ fn execute(stage: &Stage, ledger: &mut Ledger, signed: Signed<Amendment>) -> Box
 }
 
 /// Another shard tells the client that home's first replicas have been replaced. Each has the key of its index.
-async fn retire(stage: &Stage, count: u8) {
+pub async fn retire(stage: &Stage, count: u8) {
     let mut ledger = Ledger::genesis(stage.shards.network.clone(), ABROAD, None).unwrap();
     let mut enactment = execute(stage, &mut ledger, founding(stage, 0));
     for (seat, new) in (0..count).map(|index| (HOME.replica(index), key(index).public())) {
@@ -100,31 +105,56 @@ async fn a_client_forgets_the_height_and_the_header_that_a_resume_has_undone() {
     assert!(stage.client.balance(ACCOUNT).await.is_err());
 }
 
+/// Two correct replicas may have voted to finalize a block that was then given up. Two liars and one retired key make that five.
 #[tokio::test(start_paused = true)]
 async fn what_retired_keys_could_have_forged_needs_the_word_of_three_present_replicas() {
-    let stage = Stage::new();
-    retire(&stage, 3).await;
-    let request = stage.transfer(&[0]);
-    let call = tokio::spawn(stage.client.lookup(request.request.key));
-    for index in [5, 6, 5, 0] {
-        assert!(still_waits(&call).await);
-        stage.say(HOME.replica(index), stage.shards.commit(HOME, 10, &request));
-        stage.say(HOME.replica(index), ToClient::Requests(vec![request.clone()]));
+    for retired in [3, 1] {
+        let stage = Stage::new();
+        retire(&stage, retired).await;
+        let request = stage.transfer(&[0]);
+        let call = tokio::spawn(stage.client.lookup(request.request.key));
+        for index in [5, 6, 5, 0] {
+            assert!(still_waits(&call).await);
+            stage.say(HOME.replica(index), stage.shards.commit(HOME, 10, &request));
+            stage.say(HOME.replica(index), ToClient::Requests(vec![request.clone()]));
+        }
+        assert!(!still_waits(&call).await);
     }
-    assert!(!still_waits(&call).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn retired_keys_raise_no_alarm_with_headers_that_name_the_present_epoch() {
+    let stage = Stage::new();
+    retire(&stage, 5).await;
+    let stamp = Stamp::under(stage.client.network());
+    let header = Header { stamp, ..stage.shards.ledger(HOME, 3).header().clone() };
+    let fork = Fork([1, 2].map(|time_ms| Finality {
+        ancestors: Vec::new(),
+        certified: stage.shards.certify(Header { time_ms, ..header.clone() }),
+    }));
+    stage.script(move |_, message| {
+        let ToReplica::Status(serial) = *message else { return None };
+        let status = Status { fork: Some(fork.clone().into()), ..Status::default() };
+        Some(ToClient::Status(serial, status.into()))
+    });
+    assert_eq!(stage.client.status(HOME.replica(6)).await.unwrap().fork, None);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_balance_that_retired_keys_could_have_forged_is_refused() {
-    for (retired, is_believed) in [(2, true), (3, false)] {
+    for (retired, is_believed) in [(0, true), (1, false), (3, false)] {
         let stage = Stage::new();
-        retire(&stage, retired).await;
+        if retired > 0 {
+            retire(&stage, retired).await;
+        }
         let balance = stage.shards.balance(ACCOUNT, 5);
         stage.script(move |_, message| {
             let ToReplica::Read { serial, .. } = message else { return None };
             Some(ToClient::Balance(*serial, balance.clone()))
         });
         assert_eq!(stage.client.balance(ACCOUNT).await.is_ok(), is_believed);
+        // A height that no correct replica has signed could keep every true answer out.
+        assert_eq!(stage.client.height(HOME), if retired < 3 { 5 } else { 0 });
     }
 }
 
@@ -182,4 +212,48 @@ async fn a_liar_cannot_lead_a_client_to_an_amendment_that_was_given_up() {
     stage.say(HOME.replica(1), ToClient::Amended(executed.clone()));
     pass(10).await;
     assert_eq!(stage.client.network().amendments_after(0), executed.amendments);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_questions_about_an_amendment_were_lost_too_soon_asks_again() {
+    let (stage, began) = (Stage::new(), tokio::time::Instant::now());
+    let (enactment, balance) = first_epoch(&stage, 0);
+    stage.script(move |_, message| match message {
+        ToReplica::Read { serial, .. } => Some(ToClient::Balance(*serial, balance.clone())),
+        ToReplica::Epoch(0) if began.elapsed().as_millis() > 100 => {
+            Some(ToClient::Amended(enactment.clone()))
+        }
+        _ => None,
+    });
+    assert_eq!(stage.client.balance(ACCOUNT).await.unwrap().height, 2);
+    assert!(began.elapsed().as_secs() < 3, "a liar is shunned for 10 s");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_missed_the_news_of_its_own_key_asks_for_it_and_signs_again() {
+    let (own, [new, recovery]) = (CooperativeId(0), [20, 21].map(key));
+    let credentials = Credentials { cooperatives: [(own, new.clone())].into(), auditor: None };
+    let stage = Stage::acting_for(credentials, Shards::new(16), Config::default(), 0);
+    let mut ledger = Ledger::genesis(stage.shards.network.clone(), HOME, None).unwrap();
+    execute(&stage, &mut ledger, founding(&stage, 0));
+    let keys =
+        Change::Keys { cooperative: own, key: key(22).public(), recovery: recovery.public() };
+    let motion = Amendment::after(ledger.network(), 0, vec![keys]);
+    let signed = Signed::by(motion, ledger.network(), &[key(7)]).unwrap();
+    let enactment = execute(&stage, &mut ledger, signed);
+    let rekey = Rekey::sign(ledger.network(), own, new.public(), 0, &recovery).unwrap();
+    let network = ledger.network().with_rekeys([&rekey]);
+
+    let _call = tokio::spawn(stage.client.submit(stage.transfer(&[0])));
+    pass(10).await;
+    let rekeys = network.rekeys().clone();
+    stage.script(move |_, message| match message {
+        ToReplica::Epoch(0) => Some(ToClient::Amended(enactment.clone())),
+        ToReplica::Rekeys(news) => news.answer(&rekeys).map(ToClient::Rekeys),
+        _ => None,
+    });
+    // That is too soon for a new attempt.
+    let heard = stage.heard_after(1_000).await;
+    let mut frames = heard.0.iter().flat_map(|it| frames_in(&it.1));
+    assert!(frames.any(|it| it.check(&network, HOME).is_ok()));
 }
