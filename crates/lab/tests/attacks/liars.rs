@@ -160,6 +160,7 @@ async fn attack_17_leaders_dawdle_propose_nothing_and_censor() {
     let lies = [Lie::Dawdle, Lie::EmptyBlocks, Lie::CensorCooperative, Lie::CensorStream];
     // These dawdle for longer than a quick shard waits, and may be benched before they have told every lie.
     Arena::with_lies(&lies).await.serve_everyone().await;
+    withstand(&[Lie::Dawdle]).await;
     serve_until_told(with_sparing_liars(&lies).await, &lies).await;
 }
 
