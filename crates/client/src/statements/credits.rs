@@ -13,9 +13,6 @@ use crate::Error;
 /// The longest that it takes.
 const PATIENCE: Duration = Duration::from_secs(8);
 
-/// How far the payee's shard's clock may have been behind the payer's.
-const CLOCK_LAG_MS: u64 = 86_400_000;
-
 const PAGE_ENTRIES: usize = 256;
 
 impl<C: Copies> Statements<C> {
@@ -36,7 +33,8 @@ impl<C: Copies> Statements<C> {
             }
             self.client.pulse(shard).await?;
             match among(from_ms..u64::MAX).await? {
-                None => among(from_ms.saturating_sub(CLOCK_LAG_MS)..from_ms).await,
+                // The payee's shard's date may have been behind the payer's by any amount.
+                None => among(0..from_ms).await,
                 found => Ok(found),
             }
         };
