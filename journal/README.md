@@ -332,6 +332,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H22. A power cut during a long write kept a gateway from ever starting again](bug-h22-torn-journal.md) | Fixed |
 | [H23. A replica died of a disk that had room again](bug-h23-room-again.md) | Fixed |
 | [H24. Slow clocks can hold a shard's date back after an outage](bug-h24-slow-clocks.md) | Open |
+| [H31. Replicas that have missed two changes of seat may never catch up](bug-h31-left-behind-two-terms.md) | Open |
 | [H27. Alerts did not fire when they should](bug-h27-silent-alerts.md) | Fixed |
 | [S1. Whoever coordinated a deployment could take six of a shard's keys](bug-s1-coordinator-takes-a-shard.md) | Fixed |
 | [S2. `join` skipped the plan if the manifest was already in the folder](bug-s2-join-skips-the-plan.md) | Fixed |
@@ -398,6 +399,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [The figures and known issues of the first release](runs/the-first-release.md) | Record |
 | [The promises, checked from outside, commit by commit](runs/the-outside-check.md) | Record |
 | [Sweeps of the simulator on format 2, with lapses and amendments](runs/sweeps-of-format-2.md) | Record |
+| [Sweeps with the new engine, changes of seat, returns and reservations](runs/sweeps-with-seats.md) | Record |
 | [What the fixes cost, in turn with `a315713`](runs/what-the-fixes-cost.md) | Record |
 | [A machine for each replica](runs/a-machine-for-each-replica.md) | Record |
 | [Through 400 gateways, in turn with `1a76bef`](runs/four-hundred-gateways.md) | Record |
