@@ -1,6 +1,6 @@
 # H31. Replicas that have missed two changes of seat may never catch up
 
-**This is open, and its cause is not known.** `tallyport-lab sim --amendments --seed 944417` fails at `ea61109e`. The marked test is `replicas_that_missed_two_terms_catch_up_though_their_shard_needs_them`, in [simulator.rs](../crates/lab/tests/simulator.rs).
+**This is open.** `tallyport-lab sim --amendments --seed 944417` fails at `ea61109e`. The marked test is `replicas_that_missed_two_terms_catch_up_though_their_shard_needs_them`, in [simulator.rs](../crates/lab/tests/simulator.rs).
 
 | Simulated time | Shard 0 |
 |---|---|
@@ -11,3 +11,17 @@
 | 81 s | The run is ended, with no block after height 25 |
 
 No check of safety failed.
+
+## The cause
+
+This comes from the trace and the code, and no fix has confirmed it. A replica that catches up refuses a certificate with three retired signers, and it counts them by the latest epoch that it has heard of.
+The other shards had reached epoch 7, which retires seats 3 to 6, while shard 0 had only begun epoch 4. So the shard's true tip counted as forgeable, and no later block could be made without the replicas that refused it.
+
+It takes three changes of one shard's seats beyond that shard's last final block. Waiting for each change to take effect before passing the next avoids it.
+
+## What could be tried
+
+Neither was built. The refusal guards against stolen retired keys, so it cannot simply go.
+
+- Believe such a header once three present holders of seats have sent it, as a client does.
+- Have `amend submit` hold a `Seat` back until the shard has a final block in its latest term. That would also ease [T32](bug-t32-seats-in-a-row.md).

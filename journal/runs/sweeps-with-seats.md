@@ -1,6 +1,6 @@
 # Sweeps with the new engine, changes of seat, returns and reservations
 
-Of 2,986 runs, 10 failed. 2,650 of the runs had amendments, against a goal of 5,000 that a busy machine did not reach.
+Of 3,126 runs, 10 failed. 2,790 of the runs had amendments, against a goal of 5,000 that a busy machine did not reach.
 None showed a lost transfer, a double payment or a fork. **Two showed a wrong answer, which is fixed, and one showed a halt.**
 
 Each row is `tallyport-lab sim FLAGS --seed FIRST --seeds COUNT`. A seed replays only at its own commit. 20 seeds were run at two commits.
@@ -28,7 +28,7 @@ Each row is `tallyport-lab sim FLAGS --seed FIRST --seeds COUNT`. A seed replays
 | `eb31f55a` | `--reservations` | 964000 | 40 |  |
 | `eb31f55a` | `--gateways --returns` | 965000 | 30 | 965013, 965021 |
 | `eb31f55a` | `--in-turn` | 966000 | 16 |  |
-| `ea61109e` | `--amendments` | 944000 | 420 | 944417 |
+| `ea61109e` | `--amendments` | 944000 | 560 | 944417 |
 
 ## The failures
 
