@@ -2,6 +2,63 @@
 
 [promise-list.md](../../docs/promise-list.md) numbers the promises, and [outside-check](../../outside-check/README.md) is the recorder and the judge that check them today.
 
+## Checked with the new engine, returns and reservations
+
+The consensus engine and the slices had been rewritten. The check gained rules for P94 to P102, 35 doctorings and four scenarios, written from the documents and `/openapi.json` without reading the product's code.
+**No run lost a transfer, paid twice or gave a wrong answer.**
+
+Two runs went at once, at the lowest priority, on a machine of 32 cores whose load average was about 50 to 170. So the waits say little of an idle machine.
+Build A is a release build of `d69b6198`, and B one of `8d2075af`, both without link-time optimization. The longest wait leaves out the recorder's stalls.
+
+| Scenario | Build | Seed | Commits | Lost disks | Longest wait | Verdict |
+|---|---|--:|--:|--:|--:|---|
+| `liar-and-disks` | A | 9401 | 16,224 | 19 | 1.8 s | Held |
+| `mayhem` | A | 9402 | 17,948 | 12 | 2.2 s | Held |
+| `colluders` | A | 9403 | 20,710 | 0 | 2.6 s | Void: stalls |
+| `blackout` | A | 9404 | 20,729 | 42 | 5.4 s | Held |
+| `power` | A | 9405 | 18,683 | 11 | 3.0 s | Held |
+| `upgrade` | A | 9406 | 8,149 | 21 | 3.6 s | P22 and P23, by the check's fault: entries of 0.1.0 lack the new fields. The same record held once that was corrected |
+| `liars` | A | 9407 | 16,561 | 0 | 4.2 s | Held |
+| `three-old-disks` | A | 9408 | 5,241 | 6 | 1.0 s | Held |
+| `in-turn-liar` | A | 9409 | 10,963 | 19 | 2.0 s | Held |
+| `handover` | A | 9410 | 22,200 | 0 | 1.2 s | Held |
+| `disks` | A | 9411 | 16,405 | 53 | 0.5 s | Held |
+| `droppers` | A | 9412 | 8,419 | 0 | 1.4 s | Held |
+| `hiders` | A | 9413 | 11,075 | 0 | 1.4 s | Held |
+| `quorum` | A | 9414 | 19,421 | 13 | 4.0 s | Held |
+| `lapses-liars` | A | 9415 | 7,848 | 0 | 7.5 s | Held |
+| `amend-outages` | B | 9416 | 11,949 | 0 | 2.3 s | Held |
+| `partitions` | B | 9417 | 24,201 | 0 | 1.7 s | Void: stalls |
+| `resume` | B | 9418 | 1,082 | 0 | 4.5 s | Held |
+| `upgrade-amend` | B | 9419 | 11,724 | 15 | 5.0 s | Held |
+| `quiet` | B | 9420 | 2,469 | 0 | 1.8 s | Held |
+| `reserve-liars` | A | 9421 | 6,620 | 0 | 1.2 s | Held |
+| `reservations` | A | 9422 | 9,572 | 14 | 2.8 s | Held |
+| `seats-liars` | A | 9423 | 7,110 | 0 | 1.5 s | Held |
+| `seats` | B | 9424 | 7,030 | 15 | 2.9 s | Held |
+| `colluders` | B | 9425 | 21,409 | 0 | 7.8 s | Void: stalls |
+| `colluders` | B | 9425 | 22,121 | 0 | 2.6 s | Held |
+
+Seeds 9421 to 9423 had 3,463 returns that paid and 4,217 that were `not_returnable`. Of their reservations, 1,388 were accepted, 1,064 rejected and 1,884 expired, and 1,393 requests were aborted as `funds_held`.
+No caller in them heard of an expiry before its time, although the rule allows 3 s. `seats-liars` replaced 27 replicas and 13 cooperatives' keys in a minute.
+
+### A slow return beside two colluders
+
+In the first run of `colluders` on seed 9425, the recorder stalled on and off from 40 s to 64 s, and all three shards slowed with it. Shard 0 was also without a quorum from 51 s to 59 s.
+Cooperative 0 then had hardly an entry until 68.4 s, so that shard was still slow about 4 s after the stalls had ended. 22 waits were under 10 s only without the stalls, which made the run void.
+A guess, which was not tested: the views' timeouts had grown during the shortage, and the colluders used them up.
+
+### What the new rules cost, and what they leave out
+
+A record has a return, a reservation or an answer to one as the transfer that it stands for. So every older rule, such as those for keys, receipts and waits, judges them too.
+The self-test's first version failed in one of its first runs, because two older doctorings had removed a payment that had returns. They now leave such payments alone.
+
+The judge now checks each signature once, which pays for the further doctorings. `--quick` took 115 s before, in one run, and 111 and 117 s after. Its CPU time was 153 s before, and 159 and 173 s after.
+An earlier version took 110 s once, and 186 s while the machine stalled.
+
+Not judged: the window of 30 days, the limit of `records`, more notices than a gateway keeps, deadlines under wrong clocks, forgeries by five retired keys, and returns or reservations by the command or the Python client.
+No scenario has returns or reservations after an upgrade or a resume. The scenarios that the table lacks were not run.
+
 ## Checked with format 2
 
 The check gained eight scenarios for lapses, batches, amendments and the upgrade, and the promises P82 to P94. **No run lost a transfer, paid twice or gave a wrong answer. [Some lapses still come late](#late-lapses), which breaks P4.**
