@@ -19,9 +19,11 @@ The other shards had reached epoch 7, which retires seats 3 to 6, while shard 0 
 
 It takes three changes of one shard's seats beyond that shard's last final block. Waiting for each change to take effect before passing the next avoids it.
 
-## What could be tried
+## What was done
 
-Neither was built. The refusal guards against stolen retired keys, so it cannot simply go.
+The refusal guards against stolen retired keys, so it cannot simply go. `tallyport amend` now holds a `Seat` back until the shard has a final block in its latest term (`a_stalled_shard_gets_no_second_new_seat`).
+Replicas do not enforce that, so the halt is left for a council that submits by other means, as the simulator's does.
 
-- Believe such a header once three present holders of seats have sent it, as a client does.
-- Have `amend submit` hold a `Seat` back until the shard has a final block in its latest term. That would also ease [T32](bug-t32-seats-in-a-row.md).
+Believing such a header once three present holders have sent it, as a client does, was not built. In this seed only two present holders had it.
+
+The same refusal kept a resumed shard's empty replicas from taking the backup's state, all of whose signers are retired. The block that a resume names is now exempt.

@@ -3,10 +3,14 @@
 use std::fs;
 
 use rustix::process::Signal;
-use tallyport::{folder::NetworkFolder, ports::Ports};
+use tallyport::{
+    council::{Proposal, Proposed},
+    folder::NetworkFolder,
+    ports::Ports,
+};
 use tallyport_protocol::{
-    Certificate, Digest, Equivocation, QUORUM, REPLICAS, Receipt, ShardId, SignedVote, Vote,
-    VoteKind,
+    Amendment, Certificate, Change, Digest, Equivocation, QUORUM, REPLICAS, Receipt, SecretKey,
+    ShardId, Signed, SignedVote, Vote, VoteKind,
 };
 
 use crate::{
@@ -191,4 +195,32 @@ fn an_address_the_timing_and_the_rules_change_within_their_bounds() {
     replicas.restart(replica("0-1")).unwrap();
     all_vote_in_epoch(&scratch, 3);
     Caller::spending(&scratch, 1).pay("after", "1:0", "2:0", 1).is(200);
+}
+
+#[test]
+fn a_stalled_shard_gets_no_second_new_seat() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(TWO_SHARDS);
+    let submit = |changes: Vec<Change>| {
+        let network = folder(&scratch, "tallyport-dev").network().clone();
+        let unsigned = Signed::by_nobody(Amendment::after(&network, 0, changes));
+        let proposal = Proposal::new(Proposed::Amendment(unsigned), &network, Default::default());
+        proposal.write(&scratch.path("next.toml")).unwrap();
+        scratch.run("amend sign next.toml").exits(0);
+        scratch.run("amend submit next.toml --timeout 5")
+    };
+    let seats =
+        ["1-0", "1-1"].map(|it| (replica(it), SecretKey::generate(&mut rand::rng()).public()));
+    let ports = Ports::reserve(2).unwrap();
+    for (seat, key) in seats {
+        let address = format!("127.0.0.1:{}", ports.first() + u16::from(seat.index));
+        scratch.json(&format!("amend nominate {seat} --key {key} --address {address}"), 0);
+    }
+    for name in ["1-4", "1-5", "1-6"] {
+        scratch.replicas().kill(replica(name)).unwrap();
+    }
+    let [first, second] = seats.map(|(seat, key)| vec![Change::Seat { seat, key }]);
+    submit(first).exits(3).says("Shard 1 has not shown it yet");
+    submit(second).exits(3).says("no block since its last change of seat");
+    assert_eq!(folder(&scratch, "tallyport-dev").network().epoch(), 3);
 }

@@ -234,7 +234,9 @@ impl Synchronizer {
     ) -> Option<Sequel> {
         let download = self.downloads.current.get_mut(&peer)?;
         if download.certified.is_none() {
-            (!chunk.certified.is_forgeable(&host.network)).then_some(())?;
+            // All who signed the block that a resume names are retired, but the council vouches for it.
+            let is_named = host.network.resumed_from(&chunk.certified.header).is_some();
+            (is_named || !chunk.certified.is_forgeable(&host.network)).then_some(())?;
             chunk.certified.verify_in_term(&host.network, host.me.shard, rng).ok()?;
         }
         let Certified { header, certificate } = download.certified.get_or_insert(chunk.certified);
