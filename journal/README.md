@@ -395,6 +395,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 
 | Entry | Status |
 |---|---|
+| [Cost and faults in format 2, in turn with `02298fda`](runs/cost-and-faults-in-format-2.md) | Record |
 | [The main job in format 2, in turn with `02298fda`](runs/the-main-job-in-format-2.md) | Record |
 | [The figures and known issues of the first release](runs/the-first-release.md) | Record |
 | [The promises, checked from outside, commit by commit](runs/the-outside-check.md) | Record |

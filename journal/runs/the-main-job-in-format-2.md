@@ -1,6 +1,6 @@
 # The main job in format 2, in turn with `02298fda`
 
-The verdicts are of `428108a6`. [Later runs](#after-blocks-were-sized-by-their-time) change two of them: collusion with restarts is met, and 20 cores are missed.
+The verdicts are of `428108a6`. [Later runs](#after-blocks-were-sized-by-their-time) change two of them: collusion with restarts is met, and 20 cores are missed. [Those of `b6a0ac1f`](cost-and-faults-in-format-2.md) are newer than both.
 
 **Finding.** At 40 x 7 and 50,000 transfers a second, `428108a6` failed no transfer in 21 runs, of which 18 had faults. The first release, `02298fda`, failed 1.5 to 3.4% under `colluders-and-restarts`.
 **Four of the five bars for p99 are missed:** that of `liars` widely and in every run, and three others narrowly and in some runs. The checker found no violation in any run of either commit.
