@@ -53,3 +53,9 @@ Each row is one run, with a client that printed why it refused. Every refusal ca
 `./test.sh` now runs the suites of real networks after all the others. No test has changed, and a crowded shard that loses a leader still refuses a light load.
 
 That order also ends a smaller risk. Cargo replaces `target/debug/tallyport` for the first suite of that package, which used to be just as `attacks` was starting its first replicas.
+
+## A new shard's first leaders were benched
+
+`a_restart_waits_for_a_whole_shard_*` failed in one full run, and in 6 of 24 copies run at once. `deploy restart` named correct replicas as out, since they led no block for 5 s.
+Their logs showed why. A new shard's replicas begin to vote some tenths of a second apart, so the leaders of views 1 and 2 can lose their turns, and one lost turn benched them for 32 rotations.
+A turn that is lost in the first rotation now benches nobody by itself. A whole shard that restarts later was not examined.

@@ -111,3 +111,15 @@ For each seed, the runs of `02298fda` came first. Each commit used its own lab a
     scripts/measure gateways --seed SEED --seconds 10 --shards 16 --rate 20000 --gateways
 
 The one shard of `02298fda` had `--set least_legs_per_s=40000`.
+
+## After the changes to windows and seats
+
+`e2065f73` ran in turn with `b6a0ac1f`, on seeds 8701 to 8703, with nothing stolen. No transfer failed, and there was no violation.
+
+| Faults | Commit | p99, ms | Replicas' µs | Blocks a second |
+|---|---|---|---|---|
+| None | `e2065f73` | 165, 159, 200 | 359, 348, 362 | 16.6 to 16.7 |
+| `amendments` | `b6a0ac1f` | 820, 799, 711 | 448, 428, 438 | 10.2 to 11.3 |
+| | `e2065f73` | 713, 848, 738 | 433, 431, 436 | 10.6 to 10.9 |
+
+So [the fix for a newcomer's refused blocks](../replacing-a-replica.md), which halved p99 on six shards, gains nothing at full size. The bar is still missed, at 3.7 to 5.3 times the healthy p99.
