@@ -97,8 +97,7 @@ impl Reputation {
         for view in (header.parent_view + 1..header.view).take(REPLICAS) {
             let points = match failing {
                 _ if is_gone(leader(view) as u8) => POOR,
-                // In a shard's first rotation, a leader may have had its turn before it or a quorum could vote.
-                ..=FAULTS if view > REPLICAS as u64 => BAD,
+                ..=FAULTS => BAD,
                 _ => WASTE,
             };
             if failing <= REPLICAS / 2 && self.passed_over[leader(view)] < view {
