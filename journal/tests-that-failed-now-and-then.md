@@ -59,4 +59,5 @@ That order also ends a smaller risk. Cargo replaces `target/debug/tallyport` for
 `a_restart_waits_for_a_whole_shard_*` failed in one full run, and in 6 of 24 copies run at once. `deploy restart` named correct replicas as out, since they led no block for 5 s.
 Their logs showed why. A new shard's replicas begin to vote some tenths of a second apart, so the leaders of views 1 and 2 can lose their turns, and one lost turn benched them for 32 rotations.
 Sparing the first rotation (`4848873f`) made `liars_on_slow_disks_delay_no_transfer_*` fail, so it was undone. Such a leader still sits out for about 45 s of an idle shard, which is within the command's usual wait.
-The test gives the command only 1 s, so it now first waits until every replica has led.
+Having the test first wait until all had led (`56263b9a`) made it weaker, and it still failed once on an overloaded machine, so that was undone too.
+**This is open:** the test can fail where the machine is busy.

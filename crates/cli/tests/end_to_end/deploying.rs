@@ -58,9 +58,6 @@ fn every_replica_is_restarted_in_turn_while_transfers_commit() {
 fn a_restart_waits_for_a_whole_shard_and_a_replica_that_keeps_failing_is_tried_ever_later() {
     let deployment = Deployment::before("## Upgrading");
     deployment.wait_until_all_vote();
-    // A new shard may have benched its first leaders. This waits until all lead.
-    let restart = "tallyport deploy restart --dir $HOST";
-    deployment.on(FIRST, restart).exits(0);
     let (first, second) = (deployment.replicas(FIRST), deployment.replicas("127.0.1.2"));
     let (before, failing) = (first.pids(), second.folder().held()[0]);
     let settings = second.folder().replica_path(failing).join("replica.toml");
@@ -68,6 +65,7 @@ fn a_restart_waits_for_a_whole_shard_and_a_replica_that_keeps_failing_is_tried_e
     second.kill(failing).unwrap();
     eventually("the pause has doubled", || deployment.said("127.0.1.2").contains("in 400ms"));
 
+    let restart = "tallyport deploy restart --dir $HOST";
     let refused = deployment.on(FIRST, &format!("{restart} --timeout 1")).exits(1);
     refused.says(&format!("without {failing}"));
     assert_eq!(first.pids(), before);
