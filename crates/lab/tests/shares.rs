@@ -90,6 +90,22 @@ async fn parts_merge_into_the_run_that_one_player_would_have_had_and_only_if_the
 
 #[tokio::test]
 async fn players_with_gateways_collect_signatures_from_each_others() {
+    let report = play_through_gateways("--gateways").await;
+    assert_eq!(report["clients"], 4);
+    assert_eq!(report["gateways"]["receipts_verified"], report["transfers"]);
+}
+
+#[tokio::test]
+async fn players_pool_the_cooperatives_that_are_not_among_the_busiest() {
+    let report = play_through_gateways("--gateways --busiest 1").await;
+    assert_eq!((&report["clients"], &report["gateways"]["count"]), (&3.into(), &1.into()));
+    let [called, all] = [&report["gateways"]["receipts_verified"], &report["transfers"]]
+        .map(|count| count.as_u64().unwrap());
+    assert!((all / 4..all).contains(&called), "{called} of {all}");
+}
+
+/// Two players have four cooperatives, some of which pay together. None of their transfers may fail.
+async fn play_through_gateways(flags: &str) -> Value {
     let scratch = tempfile::tempdir().unwrap();
     let (path, size) = (scratch.path(), Size { shards: 2, cooperatives: 4, ..Size::default() });
     let [ports, doors] = [size.replicas(), 4].map(|count| Ports::reserve(count).unwrap());
@@ -101,7 +117,7 @@ async fn players_with_gateways_collect_signatures_from_each_others() {
     let start_at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + LEAD_S;
     let players = [0, 1].map(|index| {
         let traffic = format!("--workload clearing --rate 200 --seconds 3 --start-at {start_at}");
-        let gateways = format!("--gateways --gateway-port {}", doors.first());
+        let gateways = format!("{flags} --gateway-port {}", doors.first());
         let share = format!("--share {index}/2 --hosts 127.0.0.2,127.0.0.3 --out part-{index}");
         start(path, &format!("lab play --dir network {traffic} {gateways} {share}"))
     });
@@ -109,10 +125,10 @@ async fn players_with_gateways_collect_signatures_from_each_others() {
     finish(start(path, "lab merge --dir network --out out part-*"), 0);
     let report = fs::read_to_string(path.join("out/report.json")).unwrap();
     let report: Value = serde_json::from_str(&report).unwrap();
-    assert_eq!((&report["clients"], &report["failed_share"]), (&4.into(), &0.0.into()));
-    assert_eq!(report["gateways"]["receipts_verified"], report["transfers"]);
+    assert_eq!(report["failed_share"], 0.0);
     assert!(report["gateway_cpu_us_per_transfer"].as_f64() > Some(0.0), "{report}");
     let Evidence { trace, .. } = Evidence::read(&path.join("out")).unwrap();
     let mut transfers = (0..trace.operations().len() as u32).filter_map(|op| trace.transfer(op));
     assert!(transfers.any(|(_, transfer)| transfer.debits.len() > 1));
+    report
 }

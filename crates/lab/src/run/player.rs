@@ -72,7 +72,7 @@ impl Player {
     }
 
     /// Sends an operation at once, and returns the wait for its record.
-    fn send(&mut self, cue: Cue, clock: RunClock) -> impl Future<Output = Record> + use<> {
+    pub fn send(&mut self, cue: Cue, clock: RunClock) -> impl Future<Output = Record> + use<> {
         let record = move |sent_us| Record::new(cue.op, sent_us, clock.now_us(), Outcome::Unknown);
         if let Action::Read { account, .. } = cue.action {
             let sent_us = clock.now_us();

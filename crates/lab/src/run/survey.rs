@@ -30,7 +30,7 @@ const QUIET_TIMEOUT: Duration = Duration::from_secs(15);
 const QUIET_POLL: Duration = Duration::from_millis(250);
 
 /// How many shards are downloaded and checked at once.
-const SHARDS_AT_ONCE: usize = 20;
+const SHARDS_AT_ONCE: usize = 8;
 
 /// A client with the auditor's key that accepts no block older than `heights`.
 pub fn auditor(folder: &NetworkFolder, heights: Heights) -> Result<Client> {
@@ -54,10 +54,11 @@ pub async fn tips(client: &Client) -> Heights {
 
 /// The accounts of a network that has no traffic, and the heights that they are as of.
 pub async fn opening(folder: &NetworkFolder, auditor: &Client) -> Result<(Opening, Heights)> {
-    let survey = Survey::when_quiet(folder, tips(auditor).await).await?;
+    let survey = Survey::when_quiet(folder, tips(auditor).await, translate::start).await?;
     ensure!(survey.is_quiet, "the network has other traffic, so no run could be checked");
-    let starts = survey.accounts.into_iter().filter_map(translate::start);
-    Ok((Opening::Recorded(starts.collect()), survey.heights))
+    let mut starts = survey.rows;
+    starts.par_sort_unstable_by_key(|start| start.account);
+    Ok((Opening::Recorded(starts), survey.heights))
 }
 
 /// The balances after a history, or else the violation that they cannot be had.
@@ -71,34 +72,41 @@ pub async fn closing(
         heights.raise(ShardId(shard), height);
     }
     let mut verdict = Verdict::default();
-    let balances = match Survey::when_quiet(folder, heights).await {
-        Ok(survey) => survey.accounts.into_iter().map(translate::balance).collect(),
+    let row = |account| Some(translate::balance(account));
+    let mut balances = match Survey::when_quiet(folder, heights, row).await {
+        Ok(survey) => survey.rows,
         Err(error) => {
             verdict.add(Kind::Audit, format_args!("{error:#}"));
             Vec::new()
         }
     };
+    balances.par_sort_unstable_by_key(|balance| balance.account);
     (balances, verdict)
 }
 
 /// Every account, from states that match their certified roots and reconcile with each other.
-struct Survey {
+struct Survey<Row> {
     /// The blocks that it is as of.
     heights: Heights,
     /// Whether no transfer was undecided and no money in flight.
     is_quiet: bool,
-    /// Ascending.
-    accounts: Accounts,
+    /// In no order.
+    rows: Vec<Row>,
 }
 
-type Accounts = Vec<(AccountId, Account)>;
+/// What is kept of an account. Only one copy of half a billion fits in memory.
+type ToRow<Row> = fn((AccountId, Account)) -> Option<Row>;
 
-impl Survey {
+impl<Row: Send + 'static> Survey<Row> {
     /// Surveys the network from `heights` on, until it is quiet or has had long enough.
-    async fn when_quiet(folder: &NetworkFolder, mut heights: Heights) -> Result<Self> {
+    async fn when_quiet(
+        folder: &NetworkFolder,
+        mut heights: Heights,
+        row: ToRow<Row>,
+    ) -> Result<Self> {
         let deadline = Instant::now() + QUIET_TIMEOUT;
         loop {
-            let survey = Self::take(&auditor(folder, heights)?).await?;
+            let survey = Self::take(&auditor(folder, heights)?, row).await?;
             if survey.is_quiet || Instant::now() >= deadline {
                 return Ok(survey);
             }
@@ -107,26 +115,32 @@ impl Survey {
         }
     }
 
-    async fn take(client: &Client) -> Result<Self> {
+    async fn take(client: &Client, row: ToRow<Row>) -> Result<Self> {
         let network = Arc::clone(client.network());
-        let (mut positions, mut accounts) = (Vec::new(), Vec::new());
-        let downloads = stream::iter(network.shards()).map(|shard| download(client, shard));
+        let (mut positions, mut parts) = (Vec::new(), Vec::new());
+        let downloads = stream::iter(network.shards()).map(|shard| download(client, shard, row));
         let mut shards = downloads.buffer_unordered(SHARDS_AT_ONCE);
-        while let Some((position, mut more)) = shards.try_next().await? {
+        while let Some((position, part)) = shards.try_next().await? {
             positions.push(position);
-            accounts.append(&mut more);
+            parts.push(part);
         }
         let totals = audit::reconcile(&network, &positions)?;
-        accounts.par_sort_unstable_by_key(|&(id, _)| id);
+        let mut rows = Vec::with_capacity(parts.iter().map(Vec::len).sum());
+        parts.into_iter().for_each(|part| rows.extend(part));
         Ok(Self {
             heights: positions.iter().map(|position| (position.shard, position.height)).collect(),
             is_quiet: totals.in_flight == 0 && positions.iter().all(|p| p.undecided == 0),
-            accounts,
+            rows,
         })
     }
 }
 
-async fn download(client: &Client, shard: ShardId) -> Result<(Position, Accounts)> {
+async fn download<Row: Send + 'static>(
+    client: &Client,
+    shard: ShardId,
+    row: ToRow<Row>,
+) -> Result<(Position, Vec<Row>)> {
     let ledger = client.state(shard).await?;
-    spawn_blocking(move || Ok((ledger.position()?, ledger.accounts().collect()))).await?
+    spawn_blocking(move || Ok((ledger.position()?, ledger.accounts().filter_map(row).collect())))
+        .await?
 }

@@ -3,17 +3,16 @@
 use std::{net::Ipv4Addr, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use tallyport_protocol::CooperativeId;
 use tokio::time::{sleep, sleep_until, timeout_at};
 
 use super::{Recipe, Share, instant_of, playing::Dealt};
 use crate::{
     check::Verdict,
-    history::Record,
     run::{
         GatewayUsage, Sampling, Subject,
         clock::RunClock,
-        cues::{self, Cue},
-        gateways::{Caller, Calls, Directory, Fleet, Launcher},
+        gateways::{Caller, Calls, Cosigner, Directory, Fleet, Launcher},
         meter::{Meter, Usage},
     },
 };
@@ -35,6 +34,9 @@ pub struct Gateways {
     /// twenty seconds more before the start
     #[arg(long)]
     gateways: bool,
+    /// Give gateways only to this many of the busiest cooperatives. Each player pools its others in one client
+    #[arg(long, value_name = "N", requires = "gateways", conflicts_with = "build")]
+    busiest: Option<usize>,
     /// Each share's machine, in order, if they are not all this one. Gateways then take plain HTTP
     /// on every interface
     #[arg(long, value_name = "HOST,…", value_delimiter = ',', requires = "gateways")]
@@ -52,6 +54,11 @@ pub struct Gateways {
 impl Gateways {
     pub(super) fn are_used(&self) -> bool {
         self.gateways
+    }
+
+    /// The most that all players have together.
+    pub(super) fn count(&self) -> usize {
+        if self.gateways { self.busiest.unwrap_or(usize::MAX) } else { 0 }
     }
 
     pub(super) fn check(&self, Share { count, .. }: Share) -> Result<()> {
@@ -90,14 +97,19 @@ impl<'a> Host<'a> {
         let fleet = Fleet::at(&launcher, dealt.loads.keys().map(|&own| (own, port(own))))?;
 
         let mut directory = Directory::new();
-        for cooperative in 0..size.cooperatives {
+        for &cooperative in &dealt.served {
             let host = hosts.get(dealt.seating.host_of(cooperative)).map_or("127.0.0.1", |it| it);
             let address = launcher.address(cooperative, host, port(cooperative))?;
             directory.insert(cooperative, vec![address]);
         }
         directory.extend(fleet.directory());
-        let caller =
+        let mut caller =
             Caller::new(size, &directory, &dealt.loads, 1, receipts.stride(dealt.all), *calls)?;
+        if let Some(folder) = &subject.own {
+            let pooled = (0..size.cooperatives).filter(|it| !dealt.served.contains(it));
+            let keys = folder.credentials_of(pooled.map(CooperativeId))?;
+            caller = caller.with_cosigner(Cosigner { network: folder.network().clone(), keys });
+        }
 
         fleet.wait_ready().await?;
         let start = instant_of(recipe.start_at)?;
@@ -109,17 +121,20 @@ impl<'a> Host<'a> {
         Ok(Self { subject, fleet, caller, duration_us: (recipe.seconds * 1e6) as u64 })
     }
 
-    /// Plays the cues, reads the meters, and verifies the sample of receipts.
-    pub async fn play(
+    pub fn caller(&self) -> &Caller {
+        &self.caller
+    }
+
+    /// Sees the play through, reads the meters, and verifies the sample of receipts.
+    pub async fn attend(
         &self,
         clock: RunClock,
-        cues: impl Iterator<Item = Cue>,
-        keep: impl FnMut(Record),
+        playing: impl Future<Output = ()>,
         meter: &Meter<'_>,
     ) -> Result<(Usage, GatewayUsage, Verdict)> {
         let Self { subject, fleet, caller, duration_us } = self;
         let (first_cpu_s, end) = (fleet.cpu_s(), clock.instant(*duration_us));
-        cues::play(clock, cues, |cue| caller.perform(cue, clock), keep).await;
+        playing.await;
         sleep_until(end).await;
         let (usage, mut gateways, mut verdict) =
             (meter.read(), fleet.usage(first_cpu_s), Verdict::default());

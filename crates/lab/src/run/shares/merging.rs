@@ -94,7 +94,8 @@ pub async fn merge(subject: &Subject, merge: &Merge, progress: impl Fn(&str)) ->
         size,
         timing: subject.timing(),
         clock_error_ms: *clock_error_ms,
-        clients: gateways.map_or(players.len(), |gateways| gateways.count),
+        clients: players.iter().filter(|it| it.has_client).count()
+            + gateways.map_or(0, |it| it.count),
         gateways,
         verdict,
         replica_cpu_us_per_transfer: replica_cpu_s.map(per_transfer_us),

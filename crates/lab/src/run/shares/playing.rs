@@ -3,9 +3,15 @@
 //! Amounts depend on all earlier transfers, so each player has to draw the whole workload. It does
 //! that before the start, when the time costs nothing, and then reads its share back as it is due.
 
-use std::{collections::BTreeMap, fmt, path::Path};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    path::Path,
+};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::Either;
 use procfs::process::Process;
 use serde::{Deserialize, Serialize};
 use tallyport_client::{Client, Config};
@@ -24,13 +30,13 @@ use crate::{
     run::{
         GatewayUsage, Subject,
         clock::RunClock,
-        cues::Cue,
+        cues::{self, Cue},
         load::{DEADLINE, Seating},
         meter::{Meter, Usage},
         player::Player,
         survey,
     },
-    trace::Operation,
+    trace::Action,
 };
 
 /// How many of the first operations decide which player hosts which cooperatives.
@@ -45,6 +51,8 @@ pub struct Played {
     pub played: usize,
     /// How many the whole workload has.
     pub operations: usize,
+    /// Whether it pooled any cooperatives in a client of its own.
+    pub has_client: bool,
     /// The most memory that it had resident.
     pub rss_mb_max: f64,
     /// What it and its machine spent.
@@ -83,15 +91,15 @@ pub async fn play(
     gateways.check(share)?;
     progress("dealing");
     let heading = Heading { network, gateways: gateways.are_used(), size, recipe, share };
-    let (mut part, dealt) = deal(heading, out)?;
-    let own = dealt.loads.values().sum();
-    let hands = match gateways.are_used() {
-        true => {
-            progress(&format!("starting {} gateways", dealt.loads.len()));
-            Hands::Gateways(Host::start(subject, gateways, recipe, &dealt, out).await?.into())
-        }
-        false => Hands::Client(connect(subject, &dealt).await?.into()),
-    };
+    let (mut part, dealt) = deal(heading, gateways.count(), out)?;
+    let (own, mut pool, mut host) = (dealt.own, None, None);
+    if !dealt.pooled.is_empty() {
+        pool = Some(connect(subject, &dealt.pooled).await?);
+    }
+    if !dealt.loads.is_empty() {
+        progress(&format!("starting {} gateways", dealt.loads.len()));
+        host = Some(Host::start(subject, gateways, recipe, &dealt, out).await?);
+    }
     let start = instant_of(recipe.start_at)?;
     progress(&format!("playing {own} operations from the start"));
     sleep_until(start).await;
@@ -103,13 +111,20 @@ pub async fn play(
         Ok(()) => played += 1,
         Err(error) => failure = Some(error),
     };
-    let (usage, gateways, verdict) = match hands {
-        Hands::Client(player) => {
-            player.play(clock, cues, keep).await;
+    let send = |cue: Cue| match &host {
+        Some(host) if dealt.loads.contains_key(&performer(&cue.action)) => {
+            Either::Left(host.caller().perform(cue, clock))
+        }
+        _ => Either::Right(pool.as_mut().expect("the rest are pooled").send(cue, clock)),
+    };
+    let playing = cues::play(clock, cues, send, keep);
+    let (usage, gateways, verdict) = match &host {
+        None => {
+            playing.await;
             (meter.read(), None, Verdict::default())
         }
-        Hands::Gateways(host) => {
-            let (usage, gateways, verdict) = host.play(clock, cues, keep, &meter).await?;
+        Some(host) => {
+            let (usage, gateways, verdict) = host.attend(clock, playing, &meter).await?;
             (usage, Some(gateways), verdict)
         }
     };
@@ -117,23 +132,18 @@ pub async fn play(
     ensure!(played == own, "cannot read the operations back from {}", out.display());
 
     let rss_mb_max = Process::myself()?.status()?.vmhwm.unwrap_or(0) as f64 * 1024.0 / 1e6;
-    let operations = dealt.all;
-    let ending = Played { share, played, operations, rss_mb_max, usage, gateways, verdict };
+    let (operations, has_client) = (dealt.all, pool.is_some());
+    let ending =
+        Played { share, played, operations, has_client, rss_mb_max, usage, gateways, verdict };
     part.append(Line::Ending(Box::new(ending.clone())))?;
     part.flush().map(|()| ending)
 }
 
-/// What a player plays through.
-enum Hands<'a> {
-    Client(Box<Player>),
-    Gateways(Box<Host<'a>>),
-}
-
-/// One client for all of a share's cooperatives.
-async fn connect(subject: &Subject, dealt: &Dealt) -> Result<Player> {
+/// One client for all of these cooperatives.
+async fn connect(subject: &Subject, cooperatives: &[u32]) -> Result<Player> {
     let folder = subject.own.as_ref().context("another build is played only through gateways")?;
     let keys = folder.credentials_of((0..subject.size()?.cooperatives).map(CooperativeId))?;
-    let own = folder.credentials_of(dealt.loads.keys().copied().map(CooperativeId))?;
+    let own = folder.credentials_of(cooperatives.iter().copied().map(CooperativeId))?;
     // No read may be from before the opening balances.
     let scout = Client::connect(folder.network().clone(), own.clone(), Config::default())?;
     let config =
@@ -148,30 +158,46 @@ async fn connect(subject: &Subject, dealt: &Dealt) -> Result<Player> {
 pub struct Dealt {
     /// How many operations there are.
     pub all: usize,
+    /// How many of them are this player's.
+    own: usize,
     pub seating: Seating,
-    /// This player's cooperatives, and how many operations each has.
+    /// The cooperatives that have gateways, with any player.
+    pub served: BTreeSet<u32>,
+    /// Those that are this player's, and how many operations each has.
     pub loads: BTreeMap<u32, usize>,
+    /// This player's other cooperatives.
+    pooled: Vec<u32>,
 }
 
-fn deal(heading: Heading, out: &Path) -> Result<(Writer, Dealt)> {
+fn performer(action: &Action) -> u32 {
+    action.cooperative().unwrap_or(0)
+}
+
+/// The busiest cooperatives get the `gateways`.
+fn deal(heading: Heading, gateways: usize, out: &Path) -> Result<(Writer, Dealt)> {
     let Heading { size, recipe: Recipe { workload, rate, seconds, seed, .. }, share, .. } = heading;
     let operations = || workload.operations(size, rate, 1.0, seconds, seed);
-    let performer = |operation: &Operation| operation.action.cooperative().unwrap_or(0);
-    let sample = operations()?.take(SAMPLE).map(|operation| performer(&operation));
+    let sample = operations()?.take(SAMPLE).map(|operation| performer(&operation.action));
     let seating = Seating::new(&size, share.count.into(), sample);
     let is_own = |&cooperative: &u32| seating.host_of(cooperative) == usize::from(share.index);
-    let loads = BTreeMap::from_iter((0..size.cooperatives).filter(is_own).map(|own| (own, 0)));
-    ensure!(!loads.is_empty(), "there are too few busy cooperatives for {} players", share.count);
+    let mut pooled = Vec::from_iter((0..size.cooperatives).filter(is_own));
+    ensure!(!pooled.is_empty(), "there are too few busy cooperatives for {} players", share.count);
 
     let mut part = Writer::create(out)?;
     part.append(Line::Heading(Box::new(heading)))?;
-    let mut dealt = Dealt { all: 0, seating, loads };
+    let mut counts = vec![0; size.cooperatives as usize];
     for (op, operation) in (0..).zip(operations()?) {
-        dealt.all += 1;
-        if let Some(load) = dealt.loads.get_mut(&performer(&operation)) {
-            *load += 1;
+        let cooperative = performer(&operation.action);
+        counts[cooperative as usize] += 1;
+        if is_own(&cooperative) {
             part.append(Line::Dealt(op, operation))?;
         }
     }
-    Ok((part, dealt))
+    let count = |cooperative: u32| counts[cooperative as usize];
+    let mut busiest_first = Vec::from_iter(0..size.cooperatives);
+    busiest_first.sort_by_key(|&it| Reverse(count(it)));
+    let served = BTreeSet::from_iter(busiest_first.into_iter().take(gateways));
+    let own = pooled.iter().copied().map(count).sum();
+    let loads = pooled.extract_if(.., |it| served.contains(it)).map(|it| (it, count(it))).collect();
+    Ok((part, Dealt { all: counts.iter().sum(), own, seating, served, loads, pooled }))
 }

@@ -24,7 +24,7 @@ pub struct Merged {
     pub timing: Option<Timing>,
     /// How far apart the checker allowed the players' clocks to be.
     pub clock_error_ms: u32,
-    /// How many clients shared the load: the players, or else their gateways.
+    /// How many clients shared the load: the players' own, and their gateways.
     pub clients: usize,
     /// What all the gateways spent, if there were any.
     pub gateways: Option<GatewayUsage>,
