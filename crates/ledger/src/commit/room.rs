@@ -66,7 +66,7 @@ impl Room {
                 return Self::Enough;
             }
             room = if stream.keeps_up(rules) && waiting.has_room(signed, rules) {
-                room.max(stream.window().room(network, home, submitter, weight))
+                room.max(stream.window().room(network, (home, streams), submitter, weight))
             } else {
                 Self::None
             };
@@ -170,13 +170,18 @@ impl Window {
     fn room(
         &self,
         network: &Network,
-        home: ShardId,
+        (home, streams): (ShardId, &[Stream]),
         submitter: CooperativeId,
         weight: u32,
     ) -> Room {
         let (rules, homes) = (network.rules(), network.shards().len() as u32 - 1);
-        let base = rules.block_weight / (8 * homes.min(8));
-        let size = base.saturating_add(self.earned).min(rules.stream_weight / 2);
+        let base = rules.block_weight / (8 * homes.min(8)) * tallyport_protocol::knob!("TP_BASE", 1);
+        let size_with = |earned| base.saturating_add(earned).min(rules.stream_weight / 2);
+        if self.used < size_with(self.earned) {
+            return Room::Enough;
+        }
+        let lent = streams.iter().map(|it| it.window().earned / tallyport_protocol::knob!("TP_LEND", u32::MAX));
+        let size = size_with(self.earned.max(lent.fold(0, u32::saturating_add)));
         if self.used < size {
             return Room::Enough;
         }
@@ -220,7 +225,8 @@ impl Turns {
 impl Execution<'_> {
     /// Whether the stream to a shard has room for a credit of one leg that the ledger sends by itself.
     pub(super) fn has_room_for_credit(&self, submitter: CooperativeId, shard: ShardId) -> bool {
-        self.books.streams[shard.index()].window().room(self.network, self.shard, submitter, 2)
+        let streams = &self.books.streams;
+        streams[shard.index()].window().room(self.network, (self.shard, streams), submitter, 2)
             == Room::Enough
     }
 
@@ -229,7 +235,7 @@ impl Execution<'_> {
         let (submitter, Books { streams, turns, .. }) =
             (signed.request.key.submitter, &mut self.books);
         let is_taken = |&(shard, _): &(ShardId, u32)| {
-            streams[shard.index()].window().room(self.network, self.shard, submitter, u32::MAX)
+            streams[shard.index()].window().room(self.network, (self.shard, streams), submitter, u32::MAX)
                 == Room::Taken
         };
         if demands(self.network, self.shard, signed, self.now_ms).iter().any(is_taken) {
