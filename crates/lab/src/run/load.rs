@@ -208,27 +208,33 @@ fn busiest_second_of_one(trace: &Trace) -> usize {
 
 /// Which client hosts which cooperatives.
 pub struct Seating {
-    /// Each group's client. A cooperative's group is its number modulo the count of groups.
+    /// Each cooperative's client.
     hosts: Vec<usize>,
 }
 
 impl Seating {
     /// Spreads the operations that these cooperatives perform. The busiest group goes first, to
-    /// whoever has least.
+    /// whoever has least. A group is a shard's cooperatives, but for any that has the load of two clients by itself.
     pub fn new(size: &Size, clients: usize, performers: impl Iterator<Item = u32>) -> Self {
-        let groups =
-            if clients <= size.shards.into() { size.shards.into() } else { size.cooperatives };
-        let mut loads = vec![0; groups as usize];
-        performers.for_each(|cooperative| loads[(cooperative % groups) as usize] += 1);
+        let (shards, mut own) = (usize::from(size.shards), vec![0; size.cooperatives as usize]);
+        performers.for_each(|cooperative| own[(cooperative % size.cooperatives) as usize] += 1);
+        let giant = 2 * own.iter().sum::<usize>() / clients;
+        let group = |cooperative: usize| match clients > shards || own[cooperative] > giant {
+            true => shards + cooperative,
+            false => cooperative % shards,
+        };
+        let mut loads = BTreeMap::<usize, usize>::new();
+        own.iter().enumerate().for_each(|(it, load)| *loads.entry(group(it)).or_default() += load);
 
-        let mut busiest_first = Vec::from_iter(0..loads.len());
-        busiest_first.sort_by_key(|&group| Reverse(loads[group]));
-        let (mut totals, mut hosts) = (vec![0; clients.min(loads.len())], vec![0; loads.len()]);
-        for group in busiest_first {
-            hosts[group] = (0..totals.len()).min_by_key(|&client| totals[client]).unwrap_or(0);
-            totals[hosts[group]] += loads[group];
+        let mut busiest_first = Vec::from_iter(loads);
+        busiest_first.sort_by_key(|&(_, load)| Reverse(load));
+        let (mut totals, mut hosts) = (vec![0; clients.min(own.len())], BTreeMap::new());
+        for (group, load) in busiest_first {
+            let host = (0..totals.len()).min_by_key(|&client| totals[client]).unwrap_or(0);
+            totals[host] += load;
+            hosts.insert(group, host);
         }
-        Self { hosts }
+        Self { hosts: (0..own.len()).map(|it| hosts[&group(it)]).collect() }
     }
 
     pub fn host_of(&self, cooperative: u32) -> usize {
