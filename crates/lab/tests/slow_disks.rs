@@ -37,7 +37,13 @@ fn assert_joint_transfers_are_in_time(trouble: Trouble) {
 
 #[track_caller]
 fn assert_in_time_with_syncs_of(fsync_us: u32, trouble: Trouble, seed: u64) {
-    let geography = Geography { round_trip_ms: 20, sites: 4, fsync_us, block_interval_ms: None };
+    let geography = Geography {
+        round_trip_ms: 20,
+        sites: 4,
+        regions: false,
+        fsync_us,
+        block_interval_ms: None,
+    };
     let Timed { latency_ms, reasons, .. } = play(&joint_transfers(), geography, trouble, seed);
     let explained =
         reasons.iter().filter(|(reason, _)| !reason.is_decline()).map(|(_, count)| count);
@@ -75,7 +81,13 @@ fn no_transfer_is_refused_or_aborted_as_unavailable_while_every_shard_has_its_qu
     let trace = Workload::Clearing.generate(size(2, 8), 150.0, 40.0, 201).unwrap();
     let cases = [(None, 200_000), (Some(Faults::LeaderChurn), 100_000)];
     let ends = cases.map(|(faults, fsync_us)| {
-        let geography = Geography { round_trip_ms: 0, sites: 1, fsync_us, block_interval_ms: None };
+        let geography = Geography {
+            round_trip_ms: 0,
+            sites: 1,
+            regions: false,
+            fsync_us,
+            block_interval_ms: None,
+        };
         let timed = play(&trace, geography, Trouble { faults, ..Trouble::default() }, 201);
         (timed.latency_ms.failed, timed.reasons)
     });
@@ -87,8 +99,13 @@ fn no_transfer_is_refused_or_aborted_as_unavailable_while_every_shard_has_its_qu
 fn so_it_is_on_other_seeds_while_leaders_fail() {
     for seed in 202..=204 {
         let trace = Workload::Clearing.generate(size(2, 8), 150.0, 40.0, seed).unwrap();
-        let geography =
-            Geography { round_trip_ms: 0, sites: 1, fsync_us: 100_000, block_interval_ms: None };
+        let geography = Geography {
+            round_trip_ms: 0,
+            sites: 1,
+            regions: false,
+            fsync_us: 100_000,
+            block_interval_ms: None,
+        };
         let trouble = Trouble { faults: Some(Faults::LeaderChurn), ..Trouble::default() };
         let Timed { latency_ms, reasons, .. } = play(&trace, geography, trouble, seed);
         let is_kept = latency_ms.failed == 0 && latency_ms.max < Some(10_000.0);
@@ -99,8 +116,13 @@ fn so_it_is_on_other_seeds_while_leaders_fail() {
 #[test]
 fn nor_is_one_at_four_times_that_rate() {
     let trace = Workload::Clearing.generate(size(2, 8), 600.0, 10.0, 201).unwrap();
-    let geography =
-        Geography { round_trip_ms: 0, sites: 1, fsync_us: 200_000, block_interval_ms: None };
+    let geography = Geography {
+        round_trip_ms: 0,
+        sites: 1,
+        regions: false,
+        fsync_us: 200_000,
+        block_interval_ms: None,
+    };
     let Timed { latency_ms, reasons, .. } = play(&trace, geography, Trouble::default(), 201);
     assert_eq!(latency_ms.failed, 0, "{reasons:?}");
 }

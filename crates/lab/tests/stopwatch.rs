@@ -27,7 +27,13 @@ fn timed_with(conditions: Conditions, round_trip_ms: u16, seconds: f64) -> Timed
         opening_balance: 1_000_000,
     };
     let trace = Workload::Clearing.generate(size, 150.0, seconds, 1).unwrap();
-    let geography = Geography { round_trip_ms, sites: 4, fsync_us: 1_000, block_interval_ms: None };
+    let geography = Geography {
+        round_trip_ms,
+        sites: 4,
+        regions: false,
+        fsync_us: 1_000,
+        block_interval_ms: None,
+    };
     time_under(conditions, geography, &trace, 1).unwrap()
 }
 
@@ -100,8 +106,13 @@ fn leaders_of_empty_or_late_blocks_lose_their_turns_and_nobody_else_does() {
     let size =
         Size { shards: 1, cooperatives: 4, accounts_per_cooperative: 50, opening_balance: 1 << 30 };
     let trace = Workload::Clearing.generate(size, 600.0, 4.0, 1).unwrap();
-    let geography =
-        Geography { round_trip_ms: 20, sites: 4, fsync_us: 1_000, block_interval_ms: None };
+    let geography = Geography {
+        round_trip_ms: 20,
+        sites: 4,
+        regions: false,
+        fsync_us: 1_000,
+        block_interval_ms: None,
+    };
     let liars = Vec::from_iter(Faults::Colluders.liars(1, 1).into_keys().map(|(_, index)| index));
     for strategy in [Strategy::Swallow, Strategy::Dawdle] {
         let (faults, strategies) = (Some(Faults::Colluders), vec![strategy]);
@@ -122,8 +133,13 @@ fn under_steady_load_work_goes_straight_to_its_proposer_in_one_frame_a_block() {
         opening_balance: 1_000_000,
     };
     let trace = Workload::Clearing.generate(size, 1_000.0, 2.0, 1).unwrap();
-    let geography =
-        Geography { round_trip_ms: 20, sites: 4, fsync_us: 1_000, block_interval_ms: None };
+    let geography = Geography {
+        round_trip_ms: 20,
+        sites: 4,
+        regions: false,
+        fsync_us: 1_000,
+        block_interval_ms: None,
+    };
     let conditions = Conditions { run_up_us: 1_000_000, ..Conditions::default() };
     let timed = time_under(conditions, geography, &trace, 1).unwrap();
     let count = |class, kind| timed.costs.frames[&class].get(kind).map_or(0, |it| it.count);

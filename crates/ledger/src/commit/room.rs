@@ -175,12 +175,15 @@ impl Window {
         weight: u32,
     ) -> Room {
         let (rules, homes) = (network.rules(), network.shards().len() as u32 - 1);
-        let base = rules.block_weight / (8 * homes.min(8)) * tallyport_protocol::knob!("TP_BASE", 1);
+        let base =
+            rules.block_weight / (8 * homes.min(8)) * tallyport_protocol::knob!("TP_BASE", 1);
         let size_with = |earned| base.saturating_add(earned).min(rules.stream_weight / 2);
         if self.used < size_with(self.earned) {
             return Room::Enough;
         }
-        let lent = streams.iter().map(|it| it.window().earned / tallyport_protocol::knob!("TP_LEND", u32::MAX));
+        let lent = streams
+            .iter()
+            .map(|it| it.window().earned / tallyport_protocol::knob!("TP_LEND", u32::MAX));
         let size = size_with(self.earned.max(lent.fold(0, u32::saturating_add)));
         if self.used < size {
             return Room::Enough;
@@ -235,8 +238,12 @@ impl Execution<'_> {
         let (submitter, Books { streams, turns, .. }) =
             (signed.request.key.submitter, &mut self.books);
         let is_taken = |&(shard, _): &(ShardId, u32)| {
-            streams[shard.index()].window().room(self.network, (self.shard, streams), submitter, u32::MAX)
-                == Room::Taken
+            streams[shard.index()].window().room(
+                self.network,
+                (self.shard, streams),
+                submitter,
+                u32::MAX,
+            ) == Room::Taken
         };
         if demands(self.network, self.shard, signed, self.now_ms).iter().any(is_taken) {
             turns.0.retain(|&other| other != submitter);

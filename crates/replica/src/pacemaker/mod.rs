@@ -118,7 +118,12 @@ impl Pacemaker {
 
     /// Whether a block is so large that waiting would not make its child any cheaper.
     pub fn is_full(&self, weight: u32) -> bool {
-        fullness_percent(weight, self.room().min(self.proposal_weight).min(tallyport_protocol::knob!("TP_FULL", AMPLE_ROOM))) == 100
+        fullness_percent(
+            weight,
+            self.room()
+                .min(self.proposal_weight)
+                .min(tallyport_protocol::knob!("TP_FULL", AMPLE_ROOM)),
+        ) == 100
     }
 
     /// Notes how long another leader's block took to execute here.

@@ -8,9 +8,13 @@
 //! wait, which counts in their latency and shows as the load generator's own lag.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::RefCell,
     collections::{BTreeMap, HashMap},
     pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
@@ -118,9 +122,11 @@ pub struct Caller {
 /// A cooperative whose operations this caller performs.
 struct Hosted {
     room: Semaphore,
-    /// The highest block that any of its gateways has named in [`SEEN`].
-    seen: Cell<u64>,
+    seen: Seen,
 }
+
+/// The highest block that any of a cooperative's gateways has named in [`SEEN`].
+pub type Seen = Arc<AtomicU64>;
 
 impl Caller {
     /// One of `callers` in this process, for cooperatives that have these numbers of operations.
@@ -139,7 +145,7 @@ impl Caller {
         let hosted = loads.iter().filter(|(cooperative, _)| directory.contains_key(cooperative));
         let hosted = hosted.map(|(&cooperative, load)| {
             let room = Semaphore::new(MIN_ROOM + spare * load / total);
-            (cooperative, Hosted { room, seen: Cell::default() })
+            (cooperative, Hosted { room, seen: Seen::default() })
         });
         let doors = directory.iter().map(|(&cooperative, addresses)| {
             let open = |address| Ok(Door::new(address)?.with(calls));
@@ -159,6 +165,12 @@ impl Caller {
     /// The same caller, with a way to sign for co-payers that are not in its directory.
     pub fn with_cosigner(self, cosigner: Cosigner) -> Self {
         Self { cosigner: Some(cosigner), ..self }
+    }
+
+    /// The same caller, as one of several threads of its only cooperative.
+    pub fn sharing(mut self, seen: &Seen) -> Self {
+        self.hosted.values_mut().for_each(|hosted| hosted.seen = seen.clone());
+        self
     }
 
     /// The doors to a cooperative's gateways.
@@ -212,7 +224,7 @@ impl Caller {
         let door = &doors[gateway];
         let ending = match action {
             Action::Read { account, .. } => {
-                let seen = (doors.len() > 1).then(|| hosted.seen.get());
+                let seen = (doors.len() > 1).then(|| hosted.seen.load(SeqCst));
                 self.read(door, account, seen, deadline).await
             }
             Action::Transfer(transfer) => {
@@ -342,7 +354,7 @@ impl Caller {
     fn note_seen(&self, cooperative: u32, reply: &Response<Bytes>) {
         let height = reply.headers().get(SEEN).and_then(|text| text.to_str().ok()?.parse().ok());
         if let Some((hosted, height)) = self.hosted.get(&cooperative).zip(height) {
-            hosted.seen.update(|seen| seen.max(height));
+            hosted.seen.fetch_max(height, SeqCst);
         }
     }
 

@@ -20,6 +20,7 @@ pub async fn ask(door: &Door, proposal: &Proposal) -> Option<Value> {
 }
 
 /// Signs for the co-payers that have no gateway.
+#[derive(Clone)]
 pub struct Cosigner {
     pub network: Arc<Network>,
     pub keys: Credentials,

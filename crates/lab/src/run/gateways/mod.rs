@@ -23,7 +23,7 @@ mod process;
 mod receipts;
 
 pub use self::{
-    caller::{Caller, Findings, Manner},
+    caller::{Caller, Findings, Manner, Seen},
     consent::Cosigner,
     door::{Calls, Directory, Door},
     feed::Feed,

@@ -3,16 +3,19 @@
 use std::{net::Ipv4Addr, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use futures::{FutureExt, future::LocalBoxFuture};
 use tallyport_protocol::CooperativeId;
 use tokio::time::{sleep, sleep_until, timeout_at};
 
-use super::{Recipe, Share, instant_of, playing::Dealt};
+use super::{Recipe, Share, desk::Desk, instant_of, playing::Dealt};
 use crate::{
     check::Verdict,
+    history::Record,
     run::{
         GatewayUsage, Sampling, Subject,
         clock::RunClock,
-        gateways::{Caller, Calls, Cosigner, Directory, Fleet, Launcher},
+        cues::Cue,
+        gateways::{Caller, Calls, Cosigner, Directory, Fleet, Launcher, Seen},
         meter::{Meter, Usage},
     },
 };
@@ -37,6 +40,9 @@ pub struct Gateways {
     /// Give gateways only to this many of the busiest cooperatives. Each player pools its others in one client
     #[arg(long, value_name = "N", requires = "gateways", conflicts_with = "build")]
     busiest: Option<usize>,
+    /// Give a cooperative that has a player to itself this many gateways, each called by a thread of its own
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=16))]
+    giant_gateways: u8,
     /// Each share's machine, in order, if they are not all this one. Gateways then take plain HTTP
     /// on every interface
     #[arg(long, value_name = "HOST,…", value_delimiter = ',', requires = "gateways")]
@@ -73,6 +79,8 @@ pub struct Host<'a> {
     subject: &'a Subject,
     fleet: Fleet,
     caller: Caller,
+    /// The callers of a giant's other gateways.
+    desks: Vec<Desk>,
     duration_us: u64,
 }
 
@@ -80,21 +88,25 @@ impl<'a> Host<'a> {
     /// Starts them in a folder beside the part, and returns shortly before the start, when they are warm.
     pub async fn start(
         subject: &'a Subject,
-        Gateways { hosts, gateway_port, calls, receipts, .. }: &Gateways,
+        Gateways { hosts, giant_gateways, gateway_port, calls, receipts, .. }: &Gateways,
         recipe: Recipe,
         dealt: &Dealt,
         part: &Path,
     ) -> Result<Self> {
         let size = subject.size()?;
-        let has_ports = u32::from(*gateway_port) + size.cooperatives <= u16::MAX.into();
-        ensure!(has_ports, "there are not {} ports from {gateway_port} on", size.cooperatives);
+        let copies = if dealt.is_of_one() { u32::from(*giant_gateways) } else { 1 };
+        let ports = size.cooperatives.saturating_mul(copies);
+        let has_ports = ports <= (u16::MAX - gateway_port).into();
+        ensure!(has_ports, "there are not {ports} ports from {gateway_port} on");
         let port = |cooperative: u32| gateway_port + cooperative as u16;
         let ip = if hosts.is_empty() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
         // Its name does not begin with the part's, so that `part-*` is still only parts.
         let name = part.file_name().context("the part has no name")?.display();
         let root = part.with_file_name(format!("gateways-of-{name}"));
         let launcher = Launcher { subject, root, ip: ip.into() };
-        let fleet = Fleet::at(&launcher, dealt.loads.keys().map(|&own| (own, port(own))))?;
+        let places =
+            |&own: &u32| (0..copies).map(move |it| (own, port(own + it * size.cooperatives)));
+        let fleet = Fleet::at(&launcher, dealt.loads.keys().flat_map(places))?;
 
         let mut directory = Directory::new();
         for &cooperative in &dealt.served {
@@ -103,13 +115,22 @@ impl<'a> Host<'a> {
             directory.insert(cooperative, vec![address]);
         }
         directory.extend(fleet.directory());
-        let mut caller =
-            Caller::new(size, &directory, &dealt.loads, 1, receipts.stride(dealt.all), *calls)?;
+        let mut cosigner = None;
         if let Some(folder) = &subject.own {
             let pooled = (0..size.cooperatives).filter(|it| !dealt.served.contains(it));
             let keys = folder.credentials_of(pooled.map(CooperativeId))?;
-            caller = caller.with_cosigner(Cosigner { network: folder.network().clone(), keys });
+            cosigner = Some(Cosigner { network: folder.network().clone(), keys });
         }
+        let (stride, seen) = (receipts.stride(dealt.all), Seen::default());
+        let new_caller = || {
+            let caller =
+                Caller::new(size, &directory, &dealt.loads, copies as usize, stride, *calls)?;
+            let caller = cosigner.iter().cloned().fold(caller, Caller::with_cosigner);
+            anyhow::Ok(if copies > 1 { caller.sharing(&seen) } else { caller })
+        };
+        let caller = new_caller()?;
+        let desks = (1..copies as usize).map(|gateway| Desk::open(new_caller()?, gateway));
+        let desks = desks.collect::<Result<_>>()?;
 
         fleet.wait_ready().await?;
         let start = instant_of(recipe.start_at)?;
@@ -118,11 +139,15 @@ impl<'a> Host<'a> {
         warmed.context(
             "not every gateway answered before the start: check --hosts and --start-at",
         )??;
-        Ok(Self { subject, fleet, caller, duration_us: (recipe.seconds * 1e6) as u64 })
+        Ok(Self { subject, fleet, caller, desks, duration_us: (recipe.seconds * 1e6) as u64 })
     }
 
-    pub fn caller(&self) -> &Caller {
-        &self.caller
+    /// Performs an operation. A giant's go to each of its gateways in turn.
+    pub fn perform(&self, cue: Cue, clock: RunClock) -> LocalBoxFuture<'_, Record> {
+        match self.desks.get(cue.op as usize % (self.desks.len() + 1)) {
+            Some(desk) => desk.perform(cue, clock).boxed_local(),
+            None => self.caller.perform(cue, clock).boxed_local(),
+        }
     }
 
     /// Sees the play through, reads the meters, and verifies the sample of receipts.
@@ -132,14 +157,18 @@ impl<'a> Host<'a> {
         playing: impl Future<Output = ()>,
         meter: &Meter<'_>,
     ) -> Result<(Usage, GatewayUsage, Verdict)> {
-        let Self { subject, fleet, caller, duration_us } = self;
+        let Self { subject, fleet, caller, desks, duration_us } = self;
         let (first_cpu_s, end) = (fleet.cpu_s(), clock.instant(*duration_us));
         playing.await;
         sleep_until(end).await;
         let (usage, mut gateways, mut verdict) =
             (meter.read(), fleet.usage(first_cpu_s), Verdict::default());
         sleep(TAIL).await;
-        fleet.review(subject, caller.findings(), &mut gateways, &mut verdict).await?;
+        let mut findings = caller.findings();
+        for desk in desks {
+            findings.merge(desk.findings().await);
+        }
+        fleet.review(subject, findings, &mut gateways, &mut verdict).await?;
         sleep_until(end + LINGERING).await;
         Ok((usage, gateways, verdict))
     }

@@ -14,6 +14,7 @@
 //! A cooperative has only one player, so what it saw and when is by one clock. Where the checker
 //! compares two players' times, it allows for the most that their clocks may differ.
 
+mod desk;
 mod hosting;
 mod merging;
 mod part;

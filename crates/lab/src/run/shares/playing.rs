@@ -113,7 +113,7 @@ pub async fn play(
     };
     let send = |cue: Cue| match &host {
         Some(host) if dealt.loads.contains_key(&performer(&cue.action)) => {
-            Either::Left(host.caller().perform(cue, clock))
+            Either::Left(host.perform(cue, clock))
         }
         _ => Either::Right(pool.as_mut().expect("the rest are pooled").send(cue, clock)),
     };
@@ -167,6 +167,13 @@ pub struct Dealt {
     pub loads: BTreeMap<u32, usize>,
     /// This player's other cooperatives.
     pooled: Vec<u32>,
+}
+
+impl Dealt {
+    /// Whether this player has only one cooperative.
+    pub fn is_of_one(&self) -> bool {
+        self.loads.len() + self.pooled.len() == 1
+    }
 }
 
 fn performer(action: &Action) -> u32 {

@@ -8,7 +8,7 @@
 //!
 //! | File | Is about |
 //! |---|---|
-//! | `sites` | The network: a few sites, all equally far apart |
+//! | `sites` | The network: a few sites, and the distances between them |
 //! | `connections` | What faults do to TCP |
 //! | `trouble` | Which faults there are |
 //! | `fleet` | The replicas that suffer them |
@@ -80,8 +80,11 @@ pub struct Geography {
     #[arg(long, value_name = "MS", default_value_t = 20)]
     pub round_trip_ms: u16,
     /// How many sites share the replicas and the cooperatives
-    #[arg(long, value_name = "N", default_value_t = 4)]
+    #[arg(long, value_name = "N", default_value_t = 4, default_value_if("regions", "true", "7"))]
     pub sites: u8,
+    /// Have seven sites in four regions, 10 to 70 ms apart. The round trip is then only what the manifest declares
+    #[arg(long, conflicts_with = "sites")]
+    pub regions: bool,
     /// How long a write and its fsync take together
     #[arg(long, value_name = "US", default_value_t = 1_000)]
     pub fsync_us: u32,
@@ -348,7 +351,8 @@ impl Scene<'_> {
 
 impl fmt::Display for Timed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Geography { round_trip_ms, sites, .. } = self.geography;
+        let Geography { round_trip_ms, sites, regions, .. } = self.geography;
+        let round_trip_ms = if regions { "10 to 70".to_owned() } else { round_trip_ms.to_string() };
         let Latency { count, failed, p50, p99, p999, max } = self.latency_ms;
         writeln!(
             f,

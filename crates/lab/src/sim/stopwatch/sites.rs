@@ -4,7 +4,11 @@
 //! distances, so two queues in order of sending are also in order of arrival. A frame is held up or
 //! lost only by a fault, in the ways that [`connections`](super::connections) describes.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -27,6 +31,10 @@ use crate::sim::{
 /// How long a frame takes within a site.
 const NEAR: Duration = Duration::from_micros(100);
 
+/// The round trips between a country's regions. Each but the last has two sites.
+const REGIONS_MS: [[u16; 4]; 4] =
+    [[10, 30, 70, 50], [30, 10, 40, 30], [70, 40, 10, 40], [50, 30, 40, 10]];
+
 /// How many events may wait for a process.
 const QUEUE: usize = 1 << 20;
 
@@ -47,7 +55,9 @@ pub struct State {
 pub struct Wires {
     time: Time,
     near: Lane,
-    far: Lane,
+    /// By their round trips.
+    far: BTreeMap<u16, Lane>,
+    geography: Geography,
     pub plugs: BTreeMap<Peer, Plug>,
     pub sightings: Sightings,
     pub meter: Meter,
@@ -98,14 +108,24 @@ impl Lane {
     }
 }
 
+impl Geography {
+    /// The round trip between two different sites.
+    fn between_ms(&self, a: usize, b: usize) -> u16 {
+        if self.regions { REGIONS_MS[a / 2][b / 2] } else { self.round_trip_ms }
+    }
+}
+
 impl Sites {
     pub fn start(time: &Time, geography: Geography, network: Arc<Network>) -> Self {
-        let crossing = Duration::from_millis(geography.round_trip_ms.into()) / 2;
+        let sites = || 0..usize::from(geography.sites);
+        let distances = sites().flat_map(|a| sites().map(move |b| geography.between_ms(a, b)));
+        let lane = |ms: u16| Lane::start(time, (Duration::from_millis(ms.into()) / 2).max(NEAR));
         let shards = network.shards().len();
         let wires = Wires {
             time: time.clone(),
             near: Lane::start(time, NEAR),
-            far: Lane::start(time, crossing.max(NEAR)),
+            far: BTreeSet::from_iter(distances).into_iter().map(|ms| (ms, lane(ms))).collect(),
+            geography,
             plugs: BTreeMap::new(),
             sightings: Sightings::new(network),
             meter: Meter::default(),
@@ -167,7 +187,8 @@ impl Wires {
     }
 
     fn lane(&self, from: Peer, to: Peer) -> &Lane {
-        if self.plugs[&from].site == self.plugs[&to].site { &self.near } else { &self.far }
+        let [a, b] = [from, to].map(|it| self.plugs[&it].site);
+        if a == b { &self.near } else { &self.far[&self.geography.between_ms(a, b)] }
     }
 }
 
