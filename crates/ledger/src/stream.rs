@@ -179,6 +179,11 @@ impl Stream {
         self.counts.silence_ms < rules.silence_limit_ms.into()
     }
 
+    /// Whether it acknowledges so soon that it can have no long queue.
+    pub fn is_prompt(&self, rules: &Rules) -> bool {
+        self.counts.silence_ms < (rules.silence_limit_ms / 4).into()
+    }
+
     /// Whether it has been silent for so much longer that a new transfer is aborted, and not left to wait.
     pub fn is_gone(&self, rules: &Rules) -> bool {
         let overdue_ms = self.counts.silence_ms.checked_sub(rules.silence_limit_ms.into());

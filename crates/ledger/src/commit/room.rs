@@ -6,6 +6,8 @@
 //! What has started cannot lapse, so each stream has a [`Window`]: the weight of credits, prepares and draws that may
 //! be unacknowledged. That is a fixed base, plus what the other shard has acknowledged in about the last half second. So all
 //! that homes may send a shard is about a second of its real speed, and a window nearly doubles in a round trip while it keeps up.
+//! That is too slow when a home's traffic swings from one shard to another. So the window to a shard that
+//! [answers promptly](Stream::is_prompt) also *borrows* what home's other streams have earned.
 //!
 //! | A stream has room | For |
 //! |---|---|
@@ -33,6 +35,9 @@ const HORIZON_MS: u64 = 500;
 
 /// Or for this many of the other shard's views, if they take longer. Slow blocks are no queue, and a round trip takes up to four.
 const HORIZON_VIEWS: u64 = 5;
+
+/// A window borrows at most this many times its own size. A slow shard that has just caught up is sent all of that at once.
+const MOST_BORROWED: u32 = 3;
 
 /// The room that a transfer finds, from the most to the least.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,7 +71,7 @@ impl Room {
                 return Self::Enough;
             }
             room = if stream.keeps_up(rules) && waiting.has_room(signed, rules) {
-                room.max(stream.window().room(network, (home, streams), submitter, weight))
+                room.max(Self::in_stream(network, (home, streams), shard, submitter, weight))
             } else {
                 Self::None
             };
@@ -166,36 +171,42 @@ impl Window {
     pub fn earnings(&self) -> impl BorshSerialize {
         (self.earned, self.earned_ms, self.earned_view)
     }
+}
 
-    fn room(
-        &self,
+impl Room {
+    /// The room in one of home's streams for a message of this weight.
+    fn in_stream(
         network: &Network,
         (home, streams): (ShardId, &[Stream]),
+        shard: ShardId,
         submitter: CooperativeId,
         weight: u32,
-    ) -> Room {
+    ) -> Self {
         let (rules, homes) = (network.rules(), network.shards().len() as u32 - 1);
-        let base =
-            rules.block_weight / (8 * homes.min(8)) * tallyport_protocol::knob!("TP_BASE", 1);
-        let size_with = |earned| base.saturating_add(earned).min(rules.stream_weight / 2);
-        if self.used < size_with(self.earned) {
-            return Room::Enough;
+        let (stream, base) = (
+            &streams[shard.index()],
+            rules.block_weight / (8 * homes.min(8)) * tallyport_protocol::knob!("TP_BASE", 1),
+        );
+        let (window, most) = (stream.window(), rules.stream_weight / 2);
+        let mut size = base.saturating_add(window.earned).min(most);
+        if size <= window.used && stream.is_prompt(rules) {
+            let all = streams.iter().map(|it| it.window().earned).fold(0, u32::saturating_add);
+            size = (size
+                + (all - window.earned)
+                    .min(tallyport_protocol::knob!("TP_LOAN", MOST_BORROWED) * size))
+            .min(most);
         }
-        let lent = streams
-            .iter()
-            .map(|it| it.window().earned / tallyport_protocol::knob!("TP_LEND", u32::MAX));
-        let size = size_with(self.earned.max(lent.fold(0, u32::saturating_add)));
-        if self.used < size {
+        if window.used < size {
             return Room::Enough;
         }
         let reserves = (size / 4).max(base).min(rules.stream_weight / 8);
         let reserve = reserves / network.residents(home).len() as u32;
-        if self.by_submitter.of(submitter).saturating_add(weight) <= reserve {
+        if window.by_submitter.of(submitter).saturating_add(weight) <= reserve {
             return Room::Enough;
         }
         // Without a turn, neither the transfer that overfills the window nor the reserves reach this.
         let top = (size + reserves + Batch::MAX_WEIGHT).min(rules.stream_weight);
-        match (self.used < top, weight > reserve) {
+        match (window.used < top, weight > reserve) {
             (true, false) => Room::Spare,
             (true, true) => Room::InTurn,
             (false, true) => Room::Taken,
@@ -229,8 +240,7 @@ impl Execution<'_> {
     /// Whether the stream to a shard has room for a credit of one leg that the ledger sends by itself.
     pub(super) fn has_room_for_credit(&self, submitter: CooperativeId, shard: ShardId) -> bool {
         let streams = &self.books.streams;
-        streams[shard.index()].window().room(self.network, (self.shard, streams), submitter, 2)
-            == Room::Enough
+        Room::in_stream(self.network, (self.shard, streams), shard, submitter, 2) == Room::Enough
     }
 
     /// Sends the submitter of a transfer that has started to the back of the line, if there is no room for another.
@@ -238,12 +248,8 @@ impl Execution<'_> {
         let (submitter, Books { streams, turns, .. }) =
             (signed.request.key.submitter, &mut self.books);
         let is_taken = |&(shard, _): &(ShardId, u32)| {
-            streams[shard.index()].window().room(
-                self.network,
-                (self.shard, streams),
-                submitter,
-                u32::MAX,
-            ) == Room::Taken
+            Room::in_stream(self.network, (self.shard, streams), shard, submitter, u32::MAX)
+                == Room::Taken
         };
         if demands(self.network, self.shard, signed, self.now_ms).iter().any(is_taken) {
             turns.0.retain(|&other| other != submitter);
