@@ -1,10 +1,13 @@
 //! A caller on a thread of its own. One thread makes only about 40,000 calls a second.
 
-use std::thread;
+use std::{rc::Rc, thread};
 
 use anyhow::Result;
-use futures::{FutureExt, StreamExt, channel::mpsc};
-use tokio::sync::oneshot;
+use futures::{
+    FutureExt, StreamExt,
+    channel::{mpsc, oneshot},
+};
+use tokio::task::{LocalSet, spawn_local};
 
 use crate::{
     history::Record,
@@ -27,16 +30,25 @@ enum Errand {
 impl Desk {
     /// Starts a thread that calls this one of each cooperative's gateways.
     pub fn open(caller: Caller, gateway: usize) -> Result<Self> {
-        let ((sender, errands), runtime) = (mpsc::unbounded(), new_runtime()?);
+        let ((sender, mut errands), runtime) = (mpsc::unbounded(), new_runtime()?);
         let manner = Manner { gateway, ..Manner::USUAL };
-        thread::Builder::new().name("caller".to_owned()).spawn(move || {
-            runtime.block_on(errands.for_each_concurrent(None, async |errand| match errand {
-                Errand::Perform(cue, clock, reply) => {
-                    _ = reply.send(caller.perform_as(manner, cue, clock).await);
-                }
-                Errand::Report(reply) => _ = reply.send(caller.findings()),
-            }));
-        })?;
+        // Each call is a task. Within one task, tokio would let 128 go on and have all others polled in vain.
+        let serve = async move || {
+            let caller = Rc::new(caller);
+            while let Some(errand) = errands.next().await {
+                let caller = caller.clone();
+                spawn_local(async move {
+                    match errand {
+                        Errand::Perform(cue, clock, reply) => {
+                            _ = reply.send(caller.perform_as(manner, cue, clock).await);
+                        }
+                        Errand::Report(reply) => _ = reply.send(caller.findings()),
+                    }
+                });
+            }
+        };
+        let run = move || LocalSet::new().block_on(&runtime, serve());
+        thread::Builder::new().name("caller".to_owned()).spawn(run)?;
         Ok(Self(sender))
     }
 

@@ -79,7 +79,7 @@ pub struct Host<'a> {
     subject: &'a Subject,
     fleet: Fleet,
     caller: Caller,
-    /// The callers of a giant's other gateways.
+    /// The callers of a giant's gateways, if it has several.
     desks: Vec<Desk>,
     duration_us: u64,
 }
@@ -129,7 +129,9 @@ impl<'a> Host<'a> {
             anyhow::Ok(if copies > 1 { caller.sharing(&seen) } else { caller })
         };
         let caller = new_caller()?;
-        let desks = (1..copies as usize).map(|gateway| Desk::open(new_caller()?, gateway));
+        let desks = (0..copies as usize)
+            .filter(|_| copies > 1)
+            .map(|gateway| Desk::open(new_caller()?, gateway));
         let desks = desks.collect::<Result<_>>()?;
 
         fleet.wait_ready().await?;
@@ -144,8 +146,8 @@ impl<'a> Host<'a> {
 
     /// Performs an operation. A giant's go to each of its gateways in turn.
     pub fn perform(&self, cue: Cue, clock: RunClock) -> LocalBoxFuture<'_, Record> {
-        match self.desks.get(cue.op as usize % (self.desks.len() + 1)) {
-            Some(desk) => desk.perform(cue, clock).boxed_local(),
+        match (cue.op as usize).checked_rem(self.desks.len()) {
+            Some(turn) => self.desks[turn].perform(cue, clock).boxed_local(),
             None => self.caller.perform(cue, clock).boxed_local(),
         }
     }
