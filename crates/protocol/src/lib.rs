@@ -160,13 +160,3 @@ pub const FAULTS: usize = 2;
 
 /// Signatures in a certificate: 2f + 1.
 pub const QUORUM: usize = REPLICAS - FAULTS;
-
-/// A number from the environment, for an experiment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static IT: std::sync::LazyLock<Option<u32>> =
-            std::sync::LazyLock::new(|| std::env::var($name).ok().and_then(|it| it.parse().ok()));
-        IT.unwrap_or($default)
-    }};
-}

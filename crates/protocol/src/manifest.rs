@@ -258,8 +258,7 @@ impl Timing {
         let (local, round_trip_ms) = (Self::local(shards), u32::from(round_trip_ms));
         let is_distant = round_trip_ms >= DISTANT_MS;
         let work_ms = if is_distant { WORK_MS } else { 0 };
-        let block_interval_ms =
-            crate::knob!("TP_INTERVAL", local.block_interval_ms.max(2 * round_trip_ms + work_ms));
+        let block_interval_ms = local.block_interval_ms.max(2 * round_trip_ms + work_ms);
         let heartbeat_ms = local.heartbeat_ms.max(block_interval_ms);
         let slack_ms = local.leader_timeout_ms - local.heartbeat_ms + round_trip_ms;
         Self {
@@ -269,11 +268,7 @@ impl Timing {
             round_trip_ms,
             voting: if is_distant { Voting::Broadcast } else { Voting::ThroughLeader },
             in_step: is_distant,
-            send_ahead_ms: if round_trip_ms < DISTANT_MS {
-                0
-            } else {
-                crate::knob!("TP_AHEAD", SEND_AHEAD_MS)
-            },
+            send_ahead_ms: if round_trip_ms < DISTANT_MS { 0 } else { SEND_AHEAD_MS },
             read_ahead_ms: if is_distant { READ_AHEAD_MS } else { 0 },
             ..local
         }

@@ -37,7 +37,7 @@ const HORIZON_MS: u64 = 500;
 const HORIZON_VIEWS: u64 = 5;
 
 /// A window borrows at most this many times its own size. A slow shard that has just caught up is sent all of that at once.
-const MOST_BORROWED: u32 = 3;
+const MOST_BORROWED: u32 = 7;
 
 /// The room that a transfer finds, from the most to the least.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -183,18 +183,12 @@ impl Room {
         weight: u32,
     ) -> Self {
         let (rules, homes) = (network.rules(), network.shards().len() as u32 - 1);
-        let (stream, base) = (
-            &streams[shard.index()],
-            rules.block_weight / (8 * homes.min(8)) * tallyport_protocol::knob!("TP_BASE", 1),
-        );
+        let (stream, base) = (&streams[shard.index()], rules.block_weight / (8 * homes.min(8)));
         let (window, most) = (stream.window(), rules.stream_weight / 2);
         let mut size = base.saturating_add(window.earned).min(most);
         if size <= window.used && stream.is_prompt(rules) {
             let all = streams.iter().map(|it| it.window().earned).fold(0, u32::saturating_add);
-            size = (size
-                + (all - window.earned)
-                    .min(tallyport_protocol::knob!("TP_LOAN", MOST_BORROWED) * size))
-            .min(most);
+            size = (size + (all - window.earned).min(MOST_BORROWED * size)).min(most);
         }
         if window.used < size {
             return Room::Enough;

@@ -230,7 +230,7 @@ impl Default for Limits {
             history_bytes: 256 << 20,
             unarchived_bytes: 64 << 30,
             scrub_bytes_per_s: 256 << 10,
-            queue_weight: 32_768,
+            queue_weight: 98_304,
             proposal_weight: 32_768,
         }
     }

@@ -75,9 +75,7 @@ pub(crate) struct Filling<'a> {
 impl Mempool {
     pub fn new(host: &Host) -> Self {
         Self {
-            queues: Queues::new(
-                host.limits.queue_weight * tallyport_protocol::knob!("TP_QUEUE", 1),
-            ),
+            queues: Queues::new(host.limits.queue_weight),
             inbox: Inbox::default(),
             steps: steps::Steps::new(host.network.clone()),
             previews: Default::default(),

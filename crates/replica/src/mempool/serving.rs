@@ -18,8 +18,7 @@ use super::{Via, queues::first_id};
 /// time since its parent. Without it one flood would fill every block, and have them follow each other without a pause.
 /// The room follows the shard's speed, so a slow shard gives only the least.
 pub(super) fn share(room: u32, since_ms: u64) -> u32 {
-    let most =
-        room.saturating_sub(tallyport_protocol::knob!("TP_KEPT", KEPT_FOR_OTHERS)).max(LEAST_SHARE);
+    let most = room.saturating_sub(KEPT_FOR_OTHERS).max(LEAST_SHARE);
     since_ms.saturating_mul(SHARE_PER_MS).clamp(LEAST_SHARE.into(), most.into()) as u32
 }
 

@@ -50,10 +50,7 @@ impl Mempool {
         self.screen(host, Via::Client, &mut frames, rng);
         let mut submitted = Submitted { wasted: sent - items(&frames), ..Submitted::default() };
         let (proposers, now) = (schedule.better_proposers(), host.clock.elapsed());
-        let (turn, mut copies) = (
-            schedule.turn_weight().min(tallyport_protocol::knob!("TP_BACKLOG", BACKLOG)),
-            Vec::new(),
-        );
+        let (turn, mut copies) = (schedule.turn_weight().min(BACKLOG), Vec::new());
         let is_lagging = !schedule.pace().leeway().is_zero();
         for frame in frames {
             let (count, before) = (frame.requests().count(), submitted.old.len());

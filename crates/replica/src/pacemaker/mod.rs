@@ -116,14 +116,11 @@ impl Pacemaker {
         room.clamp(LEAST_ROOM, self.network.rules().block_weight)
     }
 
-    /// Whether a block is so large that waiting would not make its child any cheaper.
+    /// Whether a block is so large that waiting would not make its child any cheaper. Senders at a
+    /// distance aim at the timetable, so there only a want of room is worth leaving it.
     pub fn is_full(&self, weight: u32) -> bool {
-        fullness_percent(
-            weight,
-            self.room()
-                .min(self.proposal_weight)
-                .min(tallyport_protocol::knob!("TP_FULL", AMPLE_ROOM)),
-        ) == 100
+        let ample = if self.network.timing().in_step { u32::MAX } else { AMPLE_ROOM };
+        fullness_percent(weight, self.room().min(self.proposal_weight).min(ample)) == 100
     }
 
     /// Notes how long another leader's block took to execute here.
