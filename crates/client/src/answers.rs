@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_protocol::{
     Account, Backdated, BalanceProof, Decision, DecisionProof, Entry, Era, ExtractProof, Finality,
-    Holds, Outcome, Receipt, Request, ShardId, ShardProof,
+    Holds, Outcome, Receipt, Request, Resident, ShardId, ShardProof,
 };
 
 /// A verified [`ShardProof`] that shares its headers with the block's other decisions.
@@ -81,6 +81,12 @@ pub struct Balance {
     pub height: u64,
     /// The proof.
     pub proof: BalanceProof,
+}
+
+/// What a [`ListingProof`](tallyport_protocol::ListingProof) proves.
+pub(crate) struct Listing {
+    pub resident: Resident,
+    pub accounts: Vec<(u64, Account)>,
 }
 
 /// Some of a cooperative's debits and credits.

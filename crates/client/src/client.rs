@@ -9,8 +9,9 @@ use std::{
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use tallyport_net::{Credentials, Events, Links, Setbacks, tcp};
 use tallyport_protocol::{
-    AccountId, Action, Certified, CooperativeId, Few, LiveNetwork, Malformed, Network, Receipt,
-    ReplicaId, Request, RequestKey, SecretKey, ShardId, Signature, SignedRequest, wire::Status,
+    AccountId, Action, Certified, CooperativeId, Digest, Few, LiveNetwork, Malformed, Network,
+    Receipt, ReplicaId, Request, RequestKey, SecretKey, ShardId, Signature, SignedRequest,
+    wire::Status,
 };
 use tokio::{
     runtime::Handle,
@@ -19,6 +20,7 @@ use tokio::{
 
 use crate::{
     Balance, Clock, Config, Decided, Error, Heights, TokioClock,
+    answers::Listing,
     clock::Moment,
     core::{Answer, Core, Submission},
     driver::{Driver, Shared},
@@ -347,6 +349,25 @@ impl Client {
             self.readable(account.cooperative)
                 .map(|shard| (shard, self.start(|core, now| core.read(now, shard, account)))),
         )
+    }
+
+    /// The same for a cooperative's next accounts from `first` on.
+    pub(crate) async fn list(&self, first: AccountId) -> Result<Listing, Error> {
+        let shard = self.readable(first.cooperative)?;
+        answered(Ok((shard, self.start(|core, now| core.list(now, shard, first))))).await
+    }
+
+    /// A cooperative's decided requests that have these ids and digests, in any order. Only home is asked, and for no proof.
+    pub(crate) async fn requests(
+        &self,
+        submitter: CooperativeId,
+        wanted: BTreeMap<RequestKey, Digest>,
+    ) -> Result<Vec<Request>, Error> {
+        if wanted.is_empty() {
+            return Ok(Vec::new());
+        }
+        let home = self.readable(submitter)?;
+        answered(Ok((home, self.start(|core, now| core.requests(now, home, wanted))))).await
     }
 
     /// Asks one replica how it is doing, and waits two seconds at most. The tip, its streams and the

@@ -84,6 +84,9 @@ pub enum Error {
         /// The oldest cursor that is likely to work. It is the replicas' word, and it moves on.
         resume_after: u64,
     },
+    /// The answer about a period would be beyond a limit.
+    #[error("{0}, so ask for a shorter period")]
+    TooLarge(String),
     /// The shards' certified states do not add up.
     #[error("the audit failed: {0}")]
     Audit(#[from] AuditError),

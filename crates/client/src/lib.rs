@@ -81,6 +81,9 @@ pub use heights::Heights;
 pub use key::{IdempotencyKey, KeyError};
 pub use pulse::{PULSE_PATIENCE, Pulse, PulseWatch};
 pub use reservations::Reservations;
-pub use statements::{Copies, Page, Selection, Shelf, Statements};
+pub use statements::{
+    Balances, Copies, Flow, ListedAccount, MatrixRow, Page, Period, PeriodStatement, Positions,
+    Selection, Shelf, Statements, Walk,
+};
 pub use tallyport_net::{Clock, Credentials, TokioClock, unix_ms};
 pub use wrong_clock::WrongClock;

@@ -31,8 +31,8 @@ use std::sync::Arc;
 
 use tallyport_protocol::{
     Account, AccountId, BalanceProof, BookRoots, Certificate, Certified, CertifiedBooks,
-    CooperativeId, CountProof, Digest, Header, Message, Network, OpeningBalances, Resident, Rest,
-    Series, ShardId, Slice, Stamp, StreamHead,
+    CooperativeId, CountProof, Digest, Header, ListingProof, Message, Network, OpeningBalances,
+    Resident, Rest, Series, ShardId, Slice, Stamp, StreamHead,
     catalog::Catalog,
     merkle::{Place, Tree},
     threads::Threads,
@@ -252,6 +252,17 @@ impl Ledger {
         let (index, page) = self.accounts.prove(slot, account.member);
         let (certified, resident) = (self.certified(certificate), self.resident(slot));
         Some(BalanceProof { certified, resident, index, page })
+    }
+
+    /// The same for a cooperative's accounts from `first` on.
+    pub fn prove_listing(
+        &self,
+        first: AccountId,
+        certificate: &Certificate,
+    ) -> Option<ListingProof> {
+        let slot = self.network.slot(self.header.shard, first.cooperative)?;
+        let count = self.prove_entry_count(first.cooperative, certificate)?;
+        Some(self.accounts.prove_listing(slot, first.member, count))
     }
 
     /// The number of a cooperative's latest entry or notice, if it is on this shard.

@@ -49,6 +49,19 @@ pub struct Entry {
     pub era: u64,
 }
 
+impl Entry {
+    /// What it added to its account's balance. No amount is too large for that.
+    pub fn change(&self) -> i64 {
+        let amount = self.amount.0.cast_signed();
+        if self.side == Side::Credit { amount } else { amount.wrapping_neg() }
+    }
+
+    /// The account's balance before it.
+    pub fn balance_before(&self) -> Amount {
+        Amount(self.balance.0.wrapping_sub_signed(self.change()))
+    }
+}
+
 /// The times of the ids that are bound to an era, and for whose transfers a shard holds debits of one
 /// cooperative. Each of those may yet make an entry, whatever the date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]

@@ -76,10 +76,21 @@ impl IndexPage {
         run.row.checked_add(offset as u32)
     }
 
+    /// The lowest number that the next page answers for, unless this is the last.
+    pub fn following(&self) -> Option<u64> {
+        self.last.checked_add(1)
+    }
+
     /// Each number with its row, ascending. The page must have been checked against a header.
     pub fn rows(&self) -> impl Iterator<Item = (u64, u32)> {
-        let each = |&Run { member, row, count }| {
-            (0..count).map(move |offset: u32| (member + u64::from(offset), row + offset))
+        self.rows_from(0)
+    }
+
+    /// The same, from the number `first` on.
+    pub fn rows_from(&self, first: u64) -> impl Iterator<Item = (u64, u32)> {
+        let each = move |&Run { member, row, count }| {
+            let skipped = first.saturating_sub(member).min(count.into()) as u32;
+            (skipped..count).map(move |offset: u32| (member + u64::from(offset), row + offset))
         };
         self.runs.iter().flat_map(each)
     }

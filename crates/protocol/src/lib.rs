@@ -41,6 +41,7 @@ mod index;
 mod keys;
 mod lapse;
 pub mod leaders;
+mod listing;
 mod live;
 mod manifest;
 mod memo;
@@ -114,6 +115,7 @@ pub use ids::{
 pub use index::IndexPage;
 pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch, signatures_checked};
 pub use lapse::{Lapse, LapseAnswer, LapseQuestion, Places};
+pub use listing::ListingProof;
 pub use live::LiveNetwork;
 pub use manifest::{Cooperative, Keyring, Manifest, Replica, Rules, Timing, Voting};
 pub use memo::{Memo, Particulars, Parties};

@@ -9,9 +9,9 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use crate::{
     AccountId, BalanceProof, Block, BookRoots, Certified, CertifiedBooks, CooperativeId,
     CountProof, DecisionGroup, DecisionProof, DecodeError, Enactment, Equivocation, ExtractProof,
-    Finality, Fork, Frame, Item, LapseAnswer, LapseQuestion, Network, Program, ProofError, Rekey,
-    RekeyNews, RequestKey, Series, Signature, SignedRequest, Step, StreamHead, Work, decode,
-    decode_within, merkle::Tree, with_encoding,
+    Finality, Fork, Frame, Item, LapseAnswer, LapseQuestion, ListingProof, Network, Program,
+    ProofError, Rekey, RekeyNews, RequestKey, Series, Signature, SignedRequest, Step, StreamHead,
+    Work, decode, decode_within, merkle::Tree, with_encoding,
 };
 
 /// The most requests or keys in one message.
@@ -93,6 +93,15 @@ pub enum ToReplica {
     Step(Box<Step>),
     /// The keys that this client's cooperatives have replaced, or a question for all.
     Rekeys(RekeyNews),
+    /// Like [`Self::Read`], for a cooperative's accounts from some number on.
+    List {
+        /// Repeated in the answer.
+        serial: Serial,
+        /// The cooperative and that number.
+        first: AccountId,
+        /// The oldest block that the client will accept.
+        min_height: u64,
+    },
 }
 
 impl ToReplica {
@@ -165,6 +174,8 @@ pub enum ToClient {
     },
     /// Keys that cooperatives have replaced.
     Rekeys(RekeyNews),
+    /// The answer to a [question for a list of accounts](ToReplica::List).
+    Listing(Serial, Box<ListingProof>),
 }
 
 impl ToClient {

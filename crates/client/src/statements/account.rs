@@ -14,6 +14,8 @@
 
 use std::time::Duration;
 
+use tallyport_protocol::Entry;
+
 use super::{
     Step,
     sources::{Copies, Sources},
@@ -27,8 +29,7 @@ const LINKS_PER_TURN: usize = 32;
 const LINKS_TIME: Duration = Duration::from_millis(250);
 
 /// A search for one account's entries.
-pub(super) struct Trail<'a, C> {
-    sources: &'a Sources<C>,
+pub(super) struct Trail {
     member: u64,
     /// The number of the account's latest entry, or 0.
     last: u64,
@@ -36,17 +37,28 @@ pub(super) struct Trail<'a, C> {
     too_old: Option<u64>,
 }
 
-impl<'a, C: Copies> Trail<'a, C> {
-    pub fn new(sources: &'a Sources<C>, member: u64, last: u64) -> Self {
-        Self { sources, member, last, too_old: None }
+impl Trail {
+    pub fn new(member: u64, last: u64) -> Self {
+        Self { member, last, too_old: None }
+    }
+
+    /// Whether an entry is the account's.
+    pub fn has(&self, entry: &Entry) -> bool {
+        entry.account.member == self.member
     }
 
     /// Goes on from `after`, towards `until`. The entries that it passes on the way back stay at hand
     /// for later steps.
-    pub async fn step(&mut self, after: u64, until: u64, room: usize) -> Result<Step, Error> {
+    pub async fn step(
+        &mut self,
+        sources: &Sources<impl Copies>,
+        after: u64,
+        until: u64,
+        room: usize,
+    ) -> Result<Step, Error> {
         let mut step = Step { entries: Vec::new(), reached: after };
         let mut missing = self.last;
-        for entry in self.sources.at_hand(self.member, after, room.saturating_add(1)).await {
+        for entry in sources.at_hand(self.member, after, room.saturating_add(1)).await {
             if entry.previous > step.reached {
                 missing = entry.previous;
                 break;
@@ -63,27 +75,32 @@ impl<'a, C: Copies> Trail<'a, C> {
         if !step.entries.is_empty() {
             return Ok(step);
         }
-        let turn_ends = self.sources.now() + LINKS_TIME;
+        let turn_ends = sources.now() + LINKS_TIME;
         for _ in 0..LINKS_PER_TURN {
-            let entry = self.sources.entry(missing).await?;
+            let entry = sources.entry(missing).await?;
             if entry.previous <= after {
                 let reached = until.min(entry.number);
                 step.entries.extend((entry.number <= until).then_some(entry));
                 return Ok(Step { reached, ..step });
             }
             missing = entry.previous;
-            if self.sources.now() >= turn_ends {
+            if sources.now() >= turn_ends {
                 break;
             }
         }
-        self.go_forward(after, until).await
+        self.go_forward(sources, after, until).await
     }
 
-    async fn go_forward(&mut self, after: u64, until: u64) -> Result<Step, Error> {
+    async fn go_forward(
+        &mut self,
+        sources: &Sources<impl Copies>,
+        after: u64,
+        until: u64,
+    ) -> Result<Step, Error> {
         if self.too_old == Some(after) {
             return Ok(Step { entries: Vec::new(), reached: after });
         }
-        let mut entries = match self.sources.consecutive(after, until).await {
+        let mut entries = match sources.consecutive(after, until).await {
             // Those may all be other accounts', which only the links can tell.
             Err(Error::TooOld { .. }) => {
                 self.too_old = Some(after);
@@ -92,9 +109,9 @@ impl<'a, C: Copies> Trail<'a, C> {
             entries => entries?,
         };
         let reached = after + entries.len() as u64;
-        entries.retain(|entry| entry.account.member == self.member);
+        entries.retain(|entry| self.has(entry));
         // The page may have no room for them all.
-        self.sources.keep(&entries);
+        sources.keep(&entries);
         Ok(Step { entries, reached })
     }
 }

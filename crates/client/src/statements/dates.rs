@@ -51,6 +51,39 @@ pub(super) async fn stretches(
     }
 }
 
+/// The last entry up to `latest` that is dated before `time_ms`, or 0. `retained_ms` is as for [`stretches`].
+pub(super) async fn cursor(
+    sources: &Sources<impl Copies>,
+    latest: u64,
+    time_ms: u64,
+    retained_ms: u64,
+) -> Result<u64, Error> {
+    match last_of_any_era(sources, time_ms, 0, latest).await {
+        Err(error @ Error::TooOld { resume_after, .. }) if resume_after <= latest => {
+            let found = last_of_any_era(sources, time_ms, resume_after, latest).await?;
+            if found > resume_after || retained_ms <= time_ms { Ok(found) } else { Err(error) }
+        }
+        found => found,
+    }
+}
+
+/// Like [`last_before`], for entries in any order of date.
+async fn last_of_any_era(
+    sources: &Sources<impl Copies>,
+    time_ms: u64,
+    after: u64,
+    mut end: u64,
+) -> Result<u64, Error> {
+    while end > after && time_ms > 0 {
+        let start = sources.entry(end).await?.era.max(after);
+        end = last_before(sources, time_ms, start, end).await?;
+        if end > start {
+            return Ok(end);
+        }
+    }
+    Ok(after)
+}
+
 async fn search(
     sources: &Sources<impl Copies>,
     after: u64,

@@ -11,6 +11,8 @@
 //! | The entries of one transfer | The time in its id or its alias | [`search`] |
 //! | One account's credit by one transfer | Both of those | [`credits`] |
 //!
+//! The end of the day is built on those: [`periods`], [`balances`], [`positions`] and the auditor's [`matrix`].
+//!
 //! A [`Page`] has every selected entry up to its cursor. What cannot be read ends the page before
 //! it, or is an error. It is never passed over.
 //!
@@ -18,19 +20,32 @@
 //! same checks apply to both, so copies may have any holes.
 
 mod account;
+mod balances;
 mod credits;
 mod dates;
+mod matrix;
+mod periods;
+mod positions;
 mod search;
 mod shelf;
 mod sources;
+mod walk;
 
 use std::{ops::Range, time::Duration};
 
-use tallyport_protocol::{AccountId, Entry, Series};
+use tallyport_protocol::{Entry, Series};
 use tokio::sync::Mutex;
 
 use self::sources::Sources;
-pub use self::{shelf::Shelf, sources::Copies};
+pub use self::{
+    balances::{Balances, ListedAccount},
+    matrix::MatrixRow,
+    periods::{Period, PeriodStatement},
+    positions::{Flow, Positions},
+    shelf::Shelf,
+    sources::Copies,
+    walk::Walk,
+};
 use crate::{Client, Error, clock::Moment};
 
 /// A page that has taken this long ends where it has got to.
@@ -120,6 +135,24 @@ impl<C: Copies> Statements<C> {
         }
     }
 
+    /// The cursors between which the entries after `after` have these dates, in order, as of the same block as a page.
+    pub async fn stretches(
+        &self,
+        after: u64,
+        dates_ms: &Range<u64>,
+    ) -> Result<Vec<Range<u64>>, Error> {
+        let count = self.client.statement(self.series, u64::MAX).await?;
+        self.sources.note_latest(count.latest);
+        let retained_ms = self.retained_ms(count.time_ms);
+        let found = dates::stretches(&self.sources, after, count.latest, dates_ms, retained_ms);
+        Ok(found.await?.iter().map(|it| it.after..it.until).collect())
+    }
+
+    /// No entry of this date or later can have been pruned by `now_ms`.
+    fn retained_ms(&self, now_ms: u64) -> u64 {
+        now_ms.saturating_sub(self.client.network().rules().retention_ms())
+    }
+
     /// Entry `after + 1`, which must exist, and some of those that follow it up to `until`.
     pub async fn consecutive(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
         self.sources.consecutive(after, until).await
@@ -132,16 +165,15 @@ impl<C: Copies> Statements<C> {
         now_ms: u64,
     ) -> Result<(), Error> {
         let (after, latest) = (draft.page.next, draft.page.latest);
-        let retained_ms = now_ms.saturating_sub(self.client.network().rules().retention_ms());
+        let retained_ms = self.retained_ms(now_ms);
         let stretches =
             dates::stretches(&self.sources, after, latest, &selection.dates_ms, retained_ms)
                 .await?;
         let mut trail = match selection.member.filter(|_| !stretches.is_empty()) {
             // The client has seen the block of `latest`, so this balance is no older.
             Some(member) => {
-                let id = AccountId { cooperative: self.series.cooperative(), member };
-                let last = self.client.balance(id).await?.account.last_entry.number();
-                Some(account::Trail::new(&self.sources, member, last))
+                let account = self.client.balance(self.account(member)).await?.account;
+                Some(account::Trail::new(member, account.last_entry.number()))
             }
             None => None,
         };
@@ -150,7 +182,7 @@ impl<C: Copies> Statements<C> {
             while draft.page.next < stretch.until {
                 let (after, room) = (draft.page.next, draft.limit - draft.page.entries.len());
                 let step = match &mut trail {
-                    Some(trail) => trail.step(after, stretch.until, room).await?,
+                    Some(trail) => trail.step(&self.sources, after, stretch.until, room).await?,
                     None => self.step(after, stretch.until, room).await?,
                 };
                 if !draft.take(step) || self.sources.now() >= draft.deadline {

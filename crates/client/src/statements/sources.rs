@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::try_join_all;
 use tallyport_protocol::{Entry, REPLICAS, ReplicaId, Series, ShardId, wire::MAX_EXTRACTS};
 use tokio::sync::Semaphore;
 
@@ -117,6 +118,23 @@ impl<C: Copies> Sources<C> {
         let until = until.min(after.saturating_add(RUN_ENTRIES));
         let copies = self.copies.consecutive(after, until).await;
         if copies.is_empty() { self.fetch(after, until).await } else { Ok(copies) }
+    }
+
+    /// The same, with as many runs as can be read at once.
+    pub async fn many(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
+        let mut runs = Vec::new();
+        for start in (after..until).step_by(RUN_ENTRIES as usize).take(READS) {
+            runs.push(self.all(start, until.min(start + RUN_ENTRIES)));
+        }
+        Ok(try_join_all(runs).await?.into_iter().flatten().collect())
+    }
+
+    async fn all(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
+        let mut entries = self.consecutive(after, until).await?;
+        while let Some(reached) = entries.last().map(|it| it.number).filter(|&it| it < until) {
+            entries.extend(self.consecutive(reached, until).await?);
+        }
+        Ok(entries)
     }
 
     /// Some of a member's entries after a number, in order, without asking the network.

@@ -11,7 +11,7 @@ use super::{
     fresh::{Fresh, Seen},
     guard::check_own,
     input::Path,
-    problem::{Answer, Kind},
+    problem::{Answer, Kind, Problem},
     shapes::AccountNumber,
 };
 use crate::{Gateway, dispatcher::Refusal};
@@ -54,7 +54,11 @@ pub async fn get_account(
 pub async fn read(gateway: &Gateway, account: AccountId) -> Answer<Balance> {
     let balance = gateway.dispatcher.client.balance(account).await.map_err(Refusal::from)?;
     if balance.account.status == AccountStatus::Unknown {
-        return Err(Kind::NotFound.because(format!("there is no account {account}")));
+        return Err(unknown(account));
     }
     Ok(balance)
+}
+
+pub fn unknown(account: AccountId) -> Problem {
+    Kind::NotFound.because(format!("there is no account {account}"))
 }

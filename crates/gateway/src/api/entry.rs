@@ -72,6 +72,20 @@ impl Fields {
         )
     }
 
+    /// A line of such a file that has only a balance at a cursor, with `kind` in place of a side.
+    pub fn balance_line(
+        self,
+        cursor: u64,
+        account: Option<AccountId>,
+        kind: &str,
+        balance: u64,
+    ) -> String {
+        let account = account.map(|it| it.to_string()).unwrap_or_default();
+        let cells = format!("{cursor},{account},{kind},,{balance}");
+        let empty = self.heading().matches(',').count() - cells.matches(',').count();
+        format!("{cells}{}\n", ",".repeat(empty))
+    }
+
     pub fn show(self, entry: protocol::Entry) -> Entry {
         let party = |side| entry.other.filter(|_| entry.side == side);
         let returned = entry.memo.purpose.as_return();

@@ -1,6 +1,6 @@
 //! The parts of a request, each within its bounds, or else a problem.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use axum::{
     body::{self, Bytes, to_bytes},
@@ -9,6 +9,7 @@ use axum::{
 };
 use serde::{Deserialize, de::DeserializeOwned};
 use tallyport_client::{self as client, KeyError};
+use tallyport_protocol::MAX_EXACT;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
@@ -60,6 +61,18 @@ pub async fn read_up_to(max_bytes: usize, body: body::Body) -> Answer<Bytes> {
     bytes.map_err(|_| {
         Kind::InvalidRequest.because(format!("the body is cut short, or over {max_bytes} bytes"))
     })
+}
+
+/// The times that a call's `from_ms` and `before_ms` select.
+pub fn dates_ms(from_ms: Option<u64>, before_ms: Option<u64>) -> Answer<Range<u64>> {
+    if from_ms.max(before_ms) > Some(MAX_EXACT) {
+        return Err(Kind::InvalidRequest.because("a time is below 2^53"));
+    }
+    let dates_ms = from_ms.unwrap_or(0)..before_ms.unwrap_or(u64::MAX);
+    if dates_ms.start > dates_ms.end {
+        return Err(Kind::InvalidRequest.because("from_ms is later than before_ms"));
+    }
+    Ok(dates_ms)
 }
 
 pub struct Path<T>(pub T);

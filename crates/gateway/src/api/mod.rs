@@ -1,6 +1,7 @@
 //! The routes. Each is declared once, beside its handler, for the router and the OpenAPI document.
 
 mod accounts;
+mod balances;
 mod batch;
 mod credits;
 mod documented;
@@ -11,6 +12,7 @@ mod guard;
 mod input;
 mod names;
 mod operations;
+mod positions;
 mod problem;
 mod requests;
 mod reservations;
@@ -100,6 +102,11 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(signatures::sign_proposal))
         .routes(routes!(signatures::add_signature))
         .routes(routes!(accounts::get_account))
+        .routes(routes!(balances::get_balance))
+        .routes(routes!(balances::list_accounts))
+        .routes(routes!(balances::export_accounts))
+        .routes(routes!(positions::get_positions))
+        .routes(routes!(positions::export_positions))
         .routes(routes!(credits::get_credit_proof))
         .routes(routes!(statements::get_statement))
         .routes(routes!(statements::export_statement))

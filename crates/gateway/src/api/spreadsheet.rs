@@ -1,4 +1,4 @@
-//! Users' text in a CSV file, as text that no spreadsheet runs.
+//! CSV files, in which users' text is text that no spreadsheet runs.
 //!
 //! Any cooperative can write a reference, and must not run a formula in another's spreadsheet. Quoting the cell
 //! does not stop that, and nor does guarding its start: a spreadsheet that assumes another separator begins a
@@ -8,9 +8,39 @@
 //! The text's own `'` is doubled before a sign or another `'`. So putting `X` for each `'X`, where `X` is one of
 //! those, gives the text back.
 
+use axum::{
+    http::header::CONTENT_TYPE,
+    response::{IntoResponse, Response},
+};
+use serde::Serialize;
+
+use super::problem::{Answer, Kind};
+
+pub const MEDIA_TYPE: &str = "text/csv; charset=utf-8";
+
 const SIGNS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 
 const GUARD: char = '\'';
+
+/// A line for each row. Any users' text in them must have been through [`as_text`].
+pub fn lines(rows: impl IntoIterator<Item = impl Serialize>) -> Answer<Vec<u8>> {
+    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
+    for row in rows {
+        writer.serialize(row).map_err(|error| Kind::Unavailable.because(error))?;
+    }
+    writer.into_inner().map_err(|error| Kind::Unavailable.because(error))
+}
+
+/// A whole file of such lines. It is written where that holds up no transfer.
+pub async fn file(
+    heading: &'static str,
+    rows: impl Iterator<Item = impl Serialize> + Send + 'static,
+) -> Answer<Response> {
+    let write = move || lines(rows).map(|lines| [heading.as_bytes(), b"\n", &lines].concat());
+    let file = tokio::task::spawn_blocking(write).await;
+    let file = file.map_err(|error| Kind::Unavailable.because(error))??;
+    Ok(([(CONTENT_TYPE, MEDIA_TYPE)], file).into_response())
+}
 
 pub fn as_text(text: &str) -> String {
     let mut guarded = String::with_capacity(text.len());

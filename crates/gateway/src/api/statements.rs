@@ -7,7 +7,7 @@
 //! A caller who has the whole of a period that ends does not ask for it again, and a file does not say
 //! as of which block it is whole. So those are served only after a pulse.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -17,18 +17,18 @@ use axum::{
 };
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tallyport_client::{Page, Selection};
-use tallyport_protocol::{self as protocol, AccountId, MAX_EXACT};
+use tallyport_client::{Page, Selection, Walk};
+use tallyport_protocol::{self as protocol, AccountId};
 use tokio::time::{sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Shared, accounts,
     entry::{Entry, Fields},
-    feed::{check_cursor, present_cursor},
+    feed::check_cursor,
     fresh::{Fresh, Seen, await_present},
     guard::check_own,
-    input::{Path, Query},
+    input::{Path, Query, dates_ms},
     problem::{Answer, Kind},
     shapes::AccountNumber,
     spreadsheet,
@@ -37,7 +37,7 @@ use crate::Gateway;
 
 const USUAL_LIMIT: usize = 100;
 
-/// The most entries in a page, which is also all that is held in memory for a slow reader.
+/// The most entries in a page.
 const MAX_LIMIT: usize = 1_000;
 
 /// How long a page may take, with its waits behind other pages.
@@ -62,6 +62,11 @@ pub struct Period {
     /// Only entries whose `time_ms` is before this.
     #[param(nullable = false)]
     before_ms: Option<u64>,
+    /// Whether the file begins and ends with a balance. Their `side` is `opening` and `closing`, or
+    /// `interim` if the period is not over.
+    #[serde(default)]
+    #[param(required = false)]
+    balances: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -78,6 +83,10 @@ pub struct Paging {
     /// Only entries whose `time_ms` is before this. Give the same for every page.
     #[param(nullable = false)]
     before_ms: Option<u64>,
+    /// Whether the first page has `opening_balance`, and the last `closing_balance`. Give the same for every page.
+    #[serde(default)]
+    #[param(required = false)]
+    balances: bool,
 }
 
 /// Every selected entry up to the cursor `next`, in order.
@@ -90,6 +99,31 @@ pub struct Statement {
     next: u64,
     /// The block as of which the last page is the last.
     height: u64,
+    /// With `balances=true`, on the first page: the account's balance at the period's start, or the cooperative's total.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    opening_balance: Option<u64>,
+    /// The same at the period's end, on the last page.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    closing_balance: Option<u64>,
+    /// With `closing_balance`: whether the period is over. If not, that is the present balance.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    is_final: Option<bool>,
+}
+
+/// What a file is made of. Each reading of it gives the same bytes.
+#[derive(Clone)]
+struct Contents {
+    fields: Fields,
+    member: Option<u64>,
+    /// The lines before the entries.
+    head: String,
+    /// The cursors between which its entries lie.
+    stretches: Vec<Range<u64>>,
+    /// The lines after them.
+    foot: String,
 }
 
 /// Page through an account's statement
@@ -166,13 +200,17 @@ pub async fn export_cooperative_statement(
 async fn show(
     gateway: &Gateway,
     account: Option<AccountId>,
-    Paging { after, limit, from_ms, before_ms }: Paging,
+    Paging { after, limit, from_ms, before_ms, balances }: Paging,
     fields: Fields,
 ) -> Answer<Json<Statement>> {
     let limit @ 1..=MAX_LIMIT = limit.unwrap_or(USUAL_LIMIT) else {
         return Err(Kind::InvalidRequest.because(format!("limit is 1 to {MAX_LIMIT}")));
     };
-    let selection = select(gateway, account, Period { after, from_ms, before_ms }).await?;
+    let selection =
+        select(gateway, account, Period { after, from_ms, before_ms, balances }).await?;
+    if balances {
+        return show_with_balances(gateway, account, selection, limit, fields).await.map(Json);
+    }
     let mut page = read(gateway, &selection, limit).await?;
     if before_ms.is_some() && !page.has_more() {
         await_present(gateway).await?;
@@ -183,7 +221,44 @@ async fn show(
     }
     let (has_more, Page { entries, next, height, .. }) = (page.has_more(), page);
     let data = entries.into_iter().map(|entry| fields.show(entry)).collect();
-    Ok(Json(Statement { data, has_more, next, height }))
+    let (opening_balance, closing_balance, is_final) = (None, None, None);
+    Ok(Json(Statement { data, has_more, next, height, opening_balance, closing_balance, is_final }))
+}
+
+async fn show_with_balances(
+    gateway: &Gateway,
+    account: Option<AccountId>,
+    Selection { member, after, dates_ms }: Selection,
+    limit: usize,
+    fields: Fields,
+) -> Answer<Statement> {
+    let period = gateway.entries.statements.period(&dates_ms).await?;
+    let page = in_time(gateway.entries.statements.page_of(period, member, after, limit)).await?;
+    let has_more = page.has_more();
+    let balance_if = async |is_due, cursor| match is_due {
+        true => balance_at(gateway, account, cursor).await.map(Some),
+        false => Ok(None),
+    };
+    Ok(Statement {
+        opening_balance: balance_if(after <= period.after, period.after).await?,
+        closing_balance: balance_if(!has_more, period.until).await?,
+        is_final: (!has_more).then_some(period.is_over),
+        data: page.entries.into_iter().map(|entry| fields.show(entry)).collect(),
+        has_more,
+        next: page.next,
+        height: page.height,
+    })
+}
+
+/// An account's balance at a cursor, or else the cooperative's total.
+async fn balance_at(gateway: &Gateway, account: Option<AccountId>, cursor: u64) -> Answer<u64> {
+    let statements = &gateway.entries.statements;
+    let Some(account) = account else {
+        let _turn = gateway.entries.turn_to_report().await;
+        return Ok(statements.total_at(cursor).await?.0);
+    };
+    let balance = statements.balance_at(account.member, cursor).await?;
+    Ok(balance.ok_or_else(|| accounts::unknown(account))?.0)
 }
 
 async fn export(
@@ -192,15 +267,10 @@ async fn export(
     period: Period,
     fields: Fields,
 ) -> Answer<Response> {
-    let selection = select(&gateway, account, period).await?;
-    let end = present_cursor(&gateway).await?;
-    if let Some(account) = account {
-        accounts::read(&gateway, account).await?;
-    }
+    let contents = Contents::find(&gateway, account, period, fields).await?;
     let measure = async |length, lines: Vec<u8>| Ok(length + lines.len());
-    let length =
-        lines(gateway.clone(), selection.clone(), end, fields).try_fold(0, measure).await?;
-    let file = lines(gateway, selection, end, fields).flat_map(|lines| match lines {
+    let length = contents.clone().lines(gateway.clone()).try_fold(0, measure).await?;
+    let file = contents.lines(gateway).flat_map(|lines| match lines {
         Ok(lines) => stream::iter([Ok(lines)]).left_stream(),
         Err(_) => {
             let breaking =
@@ -208,31 +278,62 @@ async fn export(
             stream::iter([Ok(CUT_SHORT.into())]).chain(stream::once(breaking)).right_stream()
         }
     });
-    let (kind, length) = ([(CONTENT_TYPE, "text/csv; charset=utf-8")], [(CONTENT_LENGTH, length)]);
+    let (kind, length) = ([(CONTENT_TYPE, spreadsheet::MEDIA_TYPE)], [(CONTENT_LENGTH, length)]);
     Ok((kind, length, Body::from_stream(file)).into_response())
 }
 
-/// The file of the selected entries up to the cursor `end`, a page at a time. It is always the same.
-fn lines(
-    gateway: Arc<Gateway>,
-    selection: Selection,
-    end: u64,
-    fields: Fields,
-) -> impl Stream<Item = Answer<Vec<u8>>> {
-    let pages = stream::try_unfold(selection.after, move |after| {
-        let (gateway, selection) = (gateway.clone(), Selection { after, ..selection.clone() });
-        async move {
-            if after >= end {
-                return Ok(None);
+impl Contents {
+    async fn find(
+        gateway: &Gateway,
+        account: Option<AccountId>,
+        period: Period,
+        fields: Fields,
+    ) -> Answer<Self> {
+        let (balances, statements) = (period.balances, &gateway.entries.statements);
+        let Selection { member, after, dates_ms } = select(gateway, account, period).await?;
+        let (mut head, mut foot) = (fields.heading(), String::new());
+        let stretches = if balances {
+            let period = statements.period(&dates_ms).await?;
+            let cursors = after.clamp(period.after, period.until)..period.until;
+            let closing = if period.is_over { "closing" } else { "interim" };
+            for (lines, cursor, kind) in
+                [(&mut head, cursors.start, "opening"), (&mut foot, cursors.end, closing)]
+            {
+                let balance = balance_at(gateway, account, cursor).await?;
+                *lines += &fields.balance_line(cursor, account, kind, balance);
             }
-            let Page { mut entries, next, .. } = read(&gateway, &selection, MAX_LIMIT).await?;
-            entries.retain(|entry| entry.number <= end);
-            let lines =
-                to_csv(entries, fields).map_err(|error| Kind::Unavailable.because(error))?;
-            Ok(Some((lines, next)))
-        }
-    });
-    stream::iter([Ok(fields.heading().into())]).chain(pages)
+            vec![cursors]
+        } else {
+            await_present(gateway).await?;
+            if let Some(account) = account {
+                accounts::read(gateway, account).await?;
+            }
+            statements.stretches(after, &dates_ms).await?
+        };
+        Ok(Self { fields, member, head, stretches, foot })
+    }
+
+    /// The file, some thousands of lines at a time.
+    fn lines(self, gateway: Arc<Gateway>) -> impl Stream<Item = Answer<Vec<u8>>> {
+        let Self { fields, member, head, stretches, foot } = self;
+        let entries = stream::iter(stretches).flat_map(move |cursors| {
+            let gateway = gateway.clone();
+            stream::try_unfold(None, move |walk: Option<Walk>| {
+                let (gateway, cursors) = (gateway.clone(), cursors.clone());
+                async move {
+                    let statements = &gateway.entries.statements;
+                    let mut walk = match walk {
+                        Some(walk) => walk,
+                        None => statements.walk(member, cursors).await?,
+                    };
+                    let lines = to_csv(statements.next(&mut walk).await?, fields)?;
+                    Ok((!lines.is_empty()).then_some((lines, Some(walk))))
+                }
+            })
+        });
+        let text = |lines: String| stream::iter((!lines.is_empty()).then(|| Ok(lines.into())));
+        text(head).chain(entries).chain(text(foot))
+    }
 }
 
 async fn select(
@@ -242,28 +343,27 @@ async fn select(
 ) -> Answer<Selection> {
     account.map_or(Ok(()), |account| check_own(gateway, account))?;
     let after = period.after.unwrap_or(0);
-    if period.from_ms.max(period.before_ms) > Some(MAX_EXACT) {
-        return Err(Kind::InvalidRequest.because("a time is below 2^53"));
-    }
-    let dates_ms = period.from_ms.unwrap_or(0)..period.before_ms.unwrap_or(u64::MAX);
-    if dates_ms.start > dates_ms.end {
-        return Err(Kind::InvalidRequest.because("from_ms is later than before_ms"));
-    }
+    let dates_ms = dates_ms(period.from_ms, period.before_ms)?;
     check_cursor(gateway, after).await?;
     Ok(Selection { member: account.map(|account| account.member), after, dates_ms })
 }
 
 async fn read(gateway: &Gateway, selection: &Selection, limit: usize) -> Answer<Page> {
-    let page = timeout(PAGE_TIMEOUT, gateway.entries.statements.page(selection, limit)).await;
+    in_time(gateway.entries.statements.page(selection, limit)).await
+}
+
+async fn in_time(
+    page: impl Future<Output = Result<Page, tallyport_client::Error>>,
+) -> Answer<Page> {
+    let page = timeout(PAGE_TIMEOUT, page).await;
     Ok(page.map_err(|_| Kind::Unavailable.because("the entries are still being fetched"))??)
 }
 
-fn to_csv(entries: Vec<protocol::Entry>, fields: Fields) -> io::Result<Vec<u8>> {
-    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
-    for mut entry in entries.into_iter().map(|entry| fields.show(entry)) {
+fn to_csv(entries: Vec<protocol::Entry>, fields: Fields) -> Answer<Vec<u8>> {
+    spreadsheet::lines(entries.into_iter().map(|entry| {
+        let mut entry = fields.show(entry);
         entry.reference = spreadsheet::as_text(&entry.reference);
         entry.end_to_end = spreadsheet::as_text(&entry.end_to_end);
-        writer.serialize(entry)?;
-    }
-    writer.into_inner().map_err(csv::IntoInnerError::into_error)
+        entry
+    }))
 }

@@ -20,7 +20,7 @@ use serde::Serialize;
 use tallyport_client::{self as client, Client, Statement, Statements};
 use tallyport_protocol::CooperativeId;
 use tokio::{
-    sync::watch,
+    sync::{Semaphore, SemaphorePermit, watch},
     time::{Instant, sleep, timeout_at},
 };
 use utoipa::ToSchema;
@@ -44,6 +44,9 @@ const COPY_ENTRIES: u64 = RECENT_ENTRIES as u64 / 2;
 /// its time, and the cooperative's payments need some of that.
 const REST_PER_READ: u32 = 4;
 
+/// How many positions, totals and lists of accounts are worked out at once. Each may read millions of entries.
+const REPORTS: usize = 4;
+
 pub struct Entries {
     client: Client,
     cooperative: CooperativeId,
@@ -56,6 +59,7 @@ pub struct Entries {
     kept: u64,
     /// The cursors between which the follower has brought every entry, once it has started.
     followed: watch::Sender<Option<Range<u64>>>,
+    reports: Semaphore,
 }
 
 /// How far the gateway has got with its own copy of the entries. It serves the others too, but has
@@ -101,7 +105,13 @@ impl Entries {
             paid_keys,
             kept,
             followed: watch::Sender::new(None),
+            reports: Semaphore::new(REPORTS),
         })
+    }
+
+    /// Waits for a place among the reports that are being worked out.
+    pub async fn turn_to_report(&self) -> SemaphorePermit<'_> {
+        self.reports.acquire().await.expect("it is never closed")
     }
 
     /// Follows and copies. It begins again if the shard resumes, which may have undone entries.

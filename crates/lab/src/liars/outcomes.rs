@@ -72,6 +72,7 @@ impl Liar {
             | ToReplica::Witness(_)
             | ToReplica::Epoch(_)
             | ToReplica::Rekeys(_)
+            | ToReplica::List { .. }
             | ToReplica::Block(..) => true,
         }
     }

@@ -16,11 +16,11 @@ mod register;
 mod rows;
 mod workspace;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_protocol::{
-    Account, AccountId, CooperativeId, Digest, IndexPage, PAGE_ACCOUNTS, Page, merkle::Place,
-    threads::Threads,
+    Account, AccountId, CooperativeId, CountProof, Digest, IndexPage, ListingProof, PAGE_ACCOUNTS,
+    Page, merkle::Place, threads::Threads,
 };
 
 use self::forest::{Forest, Rehashed};
@@ -115,6 +115,21 @@ impl Table {
         let page = index.row(member).map(|row| row / PAGE);
         let page = page.map(|it| (register.page(it as usize), self.page_trees.place(slot, it)));
         ((index.clone(), self.index_trees.place(slot, leaf)), page)
+    }
+
+    /// The proof of the accounts from a number on, given that of their cooperative's leaf.
+    pub fn prove_listing(&self, slot: usize, first: u64, count: CountProof) -> ListingProof {
+        let register = &self.registers[slot];
+        let (mut index, mut rows, mut next) = (Vec::new(), Vec::new(), Some(first));
+        while let Some(member) = next.filter(|_| rows.len() < ListingProof::ACCOUNTS) {
+            let (leaf, page) = register.index_page(member);
+            rows.extend(page.rows_from(member).take(ListingProof::ACCOUNTS - rows.len()));
+            index.push((page.clone(), self.index_trees.place(slot, leaf)));
+            next = page.following();
+        }
+        let pages = BTreeSet::from_iter(rows.iter().map(|(_, row)| row / PAGE)).into_iter();
+        let pages = pages.map(|it| (register.page(it as usize), self.page_trees.place(slot, it)));
+        ListingProof { count, index, pages: pages.collect() }
     }
 
     pub fn apply(&mut self, changes: Changes, threads: Threads) {

@@ -8,7 +8,10 @@ use tallyport_protocol::{
 };
 
 use super::{Done, Node, chores::Asker};
-use crate::{mempool::Submitted, service::Bodies};
+use crate::{
+    mempool::Submitted,
+    service::{Accounts, Bodies},
+};
 
 impl Node {
     pub(super) fn on_client(&mut self, client: ClientId, frame: &[u8]) {
@@ -55,7 +58,12 @@ impl Node {
                 self.with_service(|it, cx| it.attest_absence(cx, client, serial, key));
             }
             ToReplica::Read { serial, account, min_height } if is_voting => {
-                self.with_service(|it, cx| it.read(cx, client, serial, account, min_height));
+                let accounts = Accounts::One(account);
+                self.with_service(|it, cx| it.read(cx, client, serial, accounts, min_height));
+            }
+            ToReplica::List { serial, first, min_height } if is_voting => {
+                let accounts = Accounts::From(first);
+                self.with_service(|it, cx| it.read(cx, client, serial, accounts, min_height));
             }
             ToReplica::Status(serial) => {
                 self.post.to_client(client, &ToClient::Status(serial, self.status(rights)));
@@ -84,6 +92,7 @@ impl Node {
                 self.with_service(|it, cx| it.on_entries(cx, client, serial, request));
             }
             ToReplica::Read { serial, .. }
+            | ToReplica::List { serial, .. }
             | ToReplica::AskLapse(serial, _)
             | ToReplica::Snapshot(serial, _)
             | ToReplica::Entries(serial, _)

@@ -102,9 +102,16 @@ struct Session {
     lapses: BTreeMap<Serial, LapseQuestion>,
 }
 
+/// Which accounts a read is of.
+#[derive(Clone, Copy)]
+pub(crate) enum Accounts {
+    One(AccountId),
+    From(AccountId),
+}
+
 struct Read {
     serial: Serial,
-    account: AccountId,
+    accounts: Accounts,
     min_height: u64,
     deadline: Duration,
 }
@@ -178,15 +185,16 @@ impl Service {
         self.sessions.entry(client).and_modify(|session| session.follows = follows);
     }
 
-    /// Answers with a balance, once the tip has reached `min_height`.
+    /// Answers with a balance or a list of them, once the tip has reached `min_height`.
     pub fn read(
         &mut self,
         cx: &Context<'_>,
         client: ClientId,
         serial: Serial,
-        account: AccountId,
+        accounts: Accounts,
         min_height: u64,
     ) {
+        let (Accounts::One(account) | Accounts::From(account)) = accounts;
         let Some(session) = self.sessions.get_mut(&client) else { return };
         let may_read = session.rights.may_read(account.cooperative);
         if !may_read || session.reads.len() == WAITING_READS {
@@ -195,7 +203,7 @@ impl Service {
             return self.charge_for_waste(cx.post, client, 1);
         }
         let now = cx.host.clock.elapsed();
-        let read = Read { serial, account, min_height, deadline: now + READ_PATIENCE };
+        let read = Read { serial, accounts, min_height, deadline: now + READ_PATIENCE };
         match read.answer(cx.chain, &cx.host.setbacks, now) {
             Some(answer) => cx.post.to_client(client, &answer),
             None => session.reads.push(read),
@@ -350,9 +358,16 @@ impl Read {
         };
         match chain.certificate().filter(|_| chain.tip().height >= self.min_height) {
             Some(certificate) => {
-                let proof = chain.ledger().prove(self.account, certificate);
-                let balance = proof.map(|proof| ToClient::Balance(self.serial, Box::new(proof)));
-                Some(balance.unwrap_or_else(|| refuse("malformed")))
+                let (ledger, serial) = (chain.ledger(), self.serial);
+                let answer = match self.accounts {
+                    Accounts::One(account) => ledger
+                        .prove(account, certificate)
+                        .map(|it| ToClient::Balance(serial, it.into())),
+                    Accounts::From(first) => ledger
+                        .prove_listing(first, certificate)
+                        .map(|it| ToClient::Listing(serial, it.into())),
+                };
+                Some(answer.unwrap_or_else(|| refuse("malformed")))
             }
             None => (self.deadline <= now).then(|| refuse("block_not_reached")),
         }

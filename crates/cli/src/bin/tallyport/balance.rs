@@ -1,14 +1,15 @@
-//! `tallyport balance`: an account as of a certified block.
+//! `tallyport balance`: an account as of a certified block, or its balance at a date.
 
 use anyhow::Result;
 use console::style;
 use serde_json::json;
-use tallyport_client::Balance;
+use tallyport_client::{Balance, Client, Error};
 use tallyport_protocol::{Account, AccountId, AccountStatus, Amount};
 
 use crate::{
     answer::{Answer, Verdict},
     outcome::certified_by,
+    period::{self, Moment},
     session::{self, Session},
 };
 
@@ -17,18 +18,37 @@ pub struct Args {
     /// COOP:MEMBER
     account: AccountId,
     #[command(flatten)]
+    moment: Moment,
+    #[command(flatten)]
     session: session::Args,
 }
 
-pub async fn run(Args { account: id, session }: Args) -> Result<Answer> {
+pub async fn run(Args { account: id, moment, session }: Args) -> Result<Answer> {
     let session = Session::open(&session)?;
     let client = session.connect_to_read(id)?;
-    let balance = match client.balance(id).await {
-        Ok(balance) => balance,
-        Err(error) => return session.unanswered(error),
-    };
+    let answer = read(&session, &client, id, moment).await;
     session.remember(&client);
-    Ok(answer(id, balance))
+    answer.or_else(|error| session.unanswered(error))
+}
+
+async fn read(
+    session: &Session,
+    client: &Client,
+    id: AccountId,
+    moment: Moment,
+) -> Result<Answer, Error> {
+    let present = client.balance(id).await?;
+    let Some(before) = moment.before.filter(|_| present.account.status != AccountStatus::Unknown)
+    else {
+        return Ok(answer(id, present));
+    };
+    let statements = client.statements(id.cooperative, ())?;
+    let period = period::find(session, &statements, &moment.to_ms()).await?;
+    let balance = statements.balance_at(id.member, period.until).await?.unwrap_or_default();
+    let finality = period::finality(period.is_over);
+    let text = format!("Account {id} had {} before {before}. {finality}", style(balance).bold());
+    let json = json!({ "account": id, "balance": balance, "cursor": period.until, "is_final": period.is_over });
+    Ok(Answer::new(Verdict::Success, text, json))
 }
 
 pub fn answer(id: AccountId, Balance { account, shard, height, .. }: Balance) -> Answer {

@@ -6,6 +6,16 @@ use console::{Alignment, measure_text_width, pad_str};
 use indicatif::HumanCount;
 use jiff::Timestamp;
 
+/// An answer's `data` as CSV. A column that its rows lack is the answer's own field. No cell may have users' text.
+pub fn csv(heading: &str, answer: &serde_json::Value) -> String {
+    let line = |row: &serde_json::Value| {
+        let cell = |name| row.get(name).unwrap_or(&answer[name]).to_string().replace('"', "");
+        Vec::from_iter(heading.split(',').map(cell)).join(",")
+    };
+    let lines = answer["data"].as_array().into_iter().flatten().map(line);
+    Vec::from_iter([heading.to_owned()].into_iter().chain(lines)).join("\n")
+}
+
 /// Indented rows in columns. `alignments` has an `l` or an `r` for each column.
 pub fn table<const COLUMNS: usize>(alignments: &str, rows: &[[String; COLUMNS]]) -> String {
     let width = |column: usize| rows.iter().map(|row| measure_text_width(&row[column])).max();

@@ -1,5 +1,6 @@
 //! The `tallyport` command.
 
+mod accounts;
 mod amend;
 mod answer;
 mod archive;
@@ -28,6 +29,8 @@ mod opening_file;
 mod outcome;
 mod output;
 mod payroll;
+mod period;
+mod positions;
 mod programs;
 mod question;
 mod replica;
@@ -86,8 +89,12 @@ enum Command {
     Reservation(reservation::Command),
     /// Print a new key for `transfer --key`, or for a gateway's Idempotency-Key
     Key,
-    /// Show an account's proved balance
+    /// Show an account's proved balance, now or at a date
     Balance(balance::Args),
+    /// List a cooperative's accounts and their total, at one moment
+    Accounts(accounts::Args),
+    /// Show what cooperatives have paid each other in a period
+    Positions(positions::Args),
     /// List a cooperative's or an account's debits and credits, proved to have no gap
     Statement(statement::Args),
     /// Write the proof of one credit, which shows no balance and no other payee
@@ -163,6 +170,8 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Reservation(command) => block_on(reservation::run(command)),
         Command::Key => Ok(key::run()),
         Command::Balance(args) => block_on(balance::run(args)),
+        Command::Accounts(args) => block_on(accounts::run(args)),
+        Command::Positions(args) => block_on(positions::run(args)),
         Command::Statement(args) => block_on(statement::run(args)),
         Command::ProveCredit(args) => block_on(credit::run(args)),
         Command::Account(args) => await_outcome(request::account(args)).map(Answer::of_sending),

@@ -3,12 +3,12 @@
 //! One replica proves a list whole as of some block, and that block may be old. So a list is called
 //! complete only after the shard's pulse. Without one it is still shown, and the exit code is 3.
 
-use std::{num::NonZero, str::FromStr, time::Duration};
+use std::{num::NonZero, ops::Range, str::FromStr};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use jiff::Timestamp;
 use serde_json::{Value, json};
-use tallyport_client::{Client, Error, Page, Selection};
+use tallyport_client::{Client, Error, Page, PeriodStatement, Selection};
 use tallyport_protocol::{AccountId, AccountStatus, CooperativeId, Entry, Particulars, Side};
 use tokio::time::{sleep, timeout};
 
@@ -16,11 +16,9 @@ use crate::{
     answer::{Answer, Verdict},
     balance,
     layout::table,
+    period::{self, Dates, PULSE_PAUSE},
     session::{self, Session},
 };
-
-/// The pause before a shard that had no pulse is tried again.
-const PULSE_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,12 +28,11 @@ pub struct Args {
     /// Begin after the cooperative's entry with this number
     #[arg(long, value_name = "N", default_value_t = 0)]
     after: u64,
-    /// Only entries dated this or later: a day in UTC, such as 2027-01-01, or an RFC 3339 time
-    #[arg(long, value_name = "DATE", value_parser = parse_moment)]
-    from: Option<Timestamp>,
-    /// Only entries dated before this
-    #[arg(long, value_name = "DATE", value_parser = parse_moment)]
-    before: Option<Timestamp>,
+    #[command(flatten)]
+    dates: Dates,
+    /// Show the whole period, between its opening and closing balances
+    #[arg(long, conflicts_with = "after")]
+    balances: bool,
     /// Show at most this many entries
     #[arg(long, value_name = "N", default_value = "1000")]
     limit: NonZero<usize>,
@@ -63,21 +60,18 @@ impl FromStr for Whose {
     }
 }
 
-/// Midnight at the start of a day in UTC, or else a moment.
-fn parse_moment(text: &str) -> Result<Timestamp, &'static str> {
-    let moment = text.parse().or_else(|_| format!("{text}T00:00:00Z").parse());
-    moment.map_err(
-        |_| "expected a day such as 2027-01-31, or a time such as 2027-01-31T17:00:00+01:00",
-    )
-}
-
-pub async fn run(Args { whose, after, from, before, limit, session }: Args) -> Result<Answer> {
+pub async fn run(Args { whose, after, dates, balances, limit, session }: Args) -> Result<Answer> {
     let session = Session::open(&session)?;
     let account = AccountId { cooperative: whose.cooperative, member: whose.member.unwrap_or(0) };
     let client = session.connect_to_read(account)?;
-    let to_ms = |moment: Timestamp| moment.as_millisecond().try_into().unwrap_or(0);
-    let dates_ms = from.map_or(0, to_ms)..before.map_or(u64::MAX, to_ms);
-    ensure!(dates_ms.start <= dates_ms.end, "--from is later than --before");
+    let (Dates { from, before }, dates_ms) = (dates, dates.to_ms()?);
+    if balances {
+        let reading = with_balances(&session, &client, whose, &dates_ms, limit.get());
+        let home = session.folder.home_of(whose.cooperative);
+        let answer = session.unless_silent(&client, home, reading).await;
+        session.remember(&client);
+        return answer.or_else(|error| session.unanswered(error));
+    }
     let selection = Selection { member: whose.member, after, dates_ms };
 
     let name = whose.member.map_or(whose.cooperative.to_string(), |_| account.to_string());
@@ -149,6 +143,35 @@ pub async fn run(Args { whose, after, from, before, limit, session }: Args) -> R
         )
     };
     Ok(Answer::new(Verdict::Success, text, json).paragraph(ending))
+}
+
+async fn with_balances(
+    session: &Session,
+    client: &Client,
+    Whose { cooperative, member }: Whose,
+    dates_ms: &Range<u64>,
+    limit: usize,
+) -> Result<Answer, Error> {
+    let statements = client.statements(cooperative, ())?;
+    let period = period::find(session, &statements, dates_ms).await?;
+    let Some(PeriodStatement { opening, entries, closing }) =
+        statements.of_period(period, member, limit).await?
+    else {
+        let account = AccountId { cooperative, member: member.unwrap_or(0) };
+        return Ok(Answer::error(Verdict::Negative, format!("there is no account {account}")));
+    };
+    let json = json!({
+        "opening_balance": opening,
+        "entries": to_json(&entries),
+        "closing_balance": closing,
+        "is_final": period.is_over,
+    });
+    Ok(Answer::new(Verdict::Success, format!("The opening balance is {opening}."), json)
+        .paragraph(if entries.is_empty() { String::new() } else { to_table(&entries) })
+        .paragraph(format!(
+            "The closing balance is {closing}. {}",
+            period::finality(period.is_over)
+        )))
 }
 
 /// Joins pages until they are full, or reach the latest entry.

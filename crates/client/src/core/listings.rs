@@ -1,0 +1,52 @@
+//! Asking for a list of accounts, and for the requests behind some digests.
+
+use std::collections::BTreeMap;
+
+use tallyport_protocol::{
+    AccountId, Digest, ListingProof, ReplicaId, Request, RequestKey, ShardId, wire::Serial,
+};
+use tokio::sync::oneshot;
+
+use super::{Answer, Core, hearing::Lie, questions::Question};
+use crate::{answers::Listing, clock::Moment};
+
+impl Core {
+    pub fn list(&mut self, now: Moment, shard: ShardId, first: AccountId) -> Answer<Listing> {
+        let (reply, answer) = oneshot::channel();
+        let min_height = self.sightings.height(shard);
+        let question = Question::List { shard, first, min_height, reply };
+        self.ask(now, question, now.saturating_add(self.deadline));
+        answer
+    }
+
+    pub fn requests(
+        &mut self,
+        now: Moment,
+        shard: ShardId,
+        wanted: BTreeMap<RequestKey, Digest>,
+    ) -> Answer<Vec<Request>> {
+        let (reply, answer) = oneshot::channel();
+        let question = Question::Requests { shard, wanted, found: Vec::new(), reply };
+        self.ask(now, question, now.saturating_add(self.deadline));
+        answer
+    }
+
+    pub(super) fn on_listing(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        serial: Serial,
+        mut proof: ListingProof,
+    ) -> Result<(), Lie> {
+        if let Some(&Question::List { first, min_height, .. }) =
+            self.questions.awaiting(serial, from)
+            && self.accept_read(now, from, serial, min_height, &mut proof.count.certified)?
+        {
+            let accounts = proof.check(&self.network, first)?;
+            if let Some(Question::List { reply, .. }) = self.questions.close(serial) {
+                let _ = reply.send(Listing { resident: proof.count.resident, accounts });
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! Periods, and the balances at their ends.
+//!
+//! A date stands for a cursor: that of the cooperative's last entry that is dated before it. A period has the
+//! entries between two such cursors, and a balance at a date is the one at its cursor. So consecutive periods have
+//! every entry once, each opens as the last one closed, and every balance is one that the account really had.
+//! All of that holds even where wrong clocks have put entries out of the order of their dates.
+
+use std::ops::Range;
+
+use tallyport_protocol::{AccountId, AccountStatus, Amount, Entry};
+
+use super::{Copies, Page, Selection, Statements, Walk, dates};
+use crate::Error;
+
+/// A cooperative's entries from number `after + 1` to `until`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Period {
+    /// The cursor at its start.
+    pub after: u64,
+    /// The cursor at its end, or the latest if it is not over.
+    pub until: u64,
+    /// Whether the shard has certified a block that is dated at its end or later.
+    pub is_over: bool,
+    /// The block that shows this.
+    pub height: u64,
+    /// That block's date.
+    pub time_ms: u64,
+}
+
+/// All that a period did to one account, or to all of a cooperative's together.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeriodStatement {
+    /// The balance at its start, which is 0 if the account was opened later.
+    pub opening: Amount,
+    /// The entries, in order.
+    pub entries: Vec<Entry>,
+    /// The balance after those.
+    pub closing: Amount,
+}
+
+impl<C: Copies> Statements<C> {
+    /// The period between two dates. One that is not over has all that the shard had committed before this call.
+    pub async fn period(&self, dates_ms: &Range<u64>) -> Result<Period, Error> {
+        let mut count = self.client.statement(self.series, u64::MAX).await?;
+        if count.time_ms < dates_ms.end {
+            self.client.pulse(self.client.readable(self.series.cooperative())?).await?;
+            count = self.client.statement(self.series, u64::MAX).await?;
+        }
+        let (latest, height, time_ms) = (count.latest, count.height, count.time_ms);
+        self.sources.note_latest(latest);
+        let retained_ms = self.retained_ms(time_ms);
+        let mut cursors = [latest; 2];
+        for (cursor, date_ms) in cursors.iter_mut().zip([dates_ms.start, dates_ms.end]) {
+            if date_ms <= time_ms {
+                *cursor = dates::cursor(&self.sources, latest, date_ms, retained_ms).await?;
+            }
+        }
+        let [after, until] = cursors;
+        Ok(Period {
+            after: after.min(until),
+            until,
+            is_over: dates_ms.end <= time_ms,
+            height,
+            time_ms,
+        })
+    }
+
+    /// Like a [page](Self::page), of a period's entries after a cursor. Its `latest` is the period's end.
+    pub async fn page_of(
+        &self,
+        period: Period,
+        member: Option<u64>,
+        after: u64,
+        limit: usize,
+    ) -> Result<Page, Error> {
+        let (after, latest) = (after.max(period.after), period.until);
+        let selection = Selection { member, after, ..Selection::default() };
+        let Page { mut entries, next, height, .. } = self.page(&selection, limit).await?;
+        entries.retain(|entry| entry.number <= latest);
+        Ok(Page { entries, next: next.min(latest).max(after), latest, height })
+    }
+
+    /// A member's balance at the cursor of a [period](Self::period), or `None` if there is no such account now.
+    pub async fn balance_at(&self, member: u64, cursor: u64) -> Result<Option<Amount>, Error> {
+        let account = self.client.balance(self.account(member)).await?.account;
+        let last = account.last_entry.number();
+        let next = self.advance(&mut Walk::of_member(member, last, cursor..last), 1).await?;
+        let balance = next.first().map_or(account.balance, Entry::balance_before);
+        Ok((account.status != AccountStatus::Unknown).then_some(balance))
+    }
+
+    /// A member's statement for a period, or else the cooperative's. It is `None` if there is no such account.
+    ///
+    /// Fails with [`Error::TooLarge`] if it has more than `limit` entries.
+    pub async fn of_period(
+        &self,
+        period: Period,
+        member: Option<u64>,
+        limit: usize,
+    ) -> Result<Option<PeriodStatement>, Error> {
+        let (mut walk, mut entries) =
+            (self.walk(member, period.after..period.until).await?, Vec::new());
+        while !walk.is_over() {
+            entries.extend(self.next(&mut walk).await?);
+            if entries.len() > limit {
+                return Err(Error::TooLarge(format!(
+                    "the statement is over its limit of {limit} entries"
+                )));
+            }
+        }
+        let opening = match member {
+            Some(member) => self.balance_at(member, period.after).await?,
+            None => Some(self.total_at(period.after).await?),
+        };
+        Ok(opening.map(|opening| {
+            let closing =
+                Amount(entries.iter().map(Entry::change).fold(opening.0, u64::wrapping_add_signed));
+            PeriodStatement { opening, entries, closing }
+        }))
+    }
+
+    pub(super) fn account(&self, member: u64) -> AccountId {
+        AccountId { cooperative: self.series.cooperative(), member }
+    }
+}
