@@ -6,8 +6,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyport_ledger::{Draft, Ledger};
 use tallyport_protocol::{
-    AccountId, AccountStatus, Amount, BalanceProof, CooperativeId, Inputs, ProofError, ShardId,
-    Verified,
+    AccountId, AccountStatus, Amount, BalanceProof, CooperativeId, Inputs, ListingProof,
+    ProofError, ShardId, Verified,
 };
 
 use crate::harness::{World, with_standing_votes};
@@ -130,5 +130,32 @@ fn no_part_of_one_proof_passes_in_another() {
     ] {
         let checked = forgery.check(&world.network, AccountId::new(0, 0));
         assert_eq!(checked, Err(ProofError::Path), "{why}");
+    }
+}
+
+#[test]
+fn a_listing_has_every_account_from_its_number_on_and_cannot_lose_one() {
+    let mut world = World::with(|manifest| manifest.rules.member_limit = 256);
+    (1..=140).rev().for_each(|it| _ = world.play(&format!("send - open 0:{it}00")));
+    let (ledger, tip) = (&world.ledgers[0], world.tip(HOME));
+    let proof = |member| ledger.prove_listing(AccountId::new(0, member), &tip.certificate).unwrap();
+    for first in [0, 5, 10, 7_000, 7_001, u64::MAX] {
+        let own = ledger.accounts().filter(|(id, _)| id.cooperative.0 == 0 && id.member >= first);
+        let listed = proof(first).check(&world.network, AccountId::new(0, first));
+        assert_eq!(listed, Ok(own.map(|(id, it)| (id.member, it)).collect()));
+    }
+    assert!(proof(0).index.len() > 2);
+    let forgeries: [fn(&mut ListingProof); 6] = [
+        |it| _ = it.index.remove(0),
+        |it| _ = it.index.remove(1),
+        |it| _ = it.index.pop(),
+        |it| it.index[0].0 = Default::default(),
+        |it| _ = it.pages.pop(),
+        |it| it.pages[0].0.0[0].balance.0 += 1,
+    ];
+    for forge in forgeries {
+        let mut forged = proof(0);
+        forge(&mut forged);
+        assert_eq!(forged.check(&world.network, AccountId::new(0, 0)), Err(ProofError::Path));
     }
 }
