@@ -4,7 +4,7 @@
 [docs/protocol.md](../docs/protocol.md) and [docs/receipt.md](../docs/receipt.md) describe. It uses the latter's notation.
 
 **Status.** In force, and [modelled](../crates/protocol/tests/models/main.rs) where a race decides. A part's text moves into those two documents when it is built.
-Not built: notices of changes to accounts, `seal`, and the amendments that add shards or move cooperatives.
+Not built, and not planned: notices of changes to accounts, `seal`, and the amendments that add shards or move cooperatives.
 
 **Key numbers.** A follower's evidence for one slice falls from 1,124–1,238 bytes to 81–97. A receipt keeps its layout, so a verifier of format 1
 accepts an ordinary payment until one of its shards changes a key. These are counted, not measured.
@@ -120,7 +120,7 @@ Amendments, fences and the charter are built: see [the protocol](../docs/protoco
 Change     = … | 17 add_shard: 7 replicas | 18 move: cooperative, to | 19 settle_move: cooperative, on | 20 seal: shard, digest
 ```
 
-- **A cooperative replaces its own key** with a which is [built](a-rekey-proves-itself.md) as a kind of step.
+- **A cooperative replaces its own key** with a rekey, which is [built](a-rekey-proves-itself.md) as a kind of step.
 - While a move is open, a verifier lets either shard speak for the cooperative. The source's stream messages switch the routing, or end the move. `settle_move` records which it was.
   The cooperative's whole `Resident` moves, with its ids and marks, and a reservation's deadline moves as the time that is left.
   A new shard's genesis has no residents, the epoch of its amendment, and that amendment's digest as its parent. **The move's messages are not specified yet.** They only append to `Message`, and no verifier reads them.

@@ -2,7 +2,13 @@
 
 **Decision.** A block's decisions and entries lie in [groups](../docs/protocol.md#groups), as [planned](proofs-for-one-reader.md). All of a block's groups are hashed together, level by level, and the tree above them has no blinds.
 
-**Status.** In force.
+**Status.** In force. Groups are ordered by cooperative, and then by their number, which counts from 0 for each cooperative in each tree.
+
+```text
+seed  = H("tallyport seed", salt: [16], kind: 0 decisions | 1 entries, cooperative: u32, group: u32)
+blind = H("tallyport blind 2", seed, place: u32)                                          for a decision
+blind = H("tallyport blind 2", seed, place: u32, balance: u64, previous: [7], era: u64)   for an entry
+```
 
 **Key numbers.** Hashing a block of 75 transfers takes 6% less than in format 1. **A block of 4,800 takes 2.2 times as much**, which is 0.17 µs more for each transfer and replica. We had wanted no more at any size.
 

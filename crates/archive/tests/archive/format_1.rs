@@ -136,7 +136,7 @@ fn segments_of_either_format_or_of_both_are_proved_and_rebuild_the_catalog() {
     );
 }
 
-/// The chain as docs/protocol.md states it.
+/// The chain as docs/archive.md states it.
 fn chain_over(blocks: &[BlockDecisions]) -> Detail {
     let link = |chain: Option<Digest>, block: &BlockDecisions| {
         let (header, Roots::Format2(roots)) = (block.finality.header(), block.entries.roots) else {
