@@ -34,6 +34,7 @@ These twelve entries explain today's design, in reading order.
 | `leader-churn`, `liars`, `colluders` | Faults: leaders are killed and paused; two replicas of every shard lie; they lie in concert |
 | A p99 of "never" | At least 1% of transfers failed, and a failure counts as an endless wait |
 | Replica µs | The CPU time of all replicas together, for one transfer |
+| Allowance, plain mode, overtime | Earlier mechanisms of [admission](allowances.md) and of [the pacemaker](a-view-ends-by-agreement.md), which are gone |
 | In turn | Two versions took turns on one machine, since a machine's speed varies |
 | A slow or quick minute | A time when other tenants of the test machine's host took much or little of its CPU |
 | `baseline`, `1a76bef` | The first complete version, and the last before the archive, standing votes and allowances |
@@ -42,34 +43,31 @@ The [glossary](../docs/glossary.md) has the other words.
 
 ## Every entry
 
-A status is *in force*, *partly superseded* or *superseded*, and the entry links to what replaced it. A *record* holds
-measurements or bugs, and decides nothing.
+The tables by topic have the decisions that are in force. Where part of one was replaced, its status links to what replaced that part.
+[Those that were replaced](#decisions-that-were-replaced) in all that matters follow them. A *record* holds measurements or bugs, and decides nothing.
 
 ### Committing across shards
 
 | Entry | Status |
 |---|---|
 | [One shard decides, on numbered streams, which closes the replay attacks on S-BAC](s-bac.md) | In force |
-| [The payer's shard decides, and early votes cut four blocks to three](who-decides.md) | Partly superseded |
+| [The payer's shard decides, and early votes cut four blocks to three](who-decides.md) | In force, but for [early votes](a-vote-on-each-transfer.md) |
 | [A shard votes in advance on credits, so a cross-shard transfer takes two blocks](standing-votes.md) | In force |
 | [Early votes are removed, because standing votes beat them](a-vote-on-each-transfer.md) | In force |
 | [A co-payer's shard pledges before it is asked, and home answers every pledge](pledges.md) | In force |
 | [A deadline passes only when three different leaders say so](deadlines-need-three-leaders.md) | In force |
-| [A slow shard is waited for, and not taken for a dead one](a-slow-shard-is-not-gone.md) | In force |
+| [A slow shard is waited for, and not taken for a dead one](a-slow-shard-is-not-gone.md) | In force, but for [its timeouts](a-view-ends-by-agreement.md) |
 | [Streams are hash chains, and a slice repeats all that is unacknowledged](streams-as-hash-chains.md) | In force |
 | [A stream is repeated to a random replica once its oldest batch is overdue](streams-among-liars.md) | In force |
 | [A shard with nothing to send acknowledges messages unasked](acknowledging-unasked.md) | In force |
-| [The second half of a stream is reserved for cooperatives that use little of it](sharing-a-stream.md) | Superseded |
 | [A stream's window is a second of what its receiver has acknowledged, and its last place goes in turn](a-window-of-one-second.md) | In force |
 | [A window fades by the time since its last acknowledgement, however rare those are](one-merchants-margin.md) | In force |
 
 ### Format 2
 
-*Specified* means designed, and not yet built.
-
 | Entry | Status |
 |---|---|
-| [Format 2: one change for lapses, epochs, sparse accounts and richer payments](format-2.md) | In force, and partly only specified |
+| [Format 2: one change for lapses, epochs, sparse accounts and richer payments](format-2.md) | In force. Adding a shard and moving a cooperative are not built |
 | [A network is its genesis and a directory for each epoch](a-directory-for-each-epoch.md) | In force |
 | [What verifiers read does not change](a-receipt-keeps-its-layout.md) | In force |
 | [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | In force |
@@ -78,10 +76,10 @@ measurements or bugs, and decides nothing.
 | [Blocks that are rare for want of CPU must be large](rare-blocks-must-be-large.md) | In force |
 | [Each reader gets only the proof that it needs](proofs-for-one-reader.md) | In force |
 | [Followers get only their own tags, and a home's clients share one relay](what-crossing-costs.md) | In force |
-| [Why the replicas' cost did not halve](why-the-cost-did-not-halve.md) | A record |
+| [Why the replicas' cost did not halve](why-the-cost-did-not-halve.md) | Record |
 | [Accounts lie in rows under an index, so they cost by their count](sparse-accounts.md) | In force |
 | [Standing votes see through check digits](standing-votes-and-check-digits.md) | In force |
-| [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for seats, formats and the upgrade |
+| [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force |
 | [A nominee is a guest of its seat, and retired keys are taken to be stolen](replacing-a-replica.md) | In force |
 | [A client asks again for news that it has lost](lost-news.md) | In force |
 | [Format 1's state machine is kept as a frozen copy](a-frozen-machine.md) | In force |
@@ -102,18 +100,16 @@ measurements or bugs, and decides nothing.
 | [A block that is not final is an overlay on a flat table of accounts](drafts-over-a-flat-table.md) | In force |
 | [Execution uses flat tables and hashes in SIMD batches, since it mostly waits for memory](execution-cost.md) | In force |
 | [Block time may step back, and forgotten ids are spans of dates](dates-that-step-back.md) | In force |
-| [Each cooperative's entries are numbered, and certified in one leaf for each block](entries-beside-decisions.md) | Partly superseded |
+| [Each cooperative's entries are numbered, and certified in one leaf for each block](entries-beside-decisions.md) | In force, but for [the hashing](hashing-in-groups.md) and [the cap on disk](a-catalog-in-the-ledger.md) |
 | [A network holds at most 2⁵³ − 1 minor units, so that JSON numbers are exact](money-below-2-53.md) | In force |
 
 ### Consensus and the pacemaker
 
 | Entry | Status |
 |---|---|
-| [The consensus library runs on our own runtime, with two fsyncs a block](the-engine-in-one-future.md) | Superseded |
 | [Between sites, all shards propose at the same moments, and every vote goes to everyone](blocks-in-step.md) | In force |
 | [The leader changes with every block, since stable leaders lengthen the tail](leaders-in-terms.md) | In force |
-| [Our own pacemaker decides when a view ends, and slows blocks when CPU is short](waiting-for-leaders.md) | Partly superseded |
-| [No timeout may back off beyond what the promise of 10 s allows](waits-that-liars-cannot-grow.md) | In force |
+| [Our own pacemaker decides when a view ends, and slows blocks when CPU is short](waiting-for-leaders.md) | In force, but for [its timeouts](a-view-ends-by-agreement.md) |
 | [Leaders whose blocks are nearly empty or late lose most of their turns](a-bench-for-poor-leaders.md) | In force |
 | [A view ends by agreement, and its wait follows recent views](a-view-ends-by-agreement.md) | In force |
 | [The block interval jumps when CPU runs short, and leaders agree on it by a median](a-machine-that-runs-short.md) | In force |
@@ -123,13 +119,13 @@ measurements or bugs, and decides nothing.
 
 | Entry | Status |
 |---|---|
-| [Blocks are made cheaper by collected votes, MACs and fewer wake-ups](cost-of-a-block.md) | Partly superseded |
+| [Blocks are made cheaper by collected votes, MACs and fewer wake-ups](cost-of-a-block.md) | In force, but for [votes between sites](blocks-in-step.md) |
 | [Shards on one machine take turns, since a block mostly waited for a core](waiting-for-a-core.md) | In force |
 | [All seven replicas execute a block at once, to raise one shard's ceiling](one-shards-ceiling.md) | In force |
 | [A busy shard's loop gets three workers, and a cooperative's share is a rate](a-giants-shard.md) | In force |
 | [A snapshot is read from the live table, and mended from what was overwritten](snapshots-beside-the-loop.md) | In force |
 | [A sender of false signatures is remembered, so that it cannot spoil every batch](liars-on-a-full-machine.md) | In force |
-| [A shard makes a block in every slot, and bears each block's fixed cost](the-fixed-cost.md) | Partly superseded |
+| [A shard makes a block in every slot, and bears each block's fixed cost](the-fixed-cost.md) | In force, but for [quiet shards](blocks-on-demand.md) |
 | [Simplex is one synchronous state machine of ours](an-engine-of-our-own.md) | In force |
 | [A shard with little work makes its blocks on demand](blocks-on-demand.md) | In force |
 | [A thousand shards would be limited by connections, and not by CPU](a-thousand-shards.md) | Record |
@@ -142,7 +138,7 @@ measurements or bugs, and decides nothing.
 | [The write-ahead log writes zeros ahead of itself](zeros-ahead-of-the-log.md) | In force |
 | [The log is pruned as it grows and snapshots are compressed, to write fewer new disk blocks](a-log-that-goes-round.md) | In force |
 | [Snapshots are closer together and clients resend at once, to recover sooner from a power cut](after-a-power-cut.md) | In force |
-| [A restarted replica votes again once a fresh nonce of its own is in a final block](rejoining-by-nonce.md) | Partly superseded |
+| [A restarted replica votes again once a fresh nonce of its own is in a final block](rejoining-by-nonce.md) | In force, but for [a shard that cannot finalize it](rejoining-among-liars.md) |
 | [A restarted replica waits a fixed time for its nonce, whatever the shard is doing](rejoining-among-liars.md) | In force |
 | [A process that has lost no vote votes at once, by a marker in its machine's memory](a-cheap-restart.md) | In force |
 | [A replica skips a logged block only if three peers hold its history](custody-before-a-jump.md) | In force |
@@ -152,13 +148,12 @@ measurements or bugs, and decides nothing.
 | Entry | Status |
 |---|---|
 | [All history goes to an archive, whose index is part of the certified state](a-catalog-in-the-ledger.md) | In force |
-| [History was pages of whole blocks, with no index for each decision](history-index.md) | Superseded |
 | [Every replica writes whole segments of history, in a compact encoding](what-a-segment-costs.md) | In force |
 | [The archive costs about 12% of a replica's CPU](the-price-of-remembering.md) | Record |
 | [A replica copies from its peers all history that three of them have not archived](refilling-history.md) | In force |
 | [Lookups of old ids share their reads of history](repeats-of-old-keys.md) | In force |
 | [A long lookup keeps a bookmark, so that it ends](lookup-bookmarks.md) | In force |
-| [A shard restarts from its backup only if nothing shows a later block](the-way-back.md) | In force |
+| [A shard restarts from its backup only if nothing shows a later block](the-way-back.md) | In force, but for [how it resumes](a-resume-is-an-amendment.md) |
 | [History is pruned by an age that wrong clocks cannot inflate](pruning-without-a-clock.md) | In force |
 | [Stored data names its format, and a test holds each version to its bytes](naming-the-formats.md) | In force |
 | [A version is installed first, and its format switched on later](switching-a-format-on.md) | In force |
@@ -176,28 +171,23 @@ measurements or bugs, and decides nothing.
 | Entry | Status |
 |---|---|
 | [Each cooperative has one queue, and a shard drops what it cannot start](a-queue-for-each-cooperative.md) | In force |
-| [A shard grants each cooperative an allowance, and clients send within it](allowances.md) | Superseded |
-| [A queue of requests must not slow the shard that drains it](a-queue-must-not-slow-the-shard.md) | In force |
-| [The first rules for overload: refuse by measured delay, and protect the busiest shard](overload.md) | Partly superseded |
-| [A client kept its last known rate for 2 s, so that a short stall was not taken for overload](a-stumble-is-not-a-surge.md) | Superseded |
-| [A client defers a request for up to 2 s, before it either sends or refuses it](a-queue-in-the-client.md) | Partly superseded |
+| [A queue of requests must not slow the shard that drains it](a-queue-must-not-slow-the-shard.md) | In force, but for [its waits](a-view-ends-by-agreement.md) and [its allowances](a-queue-for-each-cooperative.md) |
+| [The first rules for overload: refuse by measured delay, and protect the busiest shard](overload.md) | In force, but for [the client's rules](a-client-sends-at-once.md) |
 | [One fair-queueing scheduler shares a replica's time among all senders](one-scheduler.md) | In force |
-| [Each cooperative had a quota of reads, and a flooder's connections are read more slowly](a-flood-at-the-door.md) | Partly superseded |
-| [Senders were rate-limited by the time that their work took](charging-by-the-clock.md) | Partly superseded |
+| [Each cooperative had a quota of reads, and a flooder's connections are read more slowly](a-flood-at-the-door.md) | In force, but for [the quotas](one-scheduler.md) |
+| [Senders were rate-limited by the time that their work took](charging-by-the-clock.md) | In force, but for [the replica's own limits](one-scheduler.md) |
 | [A gateway refuses new calls once its own queue is too slow](a-gateway-sheds-load.md) | In force |
-| [The older rules for overload stay, and overload control has grown](the-size-of-overload-control.md) | Superseded |
 
 ### Gateways and clients
 
 | Entry | Status |
 |---|---|
 | [The caller's idempotency key is the request's id, so a gateway is only a cache](the-key-is-the-id.md) | In force |
-| [The first gateway stored every key and outcome on its own disk](the-gateway.md) | Partly superseded |
 | [A gateway talks only to its own shard, which relays the other shards' proofs](only-home.md) | In force |
-| [The client follows two replicas and sends to two](client-redundancy.md) | Partly superseded |
+| [The client follows two replicas and sends to two](client-redundancy.md) | In force, but for [gateways](only-home.md) |
 | [A gateway sends its requests in one packet for each block, just in time](just-in-time.md) | In force |
 | [A gateway runs on one thread, and sleeps between its packets](a-gateways-cpu.md) | In force |
-| [A gateway takes batches, and HTTP/2 calls that each go where their token says](batches-and-http2.md) | Partly superseded |
+| [A gateway takes batches, and HTTP/2 calls that each go where their token says](batches-and-http2.md) | In force, but for [where calls run](a-lane-for-each-thread.md) |
 | [A busy gateway keeps each request on its caller's thread](a-lane-for-each-thread.md) | In force |
 | [A quiet gateway can work in about two passes a block](two-passes-a-block.md) | In force |
 | [Cooperatives that share a gateway share only its door](a-gateway-of-several.md) | In force |
@@ -212,8 +202,8 @@ measurements or bugs, and decides nothing.
 
 | Entry | Status |
 |---|---|
-| [The command saves a signed request before it sends it](a-command-that-may-die.md) | Partly superseded |
-| [A payroll has a name and a record on disk, so that it can be run again](payroll-from-a-file.md) | Partly superseded |
+| [The command saves a signed request before it sends it](a-command-that-may-die.md) | In force, but for [how a repeat is made safe](the-key-is-the-id.md) |
+| [A payroll has a name and a record on disk, so that it can be run again](payroll-from-a-file.md) | In force, but for [the record](a-payroll-without-a-record.md) |
 | [A payroll finds its earlier runs in the ledger](a-payroll-without-a-record.md) | In force |
 | [A payroll's ids are valid only until block time next steps back](ids-bound-to-an-era.md) | In force |
 | [One reader takes files as spreadsheets save them, and refuses what has two readings (W25, W26, U1)](files-that-people-bring.md) | In force |
@@ -252,6 +242,20 @@ measurements or bugs, and decides nothing.
 | [A release has thin link-time optimization, and the package a profile-guided build](the-build.md) | In force |
 | [Each replica keeps a process of its own](one-process-for-a-machine.md) | In force |
 | [Each of the replica's folders is one type with private state](one-type-for-each-folder.md) | In force |
+
+### Decisions that were replaced
+
+| Entry | Replaced by |
+|---|---|
+| [The second half of a stream is reserved for cooperatives that use little of it](sharing-a-stream.md) | [Windows and turns](a-window-of-one-second.md) |
+| [The consensus library runs on our own runtime, with two fsyncs a block](the-engine-in-one-future.md) | [An engine of our own](an-engine-of-our-own.md) |
+| [No timeout may back off beyond what the promise of 10 s allows](waits-that-liars-cannot-grow.md) | [Views that end by agreement](a-view-ends-by-agreement.md) |
+| [History was pages of whole blocks, with no index for each decision](history-index.md) | [Segments with a catalog](a-catalog-in-the-ledger.md) |
+| [A shard grants each cooperative an allowance, and clients send within it](allowances.md) | [Queues that may drop](a-queue-for-each-cooperative.md) |
+| [A client kept its last known rate for 2 s, so that a short stall was not taken for overload](a-stumble-is-not-a-surge.md) | [A client that sends at once](a-client-sends-at-once.md) |
+| [A client defers a request for up to 2 s, before it either sends or refuses it](a-queue-in-the-client.md) | [A client that sends at once](a-client-sends-at-once.md) |
+| [The older rules for overload stay, and overload control has grown](the-size-of-overload-control.md) | [Queues that may drop](a-queue-for-each-cooperative.md) |
+| [The first gateway stored every key and outcome on its own disk](the-gateway.md) | [The key is the id](the-key-is-the-id.md) |
 
 ### Bugs, by id
 
@@ -388,7 +392,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 
 | Entry | Status |
 |---|---|
-| [Hyperscale is limited by a timer, cryptography and locks, and not by its threads](hyperscale.md) | In force |
+| [Hyperscale is limited by a timer, cryptography and locks, and not by its threads](hyperscale.md) | Record |
 | [A fair PostgreSQL](a-fair-postgres.md) | In force |
 
 ### Runs, newest first

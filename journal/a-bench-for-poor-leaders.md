@@ -5,7 +5,7 @@
 as wasted views already did. A benched leader that wastes its turns gets them ever more rarely.
 
 **Status.** In force. It has not been timed at full size.
-It applies only while the shard is not in [plain mode](bug-h1-late-parents.md).
+Plain mode, which set the bench aside, [is gone](a-view-ends-by-agreement.md).
 
 **Key numbers.** In the simulator, with two colluding liars in each shard and a round trip of 20 ms, p99 fell from a median of
 360 to 266 ms, where a healthy network has 168 ms. On one site it fell from 334 to 167 ms, against 107 ms.

@@ -3,7 +3,7 @@
 **Decision.** `Genesis` has what never changes: the id and the opening. A `Directory` has one epoch's members, placement and rules. A `Network` is a genesis and every
 directory up to one epoch, and dereferences to the last. Whoever acts goes by that one. Whoever checks a proof asks for `network.at(header.epoch)`.
 
-**Status.** In force. [Amendments](following-amendments.md) make the epochs. Only [tests](../crates/protocol/tests/vectors/epochs.rs) change a seat or a placement.
+**Status.** In force. [Amendments](following-amendments.md) make the epochs. Only [tests](../crates/protocol/tests/vectors/epochs.rs) change a placement.
 
 **Key numbers.** 159 files name `Network`, and the product calls its accessors about 400 times. Ten places check a proof, and only those changed.
 

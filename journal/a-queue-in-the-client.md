@@ -4,8 +4,7 @@
 only stalled, and can still be refused if the shard is overloaded. The client guessed the shard's room from the rate and the
 delay of its own decisions.
 
-**Status.** Partly superseded. The queue stands. Every rule below for guessing its limit was replaced by
-[allowances](allowances.md), which the shard grants. This entry is the record of why guessing failed.
+**Status.** Superseded by [allowances](allowances.md), and then by [a client that sends at once](a-client-sends-at-once.md). This entry is the record of why guessing failed.
 
 **Key numbers.** In a surge on 18 cores the longest wait fell from 9.0 s to between 5.1 and 6.1 s, and commits rose from 81,000
 to between 90,000 and 100,000 a second. With liars on 20 cores, failures fell from 3.0 and 3.8% to 0.29 and 0.19%. The limit

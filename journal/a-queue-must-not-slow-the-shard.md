@@ -5,7 +5,7 @@ merely late. A replica passes on no request that must queue, and waits longer fo
 shard allows half a second of queue, and not a whole one. Before, a burst on a starved machine filled the replicas' time with
 copies of requests.
 
-**Status.** In force. It corrects the first version of [allowances](allowances.md). **Starved machines still miss the promise of
+**Status.** In force, but for [its waits](a-view-ends-by-agreement.md) and [its allowances](a-queue-for-each-cooperative.md), which are gone. **Starved machines still miss the promise of
 10 s** in some runs.
 
 **Key numbers.** Each request had been copied 11 times. In [the final runs](allowances.md#figures) on starved machines, 4 of 10

@@ -3,7 +3,7 @@
 **Decision.** A client limited its requests by the rate at which its shard had lately decided them. It went on trusting the last
 good rate for about 2 s, so that a short stall, or *stumble*, cost time and no refusals.
 
-**Status.** Superseded by [a queue in the client](a-queue-in-the-client.md), and then by [allowances](allowances.md).
+**Status.** Superseded by [a queue in the client](a-queue-in-the-client.md), and in the end by [sending at once](a-client-sends-at-once.md).
 
 **Key numbers.** Stalls of the disk had 0.1 to 0.5% of transfers refused in runs with liars. Trusting the old rate for 2.1 s
 took the longest wait from 6.1 to 8.4 s when a shard fell to a fifth of its speed. A pause of 1.5 s still had 4% refused.

@@ -1,6 +1,6 @@
 # T2: what is admitted is not tied to the floor of speed
 
-**Status.** Open. Allowances now follow from the floor. Windows do not, and the case that showed it still breaks the 10 s.
+**Status.** Open. The allowances and the floor below [are gone](a-queue-for-each-cooperative.md). What has started before a shard slows down can still take over 10 s.
 
 **How it showed.** 35 replicas took 800 payrolls a second, and then fell to one core beside 100 busy loops. Transfers waited 13 to 28 s.
 

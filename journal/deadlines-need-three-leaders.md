@@ -4,7 +4,7 @@
 passed. One of the three is correct, so liars cannot abort a healthy transfer by dating their blocks ahead. The leases of
 [standing votes](standing-votes.md#what-fresh-means) use the same rule.
 
-**Status.** In force. Liars that cost correct leaders their turns can delay such a deadline, as far as plain mode lets them.
+**Status.** In force. Liars that cost correct leaders their turns can delay such a deadline.
 
 **Key numbers.** A leader may date its block 2.5 s ahead, which is all the time that some transfers have for their votes. The
 rule delays an abort by two blocks.

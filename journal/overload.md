@@ -6,7 +6,7 @@ was far behind.
 
 **Status.** Partly superseded. The [rules for replicas](#the-busiest-shard) and the
 [one deadline](#one-deadline-for-the-whole-path) stand, with other constants. The client's rules were replaced by
-[a queue](a-queue-in-the-client.md), and then by [allowances](allowances.md).
+[a queue](a-queue-in-the-client.md), then by [allowances](allowances.md), and now by [sending at once](a-client-sends-at-once.md).
 
 **Key numbers.** With a fixed window, a surge left waits of 36.7 s. In surges at full size, transfers later than 10 s fell from
 25,301 to none, and the longest wait from 16.9 s to 4.6 s. Each figure is one run, and their seeds differ.

@@ -5,7 +5,7 @@ an intact log also votes once four peers have each named their latest final bloc
 those blocks. It no longer asks that the shard stand still. In return it looks for its own signature in the certificates that it
 fetches, and never trusts a log that lacks such a vote.
 
-**Status.** In force. Waits have since been given [a fixed bound](waits-that-liars-cannot-grow.md).
+**Status.** In force.
 A replica now also asks [its store and the other shards](bug-l10-witnesses.md) before it trusts its log.
 One whose [marker](a-cheap-restart.md) shows that it has lost no vote does not wait at all.
 

@@ -6,7 +6,7 @@ typed the height after which loss is accepted.
 
 **Status.** In force. [Heartbeats](standing-votes.md#what-went-wrong) between shards now keep a shard busy for up to 6 s after
 its last transfer, and a rebuild is refused for that time too.
-A resume is now [recorded in the manifest](bug-l12-void-after-a-resume.md), which voids the lost blocks.
+A resume is now [an amendment](a-resume-is-an-amendment.md), which voids the lost blocks.
 
 **Key numbers.** The backup is 1 to 7 s behind the shard, and its blocks take 296 bytes a transfer. A busy shard that loses all
 seven disks in one second cannot be rebuilt.

@@ -4,7 +4,7 @@
 50 ms plus the usual commit time after its block was due, or at once if it is known to be gone. The same pacemaker lengthens the
 block interval when votes come back slowly, and skips leaders that keep wasting their views.
 
-**Status.** Partly superseded. The design stands. Timeouts [now have a bound](waits-that-liars-cannot-grow.md), and a peer that
+**Status.** Partly superseded. The design stands. A view [now ends by agreement](a-view-ends-by-agreement.md), and a peer that
 only seems gone no longer counts as leaving a view. The interval [reacts sooner](a-machine-that-runs-short.md), and
 [more kinds of poor leader are skipped](a-bench-for-poor-leaders.md).
 

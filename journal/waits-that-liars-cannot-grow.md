@@ -4,8 +4,7 @@
 on a view only peers that have said so. It keeps one timing sample for each leader, and fetches a snapshot from up to three
 peers at once. So nothing that grew during a fault is left for liars to spend afterwards.
 
-**Status.** In force, except that a [view's whole time](bug-t3-long-turns.md) is now bounded, and [overtime](bug-h9-slow-votes.md) has replaced the long eighth view. A replica now also waits longer while
-[its own loop runs late](../docs/protocol.md#ten-seconds-under-overload), and [after an absence](a-slow-shard-is-not-gone.md).
+**Status.** Superseded by [views that end by agreement](a-view-ends-by-agreement.md), whose waits have no fixed bound. The sample for each leader and the three downloads stand.
 
 **Key numbers.** Five attacks by two liars delayed a shard's recovery by 26.5 to 34 s, or prevented it for the 30 s of the test.
 All five now end within 10 s.
