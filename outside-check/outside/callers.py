@@ -497,23 +497,31 @@ class Callers:
         }
 
     async def pay_and_return(self):
-        """Both of a payee's gateways return one credit at once, and then do so again."""
+        """Both of a payee's gateways return one credit at once, and then do so again. First the
+        payer's cooperative, if it is another, tries to return that credit to itself."""
         payment = self.traced(self.any_body())
         outcome = outcome_in(await self.send(payment))
         if outcome.get("status") != "committed":
             return
         payer, credit = own_account(payment), self.random.choice(payment["credits"])
 
-        async def return_at(side):
+        def a_return():
             amount = max(1, credit["amount"] * self.random.choice((1, 2, 2, 3, 4)) // 4)
-            body = self.body([credit["account"]], [payer], amount) | {
+            return self.body([credit["account"]], [payer], amount) | {
                 "full_vote": False,
                 "end_to_end": payment["end_to_end"],
                 "purpose": "return",
                 "of": f"{owner(payer)}.{outcome['id']}",
             }
-            await self.send(body, gateway=f"g{owner(credit['account'])}{side}")
 
+        async def return_at(side):
+            await self.send(a_return(), gateway=f"g{owner(credit['account'])}{side}")
+
+        if owner(payer) != owner(credit["account"]):
+            post = {"method": "POST", "key": self.key(0), "body": a_return(), "shards": []}
+            await self.recorder.call(
+                "trespass", self.gateway(owner(payer)), "/v1/transfers", **post
+            )
         for _ in range(2):
             await asyncio.gather(*map(return_at, "ab"))
             await asyncio.sleep(self.random.uniform(0, 3))

@@ -13,7 +13,7 @@ def check(judge):
         for reference, body in key.bodies.items():
             for entry in judge.entries_of(key, reference):
                 check_entry(judge, key, body, entry)
-        if key.purpose == "return":
+        if key.purpose == "return" and not key.is_trespass:
             returns[key.body["of"], key.body["debits"][0]["account"]].append(key)
     paid = {name_of(key): key.outcome for key in judge.keys if key.committed}
     for (name, account), keys in returns.items():

@@ -1,5 +1,6 @@
 """Faults beyond the two of a shard, and what the runbook has operators do about them."""
 
+import contextlib
 import json
 import re
 import shutil
@@ -94,15 +95,20 @@ def lose_seven_disks(nemesis):
         raise CannotRun(f"the shard was not idle: {steps[-1]}")
     backup, height = out / f"{shard}.backup", json.loads(steps[-1]["output"])["shards"][0]["height"]
 
-    def resume():
+    def resume(command):
+        """The keys that the replicas have beside the backup: none, if the command refuses."""
         for replica in lost:
             shutil.rmtree(replica.data, ignore_errors=True)
-        step("archive", "resume", backup, "--accept-loss-after", height)
-        return {(replica.folder / "key").read_text() for replica in lost}
+        refused = command("archive", "resume", backup, "--accept-loss-after", height)["code"]
+        return set() if refused else {(replica.folder / "key").read_text() for replica in lost}
 
-    reused = resume() & resume()
+    first, seated = resume(step), resume(step)
     step("amend", "resume", backup)
     shutil.copy(cluster.net / "network.toml", cluster.record)
+    with folders_put_back(lost):
+        later = resume(cluster.command)
+        went_on_twice = bool(later) and goes_on(cluster, lost, height)
+    reused = first & seated | later & (first | seated)
 
     lost[0].data.rename(lost[0].image)
     shutil.copytree(lost[0].old_disk, lost[0].data)
@@ -129,8 +135,34 @@ def lose_seven_disks(nemesis):
             "rebuild with the receipt": told,
             "old disk": old_disk,
             "reused keys": len(reused),
+            "went on twice": went_on_twice,
         },
     )
+
+
+@contextlib.contextmanager
+def folders_put_back(replicas):
+    for replica in replicas:
+        shutil.copytree(replica.folder, replica.image)
+    yield
+    for replica in replicas:
+        shutil.rmtree(replica.folder)
+        replica.image.rename(replica.folder)
+
+
+def goes_on(cluster, replicas, height):
+    """Whether these replicas, which must not, make a block after that height within 5 s."""
+    program, quiet = cluster.binaries / "tallyport", subprocess.DEVNULL
+    processes = [
+        subprocess.Popen(cluster.pinned(program, *it.words), stdout=quiet, stderr=quiet)
+        for it in replicas
+    ]
+    try:
+        return comes_true(lambda: any((gauge(it, "height") or 0) > height for it in replicas), 5)
+    finally:
+        for process in processes:
+            process.kill()
+            process.wait()
 
 
 def readiness(replica):

@@ -473,7 +473,7 @@ class Judge:
                 self.broken(54, "a lost block's receipt holds under the new manifest", [event])
             if not codes["old disk"]:
                 self.broken(54, "a disk from before the loss started", [event])
-            if codes["reused keys"]:
+            if codes["reused keys"] or codes["went on twice"]:
                 self.broken(60, "replicas resumed twice under one amendment", [event])
 
     def check_full_disks(self):
@@ -657,7 +657,7 @@ class Judge:
             for reference, body in key.bodies.items():
                 unsigned = {owner(leg["account"]) for leg in body["debits"]} - {key.cooperative}
                 if (
-                    key.purpose == "payment"
+                    key.purpose not in reservations.ENDINGS  # The payer signed their reservation.
                     and reference in self.of_reference
                     and any((reference, payer) not in signed for payer in unsigned)
                 ):

@@ -390,6 +390,13 @@ def a_co_payer_is_debited_unasked(p):
     ]
 
 
+@breaks(16)
+def a_credit_is_returned_by_another_cooperative(p):
+    key = p.key(purpose="return")
+    p.echo(key, key.first_call)
+    p.record.calls[-1]["gateway"] = f"g{(key.cooperative + 1) % p.record.plan['cooperatives']}a"
+
+
 @breaks(17)
 def what_was_in_flight_is_aborted(p):
     request_in(p.key(status="aborted").answers[0])["in_flight_to"] = [1]
@@ -697,7 +704,8 @@ def resume(p, is_void=True, step=0, **codes):
         loss = {"height": 0, "view": 0, "block": "00" * 32, "vouchers": []}
         p.record.manifest["resumes"] = [loss | {"shard": shard} for shard in call["shards"]]
         p.record.calls = [call for call in p.record.calls if "hex" not in call.get("answer", {})]
-    usual = {"verify": 1, "rebuild with the receipt": 1, "old disk": 2, "reused keys": 0}
+    usual = {"verify": 1, "rebuild with the receipt": 1, "old disk": 2}
+    usual |= {"reused keys": 0, "went on twice": 0}
     p.happen(
         p.record.plan["end"],
         "resumed",
@@ -739,8 +747,13 @@ def a_disk_from_before_the_loss_starts(p):
 
 
 @breaks(60)
-def a_shard_resumes_twice(p):
+def a_second_resume_keeps_the_keys_of_the_first(p):
     resume(p, reused_keys=7)
+
+
+@breaks(60)
+def a_shard_resumes_twice(p):
+    resume(p, went_on_twice=1)
 
 
 @breaks(55)
