@@ -15,6 +15,7 @@ cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 missing=()
 command -v curl >/dev/null || missing+=(curl)
 command -v xz >/dev/null || missing+=(xz-utils)
+command -v openssl >/dev/null || missing+=(openssl)
 command -v dpkg-deb >/dev/null || missing+=(dpkg)
 # It gives a gateway or a command a wrong clock.
 command -v faketime >/dev/null || missing+=(faketime)

@@ -190,3 +190,10 @@ groups:
         annotations:
           summary: The gateway at {{ $labels.instance }} turns callers away.
           runbook: docs/gateway.md#problems
+      - alert: WebhookLagging
+        expr: tallyport_gateway_webhook_lag_seconds > 60
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: The gateway at {{ $labels.instance }} is over a minute behind with its webhook's {{ $labels.stream }}.
+          runbook: docs/webhooks.md#running-it

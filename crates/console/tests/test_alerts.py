@@ -160,6 +160,10 @@ CASES: dict[str, tuple[list[Metrics], list[Metrics]]] = {
         [{"gateway_refused_for_cpu_total": rising(100)}],
         [{"gateway_refused_for_cpu_total": 7}],
     ),
+    "WebhookLagging": (
+        [{"gateway_webhook_lag_seconds": rising(1)}],
+        [{"gateway_webhook_lag_seconds": 60}, {"gateway_webhook_lag_seconds": briefly(900, 0, 60)}],
+    ),
     "GatewayFailing": (
         [answers(429, rising(1)), answers(503, rising(1))],
         [answers(402, rising(1)), answers(503, once(600))],

@@ -26,6 +26,7 @@ use crate::{
     request_store::DiskRequestStore,
     store::has_room,
     threads::Threads,
+    webhook::Webhook,
 };
 
 /// How often the disk is looked at.
@@ -67,6 +68,7 @@ pub struct Gateway {
     pub(crate) threads: Arc<Threads>,
     pub(crate) entries: Entries,
     pub(crate) reservations: Reservations,
+    pub(crate) webhook: Arc<Webhook>,
     pub(crate) shard: ShardId,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) readiness: Readiness,
@@ -146,6 +148,7 @@ impl Gateway {
         let (readiness, work) = (Readiness::default(), Mutex::new(Some(work.boxed())));
         Ok(Self {
             reservations: dispatcher.client.reservations(cooperative)?,
+            webhook: Webhook::new(&folder, dispatcher.client.clone(), cooperative),
             threads: Threads::new(Some(dispatcher.clone())),
             dispatcher,
             entries,
@@ -198,6 +201,7 @@ impl Gateway {
 
     async fn watch_disk(&self) -> Infallible {
         loop {
+            self.webhook.reload(&self.threads);
             let fault = self.sweep().await.err().map(|error| error.to_string());
             if mem::replace(&mut *self.disk_fault.lock(), fault.clone()) != fault {
                 match fault {

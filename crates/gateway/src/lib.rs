@@ -13,7 +13,7 @@
 //! - The feed and the statements leave out no entry without saying so.
 //!
 //! The [`dispatcher`] takes requests in and pursues them, the `request_store` keeps the open ones on disk, and
-//! `entries` follows and caches the cooperative's entries. `api` has the routes.
+//! `entries` follows and caches the cooperative's entries. `api` has the routes, and [`webhook`] posts entries and notices.
 //!
 //! Stopping is the same as crashing. `docs/gateway.md` describes the routes.
 
@@ -33,6 +33,7 @@ mod share;
 mod store;
 mod threads;
 mod tokens;
+pub mod webhook;
 
 // Open to the cache's tests.
 #[doc(hidden)]

@@ -16,7 +16,10 @@ use prometheus_client::{
 use tallyport_client::Client;
 use tallyport_protocol::Outcome;
 
-use crate::dispatcher::{Record, Stage};
+use crate::{
+    dispatcher::{Record, Stage},
+    webhook::{Standing, Stream},
+};
 
 type Labels<const N: usize> = [(&'static str, String); N];
 
@@ -36,6 +39,9 @@ pub struct Metrics {
     pub(crate) disk_bytes: Gauge,
     pub(crate) feed_cursor: Gauge,
     pub(crate) uncopied_entries: Gauge,
+    webhook_cursor: Family<Labels<1>, Gauge>,
+    webhook_lag_seconds: Family<Labels<1>, Gauge>,
+    webhook_failures: Family<Labels<1>, Counter>,
 }
 
 impl Default for Metrics {
@@ -75,6 +81,19 @@ impl Default for Metrics {
             ),
             feed_cursor: add(to, "feed_cursor", "The latest entry", Gauge::default()),
             uncopied_entries: add(to, "uncopied_entries", "Yet to be cached", Gauge::default()),
+            webhook_cursor: add(
+                to,
+                "webhook_cursor",
+                "The latest event delivered",
+                Family::default(),
+            ),
+            webhook_lag_seconds: add(
+                to,
+                "webhook_lag_seconds",
+                "The age of the oldest undelivered event",
+                Family::default(),
+            ),
+            webhook_failures: add(to, "webhook_failures", "Failed attempts", Family::default()),
             in_use: RwLock::default(),
             registry,
         }
@@ -115,6 +134,13 @@ impl Metrics {
             (None, _) => "unknown".into(),
         };
         self.outcomes.get_or_create(&[("outcome", outcome)]).inc();
+    }
+
+    pub(crate) fn note_webhook(&self, stream: Stream, standing: &Standing) {
+        let label = [("stream", stream.name().to_owned())];
+        self.webhook_cursor.get_or_create(&label).set(standing.delivered as i64);
+        self.webhook_lag_seconds.get_or_create(&label).set(standing.lag().as_secs() as i64);
+        self.webhook_failures.get_or_create(&label).inner().fetch_max(standing.failures, Relaxed);
     }
 
     /// The text to scrape, with what `client` has counted.

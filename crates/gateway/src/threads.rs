@@ -126,7 +126,12 @@ impl Threads {
         self.own.spawn(host.host(join(self.watched(work), leave).map(drop).boxed()));
     }
 
-    /// Resolves if that work, or a worker's lane, has stopped.
+    /// Runs `work`, which must never end, in a new thread with this name.
+    pub fn run_apart(&self, name: &str, work: impl Future + Send + 'static) {
+        start(name, &self.own).unwrap_or(self.own.clone()).spawn(self.watched(work));
+    }
+
+    /// Resolves if such work, or a worker's lane, has stopped.
     pub async fn panic(&self) {
         self.panicked.notified().await;
     }

@@ -7,7 +7,14 @@ from .absence import Absence, verify_absence
 from .books import Account, Entry, Progress
 from .client import Client
 from .credit import Credit, verify_credit
-from .errors import InvalidManifest, InvalidReceipt, Refused, TallyportError, Unavailable
+from .errors import (
+    InvalidManifest,
+    InvalidReceipt,
+    InvalidWebhook,
+    Refused,
+    TallyportError,
+    Unavailable,
+)
 from .keys import dated_key, new_key
 from .lapse import Lapse, verify_lapse
 from .network import Network
@@ -25,6 +32,7 @@ from .outcomes import (
 from .receipt import Receipt, verify_receipt
 from .requests import AccountChange, Change, Purpose, Reason, Transfer
 from .reservations import Notice, Reservation
+from .webhooks import Delivery, Event, WebhookStatus, verify_webhook
 
 __all__ = [
     "Aborted",
@@ -37,9 +45,12 @@ __all__ = [
     "Committed",
     "Consent",
     "Credit",
+    "Delivery",
     "Entry",
+    "Event",
     "InvalidManifest",
     "InvalidReceipt",
+    "InvalidWebhook",
     "Lapse",
     "Network",
     "Notice",
@@ -57,10 +68,12 @@ __all__ = [
     "Transfer",
     "Unavailable",
     "Unknown",
+    "WebhookStatus",
     "dated_key",
     "new_key",
     "verify_absence",
     "verify_credit",
     "verify_lapse",
     "verify_receipt",
+    "verify_webhook",
 ]

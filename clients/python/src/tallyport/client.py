@@ -36,10 +36,12 @@ from .outcomes import (
 from .receipt import Receipt
 from .requests import RETURN_REASON, AccountChange, Action, Change, Purpose, Transfer, flaw
 from .reservations import Notice, Reservation, Terms
+from .webhooks import WebhookStatus
 
 T = TypeVar("T")
 
 _ACCOUNT, _CONSENT, _PAGE = TypeAdapter(Account), TypeAdapter(Consent), TypeAdapter(_wire.Page)
+_WEBHOOK = TypeAdapter(WebhookStatus)
 _PROGRESS = TypeAdapter(Progress)
 _NOTICES, _RESERVATION = TypeAdapter(_wire.Notices), TypeAdapter(Reservation)
 
@@ -350,6 +352,10 @@ class Client:
     def progress(self) -> Progress:
         """The latest cursor, and how far the gateway has got with its copy of the entries."""
         return self._ask(_PROGRESS, "GET", "/v1/entries/progress")
+
+    def webhook(self) -> WebhookStatus:
+        """How far the gateway has delivered its webhook. It raises `Refused` if it has none."""
+        return self._ask(_WEBHOOK, "GET", "/v1/webhook")
 
     def _submission(self, action: Action, key: str | UUID) -> Submission:
         key = str(key) if isinstance(key, UUID) else key

@@ -21,6 +21,10 @@ class InvalidReceipt(TallyportError):
         return f"the receipt proves nothing: {self.why}"
 
 
+class InvalidWebhook(TallyportError):
+    """The message is not one that the gateway has just sent. Do not answer it with a 2xx."""
+
+
 class Refused(TallyportError):
     """A call was turned down. One that may move money raises this only with a proof.
 

@@ -63,6 +63,8 @@ pub enum Side {
 }
 
 impl Fields {
+    pub const ALL: Self = Self { names: true };
+
     /// The first line of a CSV file of entries.
     pub fn heading(self) -> String {
         let name = if self.names { ",name" } else { "" };

@@ -19,6 +19,7 @@ mod shapes;
 mod signatures;
 mod spreadsheet;
 mod statements;
+mod webhook;
 
 use std::{sync::Arc, time::Instant};
 
@@ -47,9 +48,11 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub use self::{
     batch::BatchPlaces,
+    entry::{Entry, Fields},
     input::read_up_to,
     operations::Readiness,
     problem::{Kind, Problem},
+    reservations::Notice,
 };
 use self::{documented::Documented, problem::Document};
 use crate::{Gateway, Scope};
@@ -107,6 +110,7 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(statements::export_cooperative_statement))
         .routes(routes!(feed::follow_feed))
         .routes(routes!(feed::get_progress))
+        .routes(routes!(webhook::get_webhook))
         .routes(routes!(operations::get_network));
     describe_guard(guarded.get_openapi_mut());
     let (guarded, guarded_document) = guarded.split_for_parts();
@@ -116,6 +120,7 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(operations::get_metrics))
         .split_for_parts();
     document.merge(guarded_document);
+    webhook::describe(&mut document);
     allow_further_fields(&mut document);
     let documented = Documented::new(&document, DOCUMENT_ROUTE);
     let front = Arc::new(Front { gateway: gateway.clone(), documented });

@@ -13,7 +13,7 @@ use super::{
     Shared,
     problem::{Answer, Document, Kind, MEDIA_TYPE},
 };
-use crate::{Gateway, dispatcher::Refusal};
+use crate::{Gateway, dispatcher::Refusal, webhook::Stream};
 
 /// Whether the cooperative's shard decides. Anyone may ask, so asking must not load the network.
 #[derive(Default)]
@@ -82,6 +82,9 @@ pub async fn get_readiness(gateway: Shared) -> Answer<&'static str> {
     responses((status = 200, body = String, description = "For Prometheus.")),
 )]
 pub async fn get_metrics(gateway: Shared) -> impl IntoResponse {
+    for stream in Stream::ALL {
+        gateway.metrics.note_webhook(stream, &gateway.webhook.standing(stream).unwrap_or_default());
+    }
     if let Some(progress) = gateway.entries.progress() {
         gateway.metrics.feed_cursor.set(progress.latest as i64);
         gateway.metrics.uncopied_entries.set(progress.remaining as i64);

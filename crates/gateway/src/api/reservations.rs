@@ -362,7 +362,7 @@ impl Reservation {
 }
 
 impl Notice {
-    fn new(own: CooperativeId, notice: &protocol::Notice) -> Self {
+    pub fn new(own: CooperativeId, notice: &protocol::Notice) -> Self {
         Self {
             cursor: notice.number,
             kind: notice.kind,

@@ -42,6 +42,7 @@ mod upgrade;
 mod verify;
 mod version;
 mod web;
+mod webhook;
 
 use std::{env, process::ExitCode};
 
@@ -109,6 +110,9 @@ enum Command {
     Archive(archive::Command),
     /// Serve a cooperative's HTTP API
     Gateway(gateway::Args),
+    /// Have a gateway post its cooperative's entries and notices to a URL
+    #[command(subcommand)]
+    Webhook(webhook::Command),
     /// Serve a web page that shows the network live
     Console(console::Args),
     /// Set up and maintain a network on the machines of several operators
@@ -176,6 +180,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Amend(args) => block_on(amend::run(args)),
         Command::Archive(command) => archive::run(command),
         Command::Gateway(args) => block_on(gateway::run(args, format)),
+        Command::Webhook(command) => webhook::run(command),
         Command::Console(args) => block_on(console::run(args, format)),
         Command::Deploy(command) => deploy::run(command, matches, format),
         Command::Supervise(args) => block_on(supervise::run(args, format)),

@@ -1,0 +1,78 @@
+//! What is posted. Certified data decides all of it, so every gateway makes the same event of an entry.
+
+use axum::body::Bytes;
+use jiff::Timestamp;
+use serde::Serialize;
+use tallyport_protocol::{self as protocol, Digest, encode};
+
+use super::Stream;
+use crate::api::{Entry, Fields, Notice};
+
+pub struct Message {
+    pub id: String,
+    pub body: Bytes,
+}
+
+#[derive(Serialize)]
+struct Event {
+    id: String,
+    r#type: &'static str,
+    timestamp: String,
+    data: Data,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Data {
+    Entry(Entry),
+    Notice(Notice),
+    Batch(Vec<Event>),
+}
+
+impl Message {
+    /// Of one entry or notice, or of at least one if it `is_batch`.
+    pub fn new(
+        network: Digest,
+        stream: Stream,
+        entries: Vec<protocol::Entry>,
+        is_batch: bool,
+    ) -> Self {
+        let mut events =
+            Vec::from_iter(entries.into_iter().map(|it| Event::new(network, stream, it)));
+        let event = if is_batch { Event::batch(stream, events) } else { events.remove(0) };
+        let body = serde_json::to_vec(&event).expect("it has only what JSON can carry");
+        Self { id: event.id, body: body.into() }
+    }
+}
+
+impl Event {
+    fn new(network: Digest, stream: Stream, entry: protocol::Entry) -> Self {
+        let own = entry.account.cooperative;
+        // A resume gives cursors out again. The transfer tells the new entry from the one that was undone.
+        let identity = (network, stream.of(own), entry.number, entry.key, entry.height);
+        let time =
+            i64::try_from(entry.time_ms).ok().and_then(|it| Timestamp::from_millisecond(it).ok());
+        Self {
+            id: id("evt", &encode(&identity)),
+            r#type: stream.event_type(),
+            timestamp: format!("{:.3}", time.unwrap_or(Timestamp::MAX)),
+            data: match stream {
+                Stream::Entries => Data::Entry(Fields::ALL.show(entry)),
+                Stream::Notices => {
+                    let notice = protocol::Notice::of(entry).expect("it was certified as a notice");
+                    Data::Notice(Notice::new(own, &notice))
+                }
+            },
+        }
+    }
+
+    fn batch(stream: Stream, events: Vec<Self>) -> Self {
+        let ids = String::from_iter(events.iter().map(|event| event.id.as_str()));
+        let (id, timestamp) = (id("batch", ids.as_bytes()), events[0].timestamp.clone());
+        Self { id, r#type: stream.batch_type(), timestamp, data: Data::Batch(events) }
+    }
+}
+
+fn id(prefix: &str, identity: &[u8]) -> String {
+    format!("{prefix}_{}", hex::encode(&blake3::derive_key("tallyport webhook id", identity)[..16]))
+}
