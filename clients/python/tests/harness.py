@@ -88,11 +88,13 @@ def key_of(name: str) -> str:
 class Dev:
     """`tallyport dev` with even cooperatives on shard 0, odd ones on 1, and the gateway of 2."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, flags: str | None = None) -> None:
+        """With `flags`, it is whatever network they make or reopen."""
         self.folder = folder
         self.dir = folder / "tallyport-dev"
-        size = "--shards 2 --cooperatives 4"
-        self._process = start(folder, f"dev {size} --gateways 2 --port {free_ports(14)}")
+        if flags is None:
+            flags = f"--shards 2 --cooperatives 4 --gateways 2 --port {free_ports(14)}"
+        self._process = start(folder, f"dev {flags}")
         self.network = Network.load(self.dir / "network.toml")
 
     def __enter__(self) -> Self:

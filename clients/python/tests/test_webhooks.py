@@ -10,7 +10,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import islice
@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 
 import httpx
 import pytest
-from harness import BINARY, PATIENCE_S, ROOT, Dev, eventually, fresh, start
+from harness import BINARY, PATIENCE_S, ROOT, Dev, eventually, free_ports, fresh, start
 from standardwebhooks.webhooks import Webhook
 
 from tallyport import (
@@ -99,7 +99,7 @@ class Bank:
     """The gateway, and its operator's commands."""
 
     def __init__(self, dev: Dev) -> None:
-        self.dev = dev
+        self.dev, self.before = dev, 0
         self.start()
 
     def start(self) -> None:
@@ -448,3 +448,49 @@ def test_the_verifier_takes_only_what_the_secret_has_just_signed() -> None:
         verify_webhook(b"[]", headers(of="[]"), secret)
     with pytest.raises(ValueError, match="`secret`"):
         verify_webhook(body.encode(), headers(), "whsec_")
+
+
+def test_entries_that_take_the_cursors_of_undone_ones_are_delivered(
+    receiver: Receiver, tmp_path: Path
+) -> None:
+    def run(arguments: str, *, check: bool = True) -> Any:
+        command = [BINARY, "--json", *arguments.split()]
+        ran = subprocess.run(command, cwd=tmp_path, capture_output=True, check=False)
+        assert ran.returncode == 0 or not check, ran
+        return json.loads(ran.stdout)
+
+    @contextmanager
+    def network(flags: str = "") -> Iterator[Bank]:
+        with Dev(tmp_path, flags) as dev, ExitStack() as stack:
+            stack.callback((bank := Bank(dev)).kill)
+            yield bank
+
+    def is_backed_up() -> bool:
+        return any(
+            it["last_entries"]["3"] == 3 for it in run(rebuild, check=False).get("shards", [])
+        )
+
+    rebuild, folder = "archive rebuild --shard 0 --out rebuilt", tmp_path / "tallyport-dev"
+    with network(f"--shards 1 --cooperatives 4 --port {free_ports(7)}") as bank:
+        secret = bank.aim(receiver.url)
+        bank.make_entries(3)
+        eventually("the archive has those", is_backed_up)
+    [rebuilt] = run(rebuild)["shards"]
+    shutil.copytree(folder / "archive", tmp_path / "kept")
+    with network() as bank:
+        bank.make_entries(4)
+        bank.await_delivery(7)
+        undone = list(bank.client.statement(after=3))
+        cursor = folder / "gateways/3/data/webhook-entries"
+        eventually("the cursor is saved", lambda: cursor.exists() and cursor.read_bytes()[0] == 7)
+
+    for lost in [folder / "archive", *folder.glob("replicas/*/data")]:
+        shutil.rmtree(lost)
+    (tmp_path / "kept").rename(folder / "archive")
+    run(f"archive resume rebuilt/0.backup --accept-loss-after {rebuilt['height']}")
+    run("amend resume rebuilt/0.backup")
+    with network() as bank:
+        bank.make_entries(5)
+        bank.await_delivery(8)
+        entries = list(bank.client.statement())
+    assert [it.data for it in booked(receiver.calls, secret)] == entries[:3] + undone + entries[3:]
