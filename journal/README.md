@@ -204,7 +204,6 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | Entry | Status |
 |---|---|
 | [The command saves a signed request before it sends it](a-command-that-may-die.md) | In force, but for [how a repeat is made safe](the-key-is-the-id.md) |
-| [A webhook is a cursor on the network's history, and only the operator aims it](webhooks.md) | In force |
 | [A payroll has a name and a record on disk, so that it can be run again](payroll-from-a-file.md) | In force, but for [the record](a-payroll-without-a-record.md) |
 | [A payroll finds its earlier runs in the ledger](a-payroll-without-a-record.md) | In force |
 | [A payroll's ids are valid only until block time next steps back](ids-bound-to-an-era.md) | In force |
@@ -258,7 +257,6 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [A client defers a request for up to 2 s, before it either sends or refuses it](a-queue-in-the-client.md) | [A client that sends at once](a-client-sends-at-once.md) |
 | [The older rules for overload stay, and overload control has grown](the-size-of-overload-control.md) | [Queues that may drop](a-queue-for-each-cooperative.md) |
 | [The first gateway stored every key and outcome on its own disk](the-gateway.md) | [The key is the id](the-key-is-the-id.md) |
-| [A webhook is a cursor on the network's history, and only the operator aims it](webhooks.md) | In force |
 
 ### Bugs, by id
 
