@@ -63,6 +63,8 @@ pub enum Side {
 }
 
 impl Fields {
+    pub const ALL: Self = Self { names: true };
+
     /// The first line of a CSV file of entries.
     pub fn heading(self) -> String {
         let name = if self.names { ",name" } else { "" };
@@ -70,6 +72,20 @@ impl Fields {
             "cursor,account,side,amount,balance,transfer,submitter,reference,height,time_ms,\
              payer,payee,end_to_end,return_of,return_reason{name}\n"
         )
+    }
+
+    /// A line of such a file that has only a balance at a cursor, with `kind` in place of a side.
+    pub fn balance_line(
+        self,
+        cursor: u64,
+        account: Option<AccountId>,
+        kind: &str,
+        balance: u64,
+    ) -> String {
+        let account = account.map(|it| it.to_string()).unwrap_or_default();
+        let cells = format!("{cursor},{account},{kind},,{balance}");
+        let empty = self.heading().matches(',').count() - cells.matches(',').count();
+        format!("{cells}{}\n", ",".repeat(empty))
     }
 
     pub fn show(self, entry: protocol::Entry) -> Entry {

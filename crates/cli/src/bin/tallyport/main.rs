@@ -1,5 +1,6 @@
 //! The `tallyport` command.
 
+mod accounts;
 mod amend;
 mod answer;
 mod archive;
@@ -28,6 +29,8 @@ mod opening_file;
 mod outcome;
 mod output;
 mod payroll;
+mod period;
+mod positions;
 mod programs;
 mod question;
 mod replica;
@@ -42,6 +45,7 @@ mod upgrade;
 mod verify;
 mod version;
 mod web;
+mod webhook;
 
 use std::{env, process::ExitCode};
 
@@ -86,8 +90,12 @@ enum Command {
     Reservation(reservation::Command),
     /// Print a new key for `transfer --key`, or for a gateway's Idempotency-Key
     Key,
-    /// Show an account's proved balance
+    /// Show an account's proved balance, now or at a date
     Balance(balance::Args),
+    /// List a cooperative's accounts and their total, at one moment
+    Accounts(accounts::Args),
+    /// Show what cooperatives have paid each other in a period
+    Positions(positions::Args),
     /// List a cooperative's or an account's debits and credits, proved to have no gap
     Statement(statement::Args),
     /// Write the proof of one credit, which shows no balance and no other payee
@@ -109,6 +117,9 @@ enum Command {
     Archive(archive::Command),
     /// Serve a cooperative's HTTP API
     Gateway(gateway::Args),
+    /// Have a gateway post its cooperative's entries and notices to a URL
+    #[command(subcommand)]
+    Webhook(webhook::Command),
     /// Serve a web page that shows the network live
     Console(console::Args),
     /// Set up and maintain a network on the machines of several operators
@@ -163,6 +174,8 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Reservation(command) => block_on(reservation::run(command)),
         Command::Key => Ok(key::run()),
         Command::Balance(args) => block_on(balance::run(args)),
+        Command::Accounts(args) => block_on(accounts::run(args)),
+        Command::Positions(args) => block_on(positions::run(args)),
         Command::Statement(args) => block_on(statement::run(args)),
         Command::ProveCredit(args) => block_on(credit::run(args)),
         Command::Account(args) => await_outcome(request::account(args)).map(Answer::of_sending),
@@ -176,6 +189,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Amend(args) => block_on(amend::run(args)),
         Command::Archive(command) => archive::run(command),
         Command::Gateway(args) => block_on(gateway::run(args, format)),
+        Command::Webhook(command) => webhook::run(command),
         Command::Console(args) => block_on(console::run(args, format)),
         Command::Deploy(command) => deploy::run(command, matches, format),
         Command::Supervise(args) => block_on(supervise::run(args, format)),
