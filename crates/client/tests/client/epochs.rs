@@ -158,6 +158,28 @@ async fn a_balance_that_retired_keys_could_have_forged_is_refused() {
     }
 }
 
+/// Until a resumed shard has its first block, no replica has another tip to show.
+#[tokio::test(start_paused = true)]
+async fn replicas_whose_tip_had_only_retired_signers_are_soon_heard_again() {
+    let (stage, began) = (Stage::new(), tokio::time::Instant::now());
+    retire(&stage, 5).await;
+    let balance = stage.shards.balance(ACCOUNT, 5);
+    stage.script(move |_, message| {
+        let ToReplica::Read { serial, .. } = message else { return None };
+        (began.elapsed().as_millis() < 500).then(|| ToClient::Balance(*serial, balance.clone()))
+    });
+    let _read = tokio::spawn(stage.client.balance(ACCOUNT));
+    pass(2_000).await;
+    let request = stage.transfer(&[0]);
+    let call = tokio::spawn(stage.client.lookup(request.request.key));
+    assert!(still_waits(&call).await);
+    for replica in HOME.replicas() {
+        stage.say(replica, stage.shards.commit(HOME, 10, &request));
+        stage.say(replica, ToClient::Requests(vec![request.clone()]));
+    }
+    assert!(!still_waits(&call).await);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_slice_counts_no_more_once_its_source_has_changed_a_seat() {
     let stage = Stage::new();
