@@ -6,7 +6,7 @@ answers from three leaders are the shard's *pulse*: one of the three is correct,
 leaders of the blocks that it has just applied, on its monotonic clock.
 
 **Status.** In force. A leader that its peers skip now [gets a turn more rarely](a-bench-for-poor-leaders.md) than is said
-below.
+below, so a restart [also counts a replica that is heard to vote](tests-that-failed-now-and-then.md#a-new-shards-first-leaders-were-benched).
 
 **Key numbers.** Before, two kinds of halt deceived all five health checks that were tried. The pulse makes `status` about 0.6 s
 slower, and calls a shard stalled after 5 s.

@@ -60,4 +60,21 @@ That order also ends a smaller risk. Cargo replaces `target/debug/tallyport` for
 Their logs showed why. A new shard's replicas begin to vote some tenths of a second apart, so the leaders of views 1 and 2 can lose their turns, and one lost turn benched them for 32 rotations.
 Sparing the first rotation (`4848873f`) made `liars_on_slow_disks_delay_no_transfer_*` fail, so it was undone. Such a leader still sits out for about 45 s of an idle shard, which is within the command's usual wait.
 Having the test first wait until all had led (`56263b9a`) made it weaker, and it still failed once on an overloaded machine, so that was undone too.
-**This is open:** the test can fail where the machine is busy.
+
+The fault was the command's. It needs to know that the other six vote, and it asked whether they lead.
+
+| Evidence that a replica is in | Verdict |
+|---|---|
+| It has led a new final block | Enough, but a benched replica has none for up to 128 rotations |
+| Its signature is in a new certificate | A certificate has the first five votes, so a distant replica may be in none |
+| It says that it votes, and shows a new certified block | So does one whose messages reach nobody |
+| No bench while a shard is idle | Not built. A liar would delay the first transfer after each pause, and a busy shard would still be refused |
+| **f + 1 replicas that have just led have heard it vote for a block since** | Chosen, beside the first. One of them is correct, and a leader hears every vote in its view |
+
+A status now has the latest view in which each seat was heard to vote, which the replica already kept. The pacemaker and the test are unchanged.
+The restarted replica must still lead, so that a version which can vote but not propose stops an upgrade at its first replica.
+
+## A segment that had not ended yet
+
+`machines_are_upgraded_in_turn_*` asserted at its end that a store has a segment of the new format. Under its light load a segment ends 10 s after its first block, and is stored in the background.
+On an idle machine the steps after the switch can take less than that. The test now waits for the segment.

@@ -9,9 +9,9 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use crate::{
     AccountId, BalanceProof, Block, BookRoots, Certified, CertifiedBooks, CooperativeId,
     CountProof, DecisionGroup, DecisionProof, DecodeError, Enactment, Equivocation, ExtractProof,
-    Finality, Fork, Frame, Item, LapseAnswer, LapseQuestion, Network, Program, ProofError, Rekey,
-    RekeyNews, RequestKey, Series, Signature, SignedRequest, Step, StreamHead, Work, decode,
-    decode_within, merkle::Tree, with_encoding,
+    Finality, Fork, Frame, Item, LapseAnswer, LapseQuestion, Network, Program, ProofError,
+    REPLICAS, Rekey, RekeyNews, RequestKey, Series, Signature, SignedRequest, Step, StreamHead,
+    Work, decode, decode_within, merkle::Tree, with_encoding,
 };
 
 /// The most requests or keys in one message.
@@ -232,6 +232,8 @@ pub struct Status {
     pub view: u64,
     /// Whether it has caught up and takes part in consensus.
     pub voting: bool,
+    /// For each seat, the latest view in which it has heard that replica vote for a block.
+    pub heard_voting_in: [u64; REPLICAS],
     /// What its own clock shows, in milliseconds since the Unix epoch.
     pub clock_ms: u64,
     /// A proof against each peer that it has caught since it started, in their order.

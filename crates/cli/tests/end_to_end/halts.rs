@@ -16,8 +16,8 @@ use tallyport::ports::Ports;
 use tallyport_ledger::Ledger;
 use tallyport_net::{Event, Links, Peer, tcp, unix_ms};
 use tallyport_protocol::{
-    Block, Certificate, Certified, Finality, Inputs, Network, Nonce, QUORUM, SecretKey, ShardId,
-    Verified, decode, encode, leaders,
+    Block, Certificate, Certified, Finality, Inputs, Network, Nonce, QUORUM, REPLICAS, SecretKey,
+    ShardId, Verified, decode, encode, leaders,
     wire::{Status, ToClient, ToReplica},
 };
 use tallyport_replica::messages::PeerMessage;
@@ -40,6 +40,14 @@ struct Play {
     blocks: usize,
     /// How far ahead their clocks and dates are.
     ahead_ms: u64,
+    /// Those that claim to hear everyone vote. The others last did in view 0.
+    witnesses: &'static [u8],
+}
+
+impl Play {
+    fn led_by(leaders: &'static [u8]) -> Self {
+        Self { leaders, blocks: usize::MAX, ahead_ms: 0, witnesses: &[1, 2, 3, 4, 5, 6] }
+    }
 }
 
 struct Players {
@@ -84,7 +92,7 @@ impl Players {
                 Some((me, from, frame)) = frames.next() => match from {
                     Peer::Client(_) => match decode(&frame).unwrap() {
                         ToReplica::Lead(serial) => questions.push((me, from, serial)),
-                        ToReplica::Status(serial) => send(me, from, encode(&ToClient::Status(serial, self.status()))),
+                        ToReplica::Status(serial) => send(me, from, encode(&ToClient::Status(serial, self.status(me)))),
                         ToReplica::Read { serial, account, .. } => {
                             let Some((_, Some(certificate))) = self.chain.last() else { continue };
                             let proof = Box::new(self.ledger.prove(account, certificate).unwrap());
@@ -121,14 +129,23 @@ impl Players {
         (leaders::leader(SHARD, view), Certified { header, certificate })
     }
 
-    fn status(&self) -> Box<Status> {
+    fn status(&self, me: u8) -> Box<Status> {
         let tip = self.chain.last().map(|(block, certificate)| Certified {
             header: block.header.clone(),
             certificate: certificate.clone().unwrap(),
         });
         let streams = self.ledger.stream_heads().filter(|_| tip.is_some()).collect();
         let clock_ms = unix_ms() + self.play.ahead_ms;
-        Box::new(Status { tip, streams, voting: true, clock_ms, ..Status::default() })
+        let view = if self.play.witnesses.contains(&me) { self.ledger.header().view } else { 0 };
+        let heard_voting_in = [view; REPLICAS];
+        Box::new(Status {
+            tip,
+            streams,
+            voting: true,
+            heard_voting_in,
+            clock_ms,
+            ..Status::default()
+        })
     }
 }
 
@@ -206,20 +223,38 @@ impl Drop for Theatre {
 
 #[test]
 fn nobody_calls_a_shard_up_that_stopped_at_a_block_dated_a_month_ahead() {
-    let theatre = Theatre::open(Play { leaders: &[1], blocks: 1, ahead_ms: MONTH_MS });
+    let theatre = Theatre::open(Play { blocks: 1, ahead_ms: MONTH_MS, ..Play::led_by(&[1]) });
     assert_eq!(theatre.deceived(), [""; 0]);
 }
 
 #[test]
 fn nobody_calls_a_shard_up_in_which_only_two_leaders_finalize_blocks() {
-    let theatre = Theatre::open(Play { leaders: &[1, 4], blocks: usize::MAX, ahead_ms: 0 });
+    let theatre = Theatre::open(Play::led_by(&[1, 4]));
     assert_eq!(theatre.deceived(), [""; 0]);
 }
 
 #[test]
+fn a_restart_counts_a_replica_that_gets_no_turn_if_three_leaders_hear_it_vote() {
+    let restart = |witnesses| {
+        let theatre = Theatre::open(Play { witnesses, ..Play::led_by(&[1, 2, 4, 5]) });
+        let pid = || theatre.scratch.replicas().pid(replica("0-0"));
+        let before = pid();
+        let ran = theatre.scratch.run("deploy restart --dir tallyport-dev --timeout 10").exits(1);
+        (ran, pid() != before)
+    };
+    let (ran, was_restarted) = restart(&[1, 2, 3, 6]);
+    ran.says("without 0-3 and 0-6");
+    assert!(!was_restarted);
+
+    // The six never let the real one lead.
+    let (ran, was_restarted) = restart(&[1, 2, 4]);
+    ran.says("0-0 has not come back");
+    assert!(was_restarted);
+}
+
+#[test]
 fn a_shard_that_decides_by_wrong_clocks_is_serving_and_its_clocks_are_named() {
-    let theatre =
-        Theatre::open(Play { leaders: &[1, 2, 4], blocks: usize::MAX, ahead_ms: MONTH_MS });
+    let theatre = Theatre::open(Play { ahead_ms: MONTH_MS, ..Play::led_by(&[1, 2, 4]) });
     let days = |ms: &serde_json::Value| (ms.as_f64().unwrap() / 86_400_000.0).round();
     let shard = &theatre.scratch.json("status", 1)["shards"][0];
     assert_eq!((&shard["serving"], days(&shard["clock_ahead_ms"])), (&true.into(), 30.0));

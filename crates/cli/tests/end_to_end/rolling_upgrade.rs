@@ -196,7 +196,8 @@ fn machines_are_upgraded_in_turn_and_a_format_is_switched_on_with_no_failed_tran
     assert_eq!(callers[0].balance("0:99"), OPENING + paid_1 - paid_0);
     assert_eq!(callers[1].balance("1:99"), OPENING + paid_0 - paid_1);
     assert_eq!(net.of_format_3(".").matches("data/format-3").count(), 14);
-    assert!(net.of_format_3(&hosts[0]).contains("segments/"));
+    // A segment ends up to 10 s after its first block, and is stored in the background.
+    eventually("a segment is of format 3", || net.of_format_3(&hosts[0]).contains("segments/"));
     net.on(&hosts[0], "tallyport audit --dir auditor").exits(0).says("Balanced");
     net.on(&hosts[0], "tallyport archive verify --dir $HOST").exits(0);
 

@@ -143,6 +143,11 @@ impl Consensus {
         Turnout { was_let_down: self.ballots.was_let_down_in(view), has_voted }
     }
 
+    /// The latest view in which each replica has voted to notarize. A vote for a view that is yet to come counts as none.
+    pub fn heard_voting_in(&self) -> [u64; REPLICAS] {
+        self.ballots.voted.map(|[view, _]| if view <= self.view + 1 { view } else { 0 })
+    }
+
     /// Sends a vote that is on disk.
     pub(super) fn send_vote(&mut self, cx: &mut Context<'_>, vote: Vote, bytes: Vec<u8>) {
         let message = PeerMessage::Engine(Channel::Votes, bytes);

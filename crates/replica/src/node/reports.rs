@@ -21,6 +21,7 @@ impl Node {
             tip,
             view: self.consensus.progress().view,
             voting: self.takes_part(),
+            heard_voting_in: self.consensus.heard_voting_in(),
             clock_ms: clock.unix_ms(),
             equivocations: self.consensus.caught(),
             work: self.inspection.work().clone(),

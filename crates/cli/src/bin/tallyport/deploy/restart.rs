@@ -3,7 +3,8 @@
 //! It only ends each replica, and the supervisor starts whatever binary is installed by then. It
 //! goes no further than the first that does not come back, so a bad upgrade costs one replica.
 //!
-//! A replica counts as in only once it has led a new final block, whatever it says of itself.
+//! What a replica says of itself counts for nothing. The restarted one must lead a new final block. Each of the others
+//! must lead one, or be heard to vote by f + 1 that do, since a correct leader that has lost a turn sits out many more.
 
 use std::{
     env,
@@ -12,11 +13,15 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{join_all, ready},
+    stream::FuturesUnordered,
+};
 use serde_json::json;
 use tallyport::{deploy::Supervisor, folder::NetworkFolder, local::LocalNetwork};
 use tallyport_client::{Client, PULSE_PATIENCE};
-use tallyport_protocol::{QUORUM, REPLICAS, ReplicaId};
+use tallyport_protocol::{FAULTS, ReplicaId};
 use tokio::time::{sleep, timeout_at};
 
 use crate::{
@@ -68,9 +73,8 @@ async fn restart(local: &LocalNetwork, me: ReplicaId, args: &Args) -> Result<Dur
     let folder = local.folder();
     let client =
         Client::connect_as_operator(folder.network().clone(), me, &folder.replica_key(me)?);
-    let others = Vec::from_iter(me.shard.replicas().filter(|&id| id != me));
-    let needed = if args.degraded { QUORUM } else { REPLICAS - 1 };
-    if let Err(out) = until_leading(&client, &others, needed, args.timeout).await {
+    let spare = usize::from(args.degraded);
+    if let Err(out) = repeat(args.timeout, || roll_call(&client, me, spare)).await {
         bail!("left replica {me} running, because its shard is without {out}");
     }
     let began = Instant::now();
@@ -80,33 +84,40 @@ async fn restart(local: &LocalNetwork, me: ReplicaId, args: &Args) -> Result<Dur
         _ = Supervisor::announce_restart(folder, me);
         local.kill(me)?;
     }
-    if until_leading(&client, &[me], 1, args.timeout).await.is_err() {
+    if repeat(args.timeout, || client.next_block_of(me, PULSE_PATIENCE)).await.is_err() {
         bail!("replica {me} has not come back: see {}", folder.log_path(me).display());
     }
     Ok(began.elapsed())
 }
 
-/// Waits until `needed` of these replicas have each led a final block within one round of asking, or
-/// else names those that did not in the last whole round. The first is always whole.
-async fn until_leading(
-    client: &Client,
-    replicas: &[ReplicaId],
-    needed: usize,
-    timeout: Duration,
-) -> Result<(), String> {
-    let deadline = tokio::time::Instant::now() + timeout;
-    let round = async || {
-        let ask = |&id| async move { (id, client.next_block_of(id, PULSE_PATIENCE).await) };
-        let (mut answers, mut out) =
-            (FuturesUnordered::from_iter(replicas.iter().map(ask)), replicas.to_vec());
-        while let Some((replica, answer)) = answers.next().await {
-            out.retain(|&id| id != replica || answer.is_err());
-            if replicas.len() - out.len() >= needed {
-                return Ok(());
-            }
+/// Checks that at most `spare` of the others are out, or else names those that are.
+async fn roll_call(client: &Client, me: ReplicaId, spare: usize) -> Result<(), String> {
+    let ask = |id| async move { Some((id, client.next_block_of(id, PULSE_PATIENCE).await.ok()?)) };
+    let mut blocks = FuturesUnordered::from_iter(me.shard.replicas().map(ask)).filter_map(ready);
+    let mut out = Vec::from_iter(me.shard.replicas().filter(|&id| id != me));
+    let (mut leaders, mut first_view) = (Vec::new(), u64::MAX);
+    while let Some((leader, header)) = blocks.next().await {
+        out.retain(|&id| id != leader);
+        if out.len() <= spare {
+            return Ok(());
         }
-        Err(Vec::from_iter(out.iter().map(ReplicaId::to_string)).join(" and "))
-    };
+        leaders.push(leader);
+        first_view = first_view.min(header.view);
+    }
+    let statuses = join_all(leaders.into_iter().map(|leader| client.status(leader))).await;
+    out.retain(|id| {
+        let views = statuses.iter().flatten().map(|it| it.heard_voting_in[usize::from(id.index)]);
+        views.filter(|&view| view >= first_view).count() <= FAULTS
+    });
+    if out.len() <= spare {
+        return Ok(());
+    }
+    Err(Vec::from_iter(out.iter().map(ReplicaId::to_string)).join(" and "))
+}
+
+/// Repeats a round of asking until it succeeds, or else returns the last whole round's error. The first is always whole.
+async fn repeat<T, E>(timeout: Duration, round: impl AsyncFn() -> Result<T, E>) -> Result<T, E> {
+    let deadline = tokio::time::Instant::now() + timeout;
     let mut last = round().await;
     while last.is_err() {
         let next = sleep(ASKING_PAUSE).then(|()| round());
