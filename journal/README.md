@@ -387,6 +387,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T31. A request that waits for room can take over 10 s](bug-t31-late-lapses.md) | Open |
 | [H30. A half-signed proposal blocks the resume of every shard](bug-h30-half-signed-when-all-is-lost.md) | Open |
 | [T32. Changes of seat in quick succession stop a shard's streams](bug-t32-seats-in-a-row.md) | Open |
+| [T34. After a resume, a gateway shunned all seven replicas for ten seconds](bug-t34-shunned-after-a-resume.md) | Fixed |
 | [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
 
 ### Other systems
