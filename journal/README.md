@@ -183,6 +183,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | Entry | Status |
 |---|---|
 | [The caller's idempotency key is the request's id, so a gateway is only a cache](the-key-is-the-id.md) | In force |
+| [A webhook is a cursor on the network's history, and only the operator aims it](webhooks.md) | In force |
 | [A gateway talks only to its own shard, which relays the other shards' proofs](only-home.md) | In force |
 | [The client follows two replicas and sends to two](client-redundancy.md) | In force, but for [gateways](only-home.md) |
 | [A gateway sends its requests in one packet for each block, just in time](just-in-time.md) | In force |
@@ -386,6 +387,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T31. A request that waits for room can take over 10 s](bug-t31-late-lapses.md) | Open |
 | [H30. A half-signed proposal blocks the resume of every shard](bug-h30-half-signed-when-all-is-lost.md) | Open |
 | [T32. Changes of seat in quick succession stop a shard's streams](bug-t32-seats-in-a-row.md) | Open |
+| [T34. After a resume, a gateway shunned all seven replicas for ten seconds](bug-t34-shunned-after-a-resume.md) | Fixed |
 | [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
 
 ### Other systems
