@@ -181,3 +181,12 @@ fn nothing_is_refused_while_there_is_room() {
         assert_eq!(report.latency_ms.failed, 0, "{flags}\n{report}");
     }
 }
+
+#[test]
+fn a_countrys_jump_and_its_moving_hot_account_wait_for_no_window() {
+    let report = play_on(
+        10,
+        "--workload national --rate 60000 --seconds 3 --until 3 --speed 450000 --round-trip-ms 40",
+    );
+    assert!(report.latency_ms.failed == 0 && report.latency_ms.p99 < Some(600.0), "{report}");
+}

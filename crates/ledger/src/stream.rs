@@ -181,7 +181,7 @@ impl Stream {
 
     /// Whether it acknowledges so soon that it can have no long queue.
     pub fn is_prompt(&self, rules: &Rules) -> bool {
-        self.counts.silence_ms < (rules.silence_limit_ms / 4).into()
+        self.counts.silence_ms < (rules.silence_limit_ms / 2).into()
     }
 
     /// Whether it has been silent for so much longer that a new transfer is aborted, and not left to wait.

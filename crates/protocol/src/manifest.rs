@@ -131,7 +131,7 @@ impl Rules {
         Self {
             member_limit: accounts_per_cooperative.clamp(1 << 15, 1 << 26).next_power_of_two() * 2,
             block_weight: 32_768,
-            stream_weight: (400_000 / u32::from(shards.max(4))).max(16_384),
+            stream_weight: (400_000 / u32::from(shards.max(4))).max(32_768),
             remembered_ids: 16_384,
             id_limit: 1 << 23,
             outage_grace_ms: 60_000,

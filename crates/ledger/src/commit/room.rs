@@ -37,7 +37,7 @@ const HORIZON_MS: u64 = 500;
 const HORIZON_VIEWS: u64 = 5;
 
 /// A window borrows at most this many times its own size. A slow shard that has just caught up is sent all of that at once.
-const MOST_BORROWED: u32 = 7;
+const MOST_BORROWED: u32 = 3;
 
 /// The room that a transfer finds, from the most to the least.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
