@@ -188,5 +188,5 @@ fn a_countrys_jump_and_its_moving_hot_account_wait_for_no_window() {
         10,
         "--workload national --rate 60000 --seconds 3 --until 3 --speed 450000 --round-trip-ms 40",
     );
-    assert!(report.latency_ms.failed == 0 && report.latency_ms.p99 < Some(600.0), "{report}");
+    assert!(report.latency_ms.failed == 0 && report.latency_ms.p99 < Some(520.0), "{report}");
 }

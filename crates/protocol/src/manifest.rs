@@ -126,12 +126,15 @@ const _: () = assert!(
 const STANDING_VOTE_MS: u32 = 1_500;
 
 impl Rules {
+    /// The most to which a plan or a council may raise [`Self::stream_weight`].
+    pub const MAX_STREAM_WEIGHT: u32 = 1 << 20;
+
     /// Rules that suit a network of this size.
     pub fn new(shards: u16, accounts_per_cooperative: u32) -> Self {
         Self {
             member_limit: accounts_per_cooperative.clamp(1 << 15, 1 << 26).next_power_of_two() * 2,
             block_weight: 32_768,
-            stream_weight: (400_000 / u32::from(shards.max(4))).max(32_768),
+            stream_weight: (400_000 / u32::from(shards.max(4))).max(16_384),
             remembered_ids: 16_384,
             id_limit: 1 << 23,
             outage_grace_ms: 60_000,

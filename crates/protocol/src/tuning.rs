@@ -53,7 +53,7 @@ impl Bounds {
     pub(crate) fn apply(self, rules: &mut Rules) -> Result<(), String> {
         rules.block_weight = within("block_weight", self.block_weight, 2_000..=65_536)?;
         // A stream may be full, and a snapshot gets its memory by this figure.
-        let weights = rules.stream_weight..=rules.stream_weight.max(1 << 20);
+        let weights = rules.stream_weight..=rules.stream_weight.max(Rules::MAX_STREAM_WEIGHT);
         rules.stream_weight = within("stream_weight", self.stream_weight, weights)?;
         rules.silence_limit_ms = within("silence_limit_ms", self.silence_limit_ms, 2_000..=10_000)?;
         rules.outage_grace_ms = within("outage_grace_ms", self.outage_grace_ms, 10_000..=600_000)?;

@@ -35,6 +35,7 @@ pub(super) fn usual(plan: &Plan) -> Rules {
 fn nearest_accepted(plan: &Plan) -> Rules {
     let (rules, usual) = (&plan.rules, usual(plan));
     Rules {
+        stream_weight: rules.stream_weight.clamp(usual.stream_weight, Rules::MAX_STREAM_WEIGHT),
         segment_bytes: rules.segment_bytes.max(usual.segment_bytes),
         standing_vote_ms: if rules.standing_vote_ms == 0 { 0 } else { usual.standing_vote_ms },
         ..usual

@@ -198,6 +198,7 @@ fn no_key_is_made_for_a_plan_whose_rules_would_spoil_the_network_for_good() {
         ("silence_limit_ms", |it| it.silence_limit_ms = 0),
         ("standing_vote_ms", |it| it.standing_vote_ms = u32::MAX),
         ("stream_weight", |it| it.stream_weight = 0),
+        ("stream_weight", |it| it.stream_weight = u32::MAX),
         ("block_weight", |it| it.block_weight = 2_000),
         ("remembered_ids", |it| it.remembered_ids = 0),
         ("id_limit", |it| it.id_limit = it.remembered_ids + 1),
@@ -210,6 +211,7 @@ fn no_key_is_made_for_a_plan_whose_rules_would_spoil_the_network_for_good() {
         keygen(edit).exits(2).says("cannot keep the promise").says(words);
     }
     keygen(|it| (it.member_limit, it.standing_vote_ms) = (1 << 20, 0)).exits(0);
+    keygen(|it| it.stream_weight *= 2).exits(0);
 }
 
 #[test]
