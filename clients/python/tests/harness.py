@@ -91,8 +91,8 @@ class Dev:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self.dir = folder / "tallyport-dev"
-        size = "--shards 2 --cooperatives 4"
-        self._process = start(folder, f"dev {size} --gateways 2 --port {free_ports(14)}")
+        terms = "--shards 2 --cooperatives 4 --currency EUR"
+        self._process = start(folder, f"dev {terms} --gateways 2 --port {free_ports(14)}")
         self.network = Network.load(self.dir / "network.toml")
 
     def __enter__(self) -> Self:

@@ -38,6 +38,7 @@ mod tokens;
 #[doc(hidden)]
 pub mod entries;
 
+pub use api::Iban;
 pub use error::Error;
 pub use gateway::{Gateway, Limits, Settings};
 pub use metrics::Metrics;

@@ -8,6 +8,7 @@ from .books import Account, Entry, Progress
 from .client import Client
 from .credit import Credit, verify_credit
 from .errors import InvalidManifest, InvalidReceipt, Refused, TallyportError, Unavailable
+from .ibans import iban
 from .keys import dated_key, new_key
 from .lapse import Lapse, verify_lapse
 from .network import Network
@@ -58,6 +59,7 @@ __all__ = [
     "Unavailable",
     "Unknown",
     "dated_key",
+    "iban",
     "new_key",
     "verify_absence",
     "verify_credit",

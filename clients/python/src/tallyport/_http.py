@@ -79,6 +79,7 @@ def call(
     params: Mapping[str, int] | None = None,
     headers: Mapping[str, str] | None = None,
     json: Any = None,
+    content: bytes | None = None,
 ) -> httpx.Response:
     """A success or an abort. Raises `Refused` or, when patience is at an end, `Unavailable`."""
     while True:
@@ -86,7 +87,7 @@ def call(
         query = {**(params or {}), "wait": wait} if waits else params
         try:
             response = http.request(
-                method, path, params=query, headers=headers, json=json, timeout=wait + GRACE_S
+                method, path, params=query, headers=headers, json=json, content=content, timeout=wait + GRACE_S
             )
         except httpx.RequestError as error:
             patience.pause(f"the gateway did not answer: {error!r}")

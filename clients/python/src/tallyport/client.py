@@ -266,6 +266,30 @@ class Client:
                 after = notice.cursor
                 yield notice
 
+    def send_iso20022(self, message: bytes) -> bytes:
+        """Sends a pacs.008, a pacs.004 or a pacs.028, and returns the gateway's pacs.002.
+
+        Send it again while any status is `PDNG`. The statuses are the gateway's word: to verify
+        one, pass its `AcctSvcrRef` to `receipt`. No exception is an outcome.
+        """
+        return call(
+            self._http,
+            Patience(self.timeout),
+            "POST",
+            "/v1/iso20022",
+            waits=True,
+            headers={"Content-Type": "application/xml"},
+            content=of_type("message", message, bytes, "the bytes of an XML file"),
+        ).content
+
+    def camt053(
+        self, account: str, *, since: date | str | None = None, before: date | str | None = None
+    ) -> bytes:
+        """An account's `statement` as a camt.053, with its opening and closing balances."""
+        path = f"/v1/accounts/{_arguments.account(account)}/statement.xml"
+        period = _period(since, before)
+        return call(self._http, Patience(self.timeout), "GET", path, params=period).content
+
     def receipt(self, id: UUID | str) -> Receipt:
         """Downloads and verifies the receipt of a request that has been decided.
 

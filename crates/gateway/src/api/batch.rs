@@ -76,7 +76,7 @@ impl Default for BatchPlaces {
 }
 
 impl BatchPlaces {
-    fn take_for_transfers(&self, now: Instant, count: usize) -> Answer<OwnedSemaphorePermit> {
+    pub fn take_for_transfers(&self, now: Instant, count: usize) -> Answer<OwnedSemaphorePermit> {
         let mut refusing = self.refusing.lock();
         refusing.take_if(|run| run.end + RESPITE <= now);
         let since = refusing.as_ref().map_or(now, |run| run.start);

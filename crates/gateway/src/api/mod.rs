@@ -9,6 +9,7 @@ mod feed;
 mod fresh;
 mod guard;
 mod input;
+mod iso20022;
 mod names;
 mod operations;
 mod problem;
@@ -48,6 +49,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 pub use self::{
     batch::BatchPlaces,
     input::read_up_to,
+    iso20022::Iban,
     operations::Readiness,
     problem::{Kind, Problem},
 };
@@ -87,6 +89,7 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(requests::create_transfer))
         .routes(routes!(batch::create_transfers))
         .routes(routes!(returns::create_return))
+        .routes(routes!(iso20022::send_message))
         .routes(routes!(requests::get_transfer))
         .routes(routes!(requests::change_account))
         .routes(routes!(requests::get_account_change))

@@ -5,7 +5,7 @@
 use axum::response::Response;
 use serde::Deserialize;
 use tallyport_client as client;
-use tallyport_protocol::{Action, Amount, RequestName, Transfer};
+use tallyport_protocol::{Action, Amount, Entry, RequestName, Transfer};
 use utoipa::ToSchema;
 
 use super::{
@@ -17,7 +17,7 @@ use super::{
     requests::submit,
     shapes::{AccountNumber, Id, Request},
 };
-use crate::dispatcher::USUAL_WAIT;
+use crate::{Gateway, dispatcher::USUAL_WAIT};
 
 /// All or part of a credit, to be paid back.
 #[derive(Deserialize, ToSchema)]
@@ -59,14 +59,22 @@ pub async fn create_return(
     let NewReturn { transfer, account: AccountNumber(account), amount, reason } = body;
     let wait = wait.or(USUAL_WAIT)?;
     check_own(&gateway, account)?;
-    let credit = match gateway.entries.statements.credit(account.member, transfer).await {
-        // A 410 would pass for the key's outcome.
-        Err(client::Error::TooOld { .. }) => None,
-        found => found?,
-    };
+    let credit = find_credit(&gateway, account.member, transfer).await?;
     let missing = || {
         Kind::NotFound.because(format!("account {account} has no credit by transfer {transfer}"))
     };
     let transfer = Transfer::returning(&credit.ok_or_else(missing)?, amount.map(Amount), &reason)?;
     submit(&gateway, key, Action::Transfer(transfer), wait, None).await
+}
+
+pub async fn find_credit(
+    gateway: &Gateway,
+    member: u64,
+    transfer: RequestName,
+) -> Result<Option<Entry>, client::Error> {
+    match gateway.entries.statements.credit(member, transfer).await {
+        // A 410 would pass for the key's outcome.
+        Err(client::Error::TooOld { .. }) => Ok(None),
+        found => found,
+    }
 }

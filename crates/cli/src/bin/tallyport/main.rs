@@ -18,6 +18,7 @@ mod filed;
 mod fork;
 mod gateway;
 mod interrupt;
+mod iso20022;
 mod key;
 mod layout;
 mod logging;
@@ -84,6 +85,9 @@ enum Command {
     /// Hold money for a payee, accept or reject that, or see how it ended
     #[command(subcommand)]
     Reservation(reservation::Command),
+    /// Send messages of ISO 20022 to a gateway, or get a statement or an IBAN
+    #[command(subcommand)]
+    Iso20022(iso20022::Command),
     /// Print a new key for `transfer --key`, or for a gateway's Idempotency-Key
     Key,
     /// Show an account's proved balance
@@ -161,6 +165,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
             await_outcome(reservation::run(command)).map(Answer::of_sending)
         }
         Command::Reservation(command) => block_on(reservation::run(command)),
+        Command::Iso20022(command) => block_on(iso20022::run(command)),
         Command::Key => Ok(key::run()),
         Command::Balance(args) => block_on(balance::run(args)),
         Command::Statement(args) => block_on(statement::run(args)),

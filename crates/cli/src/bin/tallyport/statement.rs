@@ -64,7 +64,7 @@ impl FromStr for Whose {
 }
 
 /// Midnight at the start of a day in UTC, or else a moment.
-fn parse_moment(text: &str) -> Result<Timestamp, &'static str> {
+pub fn parse_moment(text: &str) -> Result<Timestamp, &'static str> {
     let moment = text.parse().or_else(|_| format!("{text}T00:00:00Z").parse());
     moment.map_err(
         |_| "expected a day such as 2027-01-31, or a time such as 2027-01-31T17:00:00+01:00",

@@ -1,0 +1,144 @@
+//! `tallyport iso20022`: messages of ISO 20022. The adapter is in the gateway, so these commands call one.
+
+use std::{
+    fs::{self, File},
+    io::Read,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow};
+use jiff::Timestamp;
+use reqwest::{Client, Method, RequestBuilder, StatusCode, header::CONTENT_TYPE, redirect::Policy};
+use serde_json::{Value, json};
+use tallyport::folder::NetworkFolder;
+use tallyport_gateway::Iban;
+use tallyport_protocol::{AccountId, CooperativeId};
+
+use crate::{
+    answer::{Answer, Verdict},
+    deadline::parse_timeout,
+    ending::left_open,
+    session::DEFAULT_DIR,
+    statement::parse_moment,
+};
+
+/// One byte more than a gateway takes, so that it refuses a longer file.
+const READ_BYTES: u64 = (256 << 10) + 1;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print an account's IBAN
+    Iban {
+        /// COOP:MEMBER
+        account: AccountId,
+    },
+    /// Send a pacs.008, pacs.004 or pacs.028 to a running gateway, and print its pacs.002
+    Send {
+        /// The message
+        file: PathBuf,
+        /// The cooperative that sends it
+        #[arg(long = "as", value_name = "COOP")]
+        sender: u32,
+        #[command(flatten)]
+        gateway: Gateway,
+    },
+    /// Print an account's statement as a camt.053, from a running gateway
+    Statement {
+        /// COOP:MEMBER
+        account: AccountId,
+        /// Its start: a day in UTC, such as 2027-01-01, or an RFC 3339 time
+        #[arg(long, value_name = "DATE", value_parser = parse_moment)]
+        from: Option<Timestamp>,
+        /// Its end [default: now]
+        #[arg(long, value_name = "DATE", value_parser = parse_moment)]
+        before: Option<Timestamp>,
+        #[command(flatten)]
+        gateway: Gateway,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Gateway {
+    /// The network's folder, which has the gateway's address and tokens
+    #[arg(long, default_value = DEFAULT_DIR, display_order = 90)]
+    dir: PathBuf,
+    /// How long to wait for the gateway
+    #[arg(long, value_name = "SECONDS", default_value = "30", display_order = 92)]
+    #[arg(value_parser = parse_timeout)]
+    timeout: Duration,
+}
+
+pub async fn run(command: Command) -> Result<Answer> {
+    match command {
+        Command::Iban { account } => {
+            let iban = Iban(account).to_string();
+            Ok(Answer::new(Verdict::Success, &iban, json!({ "iban": iban })))
+        }
+        // An earlier call may have sent the message, so no failure of this one is its outcome.
+        Command::Send { file, sender, gateway } => {
+            let answer = gateway.send(CooperativeId(sender), &file).await;
+            Ok(answer.unwrap_or_else(left_open).of_sending())
+        }
+        Command::Statement { account, from, before, gateway } => {
+            let query = [("from_ms", from), ("before_ms", before)].into_iter();
+            let query = query.filter_map(|(name, time)| {
+                Some(format!("{name}={}", time?.as_millisecond().max(0)))
+            });
+            let query = Vec::from_iter(query).join("&");
+            let route = format!("/v1/accounts/{account}/statement.xml?{query}");
+            let answer = ask(gateway.call(account.cooperative, Method::GET, &route)?).await;
+            Ok(answer.unwrap_or_else(|(verdict, why)| Answer::error(verdict, why)))
+        }
+    }
+}
+
+impl Gateway {
+    async fn send(&self, sender: CooperativeId, file: &Path) -> Result<Answer> {
+        let mut message = Vec::new();
+        (File::open(file).and_then(|it| it.take(READ_BYTES).read_to_end(&mut message)))
+            .with_context(|| format!("cannot read {}", file.display()))?;
+        let call = self.call(sender, Method::POST, "/v1/iso20022")?;
+        ask(call.header(CONTENT_TYPE, "application/xml").body(message)).await.map_err(|it| it.1)
+    }
+
+    fn call(&self, owner: CooperativeId, method: Method, route: &str) -> Result<RequestBuilder> {
+        let folder = NetworkFolder::open(&self.dir)?.gateway_path(owner);
+        let first_line = |name| {
+            let (path, hint) = (folder.join(name), "which `tallyport gateway` writes");
+            let text = fs::read_to_string(&path);
+            let text = text.with_context(|| format!("cannot read {}, {hint}", path.display()))?;
+            anyhow::Ok(text.split_whitespace().next().unwrap_or_default().to_owned())
+        };
+        let url = first_line("url")?;
+        let token = first_line(if method.is_safe() { "read.token" } else { "spend.token" })?;
+        // A proxy would see the token.
+        let mut client = Client::builder().no_proxy().redirect(Policy::none());
+        if url.starts_with("http:") {
+            // The machine need have no certificates.
+            client = client.tls_certs_only([]);
+        }
+        Ok(client.build()?.request(method, url + route).bearer_auth(token).timeout(self.timeout))
+    }
+}
+
+/// The gateway's message, or else why there is none.
+async fn ask(call: RequestBuilder) -> Result<Answer, (Verdict, anyhow::Error)> {
+    let silent =
+        |error| (Verdict::Unknown, anyhow::Error::new(error).context("the gateway did not answer"));
+    let response = call.send().await.map_err(silent)?;
+    let (status, text) = (response.status(), response.text().await.map_err(silent)?);
+    // Users' text is escaped, so only a status can look like this.
+    let verdict = match status {
+        StatusCode::OK if text.contains("<TxSts>RJCT<") => Verdict::Negative,
+        StatusCode::OK => Verdict::Success,
+        StatusCode::ACCEPTED => Verdict::Unknown,
+        _ => {
+            let is_ours = status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS;
+            let problem = serde_json::from_str::<Value>(&text).unwrap_or_default();
+            let why = anyhow!("{status}: {}", problem["detail"].as_str().unwrap_or_default());
+            return Err((if is_ours { Verdict::BadInput } else { Verdict::Unknown }, why));
+        }
+    };
+    Ok(Answer::new(verdict, &text, json!({ "message": text })))
+}

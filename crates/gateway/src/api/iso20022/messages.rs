@@ -1,0 +1,277 @@
+//! Reading a pacs.008, a pacs.004 or a pacs.028. This file is the whole of the supported subset.
+//!
+//! What is read depends on no clock and no state, so every gateway makes the same requests of one message.
+
+use std::collections::BTreeSet;
+
+use jiff::{Timestamp, civil::Date, tz::Offset};
+use tallyport_client::IdempotencyKey;
+use tallyport_protocol::{
+    AccountId, Amount, CooperativeId, Malformed, Purpose, RequestName, ReturnReason, Transfer,
+};
+
+use super::{
+    reasons::*,
+    values::{NOT_PROVIDED, NOTE, Read, TEXT, decimal},
+    xml::{self, Element, branch, leaf},
+};
+
+const MAX_TRANSACTIONS: usize = 100;
+
+const PAYMENTS: &str = "pacs.008.001.08";
+const RETURNS: &str = "pacs.004.001.09";
+const QUESTIONS: &str = "pacs.028.001.03";
+
+pub struct Message {
+    pub name: String,
+    pub id: String,
+    pub created: String,
+    pub transactions: Vec<Transaction>,
+}
+
+pub struct Transaction {
+    pub carried: Carried,
+    pub key: Read<IdempotencyKey>,
+    pub order: Read<Order>,
+    amount: Option<Amount>,
+}
+
+/// What the answer repeats.
+#[derive(Default)]
+pub struct Carried {
+    pub id: Option<String>,
+    pub time: Option<Timestamp>,
+    pub question: Option<String>,
+    pub group: Option<Element>,
+    pub instruction: Option<String>,
+    pub end_to_end: Option<String>,
+    pub uetr: Option<String>,
+    pub debtor: Option<String>,
+    pub creditor: Option<String>,
+}
+
+pub enum Order {
+    Pay(Transfer),
+    Return(Return),
+    Ask,
+}
+
+pub struct Return {
+    pub account: AccountId,
+    pub of: RequestName,
+    pub credited: Option<Amount>,
+    pub amount: Amount,
+    pub reason: ReturnReason,
+    pub words: String,
+}
+
+/// Whose gateway reads a message.
+#[derive(Clone, Copy)]
+pub struct Reader<'a> {
+    pub cooperative: CooperativeId,
+    pub currency: &'a str,
+}
+
+impl Message {
+    pub fn only_asks(&self) -> bool {
+        self.name == QUESTIONS
+    }
+}
+
+impl Reader<'_> {
+    /// Fails only if no pacs.002 could answer it. A fault of the group becomes that of each sound transaction.
+    pub fn message(self, bytes: &[u8]) -> Read<Message> {
+        let (name, mut document) = xml::read(bytes).map_err(|why| INVALID_FILE.because(why))?;
+        let (body, transaction) = match &*name {
+            PAYMENTS => ("FIToFICstmrCdtTrf", "CdtTrfTxInf"),
+            RETURNS => ("PmtRtr", "TxInf"),
+            QUESTIONS => ("FIToFIPmtStsReq", "TxInf"),
+            _ => {
+                Err(INVALID_FILE.because(format!("it is no {PAYMENTS}, {RETURNS} or {QUESTIONS}")))?
+            }
+        };
+        let mut body = document.need(body, |it, path| Ok(it.take(path)))?;
+        let id = body.need("GrpHdr/MsgId", Element::id)?;
+        let created = body.need("GrpHdr/CreDtTm", Element::time)?;
+        let elements = body.take_all(transaction);
+        let fits = (1..=MAX_TRANSACTIONS).contains(&elements.len());
+        COUNT.unless(fits, format_args!("a message has 1 to {MAX_TRANSACTIONS} {transaction}"))?;
+
+        let date = settlement_date(&mut body, "GrpHdr/IntrBkSttlmDt");
+        let read = |element| self.transaction(&name, element, date.clone());
+        let transactions = elements.into_iter().map(read).collect();
+        let mut message = Message { name, id, created, transactions };
+        if let Err(fault) = self.group(&mut message, body).and_then(|()| document.finish()) {
+            let sound = message.transactions.iter_mut().filter(|it| it.order.is_ok());
+            sound.for_each(|it| it.order = Err(fault.clone()));
+        }
+        Ok(message)
+    }
+
+    /// Checks what is left of a message without its transactions.
+    fn group(self, message: &mut Message, mut body: Element) -> Read<()> {
+        agent(&mut body, "GrpHdr/InstgAgt", self.cooperative)?;
+        if message.only_asks() {
+            let group = original_group(&mut body)?;
+            let bare = message.transactions.iter_mut().filter(|it| it.carried.group.is_none());
+            bare.for_each(|it| it.carried.group.clone_from(&group));
+            return body.finish();
+        }
+        let all = &message.transactions;
+        let count = (COUNT, &*all.len().to_string());
+        let is_count = |text: &str| (text.parse() == Ok(all.len())).then_some(());
+        body.need("GrpHdr/NbOfTxs", |it, path| it.parsed(path, count, is_count))?;
+        let total = match &*message.name {
+            PAYMENTS => "GrpHdr/TtlIntrBkSttlmAmt",
+            _ => "GrpHdr/TtlRtrdIntrBkSttlmAmt",
+        };
+        let control = body.text("GrpHdr/CtrlSum", TEXT)?.as_deref().map(decimal).transpose()?;
+        let sum = all.iter().try_fold(Amount::ZERO, |sum, it| sum.checked_add(it.amount?));
+        for stated in [control, body.money(total, self.currency)?].into_iter().flatten() {
+            CONTROL_SUM.unless(sum == Some(stated), format!("the amounts' sum is not {stated}"))?;
+        }
+        let mut ids = BTreeSet::new();
+        for key in all.iter().flat_map(|it| &it.key) {
+            DUPLICATE_TRANSACTION.unless(ids.insert(key.id()), format!("it has {key} twice"))?;
+        }
+        body.need("GrpHdr/SttlmInf/SttlmMtd", |it, path| it.one_of(path, &["CLRG"]))?;
+        body.one_of("GrpHdr/BtchBookg", &["false", "0"])?;
+        body.one_of("GrpHdr/PmtTpInf/LclInstrm/Cd", &["INST"])?;
+        body.finish()
+    }
+
+    /// Its key and its amount are read whatever else is wrong.
+    fn transaction(
+        self,
+        name: &str,
+        mut element: Element,
+        date: Read<Option<Date>>,
+    ) -> Transaction {
+        let (it, mut carried) = (&mut element, Carried::default());
+        let (time, id, amount) = match name {
+            PAYMENTS => ("AccptncDtTm", "PmtId/TxId", Some("IntrBkSttlmAmt")),
+            RETURNS => ("SttlmTmIndctn/DbtDtTm", "RtrId", Some("RtrdIntrBkSttlmAmt")),
+            _ => ("AccptncDtTm", "OrgnlTxId", None),
+        };
+        let key = key(it, time, id, &mut carried);
+        let amount = amount.map(|path| it.need(path, |it, path| it.money(path, self.currency)));
+        let mut read_order = || {
+            let Some(amount) = amount.clone() else { return question(it, &mut carried) };
+            let order = match name {
+                PAYMENTS => self.payment(it, amount, &mut carried)?,
+                _ => self.payment_return(it, amount, &mut carried)?,
+            };
+            // There are no charges, whoever would bear them.
+            it.one_of("ChrgBr", &["SLEV", "SHAR", "DEBT", "CRED"])?;
+            let dates = [date.clone()?, settlement_date(it, "IntrBkSttlmDt")?];
+            let is_due = |date| carried.time.is_some_and(|time| is_date_somewhere(date, time));
+            let words = format!("IntrBkSttlmDt must be the date of {time}");
+            INVALID_DATE.unless(dates.into_iter().flatten().all(is_due), words).map(|()| order)
+        };
+        let order = read_order().and_then(|order| {
+            agent(it, "InstgAgt", self.cooperative)?;
+            it.finish().map(|()| order)
+        });
+        Transaction { carried, key, order, amount: amount.and_then(Result::ok) }
+    }
+
+    fn payment(self, it: &mut Element, amount: Read<Amount>, carried: &mut Carried) -> Read<Order> {
+        let end_to_end = it.need("PmtId/EndToEndId", Element::id)?;
+        carried.end_to_end = Some(end_to_end.clone());
+        carried.instruction = it.id("PmtId/InstrId")?;
+        carried.uetr = it.uetr("PmtId/UETR")?;
+        carried.debtor = party(it, "Dbtr")?;
+        carried.creditor = party(it, "Cdtr")?;
+        let payer = self.own(it.account("DbtrAcct", DEBTOR_ACCOUNT)?)?;
+        let payee = it.account("CdtrAcct", CREDITOR_ACCOUNT)?;
+        agent(it, "DbtrAgt", payer.cooperative)?;
+        agent(it, "CdtrAgt", payee.cooperative)?;
+        agent(it, "InstdAgt", payee.cooperative)?;
+        it.one_of("PmtTpInf/LclInstrm/Cd", &["INST"])?;
+        let transfer = Transfer {
+            reference: it.text("RmtInf/Ustrd", TEXT)?.unwrap_or_default(),
+            end_to_end: if end_to_end == NOT_PROVIDED { String::new() } else { end_to_end },
+            ..Transfer::between(payer, payee, amount?, Purpose::Payment)
+        };
+        transfer.check()?;
+        Ok(Order::Pay(transfer))
+    }
+
+    fn payment_return(
+        self,
+        it: &mut Element,
+        amount: Read<Amount>,
+        carried: &mut Carried,
+    ) -> Read<Order> {
+        carried.end_to_end = it.id("OrgnlEndToEndId")?;
+        let (entry, code) = ((NO_ORIGINAL, "an entry's ClrSysRef"), (INVALID_CONTENT, "a code"));
+        Ok(Order::Return(Return {
+            account: self.own(it.account("OrgnlTxRef/CdtrAcct", CREDITOR_ACCOUNT)?)?,
+            of: it.need("OrgnlClrSysRef", |it, at| it.parsed(at, entry, |it| it.parse().ok()))?,
+            credited: it.money("OrgnlIntrBkSttlmAmt", self.currency)?,
+            amount: amount?,
+            reason: it
+                .need("RtrRsnInf/Rsn/Cd", |it, at| it.parsed(at, code, |it| it.parse().ok()))?,
+            words: it.text("RtrRsnInf/AddtlInf", NOTE)?.unwrap_or_default(),
+        }))
+    }
+
+    fn own(self, account: AccountId) -> Result<AccountId, Malformed> {
+        let is_own = account.cooperative == self.cooperative;
+        is_own.then_some(account).ok_or(Malformed::ForeignAccount(account))
+    }
+}
+
+fn question(it: &mut Element, carried: &mut Carried) -> Read<Order> {
+    carried.question = it.id("StsReqId")?;
+    carried.group = original_group(it)?;
+    carried.instruction = it.id("OrgnlInstrId")?;
+    carried.end_to_end = it.id("OrgnlEndToEndId")?;
+    carried.uetr = it.uetr("OrgnlUETR")?;
+    Ok(Order::Ask)
+}
+
+/// `TIME/ID`, of the transaction's own elements, which a new envelope does not change. Changing this would let
+/// a message that has paid pay again.
+fn key(it: &mut Element, time: &str, id: &str, carried: &mut Carried) -> Read<IdempotencyKey> {
+    let zoned = (INVALID_DATE, "a time since 1970, with its zone");
+    let parse = |text: &str| text.parse().ok().filter(|&it| it >= Timestamp::UNIX_EPOCH);
+    let time = it.need(time, |it, path| it.parsed(path, zoned, parse));
+    let name = it.need(id, Element::id);
+    (carried.time, carried.id) = (time.clone().ok(), name.clone().ok());
+    let unprintable = |_| INVALID_CONTENT.because(format!("{id} must be ASCII, without spaces"));
+    format!("{}/{}", time?, name?).parse().map_err(unprintable)
+}
+
+fn original_group(it: &mut Element) -> Read<Option<Element>> {
+    let Some(mut group) = it.take("OrgnlGrpInf") else { return Ok(None) };
+    let mut copy = |name| group.need(name, Element::id).map(|id| leaf(name, id));
+    let (id, name) = (copy("OrgnlMsgId")?, copy("OrgnlMsgNmId")?);
+    let created = group.time("OrgnlCreDtTm")?.and_then(|time| leaf("OrgnlCreDtTm", time));
+    group.finish().map(|()| branch("OrgnlGrpInf", [id, name, created]))
+}
+
+/// A party's name, which is all that it may have.
+fn party(it: &mut Element, path: &str) -> Read<Option<String>> {
+    let mut party = it.take(path).unwrap_or_default();
+    let name = party.text("Nm", TEXT)?;
+    party.finish().map(|()| name)
+}
+
+/// Checks that an agent is this cooperative, or is not identified.
+fn agent(it: &mut Element, path: &str, cooperative: CooperativeId) -> Read<()> {
+    let mut agent = it.take(&format!("{path}/FinInstnId")).unwrap_or_default();
+    let is_it = agent.id("ClrSysMmbId/MmbId")?.is_none_or(|id| id.parse() == Ok(cooperative.0));
+    WRONG_AGENT.unless(is_it, format_args!("{path} must be cooperative {cooperative}"))?;
+    agent.finish()
+}
+
+fn settlement_date(it: &mut Element, path: &str) -> Read<Option<Date>> {
+    it.parsed(path, (INVALID_DATE, "a date"), |text| text.parse().ok())
+}
+
+/// Whether some time zone has this date at this time.
+fn is_date_somewhere(date: Date, time: Timestamp) -> bool {
+    let [first, last] = [-12, 14].map(|hours| Offset::constant(hours).to_datetime(time).date());
+    (first..=last).contains(&date)
+}
