@@ -91,6 +91,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force |
 | [A rekey proves itself, and travels like an amendment](a-rekey-proves-itself.md) | In force |
 | [A return's evidence is unsigned, and a credit has no digest](evidence-beside-a-return.md) | In force |
+| [In ISO 20022, a transaction's own time and id are its key](iso-20022.md) | In force |
 | [A notice is an entry of a second series, and an expiry is the ledger's own request](a-notice-is-an-entry.md) | In force |
 
 ### The ledger

@@ -1,4 +1,4 @@
-"""Messages that pyiso20022 and xsdata build and check. Their classes are made from ISO's schemas."""
+"""Messages that pyiso20022 and xsdata build and check. Their classes follow ISO's schemas."""
 
 import dataclasses
 import json

@@ -24,7 +24,7 @@ from iso_messages import (
 )
 from stdnum import iban as outside_iban
 
-from tallyport import Client, Committed, Refused, iban, new_key
+from tallyport import Client, Refused, iban
 
 
 @pytest.fixture
@@ -72,7 +72,7 @@ def in_minutes(minutes: int) -> str:
 
 @pytest.mark.parametrize("number", ["0:0", "1:7", f"{2**32 - 1}:{2**64 - 1}"])
 def test_an_outside_library_accepts_an_ibans_check_digits(number: str) -> None:
-    assert outside_iban.is_valid(iban(number), check_country=False)
+    assert outside_iban.calc_check_digits(iban(number)) == iban(number)[2:4]
 
 
 def test_a_payment_a_rejection_a_return_and_a_statement(client: Client, third: Client) -> None:

@@ -92,6 +92,7 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(batch::create_transfers))
         .routes(routes!(returns::create_return))
         .routes(routes!(iso20022::send_message))
+        .routes(routes!(iso20022::statement::export_camt053))
         .routes(routes!(requests::get_transfer))
         .routes(routes!(requests::change_account))
         .routes(routes!(requests::get_account_change))

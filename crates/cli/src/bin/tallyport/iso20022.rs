@@ -3,24 +3,24 @@
 use std::{
     fs::{self, File},
     io::Read,
+    ops::Range,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow};
-use jiff::Timestamp;
 use reqwest::{Client, Method, RequestBuilder, StatusCode, header::CONTENT_TYPE, redirect::Policy};
 use serde_json::{Value, json};
 use tallyport::folder::NetworkFolder;
 use tallyport_gateway::Iban;
-use tallyport_protocol::{AccountId, CooperativeId};
+use tallyport_protocol::{AccountId, CooperativeId, MAX_EXACT};
 
 use crate::{
     answer::{Answer, Verdict},
     deadline::parse_timeout,
     ending::left_open,
+    period::Dates,
     session::DEFAULT_DIR,
-    statement::parse_moment,
 };
 
 /// One byte more than a gateway takes, so that it refuses a longer file.
@@ -47,12 +47,8 @@ pub enum Command {
     Statement {
         /// COOP:MEMBER
         account: AccountId,
-        /// Its start: a day in UTC, such as 2027-01-01, or an RFC 3339 time
-        #[arg(long, value_name = "DATE", value_parser = parse_moment)]
-        from: Option<Timestamp>,
-        /// Its end [default: now]
-        #[arg(long, value_name = "DATE", value_parser = parse_moment)]
-        before: Option<Timestamp>,
+        #[command(flatten)]
+        dates: Dates,
         #[command(flatten)]
         gateway: Gateway,
     },
@@ -80,12 +76,9 @@ pub async fn run(command: Command) -> Result<Answer> {
             let answer = gateway.send(CooperativeId(sender), &file).await;
             Ok(answer.unwrap_or_else(left_open).of_sending())
         }
-        Command::Statement { account, from, before, gateway } => {
-            let query = [("from_ms", from), ("before_ms", before)].into_iter();
-            let query = query.filter_map(|(name, time)| {
-                Some(format!("{name}={}", time?.as_millisecond().max(0)))
-            });
-            let query = Vec::from_iter(query).join("&");
+        Command::Statement { account, dates, gateway } => {
+            let Range { start, end } = dates.to_ms()?;
+            let query = format!("from_ms={start}&before_ms={}", end.min(MAX_EXACT));
             let route = format!("/v1/accounts/{account}/statement.xml?{query}");
             let answer = ask(gateway.call(account.cooperative, Method::GET, &route)?).await;
             Ok(answer.unwrap_or_else(|(verdict, why)| Answer::error(verdict, why)))

@@ -51,7 +51,7 @@ fn with_a_surprise(body: &Value) -> Vec<Value> {
 #[test]
 fn every_route_refuses_a_parameter_or_a_field_that_it_does_not_know() {
     let scratch = Scratch::new();
-    let _dev = scratch.dev(ONE_SHARD);
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --currency EUR"));
     let caller = Caller::spending(&scratch, 1);
     let document = caller.get("/openapi.json").is(200);
     let routes = document["paths"].as_object().unwrap();

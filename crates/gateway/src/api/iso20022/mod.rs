@@ -9,6 +9,7 @@
 //! | This one | Which status a transaction gets |
 //! | `messages.rs` | Which elements are supported, and a transaction's key |
 //! | `report.rs` | pacs.002 |
+//! | `statement.rs` | camt.053 |
 //! | `reasons.rs` | The reason codes |
 //! | `values.rs`, `iban.rs`, `xml.rs` | How things are spelled |
 
@@ -16,6 +17,7 @@ mod iban;
 mod messages;
 mod reasons;
 mod report;
+pub mod statement;
 mod values;
 mod xml;
 
@@ -75,7 +77,7 @@ pub async fn send_message(
     let (bytes, currency) = (read_body(body).await?, currency(&gateway)?);
     let message = Reader { cooperative: gateway.dispatcher.cooperative, currency }.message(&bytes);
     let message = message.map_err(|Fault { code, words }| {
-        Kind::InvalidRequest.because(format!("{}, the message is not taken: {words:.300}", code.0))
+        Kind::InvalidRequest.because(format!("{}, the body is not taken: {words:.300}", code.0))
     })?;
     let places =
         gateway.batch_places.take_for_transfers(Instant::now(), message.transactions.len());

@@ -79,8 +79,10 @@ impl Element {
     /// A time with or without its zone, spelled so that it can be sent back.
     pub fn time(&mut self, path: &str) -> Read<Option<String>> {
         self.parsed(path, (INVALID_DATE, "a date and a time"), |text| {
-            let local = text.parse::<DateTime>().ok().filter(|it| it.year() > 1)?;
-            Some(text.parse::<Timestamp>().map_or(local.to_string(), |it| it.to_string()))
+            let zoned = text.parse::<Timestamp>().map(|it| it.to_string());
+            let time = zoned.or_else(|_| text.parse::<DateTime>().map(|it| it.to_string()));
+            // XML Schema spells the earliest years differently.
+            time.ok().filter(|it| !it.starts_with(['-', '0']))
         })
     }
 
@@ -139,14 +141,17 @@ pub fn reference(name: &str, id: RequestId) -> Option<Element> {
     leaf(name, hex::encode(id.0))
 }
 
+pub fn new_id(name: &str) -> Option<Element> {
+    reference(name, RequestId(rand::random()))
+}
+
 pub fn end_to_end(id: &str) -> &str {
     if id.is_empty() { NOT_PROVIDED } else { id }
 }
 
 /// The header of a message that the gateway makes now.
 pub fn header() -> Option<Element> {
-    let id = reference("MsgId", RequestId(rand::random()));
-    branch("GrpHdr", [id, leaf("CreDtTm", format_args!("{:.3}", Timestamp::now()))])
+    branch("GrpHdr", [new_id("MsgId"), leaf("CreDtTm", format_args!("{:.3}", Timestamp::now()))])
 }
 
 #[cfg(test)]

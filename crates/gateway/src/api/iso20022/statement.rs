@@ -1,0 +1,131 @@
+//! An account's statement, as a camt.053.
+
+use axum::{
+    http::header::CONTENT_TYPE,
+    response::{IntoResponse, Response},
+};
+use jiff::Timestamp;
+use serde::Deserialize;
+use tallyport_client::PeriodStatement;
+use tallyport_protocol::{Amount, Entry, Side};
+use utoipa::IntoParams;
+
+use super::{
+    Iban, MEDIA_TYPE, currency,
+    values::{account, end_to_end, header, money, new_id, reference},
+    xml::{self, Element, branch, leaf},
+};
+use crate::api::{
+    Shared, accounts,
+    fresh::{Fresh, Seen},
+    guard::check_own,
+    input::{Path, Query, dates_ms},
+    problem::Answer,
+    shapes::{AccountNumber, File},
+};
+
+/// A statement is made in memory, where this many take about 60 MB.
+const MAX_ENTRIES: usize = 10_000;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Dates {
+    /// The period's start. Without it, the statement begins with the account.
+    #[param(nullable = false)]
+    from_ms: Option<u64>,
+    /// The period's end. Until that has come, the last balance is `ITBD` and not `CLBD`.
+    #[param(nullable = false)]
+    before_ms: Option<u64>,
+}
+
+/// Export an account's statement in ISO 20022
+///
+/// It is a camt.053.001.08, with the opening and closing balances and at most 10,000 entries.
+#[utoipa::path(
+    get, path = "/v1/accounts/{account}/statement.xml", tag = "entries",
+    params(("account" = AccountNumber, Path), Dates, Seen),
+    responses((status = 200, body = inline(File), content_type = MEDIA_TYPE, description = "The message.")),
+)]
+pub async fn export_camt053(
+    gateway: Shared,
+    Path(AccountNumber(owner)): Path<AccountNumber>,
+    Query(Dates { from_ms, before_ms }): Query<Dates>,
+    _: Fresh,
+) -> Answer<Response> {
+    check_own(&gateway, owner)?;
+    let (dates_ms, currency) = (dates_ms(from_ms, before_ms)?, currency(&gateway)?);
+    let statements = &gateway.entries.statements;
+    let period = statements.period(&dates_ms).await?;
+    let _turn = gateway.entries.turn_to_report().await;
+    let statement = statements.of_period(period, Some(owner.member), MAX_ENTRIES).await?;
+    let PeriodStatement { opening, entries, closing } =
+        statement.ok_or_else(|| accounts::unknown(owner))?;
+
+    // A period of ISO 20022 includes its end.
+    let (kind, last_ms) = match period.is_over {
+        true => ("CLBD", dates_ms.end.saturating_sub(1)),
+        false => ("ITBD", period.time_ms),
+    };
+    let first_ms = dates_ms.start.min(last_ms);
+    let heading = [
+        new_id("Id"),
+        branch("FrToDt", [time("FrDtTm", first_ms), time("ToDtTm", last_ms)]),
+        branch("Acct", [leaf("Id/IBAN", Iban(owner)), leaf("Ccy", currency)]),
+        balance("OPBD", opening, first_ms, currency),
+        balance(kind, closing, last_ms, currency),
+    ];
+    let parts = heading.into_iter().chain(entries.iter().map(|it| entry(it, currency)));
+    let body = branch("BkToCstmrStmt", [header(), branch("Stmt", parts)]);
+    Ok(([(CONTENT_TYPE, MEDIA_TYPE)], xml::write("camt.053.001.08", body)).into_response())
+}
+
+fn balance(kind: &str, amount: Amount, time_ms: u64, currency: &str) -> Option<Element> {
+    let (kind, amount) = (leaf("Tp/CdOrPrtry/Cd", kind), money("Amt", amount, currency));
+    branch("Bal", [kind, amount, leaf("CdtDbtInd", "CRDT"), time("Dt/DtTm", time_ms)])
+}
+
+fn entry(entry: &Entry, currency: &str) -> Option<Element> {
+    let Entry { memo, key, .. } = entry;
+    let returned = memo.purpose.as_return();
+    let (side, family, mut parties) = match entry.side {
+        Side::Debit => ("DBIT", "ICDT", [Some(entry.account), entry.other]),
+        Side::Credit => ("CRDT", "RCDT", [entry.other, Some(entry.account)]),
+    };
+    // The parties to a return keep the roles that they had in its payment.
+    if returned.is_some() {
+        parties.reverse();
+    }
+    let kind = if returned.is_some() { "RRTN" } else { "DMCT" };
+    let family = branch("Fmly", [leaf("Cd", family), leaf("SubFmlyCd", kind)]);
+    let codes =
+        [branch("Domn", [leaf("Cd", "PMNT"), family]), leaf("Prtry/Cd", memo.purpose.name())];
+    let original =
+        returned.map(|it| [leaf("Tp", "OrgnlClrSysRef"), reference("Ref", it.of.alias())]);
+    let references = [
+        leaf("EndToEndId", end_to_end(&memo.end_to_end)),
+        reference("ClrSysRef", key.alias()),
+        original.and_then(|it| branch("Prtry", it)),
+    ];
+    let details = [
+        branch("Refs", references),
+        branch("RltdPties", [account("DbtrAcct", parties[0]), account("CdtrAcct", parties[1])]),
+        leaf("RmtInf/Ustrd", &memo.reference).filter(|it| !it.text.is_empty()),
+        returned.and_then(|it| leaf("RtrInf/Rsn/Cd", it.reason)),
+    ];
+    let parts = [
+        leaf("NtryRef", entry.number),
+        money("Amt", entry.amount, currency),
+        leaf("CdtDbtInd", side),
+        leaf("Sts/Cd", "BOOK"),
+        time("BookgDt/DtTm", entry.time_ms),
+        time("ValDt/DtTm", entry.time_ms),
+        reference("AcctSvcrRef", key.id_at(entry.account.cooperative)),
+        branch("BkTxCd", codes),
+        branch("NtryDtls/TxDtls", details),
+    ];
+    branch("Ntry", parts)
+}
+
+fn time(path: &str, time_ms: u64) -> Option<Element> {
+    leaf(path, Timestamp::from_millisecond(time_ms as i64).unwrap_or(Timestamp::MAX))
+}
