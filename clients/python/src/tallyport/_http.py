@@ -87,7 +87,13 @@ def call(
         query = {**(params or {}), "wait": wait} if waits else params
         try:
             response = http.request(
-                method, path, params=query, headers=headers, json=json, content=content, timeout=wait + GRACE_S
+                method,
+                path,
+                params=query,
+                headers=headers,
+                json=json,
+                content=content,
+                timeout=wait + GRACE_S,
             )
         except httpx.RequestError as error:
             patience.pause(f"the gateway did not answer: {error!r}")

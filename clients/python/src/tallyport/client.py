@@ -287,7 +287,7 @@ class Client:
     ) -> bytes:
         """An account's `statement` as a camt.053, with its opening and closing balances."""
         path = f"/v1/accounts/{_arguments.account(account)}/statement.xml"
-        period = _period(since, before)
+        period = _dates(since, before)
         return call(self._http, Patience(self.timeout), "GET", path, params=period).content
 
     def receipt(self, id: UUID | str) -> Receipt:
@@ -442,3 +442,12 @@ def _checked_consent(value: object) -> Consent:
     consent = of_type("consent", value, Consent, "a Consent, as from a co-payer's sign()")
     signature = of_type("signature", consent.signature, str, "text")
     return Consent(natural("cooperative", consent.cooperative), signature)
+
+
+def _dates(since: object, before: object) -> dict[str, int]:
+    given = ("from_ms", "since", since), ("before_ms", "before", before)
+    return {
+        parameter: _wire.first_ms(_arguments.day_or_moment(name, value))
+        for parameter, name, value in given
+        if value is not None
+    }

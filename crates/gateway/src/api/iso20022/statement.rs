@@ -24,7 +24,7 @@ use crate::api::{
     shapes::{AccountNumber, File},
 };
 
-/// A statement is made in memory, where this many take about 60 MB.
+/// A statement is made in memory, where this many take about 110 MB.
 const MAX_ENTRIES: usize = 10_000;
 
 #[derive(Deserialize, IntoParams)]
@@ -109,7 +109,7 @@ fn entry(entry: &Entry, currency: &str) -> Option<Element> {
     let details = [
         branch("Refs", references),
         branch("RltdPties", [account("DbtrAcct", parties[0]), account("CdtrAcct", parties[1])]),
-        leaf("RmtInf/Ustrd", &memo.reference).filter(|it| !it.text.is_empty()),
+        leaf("RmtInf/Ustrd", &memo.reference).filter(|_| !memo.reference.is_empty()),
         returned.and_then(|it| leaf("RtrInf/Rsn/Cd", it.reason)),
     ];
     let parts = [
