@@ -184,6 +184,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | Entry | Status |
 |---|---|
 | [The caller's idempotency key is the request's id, so a gateway is only a cache](the-key-is-the-id.md) | In force |
+| [A webhook is a cursor on the network's history, and only the operator aims it](webhooks.md) | In force |
 | [A gateway talks only to its own shard, which relays the other shards' proofs](only-home.md) | In force |
 | [The client follows two replicas and sends to two](client-redundancy.md) | In force, but for [gateways](only-home.md) |
 | [A gateway sends its requests in one packet for each block, just in time](just-in-time.md) | In force |

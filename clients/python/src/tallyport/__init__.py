@@ -7,7 +7,14 @@ from .absence import Absence, verify_absence
 from .books import Account, Entry, Progress
 from .client import Client
 from .credit import Credit, verify_credit
-from .errors import InvalidManifest, InvalidReceipt, Refused, TallyportError, Unavailable
+from .errors import (
+    InvalidManifest,
+    InvalidReceipt,
+    InvalidWebhook,
+    Refused,
+    TallyportError,
+    Unavailable,
+)
 from .ibans import iban
 from .keys import dated_key, new_key
 from .lapse import Lapse, verify_lapse
@@ -26,6 +33,7 @@ from .outcomes import (
 from .receipt import Receipt, verify_receipt
 from .requests import AccountChange, Change, Purpose, Reason, Transfer
 from .reservations import Notice, Reservation
+from .webhooks import Delivery, Event, WebhookStatus, verify_webhook
 
 __all__ = [
     "Aborted",
@@ -38,9 +46,12 @@ __all__ = [
     "Committed",
     "Consent",
     "Credit",
+    "Delivery",
     "Entry",
+    "Event",
     "InvalidManifest",
     "InvalidReceipt",
+    "InvalidWebhook",
     "Lapse",
     "Network",
     "Notice",
@@ -58,6 +69,7 @@ __all__ = [
     "Transfer",
     "Unavailable",
     "Unknown",
+    "WebhookStatus",
     "dated_key",
     "iban",
     "new_key",
@@ -65,4 +77,5 @@ __all__ = [
     "verify_credit",
     "verify_lapse",
     "verify_receipt",
+    "verify_webhook",
 ]
