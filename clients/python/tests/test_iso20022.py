@@ -113,7 +113,7 @@ def test_a_payment_a_rejection_a_return_and_a_statement(client: Client, third: C
     assert [it.cdt_dbt_ind.value for it in statement.ntry] == ["DBIT", "CRDT"]
     [details] = statement.ntry[1].ntry_dtls[0].tx_dtls
     assert (details.rtr_inf.rsn.cd, details.rmt_inf.ustrd) == ("AM09", ["too much"])
-    assert details.refs.prtry.ref == original
+    assert details.refs.prtry[0].ref == original
 
     returned = str(statement.ntry[1].bookg_dt.dt_tm)
     earlier = read_camt053(client.camt053(payer, before=returned))
