@@ -22,6 +22,7 @@ from .outcomes import (
     Reserved,
     Unknown,
 )
+from .periods import AccountList, DatedBalance, ListedAccount, PeriodStatement, Position, Positions
 from .receipt import Receipt, verify_receipt
 from .requests import AccountChange, Change, Purpose, Reason, Transfer
 from .reservations import Notice, Reservation
@@ -31,19 +32,25 @@ __all__ = [
     "Absence",
     "Account",
     "AccountChange",
+    "AccountList",
     "AwaitingSignatures",
     "Change",
     "Client",
     "Committed",
     "Consent",
     "Credit",
+    "DatedBalance",
     "Entry",
     "InvalidManifest",
     "InvalidReceipt",
     "Lapse",
+    "ListedAccount",
     "Network",
     "Notice",
     "Outcome",
+    "PeriodStatement",
+    "Position",
+    "Positions",
     "Progress",
     "Proposal",
     "Purpose",

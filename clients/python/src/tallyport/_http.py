@@ -17,6 +17,7 @@ _FIRST_PAUSE_S = 0.05
 _LONGEST_PAUSE_S = 2.0
 
 _LONGEST_WAIT_S = 15
+_LONGEST_WORK_S = 3600
 
 # How much longer than it was asked to wait the gateway may take.
 GRACE_S = 2.0
@@ -35,7 +36,11 @@ class Patience:
 
     def wait_s(self) -> int:
         """How long the gateway may keep one attempt waiting."""
-        return int(max(0, min(_LONGEST_WAIT_S, self._deadline - time.monotonic())))
+        return min(_LONGEST_WAIT_S, self.work_s())
+
+    def work_s(self) -> int:
+        """How long it may work on a report, which another attempt would only begin again."""
+        return int(max(0, min(_LONGEST_WORK_S, self._deadline - time.monotonic())))
 
     def is_over(self) -> bool:
         return time.monotonic() >= self._deadline
@@ -76,13 +81,14 @@ def call(
     path: str,
     *,
     waits: bool = False,
-    params: Mapping[str, int] | None = None,
+    is_report: bool = False,
+    params: Mapping[str, int | str] | None = None,
     headers: Mapping[str, str] | None = None,
     json: Any = None,
 ) -> httpx.Response:
     """A success or an abort. Raises `Refused` or, when patience is at an end, `Unavailable`."""
     while True:
-        wait = patience.wait_s()
+        wait = patience.work_s() if is_report else patience.wait_s()
         query = {**(params or {}), "wait": wait} if waits else params
         try:
             response = http.request(

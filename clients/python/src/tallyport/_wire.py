@@ -8,6 +8,7 @@ from uuid import UUID
 from pydantic import BaseModel
 
 from .books import Entry
+from .periods import ListedAccount
 from .requests import Transfer
 from .reservations import Notice
 
@@ -50,6 +51,17 @@ class Page(BaseModel):
     data: list[Entry]
     has_more: bool
     next: int
+    opening_balance: int | None = None
+    closing_balance: int | None = None
+    is_final: bool = False
+
+
+class Accounts(BaseModel):
+    data: list[ListedAccount]
+    has_more: bool
+    total: int
+    cursor: int
+    is_final: bool
 
 
 class Notices(BaseModel):

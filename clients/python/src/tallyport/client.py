@@ -33,6 +33,7 @@ from .outcomes import (
     Reserved,
     Unknown,
 )
+from .periods import AccountList, DatedBalance, PeriodStatement, Positions
 from .receipt import Receipt
 from .requests import RETURN_REASON, AccountChange, Action, Change, Purpose, Transfer, flaw
 from .reservations import Notice, Reservation, Terms
@@ -41,6 +42,8 @@ T = TypeVar("T")
 
 _ACCOUNT, _CONSENT, _PAGE = TypeAdapter(Account), TypeAdapter(Consent), TypeAdapter(_wire.Page)
 _PROGRESS = TypeAdapter(Progress)
+_ACCOUNTS, _BALANCE = TypeAdapter(_wire.Accounts), TypeAdapter(DatedBalance)
+_POSITIONS = TypeAdapter(Positions)
 _NOTICES, _RESERVATION = TypeAdapter(_wire.Notices), TypeAdapter(Reservation)
 
 
@@ -316,21 +319,59 @@ class Client:
         `since` and `before` are days in UTC, or datetimes that have a zone, or their ISO text.
         `after` is a cursor. The statement is whole if the iterator ends. Otherwise it raises.
         """
-        owner = "/v1" if account is None else f"/v1/accounts/{_arguments.account(account)}"
-        query = {"limit": natural("page_size", page_size)}
-        if since is not None:
-            query["from_ms"] = _wire.first_ms(_arguments.day_or_moment("since", since))
-        if before is not None:
-            query["before_ms"] = _wire.first_ms(_arguments.day_or_moment("before", before))
-        return self._pages(f"{owner}/statement", query, _cursor(after))
+        query = {"limit": natural("page_size", page_size)} | _dates(since, before)
+        pages = self._pages(_statement_path(account), query, _cursor(after))
+        return (entry for page in pages for entry in page.data)
 
-    def _pages(self, path: str, query: dict[str, int], after: int | None) -> Iterator[Entry]:
+    def period_statement(
+        self,
+        account: str | None = None,
+        *,
+        since: date | str | None = None,
+        before: date | str | None = None,
+    ) -> PeriodStatement:
+        """A whole `statement` between the account's balances, or else the cooperative's totals."""
+        query = {"limit": 1000, "balances": True} | _dates(since, before)
+        pages = list(self._pages(_statement_path(account), query, None, is_report=True))
+        opening, closing = pages[0].opening_balance, pages[-1].closing_balance
+        if opening is None or closing is None:
+            raise Unavailable("the gateway's statement lacks a balance")
+        entries = [entry for page in pages for entry in page.data]
+        return PeriodStatement(opening, entries, closing, pages[-1].is_final)
+
+    def _pages(
+        self, path: str, query: dict[str, int], after: int | None, is_report: bool = False
+    ) -> Iterator[_wire.Page]:
         while True:
-            page = self._ask(_PAGE, "GET", path, params=_wire.entries(after) | query)
-            yield from page.data
+            params = _wire.entries(after) | query
+            yield (page := self._ask(_PAGE, "GET", path, params=params, is_report=is_report))
             if not page.has_more:
                 return
             after = page.next
+
+    def positions(
+        self, *, since: date | str | None = None, before: date | str | None = None
+    ) -> Positions:
+        """What the cooperative paid each other one in a period, and received from it."""
+        return self._report(_POSITIONS, "/v1/positions", _dates(since, before))
+
+    def balance_at(self, account: str, *, before: date | str) -> DatedBalance:
+        """Its balance at a moment, or at the start of a day in UTC."""
+        path = f"/v1/accounts/{_arguments.account(account)}/balance"
+        return self._report(_BALANCE, path, _dates(None, before))
+
+    def accounts(
+        self, *, before: date | str | None = None, page_size: int = 100_000
+    ) -> AccountList:
+        """All of the cooperative's accounts and their total, at one moment: `before`, or now."""
+        limit = {"limit": natural("page_size", page_size)}
+        first = page = self._report(_ACCOUNTS, "/v1/accounts", limit | _dates(None, before))
+        accounts = list(page.data)
+        while page.has_more:
+            place: dict[str, int | str] = {"after": accounts[-1].account, "cursor": first.cursor}
+            page = self._report(_ACCOUNTS, "/v1/accounts", limit | place)
+            accounts += page.data
+        return AccountList(accounts, first.total, first.cursor, first.is_final)
 
     def feed(self, *, after: int | None = None) -> Generator[Entry, None, None]:
         """The cooperative's entries after a cursor, or from the first, and then each new one.
@@ -371,12 +412,29 @@ class Client:
             raise Refused(400, "invalid_request", why, "Correct it, and keep the key.", None)
         return Submission(self._http, self.network, Patience(self.timeout), action, id, headers)
 
+    def _report(self, answer: TypeAdapter[T], path: str, params: Mapping[str, int | str]) -> T:
+        return self._ask(answer, "GET", path, params=params, is_report=True)
+
     def _ask(self, answer: TypeAdapter[T], method: str, path: str, **arguments: Any) -> T:
         response = call(self._http, Patience(self.timeout), method, path, **arguments)
         try:
             return answer.validate_json(response.content)
         except ValidationError as error:
             raise Unavailable(f"the answer to {path} cannot be read") from error
+
+
+def _statement_path(account: str | None) -> str:
+    owner = "" if account is None else f"/accounts/{_arguments.account(account)}"
+    return f"/v1{owner}/statement"
+
+
+def _dates(since: object, before: object) -> dict[str, int]:
+    given = ("from_ms", "since", since), ("before_ms", "before", before)
+    return {
+        parameter: _wire.first_ms(_arguments.day_or_moment(name, value))
+        for parameter, name, value in given
+        if value is not None
+    }
 
 
 def _cursor(after: object) -> int | None:

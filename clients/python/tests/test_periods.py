@@ -1,0 +1,39 @@
+"""A day is closed: its positions, its balances and a statement agree."""
+
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from harness import OPENING, eventually, fresh
+
+from tallyport import Client, Committed, Position, Refused, new_key
+
+
+def test_a_closed_day_has_its_own_transfers_and_no_later_one(client: Client) -> None:
+    payer = fresh(1)
+
+    def pay() -> datetime:
+        credits = {fresh(2): 1250, fresh(3): 1750}
+        paid = client.transfer({payer: 3000}, credits, idempotency_key=new_key())
+        assert isinstance(paid, Committed)
+        *_, debit = client.statement(payer)
+        return datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=debit.time_ms)
+
+    since = pay()
+    before = since + timedelta(milliseconds=1)
+    eventually("the day is over", lambda: client.positions(before=before).is_final)
+    pay()
+
+    day = client.positions(since=since, before=before)
+    assert day.data == [Position(2, 1250, 0, -1250), Position(3, 1750, 0, -1750)]
+    opened, closed = client.accounts(before=since), client.accounts(before=before, page_size=300)
+    assert sum(it.balance for it in closed.data) == closed.total == opened.total + day.net
+    assert (opened.cursor, closed.cursor, closed.is_final) == (day.after, day.cursor, True)
+    assert not client.accounts(page_size=300).is_final
+    assert client.balance_at(payer, before=before).balance == OPENING - 3000
+
+    statement = client.period_statement(payer, since=since, before=before)
+    assert (statement.opening_balance, statement.closing_balance) == (OPENING, OPENING - 3000)
+    assert ([it.amount for it in statement.entries], statement.is_final) == ([3000], True)
+    assert not client.period_statement(payer, since=since).is_final
+    with pytest.raises(Refused, match="later than"):
+        client.positions(since=before, before=since)
