@@ -7,7 +7,14 @@ from .absence import Absence, verify_absence
 from .books import Account, Entry, Progress
 from .client import Client
 from .credit import Credit, verify_credit
-from .errors import InvalidManifest, InvalidReceipt, Refused, TallyportError, Unavailable
+from .errors import (
+    InvalidManifest,
+    InvalidReceipt,
+    InvalidWebhook,
+    Refused,
+    TallyportError,
+    Unavailable,
+)
 from .keys import dated_key, new_key
 from .lapse import Lapse, verify_lapse
 from .network import Network
@@ -26,6 +33,7 @@ from .periods import AccountList, DatedBalance, ListedAccount, PeriodStatement, 
 from .receipt import Receipt, verify_receipt
 from .requests import AccountChange, Change, Purpose, Reason, Transfer
 from .reservations import Notice, Reservation
+from .webhooks import Delivery, Event, WebhookStatus, verify_webhook
 
 __all__ = [
     "Aborted",
@@ -40,9 +48,12 @@ __all__ = [
     "Consent",
     "Credit",
     "DatedBalance",
+    "Delivery",
     "Entry",
+    "Event",
     "InvalidManifest",
     "InvalidReceipt",
+    "InvalidWebhook",
     "Lapse",
     "ListedAccount",
     "Network",
@@ -64,10 +75,12 @@ __all__ = [
     "Transfer",
     "Unavailable",
     "Unknown",
+    "WebhookStatus",
     "dated_key",
     "new_key",
     "verify_absence",
     "verify_credit",
     "verify_lapse",
     "verify_receipt",
+    "verify_webhook",
 ]
