@@ -97,8 +97,7 @@ key_number: u32, key: Key
 
 `Line` and `CreditProof` are built: see [proofs of credit](../docs/receipt.md#proofs-of-credit). So are [the notices of reservations](../docs/protocol.md#reservations). A notice of a change to an account is not.
 
-**Positions** need nothing of the ledger. Each leg of another cooperative counts against the transfer's submitter: a credit as received from it, and a debit as paid to it. The matrix then sums to zero.
-The submitter reads those legs from its own requests, which history keeps beside its entries.
+**Positions** need nothing of the ledger, and are [built](the-end-of-the-day.md).
 
 ## Returns
 

@@ -11,6 +11,8 @@
 //! beforehand which this is, so the two take turns, and cost at most about twice the better one.
 //! Each step has a turn of both, so a page that ends after any step has moved its cursor.
 //! The exception is a cursor beyond the retention, from which only the links lead on.
+//!
+//! A [walk](super::walk) wants every entry, so it gives the links no turn where reading forward finds plenty.
 
 use std::time::Duration;
 
@@ -28,6 +30,11 @@ const LINKS_PER_TURN: usize = 32;
 /// At a distance a small read takes as long as a large one, so the links' turn also ends after this long.
 const LINKS_TIME: Duration = Duration::from_millis(250);
 
+/// An account is busy where it has an entry for every so many of its cooperative's, and for every so many
+/// of their blocks. Following a link costs a round trip, a certificate and a whole extract.
+const BUSY_ENTRIES: usize = 256;
+const BUSY_BLOCKS: usize = 16;
+
 /// A search for one account's entries.
 pub(super) struct Trail {
     member: u64,
@@ -35,11 +42,17 @@ pub(super) struct Trail {
     last: u64,
     /// A cursor from which there is no way forward. Finding that out takes a quorum's answers.
     too_old: Option<u64>,
+    /// For a walk: whether the account was busy in the last read forward.
+    is_busy: Option<bool>,
 }
 
 impl Trail {
     pub fn new(member: u64, last: u64) -> Self {
-        Self { member, last, too_old: None }
+        Self { member, last, too_old: None, is_busy: None }
+    }
+
+    pub fn for_walk(member: u64, last: u64) -> Self {
+        Self { is_busy: Some(false), ..Self::new(member, last) }
     }
 
     /// Whether an entry is the account's.
@@ -75,6 +88,9 @@ impl Trail {
         if !step.entries.is_empty() {
             return Ok(step);
         }
+        if self.is_busy == Some(true) {
+            return self.go_forward(sources, after, until).await;
+        }
         let turn_ends = sources.now() + LINKS_TIME;
         for _ in 0..LINKS_PER_TURN {
             let entry = sources.entry(missing).await?;
@@ -100,7 +116,11 @@ impl Trail {
         if self.too_old == Some(after) {
             return Ok(Step { entries: Vec::new(), reached: after });
         }
-        let mut entries = match sources.consecutive(after, until).await {
+        let read = match self.is_busy {
+            Some(true) => sources.many(after, until).await,
+            _ => sources.consecutive(after, until).await,
+        };
+        let mut entries = match read {
             // Those may all be other accounts', which only the links can tell.
             Err(Error::TooOld { .. }) => {
                 self.too_old = Some(after);
@@ -109,7 +129,10 @@ impl Trail {
             entries => entries?,
         };
         let reached = after + entries.len() as u64;
+        let blocks = entries.chunk_by(|a, b| a.height == b.height).count();
+        let plenty = (entries.len() / BUSY_ENTRIES).max(blocks / BUSY_BLOCKS);
         entries.retain(|entry| self.has(entry));
+        self.is_busy = self.is_busy.map(|_| entries.len() > plenty);
         // The page may have no room for them all.
         sources.keep(&entries);
         Ok(Step { entries, reached })

@@ -13,23 +13,16 @@ use crate::Error;
 /// How many of an account's entries are taken from the copies at once.
 const STEP_ENTRIES: usize = 1_000;
 
-/// An account is busy where a step passes at least this many of the cooperative's entries,
-const BUSY_STRETCH: u64 = 128;
-
-/// and one in every so many of them is its own.
-const BUSY_SHARE: u64 = 16;
-
 /// A reader's place among some entries.
 pub struct Walk {
     cursors: Range<u64>,
     trail: Option<Trail>,
-    is_busy: bool,
 }
 
 impl Walk {
     /// `last` is the number of the member's latest entry.
     pub(super) fn of_member(member: u64, last: u64, cursors: Range<u64>) -> Self {
-        Self { cursors, trail: Some(Trail::new(member, last)), is_busy: false }
+        Self { cursors, trail: Some(Trail::for_walk(member, last)) }
     }
 
     /// Whether it has given every entry.
@@ -41,7 +34,7 @@ impl Walk {
 impl<C: Copies> Statements<C> {
     /// A walk through a member's entries, or all, between two cursors that the client has seen proved.
     pub async fn walk(&self, member: Option<u64>, cursors: Range<u64>) -> Result<Walk, Error> {
-        let Some(member) = member else { return Ok(Walk { cursors, trail: None, is_busy: false }) };
+        let Some(member) = member else { return Ok(Walk { cursors, trail: None }) };
         let account = self.client.balance(self.account(member)).await?.account;
         Ok(Walk::of_member(member, account.last_entry.number(), cursors))
     }
@@ -56,18 +49,13 @@ impl<C: Copies> Statements<C> {
         while !walk.is_over() {
             let Range { start: after, end: until } = walk.cursors;
             let Step { entries, reached } = match &mut walk.trail {
-                Some(trail) if !walk.is_busy => {
-                    trail.step(&self.sources, after, until, room).await?
-                }
-                trail => {
-                    let mut entries = self.sources.many(after, until).await?;
-                    let reached = after + entries.len() as u64;
-                    entries.retain(|entry| trail.as_ref().is_none_or(|it| it.has(entry)));
-                    Step { entries, reached }
+                Some(trail) => trail.step(&self.sources, after, until, room).await?,
+                None => {
+                    let entries = self.sources.many(after, until).await?;
+                    Step { reached: after + entries.len() as u64, entries }
                 }
             };
-            let busy = BUSY_STRETCH..=BUSY_SHARE * entries.len() as u64;
-            (walk.cursors.start, walk.is_busy) = (reached, busy.contains(&(reached - after)));
+            walk.cursors.start = reached;
             if !entries.is_empty() {
                 return Ok(entries);
             }

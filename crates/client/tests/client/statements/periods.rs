@@ -98,3 +98,27 @@ async fn a_co_payer_that_no_own_entry_shows_is_counted_and_liars_cannot_hide_it(
         flows.map(|(other, paid, received)| (CooperativeId(other), Flow { paid, received }));
     assert_eq!(statements.positions(period).await.unwrap().against, BTreeMap::from(flows));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_walk_follows_the_links_of_a_quiet_account_and_few_of_a_busy_one() {
+    let stage = Stage::new();
+    let books = Arc::new(Books::new(&stage, hourly));
+    for (member, most_reads) in [(QUIET, 10), (BUSY, 32 + BLOCKS.div_ceil(ANSWER_EXTRACTS as u64))]
+    {
+        let reads = Arc::new(AtomicU64::new(0));
+        let (replicas, counted) = (books.clone(), reads.clone());
+        stage.script(move |_, message| {
+            counted.fetch_add(matches!(message, ToReplica::Entries(..)).into(), Relaxed);
+            replicas.answer(message)
+        });
+        let statements = stage.client.statements(OWN, ()).unwrap();
+        let (mut walk, mut entries) =
+            (statements.walk(Some(member), 0..2 * BLOCKS).await.unwrap(), Vec::new());
+        while !walk.is_over() {
+            entries.extend(statements.next(&mut walk).await.unwrap());
+        }
+        assert!(entries == books.select(&of(member)));
+        // Every sixteenth read goes to a rival too.
+        assert!(reads.load(Relaxed) <= most_reads + most_reads / 16, "{member}: {reads:?}");
+    }
+}

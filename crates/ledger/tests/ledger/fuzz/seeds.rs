@@ -99,6 +99,13 @@ fn answers() -> Vec<Fields> {
         ToClient::Decisions { finality: proof.finality, proofs: vec![proof.decision] },
         ToClient::Balance(1, WORLD.balance_proof(AccountId::new(0, 0)).into()),
         ToClient::Balance(1, WORLD.balance_proof(AccountId::new(4, 63)).into()),
+        ToClient::Listing(
+            1,
+            WORLD.ledgers[0]
+                .prove_listing(AccountId::new(0, 0), &WORLD.tip(ShardId(0)).certificate)
+                .unwrap()
+                .into(),
+        ),
         ToClient::Status(
             1,
             Status { tip: Some(tip.clone()), view: 2, voting: true, ..Status::default() }.into(),

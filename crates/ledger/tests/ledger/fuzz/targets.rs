@@ -133,6 +133,20 @@ pub fn to_client(bytes: &[u8]) -> bool {
             proofs.iter().all(|proof| is_decided(&finality, proof))
         }
         Some(ToClient::Balance(_, proof)) => is_a_balance(&proof),
+        Some(ToClient::Listing(_, proof)) => {
+            let listed = proof.check(&WORLD.network, AccountId::new(0, 0));
+            let verifies = listed.is_ok() && is_a_count(&proof.count);
+            if verifies && proof.count.certified == *WORLD.tip(VICTIM) {
+                let own =
+                    WORLD.ledgers[VICTIM.index()].accounts().filter(|it| it.0.cooperative.0 == 0);
+                assert_eq!(
+                    listed,
+                    Ok(own.map(|(id, it)| (id.member, it)).collect()),
+                    "forged list"
+                );
+            }
+            verifies
+        }
         Some(ToClient::Entries(_, excerpt)) => {
             is_a_count(&excerpt.latest) && excerpt.extracts.iter().all(is_an_extract)
         }
