@@ -89,6 +89,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [A resume is an amendment with fresh keys](a-resume-is-an-amendment.md) | In force |
 | [A program follows only what a shard has executed, and is told before it needs to know](following-amendments.md) | In force |
 | [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force |
+| [Each side dates a transfer by its own entry, and the auditor by its submitter's](the-end-of-the-day.md) | In force |
 | [A rekey proves itself, and travels like an amendment](a-rekey-proves-itself.md) | In force |
 | [A return's evidence is unsigned, and a credit has no digest](evidence-beside-a-return.md) | In force |
 | [A notice is an entry of a second series, and an expiry is the ledger's own request](a-notice-is-an-entry.md) | In force |
