@@ -46,3 +46,21 @@ A match proves that there are no other legs. The rest are fetched from home alon
 Release builds ran 2 shards and 4 cooperatives of 50,000 accounts, filled by `tallyport-lab run --workload clearing --rate 20000`. Each figure is one `curl`.
 The machine had 32 cores and other work. A new gateway was started with an empty folder for each call.
 
+| Call | Cooperative's entries | Gateway | `c33d91d` | Now | Load | Steal |
+|---|---|---|---|---|---|---|
+| Positions | 1,033,340 | Followed along | | 3.7 s | 87 | |
+| Positions | 1,033,340 | New | | 6.6 s | 83 | Under 0.1 core |
+| Positions | 982,012 | Followed along, and new | | 4.1 s, and 5.7 s | 111–121 | Under 0.1 core |
+| 50,000 accounts as at the opening | 982,012 | Followed along | | 0.5 s | 116 | Under 0.1 core |
+| First byte of the cooperative's file, 106 MB | 1,033,340 | New | 5.9 s | 3.4 s | 119–123 | Under 0.1 core |
+| First byte of its busiest account's, 4.9 MB | 1,033,340 | New | 11.5 s | 3.3 s, 3.0 s | 103–129 | Under 0.1 core |
+
+The old and new gateways' files were identical. The auditor's matrix over about 2.5 million entries took 7.5 s.
+
+**Why a long file was slow.** It was read in pages of 1,000. Each page asked for a count and a balance, and an account's followed 32 links for every read forward.
+A file is now one walk, with four reads under way, which follows no links where the account is busy. It is still [measured first](bug-w13-a-file-cut-short.md), so the wait still grows with its length.
+
+**A first try made it worse.** At `b219c22` an account was busy if it had one entry in 16. The busiest had one in 21, and its first byte took 14.9 s against 11.3 s, while the host took a core.
+A link costs as much as hundreds of entries read forward, so the share is now one in 256.
+
+**Not measured.** These blocks had hundreds of the cooperative's entries each. A million entries in a million blocks would cost a new gateway a million certificates, which is minutes.
