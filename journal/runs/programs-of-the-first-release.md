@@ -2,7 +2,7 @@
 
 **Finding.** What `02298fda`'s documents tell a user to do still works on `c33d91dd`, but for the differences below. The [changelog](../../CHANGELOG.md#upgrade-steps) has a step for each.
 
-**Status.** A record. Each check ran once, on release builds. Whoever ran them had not written the code.
+**Status.** A record. Each check in the table ran on release builds. Whoever ran them had not written the code.
 
 | Check | Result |
 |---|---|
@@ -22,6 +22,8 @@ The last check compared exit codes, statuses, the names of headers, the type of 
 | The statement of an account that does not exist was empty, and is a 404 or exit code 1 | **Without a step** |
 | Another cooperative's transfer has the code `foreign_request`, and had `not_found` | **Without a step** |
 | The old `verify` accepts a receipt of the upgraded network, and cannot read a new network's manifest | With a step |
+
+On a debug build of `57e58797`, which has webhooks, the Python tests, the README and the 65 calls on a new network gave the same results.
 
 `02298fda`'s end-to-end tests were not run, since they link its Rust crates. Nor were its deployment guide and runbook.
 
