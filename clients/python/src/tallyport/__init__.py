@@ -30,6 +30,7 @@ from .outcomes import (
     Reserved,
     Unknown,
 )
+from .periods import AccountList, DatedBalance, ListedAccount, PeriodStatement, Position, Positions
 from .receipt import Receipt, verify_receipt
 from .requests import AccountChange, Change, Purpose, Reason, Transfer
 from .reservations import Notice, Reservation
@@ -40,12 +41,14 @@ __all__ = [
     "Absence",
     "Account",
     "AccountChange",
+    "AccountList",
     "AwaitingSignatures",
     "Change",
     "Client",
     "Committed",
     "Consent",
     "Credit",
+    "DatedBalance",
     "Delivery",
     "Entry",
     "Event",
@@ -53,9 +56,13 @@ __all__ = [
     "InvalidReceipt",
     "InvalidWebhook",
     "Lapse",
+    "ListedAccount",
     "Network",
     "Notice",
     "Outcome",
+    "PeriodStatement",
+    "Position",
+    "Positions",
     "Progress",
     "Proposal",
     "Purpose",
