@@ -76,8 +76,8 @@ install_clients() {
 lint_python() {
   (cd clients/python && ruff format --check && ruff check && mypy src)
   (cd outside-check && ruff format --check && ruff check)
-  ruff format --check --line-length 100 crates clients/generated
-  ruff check --line-length 100 crates clients/generated
+  ruff format --check --line-length 100 crates clients/generated planted-bugs/run
+  ruff check --line-length 100 crates clients/generated planted-bugs/run
 }
 
 # It has a build folder of its own, so that it need not wait for the tests' build.

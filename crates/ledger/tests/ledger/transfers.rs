@@ -244,6 +244,24 @@ fn two_leaders_that_date_their_blocks_ahead_do_not_make_a_vote_late() {
 }
 
 #[test]
+fn two_leaders_whose_dates_pass_a_votes_deadline_abort_nothing() {
+    play(
+        "
+        send a 0:0=30 1:0=30 -> 4:0=60
+        wait 4000
+        block 0 0 0
+        wait 2500                      # by the liars' word
+        block 0 0
+        rewind 2400
+        block 0 0 0 0 0
+        expect a undecided
+        settle
+        expect a committed
+        ",
+    );
+}
+
+#[test]
 fn a_vote_in_the_block_that_passes_the_deadline_is_not_late() {
     play(
         "

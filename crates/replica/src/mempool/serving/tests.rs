@@ -165,6 +165,18 @@ fn a_light_cooperative_gets_all_that_it_asks_for_and_the_heavy_ones_equal_parts(
 }
 
 #[test]
+fn a_flood_that_came_first_does_not_go_ahead_of_a_light_cooperative() {
+    let mut bench = Bench::new();
+    bench.queue(0, 3_000, &[0], 1);
+    bench.queue(3, 3_000, &[3], 1);
+    bench.date_ms += 60;
+    bench.queue(6, 40, &[6], 1);
+    for view in 0..3 {
+        assert_eq!(bench.shares(view, 4_000).get(&6), Some(&80), "view {view}");
+    }
+}
+
+#[test]
 fn a_payroll_gets_into_blocks_that_are_smaller_than_it_and_keeps_nobody_out() {
     let mut bench = Bench::new();
     for (payer, count, members) in [(0, 3_000, 1), (3, 1, 999), (6, 1, 1)] {
