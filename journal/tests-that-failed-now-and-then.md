@@ -78,3 +78,8 @@ The restarted replica must still lead, so that a version which can vote but not 
 
 `machines_are_upgraded_in_turn_*` asserted at its end that a store has a segment of the new format. Under its light load a segment ends 10 s after its first block, and is stored in the background.
 On an idle machine the steps after the switch can take less than that. The test now waits for the segment.
+
+## A file that could be finished after all
+
+`a_file_that_cannot_be_finished_*` kills a shard during a download, and expects the file to be cut short. In one whole run the file was complete.
+A gateway copies entries to its disk in the background, so the test passed only while the copier was behind. Its gateway now keeps no copies, and is restarted before the download.

@@ -217,9 +217,13 @@ fn a_file_says_its_length_first_so_that_a_killed_gateway_cannot_pass_for_its_end
 #[test]
 fn a_file_that_cannot_be_finished_says_so_in_its_last_line_and_breaks_its_connection() {
     let scratch = Scratch::new();
-    let _dev = scratch.dev("--shards 1 --cooperatives 4 --gateways 1");
+    let _dev = scratch.dev("--shards 1 --cooperatives 4 --no-gateways");
+    // A gateway that has the entries on its disk or in memory finishes the file without the shard.
+    let mut gateway = Process::start(&scratch, "--as 1 --cached-entries 0");
     let caller = Caller::spending(&scratch, 1);
     pay_more_than_sockets_hold(&caller);
+    gateway.restart();
+    eventually("it is ready", || caller.get("/readyz").status == 200);
     let (mut curl, lines) = begin_download(&caller);
     let replicas = scratch.replicas();
     replicas.folder().replicas().for_each(|id| replicas.kill(id).unwrap());
