@@ -416,5 +416,6 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [Drills, colluders and sweeps of the simulator, after the archive was added](runs/after-the-archive.md) | Record |
 | [Runs on separate machines, from pooled clients](runs/separate-machines.md) | Record |
 | [Runs at full size on one machine, from `a73090f` to `f7c1861`](runs/measurements.md) | Record |
+| [Whole runs of the planted bugs](runs/planted-bugs.md) | Record |
 | [A rehearsal of four sites on one machine](runs/rehearsing-four-sites.md) | Record |
 | [Runs of the first complete version, the baseline](runs/baseline.md) | Record |
