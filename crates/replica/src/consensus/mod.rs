@@ -232,7 +232,9 @@ impl Consensus {
         signed @ SignedVote { vote, .. }: SignedVote,
     ) {
         cx.pacemaker.heard_vote(peer, &vote, &*cx.host.clock);
-        self.help_straggler(cx, peer, &vote);
+        if crate::x("shun").is_none() || self.culprits().all(|it| it != peer) {
+            self.help_straggler(cx, peer, &vote);
+        }
         self.ask_for_lost_block(cx, peer, &vote);
         self.watch_vote(cx, peer, signed);
         if vote.kind == VoteKind::Nullify {

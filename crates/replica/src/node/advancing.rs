@@ -55,6 +55,7 @@ impl Node {
             } else {
                 self.with_consensus(|consensus, cx| consensus.watch_view(cx, now))
             },
+            self.send_slices(),
             self.send_previews(now),
             self.collect_proofs(now),
         ];
@@ -68,6 +69,16 @@ impl Node {
     fn fetch(&mut self, missing: Vec<Digest>) -> Option<Duration> {
         self.post.deliver(self.sync.fetch(&self.host, &self.chain, missing, &mut self.rng));
         self.sync.next_fetch_due()
+    }
+
+    fn send_slices(&mut self) -> Option<Duration> {
+        let Self { host, post, chain, consensus, relay, rng, .. } = self;
+        if relay.take_due_slices(chain.tip(), host.clock.elapsed()) {
+            let schedule = self.pacemaker.schedule(chain, &*host.clock, consensus.progress());
+            let turnout = consensus.turnout(chain.tip().view);
+            post.deliver(relay.slices(host, chain, schedule, turnout, rng));
+        }
+        relay.slices_due()
     }
 
     fn send_previews(&mut self, now: Duration) -> Option<Duration> {
@@ -150,7 +161,9 @@ impl Node {
         for shard in self.unprepared.by_ref().take(5).map(ShardId) {
             self.host.tag_keys.prepare(shard);
             // A dial takes several round trips, and the first load would otherwise start them all.
-            if !self.pacemaker.pace().crossing().is_zero() && shard != self.host.me.shard {
+            if (crate::x("dial").is_some() || !self.pacemaker.pace().crossing().is_zero())
+                && shard != self.host.me.shard
+            {
                 shard.replicas().for_each(|replica| self.post.connect(replica));
             }
         }
@@ -233,6 +246,9 @@ impl Node {
                 self.relay.decided(host, decisions, &mut self.rng);
             }
             self.inspection.count_work(&finalized, host.clock.unix_ms());
+            if crate::x("caught").is_some() {
+                self.consensus.culprits().for_each(|it| self.pacemaker.condemn(it));
+            }
             self.pacemaker.score(&block.header, block.inputs.weight(), host.clock.elapsed());
         }
         self.sync.saw_final(block);
@@ -241,13 +257,12 @@ impl Node {
     }
 
     fn on_new_tip(&mut self) {
-        let Self { host, post, chain, consensus, relay, rng, .. } = self;
+        let Self { host, chain, consensus, .. } = self;
         self.storage.history().follow(chain.ledger().catalog());
         chain.certified().iter().for_each(|tip| consensus.watch_certificate(host, tip));
         if consensus.is_voting() {
-            let schedule = self.pacemaker.schedule(chain, &*host.clock, consensus.progress());
-            let turnout = consensus.turnout(chain.tip().view);
-            post.deliver(relay.slices(host, chain, schedule, turnout, rng));
+            self.relay.owe_slices(host.clock.elapsed());
+            self.send_slices();
         }
         self.with_service(|service, cx| service.answer_waiting(cx));
         self.mempool.await_clock(self.service.awaited_clock_ms());

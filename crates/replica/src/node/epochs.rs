@@ -23,6 +23,8 @@ const REMINDER: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Told {
     epoch: u32,
+    /// The latest epoch that another replica has told us of.
+    heard: u32,
     reminded: Duration,
 }
 
@@ -52,7 +54,15 @@ impl Node {
         }
         let news =
             network.enactment(self.told.epoch).expect("a replica adopts only what is proved");
-        for shard in network.shards() {
+        if crate::x("gossip").is_some() {
+            let (me, message) = (self.host.me, || PeerMessage::Amended(news.clone().into()));
+            let is_first = self.told.heard < network.epoch();
+            let others = network.shards().filter(|&shard| is_first && shard != me.shard);
+            let outsiders = others.map(|it| it.replica(me.index)).chain(self.relay.subscribers());
+            post.deliver(outsiders.map(|it| Envelope::to_outsider(it, message())));
+            post.to_shard(&message());
+        }
+        for shard in network.shards().filter(|_| crate::x("gossip").is_none()) {
             let others = shard.replicas().filter(|&it| it != self.host.me).map(|it| it.index);
             let message = PeerMessage::Amended(news.clone().into());
             post.deliver([Envelope::Outsiders(shard, others.collect(), message)]);
@@ -108,7 +118,7 @@ impl Node {
 
     pub(super) fn on_amended(&mut self, sender: ReplicaId, enactment: &Enactment) {
         match self.learn(enactment) {
-            Ok(()) => {}
+            Ok(()) => self.told.heard = self.host.network.proved().epoch(),
             Err(AmendmentError::Early { .. }) => self.tell_epoch(sender),
             Err(_) => self.host.setbacks.dropped("malformed", 1),
         }

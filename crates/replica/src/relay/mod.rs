@@ -14,7 +14,7 @@ mod deputies;
 mod proofs;
 mod relayer;
 
-use tallyport_protocol::{Delivery, Evidence, Network, ShardId, SignedRequest, Tags};
+use tallyport_protocol::{Delivery, Evidence, Network, ReplicaId, ShardId, SignedRequest, Tags};
 
 pub(crate) use self::relayer::{Turnout, acknowledgement};
 use self::{
@@ -44,6 +44,11 @@ impl Relay {
     /// Keeps a peer's tags on its vote to finalize `view`.
     pub fn keep_tags(&mut self, peer: u8, view: u64, tags: Vec<(ShardId, Tags)>) {
         self.relayer.keep_tags(peer, view, tags);
+    }
+
+    /// The replicas of other shards that are sent this one's proofs.
+    pub fn subscribers(&self) -> impl Iterator<Item = ReplicaId> {
+        self.subscribers.relays()
     }
 
     /// See [`Relayer::overhear`].

@@ -24,7 +24,7 @@ use std::{iter::zip, mem, ops::Range, time::Duration};
 use rand::{Rng, seq::IteratorRandom};
 use tallyport_ledger::{Branch, Ledger};
 use tallyport_protocol::{
-    Certificate, Delivery, Digest, Evidence, Header, Network, REPLICAS, ReplicaId, ShardId,
+    Certificate, Delivery, Digest, Evidence, Header, Network, QUORUM, REPLICAS, ReplicaId, ShardId,
     TaggedHead, Tags, Vote,
     leaders::{self, Rotation},
 };
@@ -63,6 +63,8 @@ pub(super) struct Relayer {
     routes: Vec<Route>,
     /// Each replica's latest tags, ascending by shard, and the view of the vote that they are on.
     tags: [(u64, Vec<(ShardId, Tags)>); REPLICAS],
+    /// Until when the latest final block's slices may wait for tags, if they have not left.
+    owed_by: Option<Duration>,
 }
 
 /// What has been sent to one shard, by whichever of us had the duty.
@@ -181,6 +183,7 @@ impl Relayer {
             me,
             routes: vec![Route::default(); network.shards().len()],
             tags: Default::default(),
+            owed_by: None,
         }
     }
 
@@ -274,6 +277,26 @@ impl Relay {
             }
         }
         envelopes
+    }
+
+    /// Notes that a block has become final.
+    pub fn owe_slices(&mut self, now: Duration) {
+        let wait = Duration::from_secs_f32(crate::x("tags").unwrap_or(0.0) / 1e3);
+        self.relayer.owed_by.get_or_insert(now + wait);
+    }
+
+    /// When its slices leave at the latest.
+    pub fn slices_due(&self) -> Option<Duration> {
+        self.relayer.owed_by
+    }
+
+    /// Whether they are to leave now. It says so once.
+    pub fn take_due_slices(&mut self, tip: &Header, now: Duration) -> bool {
+        let Relayer { tags, owed_by, .. } = &mut self.relayer;
+        let taggers: u8 = (0..REPLICAS).map(|it| u8::from(tags[it].0 == tip.view) << it).sum();
+        let wanted = QUORUM.min(REPLICAS.saturating_sub(tip.absent.count_ones() as usize));
+        let lacks_tags = taggers != 0 && ((taggers & !tip.absent).count_ones() as usize) < wanted;
+        owed_by.take_if(|by| !lacks_tags || *by <= now).is_some()
     }
 
     /// The latest final block's slices, if we proposed it, or if its proposer seems to have

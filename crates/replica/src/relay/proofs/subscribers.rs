@@ -41,6 +41,10 @@ impl Subscribers {
         keys
     }
 
+    pub fn relays(&self) -> impl Iterator<Item = ReplicaId> {
+        self.relays.keys().copied()
+    }
+
     pub fn left(&mut self, relay: ReplicaId) {
         self.relays.remove(&relay);
     }
