@@ -10,7 +10,9 @@
 //! were authorized, but the signatures in it are not evidence: nothing may check them again.
 
 use std::{
+    array,
     collections::BTreeMap,
+    iter::zip,
     sync::{Arc, Mutex, OnceLock},
 };
 
@@ -47,17 +49,45 @@ impl TagKey {
 
 /// Makes one party's tags for one shard.
 #[derive(Clone)]
-pub struct Tagger([TagKey; REPLICAS]);
+pub struct Tagger([Agreement; REPLICAS]);
 
 impl Tagger {
     /// Agrees a key with each replica of `shard`, which takes about as long as ten signatures.
     pub fn new(network: &Network, key: &SecretKey, shard: ShardId) -> Self {
-        ShardKeys::new(network, key, shard).to
+        Self(holders(network, shard).map(|holder| Agreement::new(network, key, holder)))
+    }
+
+    /// Agrees anew with each seat that has changed hands.
+    pub fn follow(&mut self, network: &Network, key: &SecretKey, shard: ShardId) {
+        let seats = zip(&mut self.0, holders(network, shard));
+        let changed = seats.filter(|(agreed, holder)| agreed.holder != *holder);
+        changed.for_each(|(agreed, holder)| *agreed = Agreement::new(network, key, holder));
     }
 
     /// Tags a digest.
     pub fn tag(&self, digest: &Digest) -> Tags {
-        Tags(self.0.each_ref().map(|key| key.tag(digest)))
+        Tags(self.0.each_ref().map(|agreed| agreed.to.tag(digest)))
+    }
+}
+
+fn holders(network: &Network, shard: ShardId) -> [PublicKey; REPLICAS] {
+    array::from_fn(|index| network.replica(shard.replica(index as u8)).expect("it is a shard").key)
+}
+
+/// The keys to and from one replica. Both directions come of one secret.
+#[derive(Clone)]
+struct Agreement {
+    holder: PublicKey,
+    to: TagKey,
+    from: Option<TagKey>,
+}
+
+impl Agreement {
+    fn new(network: &Network, key: &SecretKey, holder: PublicKey) -> Self {
+        let (own, secret) = (key.public(), key.agree(&holder));
+        // With a key that agrees on nothing, the tags are ones that nobody accepts.
+        let to = TagKey::new(network, secret.unwrap_or_default(), &own, &holder);
+        Self { holder, to, from: secret.map(|it| TagKey::new(network, it, &holder, &own)) }
     }
 }
 
@@ -66,30 +96,9 @@ pub struct TagKeys {
     network: Arc<Network>,
     me: ReplicaId,
     key: SecretKey,
-    shards: Vec<OnceLock<ShardKeys>>,
+    shards: Vec<OnceLock<Tagger>>,
     /// Each with the key of the cooperative that it was agreed with.
     from_cooperatives: Mutex<BTreeMap<CooperativeId, (PublicKey, Option<TagKey>)>>,
-}
-
-/// The keys to and from each replica of one shard. Both directions come of one agreement.
-#[derive(Clone)]
-struct ShardKeys {
-    to: Tagger,
-    from: [Option<TagKey>; REPLICAS],
-}
-
-impl ShardKeys {
-    fn new(network: &Network, key: &SecretKey, shard: ShardId) -> Self {
-        let own = key.public();
-        let secrets: [_; REPLICAS] = std::array::from_fn(|index| {
-            let replica = network.replica(shard.replica(index as u8)).expect("it is a shard");
-            (replica.key, key.agree(&replica.key))
-        });
-        // With a key that agrees on nothing, the tags are ones that nobody accepts.
-        let to = secrets.map(|(its, it)| TagKey::new(network, it.unwrap_or_default(), &own, &its));
-        let from = secrets.map(|(its, it)| Some(TagKey::new(network, it?, &its, &own)));
-        Self { to: Tagger(to), from }
-    }
 }
 
 impl TagKeys {
@@ -111,9 +120,9 @@ impl TagKeys {
 
     /// Goes by this network's replicas from now on.
     pub fn follow(&mut self, network: &Arc<Network>) {
-        for shard in network.shards() {
-            if !self.are_of(shard, network) {
-                self.shards[shard.index()].take();
+        for (shard, agreed) in zip(network.shards(), &mut self.shards) {
+            if let Some(agreed) = agreed.get_mut() {
+                agreed.follow(network, &self.key, shard);
             }
         }
         self.network = network.clone();
@@ -137,13 +146,13 @@ impl TagKeys {
 
     /// Tags a digest for the replicas of `shard`.
     pub fn tag(&self, shard: ShardId, digest: &Digest) -> Tags {
-        self.of(shard).expect("it is a shard").to.tag(digest)
+        self.of(shard).expect("it is a shard").tag(digest)
     }
 
     /// Whether this replica's tag shows that `sender` said `digest`.
     pub fn is_by_replica(&self, sender: ReplicaId, digest: &Digest, tags: &Tags) -> bool {
         let key =
-            self.of(sender.shard).and_then(|keys| *keys.from.get(usize::from(sender.index))?);
+            self.of(sender.shard).and_then(|keys| keys.0.get(usize::from(sender.index))?.from);
         self.accepts(key, digest, tags)
     }
 
@@ -170,8 +179,8 @@ impl TagKeys {
         self.accepts(key, digest, tags)
     }
 
-    fn of(&self, shard: ShardId) -> Option<&ShardKeys> {
-        let agree = || ShardKeys::new(&self.network, &self.key, shard);
+    fn of(&self, shard: ShardId) -> Option<&Tagger> {
+        let agree = || Tagger::new(&self.network, &self.key, shard);
         Some(self.shards.get(shard.index())?.get_or_init(agree))
     }
 

@@ -9,7 +9,7 @@ use tallyport_protocol::{
 
 pub struct Signer {
     credentials: Arc<Credentials>,
-    /// For each cooperative, made when it first signs.
+    /// For each cooperative, made when it first signs at the latest.
     taggers: BTreeMap<CooperativeId, Tagger>,
     /// The network as it was when it was last [followed](Self::follow).
     followed: Arc<Network>,
@@ -43,9 +43,13 @@ impl Signer {
         own.eq(other)
     }
 
-    /// They are agreed again when they are next needed, with the replicas of that time.
-    pub fn forget_tag_keys(&mut self) {
-        self.taggers.clear();
+    /// Agrees every cooperative's keys for tags ahead of need.
+    pub fn prepare(&mut self, network: &Network) {
+        for (&id, key) in &self.credentials.cooperatives {
+            if let Some(home) = network.shard_of(id) {
+                self.taggers.entry(id).or_insert_with(|| Tagger::new(network, key, home));
+            }
+        }
     }
 
     /// Those that it signs for.
@@ -67,9 +71,10 @@ impl Signer {
     ) -> Frame {
         let submitter = requests[0].request.key.submitter;
         let key = &self.credentials.cooperatives[&submitter];
-        let tagger = self.taggers.entry(submitter).or_insert_with(|| {
-            Tagger::new(network, key, network.shard_of(submitter).expect("the request is checked"))
-        });
+        let home = network.shard_of(submitter).expect("the request is checked");
+        let tagger =
+            self.taggers.entry(submitter).or_insert_with(|| Tagger::new(network, key, home));
+        tagger.follow(network, key, home);
         Frame::sign(network, key, Some(tagger), start_by_ms, requests)
     }
 }

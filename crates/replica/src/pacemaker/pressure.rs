@@ -74,7 +74,9 @@ impl Pressure {
             |intervals, it| Some(it).filter(|&it| it >= self.interval.mul_f32(intervals));
         let mut wishes = self.wishes.map(|wish| wish.unwrap_or(self.wish));
         let median = *wishes.select_nth_unstable(REPLICAS / 2).1;
-        at_least(SLIGHT, median).max(at_least(GRAVE, self.jump)).unwrap_or_default()
+        at_least(SLIGHT, median)
+            .max(at_least(crate::x("grave").unwrap_or(GRAVE), self.jump))
+            .unwrap_or_default()
     }
 
     pub fn wish(&self) -> Duration {
