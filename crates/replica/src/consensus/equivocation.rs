@@ -93,11 +93,6 @@ impl Consensus {
         self.watch.caught.values().cloned().collect()
     }
 
-    /// The indices of those peers.
-    pub fn culprits(&self) -> impl Iterator<Item = u8> {
-        self.watch.caught.keys().map(|it| it.index)
-    }
-
     /// Looks at a vote that a peer says another has sent it.
     pub fn on_hearsay(&mut self, host: &Host, signer: u8, signed: SignedVote) {
         self.watch.compare(&host.network, host.me.shard.replica(signer), signed);

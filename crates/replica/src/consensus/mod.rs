@@ -232,9 +232,7 @@ impl Consensus {
         signed @ SignedVote { vote, .. }: SignedVote,
     ) {
         cx.pacemaker.heard_vote(peer, &vote, &*cx.host.clock);
-        if crate::x("shun").is_none() || self.culprits().all(|it| it != peer) {
-            self.help_straggler(cx, peer, &vote);
-        }
+        self.help_straggler(cx, peer, &vote);
         self.ask_for_lost_block(cx, peer, &vote);
         self.watch_vote(cx, peer, signed);
         if vote.kind == VoteKind::Nullify {

@@ -161,9 +161,7 @@ impl Node {
         for shard in self.unprepared.by_ref().take(5).map(ShardId) {
             self.host.tag_keys.prepare(shard);
             // A dial takes several round trips, and the first load would otherwise start them all.
-            if (crate::x("dial").is_some() || !self.pacemaker.pace().crossing().is_zero())
-                && shard != self.host.me.shard
-            {
+            if !self.pacemaker.pace().crossing().is_zero() && shard != self.host.me.shard {
                 shard.replicas().for_each(|replica| self.post.connect(replica));
             }
         }
@@ -246,9 +244,6 @@ impl Node {
                 self.relay.decided(host, decisions, &mut self.rng);
             }
             self.inspection.count_work(&finalized, host.clock.unix_ms());
-            if crate::x("caught").is_some() {
-                self.consensus.culprits().for_each(|it| self.pacemaker.condemn(it));
-            }
             self.pacemaker.score(&block.header, block.inputs.weight(), host.clock.elapsed());
         }
         self.sync.saw_final(block);

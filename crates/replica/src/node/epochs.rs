@@ -1,9 +1,10 @@
 //! Following amendments, and passing them on.
 //!
-//! A replica learns of an epoch from its own tip, or from anyone's [`Enactment`]. It then tells every
-//! replica and client before it sends them anything else, so no proof arrives ahead of its epoch.
+//! A replica learns of an epoch from its own tip, or from anyone's [`Enactment`]. It then tells its peers, its clients
+//! and the relays that subscribe to it before it sends them anything else, so no decision's proof arrives ahead of its epoch.
+//! Unless a replica told it, it also tells the replica with its own index in every other shard. Three of those seven pairs have no liar.
 //!
-//! That frame may be lost, and its receiver may be down. So replicas also exchange bare epoch numbers: now
+//! Such a frame may be lost, and its receiver may be down. So replicas also exchange bare epoch numbers: now
 //! and then, when one starts, and when a slice is of an unknown epoch. Whoever is ahead sends what the
 //! other lacks. A network that has never been amended sends none of this.
 
@@ -23,7 +24,7 @@ const REMINDER: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Told {
     epoch: u32,
-    /// The latest epoch that another replica has told us of.
+    /// Our epoch when a replica last told us of one.
     heard: u32,
     reminded: Duration,
 }
@@ -54,19 +55,12 @@ impl Node {
         }
         let news =
             network.enactment(self.told.epoch).expect("a replica adopts only what is proved");
-        if crate::x("gossip").is_some() {
-            let (me, message) = (self.host.me, || PeerMessage::Amended(news.clone().into()));
-            let is_first = self.told.heard < network.epoch();
-            let others = network.shards().filter(|&shard| is_first && shard != me.shard);
-            let outsiders = others.map(|it| it.replica(me.index)).chain(self.relay.subscribers());
-            post.deliver(outsiders.map(|it| Envelope::to_outsider(it, message())));
-            post.to_shard(&message());
-        }
-        for shard in network.shards().filter(|_| crate::x("gossip").is_none()) {
-            let others = shard.replicas().filter(|&it| it != self.host.me).map(|it| it.index);
-            let message = PeerMessage::Amended(news.clone().into());
-            post.deliver([Envelope::Outsiders(shard, others.collect(), message)]);
-        }
+        let (me, message) = (self.host.me, || PeerMessage::Amended(news.clone().into()));
+        let is_first = self.told.heard < network.epoch();
+        let others = network.shards().filter(|&shard| is_first && shard != me.shard);
+        let outsiders = others.map(|it| it.replica(me.index)).chain(self.relay.subscribers());
+        post.deliver(outsiders.map(|it| Envelope::to_outsider(it, message())));
+        post.to_shard(&message());
         self.service.tell_all_of_epoch(network, post);
         tracing::info!(
             epoch = network.epoch(),

@@ -96,10 +96,6 @@ impl Pacemaker {
         self.peer_is_rejoining(now);
     }
 
-    pub fn condemn(&mut self, index: u8) {
-        self.reputation.condemn(index);
-    }
-
     /// The present block interval and size.
     pub fn pace(&self) -> &Pace {
         &self.pace

@@ -74,9 +74,7 @@ impl Pressure {
             |intervals, it| Some(it).filter(|&it| it >= self.interval.mul_f32(intervals));
         let mut wishes = self.wishes.map(|wish| wish.unwrap_or(self.wish));
         let median = *wishes.select_nth_unstable(REPLICAS / 2).1;
-        at_least(SLIGHT, median)
-            .max(at_least(crate::x("grave").unwrap_or(GRAVE), self.jump))
-            .unwrap_or_default()
+        at_least(SLIGHT, median).max(at_least(GRAVE, self.jump)).unwrap_or_default()
     }
 
     pub fn wish(&self) -> Duration {
@@ -102,9 +100,7 @@ impl Pressure {
         // seem shorter than the network allows.
         let round_trip = self.round_trip.value.max(self.declared_round_trip);
         self.best_round_trip = self.best_round_trip.min(round_trip);
-        let usual = USUAL_QUEUEING.mul_f32(crate::x("queue").unwrap_or(1.0))
-            + self.best_round_trip / 4
-            + self.declared_round_trip;
+        let usual = USUAL_QUEUEING + self.best_round_trip / 4 + self.declared_round_trip;
         self.jump = self.called_for(usual).min(MAX_PRESSURE);
         let settled = self.settled(round_trip - self.best_round_trip, usual);
         self.wish = settled.clamp(self.jump, (self.interval * HIGHEST_WISH).min(MAX_PRESSURE));
@@ -114,9 +110,7 @@ impl Pressure {
     /// spend what it has on timeouts.
     fn called_for(&self, usual: Duration) -> Duration {
         let excess = self.round_trip.latest().saturating_sub(self.best_round_trip + usual);
-        self.interval.mul_f32(
-            (excess.div_duration_f32(usual) / 2.0).min(crate::x("jump").unwrap_or(HIGHEST_JUMP)),
-        )
+        self.interval.mul_f32((excess.div_duration_f32(usual) / 2.0).min(HIGHEST_JUMP))
     }
 
     /// The wish, one step nearer to that at which the queueing is about as usual. It drains whenever

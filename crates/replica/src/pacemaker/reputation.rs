@@ -69,10 +69,6 @@ impl Reputation {
         self.scores[usize::from(leader)] = 0;
     }
 
-    pub fn condemn(&mut self, leader: u8) {
-        self.scores[usize::from(leader)] = WORST;
-    }
-
     pub fn pass_over(&mut self, leader: u8, view: u64) {
         self.passed_over[usize::from(leader)] = view;
     }
@@ -152,8 +148,7 @@ impl Reputation {
         // Nobody aimed at a leader that was absent, and one that follows a failure had to wait for it.
         let was_expected = were_absent & (1 << leaders::leader(header.shard, header.view)) == 0;
         let had_its_slot = header.absent & !were_absent == 0;
-        let is_steady = weight >= BUSY_WEIGHT
-            && took <= self.interval.mul_f32(crate::x("steady").unwrap_or(1.5));
+        let is_steady = weight >= BUSY_WEIGHT && took <= self.interval * 3 / 2;
         is_steady
             && ((was_expected && turn.weight < weight / 8)
                 || (had_its_slot && turn.took > took * 5 / 3))

@@ -12,7 +12,8 @@
 //!
 //! With its finalize vote each replica gives the proposer its [tags](Tags) on those streams'
 //! heads, and gives each [deputy](crate::relay::deputies) its share. They go in the slices, and spare
-//! the receivers the path and the certificate.
+//! the receivers the path and the certificate. One false tag among five would cost all seven receivers a signature, and
+//! liars are usually *absent* from their turns. So the slices [wait briefly](TAG_WAIT) for the tags of five that are not.
 //!
 //! Acknowledgements ride on slices going the other way. When there has been none of those for a
 //! while, a block that has taken batches sends an empty slice, with tags like any other. If that is
@@ -49,6 +50,9 @@ const STALE_BATCHES: u64 = WINDOW / 2;
 
 /// How many blocks an acknowledgement is given. It takes one there and one here.
 const ACKNOWLEDGING_BLOCKS: u32 = 4;
+
+/// The longest that a final block's slices wait for tags.
+const TAG_WAIT: Duration = Duration::from_millis(5);
 
 /// What consensus knows of the votes for the latest final block.
 pub(crate) struct Turnout {
@@ -281,8 +285,7 @@ impl Relay {
 
     /// Notes that a block has become final.
     pub fn owe_slices(&mut self, now: Duration) {
-        let wait = Duration::from_secs_f32(crate::x("tags").unwrap_or(0.0) / 1e3);
-        self.relayer.owed_by.get_or_insert(now + wait);
+        self.relayer.owed_by.get_or_insert(now + TAG_WAIT);
     }
 
     /// When its slices leave at the latest.
@@ -294,8 +297,7 @@ impl Relay {
     pub fn take_due_slices(&mut self, tip: &Header, now: Duration) -> bool {
         let Relayer { tags, owed_by, .. } = &mut self.relayer;
         let taggers: u8 = (0..REPLICAS).map(|it| u8::from(tags[it].0 == tip.view) << it).sum();
-        let wanted = (if crate::x("all").is_some() { REPLICAS } else { QUORUM })
-            .min(REPLICAS.saturating_sub(tip.absent.count_ones() as usize));
+        let wanted = QUORUM.min(REPLICAS.saturating_sub(tip.absent.count_ones() as usize));
         let lacks_tags = taggers != 0 && ((taggers & !tip.absent).count_ones() as usize) < wanted;
         owed_by.take_if(|by| !lacks_tags || *by <= now).is_some()
     }
