@@ -1,10 +1,10 @@
 //! Whom a tag convinces, and of what.
 
-use std::sync::Arc;
+use std::{str::FromStr, sync::Arc};
 
 use tallyport_protocol::{
     Amount, CooperativeId, Digest, Domain, Keyring, Manifest, Network, Opening, PublicKey,
-    REPLICAS, ReplicaId, Rules, ShardId, TagKeys, Tagger, Tags,
+    REPLICAS, ReplicaId, Rules, SecretKey, ShardId, TagKeys, Tagger, Tags,
 };
 
 use crate::rng;
@@ -147,4 +147,26 @@ fn listing_the_negative_of_a_key_does_not_make_its_tags_ones_own() {
     let tags = Tagger::new(&parties.0, &parties.1.cooperatives[0], A.shard).tag(&SAID);
     assert!(parties.is_by(&parties.keys(A), 0, &tags));
     assert!(!parties.is_by(&parties.keys(A), 2, &tags));
+}
+
+#[test]
+fn tags_that_follow_a_change_of_seat_convince_its_new_holder_and_those_who_stay() {
+    let before = Parties::new(|_| ());
+    let mut after = Parties::new(|_| ());
+    let key = SecretKey::from_str(&"07".repeat(32)).unwrap();
+    let seat = |manifest: &mut Manifest, _: &mut _| {
+        manifest.replicas[2].key = key.public();
+        Ok(())
+    };
+    (after.0, after.1.replicas[2]) = (before.0.followed_by(seat).unwrap().into(), key.clone());
+    let mut sender = before.keys(B);
+    let convinced = |sender: &TagKeys| {
+        let tags = sender.tag(A.shard, &SAID);
+        A.shard.replicas().filter(|&it| after.keys(it).is_by_replica(B, &SAID, &tags)).count()
+    };
+    assert_eq!(convinced(&sender), REPLICAS - 1);
+    sender.follow(&after.0);
+    assert_eq!(convinced(&sender), REPLICAS);
+    let [old, new] = [before, after].map(|it| it.keys(A).tag(B.shard, &SAID));
+    assert!(sender.is_by_replica(A, &SAID, &new) && !sender.is_by_replica(A, &SAID, &old));
 }

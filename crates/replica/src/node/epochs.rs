@@ -2,7 +2,7 @@
 //!
 //! A replica learns of an epoch from its own tip, or from anyone's [`Enactment`]. It then tells its peers, its clients
 //! and the relays that subscribe to it before it sends them anything else, so no decision's proof arrives ahead of its epoch.
-//! Unless a replica told it, it also tells the replica with its own index in every other shard. Three of those seven pairs have no liar.
+//! If the proof is its own shard's, it also tells the replica with its own index in every other shard. Three of those seven pairs have no liar.
 //!
 //! Such a frame may be lost, and its receiver may be down. So replicas also exchange bare epoch numbers: now
 //! and then, when one starts, and when a slice is of an unknown epoch. Whoever is ahead sends what the
@@ -24,8 +24,6 @@ const REMINDER: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Told {
     epoch: u32,
-    /// Our epoch when a replica last told us of one.
-    heard: u32,
     reminded: Duration,
 }
 
@@ -56,8 +54,8 @@ impl Node {
         let news =
             network.enactment(self.told.epoch).expect("a replica adopts only what is proved");
         let (me, message) = (self.host.me, || PeerMessage::Amended(news.clone().into()));
-        let is_first = self.told.heard < network.epoch();
-        let others = network.shards().filter(|&shard| is_first && shard != me.shard);
+        let is_ours = news.proof.as_ref().is_some_and(|it| it.certified.header.shard == me.shard);
+        let others = network.shards().filter(|&shard| is_ours && shard != me.shard);
         let outsiders = others.map(|it| it.replica(me.index)).chain(self.relay.subscribers());
         post.deliver(outsiders.map(|it| Envelope::to_outsider(it, message())));
         post.to_shard(&message());
@@ -112,7 +110,7 @@ impl Node {
 
     pub(super) fn on_amended(&mut self, sender: ReplicaId, enactment: &Enactment) {
         match self.learn(enactment) {
-            Ok(()) => self.told.heard = self.host.network.proved().epoch(),
+            Ok(()) => {}
             Err(AmendmentError::Early { .. }) => self.tell_epoch(sender),
             Err(_) => self.host.setbacks.dropped("malformed", 1),
         }

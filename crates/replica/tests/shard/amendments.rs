@@ -244,3 +244,20 @@ async fn a_lost_shards_amendment_comes_from_a_client_unless_a_fence_has_left_tha
         assert_eq!((shard.epoch(3).await, in_force == first.amendment_digest()), (1, is_heeded));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_executes_an_amendment_tells_each_other_replica_once() {
+    let shard = Shard::one_of(3).await;
+    shard.amend(1).await;
+    let mut told = Vec::from_iter(shard.wires.state().told.iter().map(|&(_, to)| to));
+    told.sort();
+    assert_eq!(told, Vec::from_iter([1, 2].into_iter().flat_map(|it| ShardId(it).replicas())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_is_told_of_an_amendment_tells_no_other() {
+    let shard = Shard::one_of(3).await;
+    shard.tell(shard.enacted_elsewhere(&shard.next(&shard.wires.network, 100))).await;
+    assert_eq!(shard.epoch(0).await, 1);
+    assert_eq!(shard.wires.state().told, []);
+}

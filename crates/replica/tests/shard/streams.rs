@@ -666,3 +666,23 @@ async fn takes_a_full_vote_while_liars_ask(unheard: &'static [u8]) -> bool {
     }
     has_prepared
 }
+
+/// The liars lose their turns, and their tags come 2 ms before those of two correct replicas.
+#[tokio::test(start_paused = true)]
+async fn a_slice_waits_for_the_tags_of_five_replicas_that_lead() {
+    let shard = Shard::one_of_two().await;
+    let (wires, mut rng) = (shard.wires.clone(), StdRng::seed_from_u64(1));
+    wires.tap(|wires, from, to, message| match message {
+        PeerMessage::Plan(_) | PeerMessage::Proposal(_) => !LIARS.contains(&from),
+        PeerMessage::Tags(..) if from >= 5 => {
+            wires.say(from, to, message, Duration::from_millis(3));
+            false
+        }
+        _ => true,
+    });
+    sleep(Duration::from_secs(5)).await;
+    shard.submit([transfer(&wires, (0, 1), 1, &mut rng)]);
+    sleep(Duration::from_millis(400)).await;
+    let taggers = Vec::from_iter(wires.state().slices[0].1.proof.tags.iter().map(|it| it.0));
+    assert!(taggers.ends_with(&[2, 3, 4, 5, 6]), "{taggers:?}");
+}
