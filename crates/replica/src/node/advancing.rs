@@ -256,7 +256,7 @@ impl Node {
         self.storage.history().follow(chain.ledger().catalog());
         chain.certified().iter().for_each(|tip| consensus.watch_certificate(host, tip));
         if consensus.is_voting() {
-            self.relay.owe_slices(host.clock.elapsed());
+            self.relay.owe_slices(self.pacemaker.pace(), host.clock.elapsed());
             self.send_slices();
         }
         self.with_service(|service, cx| service.answer_waiting(cx));

@@ -35,7 +35,7 @@ use crate::{
     chain::Chain,
     host::Host,
     messages::{Envelope, PeerMessage, SLICE_WEIGHT},
-    pacemaker::Schedule,
+    pacemaker::{Pace, Schedule},
 };
 
 /// A slice has this many batches at most, and twice as many more as were last acknowledged at once.
@@ -283,9 +283,13 @@ impl Relay {
         envelopes
     }
 
-    /// Notes that a block has become final.
-    pub fn owe_slices(&mut self, now: Duration) {
-        self.relayer.owed_by.get_or_insert(now + TAG_WAIT);
+    /// Notes that a block has become final. Where blocks are slow, votes are too far apart for a brief wait to gather more.
+    pub fn owe_slices(&mut self, pace: &Pace, now: Duration) {
+        self.relayer.owed_by.get_or_insert(if pace.are_blocks_slow() {
+            now
+        } else {
+            now + TAG_WAIT
+        });
     }
 
     /// When its slices leave at the latest.
