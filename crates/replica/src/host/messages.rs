@@ -34,7 +34,7 @@ pub struct Waiting {
     pub is_out_of_time: bool,
 }
 
-/// The most weight in a slice.
+/// The weight that fits in a slice, whatever its messages are.
 pub(crate) const SLICE_WEIGHT: u32 = 8_192;
 
 /// The longest frame that a slice of that weight can need.

@@ -34,13 +34,16 @@ use super::{Relay, copies, deputies::deputy};
 use crate::{
     chain::Chain,
     host::Host,
-    messages::{Envelope, PeerMessage, SLICE_WEIGHT},
+    messages::{Envelope, PeerMessage, SLICE_BYTES, SLICE_WEIGHT},
     pacemaker::{Pace, Schedule},
 };
 
-/// A slice has this many batches at most, and twice as many more as were last acknowledged at once.
+/// A slice has this many batches at most, and [`BLOCKS_IN_FLIGHT`] times as many more as were last acknowledged at once.
 /// A shard that has fallen behind would otherwise spend its time on reading what it cannot take yet.
 const WINDOW: u64 = 8;
+
+/// How many blocks' batches can be on their way to a distant shard that keeps up, though two of its leaders are down.
+const BLOCKS_IN_FLIGHT: u64 = 8;
 
 /// This much weight may go whatever the window, which a long round trip could otherwise fill.
 const LIGHT_SLICE: u32 = 256;
@@ -208,9 +211,13 @@ impl Relayer {
 
     /// The latest final block's slice, with as much as the receiver is likely to take.
     fn slice(&self, ledger: &Ledger, receiver: ShardId, certificate: &Certificate) -> PeerMessage {
-        let window = (WINDOW + 2 * self.routes[receiver.index()].acknowledged.1) as usize;
-        let room = ledger.unacknowledged_weight(receiver, window).clamp(LIGHT_SLICE, SLICE_WEIGHT);
+        let window =
+            (WINDOW + BLOCKS_IN_FLIGHT * self.routes[receiver.index()].acknowledged.1) as usize;
+        let room = ledger.unacknowledged_weight(receiver, window).max(LIGHT_SLICE);
         let mut slice = Box::new(ledger.slice(receiver, room, certificate));
+        if room > SLICE_WEIGHT && borsh::object_length(&slice).ok() > Some(SLICE_BYTES * 3 / 4) {
+            *slice = ledger.slice(receiver, SLICE_WEIGHT, certificate);
+        }
         slice.proof.tags = self.tags_for(receiver, ledger.header().view);
         PeerMessage::Slice(slice)
     }
