@@ -25,7 +25,6 @@ mod schedule;
 #[cfg(test)]
 mod tests;
 mod timer;
-mod typical;
 mod view_ages;
 mod views;
 mod waits;

@@ -10,9 +10,7 @@
 
 use std::time::Duration;
 
-use tallyport_protocol::{REPLICAS, Timing};
-
-use super::typical::Typical;
+use tallyport_protocol::{REPLICAS, Timing, typical::Typical};
 
 /// A round trip may be this much longer than the best seen, and a quarter of that more, without
 /// meaning anything. Over a distance it may also double: fewer blocks would not shorten the queues

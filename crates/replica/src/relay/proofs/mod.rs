@@ -142,8 +142,8 @@ impl Relay {
     }
 
     /// Gives every source so much longer, since it may be as short of CPU as this replica.
-    pub fn allow_for_lag(&mut self, leeway: Duration) {
-        self.collector.allow_for_lag(leeway);
+    pub fn allow_for_lag(&mut self, leeway: Duration, drag: Duration) {
+        self.collector.allow_for_lag(leeway, drag);
     }
 
     /// When there may be more.

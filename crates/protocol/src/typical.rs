@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use tallyport_protocol::{FAULTS, QUORUM};
+use crate::{FAULTS, QUORUM};
 
 /// The third least of each leader's latest sample. That is the median of the correct ones if f of
 /// them dawdle, even while no view but theirs succeeds.
 #[derive(Debug, Default)]
-pub(crate) struct Typical {
+pub struct Typical {
     /// By leader, oldest first.
     samples: Vec<(u8, Duration)>,
+    /// What it usually takes.
     pub value: Duration,
 }
 
