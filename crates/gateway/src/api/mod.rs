@@ -1,6 +1,7 @@
 //! The routes. Each is declared once, beside its handler, for the router and the OpenAPI document.
 
 mod accounts;
+mod balances;
 mod batch;
 mod credits;
 mod documented;
@@ -11,6 +12,7 @@ mod guard;
 mod input;
 mod names;
 mod operations;
+mod positions;
 mod problem;
 mod requests;
 mod reservations;
@@ -19,6 +21,7 @@ mod shapes;
 mod signatures;
 mod spreadsheet;
 mod statements;
+mod webhook;
 
 use std::{sync::Arc, time::Instant};
 
@@ -47,9 +50,11 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub use self::{
     batch::BatchPlaces,
+    entry::{Entry, Fields},
     input::read_up_to,
     operations::Readiness,
     problem::{Kind, Problem},
+    reservations::Notice,
 };
 use self::{documented::Documented, problem::Document};
 use crate::{Gateway, Scope};
@@ -100,6 +105,11 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(signatures::sign_proposal))
         .routes(routes!(signatures::add_signature))
         .routes(routes!(accounts::get_account))
+        .routes(routes!(balances::get_balance))
+        .routes(routes!(balances::list_accounts))
+        .routes(routes!(balances::export_accounts))
+        .routes(routes!(positions::get_positions))
+        .routes(routes!(positions::export_positions))
         .routes(routes!(credits::get_credit_proof))
         .routes(routes!(statements::get_statement))
         .routes(routes!(statements::export_statement))
@@ -107,6 +117,7 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(statements::export_cooperative_statement))
         .routes(routes!(feed::follow_feed))
         .routes(routes!(feed::get_progress))
+        .routes(routes!(webhook::get_webhook))
         .routes(routes!(operations::get_network));
     describe_guard(guarded.get_openapi_mut());
     let (guarded, guarded_document) = guarded.split_for_parts();
@@ -116,6 +127,7 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(operations::get_metrics))
         .split_for_parts();
     document.merge(guarded_document);
+    webhook::describe(&mut document);
     allow_further_fields(&mut document);
     let documented = Documented::new(&document, DOCUMENT_ROUTE);
     let front = Arc::new(Front { gateway: gateway.clone(), documented });
