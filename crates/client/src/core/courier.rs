@@ -328,7 +328,7 @@ impl Courier {
         });
         let (from, to) = untimed.min_by_key(|&(from, _)| from)?;
         let at = from.max(now);
-        Some(Departure { to, at, late: late.map(|it| at + it + routes.leeway() / 2), due_ms: None })
+        Some(Departure { to, at, late: late.map(|it| at + it + routes.leeway(now) / 2), due_ms: None })
     }
 
     /// Sends a proposer every frame that has a copy to come, and that it has not had.
@@ -354,7 +354,7 @@ impl Courier {
                 self.crowded_until = now + first_pause(depot.routes.timing());
             }
             let entrants = self.entrants.drain(..).filter(|it| waits.needs_home(it.id)).collect();
-            let (sent, pause) = (ReplicaSet::default(), first_pause(depot.routes.timing()) + depot.routes.leeway() / 2);
+            let (sent, pause) = (ReplicaSet::default(), first_pause(depot.routes.timing()) + depot.routes.leeway(now) / 2);
             let trip = |attempt| Trip { attempt, sent, copies: vec![at], is_new: true, pause };
             let since_ms = times.0.saturating_sub(calm.as_millis() as u64);
             self.riding.extend(

@@ -33,3 +33,25 @@ impl Tempo {
         self.0.value.max(self.0.latest())
     }
 }
+
+/// What the lateness of the client's own timers calls for.
+#[derive(Default)]
+pub struct Lateness {
+    latest: [Duration; 3],
+    peak: Duration,
+    at: Duration,
+}
+
+impl Lateness {
+    pub fn woke(&mut self, now: Duration, late: Duration) {
+        self.latest.rotate_left(1);
+        self.latest[2] = late;
+        let least = self.latest.into_iter().min().unwrap_or_default();
+        let drag = least.saturating_sub(Duration::from_millis(3)) * tallyport_protocol::knob!("TP_O", 0);
+        (self.peak, self.at) = (drag.min(MOST_DRAG / 2).max(self.drag(now)), now);
+    }
+
+    pub fn drag(&self, now: Duration) -> Duration {
+        self.peak.saturating_sub((now - self.at) / 10)
+    }
+}

@@ -146,7 +146,7 @@ impl Wait {
             wait.sleep_until(now + overdue_after(routes.timing()));
         } else if routes.stays_home() {
             let late = now + Duration::from_millis(routes.timing().decision_delay_ms());
-            wait.due = (late + routes.leeway()).min(wait.deadline);
+            wait.due = (late + routes.leeway(now)).min(wait.deadline);
         } else {
             wait.due = wait.deadline;
         }
@@ -220,7 +220,7 @@ impl Wait {
             patience = patience.max(routes.visits.dial_time() + INTERVAL_STEP);
             self.chase_relayed(now, routes);
         }
-        self.sleep_until(now + patience + routes.leeway());
+        self.sleep_until(now + patience + routes.leeway(now));
     }
 
     /// Asks again for what is overdue, and sets when it is next due. Returns the shards to which it needs a link.

@@ -71,7 +71,7 @@ pub(crate) struct Collector {
     /// The busy clients of the latest block, and when the next block is late.
     busy: Vec<ClientId>,
     late_at: Duration,
-    burst: Duration,
+    pub burst: Duration,
     /// Those of them that have a whole transfer among their held proofs.
     put_off: BTreeSet<ClientId>,
     effects: Vec<Effect>,

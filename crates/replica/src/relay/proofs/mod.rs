@@ -153,6 +153,6 @@ impl Relay {
 
     /// How long frames from other shards may be left unread.
     pub fn longest_coalescing(&self) -> Duration {
-        if self.collector.owes_anything() { NAP } else { Duration::MAX }
+        if self.collector.owes_anything() { NAP.max(self.collector.burst / 2) } else { Duration::MAX }
     }
 }
