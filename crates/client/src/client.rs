@@ -90,7 +90,8 @@ impl Client {
         (links, events): (tcp::TcpLinks, Events),
     ) -> Self {
         let (clock, rng) = (TokioClock::default(), rand::rng());
-        let coalescer = config.coalesces_wakeups.then(|| links.coalescer());
+        let coalescer = (config.coalesces_wakeups && network.timing().read_ahead_ms > 0)
+            .then(|| links.coalescer());
         let pass = Some(links.pass());
         let (client, driver) = Self::over(network, credentials, config, links, events, clock, rng);
         tokio::spawn(driver);

@@ -74,16 +74,6 @@ pub mod threads;
 pub mod trial;
 mod tuning;
 pub mod typical;
-/// A switch for the experiment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static IT: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |it| it.parse().unwrap())
-        });
-        *IT
-    }};
-}
 pub mod wire;
 mod work;
 

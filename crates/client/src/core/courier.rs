@@ -88,9 +88,6 @@ pub struct Courier {
     /// When anything last left.
     sent_at: Moment,
     next_departure: Option<Moment>,
-    /// When a new request last came, and from when one leaves at once in a burst.
-    taken_at: Moment,
-    ripe_at: Option<Moment>,
 }
 
 struct Trip {
@@ -130,15 +127,12 @@ impl Courier {
             crowded_until: Moment::ZERO,
             sent_at,
             next_departure,
-            taken_at: Moment::ZERO,
-            ripe_at: None,
         }
     }
 
     pub fn take(&mut self, now: Moment, entrant: Entrant) {
         self.is_urgent |= !entrant.signed.signatures.is_empty();
-        self.taken_at = now;
-        if self.entrants.is_empty() || self.is_urgent || self.is_ripe() {
+        if self.entrants.is_empty() || self.is_urgent {
             self.next_departure = Some(now);
         }
         self.entrants.push_back(entrant);
@@ -168,15 +162,6 @@ impl Courier {
 
     pub fn next_due(&self) -> Option<Moment> {
         self.resting.keys().next().copied().into_iter().chain(self.next_departure).min()
-    }
-
-    fn is_ripe(&self) -> bool {
-        self.ripe_at.is_some_and(|at| at <= self.taken_at || self.entrants.len() >= 64)
-    }
-
-    pub fn next_burst(&self, now: Moment, routes: &Routes) -> Option<Moment> {
-        let burst = Some(routes.burst(now, self.home)).filter(|it| !it.is_zero())?;
-        Some(self.left_at? + burst)
     }
 
     /// When the next timed departure would leave.
@@ -314,10 +299,6 @@ impl Courier {
             .left_at
             .filter(|_| !self.is_urgent)
             .map_or(now, |at| at + self.spacing(now, routes));
-        let spaced = match self.next_burst(now, routes) {
-            Some(at) if !self.is_urgent && !self.is_ripe() => spaced.max(at + LEAST_SPACING),
-            _ => spaced,
-        };
         // The second proposer has a whole block to wait, so its copies can share fewer packets.
         let late =
             [Duration::from_millis((timing.block_interval_ms / 2).into()), first_pause(timing)];
@@ -328,7 +309,7 @@ impl Courier {
         });
         let (from, to) = untimed.min_by_key(|&(from, _)| from)?;
         let at = from.max(now);
-        Some(Departure { to, at, late: late.map(|it| at + it + routes.leeway(now) / 2), due_ms: None })
+        Some(Departure { to, at, late: late.map(|it| at + it + routes.leeway(2)), due_ms: None })
     }
 
     /// Sends a proposer every frame that has a copy to come, and that it has not had.
@@ -349,12 +330,12 @@ impl Courier {
         (self.sent_at, self.served_ms) = (now, due_ms.unwrap_or(self.served_ms));
         if (is_next || is_lagging) && !self.entrants.is_empty() {
             (self.left_at, self.is_urgent) = (Some(now), false);
-            self.ripe_at = self.next_burst(now, depot.routes).map(|at| (now + at) / 2);
             if self.entrants.len() > 1 {
                 self.crowded_until = now + first_pause(depot.routes.timing());
             }
             let entrants = self.entrants.drain(..).filter(|it| waits.needs_home(it.id)).collect();
-            let (sent, pause) = (ReplicaSet::default(), first_pause(depot.routes.timing()) + depot.routes.leeway(now) / 2);
+            let pause = first_pause(depot.routes.timing()) + depot.routes.leeway(2);
+            let sent = ReplicaSet::default();
             let trip = |attempt| Trip { attempt, sent, copies: vec![at], is_new: true, pause };
             let since_ms = times.0.saturating_sub(calm.as_millis() as u64);
             self.riding.extend(

@@ -37,6 +37,9 @@ use crate::{
 /// How late a decision may be, beyond two blocks, before it is overdue.
 const SLACK: Duration = Duration::from_millis(200);
 
+/// A decision takes two blocks, and those of a shard that has slowed down are uneven too.
+const SLOW_BLOCKS: u32 = 4;
+
 /// The interval between retries grows by this, up to [`LONGEST_INTERVAL`].
 const INTERVAL_STEP: Duration = Duration::from_millis(250);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
@@ -146,7 +149,7 @@ impl Wait {
             wait.sleep_until(now + overdue_after(routes.timing()));
         } else if routes.stays_home() {
             let late = now + Duration::from_millis(routes.timing().decision_delay_ms());
-            wait.due = (late + routes.leeway(now)).min(wait.deadline);
+            wait.due = (late + routes.leeway(SLOW_BLOCKS)).min(wait.deadline);
         } else {
             wait.due = wait.deadline;
         }
@@ -220,7 +223,7 @@ impl Wait {
             patience = patience.max(routes.visits.dial_time() + INTERVAL_STEP);
             self.chase_relayed(now, routes);
         }
-        self.sleep_until(now + patience + routes.leeway(now));
+        self.sleep_until(now + patience + routes.leeway(SLOW_BLOCKS));
     }
 
     /// Asks again for what is overdue, and sets when it is next due. Returns the shards to which it needs a link.

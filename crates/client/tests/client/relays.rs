@@ -86,6 +86,34 @@ async fn an_overdue_proof_is_sought_through_home_and_whoever_brings_it_becomes_t
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_proof_is_overdue_later_if_home_has_slowed_down_but_not_if_it_is_idle_or_two_leaders_dawdle()
+ {
+    for (slow_leaders, decisions, is_patient) in [(7, 100, true), (7, 1, false), (2, 100, false)] {
+        let (stage, relay, _) = gateway(Shards::new(16)).await;
+        let commit = |height, request: &SignedRequest| {
+            let mut block = stage.shards.commit(HOME, height, request);
+            let mut header = block.finality.certified.header;
+            (header.view, header.parent_view) = (height, height - 1);
+            header.decided = height * decisions;
+            header.beat_ms = if height % 7 < slow_leaders { 200 } else { 1 };
+            block.finality.certified = stage.shards.certify(header);
+            stage.say(relay, block);
+        };
+        for height in 10..20 {
+            let request = stage.transfer(&[0]);
+            let call = stage.client.submit(request.clone());
+            commit(height, &request);
+            call.await.unwrap();
+        }
+        let request = stage.transfer(&[1]);
+        let _call = stage.client.submit(request.clone());
+        commit(20, &request);
+        assert_eq!(stage.heard_after(500).await.looked_up(&request).is_empty(), is_patient);
+        assert_ne!(stage.heard_after(1_000).await.looked_up(&request), []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_correct_replica_of_home_is_enough_to_relay_whichever_it_is() {
     for correct in HOME.replicas() {
         let (stage, relay, _) = gateway(Shards::new(16)).await;

@@ -15,7 +15,7 @@ use super::Dispatcher;
 
 /// With fewer open requests there is little to save. With more, reading those of a whole block could
 /// take so long that they miss their frame.
-const OPEN_REQUESTS: RangeInclusive<usize> = 2..=255;
+const OPEN_REQUESTS: RangeInclusive<usize> = 2..=64;
 
 /// Counts the requests that wait for a caller or for the disk, and so forbid coalescing.
 #[derive(Default)]

@@ -71,7 +71,6 @@ pub(crate) struct Collector {
     /// The busy clients of the latest block, and when the next block is late.
     busy: Vec<ClientId>,
     late_at: Duration,
-    pub burst: Duration,
     /// Those of them that have a whole transfer among their held proofs.
     put_off: BTreeSet<ClientId>,
     effects: Vec<Effect>,
@@ -109,7 +108,6 @@ impl Collector {
             held: BTreeMap::new(),
             busy: Vec::new(),
             late_at: Duration::ZERO,
-            burst: Duration::ZERO,
             put_off: BTreeSet::new(),
             effects: Vec::new(),
             due: None,
@@ -164,7 +162,7 @@ impl Collector {
             clients.into_iter().for_each(|client| *woken.entry(client).or_default() += 1);
         }
         self.busy = woken.iter().filter(|it| BUSY.contains(it.1)).map(|it| *it.0).collect();
-        self.late_at = now + self.longest_put_off().max(self.burst);
+        self.late_at = now + self.longest_put_off();
         for shard in 0..self.early.len() {
             let (source, early) = (&self.sources[shard], &mut self.early[shard]);
             early.retain(|it| now < it.arrived + EARLY_FOR);
@@ -204,11 +202,7 @@ impl Collector {
         self.reschedule();
     }
 
-    pub fn allow_for_lag(&mut self, leeway: Duration, drag: Duration) {
-        let leeway = leeway + drag * tallyport_protocol::knob!("TP_P", 150) / 100;
-        let burst = drag * tallyport_protocol::knob!("TP_R", 100) / 100;
-        let burst = burst.min(Duration::from_millis(tallyport_protocol::knob!("TP_M", 100).into()));
-        self.burst = if burst < Duration::from_millis(10) { Duration::ZERO } else { burst };
+    pub fn allow_for_lag(&mut self, leeway: Duration) {
         self.sources.iter_mut().for_each(|source| source.allow_for_lag(leeway));
     }
 
@@ -224,8 +218,7 @@ impl Collector {
     pub fn poll(&mut self, now: Duration) -> Vec<Effect> {
         if self.due.is_some_and(|due| due <= now) {
             self.sweep(now);
-            if self.late_at <= now && !self.put_off.is_empty() {
-                self.late_at = now + self.burst;
+            if self.late_at <= now {
                 mem::take(&mut self.put_off).into_iter().for_each(|it| self.pass_on(it));
             }
             let subscriptions = self.sources.iter_mut().flat_map(|source| source.poll(now));
@@ -351,7 +344,7 @@ impl Collector {
             {
                 let can_wait = now < self.late_at && self.late_at <= since + self.longest_put_off();
                 for client in clients {
-                    let is_put_off = !self.burst.is_zero() || can_wait && self.busy.contains(&client);
+                    let is_put_off = can_wait && self.busy.contains(&client);
                     if is_put_off { &mut self.put_off } else { &mut woken }.insert(client);
                 }
             }

@@ -142,8 +142,8 @@ impl Relay {
     }
 
     /// Gives every source so much longer, since it may be as short of CPU as this replica.
-    pub fn allow_for_lag(&mut self, leeway: Duration, drag: Duration) {
-        self.collector.allow_for_lag(leeway, drag);
+    pub fn allow_for_lag(&mut self, leeway: Duration) {
+        self.collector.allow_for_lag(leeway);
     }
 
     /// When there may be more.
@@ -153,6 +153,6 @@ impl Relay {
 
     /// How long frames from other shards may be left unread.
     pub fn longest_coalescing(&self) -> Duration {
-        if self.collector.owes_anything() { NAP.max(self.collector.burst / 2) } else { Duration::MAX }
+        if self.collector.owes_anything() { NAP } else { Duration::MAX }
     }
 }

@@ -177,6 +177,15 @@ fn a_client_is_not_woken_for_half_a_receipt_unless_the_rest_is_overdue() {
 }
 
 #[test]
+fn a_relay_that_lags_gives_its_source_that_much_longer_for_each_of_two_blocks() {
+    let mut scene = Scene::new();
+    scene.collector.allow_for_lag(Duration::from_millis(20));
+    scene.first_commit();
+    assert_eq!(scene.after(scene.patience_ms() + 39).subscribed, []);
+    assert_eq!(scene.after(1).subscribed.len(), 2);
+}
+
+#[test]
 fn a_source_that_withholds_one_proof_loses_its_place_however_many_others_it_sends() {
     let mut scene = Scene::new();
     let (withheld, liar) = scene.first_commit();

@@ -1,15 +1,21 @@
-//! By how much a busy shard's blocks are further apart than the manifest says.
+//! A shard's *drag*: by how much its busy blocks are further apart than the manifest says.
+//!
+//! A shard that is short of CPU makes fewer blocks. By the manifest all its decisions would then be late, and
+//! asking again for them would take the CPU that it has saved. The drag is [typical](Typical) of the leaders, so liars cannot add to it.
 
 use std::time::Duration;
 
 use tallyport_protocol::{Header, REPLICAS, Timing, leaders, typical::Typical};
 
+/// Blocks with fewer decisions may be rare only for want of work.
 const BUSY_DECISIONS: u64 = 8;
+
+/// No shard slows down further of its own accord.
 const MOST_DRAG: Duration = Duration::from_millis(400);
 
-pub struct Tempo(Typical);
+pub struct Drag(Typical);
 
-impl Default for Tempo {
+impl Default for Drag {
     fn default() -> Self {
         let mut drag = Typical::default();
         (0..REPLICAS as u8).for_each(|leader| drag.add(leader, Duration::ZERO, Duration::ZERO));
@@ -17,8 +23,10 @@ impl Default for Tempo {
     }
 }
 
-impl Tempo {
+impl Drag {
+    /// Takes a verified header that is higher than the `earlier` one.
     pub fn saw(&mut self, earlier: &Header, header: &Header, timing: &Timing) {
+        // After a failed view, the beat is an earlier leader's.
         if header.view != header.parent_view + 1 {
             return;
         }
@@ -29,29 +37,7 @@ impl Tempo {
         self.0.add(leaders::leader(header.shard, header.view), drag.min(MOST_DRAG), MOST_DRAG);
     }
 
-    pub fn drag(&self) -> Duration {
+    pub fn get(&self) -> Duration {
         self.0.value.max(self.0.latest())
-    }
-}
-
-/// What the lateness of the client's own timers calls for.
-#[derive(Default)]
-pub struct Lateness {
-    latest: [Duration; 3],
-    peak: Duration,
-    at: Duration,
-}
-
-impl Lateness {
-    pub fn woke(&mut self, now: Duration, late: Duration) {
-        self.latest.rotate_left(1);
-        self.latest[2] = late;
-        let least = self.latest.into_iter().min().unwrap_or_default();
-        let drag = least.saturating_sub(Duration::from_millis(3)) * tallyport_protocol::knob!("TP_O", 0);
-        (self.peak, self.at) = (drag.min(MOST_DRAG / 2).max(self.drag(now)), now);
-    }
-
-    pub fn drag(&self, now: Duration) -> Duration {
-        self.peak.saturating_sub((now - self.at) / 10)
     }
 }
