@@ -12,7 +12,8 @@
 //!
 //! With its finalize vote each replica gives the proposer its [tags](Tags) on those streams'
 //! heads, and gives each [deputy](crate::relay::deputies) its share. They go in the slices, and spare
-//! the receivers the path and the certificate.
+//! the receivers the path and the certificate. One false tag among five would cost all seven receivers a signature, and
+//! liars are usually *absent* from their turns. So the slices [wait briefly](TAG_WAIT) for the tags of five that are not.
 //!
 //! Acknowledgements ride on slices going the other way. When there has been none of those for a
 //! while, a block that has taken batches sends an empty slice, with tags like any other. If that is
@@ -24,7 +25,7 @@ use std::{iter::zip, mem, ops::Range, time::Duration};
 use rand::{Rng, seq::IteratorRandom};
 use tallyport_ledger::{Branch, Ledger};
 use tallyport_protocol::{
-    Certificate, Delivery, Digest, Evidence, Header, Network, REPLICAS, ReplicaId, ShardId,
+    Certificate, Delivery, Digest, Evidence, Header, Network, QUORUM, REPLICAS, ReplicaId, ShardId,
     TaggedHead, Tags, Vote,
     leaders::{self, Rotation},
 };
@@ -34,7 +35,7 @@ use crate::{
     chain::Chain,
     host::Host,
     messages::{Envelope, PeerMessage, SLICE_WEIGHT},
-    pacemaker::Schedule,
+    pacemaker::{Pace, Schedule},
 };
 
 /// A slice has this many batches at most, and twice as many more as were last acknowledged at once.
@@ -50,6 +51,9 @@ const STALE_BATCHES: u64 = WINDOW / 2;
 /// How many blocks an acknowledgement is given. It takes one there and one here.
 const ACKNOWLEDGING_BLOCKS: u32 = 4;
 
+/// The longest that a final block's slices wait for tags.
+const TAG_WAIT: Duration = Duration::from_millis(5);
+
 /// What consensus knows of the votes for the latest final block.
 pub(crate) struct Turnout {
     /// Whether its leader failed to make its certificates in time.
@@ -63,6 +67,8 @@ pub(super) struct Relayer {
     routes: Vec<Route>,
     /// Each replica's latest tags, ascending by shard, and the view of the vote that they are on.
     tags: [(u64, Vec<(ShardId, Tags)>); REPLICAS],
+    /// Until when the latest final block's slices may wait for tags, if they have not left.
+    owed_by: Option<Duration>,
 }
 
 /// What has been sent to one shard, by whichever of us had the duty.
@@ -181,6 +187,7 @@ impl Relayer {
             me,
             routes: vec![Route::default(); network.shards().len()],
             tags: Default::default(),
+            owed_by: None,
         }
     }
 
@@ -274,6 +281,29 @@ impl Relay {
             }
         }
         envelopes
+    }
+
+    /// Notes that a block has become final. Where blocks are slow, votes are too far apart for a brief wait to gather more.
+    pub fn owe_slices(&mut self, pace: &Pace, now: Duration) {
+        self.relayer.owed_by.get_or_insert(if pace.are_blocks_slow() {
+            now
+        } else {
+            now + TAG_WAIT
+        });
+    }
+
+    /// When its slices leave at the latest.
+    pub fn slices_due(&self) -> Option<Duration> {
+        self.relayer.owed_by
+    }
+
+    /// Whether they are to leave now. It says so once.
+    pub fn take_due_slices(&mut self, tip: &Header, now: Duration) -> bool {
+        let Relayer { tags, owed_by, .. } = &mut self.relayer;
+        let taggers: u8 = (0..REPLICAS).map(|it| u8::from(tags[it].0 == tip.view) << it).sum();
+        let wanted = QUORUM.min(REPLICAS.saturating_sub(tip.absent.count_ones() as usize));
+        let lacks_tags = taggers != 0 && ((taggers & !tip.absent).count_ones() as usize) < wanted;
+        owed_by.take_if(|by| !lacks_tags || *by <= now).is_some()
     }
 
     /// The latest final block's slices, if we proposed it, or if its proposer seems to have
