@@ -176,7 +176,7 @@ pub struct Timing {
     /// Only a manifest of format 1 has it. It has no effect, but is part of that manifest's fingerprint.
     #[serde(default, skip_serializing_if = "is_default")]
     pub least_legs_per_s: Option<u32>,
-    /// The longest usual round trip between two machines. Senders aim this much ahead.
+    /// The usual round trip between sites. Senders aim this much ahead.
     #[serde(default, skip_serializing_if = "is_default")]
     pub round_trip_ms: u32,
     /// Where votes go.

@@ -47,7 +47,7 @@ pub struct AssembleArgs {
     /// The plan
     #[arg(long, value_name = "FILE", default_value = "plan.toml")]
     plan: PathBuf,
-    /// The longest usual round trip between two machines, which sets the pace and the timeouts
+    /// The median round trip between sites, but at least half of the longest. It sets the pace and the timeouts
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=i64::from(MAX_ROUND_TRIP_MS)))]
     round_trip_ms: u16,
     /// Where to write the manifest. If this network's is there already, only its timing changes
