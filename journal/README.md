@@ -60,7 +60,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [Streams are hash chains, and a slice repeats all that is unacknowledged](streams-as-hash-chains.md) | In force |
 | [A stream is repeated to a random replica once its oldest batch is overdue](streams-among-liars.md) | In force |
 | [A shard with nothing to send acknowledges messages unasked](acknowledging-unasked.md) | In force |
-| [A stream's window is a second of what its receiver has acknowledged, and its last place goes in turn](a-window-of-one-second.md) | In force |
+| [A stream's window is a second of what its receiver has acknowledged, and its last place goes in turn](a-window-of-one-second.md) | In force, but for [borrowing](a-giant-at-a-distance.md) |
 | [A window fades by the time since its last acknowledgement, however rare those are](one-merchants-margin.md) | In force |
 
 ### Format 2
@@ -125,6 +125,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [Shards on one machine take turns, since a block mostly waited for a core](waiting-for-a-core.md) | In force |
 | [All seven replicas execute a block at once, to raise one shard's ceiling](one-shards-ceiling.md) | In force |
 | [A busy shard's loop gets three workers, and a cooperative's share is a rate](a-giants-shard.md) | In force |
+| [A stream's window borrows from its neighbours, and a distant shard stays on its timetable](a-giant-at-a-distance.md) | In force |
 | [A snapshot is read from the live table, and mended from what was overwritten](snapshots-beside-the-loop.md) | In force |
 | [A sender of false signatures is remembered, so that it cannot spoil every batch](liars-on-a-full-machine.md) | In force |
 | [A shard makes a block in every slot, and bears each block's fixed cost](the-fixed-cost.md) | In force, but for [quiet shards](blocks-on-demand.md) |
@@ -413,6 +414,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [What the fixes cost, in turn with `a315713`](runs/what-the-fixes-cost.md) | Record |
 | [A machine for each replica](runs/a-machine-for-each-replica.md) | Record |
 | [Through 400 gateways, in turn with `1a76bef`](runs/four-hundred-gateways.md) | Record |
+| [The second target, on separate machines](runs/the-second-target.md) | Record |
 | [On one machine, in turn with `1a76bef`](runs/one-machine.md) | Record |
 | [Towards a million transfers a second](runs/a-million-a-second.md) | Record |
 | [Drills, colluders and sweeps of the simulator, after the archive was added](runs/after-the-archive.md) | Record |
