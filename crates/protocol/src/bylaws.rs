@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    Amount, Change, Charter, Cooperative, CooperativeId, Council, Limits, Manifest, PublicKey,
-    REPLICAS, Replica, ReplicaId, Resume, ShardId, format::FORMAT,
+    Amount, Change, Charter, Cooperative, CooperativeId, Council, Directory, Limits, Manifest,
+    PublicKey, REPLICAS, Replica, ReplicaId, Resume, Roster, ShardId, format::FORMAT,
 };
 
 /// The longest address or site that an amendment can give.
@@ -20,7 +20,7 @@ pub struct Bylaws {
     /// The currency's ISO 4217 code.
     pub currency: Option<String>,
     /// One for each cooperative, in order from 0.
-    pub memberships: Vec<Membership>,
+    pub memberships: Roster<Membership>,
     /// The replicas that follow a shard, and wait for a seat in it.
     pub nominees: BTreeMap<ReplicaId, Replica>,
     /// The shards whose slices nobody takes.
@@ -59,7 +59,7 @@ impl Bylaws {
     /// Those of genesis.
     pub(crate) fn new(manifest: &Manifest) -> Result<Self, String> {
         let Some(charter) = &manifest.charter else {
-            let memberships = vec![Membership::default(); manifest.cooperatives.len()];
+            let memberships = manifest.cooperatives.iter().map(|_| Membership::default()).collect();
             let nominees = BTreeMap::new();
             return Ok(Self {
                 council: None,
@@ -154,33 +154,42 @@ impl Bylaws {
     }
 
     fn of(&mut self, id: CooperativeId) -> Result<&mut Membership, String> {
-        let membership = self.memberships.get_mut(id.0 as usize);
-        membership.ok_or_else(|| format!("there is no cooperative {id}"))
+        self.memberships
+            .get(id.0 as usize)
+            .ok_or_else(|| format!("there is no cooperative {id}"))?;
+        Ok(&mut self.memberships[id.0 as usize])
     }
 
-    /// Every key that these and `manifest` list.
-    pub(crate) fn keys(&self, manifest: &Manifest) -> Vec<PublicKey> {
-        let mut keys = vec![manifest.auditor];
-        keys.extend(manifest.replicas.iter().chain(self.nominees.values()).map(|it| it.key));
-        keys.extend(manifest.cooperatives.iter().map(|cooperative| cooperative.key));
-        keys.extend(self.council.iter().flat_map(|council| &council.keys).chain(&self.agent));
-        keys.extend(self.memberships.iter().filter_map(|membership| membership.recovery));
-        keys
+    /// Every key that these and `manifest` list, in four lists. Few change their places from one epoch to the next.
+    fn keys<'a>(&'a self, manifest: &'a Manifest) -> [Vec<&'a PublicKey>; 4] {
+        let council = self.council.iter().flat_map(|council| &council.keys);
+        [
+            council.chain(&self.agent).chain([&manifest.auditor]).collect(),
+            manifest.replicas.iter().chain(self.nominees.values()).map(|it| &it.key).collect(),
+            manifest.cooperatives.iter().map(|cooperative| &cooperative.key).collect(),
+            self.memberships.iter().filter_map(|membership| membership.recovery.as_ref()).collect(),
+        ]
     }
 
-    /// Checks them for a sound manifest that opened with `total`. The keys in `vetted` are known not to be weak.
+    /// Checks them for a sound manifest that opened with `total`. The directory `before` has passed this check.
     pub(crate) fn check(
         &self,
         manifest: &Manifest,
         total: Amount,
-        vetted: &BTreeSet<PublicKey>,
+        before: Option<&Directory>,
     ) -> Result<(), String> {
         let require = |holds: bool, problem: &str| holds.then_some(()).ok_or(problem.to_owned());
-        let listed = self.keys(manifest);
-        let keys = BTreeSet::from_iter(listed.iter().copied());
-        let is_any_weak = keys.difference(vetted).any(PublicKey::is_weak);
-        require(!is_any_weak, "a key is one that anyone can sign with")?;
-        require(keys.len() == listed.len(), "a key is listed twice")?;
+        // The keys that are where they were are not weak, and differ from each other.
+        let vetted = before.map(|it| it.bylaws().keys(it.manifest())).unwrap_or_default();
+        let (listed, mut moved) = (self.keys(manifest), BTreeSet::<&PublicKey>::new());
+        for (now, then) in listed.iter().zip(&vetted) {
+            let changed =
+                now.iter().enumerate().filter(|&(place, key)| then.get(place) != Some(key));
+            moved.extend(changed.map(|(_, &key)| key));
+        }
+        require(!moved.iter().any(|key| key.is_weak()), "a key is one that anyone can sign with")?;
+        let uses = listed.iter().flatten().filter(|&key| moved.contains(key)).count();
+        require(uses == moved.len(), "a key is listed twice")?;
 
         if let Some(Council { keys, threshold }) = &self.council {
             let members = 1..=Council::MAX_MEMBERS;
@@ -212,8 +221,8 @@ impl Bylaws {
 }
 
 fn holder(manifest: &mut Manifest, seat: ReplicaId) -> Result<&mut Replica, String> {
-    let holder = manifest.replicas.iter_mut().find(|it| it.id == seat);
-    holder.ok_or_else(|| format!("there is no replica {seat}"))
+    let place = manifest.replicas.iter().position(|it| it.id == seat);
+    Ok(&mut manifest.replicas[place.ok_or_else(|| format!("there is no replica {seat}"))?])
 }
 
 fn entry(id: ReplicaId, key: PublicKey, address: &str, site: &str) -> Result<Replica, String> {

@@ -1,6 +1,6 @@
 //! Who is in a network during one epoch, where they are, and the rules that they keep.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
 use crate::{
     AmendmentError, Bylaws, Cooperative, CooperativeId, Limits, Manifest, Membership, PublicKey,
@@ -14,8 +14,8 @@ pub struct Directory {
     manifest: Manifest,
     bylaws: Bylaws,
     /// Each shard's cooperatives, ascending.
-    residents: Vec<Vec<CooperativeId>>,
-    replica_keys: HashMap<PublicKey, ReplicaId>,
+    residents: Vec<Arc<[CooperativeId]>>,
+    replica_keys: Arc<HashMap<PublicKey, ReplicaId>>,
     /// By shard, the epoch in which its present term began.
     term_epochs: Vec<u32>,
 }
@@ -29,15 +29,25 @@ impl Directory {
         for (number, cooperative) in (0..).zip(cooperatives) {
             residents[cooperative.shard.index()].push(CooperativeId(number));
         }
-        let replica_keys = replicas.iter().map(|replica| (replica.key, replica.id)).collect();
-        let term_epoch = |(shard, seats): (usize, &[Replica])| {
+        // An index that has not changed is shared with the epoch before.
+        let share = |(shard, now): (usize, Vec<_>)| {
+            let before = previous.and_then(|it| it.residents.get(shard)).filter(|it| it[..] == now);
+            before.cloned().unwrap_or_else(|| now.into())
+        };
+        let residents = Vec::from_iter(residents.into_iter().enumerate().map(share));
+        let replica_keys = match previous.filter(|it| it.manifest.replicas == *replicas) {
+            Some(before) => before.replica_keys.clone(),
+            None => Arc::new(replicas.iter().map(|replica| (replica.key, replica.id)).collect()),
+        };
+        let term_epoch = |shard: usize| {
+            let mut seats = (0..REPLICAS).map(|index| &replicas[shard * REPLICAS + index]);
             let goes_on = |before: &&Self| {
                 before.format() == bylaws.format
-                    && seats.iter().all(|it| before.replica_with_key(&it.key) == Some(it.id))
+                    && seats.all(|it| before.replica_with_key(&it.key) == Some(it.id))
             };
             previous.filter(goes_on).map_or(epoch, |before| before.term_epochs[shard])
         };
-        let term_epochs = replicas.chunks(REPLICAS).enumerate().map(term_epoch).collect();
+        let term_epochs = (0..residents.len()).map(term_epoch).collect();
         Self { epoch, manifest, bylaws, residents, replica_keys, term_epochs }
     }
 
@@ -151,7 +161,7 @@ impl Directory {
 
     /// A shard's cooperatives, ascending.
     pub fn residents(&self, shard: ShardId) -> &[CooperativeId] {
-        self.residents.get(shard.index()).map_or(&[], Vec::as_slice)
+        self.residents.get(shard.index()).map_or(&[], AsRef::as_ref)
     }
 
     /// A cooperative's place among the [residents](Self::residents) of `shard`, if it is one.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     COMMIT_BLOCKS, Charter, Digest, Header, MAX_LEGS, OldResume, Opening, PAGE_ACCOUNTS, PROMISE,
-    PublicKey, REPLICAS, ReplicaId, SecretKey, ShardId, VERSION,
+    PublicKey, REPLICAS, ReplicaId, Roster, SecretKey, ShardId, VERSION,
 };
 
 /// A manifest as written. A [`Directory`](crate::Directory) is one that has been checked.
@@ -36,9 +36,9 @@ pub struct Manifest {
     /// Pacing and timeouts.
     pub timing: Timing,
     /// The cooperatives, in order from 0.
-    pub cooperatives: Vec<Cooperative>,
+    pub cooperatives: Roster<Cooperative>,
     /// The replicas, in order from 0-0.
-    pub replicas: Vec<Replica>,
+    pub replicas: Roster<Replica>,
     /// The council, and what it allows each cooperative. A network of format 1 has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub charter: Option<Box<Charter>>,

@@ -106,7 +106,7 @@ impl Network {
         manifest.check().map_err(ManifestError::Invalid)?;
         let genesis = Arc::new(Genesis::new(&manifest)?);
         let bylaws = Bylaws::new(&manifest).map_err(ManifestError::Invalid)?;
-        bylaws.check(&manifest, genesis.total, &BTreeSet::new()).map_err(ManifestError::Invalid)?;
+        bylaws.check(&manifest, genesis.total, None).map_err(ManifestError::Invalid)?;
         let directory = Arc::new(Directory::new(None, manifest, bylaws));
         Ok(Self { genesis, directory, previous: None, beginning: None, rekeys: Rekeys::default() })
     }
@@ -120,7 +120,6 @@ impl Network {
         let before = self.manifest();
         let (mut manifest, mut bylaws) =
             (Manifest { charter: None, ..before.clone() }, self.bylaws().clone());
-        let vetted = BTreeSet::from_iter(bylaws.keys(&manifest));
         edit(&mut manifest, &mut bylaws)?;
         if (manifest.plan, manifest.opened_ms, manifest.successor, &manifest.opening)
             != (before.plan, before.opened_ms, before.successor, &before.opening)
@@ -134,7 +133,7 @@ impl Network {
             return Err("it drops a cooperative or a shard".to_owned());
         }
         manifest.check()?;
-        bylaws.check(&manifest, self.genesis.total, &vetted)?;
+        bylaws.check(&manifest, self.genesis.total, Some(self))?;
         Ok(Self {
             genesis: self.genesis.clone(),
             directory: Arc::new(Directory::new(Some(self), manifest, bylaws)),

@@ -42,7 +42,7 @@ pub fn check_amendment(before: &Network, after: &Network) -> Result<()> {
 
 fn with_nominees_seated(network: &Network) -> Manifest {
     let mut manifest = network.manifest().clone();
-    for holder in &mut manifest.replicas {
+    for holder in manifest.replicas.iter_mut() {
         *holder = network.nominee(holder.id).unwrap_or(holder).clone();
     }
     manifest

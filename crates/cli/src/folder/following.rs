@@ -11,7 +11,7 @@ use tallyport_client::{Client, Credentials};
 use tallyport_net::tcp;
 use tallyport_protocol::{CooperativeId, Network, QUORUM, REPLICAS, ShardId};
 
-use super::{AUDITOR_KEY, NetworkFolder, cooperative_key, read_manifest};
+use super::{AUDITOR_KEY, NetworkFolder, cooperative_key, reread_manifest};
 use crate::durable;
 
 /// How often a program that serves looks for new amendments and new keys.
@@ -76,7 +76,7 @@ impl NetworkFolder {
             return Ok(());
         }
         // Its addresses or its timing may have changed since this program started.
-        let on_file = read_manifest(&path)?;
+        let on_file = reread_manifest(&path, &self.on_file)?;
         let lacks_rekey = self.network.rekeys().beyond(on_file.rekeys()).next().is_some();
         if on_file.epoch() < self.network.epoch() || lacks_rekey {
             let amended = on_file.caught_up_with(&self.network)?;
@@ -105,7 +105,8 @@ impl NetworkFolder {
 
     /// Takes up the amendments of a later manifest that has been put in the folder.
     pub fn reread_amendments(&self) -> Result<()> {
-        let news = read_manifest(&self.manifest_path())?.enactment(self.network.epoch());
+        let news =
+            reread_manifest(&self.manifest_path(), &self.on_file)?.enactment(self.network.epoch());
         Ok(news.iter().try_for_each(|news| self.network.learn(news, &mut rand::rng()))?)
     }
 

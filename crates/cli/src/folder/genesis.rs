@@ -86,8 +86,11 @@ impl Genesis {
         path: &Path,
         finish: impl FnOnce(&NetworkFolder) -> Result<()>,
     ) -> Result<NetworkFolder> {
-        let folder =
-            NetworkFolder { path: path.to_owned(), network: Arc::new(self.network.clone()).into() };
+        let folder = NetworkFolder {
+            path: path.to_owned(),
+            network: Arc::new(self.network.clone()).into(),
+            on_file: Arc::default(),
+        };
         create(path, "network", || self.fill(path).and_then(|()| finish(&folder)))?;
         Ok(folder)
     }

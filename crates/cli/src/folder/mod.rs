@@ -36,6 +36,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
+use parking_lot::Mutex;
 use tallyport_net::{Credentials, CredentialsError, Rights};
 use tallyport_protocol::{
     CooperativeId, LiveNetwork, Manifest, Network, Opening, OpeningBalances, PublicKey, ReplicaId,
@@ -73,6 +74,8 @@ const UNFINISHED: &str = "unfinished";
 pub struct NetworkFolder {
     path: PathBuf,
     network: LiveNetwork,
+    /// The text of `network.toml` when it was last read, and its network. Reading one checks every amendment.
+    on_file: Arc<Mutex<Option<(String, Network)>>>,
 }
 
 impl NetworkFolder {
@@ -99,14 +102,15 @@ impl NetworkFolder {
             "there is no network in {}: `tallyport dev` creates one, and --dir names another",
             path.display()
         );
-        let network = read_manifest(&path.join(MANIFEST))?;
+        let on_file = Arc::default();
+        let network = reread_manifest(&path.join(MANIFEST), &on_file)?;
         ensure!(
             !path.join(PART).exists()
                 || read_joined(path)?.is_some_and(|it| it.manifest() == network.first().manifest()),
             "{} has not been joined: give it to `tallyport deploy join`, which checks it",
             path.join(MANIFEST).display()
         );
-        Ok(Self { path: path.to_owned(), network: Arc::new(network).into() })
+        Ok(Self { path: path.to_owned(), network: Arc::new(network).into(), on_file })
     }
 
     /// Where it is.
@@ -152,7 +156,8 @@ impl NetworkFolder {
 
     /// Every replica, in order.
     pub fn replicas(&self) -> impl ExactSizeIterator<Item = ReplicaId> + Clone {
-        self.network.manifest().replicas.iter().map(|replica| replica.id)
+        Vec::from_iter(self.network.manifest().replicas.iter().map(|replica| replica.id))
+            .into_iter()
     }
 
     /// The replicas whose folders are here, in order, without those that are retired.
@@ -327,9 +332,21 @@ impl NetworkFolder {
 
 /// Reads and checks a manifest.
 pub fn read_manifest(path: &Path) -> Result<Network> {
+    reread_manifest(path, &Mutex::default())
+}
+
+/// The same, unless its text is still that of the `last` reading.
+fn reread_manifest(path: &Path, last: &Mutex<Option<(String, Network)>>) -> Result<Network> {
     let text =
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Network::from_toml(&text).map_err(|error| anyhow!("{}: {error}", path.display()))
+    let mut last = last.lock();
+    let network = match last.take().filter(|(known, _)| *known == text) {
+        Some((_, network)) => network,
+        None => {
+            Network::from_toml(&text).map_err(|error| anyhow!("{}: {error}", path.display()))?
+        }
+    };
+    Ok(last.insert((text, network)).1.clone())
 }
 
 /// The manifest that the party whose folder this is has last joined.

@@ -49,7 +49,7 @@ fn parties_that_were_each_told_of_other_seats_cannot_join_one_network() {
         fs::write(scratch.path("own.toml"), plan.to_toml()).unwrap();
         let host = &hosts[party];
         scratch.json(&format!("deploy keygen --plan own.toml --dir {party} --host {host}"), 0);
-        for replica in &mut manifest.replicas {
+        for replica in manifest.replicas.iter_mut() {
             let key =
                 fs::read_to_string(scratch.path(&format!("{party}/replicas/{}/key", replica.id)));
             replica.key = key.map_or(replica.key, |it| it.parse::<SecretKey>().unwrap().public());

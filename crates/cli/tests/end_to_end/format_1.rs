@@ -33,7 +33,7 @@ fn unpack_named(scratch: &Scratch, name: &str) {
     scratch.shell(&format!("tar --no-same-owner -xJf '{FIXTURE}/{name}.tar.xz'")).exits(0);
     let path = scratch.path("tallyport-dev/network.toml");
     let mut manifest = read_manifest(&path).unwrap().manifest().clone();
-    for (port, replica) in (scratch.port()..).zip(&mut manifest.replicas) {
+    for (port, replica) in (scratch.port()..).zip(manifest.replicas.iter_mut()) {
         replica.address = format!("127.0.0.1:{port}");
     }
     fs::write(path, Network::new(manifest).unwrap().to_toml()).unwrap();

@@ -198,7 +198,7 @@ async fn a_client_that_missed_an_amendment_asks_for_it_and_then_names_its_epoch(
         _ => None,
     });
     assert_eq!(stage.client.balance(ACCOUNT).await.unwrap().height, 2);
-    let far = stage.shards.network.manifest().replicas.last().unwrap().id;
+    let far = stage.shards.network.manifest().replicas.iter().next_back().unwrap().id;
     drop(stage.client.status(far));
     assert!(stage.heard_after(10).await.by(|it| *it == ToReplica::Epoch(1)).contains(&far));
 }

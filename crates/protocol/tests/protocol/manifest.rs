@@ -66,11 +66,11 @@ fn an_edited_rule_or_an_unknown_setting_in_the_file_is_noticed() {
 fn a_broken_manifest_is_refused_with_what_is_wrong() {
     let cases: [(Edit, &str); 14] = [
         (|m| m.version = 2, "version"),
-        (|m| m.replicas.clear(), "between 1 and 4096 shards"),
-        (|m| drop(m.replicas.pop()), "7 replicas"),
+        (|m| m.replicas.truncate(0), "between 1 and 4096 shards"),
+        (|m| m.replicas.truncate(m.replicas.len() - 1), "7 replicas"),
         (|m| m.replicas.swap(0, 1), "in order"),
         (|m| m.replicas[3].address = "127.0.0.1:65536".to_owned(), "0-3's address"),
-        (|m| m.cooperatives.clear(), "needs a cooperative"),
+        (|m| m.cooperatives.truncate(0), "needs a cooperative"),
         (|m| m.cooperatives[0].shard = ShardId(2), "does not exist"),
         (|m| m.replicas[1].key = m.replicas[0].key, "listed twice"),
         (|m| m.auditor = m.cooperatives[0].key, "listed twice"),

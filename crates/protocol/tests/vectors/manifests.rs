@@ -54,7 +54,7 @@ pub fn all(plain: &Network, odd: &Network, resumed: &Network) -> Vec<Value> {
             let balance = Amount(1 << 52);
             manifest.opening = Opening::Generated { accounts_per_cooperative: 2, balance };
         }),
-        refused("no cooperative", |manifest| manifest.cooperatives.clear()),
+        refused("no cooperative", |manifest| manifest.cooperatives.truncate(0)),
         refused("a cooperative on no shard", |manifest| {
             manifest.cooperatives[0].shard = ShardId(1)
         }),

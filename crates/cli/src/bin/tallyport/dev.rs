@@ -315,5 +315,5 @@ fn say(format: Format, text: impl std::fmt::Display, json: Value) {
 }
 
 fn first_port(network: &Network) -> Option<u16> {
-    network.first().manifest().replicas.first()?.address.rsplit_once(':')?.1.parse().ok()
+    network.first().manifest().replicas.get(0)?.address.rsplit_once(':')?.1.parse().ok()
 }

@@ -265,7 +265,7 @@ fn found(
     let (mut manifest, keys) = Manifest::generate(shards, cooperatives, opening, rules, 1, rng);
     let mut timing = Timing::for_round_trip(shards, geography.round_trip_ms);
     timing.block_interval_ms = geography.block_interval_ms.unwrap_or(timing.block_interval_ms);
-    for replica in &mut manifest.replicas {
+    for replica in manifest.replicas.iter_mut() {
         replica.site = format!("site-{}", place(replica.id) % usize::from(geography.sites));
     }
     settings.apply(&mut manifest.rules, &mut timing);
