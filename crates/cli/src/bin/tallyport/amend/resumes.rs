@@ -12,7 +12,7 @@ use super::shards;
 use crate::{
     answer::warn,
     archive::{
-        contradiction, latest_state,
+        Running, contradiction,
         resume::{FreshKey, read_backup},
     },
     session::Session,
@@ -64,9 +64,15 @@ impl Args {
         let network = session.network();
         let is_lost =
             |shard| network.is_halted(shard) || backups.iter().any(|it| it.header().shard == shard);
-        for shard in network.shards().filter(|&it| !is_lost(it)) {
-            let state = latest_state(session, shard, session.timeout.max(PULSE_PATIENCE)).await?;
-            check(&state.with_context(|| {
+        let others = Vec::from_iter(network.shards().filter(|&it| !is_lost(it)));
+        // Without any, the auditor's key is not needed.
+        if others.is_empty() {
+            return Ok(());
+        }
+        let patience = session.timeout.max(PULSE_PATIENCE);
+        let running = Running::ask(session, others.iter().copied(), patience).await?;
+        for shard in others {
+            check(&running.state(shard).await.with_context(|| {
                 format!("shard {shard} makes no blocks, so nothing says what it was sent")
             })?)?;
         }

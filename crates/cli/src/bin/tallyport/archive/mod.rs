@@ -19,7 +19,7 @@ use tallyport_archive::StoreFailure;
 
 pub use self::{
     rebuild::contradiction,
-    source::{existing_shards, latest_state},
+    source::{Running, existing_shards},
 };
 use crate::{
     answer::{Answer, Verdict},

@@ -32,7 +32,7 @@ use tallyport_replica::backup::{Findings, Rebuilt};
 
 use super::{
     date,
-    source::{existing_shards, latest_state, open_store},
+    source::{Running, existing_shards, open_store},
     walk::{self, Pruned},
 };
 use crate::{
@@ -133,14 +133,15 @@ pub async fn run(args: Args) -> Result<Answer> {
     }
 
     let ledgers = Vec::from_iter(lost.iter().map(|lost| &lost.rebuilt.ledger));
+    let others = network.shards().filter(|it| !shards.contains(it));
+    let others = Running::ask(&session, others, session.timeout.max(PULSE_PATIENCE)).await?;
     let (mut silent, mut unaware) = (None, None);
     for shard in network.shards() {
         let running;
         let other = match ledgers.iter().find(|ledger| ledger.header().shard == shard) {
             Some(ledger) => Some(*ledger),
             None => {
-                running =
-                    latest_state(&session, shard, session.timeout.max(PULSE_PATIENCE)).await?;
+                running = others.state(shard).await;
                 let is_open = |it: &Ledger| {
                     let own = it.network();
                     shards.iter().any(|&lost| {

@@ -3,13 +3,18 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow, ensure};
+use futures::future::join_all;
 use serde_json::json;
 use tallyport::archive::location_of;
 use tallyport_archive::{Archive, ArchiveError, Location, MemoryStore, Store, StoreFailure};
+use tallyport_client::Client;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::ShardId;
 use tallyport_replica::backup::Findings;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{
     answer::Answer,
@@ -41,6 +46,7 @@ pub struct Source {
     /// Each shard's part of the store.
     pub archives: Vec<Archive>,
     is_live: bool,
+    running: OnceCell<Running>,
 }
 
 impl Source {
@@ -70,14 +76,16 @@ impl Source {
         let archive =
             |shard| Archive::new(store.clone(), session.folder.live_network().clone(), shard);
         let archives = shards.into_iter().map(archive).collect();
-        Ok(Self { session, archives, is_live: args.live })
+        Ok(Self { session, archives, is_live: args.live, running: OnceCell::new() })
     }
 
     /// The shard's latest state, and what the backup holds.
     pub async fn state(&self, archive: &Archive) -> Result<(Option<Ledger>, Findings)> {
         let findings = Findings::of(std::slice::from_ref(archive), &mut rand::rng()).await?;
         let ledger = if self.is_live {
-            latest_state(&self.session, archive.shard(), self.session.timeout).await?
+            let shards = self.archives.iter().map(Archive::shard);
+            let ask = || Running::ask(&self.session, shards, self.session.timeout);
+            self.running.get_or_try_init(ask).await?.state(archive.shard()).await
         } else {
             findings.rebuilt.as_ref().map(|rebuilt| rebuilt.ledger.clone())
         };
@@ -147,22 +155,36 @@ fn named(shards: &[ShardId]) -> String {
     format!("{} {numbers}", if shards.len() == 1 { "shard" } else { "shards" })
 }
 
-/// A shard's state as of a block that it makes after this call, unless it makes none in time.
-pub async fn latest_state(
-    session: &Session,
-    shard: ShardId,
-    patience: Duration,
-) -> Result<Option<Ledger>> {
-    let client = session.connect_as_auditor()?;
-    let pulse = async {
-        while client.pulse(shard).await.is_err() {
-            sleep(POLL).await;
-        }
-    };
-    if timeout(patience, pulse).await.is_err() {
-        return Ok(None);
+/// The states of running shards. A pulse takes three blocks, so all shards' pulses are taken at once.
+pub struct Running {
+    client: Client,
+    with_pulse: Vec<ShardId>,
+}
+
+impl Running {
+    pub async fn ask(
+        session: &Session,
+        shards: impl Iterator<Item = ShardId>,
+        patience: Duration,
+    ) -> Result<Self> {
+        let client = session.connect_as_auditor()?;
+        let pulses = shards.map(|shard| {
+            let client = &client;
+            timeout(patience, async move {
+                while client.pulse(shard).await.is_err() {
+                    sleep(POLL).await;
+                }
+                shard
+            })
+        });
+        let with_pulse = join_all(pulses).await.into_iter().flatten().collect();
+        Ok(Self { client, with_pulse })
     }
-    Ok(client.state(shard).await.ok())
+
+    /// A shard's state as of a block that it made after it was asked, unless it made none in time.
+    pub async fn state(&self, shard: ShardId) -> Option<Ledger> {
+        if self.with_pulse.contains(&shard) { self.client.state(shard).await.ok() } else { None }
+    }
 }
 
 pub fn open_store(session: &Session, location: Option<&str>) -> Result<Arc<dyn Store>> {
