@@ -26,7 +26,7 @@ use futures::{
     future::{BoxFuture, Shared},
 };
 use rand::CryptoRng;
-use tallyport_archive::{Archive, StoreFailure};
+use tallyport_archive::{Archive, Store, StoreFailure};
 use tallyport_protocol::{Certified, REPLICAS, decode, encode, encode_large};
 use tallyport_store::Log;
 
@@ -184,6 +184,25 @@ impl Shipper {
     }
 }
 
+/// Whether an object has just these bytes, if it is there. It is read in pieces, since a snapshot is as large as the state.
+async fn reads_back(
+    store: &dyn Store,
+    name: String,
+    bytes: &[u8],
+) -> Result<Option<bool>, StoreFailure> {
+    const PIECE_BYTES: usize = 8 << 20;
+    for start in (0..bytes.len()).step_by(PIECE_BYTES) {
+        // One byte more shows whether the object goes on.
+        let end = bytes.len().min(start + PIECE_BYTES) + 1;
+        let read = store.get_range(&name, start as u64..end as u64).await?;
+        let is_same = read.map(|read| read == bytes[start..end.min(bytes.len())]);
+        if is_same != Some(true) {
+            return Ok(is_same);
+        }
+    }
+    Ok(Some(true))
+}
+
 /// Reads the head, lists the backup if asked to, and scrubs. A list that fails holds no shipment up.
 async fn look(archive: Archive, lists: bool, mut scrub: Scrub) -> Result<Step, StoreFailure> {
     let (mut has_gap, mut failures) = (false, Vec::new());
@@ -301,10 +320,8 @@ impl Turn {
         let (archive, height) = (&self.archive, self.latest.header.height);
         let snapshot_bytes = snapshot.len() as u64;
         let base = |mark| Base { height, mark, snapshot_bytes, shipped_bytes: 0, shipments: 0 };
-        let is_there = async |mark| {
-            let read = archive.store().get(&base(mark).snapshot().name(archive), snapshot_bytes);
-            read.await.map(|read| read.map(|bytes| bytes == snapshot))
-        };
+        let is_there =
+            |mark| reads_back(&**archive.store(), base(mark).snapshot().name(archive), snapshot);
         let others = Object::list(archive).await?.into_iter().filter_map(|it| match it {
             Object::Snapshot { height: its, mark } if its == height => mark,
             _ => None,
@@ -391,4 +408,26 @@ async fn delete_older(archive: &Archive, newest: Base) -> Result<(), StoreFailur
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_archive::MemoryStore;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn reading_back_in_pieces_finds_any_difference() {
+        let store = MemoryStore::default();
+        for length in [9, 16 << 20, (16 << 20) + 1] {
+            let bytes = vec![7; length];
+            let (short, long) = (bytes[1..].to_vec(), [&bytes[..], &[7]].concat());
+            for stored in [[&short[..], &[8]].concat(), short, long, bytes.clone()] {
+                let is_same = stored == bytes;
+                store.put("a", stored.into()).await.unwrap();
+                assert_eq!(reads_back(&store, "a".into(), &bytes).await.unwrap(), Some(is_same));
+            }
+            assert_eq!(reads_back(&store, "b".into(), &bytes).await.unwrap(), None);
+        }
+    }
 }
