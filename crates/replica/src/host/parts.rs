@@ -17,6 +17,9 @@ use tokio::runtime::Handle;
 
 use crate::Probes;
 
+/// Reads the imported balances. They are the whole network's, so only a replica that has no later state calls it.
+pub type OpeningFile = Arc<dyn Fn() -> Result<OpeningBalances, crate::Error> + Send + Sync>;
+
 /// All that a replica knows of the world.
 pub struct Parts<L> {
     /// The manifest.
@@ -24,7 +27,7 @@ pub struct Parts<L> {
     /// Which replica this is.
     pub id: ReplicaId,
     /// The opening balances, if the manifest's are imported.
-    pub opening: Option<OpeningBalances>,
+    pub opening: Option<OpeningFile>,
     /// Its bounds.
     pub limits: Limits,
     /// What signs its votes.

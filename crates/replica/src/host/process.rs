@@ -24,7 +24,7 @@ use tallyport_store::{Disk, FileDisk};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
-    Error, Honest, Limits, Parts, Probes,
+    Error, Honest, Limits, OpeningFile, Parts, Probes,
     backup::{Installer, Purpose},
     format,
     host::{marker_file::MarkerFile, monitor::Monitor},
@@ -125,7 +125,7 @@ pub struct Folder {
     pub id: ReplicaId,
     /// Its key.
     pub key: SecretKey,
-    opening: Option<OpeningBalances>,
+    opening: Option<OpeningFile>,
     /// Where its object store is, as [`open_store`] takes that.
     pub archive: String,
     monitor: String,
@@ -152,7 +152,11 @@ impl Folder {
             })?;
         let parse_opening = |text: &str| OpeningBalances::from_csv(text.as_bytes());
         let opening = match network.genesis().opening {
-            Opening::Imported { .. } => Some(load(&path.join(settings.opening), parse_opening)?),
+            Opening::Imported { .. } => {
+                let file = path.join(settings.opening);
+                fs::File::open(&file).map_err(|problem| bad_file(&file, problem))?;
+                Some(Arc::new(move || load(&file, parse_opening)) as OpeningFile)
+            }
             Opening::Generated { .. } => None,
         };
         let monitor = settings

@@ -26,7 +26,6 @@ use tallyport_archive::{
     Archive, Store,
     history::{Health, History, Wants},
 };
-use tallyport_protocol::OpeningBalances;
 use tallyport_store::{Disk, Log, Writer};
 
 pub(crate) use self::checkpoint::Saved;
@@ -37,7 +36,7 @@ use self::{
     recovery::{AMNESIA, Identity, Record, Recovered},
 };
 use crate::{
-    Error, MarkerStore,
+    Error, MarkerStore, OpeningFile,
     chain::{Chain, Finalized},
     consensus::engine::Journal,
     host::Host,
@@ -83,7 +82,7 @@ impl Storage {
         disk: Arc<dyn Disk>,
         marker: Option<Arc<dyn MarkerStore>>,
         store: Arc<dyn Store>,
-        opening: Option<OpeningBalances>,
+        opening: Option<OpeningFile>,
         rng: &mut impl CryptoRng,
     ) -> Result<Opened, Error> {
         let began = clock.elapsed();

@@ -23,13 +23,13 @@ use tallyport_archive::{
 use tallyport_ledger::Ledger;
 use tallyport_net::Clock;
 use tallyport_protocol::{
-    Block, Certificate, Certified, Digest, Domain, Header, Network, OpeningBalances, ReplicaId,
-    ShardId, decode, decode_first, decode_within, encode, format, with_encoding,
+    Block, Certificate, Certified, Digest, Domain, Header, Network, ReplicaId, ShardId, decode,
+    decode_first, decode_within, encode, format, with_encoding,
 };
 use tallyport_store::{Disk, Fingerprint, Log, LogConfig, Position, Replay, StoreError, Writer};
 
 use crate::{
-    Error, Limits,
+    Error, Limits, OpeningFile,
     chain::{Chain, Finalization, Finalized, Notarization, Proved, TermStart},
     consensus::engine::{Entries, Entry, format_1},
     host::chores::Aside,
@@ -286,7 +286,7 @@ impl Replayed {
 pub(crate) async fn replay(
     network: &Arc<Network>,
     me: ReplicaId,
-    opening: Option<OpeningBalances>,
+    opening: Option<OpeningFile>,
     limits: &Limits,
     (disk, sought): (&Arc<dyn Disk>, Option<Fingerprint>),
     history: &History,
@@ -307,7 +307,11 @@ pub(crate) async fn replay(
         None => match resumed.or(aftercare.term_start(network, me.shard, opening.as_ref(), rng)?) {
             Some(start) => Chain::begin_term(start),
             None => {
-                let ledger = Ledger::genesis(network.clone(), me.shard, opening.as_ref())?;
+                let ledger = Ledger::genesis(
+                    network.clone(),
+                    me.shard,
+                    opening.as_ref().map(|read| read()).transpose()?.as_ref(),
+                )?;
                 Chain::new(ledger, None)
             }
         },

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::CryptoRng;
 use tallyport_archive::history::History;
-use tallyport_protocol::{Certified, Network, OpeningBalances, ShardId, wire::CHUNK_BYTES};
+use tallyport_protocol::{Certified, Network, ShardId, wire::CHUNK_BYTES};
 use tallyport_store::Disk;
 
 use super::{
@@ -17,7 +17,7 @@ use super::{
     messages::{Ending, Message, Offer, Standing},
 };
 use crate::{
-    Error,
+    Error, OpeningFile,
     chain::{Chain, TermStart},
     messages::Envelope,
 };
@@ -39,7 +39,7 @@ impl Aftercare {
         &self,
         network: &Arc<Network>,
         shard: ShardId,
-        opening: Option<&OpeningBalances>,
+        opening: Option<&OpeningFile>,
         rng: &mut impl CryptoRng,
     ) -> Result<Option<TermStart>, Error> {
         let Some(bytes) = &self.handover else { return Ok(None) };

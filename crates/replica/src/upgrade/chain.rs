@@ -7,12 +7,11 @@ pub(crate) use tallyport_format_1::Block as OldBlock;
 use tallyport_format_1::Ledger as OldLedger;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Certificate, Certified, Digest, Header, Network, OpeningBalances, ShardId, decode_first,
-    decode_within,
+    Certificate, Certified, Digest, Header, Network, ShardId, decode_first, decode_within,
 };
 
 use crate::{
-    Error,
+    Error, OpeningFile,
     chain::{Proved, Unproved, prove},
     storage::recovery::BLOCK,
 };
@@ -29,9 +28,13 @@ impl OldChain {
     pub fn genesis(
         network: &Arc<Network>,
         shard: ShardId,
-        opening: Option<&OpeningBalances>,
+        opening: Option<&OpeningFile>,
     ) -> Result<Self, Error> {
-        let ledger = OldLedger::genesis(unamended(network), shard, opening)?;
+        let ledger = OldLedger::genesis(
+            unamended(network),
+            shard,
+            opening.map(|read| read()).transpose()?.as_ref(),
+        )?;
         Ok(Self { ledger, certificate: None, blocks: BTreeMap::new() })
     }
 

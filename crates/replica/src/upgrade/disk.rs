@@ -18,14 +18,13 @@ use rand::CryptoRng;
 use tallyport_archive::history::History;
 use tallyport_net::Clock;
 use tallyport_protocol::{
-    Certificate, Certified, Network, OpeningBalances, REPLICAS, ReplicaId, Vote, decode,
-    decode_within, encode,
+    Certificate, Certified, Network, REPLICAS, ReplicaId, Vote, decode, decode_within, encode,
 };
 use tallyport_store::{Disk, Log, Replay};
 
 use super::{OldChain, handover::Ending};
 use crate::{
-    Error, Limits,
+    Error, Limits, OpeningFile,
     consensus::engine::{self, Entries},
     storage::recovery::{self, Identity, OWN_ROOM_BYTES, Record, SNAPSHOT, log_config},
 };
@@ -176,7 +175,7 @@ impl LoggedVotes {
 pub(crate) async fn replay(
     network: &Arc<Network>,
     me: ReplicaId,
-    opening: Option<&OpeningBalances>,
+    opening: Option<&OpeningFile>,
     limits: &Limits,
     disk: &Arc<dyn Disk>,
     history: &History,

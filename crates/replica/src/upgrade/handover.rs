@@ -11,13 +11,13 @@ use bytes::Bytes;
 use rand::CryptoRng;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Certificate, Header, Network, OpeningBalances, ShardId, SignatureBatch, Vote, VoteKind, decode,
-    decode_first, encode, term,
+    Certificate, Header, Network, ShardId, SignatureBatch, Vote, VoteKind, decode, decode_first,
+    encode, term,
 };
 
 use super::{OldBlock, OldChain};
 use crate::{
-    Error,
+    Error, OpeningFile,
     chain::{TermStart, WORKING_DEPTH},
 };
 
@@ -111,13 +111,17 @@ impl Handover {
     pub fn begin_format_2(
         self,
         network: &Arc<Network>,
-        opening: Option<&OpeningBalances>,
+        opening: Option<&OpeningFile>,
     ) -> Result<TermStart, Error> {
         let (Self { ending: Ending { last, .. }, base, blocks }, view) =
             (self, term::first_view(0));
         // A replica with an empty disk starts from this format's genesis, and needs no snapshot to follow block 1.
         if last.height == 0 {
-            let ledger = Ledger::genesis(network.clone(), last.shard, opening)?;
+            let ledger = Ledger::genesis(
+                network.clone(),
+                last.shard,
+                opening.map(|read| read()).transpose()?.as_ref(),
+            )?;
             return Ok(TermStart { view, ledger, unproved: Vec::new() });
         }
         let mut chain = base.map_or_else(|| OldChain::genesis(network, last.shard, opening), Ok)?;

@@ -39,7 +39,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use tallyport_archive::{Archive, Store, history::History};
 use tallyport_net::{Event, Events, Links, Peer};
-use tallyport_protocol::{Certified, FAULTS, OpeningBalances, REPLICAS, decode};
+use tallyport_protocol::{Certified, FAULTS, REPLICAS, decode};
 use tallyport_store::Disk;
 
 pub(crate) use self::{
@@ -53,7 +53,7 @@ use self::{
     voting::Voting,
 };
 use crate::{
-    Error, MarkerStore, Signer,
+    Error, MarkerStore, OpeningFile, Signer,
     consensus::engine::Journal,
     host::{Host, chores::yield_now},
     messages::{PeerMessage, Post},
@@ -76,7 +76,7 @@ pub(crate) struct Loan<'a, L> {
     pub disk: &'a Arc<dyn Disk>,
     pub marker: &'a Option<Arc<dyn MarkerStore>>,
     pub store: &'a Arc<dyn Store>,
-    pub opening: Option<&'a OpeningBalances>,
+    pub opening: Option<&'a OpeningFile>,
     /// `None` for a replica that must not vote.
     pub signer: Option<&'a Arc<dyn Signer>>,
     pub seed: [u8; 32],

@@ -15,12 +15,12 @@ use bytes::Bytes;
 use rand::CryptoRng;
 use tallyport_archive::Archive;
 use tallyport_net::Clock;
-use tallyport_protocol::{Certified, OpeningBalances, ReplicaId, format};
+use tallyport_protocol::{Certified, ReplicaId, format};
 use tallyport_store::Disk;
 
 use super::{Backup, replaying::AnyChain};
 use crate::{
-    Error, Limits,
+    Error, Limits, OpeningFile,
     storage::recovery::{self, AMNESIA, IDENTITY, Identity, OWN_ROOM_BYTES, SNAPSHOT},
     upgrade::disk::{self as old, DUE, HANDOVER},
 };
@@ -37,7 +37,7 @@ pub enum Purpose {
 /// A stopped replica's parts.
 pub struct Installer {
     pub(crate) me: ReplicaId,
-    pub(crate) opening: Option<OpeningBalances>,
+    pub(crate) opening: Option<OpeningFile>,
     pub(crate) limits: Limits,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) archive: Archive,
