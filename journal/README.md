@@ -89,8 +89,10 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [A resume is an amendment with fresh keys](a-resume-is-an-amendment.md) | In force |
 | [A program follows only what a shard has executed, and is told before it needs to know](following-amendments.md) | In force |
 | [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force |
+| [Each side dates a transfer by its own entry, and the auditor by its submitter's](the-end-of-the-day.md) | In force |
 | [A rekey proves itself, and travels like an amendment](a-rekey-proves-itself.md) | In force |
 | [A return's evidence is unsigned, and a credit has no digest](evidence-beside-a-return.md) | In force |
+| [In ISO 20022, a transaction's own time and id are its key](iso-20022.md) | In force |
 | [A notice is an entry of a second series, and an expiry is the ledger's own request](a-notice-is-an-entry.md) | In force |
 
 ### The ledger
@@ -416,5 +418,6 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [Drills, colluders and sweeps of the simulator, after the archive was added](runs/after-the-archive.md) | Record |
 | [Runs on separate machines, from pooled clients](runs/separate-machines.md) | Record |
 | [Runs at full size on one machine, from `a73090f` to `f7c1861`](runs/measurements.md) | Record |
+| [Whole runs of the planted bugs](runs/planted-bugs.md) | Record |
 | [A rehearsal of four sites on one machine](runs/rehearsing-four-sites.md) | Record |
 | [Runs of the first complete version, the baseline](runs/baseline.md) | Record |

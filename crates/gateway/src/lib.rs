@@ -39,6 +39,7 @@ pub mod webhook;
 #[doc(hidden)]
 pub mod entries;
 
+pub use api::Iban;
 pub use error::Error;
 pub use gateway::{Gateway, Limits, Settings};
 pub use metrics::Metrics;

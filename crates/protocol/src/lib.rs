@@ -74,6 +74,7 @@ pub mod term;
 pub mod threads;
 pub mod trial;
 mod tuning;
+pub mod typical;
 pub mod wire;
 mod work;
 

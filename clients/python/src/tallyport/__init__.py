@@ -15,6 +15,7 @@ from .errors import (
     TallyportError,
     Unavailable,
 )
+from .ibans import iban
 from .keys import dated_key, new_key
 from .lapse import Lapse, verify_lapse
 from .network import Network
@@ -29,6 +30,7 @@ from .outcomes import (
     Reserved,
     Unknown,
 )
+from .periods import AccountList, DatedBalance, ListedAccount, PeriodStatement, Position, Positions
 from .receipt import Receipt, verify_receipt
 from .requests import AccountChange, Change, Purpose, Reason, Transfer
 from .reservations import Notice, Reservation
@@ -39,12 +41,14 @@ __all__ = [
     "Absence",
     "Account",
     "AccountChange",
+    "AccountList",
     "AwaitingSignatures",
     "Change",
     "Client",
     "Committed",
     "Consent",
     "Credit",
+    "DatedBalance",
     "Delivery",
     "Entry",
     "Event",
@@ -52,9 +56,13 @@ __all__ = [
     "InvalidReceipt",
     "InvalidWebhook",
     "Lapse",
+    "ListedAccount",
     "Network",
     "Notice",
     "Outcome",
+    "PeriodStatement",
+    "Position",
+    "Positions",
     "Progress",
     "Proposal",
     "Purpose",
@@ -70,6 +78,7 @@ __all__ = [
     "Unknown",
     "WebhookStatus",
     "dated_key",
+    "iban",
     "new_key",
     "verify_absence",
     "verify_credit",

@@ -10,6 +10,7 @@ mod feed;
 mod fresh;
 mod guard;
 mod input;
+mod iso20022;
 mod names;
 mod operations;
 mod positions;
@@ -52,6 +53,7 @@ pub use self::{
     batch::BatchPlaces,
     entry::{Entry, Fields},
     input::read_up_to,
+    iso20022::Iban,
     operations::Readiness,
     problem::{Kind, Problem},
     reservations::Notice,
@@ -92,6 +94,8 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(requests::create_transfer))
         .routes(routes!(batch::create_transfers))
         .routes(routes!(returns::create_return))
+        .routes(routes!(iso20022::send_message))
+        .routes(routes!(iso20022::statement::export_camt053))
         .routes(routes!(requests::get_transfer))
         .routes(routes!(requests::change_account))
         .routes(routes!(requests::get_account_change))
