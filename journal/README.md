@@ -416,6 +416,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [On one machine, in turn with `1a76bef`](runs/one-machine.md) | Record |
 | [Towards a million transfers a second](runs/a-million-a-second.md) | Record |
 | [Drills, colluders and sweeps of the simulator, after the archive was added](runs/after-the-archive.md) | Record |
+| [The commands and routes, timed on small and large inputs, and the memory for an account](runs/every-command.md) | Record |
 | [Runs on separate machines, from pooled clients](runs/separate-machines.md) | Record |
 | [Runs at full size on one machine, from `a73090f` to `f7c1861`](runs/measurements.md) | Record |
 | [Whole runs of the planted bugs](runs/planted-bugs.md) | Record |

@@ -35,6 +35,7 @@ The convention says to disable an endpoint after a 410 or days of failure, and t
 
 ## What is left
 
+- The rate of delivery, and its cost to a busy gateway, were not measured.
 - Nothing tells a receiver which events a resume has undone.
 - A cooperative has one URL at each gateway, and no filter by type.
 - The step back after a resume reads old entries. If the archive has lost one of those, the webhook stops with an error until the operator names a cursor.
