@@ -82,7 +82,7 @@ impl Briefing {
 impl Consensus {
     pub fn on_want_slice_proofs(&mut self, post: &Post, peer: u8, view: u64, now: Duration) {
         let Briefing { latest, whole_until } = &mut self.briefing;
-        whole_until[usize::from(peer)] = now + WHOLE_FOR;
+        whole_until[usize::from(peer)] = now + crate::x("whole").map_or(WHOLE_FOR, Duration::from_secs_f32);
         if let Some(brief) = latest.as_mut().filter(|brief| brief.view == view)
             && mem::take(&mut brief.may_ask[usize::from(peer)])
         {

@@ -110,7 +110,7 @@ impl Pressure {
     /// spend what it has on timeouts.
     fn called_for(&self, usual: Duration) -> Duration {
         let excess = self.round_trip.latest().saturating_sub(self.best_round_trip + usual);
-        self.interval.mul_f32((excess.div_duration_f32(usual) / 2.0).min(HIGHEST_JUMP))
+        self.interval.mul_f32((excess.div_duration_f32(usual) / 2.0).min(crate::x("jump").unwrap_or(HIGHEST_JUMP)))
     }
 
     /// The wish, one step nearer to that at which the queueing is about as usual. It drains whenever

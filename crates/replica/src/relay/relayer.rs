@@ -301,7 +301,7 @@ impl Relay {
     pub fn take_due_slices(&mut self, tip: &Header, now: Duration) -> bool {
         let Relayer { tags, owed_by, .. } = &mut self.relayer;
         let taggers: u8 = (0..REPLICAS).map(|it| u8::from(tags[it].0 == tip.view) << it).sum();
-        let wanted = QUORUM.min(REPLICAS.saturating_sub(tip.absent.count_ones() as usize));
+        let wanted = (if crate::x("all").is_some() { REPLICAS } else { QUORUM }).min(REPLICAS.saturating_sub(tip.absent.count_ones() as usize));
         let lacks_tags = taggers != 0 && ((taggers & !tip.absent).count_ones() as usize) < wanted;
         owed_by.take_if(|by| !lacks_tags || *by <= now).is_some()
     }
