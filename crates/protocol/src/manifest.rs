@@ -126,6 +126,9 @@ const _: () = assert!(
 const STANDING_VOTE_MS: u32 = 1_500;
 
 impl Rules {
+    /// The most to which a plan or a council may raise [`Self::stream_weight`].
+    pub const MAX_STREAM_WEIGHT: u32 = 1 << 20;
+
     /// Rules that suit a network of this size.
     pub fn new(shards: u16, accounts_per_cooperative: u32) -> Self {
         Self {
@@ -173,7 +176,7 @@ pub struct Timing {
     /// Only a manifest of format 1 has it. It has no effect, but is part of that manifest's fingerprint.
     #[serde(default, skip_serializing_if = "is_default")]
     pub least_legs_per_s: Option<u32>,
-    /// The longest usual round trip between two machines. Senders aim this much ahead.
+    /// The usual round trip between sites. Senders aim this much ahead.
     #[serde(default, skip_serializing_if = "is_default")]
     pub round_trip_ms: u32,
     /// Where votes go.
