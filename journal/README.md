@@ -87,7 +87,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [One history has blocks of two formats](one-history-in-two-formats.md) | In force |
 | [A council gives a proposal up by fencing every shard](giving-up-a-proposal.md) | In force |
 | [A resume is an amendment with fresh keys](a-resume-is-an-amendment.md) | In force |
-| [A program follows only what a shard has executed, and is told before it needs to know](following-amendments.md) | In force |
+| [A program follows only what a shard has executed, and is told before it needs to know](following-amendments.md) | In force, but for [who is told](faults-cost-cpu.md) |
 | [The ledger enforces returns and reservations, and little else of a payment](what-a-payment-needs-of-the-ledger.md) | In force |
 | [Each side dates a transfer by its own entry, and the auditor by its submitter's](the-end-of-the-day.md) | In force |
 | [A rekey proves itself, and travels like an amendment](a-rekey-proves-itself.md) | In force |
@@ -127,6 +127,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [A busy shard's loop gets three workers, and a cooperative's share is a rate](a-giants-shard.md) | In force |
 | [A snapshot is read from the live table, and mended from what was overwritten](snapshots-beside-the-loop.md) | In force |
 | [A sender of false signatures is remembered, so that it cannot spoil every batch](liars-on-a-full-machine.md) | In force |
+| [Under amendments and liars, the tail came from wasted CPU](faults-cost-cpu.md) | In force |
 | [A shard makes a block in every slot, and bears each block's fixed cost](the-fixed-cost.md) | In force, but for [quiet shards](blocks-on-demand.md) |
 | [Simplex is one synchronous state machine of ours](an-engine-of-our-own.md) | In force |
 | [A shard with little work makes its blocks on demand](blocks-on-demand.md) | In force |
@@ -379,7 +380,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T19. The test of lies about time waited for liars that were on the bench](bug-t19-benched-liars.md) | Fixed |
 | [T20. A shard whose blocks stayed slow stalled after every pulse](bug-t20-forgotten-overtime.md) | Fixed |
 | [T21. One replica gave up on a view, and the others waited for it in vain](bug-t21-giving-up-alone.md) | Fixed |
-| [T22. At 50,000 a second under liars, some runs refuse over 0.01%](bug-t22-refusals-under-liars.md) | Open |
+| [T22. At 50,000 a second under liars, some runs refuse over 0.01%](bug-t22-refusals-under-liars.md) | Fixed |
 | [T23. A surge of payments to one merchant took over 4.72 s at a steady speed](bug-t23-one-merchants-tail.md) | Fixed |
 | [T24. Keys of a wrong date waited for that date](bug-t24-keys-of-a-wrong-date.md) | Fixed |
 | [T25. At 50,000 a second among colluders and restarts, some transfers took over 10 s](bug-t25-colluders-and-restarts.md) | Fixed |

@@ -23,7 +23,6 @@ use tallyport::{
     local::LocalNetwork,
     ports::Ports,
 };
-use tallyport_known_issue::known_issue;
 use tallyport_lab::{
     evidence::Evidence,
     faults::{Harm, TOLERATED},
@@ -107,7 +106,6 @@ fn committed_share(report: &Value) -> f64 {
 
 #[test]
 #[ignore = "it needs a release build, and 32 idle cores"]
-#[known_issue(T22)]
 fn a_full_load_among_liars_fails_under_one_transfer_in_ten_thousand() {
     for seed in 9_801..=9_803 {
         let size = "--shards 40 --cooperatives 400 --accounts-per-cooperative 50000";
