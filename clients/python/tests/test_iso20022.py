@@ -248,6 +248,7 @@ def test_xml_that_is_malformed_huge_deep_or_has_entities_changes_nothing(
         (with_id(b"&e9;", f'<!ENTITY e0 "ha">{laughs}'), "DOCTYPE"),
         (with_id(b"<a>" * 30_000 + b"</a>" * 30_000), "nested more than 16"),
         (with_id(b"<a" + b"".join(b' a%d=""' % n for n in range(20_000)) + b"/>"), "attributes"),
+        (with_id(b'<a xmlns="%s"/>' % (b"n" * 257)), "namespace has more than 256"),
         (sound.ljust(256 * 1024 + 1), "over 262144 bytes"),
         (pacs008(*[one] * 101), "AM18"),
         (sound.replace(b"001.08", b"001.02"), "no pacs.008.001.08"),

@@ -20,6 +20,9 @@ const MAX_ATTRIBUTES: usize = 8;
 /// A message's namespace is this and its name, such as `pacs.008.001.08`.
 const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:";
 
+/// Every element's is compared with the document's, so a long one would cost the square of a message's size.
+const MAX_NAMESPACE_BYTES: usize = 256;
+
 const SCHEMA_INSTANCE: Namespace = Namespace("http://www.w3.org/2001/XMLSchema-instance");
 
 type Error = Box<dyn std::error::Error + Send + Sync>;
@@ -118,6 +121,9 @@ fn open(
 ) -> Result<Element, Error> {
     let (namespace, name) = resolver.resolve_element(tag.name());
     let namespace = Option::<Namespace>::try_from(namespace)?.map_or("", Namespace::into_inner);
+    if namespace.len() > MAX_NAMESPACE_BYTES {
+        Err(format!("a namespace has more than {MAX_NAMESPACE_BYTES} bytes"))?;
+    }
     let is_own = document.get_or_insert_with(|| namespace.to_owned()) == namespace;
     let name = format!("{}{}", if is_own { "" } else { "foreign:" }, name.into_inner());
     let mut element = Element { name, ..Element::default() };
