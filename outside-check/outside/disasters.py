@@ -120,6 +120,10 @@ def lose_seven_disks(nemesis):
     shutil.rmtree(lost[0].data)
     lost[0].image.rename(lost[0].data)
 
+    # The callers of the second burst are waiting when the shard comes back.
+    nemesis.wait(
+        max(0, nemesis.plan["start"] + cluster.scenario.burst_every + 2 - time.monotonic())
+    )
     for replica in lost:
         cluster.start(replica)
     for gateway in own_gateways:
