@@ -93,7 +93,9 @@ class Dev:
         self.folder = folder
         self.dir = folder / "tallyport-dev"
         if flags is None:
-            flags = f"--shards 2 --cooperatives 4 --gateways 2 --port {free_ports(14)}"
+            flags = (
+                f"--shards 2 --cooperatives 4 --currency EUR --gateways 2 --port {free_ports(14)}"
+            )
         self._process = start(folder, f"dev {flags}")
         self.network = Network.load(self.dir / "network.toml")
 

@@ -15,6 +15,7 @@ from .errors import (
     TallyportError,
     Unavailable,
 )
+from .ibans import iban
 from .keys import dated_key, new_key
 from .lapse import Lapse, verify_lapse
 from .network import Network
@@ -77,6 +78,7 @@ __all__ = [
     "Unknown",
     "WebhookStatus",
     "dated_key",
+    "iban",
     "new_key",
     "verify_absence",
     "verify_credit",
