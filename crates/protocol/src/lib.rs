@@ -73,6 +73,7 @@ pub mod term;
 pub mod threads;
 pub mod trial;
 mod tuning;
+pub mod typical;
 pub mod wire;
 mod work;
 
