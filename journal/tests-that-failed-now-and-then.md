@@ -83,3 +83,9 @@ On an idle machine the steps after the switch can take less than that. The test 
 
 `a_file_that_cannot_be_finished_*` kills a shard during a download, and expects the file to be cut short. In one whole run the file was complete.
 A gateway copies entries to its disk in the background, so the test passed only while the copier was behind. Its gateway now keeps no copies, and is restarted before the download.
+
+## A minute that ended during a stall
+
+`a_lapse_is_proved_in_time_*` stalls a payroll for 9 s, and in one run it ended as `expired`. A minute had ended during the stall, and its attempts expire with it.
+A payroll has three tries, and begins at the oldest minute for which a shard could still hold money. By the code, this test's vote deadline of 120 s makes that two minutes ago, which leaves one try.
+The test now begins in the first half of a minute. The payroll is unchanged, so with such a deadline it may still need a second run.

@@ -9,7 +9,7 @@ The runner used to build the code once for each bug, and so was never run whole 
 | Runner | Time | Disk |
 |---|---|---|
 | Three workers, each with incremental builds in its own folder. It was stopped after two bugs, and not committed | 90 and 94 s for those two | 13 GB |
-| **One build, in which a changed function has each of its bodies** | 27.5 minutes for 174 bugs | 5 GB |
+| **One build, in which a changed function has each of its bodies** | 27.5 minutes for 174 bugs | 7 GB |
 
 That build took 266 s. The tests then took 793 s, which is the time of one model check without its bug. The 11 bugs that had builds of their own took the last 10 minutes.
 
@@ -23,6 +23,8 @@ That build took 266 s. The tests then took 793 s, which is the time of one model
 | `flood-takes-every-turn` | The simulated floods pass with the bug. The likely reason is that a cooperative's share of a block also protects its neighbours | A new test of a leader's choice |
 | `old-rekey-counts`, `stolen-key-still-signs` | Their tests' names lacked the module, so no test ran | The full names |
 | `accept-stale-read` | Its line had changed | The new line |
+
+Each of the five was then caught in a smaller run. `bulky-strangers-stay` had failed its test by a closed connection on a starved machine, so it was run again on `49183646`.
 
 ## 88 bugs on `436e145`
 

@@ -5,13 +5,14 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tallyport_client::unix_ms;
 use tallyport_protocol::{PROMISE, ShardId};
 
 use super::{
     caller::{Caller, payment},
     keys::{proved, uuid},
 };
-use crate::harness::Scratch;
+use crate::harness::{Scratch, eventually};
 
 /// Home starts nothing for a shard that is silent, and here takes a minute to give it up.
 fn patient_network() -> Scratch {
@@ -67,6 +68,8 @@ fn a_body_that_has_waited_behind_a_lapse_is_told_that_it_was_not_sent() {
 fn a_lapse_is_proved_in_time_is_no_outcome_and_leaves_the_key_to_pay_once() {
     let scratch = patient_network();
     let _dev = scratch.dev("");
+    // With this vote deadline a payroll spends two of its three tries on past minutes, and the third expires with its own.
+    eventually("half of the minute is left", || unix_ms() % 60_000 < 28_000);
     let (caller, replicas) = (Caller::spending(&scratch, 2), scratch.replicas());
     let before = scratch.balance("1:1").0;
     ShardId(1).replicas().for_each(|id| replicas.pause(id).unwrap());
