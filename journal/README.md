@@ -193,6 +193,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [A gateway takes batches, and HTTP/2 calls that each go where their token says](batches-and-http2.md) | In force, but for [where calls run](a-lane-for-each-thread.md) |
 | [A busy gateway keeps each request on its caller's thread](a-lane-for-each-thread.md) | In force |
 | [A quiet gateway can work in about two passes a block](two-passes-a-block.md) | In force |
+| [A gateway's patience follows its shard's real block interval](patience-follows-the-beat.md) | In force |
 | [Cooperatives that share a gateway share only its door](a-gateway-of-several.md) | In force |
 | [The gateway keeps its requests in fjall, since redb and SQLite need help too](keeping-fjall.md) | In force |
 | [A client that is short of CPU asks again less often, and reads answers first](a-client-that-falls-behind.md) | In force |
@@ -389,6 +390,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T31. A request that waits for room can take over 10 s](bug-t31-late-lapses.md) | Open |
 | [H30. A half-signed proposal blocks the resume of every shard](bug-h30-half-signed-when-all-is-lost.md) | Open |
 | [T32. Changes of seat in quick succession stop a shard's streams](bug-t32-seats-in-a-row.md) | Open |
+| [T33. Gateways and replicas that share too little CPU take over 10 s](bug-t33-too-many-gateways.md) | Open |
 | [T34. After a resume, a gateway shunned all seven replicas for ten seconds](bug-t34-shunned-after-a-resume.md) | Fixed |
 | [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
 

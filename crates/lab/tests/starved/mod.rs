@@ -221,3 +221,17 @@ fn a_gateway_that_is_starved_for_14_s_answers_or_refuses_every_call_in_time() {
     hold(&run.gateways, &sched_getaffinity(None).unwrap());
     run.assert_in_time(|_| true);
 }
+
+#[test]
+#[known_issue(T33)]
+fn gateways_and_replicas_that_share_too_little_cpu_answer_or_refuse_every_call_in_time() {
+    let size = "--shards 4 --cooperatives 40 --accounts-per-cooperative 2000";
+    let load = "--workload clearing --rate 6000 --seconds 10";
+    let run = Run::start(tempfile::tempdir().unwrap(), &format!("{size} {load}"));
+    hold(&run.replicas, &cores().0);
+    hold(&run.gateways, &cores().0);
+    run.until(16);
+    hold(&run.replicas, &cores().1);
+    hold(&run.gateways, &cores().1);
+    run.assert_in_time(|_| true);
+}
