@@ -60,7 +60,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [Streams are hash chains, and a slice repeats all that is unacknowledged](streams-as-hash-chains.md) | In force |
 | [A stream is repeated to a random replica once its oldest batch is overdue](streams-among-liars.md) | In force |
 | [A shard with nothing to send acknowledges messages unasked](acknowledging-unasked.md) | In force |
-| [A stream's window is a second of what its receiver has acknowledged, and its last place goes in turn](a-window-of-one-second.md) | In force |
+| [A stream's window is a second of what its receiver has acknowledged, and its last place goes in turn](a-window-of-one-second.md) | In force, but for [borrowing](a-giant-at-a-distance.md) |
 | [A window fades by the time since its last acknowledgement, however rare those are](one-merchants-margin.md) | In force |
 
 ### Format 2
@@ -125,6 +125,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [Shards on one machine take turns, since a block mostly waited for a core](waiting-for-a-core.md) | In force |
 | [All seven replicas execute a block at once, to raise one shard's ceiling](one-shards-ceiling.md) | In force |
 | [A busy shard's loop gets three workers, and a cooperative's share is a rate](a-giants-shard.md) | In force |
+| [A stream's window borrows from its neighbours, and a distant shard stays on its timetable](a-giant-at-a-distance.md) | In force |
 | [A snapshot is read from the live table, and mended from what was overwritten](snapshots-beside-the-loop.md) | In force |
 | [A sender of false signatures is remembered, so that it cannot spoil every batch](liars-on-a-full-machine.md) | In force |
 | [Under amendments and liars, the tail came from wasted CPU](faults-cost-cpu.md) | In force |
@@ -194,6 +195,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [A gateway takes batches, and HTTP/2 calls that each go where their token says](batches-and-http2.md) | In force, but for [where calls run](a-lane-for-each-thread.md) |
 | [A busy gateway keeps each request on its caller's thread](a-lane-for-each-thread.md) | In force |
 | [A quiet gateway can work in about two passes a block](two-passes-a-block.md) | In force |
+| [A gateway's patience follows its shard's real block interval](patience-follows-the-beat.md) | In force |
 | [Cooperatives that share a gateway share only its door](a-gateway-of-several.md) | In force |
 | [The gateway keeps its requests in fjall, since redb and SQLite need help too](keeping-fjall.md) | In force |
 | [A client that is short of CPU asks again less often, and reads answers first](a-client-that-falls-behind.md) | In force |
@@ -390,6 +392,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T31. A request that waits for room can take over 10 s](bug-t31-late-lapses.md) | Open |
 | [H30. A half-signed proposal blocks the resume of every shard](bug-h30-half-signed-when-all-is-lost.md) | Open |
 | [T32. Changes of seat in quick succession stop a shard's streams](bug-t32-seats-in-a-row.md) | Open |
+| [T33. Gateways and replicas that share too little CPU take over 10 s](bug-t33-too-many-gateways.md) | Open |
 | [T34. After a resume, a gateway shunned all seven replicas for ten seconds](bug-t34-shunned-after-a-resume.md) | Fixed |
 | [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
 
@@ -414,9 +417,11 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [What the fixes cost, in turn with `a315713`](runs/what-the-fixes-cost.md) | Record |
 | [A machine for each replica](runs/a-machine-for-each-replica.md) | Record |
 | [Through 400 gateways, in turn with `1a76bef`](runs/four-hundred-gateways.md) | Record |
+| [The second target, on separate machines](runs/the-second-target.md) | Record |
 | [On one machine, in turn with `1a76bef`](runs/one-machine.md) | Record |
 | [Towards a million transfers a second](runs/a-million-a-second.md) | Record |
 | [Drills, colluders and sweeps of the simulator, after the archive was added](runs/after-the-archive.md) | Record |
+| [The commands and routes, timed on small and large inputs, and the memory for an account](runs/every-command.md) | Record |
 | [Runs on separate machines, from pooled clients](runs/separate-machines.md) | Record |
 | [Runs at full size on one machine, from `a73090f` to `f7c1861`](runs/measurements.md) | Record |
 | [Whole runs of the planted bugs](runs/planted-bugs.md) | Record |
