@@ -413,6 +413,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [The figures and known issues of the first release](runs/the-first-release.md) | Record |
 | [The promises, checked from outside, commit by commit](runs/the-outside-check.md) | Record |
 | [Sweeps of the simulator on format 2, with lapses and amendments](runs/sweeps-of-format-2.md) | Record |
+| [Five thousand seeds with amendments](runs/five-thousand-seeds.md) | Record |
 | [Sweeps with the new engine, changes of seat, returns and reservations](runs/sweeps-with-seats.md) | Record |
 | [What the fixes cost, in turn with `a315713`](runs/what-the-fixes-cost.md) | Record |
 | [A machine for each replica](runs/a-machine-for-each-replica.md) | Record |

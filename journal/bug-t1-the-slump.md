@@ -1,6 +1,6 @@
 # T1: when CPU falls in a surge, repeats and lookups choke the shard
 
-**Status.** Open. The collapse is gone. Replicas now know [when they are starved](#starved-replicas). Beside 100 busy loops the longest waits are now [11 to 22 s](#slump-side-by-side), where they were 17 to 23 s, and far fewer transfers are late.
+**Status.** Open. The collapse is gone. Replicas now know [when they are starved](#starved-replicas). Beside 100 busy loops the longest waits are now [11 to 22 s](#slump-side-by-side), where they were 17 to 23 s, and far fewer transfers are late. [One later run](runs/the-outside-check.md#every-scenario-with-the-new-engine), with lapses and on a busy machine, took 30.7 s and had 12,568 late waits.
 
 **How it showed.** 400 clients offered 45,000 transfers a second to 28 replicas, which then fell from four cores to one. Transfers waited 15 to 38 s.
 

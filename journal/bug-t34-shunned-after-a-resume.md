@@ -18,3 +18,5 @@ Here the resume outlasted the scenario's second burst, so calls were waiting whe
 
 Only the second was built. The answer is refused as before, and a liar could already earn the short time by naming an unknown epoch.
 `replicas_whose_tip_had_only_retired_signers_are_soon_heard_again` failed before the change.
+
+The scenario now always has callers waiting. Side by side on seeds 9605 and 9606, the longest waits of any call were 11.1 and 9.3 s before the change, and 2.2 and 1.4 s after it.

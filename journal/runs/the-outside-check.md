@@ -2,6 +2,103 @@
 
 [promise-list.md](../../docs/promise-list.md) numbers the promises, and [outside-check](../../outside-check/README.md) is the recorder and the judge that check them today.
 
+## Every scenario with the new engine
+
+All 71 scenarios ran on new seeds, in 132 runs. 106 held, 1 was void, and 25 broke a promise. **None lost a transfer, paid twice or gave a wrong answer.**
+Every scenario but `slump` held at least once. Up to eight runs went at once, on a shared machine of 32 cores whose load average was 30 to 1,200.
+
+| Broken runs | Cause |
+|---|---|
+| `resume`, A 9605, twice | [T34](../bug-t34-shunned-after-a-resume.md), which B fixes |
+| `slump`, the second of A 9603 | [T1](../bug-t1-the-slump.md), and worse than before: 12,568 waits took 10 to 30.7 s. The whole surge was sent in time, which some earlier runs did not manage |
+| The first of 9500 to 9504, and 9570 | They ran at the lowest priority by mistake, beside a load average of 800 |
+| The first of 9593 to 9597, 9602 to 9604, 9706 to 9708, and B 9606 | Other work starved the machine for minutes, at load averages of 500 to 1,200 |
+| The first of 9600 | One wait of 10.3 s, while gateways said that they were short of CPU |
+| The second of 9706 to 9708 | Waits of 10.2 to 11.8 s. The three networks ran side by side, and the waits that were read all began 23 to 26 s in, with load averages of 260 to 280 at the end. That points to the machine, but was not proved, and they were not run again |
+
+The starved runs' P21 and P97 are reservations for an hour, whose callers were stopped before they could end them. Their amounts add up to exactly what was held.
+Their P28 is payrolls that exited 3. Their P7, where it was read, is requests that were not yet decided when their callers stopped asking.
+
+The check became stricter in two places. P16 now judges returns and reservations, and payers try to return their payees' credits.
+For P60, `resume` runs `archive resume` once more after the amendment and starts those replicas, which must make no block. Callers are now also waiting when that shard comes back.
+`--quick` then passed 8 times in 10. The other two broke P4, by waits of up to 11.9 s, during that starvation.
+
+Each run below has its build, its seed, its longest wait, and any promise that it broke. A is a release build of `c33d91dd`, and B one of `57e58797`.
+
+| Scenario | Runs |
+|---|---|
+| `amend-outages` | A 9633: 2.0 s; B 9716: 2.5 s |
+| `amendments` | A 9622: 0.9 s |
+| `batches` | A 9621: 2.4 s; B 9702: 1.3 s |
+| `blackout` | A 9644: 2.1 s; B 9717: 1.9 s |
+| `calm` | A 9584: 0.6 s |
+| `clocks` | A 9501: 10.8 s, **P4 P5 P9**; A 9580: 1.1 s; A 9501: 0.5 s |
+| `colluders` | A 9637: 2.7 s; B 9704: 1.3 s |
+| `crowd` | A 9615: 1.5 s |
+| `crowd-outages` | A 9616: 2.0 s; B 9712: 2.2 s |
+| `cuts` | A 9596: 30.5 s, **P4 P5 P11**; A 9596: 2.6 s |
+| `disks` | A 9648: 0.5 s |
+| `distance` | A 9508: 3.2 s; A 9589: 0.6 s |
+| `distant-hiders` | A 9591: 1.1 s |
+| `droppers` | A 9642: 1.6 s |
+| `far` | A 9590: 5.5 s |
+| `far-droppers` | A 9592: 6.2 s; B 9715: 5.7 s |
+| `first-starts` | A 9608: 3.9 s |
+| `floods` | A 9619: 0.2 s; B 9711: 0.2 s |
+| `forged-grants` | A 9618: 0.8 s |
+| `full-disks` | A 9609: 3.3 s |
+| `full-gateways` | A 9610: 1.4 s; B 9722: 1.2 s |
+| `full-no-store` | A 9612: 0.4 s |
+| `gateway-crashes` | A 9614: 1.3 s; B 9706: 36.1 s, **P4 P5 P11**; B 9706: 7.0 s, **P11** |
+| `handover` | A 9646: 1.3 s |
+| `hiders` | A 9641: 1.6 s; B 9714: 0.9 s |
+| `hung-disks` | A 9611: 2.4 s |
+| `id-pile` | A 9620: 0.6 s |
+| `in-turn` | A 9598: 5.6 s |
+| `in-turn-busy` | A 9599: 8.1 s |
+| `in-turn-hanging` | A 9601: 8.2 s |
+| `in-turn-liar` | A 9640: 0.5 s |
+| `in-turn-power` | A 9600: 10.3 s, **P4**; A 9600: 1.0 s |
+| `kills` | A 9624: 0.5 s |
+| `lapses` | A 9604: 17.4 s, **P4 P5**; A 9604: 6.3 s; B 9701: 5.4 s |
+| `lapses-liars` | A 9634: 6.3 s; B 9705: 5.7 s |
+| `liar-and-disks` | A 9639: 0.4 s |
+| `liars` | A 9638: 0.8 s; B 9713: 0.7 s |
+| `light` | A 9649: 0.3 s |
+| `long-cut` | A 9593: 0.6 s, **P5**; A 9593: 3.0 s |
+| `long-cut-traces` | A 9594: 28.7 s, **P4 P5 P11**; A 9594: 1.8 s |
+| `long-outage` | A 9595: 34.5 s, **P4 P5 P11**; A 9595: 1.8 s |
+| `lost-objects` | A 9613: 0.5 s |
+| `many-clocks` | A 9502: 6.0 s, **P7 P9**; A 9581: 0.6 s; A 9502: 1.1 s; B 9720: 3.2 s |
+| `mayhem` | A 9636: 2.9 s; B 9703: 2.8 s |
+| `overload` | A 9602: 30.7 s, **P4 P5 P7 P11**; A 9602: 7.5 s; B 9700: 7.5 s, void; B 9700: 8.5 s |
+| `partitions` | A 9500: 8.8 s, **P7 P9**; A 9585: 4.8 s; A 9500: 1.9 s; B 9723: 3.2 s |
+| `pauses` | A 9625: 0.5 s |
+| `payroll-doubt` | A 9506: 0.4 s; A 9587: 0.2 s |
+| `payroll-minute` | A 9507: 0.3 s; A 9588: 0.8 s |
+| `payroll-outages` | A 9505: 1.9 s; A 9586: 3.7 s; B 9719: 2.1 s |
+| `payrolls` | A 9504: 55.7 s, **P4 P5 P9 P11**; A 9583: 0.1 s; A 9504: 0.3 s |
+| `power` | A 9643: 2.8 s |
+| `python-client` | A 9617: 0.8 s; B 9710: 2.1 s |
+| `quiet` | A 9645: 1.7 s |
+| `quorum` | A 9647: 1.2 s |
+| `receipts` | A 9623: 0.3 s |
+| `reservations` | A 9631: 2.4 s; B 9707: 75.0 s, **P4 P5 P7 P11 P21 P28 P97**; B 9707: 11.8 s, **P4 P11** |
+| `reserve-liars` | A 9632: 1.2 s |
+| `resume` | A 9570: 2.6 s, **P5**; A 9605: 11.1 s, **P4 P11**; A 9605: 11.1 s, **P4 P11**; A 9606: 1.2 s; B 9605: 0.2 s; B 9606: 58.1 s, **P4 P5 P7 P9 P11**; B 9607: 1.1 s; B 9605: 2.2 s; B 9606: 1.2 s; B 9606: 1.5 s |
+| `seats` | A 9629: 2.8 s |
+| `seats-liars` | A 9630: 3.1 s; B 9708: 72.6 s, **P4 P5 P11 P21 P97 P101**; B 9708: 10.2 s, **P4** |
+| `shared-date` | A 9503: 13.1 s, **P4 P9**; A 9582: 1.4 s; A 9503: 0.4 s |
+| `short` | A 9650: 0.4 s |
+| `slump` | A 9603: 73.8 s, **P4 P5 P7 P11**; A 9603: 30.7 s, **P4 P11** |
+| `starved` | A 9606: 4.2 s |
+| `starved-liars` | A 9607: 6.1 s; B 9721: 3.5 s |
+| `store` | A 9597: 23.4 s, **P4 P9 P11**; A 9597: 1.1 s; B 9724: 0.8 s |
+| `three-old-disks` | A 9635: 0.8 s; B 9718: 0.5 s |
+| `upgrade` | A 9627: 5.0 s |
+| `upgrade-amend` | A 9628: 4.4 s; B 9709: 3.6 s |
+| `upgrade-large` | A 9626: 4.3 s |
+
 ## Checked with the new engine, returns and reservations
 
 The consensus engine and the slices had been rewritten. The check gained rules for P94 to P102, 35 doctorings and four scenarios, written from the documents and `/openapi.json` without reading the product's code.
