@@ -108,7 +108,7 @@ def test_the_first_releases_java_program_reads_a_statement_after_the_changelogs_
 ) -> None:
     *java, _ = programs["java"].result()
     source = first_release(tmp_path) / "generated/programs/Pay.java"
-    edit(source, r"(getStatement\(.*)\)", r"\1, null)")
+    edit(source, r"(getStatement\(.*)\)", r"\1, null, null)")
     check_program(dev, [*java, source], release / "java", reads_statement=True)
 
 
