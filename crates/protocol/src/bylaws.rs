@@ -10,7 +10,7 @@ use crate::{
 /// The longest address or site that an amendment can give.
 const MAX_PLACE_BYTES: usize = 255;
 
-/// The part of a [`Directory`](crate::Directory) that format 1 did not have.
+/// The part of a [`Directory`] that format 1 did not have.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bylaws {
     /// Who signs the next amendment. A network without a charter has none until it is amended.
