@@ -408,6 +408,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | Entry | Status |
 |---|---|
 | [Programs of the first release, against this one](runs/programs-of-the-first-release.md) | Record |
+| [The main job, in turn with `02298fda` and `8a362eb`](runs/the-main-job.md) | Record |
 | [Cost and faults in format 2, in turn with `02298fda`](runs/cost-and-faults-in-format-2.md) | Record |
 | [The main job in format 2, in turn with `02298fda`](runs/the-main-job-in-format-2.md) | Record |
 | [The figures and known issues of the first release](runs/the-first-release.md) | Record |
