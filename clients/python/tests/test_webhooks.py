@@ -388,6 +388,32 @@ def test_a_secret_is_replaced_and_the_past_replayed_without_a_restart(
         verify_webhook(calls[0].body, calls[0].headers, old)
 
 
+def test_a_webhook_that_is_removed_and_set_again_keeps_its_place(
+    bank: Bank, receiver: Receiver
+) -> None:
+    bank.webhook(f"set {receiver.url} --batch 1000")
+    bank.make_entries(4)
+    latest = bank.client.progress().latest
+    bank.await_entries(lambda it: it.delivered == it.latest >= max(latest, 4))
+    bank.before = bank.client.webhook().entries.delivered - 2
+    receiver.replies = iter(lambda: status(503), None)
+    secret = bank.webhook(f"set {receiver.url} --after-entry {bank.before}")["secret"]
+    bank.await_entries(lambda it: it.delivered == bank.before and it.error)
+    assert [bank.webhook("remove")["removed"] for _ in range(2)] == [True, False]
+    eventually("it is removed", lambda: has_no_webhook(bank.client))
+    receiver.replies = iter([])
+    bank.webhook(f"set {receiver.url}again")
+    bank.await_delivery(2)
+    assert_whole(bank, [it for it in receiver.calls if it.path == "/again"], secret)
+
+    settings = bank.dev.dir / "gateways/3/webhook.toml"
+    settings.write_text("url = ")
+    assert "is not known" in bank.webhook(f"set {receiver.url}", exits=2)["error"]
+    settings.unlink()
+    assert "is not known" in bank.webhook(f"set {receiver.url}", exits=2)["error"]
+    bank.webhook(f"set {receiver.url} --after-entry 0 --after-notice 0")
+
+
 def test_only_a_receiver_with_a_trusted_certificate_gets_anything(
     bank: Bank, receiver: Receiver, tmp_path: Path
 ) -> None:

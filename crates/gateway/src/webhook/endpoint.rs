@@ -4,7 +4,7 @@ use std::{
     fs,
     io::{self, ErrorKind},
     net::IpAddr,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use borsh::BorshSerialize;
@@ -58,12 +58,26 @@ impl Endpoint {
     /// Its file in a gateway's folder.
     pub const FILE: &str = "webhook.toml";
 
+    /// What that file is called while the webhook is removed. A cursor counts only beside its [`Start`].
+    pub const REMOVED_FILE: &str = "webhook.removed";
+
     /// The most that `batch` can be.
     pub const MAX_BATCH: usize = 1_000;
 
     /// The one in a gateway's folder, if there is any. It has not been [checked](Self::check).
     pub fn read(folder: &Path) -> Result<Option<Self>, Error> {
-        let path = folder.join(Self::FILE);
+        Self::read_file(folder.join(Self::FILE))
+    }
+
+    /// The one that was set last, even if it has been removed since.
+    pub fn read_last(folder: &Path) -> Result<Option<Self>, Error> {
+        match Self::read(folder)? {
+            None => Self::read_file(folder.join(Self::REMOVED_FILE)),
+            present => Ok(present),
+        }
+    }
+
+    fn read_file(path: PathBuf) -> Result<Option<Self>, Error> {
         // The whole error would quote the file, whose URL may have a password.
         let parse =
             |text: String| toml::from_str(&text).map_err(|it| io::Error::other(it.message()));

@@ -1,10 +1,14 @@
 //! One attempt to hand a message to the receiver.
 
-use std::{error::Error, iter, time::Duration};
+use std::{
+    error::Error,
+    iter,
+    time::{Duration, SystemTime},
+};
 
 use reqwest::{
     Response, Url,
-    header::{CONTENT_TYPE, RETRY_AFTER},
+    header::{CONTENT_TYPE, DATE, HeaderMap, RETRY_AFTER},
 };
 use tokio::time::timeout;
 
@@ -47,7 +51,8 @@ impl Receiver {
             .body(body.clone());
         let unanswered = |error| Failure { why: describe(error), retry_after: Duration::ZERO };
         let response = request.send().await.map_err(unanswered)?;
-        let (status, retry_after) = (response.status(), retry_after(&response).unwrap_or_default());
+        let (status, retry_after) =
+            (response.status(), retry_after(response.headers()).unwrap_or_default());
         _ = timeout(BODY_TIME, discard(response)).await;
         match status.is_success() {
             true => Ok(()),
@@ -56,9 +61,17 @@ impl Receiver {
     }
 }
 
-fn retry_after(response: &Response) -> Option<Duration> {
-    let seconds = response.headers().get(RETRY_AFTER)?.to_str().ok()?.parse().ok()?;
-    Some(Duration::from_secs(seconds).min(LONGEST_RETRY_AFTER))
+/// It is seconds or a date. A date counts from the answer's own, since the receiver's clock may differ.
+fn retry_after(headers: &HeaderMap) -> Option<Duration> {
+    let text = |name| headers.get(name)?.to_str().ok();
+    let date = |name| httpdate::parse_http_date(text(name)?).ok();
+    let pause = match text(RETRY_AFTER)?.parse() {
+        Ok(seconds) => Duration::from_secs(seconds),
+        Err(_) => {
+            date(RETRY_AFTER)?.duration_since(date(DATE).unwrap_or_else(SystemTime::now)).ok()?
+        }
+    };
+    Some(pause.min(LONGEST_RETRY_AFTER))
 }
 
 async fn discard(mut response: Response) {
@@ -75,4 +88,31 @@ pub fn describe(error: reqwest::Error) -> String {
     let error = error.without_url();
     let causes = iter::successors(Some(&error as &dyn Error), |&it| it.source());
     Vec::from_iter(causes.map(ToString::to_string)).join(": ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pause_s(asked: &str, date: &str) -> Option<u64> {
+        let headers = [(RETRY_AFTER, asked), (DATE, date)];
+        let headers = HeaderMap::from_iter(headers.map(|(name, it)| (name, it.parse().unwrap())));
+        retry_after(&headers).map(|it| it.as_secs())
+    }
+
+    #[test]
+    fn a_retry_after_is_seconds_or_a_date_by_the_receivers_clock() {
+        for (asked, expected) in [
+            ("60", Some(60)),
+            ("Fri, 01 Jan 2021 09:01:00 GMT", Some(60)),
+            ("Friday, 01-Jan-21 09:01:00 GMT", Some(60)),
+            ("Fri Jan  1 09:01:00 2021", Some(60)),
+            ("Sat, 02 Jan 2021 09:00:00 GMT", Some(300)),
+            ("Fri, 01 Jan 2021 08:00:00 GMT", None),
+            ("soon", None),
+        ] {
+            assert_eq!(pause_s(asked, "Fri, 01 Jan 2021 09:00:00 GMT"), expected, "{asked}");
+        }
+        assert_eq!(pause_s("Fri, 01 Jan 2100 00:00:00 GMT", ""), Some(300));
+    }
 }

@@ -31,7 +31,7 @@ pub enum Command {
         #[arg(long)]
         finish: bool,
     },
-    /// Stop posting. The secret is kept
+    /// Stop posting. The secret and the cursors are kept
     Remove(Gateway),
 }
 
@@ -89,7 +89,12 @@ impl Gateway {
 fn set(args: SetArgs) -> Result<Answer> {
     let SetArgs { url, gateway, batch, after_entry, after_notice, ca, plain_http } = args;
     let (network, folder) = gateway.open()?;
-    let earlier = Endpoint::read(&folder).ok().flatten().unwrap_or_default();
+    let earlier = match after_entry.and(after_notice) {
+        Some(_) => Endpoint::default(),
+        None => earlier_endpoint(&folder).context(
+            "where the webhook stood is not known, so give both --after-entry and --after-notice",
+        )?,
+    };
     let start = |cursor| Start::after(cursor, network.network());
     let entries = after_entry.map_or(earlier.entries, start);
     let notices = after_notice.map_or(earlier.notices, start);
@@ -101,6 +106,8 @@ fn set(args: SetArgs) -> Result<Answer> {
     let secrets = if has_secret { Secrets::read(&folder)? } else { Secrets::generate() };
     let secret = save_secrets(&folder, &secrets)?;
     write(&folder.join(Endpoint::FILE), &toml::to_string(&endpoint)?)?;
+    // If it stays, the present file overrules it.
+    _ = fs::remove_file(folder.join(Endpoint::REMOVED_FILE));
     let (id, url) = (gateway.cooperative, endpoint.url);
     let text = format!(
         "The gateway of cooperative {id} posts to {url}, and needs no restart.\nSecret: {secret}"
@@ -110,6 +117,18 @@ fn set(args: SetArgs) -> Result<Answer> {
         text,
         json!({ "cooperative": id, "url": url, "secret": secret }),
     ))
+}
+
+/// It has the starts from which the gateway's cursors count.
+fn earlier_endpoint(folder: &Path) -> Result<Endpoint> {
+    let earlier = Endpoint::read_last(folder)?;
+    let has_cursor = |stream| folder.join(format!("data/webhook-{stream}")).exists();
+    ensure!(
+        earlier.is_some() || !(has_cursor("entries") || has_cursor("notices")),
+        "it has delivered before, and its {} is gone",
+        Endpoint::FILE
+    );
+    Ok(earlier.unwrap_or_default())
 }
 
 fn rotate(folder: &Path, finish: bool) -> Result<Answer> {
@@ -135,8 +154,8 @@ fn rotate(folder: &Path, finish: bool) -> Result<Answer> {
 
 fn remove(folder: &Path) -> Result<Answer> {
     let path = folder.join(Endpoint::FILE);
-    let (text, removed) = match fs::remove_file(&path).and_then(|()| durable::sync_folder_of(&path))
-    {
+    let set_aside = fs::rename(&path, folder.join(Endpoint::REMOVED_FILE));
+    let (text, removed) = match set_aside.and_then(|()| durable::sync_folder_of(&path)) {
         Ok(()) => ("The webhook is removed.", true),
         Err(error) if error.kind() == ErrorKind::NotFound => ("There was no webhook.", false),
         Err(error) => return Err(error).context(format!("cannot remove {}", path.display())),
