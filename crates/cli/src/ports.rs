@@ -2,15 +2,15 @@
 
 use std::{
     fs,
-    io::{self, ErrorKind},
-    net::{Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket},
+    io::ErrorKind,
+    net::{Ipv4Addr, SocketAddr, UdpSocket},
     ops::Range,
 };
 
 use anyhow::{Context, Result, bail};
 use rand::seq::IteratorRandom;
+use tallyport_net::tcp::Port;
 use tallyport_protocol::{Network, Replica};
-use tokio::net::TcpSocket;
 
 /// Ports are reserved in blocks of this many.
 const BLOCK_PORTS: u16 = 32;
@@ -56,7 +56,7 @@ impl Ports {
         let blocks = (first..end).step_by(BLOCK_PORTS.into());
         let claims = blocks.map(|port| UdpSocket::bind(address(port)).ok());
         let ports = Self { first, _claims: claims.collect::<Option<_>>()? };
-        (first..end).all(|port| probe(address(port)).is_ok()).then_some(ports)
+        (first..end).all(|port| Port::check(&address(port).to_string()).is_ok()).then_some(ports)
     }
 
     /// The lowest of them.
@@ -80,7 +80,7 @@ pub fn check(network: &Network) -> Result<()> {
 pub(crate) fn check_some<'a>(replicas: impl IntoIterator<Item = &'a Replica>) -> Result<()> {
     for replica in replicas {
         let (id, address) = (replica.id, &replica.address);
-        match address.to_socket_addrs().and_then(|found| found.take(1).try_for_each(probe)) {
+        match Port::check(address) {
             Err(error) if error.kind() == ErrorKind::AddrInUse => {
                 bail!("the port of replica {id}, {address}, is in use")
             }
@@ -88,11 +88,4 @@ pub(crate) fn check_some<'a>(replicas: impl IntoIterator<Item = &'a Replica>) ->
         }
     }
     Ok(())
-}
-
-/// Binds as a listener would, but never listens, so the probe itself is in nobody's way.
-fn probe(address: SocketAddr) -> io::Result<()> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)
 }

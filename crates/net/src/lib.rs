@@ -6,6 +6,7 @@
 
 mod clock;
 mod credentials;
+pub mod names;
 mod setbacks;
 pub mod tcp;
 

@@ -8,11 +8,24 @@ use std::{
 };
 
 use borsh::BorshSerialize;
-use reqwest::{Certificate, Url, redirect};
+use reqwest::{Certificate, Url, dns, redirect};
 use serde::{Deserialize, Serialize};
+use tallyport_net::names;
 use tallyport_protocol::Network;
 
 use super::{Stream, now_ms};
+
+/// The library's own lookups would take the threads with which the gateway writes its files.
+struct Names;
+
+impl dns::Resolve for Names {
+    fn resolve(&self, name: dns::Name) -> dns::Resolving {
+        let address = format!("{}:0", name.as_str());
+        Box::pin(
+            async move { Ok(Box::new(names::resolve(&address).await?.into_iter()) as dns::Addrs) },
+        )
+    }
+}
 use crate::Error;
 
 /// A cooperative's receiver of webhooks.
@@ -120,7 +133,7 @@ impl Endpoint {
             None => client,
         };
         // A call that times out takes its connection with it, which over HTTP/2 it would not.
-        let client = client.http1_only().user_agent("Tallyport").build();
+        let client = client.dns_resolver(Names).http1_only().user_agent("Tallyport").build();
         Ok((url, client.map_err(super::post::describe)?))
     }
 }

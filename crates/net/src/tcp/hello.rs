@@ -52,8 +52,10 @@ impl Incompatible {
 
 /// Exchanges hellos with a replica, which needs no key, and returns the round trip.
 pub async fn probe(network: &Network, replica: ReplicaId) -> io::Result<Duration> {
+    let entry = network.replica(replica).ok_or_else(|| refused("no such replica"))?;
+    // There is no second dial, so a slow name must not use up the time of this one.
+    crate::names::resolve(&entry.address).await?;
     let exchange = async {
-        let entry = network.replica(replica).ok_or_else(|| refused("no such replica"))?;
         let mut stream = socket::dial(entry).await?;
         let began = Instant::now();
         stream.write_all(&ours(network)).await?;

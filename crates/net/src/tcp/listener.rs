@@ -8,13 +8,13 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use rustix::io::Errno;
 use tokio::{
-    net::{TcpListener, TcpStream},
+    net::TcpStream,
     task::{AbortHandle, JoinSet},
     time::{sleep, timeout},
 };
 
 use super::{
-    Endpoint, clients,
+    Endpoint, Port, clients,
     connection::Connection,
     grants::{self, Grantors},
     limits::{MAX_STRANGERS, OPENING_TIMEOUT},
@@ -30,7 +30,7 @@ type Client = (Box<Connection>, Grantors);
 
 /// A replica's port.
 pub struct Listener {
-    socket: TcpListener,
+    socket: Port,
     endpoint: Arc<Endpoint>,
     accepted: u64,
     /// The running greetings, in order of arrival.
@@ -40,7 +40,7 @@ pub struct Listener {
 }
 
 impl Listener {
-    pub fn new(socket: TcpListener, endpoint: Arc<Endpoint>) -> Self {
+    pub fn new(socket: Port, endpoint: Arc<Endpoint>) -> Self {
         let (greetings, clients) = (JoinSet::new(), JoinSet::new());
         Self { socket, endpoint, accepted: 0, strangers: BTreeMap::new(), greetings, clients }
     }
@@ -56,7 +56,7 @@ impl Listener {
                     self.admit(outcome);
                 },
                 accepted = self.socket.accept() => match accepted {
-                    Ok((stream, _)) => self.meet(stream),
+                    Ok(stream) => self.meet(stream),
                     Err(error) => self.recover(&error).await,
                 },
             }

@@ -36,6 +36,7 @@ mod link;
 mod listener;
 mod news;
 mod outbox;
+mod port;
 mod rate_limit;
 mod records;
 mod socket;
@@ -62,6 +63,7 @@ pub use self::{
     hello::{Incompatible, probe},
     limits::MAX_CLIENTS_PER_GRANTOR,
     news::ask_for_news,
+    port::Port,
 };
 use crate::{ClientId, Credentials, Events, Links, Peer, Setbacks};
 
@@ -88,7 +90,7 @@ pub async fn listen(
 ) -> Result<(TcpLinks, Events), ListenError> {
     let public = key.public();
     let entry = network.last_entry_of(&public).ok_or(ListenError::UnknownKey(public))?;
-    let socket = socket::bind(&entry.address)
+    let socket = Port::open(&entry.address)
         .await
         .map_err(|cause| ListenError::Bind { address: entry.address.clone(), cause })?;
     let role = Role::Replica(entry.id);

@@ -21,7 +21,7 @@ use tokio::{
 use super::{
     handshake::Identity, hello, inbox::Allowance, limits::OPENING_TIMEOUT, refused, socket,
 };
-use crate::Event;
+use crate::{Event, names};
 
 /// No replica can have this key, since anyone can sign with it.
 pub const NOBODY: PublicKey = PublicKey([0; 32]);
@@ -54,6 +54,8 @@ pub async fn run(identity: &Identity, mut errands: mpsc::Receiver<Errand>, allow
 
 /// Asks a replica for later amendments, which needs no key. The answer has not been checked.
 pub async fn ask_for_news(network: &Network, replica: &Replica) -> io::Result<Option<Enactment>> {
+    // There is no second dial, so a slow name must not use up the time of this one.
+    names::resolve(&replica.address).await?;
     timeout(OPENING_TIMEOUT, exchange(network, Errand::Ask(replica.clone()), &mut 0)).await?
 }
 

@@ -2,16 +2,19 @@
 
 use std::{io, net::SocketAddr, os::fd::BorrowedFd, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tallyport_protocol::{Network, Replica};
 use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream, lookup_host},
+    net::TcpStream,
     time::{sleep, timeout},
 };
 
-/// Room for every replica of a large network to dial at once.
-const BACKLOG: u32 = 4096;
+use crate::names;
+
+/// How long one of a name's addresses has to answer, before the next is tried beside it.
+const NEXT_ADDRESS: Duration = Duration::from_millis(100);
 
 /// How often a client tries afresh, beside a connection that gets no answer. A round trip is on top.
 const FRESH_TRY: Duration = Duration::from_millis(150);
@@ -28,37 +31,32 @@ const RARE_PROBE_AFTER: Duration = Duration::from_secs(120);
 /// TCP's own backoff would keep it silent for minutes after a partition has healed.
 const DEAD_AFTER: Duration = Duration::from_secs(5);
 
-/// Listens on the first of the name's addresses that belongs to this machine.
-pub async fn bind(address: &str) -> io::Result<TcpListener> {
-    for candidate in lookup_host(address).await? {
-        match bind_to(candidate) {
-            Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {}
-            result => return result,
+/// Connects to a replica's address. The caller sets the deadline, which its name's lookup outlives.
+pub async fn dial(entry: &Replica) -> io::Result<TcpStream> {
+    connect(&names::resolve(&entry.address).await?).await
+}
+
+/// Tries each address beside those before it, and takes the first that answers, as in RFC 8305.
+async fn connect(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let (mut untried, mut tries) = (addresses.iter(), FuturesUnordered::new());
+    loop {
+        tries.extend(untried.next().map(TcpStream::connect));
+        let patience = if untried.len() == 0 { Duration::MAX } else { NEXT_ADDRESS };
+        match timeout(patience, tries.next()).await {
+            Ok(Some(Ok(stream))) => return tune(&stream).map(|()| stream),
+            Ok(Some(Err(error))) if tries.is_empty() && untried.len() == 0 => return Err(error),
+            Ok(None) => return Err(io::ErrorKind::AddrNotAvailable.into()),
+            _ => {}
         }
     }
-    Err(io::ErrorKind::AddrNotAvailable.into())
-}
-
-fn bind_to(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    // A restarted replica must not wait for its old connections to leave TIME_WAIT.
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
-}
-
-/// Connects to a replica's address.
-pub async fn dial(entry: &Replica) -> io::Result<TcpStream> {
-    let stream = TcpStream::connect(&entry.address).await?;
-    tune(&stream).map(|()| stream)
 }
 
 /// The same, for a client. TCP repeats its first packet only after a second or two, and a replica whose
 /// machine has just come back does not wait so long to hear from its gateways.
 pub async fn dial_eagerly(network: &Network, entry: &Replica) -> io::Result<TcpStream> {
-    let addresses = Vec::from_iter(lookup_host(&entry.address).await?);
+    let addresses = names::resolve(&entry.address).await?;
     let period = FRESH_TRY + Duration::from_millis(network.timing().round_trip_ms.into());
-    let connect = || TcpStream::connect(&addresses[..]);
+    let connect = || connect(&addresses);
     let afresh = async {
         sleep(period).await;
         loop {
@@ -67,12 +65,11 @@ pub async fn dial_eagerly(network: &Network, entry: &Replica) -> io::Result<TcpS
             }
         }
     };
-    let stream = tokio::select! {
+    tokio::select! {
         biased;
         connected = connect() => connected,
         connected = afresh => connected,
-    }?;
-    tune(&stream).map(|()| stream)
+    }
 }
 
 /// Makes a connection send at once, and close soon after the other machine falls silent.

@@ -8,6 +8,7 @@ mod floods;
 mod grants;
 mod hello;
 mod impostor;
+mod names;
 mod redialling;
 mod replicas;
 mod silence;

@@ -36,10 +36,10 @@ use prometheus_client::{
     registry::Registry,
 };
 use tallyport_archive::history::Health;
-use tallyport_net::CoreTimes;
+use tallyport_net::{CoreTimes, tcp::Port};
 use tallyport_protocol::{Program, ReplicaId, Work};
 use tokio::{
-    net::{TcpListener, TcpStream},
+    net::TcpStream,
     time::{sleep, timeout},
 };
 
@@ -75,15 +75,15 @@ impl Monitor {
     /// Serves for ever. A replica that cannot be monitored still has its duty to its shard, so a
     /// port that is taken is only a warning.
     pub async fn run(self, address: String) {
-        let listener = match TcpListener::bind(&address).await {
-            Ok(listener) => listener,
+        let port = match Port::open(&address).await {
+            Ok(port) => port,
             Err(error) => return tracing::warn!(address, %error, "cannot serve metrics"),
         };
         tracing::info!(address, "serving metrics");
-        let accepted = stream::repeat(()).then(|()| listener.accept());
+        let accepted = stream::unfold(port, async |mut port| Some((port.accept().await, port)));
         let served = accepted.for_each_concurrent(CONNECTIONS, |accepted| async {
             match accepted {
-                Ok((stream, _)) => _ = timeout(CONNECTION_TIMEOUT, self.serve(stream)).await,
+                Ok(stream) => _ = timeout(CONNECTION_TIMEOUT, self.serve(stream)).await,
                 Err(_) => sleep(ACCEPT_PAUSE).await,
             }
         });

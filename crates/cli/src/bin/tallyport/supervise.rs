@@ -8,7 +8,7 @@ use tallyport::{
     deploy::{Setback, Supervisor},
     folder::NetworkFolder,
 };
-use tokio::net::lookup_host;
+use tallyport_net::names;
 
 use crate::{
     answer::{Answer, Format, Verdict, warn},
@@ -62,6 +62,6 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
 /// Debian's installer gives a machine's own name the address 127.0.1.1.
 async fn is_secretly_loopback(host: &str) -> bool {
     let is_plain = host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
-    let first = async || lookup_host((host, 0)).await.ok()?.next();
-    !is_plain && first().await.is_some_and(|it| it.ip().is_loopback())
+    let addresses = names::resolve(&format!("{host}:0")).await;
+    !is_plain && addresses.is_ok_and(|all| all.iter().all(|it| it.ip().is_loopback()))
 }
