@@ -12,9 +12,14 @@ const CODES: &str = "AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD
     SCR SDG SEK SGD SHP SLE SOS SRD SSP STN SVC SYP SZL THB TJS TMT TND TOP TRY TTD TWD TZS UAH UGX \
     USD UYU UZS VES VND VUV WST XAF XCD XCG XOF XPF YER ZAR ZMW ZWG";
 
-/// What countries write in place of a code, besides the block of Unicode that has `€` and `₹`.
-const SIGNS: &str = "$ £ ¥ ￥ ฿ ৳ A$ AU$ C$ CA$ HK$ MX$ N$ NT$ NZ$ R$ RD$ S$ US$ GH₵ kr kr. zł Kč Ft \
-    lei лв. грн грн. руб. Fr. SFr. TL R Rs Rs. Rp RM KSh TSh USh CFA FCFA S/ S/. Bs Bs. Q 元 円";
+/// What countries write in place of a code, and the codes that it can stand for.
+const SIGNS: &str = "€=EUR £=GBP,EGP,FKP,GIP,SHP,SSP,SYP,LBP ¥,￥=JPY,CNY 円=JPY 元=CNY,TWD ฿=THB ৳=BDT \
+    $=USD,ARS,AUD,BBD,BMD,BND,BSD,BZD,CAD,CLP,COP,CUP,CVE,DOP,FJD,GYD,HKD,JMD,KYD,LRD,MXN,NAD,NZD,SBD,SGD,SRD,TTD,TWD,UYU,WST,XCD \
+    A$,AU$=AUD C$=CAD,NIO CA$=CAD HK$=HKD MX$=MXN N$=NAD NT$=TWD NZ$=NZD R$=BRL RD$=DOP S$=SGD US$=USD \
+    ₵,GH₵=GHS kr,kr.=DKK,ISK,NOK,SEK zł=PLN Kč=CZK Ft=HUF lei=RON,MDL лв.=BGN ₴,грн,грн.=UAH ₽=RUB \
+    руб.=RUB,BYN Fr.,SFr.=CHF ₺,TL=TRY R=ZAR ₹=INR ₨,Rs,Rs.=INR,LKR,MUR,NPR,PKR,SCR Rp=IDR RM=MYR KSh=KES \
+    TSh=TZS USh=UGX CFA,FCFA=XAF,XOF S/,S/.=PEN Bs,Bs.=BOB,VES Q=GTQ ₡=CRC ₦=NGN ₩=KRW,KPW ₪=ILS ₫=VND \
+    ₭=LAK ₮=MNT ₱=PHP ₲=PYG ₸=KZT ₼=AZN ₾=GEL";
 
 /// A cell's figures, and the currency before or after them, which is empty if there is none.
 pub fn split(text: &str) -> (&str, &str) {
@@ -38,7 +43,18 @@ fn trim(text: &str) -> &str {
 }
 
 fn is_currency(text: &str) -> bool {
-    matches!(text.parse(), Ok('₠'..='\u{20cf}'))
-        || SIGNS.split(' ').any(|sign| sign.eq_ignore_ascii_case(text))
+    codes_of_sign(text).is_some()
         || (text.len() == 3 && !text.contains(' ') && CODES.contains(&text.to_ascii_uppercase()))
+}
+
+/// Whether a sign or a code can stand for the currency that has `code`.
+pub fn can_mean(text: &str, code: &str) -> bool {
+    text.eq_ignore_ascii_case(code)
+        || codes_of_sign(text).is_some_and(|codes| codes.split(',').any(|it| it == code))
+}
+
+fn codes_of_sign(text: &str) -> Option<&'static str> {
+    let mut entries = SIGNS.split(' ').filter_map(|entry| entry.split_once('='));
+    let has_it = |signs: &str| signs.split(',').any(|sign| sign.eq_ignore_ascii_case(text));
+    entries.find(|(signs, _)| has_it(signs)).map(|(_, codes)| codes)
 }

@@ -17,8 +17,8 @@ const MAX_TITLE_LINES: usize = 100;
 const MAX_ROLES: usize = 64;
 
 /// The names of columns that say what kind of money a line is.
-const KINDS: [&str; 9] =
-    ["ccy", "sign", "direction", "debit credit", "credit debit", "dr cr", "cr dr", "d c", "c d"];
+const KINDS: [&str; 8] =
+    ["sign", "direction", "debit credit", "credit debit", "dr cr", "cr dr", "d c", "c d"];
 
 /// What a column is for.
 #[derive(Clone, Copy)]
@@ -27,6 +27,8 @@ pub enum Role {
     Checked(&'static Checked),
     /// It can be ignored while every line has the same in it.
     Kind,
+    /// It can be ignored while every line has the network's currency in it.
+    Currency,
 }
 
 pub struct Heading {
@@ -120,7 +122,7 @@ impl Heading {
         for (place, name) in self.names.iter().enumerate() {
             let rival = match self.roles.get(&place) {
                 Some(&Role::Read(own)) => (self.place(own) != Some(place)).then_some(own),
-                _ => layout.amount.filter(|own| words(name).split(' ').any(|it| it == *own)),
+                _ => layout.amount.filter(|own| letters(name).contains(own)),
             };
             if let Some(own) = rival {
                 let cause =
@@ -148,18 +150,18 @@ fn role(name: &str, layout: &Layout) -> Option<Role> {
     if let Some(own) = read.find(|own| name.eq_ignore_ascii_case(own)) {
         return Some(Role::Read(own));
     }
-    let name = words(name);
-    let has = |word: &str| name.split(' ').any(|it| it == word);
-    if let Some(checked) = layout.checked.iter().find(|checked| checked.names.contains(&&*name)) {
+    let name = letters(name);
+    let is_among = |names: &[&str]| names.iter().any(|it| letters(it) == name);
+    if let Some(checked) = layout.checked.iter().find(|checked| is_among(checked.names)) {
         Some(Role::Checked(checked))
+    } else if name == "ccy" || name.contains("currency") {
+        layout.amount.and(Some(Role::Currency))
     } else {
-        (layout.amount.is_some() && (KINDS.contains(&&*name) || has("currency")))
-            .then_some(Role::Kind)
+        layout.amount.and(is_among(&KINDS).then_some(Role::Kind))
     }
 }
 
-/// A name's words in lower case, with one space between them and no figures.
-fn words(name: &str) -> String {
-    let words = name.split(|letter: char| !letter.is_alphabetic()).filter(|it| !it.is_empty());
-    Vec::from_iter(words).join(" ").to_lowercase()
+/// A name's letters in lower case, so that it makes no difference how its words are joined.
+fn letters(name: &str) -> String {
+    name.chars().filter(|it| it.is_alphabetic()).flat_map(char::to_lowercase).collect()
 }

@@ -86,6 +86,9 @@ pub struct Flags {
     /// Refuse the file unless it has this many payments or accounts
     #[arg(long, value_name = "N")]
     pub expect_count: Option<usize>,
+    /// The code of the network's currency, if it has named one.
+    #[arg(skip)]
+    pub currency: Option<String>,
 }
 
 /// The bytes of a file, or of standard input if the path is `-`.

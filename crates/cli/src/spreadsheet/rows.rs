@@ -8,6 +8,7 @@ use tallyport_protocol::{AccountId, Amount};
 use super::{
     Fault, Layout, Reading, SAVE_AS_CSV,
     cells::{self, Broken, Cell, MAX_COLUMNS},
+    currency,
     faults::shown,
     heading::{Heading, Role},
     values,
@@ -120,6 +121,7 @@ impl<'a> Row<'a, '_> {
                     self.refuse(Fault::of(text, &cause, checked.way_on));
                 }
                 Role::Kind => self.check_kind(place, text, kinds),
+                Role::Currency => self.check_currency(place, text, kinds),
                 Role::Read(own) if Some(*own) == self.reading.layout.amount => {
                     self.read_amount(place, kinds);
                 }
@@ -136,7 +138,22 @@ impl<'a> Row<'a, '_> {
             let cause = format!("under {name} differs from the {} above it", shown(first));
             let way_on = "A network has one currency, and every amount counts the same way. Keep \
                           only the lines that are meant for it, and mark them all alike.";
-            self.refuse(Fault::of(text, &cause, way_on));
+            self.reading.suspicions.add(self.number, Fault::of(text, &cause, way_on));
+        }
+    }
+
+    /// Until a network names its currency, lines can be compared only with each other.
+    fn check_currency(&mut self, place: usize, text: &str, kinds: &mut BTreeMap<usize, String>) {
+        match &self.reading.flags.currency {
+            None => self.check_kind(place, text, kinds),
+            Some(code) if text.is_empty() || currency::can_mean(text, code) => {}
+            Some(code) => {
+                let name = shown(&self.heading.names[place]);
+                let cause = format!("under {name} is not the network's currency, {code}");
+                let way_on = "Nothing is converted. Keep only the lines that are in the network's \
+                              currency, and mark them with its code or its sign, or not at all.";
+                self.reading.suspicions.add(self.number, Fault::of(text, &cause, way_on));
+            }
         }
     }
 
@@ -144,19 +161,18 @@ impl<'a> Row<'a, '_> {
         let cell = &self.cells[place];
         match values::amount(&cell.text, self.reading.flags.units.unwrap_or_default()) {
             Ok((amount, currency)) => {
-                if !currency.is_empty() {
-                    self.check_kind(place, currency, kinds);
-                }
+                self.check_currency(place, currency, kinds);
                 self.reading.total += u128::from(amount.0);
                 self.amount = Some(amount);
             }
             Err(fault) => self.refuse(fault),
         }
-        // In a column that is checked, the rest of an amount would be refused.
+        // A column that is checked refuses the rest of an amount, unless that passes for a zero.
         let is_checked = matches!(self.heading.roles.get(&(place + 1)), Some(Role::Checked(_)));
         if let Some(next) = self.cells.get(place + 1)
             && self.heading.separator == ','
-            && !(cell.is_quoted || is_checked)
+            && !cell.is_quoted
+            && (!is_checked || next.text.starts_with("00"))
             && values::is_one_amount(&cell.text, next.raw.trim_end())
         {
             let text = format!("{},{}", cell.text, next.text);
@@ -182,7 +198,7 @@ impl<'a> Row<'a, '_> {
                 false
             }
             Some(Role::Read(own)) => Some(*own) != layout.amount,
-            Some(Role::Checked(_) | Role::Kind) => last.text.is_empty(),
+            Some(Role::Checked(_) | Role::Kind | Role::Currency) => last.text.is_empty(),
             _ => false,
         };
         let cause = "it has no line end, so the file may be cut short inside its last line";

@@ -280,3 +280,56 @@ proptest! {
         _ = open(format!("account,balance\n0:1,{rows}"), &flags);
     }
 }
+
+fn major(currency: Option<&str>) -> Flags {
+    Flags { units: Some(Units::Major), currency: currency.map(str::to_owned), ..Flags::default() }
+}
+
+#[test]
+fn only_the_networks_currency_is_read() {
+    for (rows, is_read) in [
+        ("0:1,9000.00 HUF,\n", false),
+        ("0:1,£1250.00,\n", false),
+        ("0:1,$-,\n", false),
+        ("0:1,1250.00,USD\n", false),
+        ("0:1,1250.00,\n0:2,8000.00 HUF,\n", false),
+        ("0:1,1250.00,eur\n0:2,€5,EUR\n0:3,5 EUR,€\n", true),
+        ("0:1,1250.00,\n", true),
+    ] {
+        let read = open(format!("account,balance,Ccy\n{rows}"), &major(Some("EUR")));
+        assert_eq!(read.is_ok(), is_read, "{rows}: {read:?}");
+        assert!(read.err().is_none_or(|it| it.contains("is not the network's currency, EUR")));
+    }
+    for (currency, is_read) in [("CAD", true), ("USD", true), ("GBP", false)] {
+        assert_eq!(open("account,balance\n0:1,$5\n", &major(Some(currency))).is_ok(), is_read);
+    }
+}
+
+#[test]
+fn without_a_named_currency_all_amounts_are_marked_alike() {
+    let message = open("account,balance\n0:1,5\n0:2,8000.00 HUF\n", &major(None)).unwrap_err();
+    assert!(message.contains("line 3: \"HUF\" under"), "{message}");
+}
+
+#[test]
+fn a_comma_that_may_split_an_amount_is_doubted_before_any_column() {
+    for (column, cells) in [("held", "2,000"), ("held", "2,000.00"), ("name", "1250,5000")] {
+        let read = open(format!("account,balance,{column}\n0:1,{cells},\n"), &major(None));
+        assert!(read.as_ref().is_err_and(|it| it.contains("one amount with a comma")), "{read:?}");
+    }
+}
+
+#[test]
+fn a_columns_name_means_the_same_however_its_words_are_joined() {
+    for (words, cells) in [
+        (["New", "Balance"], ["x", "x"]),
+        (["Account", "Status"], ["open", "frozen"]),
+        (["Currency", "Code"], ["EUR", "HUF"]),
+        (["Dr", "Cr"], ["Cr", "Dr"]),
+    ] {
+        for name in [words.join(" "), words.concat(), words.concat().to_uppercase()] {
+            let text = format!("account,balance,{name}\n0:1,5,{}\n0:2,5,{}\n", cells[0], cells[1]);
+            assert!(open(text, &major(None)).is_err_and(|it| it.contains(&name)), "{name}");
+        }
+    }
+}

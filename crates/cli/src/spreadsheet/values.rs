@@ -74,9 +74,10 @@ pub fn amount(text: &str, units: Units) -> Result<(Amount, &str), Fault> {
 
 /// Whether two cells are one amount if the comma between them is no separator.
 pub fn is_one_amount(first: &str, second: &str) -> bool {
+    let joined = || format!("{first},{second}");
     second.starts_with(|letter: char| letter.is_ascii_digit())
-        && Number::parse(currency::split(&format!("{first},{second}")).0)
-            .is_some_and(|number| number.may_be_thousands || number.decimals.len() <= 2)
+        && (amount(&joined(), Units::Major).is_ok()
+            || Number::parse(currency::split(&joined()).0).is_some_and(|it| it.may_be_thousands))
 }
 
 /// The digits of a number such as `1.25E+03`, and the power of ten that the last of them counts.

@@ -33,7 +33,7 @@ impl NewNetwork {
     /// `matches` are those that these flags were parsed from.
     pub fn terms(&self, matches: &ArgMatches) -> Result<Terms> {
         let cooperatives = is_given(matches, "cooperatives").then_some(self.size.cooperatives);
-        let books = self.opening.read(None)?;
+        let books = self.opening.read_in(self.currency.clone(), None)?;
         let mut terms = match &books {
             Some(books) => Terms::import(&books.balances, self.size.shards, cooperatives)?,
             None => Terms::generate(&self.size)?,

@@ -23,12 +23,21 @@ pub struct OpeningFile {
 impl OpeningFile {
     /// The balances, if a file was given. `known` are those that they are about to be compared with.
     pub fn read(&self, known: Option<&Opening>) -> Result<Option<Books>> {
+        self.read_in(None, known)
+    }
+
+    /// The same, for a network of this currency.
+    pub fn read_in(
+        &self,
+        currency: Option<String>,
+        known: Option<&Opening>,
+    ) -> Result<Option<Books>> {
         let Some(path) = &self.opening_csv else {
             let is_bare = self.flags == Flags::default();
             ensure!(is_bare, "--units, --expect-total and --expect-count go with --opening-csv");
             return Ok(None);
         };
-        let books = opening::read(path, &self.flags, known)?;
+        let books = opening::read(path, &Flags { currency, ..self.flags.clone() }, known)?;
         books.warnings.iter().for_each(|it| warn(format_args!("{}: {it}", path.display())));
         Ok(Some(books))
     }
