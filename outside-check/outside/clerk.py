@@ -81,6 +81,8 @@ class Clerk:
             machine,
             "--csv",
             self.cluster.work / f"{name}.csv",
+            "--name",
+            f"{name}.csv",
             *flags,
             *more_flags,
         )

@@ -52,10 +52,8 @@ class Family:
             for payer in accounts
             for _ in range(chance.choice((2, 12)))
         ]
-        # A name or a key says that the same payments are due again, so copies have neither.
-        self.flags = []
-        if naming := kind != "copies" and chance.choice((None, "--name", "--key")):
-            self.flags = [naming, self.reference if naming == "--name" else self.new_key()]
+        has_key = chance.choice((False, True))
+        self.flags = ["--key", self.new_key()] if has_key else ["--name", self.reference]
         change = "unclosed quote" if kind == "malformed" else "original"
         line_by_line = kind == "malformed" or (kind != "reruns" and chance.random() < 0.5)
         self.original = Version(self, change, lines, line_by_line, f"{self.reference}.csv")
@@ -131,7 +129,8 @@ def meddle(nemesis):
             for run in [run for run in runs if run.machine == machines[-1]]:
                 runs.remove(run)
                 run.end(0)
-            runs.append(Run(version, machines[-1]))
+            is_correction = len(family.versions) > 1 and chance.random() < 0.5
+            runs.append(Run(version, machines[-1], *["--correction"] * is_correction))
             if kind != "malformed" and chance.random() < 0.25:
                 nemesis.wait(0.02, 0.5)
             else:
@@ -225,7 +224,11 @@ def finish(families):
     def see_through(family):
         for pause in (0, 2, 4, 8):
             time.sleep(pause)
-            codes = [Run(it, family.new_machine()).end(PATIENCE) for it in family.versions]
+            codes = [
+                Run(it, family.new_machine(), *flags).end(PATIENCE)
+                for flags in ([], ["--correction"])
+                for it in family.versions
+            ]
             if 0 in codes or family.kind == "malformed":
                 return
 

@@ -71,8 +71,8 @@ fn a_network_of_format_1_opens_whole() {
     assert_eq!(scratch.json("verify again.receipt", 0)["outcome"], "committed");
     // First by their records, and then by the ledger alone.
     for has_records in [true, false] {
-        scratch.json("transfer --csv bonus.csv", 0);
-        scratch.json("transfer --csv wages.csv --line-by-line", 1);
+        scratch.json("transfer --csv bonus.csv --name bonus.csv", 0);
+        scratch.json("transfer --csv wages.csv --name wages.csv --line-by-line", 1);
         if has_records {
             fs::remove_dir_all(scratch.path("tallyport-dev/client/payrolls")).unwrap();
         }

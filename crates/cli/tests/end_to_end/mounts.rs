@@ -311,7 +311,9 @@ fn a_payroll_that_stopped_at_a_failed_sync_of_its_receipts_stops_there_again() {
     }
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
     fs::write(scratch.path("pay.csv"), "from,to,amount\n0:1,1:99,20\n").unwrap();
-    let pay = format!("{MORTAL} transfer --csv pay.csv --receipt proofs/pay --timeout 600");
+    let pay = format!(
+        "{MORTAL} transfer --csv pay.csv --name pay.csv --receipt proofs/pay --timeout 600"
+    );
     let stops = format!("{BOUND} {pay} --retry-declined 2>&1 | grep 'cannot clear away'");
     let steps = [
         &format!("{{ {pay}; [ $? = 1 ]; }}"),
@@ -335,7 +337,8 @@ fn assert_abort_stays_away(in_between: &str) {
     }
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
     fs::write(scratch.path("pay.csv"), "from,to,amount\n0:1,1:99,20\n").unwrap();
-    let pay = format!("{MORTAL} transfer --csv pay.csv --line-by-line --receipts proofs");
+    let pay =
+        format!("{MORTAL} transfer --csv pay.csv --name pay.csv --line-by-line --receipts proofs");
     let steps = [
         MOUNT,
         &format!("{{ {pay} --timeout 600; [ $? = 1 ]; }}"),

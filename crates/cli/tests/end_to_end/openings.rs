@@ -43,7 +43,7 @@ fn a_successor_pays_a_payroll_only_under_a_key_from_after_its_opening() {
     let _dev = scratch.dev("--shards 1 --opening-csv opening.csv --successor --no-gateways");
     scratch.shell("cp old.csv copy.csv").exits(0);
     for file in ["old.csv", "copy.csv"] {
-        for flags in ["", "--name june", &old_key] {
+        for flags in ["--name june", &old_key] {
             let answer = scratch.json(&format!("transfer --csv {file} {flags}"), 3);
             assert_eq!(answer["doubt"], "before_opening");
         }
@@ -59,7 +59,7 @@ fn a_trial_with_imported_balances_pays_an_older_file() {
     let old_key = format!("transfer --csv old.csv --key {}/wages", unix_ms() - 1);
     let _dev = scratch.dev("--shards 1 --opening-csv opening.csv --no-gateways");
     assert_eq!(scratch.json(&old_key, 3)["doubt"], "before_opening");
-    scratch.json("transfer --csv old.csv", 0);
+    scratch.json("transfer --csv old.csv --name june", 0);
     assert_eq!(scratch.balance("2:1"), (100, 0));
     scratch.run("dev --opening-csv opening.csv --successor").exits(2).says("without --successor");
 }
@@ -90,10 +90,11 @@ fn no_join_takes_another_opening_and_a_deployed_network_doubts_an_older_file() {
         // No replica runs, so a payroll that is not doubted gets as far as the ledger's silence.
         on("cp old.csv new.csv").exits(0);
         let pay = |flags| on(&format!("tallyport transfer --dir own --timeout 0.1 --csv {flags}"));
-        for flags in ["old.csv", "old.csv --name june", "- --name june < new.csv"] {
+        for flags in ["old.csv --name june", "- --name june --expect-count 1 < new.csv"] {
             pay(flags).exits(3).says("before this network opened");
         }
-        let is_doubted = pay("new.csv --json").exits(3).json()["doubt"] == "before_opening";
+        let is_doubted =
+            pay("new.csv --name june --json").exits(3).json()["doubt"] == "before_opening";
         assert_eq!(is_doubted, flag == "--successor");
     }
 }

@@ -38,7 +38,7 @@ fn a_receipt_replaces_no_input_or_key_by_any_name_and_nothing_is_sent() {
         for (command, code) in [
             (RENT, 2),
             ("account freeze 0:1", 2),
-            (WAGES, 3),
+            (&format!("{WAGES} --name may"), 3),
             (&format!("{RENT} --key {id}"), 3),
             (&format!("lookup {id} --as 0"), 3),
         ] {
@@ -47,7 +47,8 @@ fn a_receipt_replaces_no_input_or_key_by_any_name_and_nothing_is_sent() {
         }
     }
     for folder in ["a", "b", "c"] {
-        let ran = scratch.run(&format!("{WAGES} --line-by-line --timeout 1 --receipts {folder}"));
+        let ran = scratch
+            .run(&format!("{WAGES} --name may --line-by-line --timeout 1 --receipts {folder}"));
         ran.exits(3).says("cannot write a receipt");
     }
     // A request is put on file before it is sent.

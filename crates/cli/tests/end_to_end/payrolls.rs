@@ -18,11 +18,13 @@ use crate::{
     harness::{ONE_SHARD, OPENING, Ran, Scratch, TWO_SHARDS, eventually, replica},
 };
 
-const AS_ONE: &str = "transfer --csv pay.csv";
-const BY_LINE: &str = "transfer --csv pay.csv --line-by-line";
+const AS_ONE: &str = "transfer --csv pay.csv --name pay.csv";
+const BY_LINE: &str = "transfer --csv pay.csv --name pay.csv --line-by-line";
 
-/// The name that it has anyway. Only a payroll whose name is given can be begun in a [`Stall`].
-const NAMED: &str = "--name pay.csv";
+/// One of those commands, for another occasion.
+fn under(pay: &str, occasion: &str) -> String {
+    pay.replace("--name pay.csv", occasion)
+}
 
 fn write(scratch: &Scratch, lines: &str) {
     fs::write(scratch.path("pay.csv"), format!("from,to,amount\n{lines}")).unwrap();
@@ -82,14 +84,15 @@ fn a_file_pays_everyone_or_nobody_and_only_once() {
 
     // It paid nobody, so it may be put right.
     write(&scratch, "0:1,1:1,100\n0:1,2:9,20\n3:1,1:1,3\n");
-    let paid = scratch.json(AS_ONE, 0);
+    scratch.run(AS_ONE).exits(2).says("add --correction");
+    let paid = scratch.json(&format!("{AS_ONE} --correction"), 0);
     assert_eq!(paid["credits"], json!([["1:1", 103], ["2:9", 20]]));
     scratch.run(&format!("{AS_ONE} --receipt proof")).exits(0).says("earlier run");
     assert_eq!(scratch.json("verify proof", 0)["id"], paid["id"]);
     assert_eq!(scratch.balance("1:1"), (OPENING + 103, 0));
 
     for _ in 0..2 {
-        scratch.json(&format!("{AS_ONE} --name february"), 0);
+        scratch.json(&under(AS_ONE, "--name february"), 0);
         assert_eq!(scratch.balance("1:1"), (OPENING + 206, 0));
     }
 }
@@ -142,14 +145,14 @@ fn what_was_paid_behind_a_killed_commands_back_is_not_paid_again() {
         write(&scratch, "0:1,2:1,100\n0:1,2:2,20\n");
         // A copy of the record from before the outcome is what a kill at that moment leaves.
         let stall = Stall::begin(&scratch);
-        let mut run = start(&scratch, &format!("{pay} {NAMED}"));
+        let mut run = start(&scratch, pay);
         wait_for_wave(&scratch, 0);
         scratch.shell("cp -r tallyport-dev/client/payrolls in-doubt").exits(0);
         drop(stall);
         assert!(run.wait().unwrap().success());
         scratch.shell("cp -r in-doubt/. tallyport-dev/client/payrolls").exits(0);
 
-        assert_eq!(scratch.json(pay, 0)["paid_before"], 0);
+        assert_eq!(scratch.json(pay, 0)["paid_now"], 0);
         assert_eq!(scratch.balance("0:1"), (OPENING - 120, 0));
     }
 }
@@ -160,7 +163,7 @@ fn an_interrupted_payroll_says_what_is_unknown_and_finishes_later() {
     let _dev = scratch.dev(ONE_SHARD);
     let stall = Stall::begin(&scratch);
     write(&scratch, &"0:1,1:1,1\n".repeat(300));
-    let run = start(&scratch, &format!("{BY_LINE} {NAMED}"));
+    let run = start(&scratch, BY_LINE);
     wait_for_wave(&scratch, 0);
     scratch.run(BY_LINE).exits(3).says("another process is paying");
     kill_process(Pid::from_child(&run), Signal::INT).unwrap();
@@ -184,7 +187,7 @@ fn a_line_that_the_ledger_shows_paid_is_not_called_unsent() {
     // Without the payees' shard there are no receipts.
     let (replicas, payees) = (scratch.replicas(), || ShardId(1).replicas());
     payees().for_each(|id| replicas.pause(id).unwrap());
-    let run = start(&scratch, BY_LINE);
+    let run = start(&scratch, &format!("{BY_LINE} --as 0"));
     wait_for_wave(&scratch, 0);
     kill_process(Pid::from_child(&run), Signal::INT).unwrap();
     let output = run.wait_with_output().unwrap();
@@ -210,7 +213,7 @@ fn nor_does_an_earlier_runs_receipt_of_that_abort_stay() {
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
     write(&scratch, "0:1,1:1,100\n0:1,1:99,20\n");
     let by_line = format!("{BY_LINE} --receipts proofs");
-    let as_one = format!("{AS_ONE} --name whole --receipt whole.receipt");
+    let as_one = under(AS_ONE, "--name whole --receipt whole.receipt");
     let kept = || {
         ["proofs/2.receipt", "proofs/3.receipt", "whole.receipt"]
             .map(|it| scratch.path(it).exists())
@@ -258,7 +261,7 @@ fn an_unknown_payment_is_not_left_with_the_receipt_of_last_months() {
     let pays =
         [format!("{BY_LINE} --receipts proofs"), format!("{AS_ONE} --receipt whole.receipt")];
     for (number, pay) in pays.iter().enumerate() {
-        scratch.json(&format!("{pay} --name may{number}"), 0);
+        scratch.json(&under(pay, &format!("--name may{number}")), 0);
     }
     assert_eq!(kept(), [true; 2]);
     let receipts = || scratch.shell("cat proofs/* whole.receipt* | cksum").exits(0).stdout;
@@ -266,7 +269,7 @@ fn an_unknown_payment_is_not_left_with_the_receipt_of_last_months() {
 
     let _stall = Stall::begin(&scratch);
     for (number, pay) in pays.iter().enumerate() {
-        let run = start(&scratch, &format!("{pay} --name june{number}"));
+        let run = start(&scratch, &under(pay, &format!("--name june{number}")));
         let wave = scratch.path(&format!("tallyport-dev/client/payrolls/june{number}/waves/0"));
         eventually("the wave is on record", || wave.exists());
         kill_process(Pid::from_child(&run), Signal::INT).unwrap();
@@ -289,7 +292,7 @@ fn the_receipt_of_an_abort_outlasts_a_refused_run_and_another_payroll() {
     scratch.run(&pay).exits(2);
     assert_eq!(fs::read(scratch.path("proofs/3.receipt")).ok().as_ref(), Some(&abort));
 
-    scratch.json(&format!("{pay} --name june"), 0);
+    scratch.json(&under(&pay, "--name june"), 0);
     let mut files = fs::read_dir(scratch.path("proofs")).unwrap();
     assert!(files.any(|it| fs::read(it.unwrap().path()).unwrap() == abort));
 }
@@ -301,7 +304,7 @@ fn a_request_that_expired_while_nobody_ran_it_is_replaced() {
     write(&scratch, "0:1,1:1,100\n");
     // The replicas that are given the request lose it when they stop.
     let stall = Stall::begin(&scratch);
-    let unknown = scratch.json(&format!("{AS_ONE} {NAMED} --timeout 15"), 3);
+    let unknown = scratch.json(&format!("{AS_ONE} --timeout 15"), 3);
     let replicas = scratch.replicas();
     replicas.folder().replicas().for_each(|id| replicas.kill(id).unwrap());
     std::mem::forget(stall);
@@ -323,7 +326,7 @@ fn an_edit_a_copy_and_a_damaged_record_are_noticed() {
     let mut dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
     write(&scratch, "0:1,1:1,100\n0:1,1:2,20\n");
     let stall = Stall::begin(&scratch);
-    scratch.json(&format!("{BY_LINE} {NAMED} --timeout 15"), 3);
+    scratch.json(&format!("{BY_LINE} --timeout 15"), 3);
     drop(stall);
     dev.end(Signal::TERM);
     fs::rename(scratch.path("pay.csv"), scratch.path("copy.csv")).unwrap();
@@ -335,12 +338,12 @@ fn an_edit_a_copy_and_a_damaged_record_are_noticed() {
             (BY_LINE, "the file was edited"),
             (resume, "the flags changed"),
             (&format!("{resume} --line-by-line --reference other"), "the flags changed"),
-            ("transfer --csv copy.csv --line-by-line", "begun as payroll pay.csv"),
+            ("transfer --csv copy.csv --line-by-line", "give --name"),
         ],
     );
     let record = "tallyport-dev/client/payrolls/pay.csv";
     let original = format!("transfer --csv {record}/original.csv --name pay.csv --line-by-line");
-    assert_eq!(scratch.json(&format!("{original} --timeout 0.01"), 3)["unknown"], 2);
+    scratch.json(&format!("{original} --timeout 0.01"), 3);
 
     let wave = scratch.path(&format!("{record}/waves/0"));
     let mut bytes = fs::read(&wave).unwrap();
@@ -364,7 +367,8 @@ fn a_payroll_whose_record_is_lost_pays_nobody_again() {
 
         // Neither a copy of the file nor an edit of it gets past the ledger.
         fs::copy(scratch.path("pay.csv"), scratch.path("copy.csv")).unwrap();
-        scratch.run(&pay.replace("pay.csv", "copy.csv")).exits(2).says("under another name");
+        assert_eq!(scratch.json(&pay.replacen("pay.csv", "copy.csv", 1), 0)["paid_now"], 0);
+        lose_records(&scratch);
         write(&scratch, "0:1,1:1,100\n0:1,1:2,21\n");
         scratch.run(pay).exits(2).says("the file was edited");
 
@@ -378,18 +382,18 @@ fn a_payroll_whose_record_is_lost_pays_nobody_again() {
 
 /// The replicas within reach may all be behind, so their feed cannot show that it is no copy.
 #[test]
-fn a_payroll_that_could_be_a_copy_is_not_begun_until_its_shard_has_a_pulse() {
+fn a_copy_that_is_begun_while_its_shard_has_no_pulse_pays_nobody_again() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
     let there = other_machine(&scratch);
     write(&scratch, "0:1,1:1,100\n");
     fs::copy(scratch.path("pay.csv"), scratch.path("copy.csv")).unwrap();
     let stall = Stall::begin(&scratch);
-    scratch.json("transfer --csv copy.csv --timeout 3", 3);
+    scratch.json("transfer --csv copy.csv --name pay.csv --timeout 3", 3);
     drop(stall);
 
     scratch.json(&format!("{AS_ONE} {there}"), 0);
-    scratch.run("transfer --csv copy.csv").exits(2).says("under another name");
+    scratch.run("transfer --csv copy.csv --name pay.csv").exits(0);
     assert_eq!(scratch.balance("1:1"), (OPENING + 100, 0));
 }
 
@@ -415,7 +419,8 @@ fn a_decline_on_one_machine_is_not_reported_once_another_has_paid() {
     let mut dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
     let there = other_machine(&scratch);
     let runs = [(AS_ONE, "1:98"), (BY_LINE, "1:99")];
-    for (pay, payee) in runs.map(|(pay, payee)| (format!("{pay} --name to-{payee}"), payee)) {
+    for (pay, payee) in runs.map(|(pay, payee)| (under(pay, &format!("--name to-{payee}")), payee))
+    {
         write(&scratch, &format!("0:1,1:1,100\n0:1,{payee},20\n"));
         scratch.json(&pay, 1);
         scratch.json(&format!("account open {payee}"), 0);
@@ -440,7 +445,7 @@ fn a_payroll_that_was_killed_is_finished_days_later_on_another_machine() {
     let mut dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
     write(&scratch, &"0:1,1:1,1\n".repeat(4_000));
     let key = scratch.run("key").exits(0).stdout;
-    let runs = [BY_LINE.to_owned(), format!("{BY_LINE} --key {key}")];
+    let runs = [BY_LINE.to_owned(), under(BY_LINE, &format!("--key {key}"))];
     for (pay, name) in runs.iter().zip(["pay.csv", key.trim()]) {
         let mut run = start(&scratch, pay);
         let wave = scratch.path(&format!("tallyport-dev/client/payrolls/{name}/waves/1"));
@@ -503,7 +508,7 @@ fn a_payroll_with_a_key_gets_no_final_no_for_a_clock() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
     write(&scratch, "0:1,1:1,100\n");
-    let pay = |made_ms| format!("{AS_ONE} --key {made_ms}/wages");
+    let pay = |made_ms| under(AS_ONE, &format!("--key {made_ms}/wages"));
     Ran::of(scratch.command_with_clock(&pay(unix_ms()), "-1h")).exits(3).says("clock is wrong");
     scratch.run(&pay(unix_ms() + 3_600_000)).exits(3).says("run the same command again");
     assert_eq!(scratch.balance("1:1"), (OPENING, 0));
@@ -514,7 +519,7 @@ fn a_payroll_that_is_in_doubt_gets_no_final_no_for_a_fault_of_this_machine() {
     let scratch = Scratch::new();
     scratch.create();
     write(&scratch, "0:1,1:1,100\n");
-    let pay = format!("{BY_LINE} {NAMED} --timeout 0.1");
+    let pay = format!("{BY_LINE} --timeout 0.1");
     scratch.run(&pay).exits(3);
     for fault in ["--receipts pay.csv", "--dir unmounted"] {
         scratch.run(&format!("{pay} {fault}")).exits(3).says("run the same command again");
@@ -539,7 +544,7 @@ fn one_bad_line_refuses_the_whole_file() {
         (&"0:1,1:1,5\n".repeat(50_001), BY_LINE, "more than 50000"),
         ("0:1,1:1,18446744073709551615\n0:1,1:1,1\n", AS_ONE, "add up to more"),
         (&crowd, AS_ONE, "at most 1000 legs"),
-        ("0:1,1:1,5\n", &format!("{AS_ONE} --name ../up"), "name"),
+        ("0:1,1:1,5\n", &under(AS_ONE, "--name ../up"), "name"),
         ("0:1,1:1,5\n", &format!("{AS_ONE} --to 1:1=5"), "cannot be used with"),
         ("0:1,1:1,5\n", "transfer --from 0:1=5 --to 1:1=5 --line-by-line", "cannot be used with"),
     ] {
@@ -556,7 +561,7 @@ fn leave_an_attempt_in_doubt(scratch: &Scratch, error: &str) -> RequestId {
     let mut dev = scratch.dev_with_clock(&format!("{ONE_SHARD} --no-gateways"), error);
     write(scratch, "0:1,1:1,100\n");
     let stall = Stall::begin(scratch);
-    let first = scratch.command_with_clock(&format!("{AS_ONE} {NAMED} --timeout 15 --json"), error);
+    let first = scratch.command_with_clock(&format!("{AS_ONE} --timeout 15 --json"), error);
     let id = Ran::of(first).exits(3).json()["id"].as_str().unwrap().parse().unwrap();
     let replicas = scratch.replicas();
     replicas.folder().replicas().for_each(|id| replicas.kill(id).unwrap());

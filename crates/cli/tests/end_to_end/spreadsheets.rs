@@ -10,7 +10,7 @@ use crate::{
     harness::{ONE_SHARD, OPENING, Scratch},
 };
 
-const BY_LINE: &str = "transfer --csv pay.csv --line-by-line";
+const BY_LINE: &str = "transfer --csv pay.csv --name pay.csv --line-by-line";
 
 fn write(scratch: &Scratch, text: impl AsRef<[u8]>) {
     fs::write(scratch.path("pay.csv"), text).unwrap();
@@ -29,13 +29,13 @@ fn the_same_payments_in_another_spelling_are_the_same_payroll() {
     let plan = scratch.json("transfer --csv pay.csv --dry-run", 0);
     assert_eq!((&plan["count"], &plan["total"]), (&json!(2), &json!(125_980)));
     assert_eq!(scratch.balance("0:2").0, OPENING);
-    let id = scratch.json("transfer --csv pay.csv", 0)["id"].clone();
+    let id = scratch.json("transfer --csv pay.csv --name pay.csv", 0)["id"].clone();
 
     let saved = "\u{feff}Wages;;;\r\n\r\nName;TO;From ;Amount;Reference\r\nAnn;0:2;0:1;1.250,00;Maí\r\n\
                  Bo;0:3;0:1;9,8;Maí\r\n;;;;\r\n";
     write(&scratch, Vec::from_iter(saved.encode_utf16().flat_map(u16::to_le_bytes)));
     let flags = "--units major --expect-total 1259.80 --expect-count 2 --json";
-    let again = scratch.run(&format!("transfer --csv pay.csv {flags}")).exits(0);
+    let again = scratch.run(&format!("transfer --csv pay.csv --name pay.csv {flags}")).exits(0);
     assert_eq!(again.json()["id"], id);
     assert!(again.stderr.contains("these columns are not read: \"Name\""));
     let piped = format!("cat pay.csv | tallyport transfer --csv - {flags}");

@@ -20,6 +20,7 @@ fn no_command_outlasts_its_timeout_on_a_stalled_shard() {
     let replicas = scratch.replicas();
     ["0-0", "0-3", "0-4"].into_iter().for_each(|id| replicas.kill(replica(id)).unwrap());
     fs::write(scratch.path("pay.csv"), "from,to,amount\n0:1,1:1,100\n").unwrap();
+    fs::write(scratch.path("two.csv"), "from,to,amount\n0:1,2:1,1\n1:1,2:2,1\n").unwrap();
     let key = scratch.run("key").stdout;
 
     let timed = |command: &str, code| {
@@ -36,8 +37,9 @@ fn no_command_outlasts_its_timeout_on_a_stalled_shard() {
         ("account freeze 0:3", 3),
         (&format!("retry {key}"), 3),
         (&format!("lookup {key}"), 3),
-        ("transfer --csv pay.csv", 3),
+        ("transfer --csv pay.csv --name pay.csv", 3),
         ("transfer --csv pay.csv --line-by-line --name june", 3),
+        ("transfer --csv two.csv --name july", 3),
         ("statement 0", 3),
         ("status", 1),
         ("archive verify --live", 3),
@@ -73,7 +75,11 @@ fn a_job_that_gets_its_answers_outlasts_its_timeout() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
     let late = "{ sleep 8; echo from,to,amount; echo 0:1,1:1,100; }";
-    scratch.shell(&format!("{late} | tallyport transfer --csv - --name may --timeout 5")).exits(0);
+    scratch
+        .shell(&format!(
+            "{late} | tallyport transfer --csv - --name may --expect-count 1 --timeout 5"
+        ))
+        .exits(0);
 
     // An audit waits for 3 s if it asks one of these first, as half of all audits do in one shard or the other.
     let replicas = scratch.replicas();

@@ -3,10 +3,15 @@
 //! Whoever finds a receipt in such a file takes it for this run's. So a run begins by [setting
 //! aside](crate::output) every one that is not already its own final outcome, and then it does not matter how
 //! it ends. Only a run that is refused as bad input, which changes nothing, puts them back.
+//!
+//! A folder is cleared under the name `FOLDER.clearing`, so that a kill leaves no part of its receipts in
+//! place. The next run takes it back from there. One that has other files too, or cannot be renamed, stays where it is.
 
 use std::{
+    ffi::OsStr,
     fs,
     io::{self, ErrorKind},
+    mem,
     path::{Path, PathBuf},
 };
 
@@ -33,17 +38,35 @@ impl Clearing {
 
     /// Clears each `LINE.receipt` in the folder of a `--receipts`, whether or not this run has that line.
     pub fn folder(&mut self, folder: &Path, is_own: impl Fn(u64, &Receipt) -> bool) -> Result<()> {
+        let folder = &PathBuf::from_iter(folder.components());
+        let hidden = &folder.with_added_extension("clearing");
+        if has_only_receipts(hidden) {
+            _ = fs::rename(hidden, folder);
+        }
         if !folder.is_dir() {
             return Ok(());
         }
         let mut clear_all = || {
-            for entry in Vec::from_iter(fs::read_dir(folder)?) {
-                let (entry, line) =
-                    (entry?, |name: &str| name.strip_suffix(".receipt")?.parse().ok());
-                if let Some(line) = entry.file_name().to_str().and_then(line) {
-                    self.clear(&entry.path(), |receipt| is_own(line, receipt))?;
+            let names: io::Result<Vec<_>> =
+                fs::read_dir(folder)?.map(|it| Ok(it?.file_name())).collect();
+            let (mut place, mut may_hide) = (folder, has_only_receipts(folder));
+            let cleared = names?.iter().try_for_each(|name| {
+                let Some(line) = line_of(name) else { return io::Result::Ok(()) };
+                let Some(bytes) = foreign(&place.join(name), |it| is_own(line, it)) else {
+                    return Ok(());
+                };
+                if mem::take(&mut may_hide) && fs::rename(folder, hidden).is_ok() {
+                    place = hidden;
                 }
+                let aside = Kind::Receipt.set_aside(&place.join(name), &bytes)?;
+                let aside = aside.and_then(|it| Some(folder.join(it.file_name()?)));
+                self.0.extend(aside.map(|it| (folder.join(name), it)));
+                Ok(())
+            });
+            if place != folder {
+                fs::rename(hidden, folder)?;
             }
+            cleared?;
             sync_beside(&line_path(folder, 0))
         };
         clear_all()
@@ -51,9 +74,7 @@ impl Clearing {
     }
 
     fn clear(&mut self, file: &Path, is_own: impl FnOnce(&Receipt) -> bool) -> io::Result<()> {
-        // What cannot be read is refused when the file is checked.
-        let Ok(bytes) = output::read(file) else { return Ok(()) };
-        if !Receipt::from_file(&bytes).is_ok_and(|it| is_own(&it)) {
+        if let Some(bytes) = foreign(file, is_own) {
             self.0.extend(Kind::Receipt.set_aside(file, &bytes)?.map(|it| (file.to_owned(), it)));
         }
         Ok(())
@@ -74,6 +95,23 @@ impl Clearing {
         }
         ending
     }
+}
+
+/// What a file has, unless that is the run's own receipt. What cannot be read is refused when the file is checked.
+fn foreign(file: &Path, is_own: impl FnOnce(&Receipt) -> bool) -> Option<Vec<u8>> {
+    output::read(file).ok().filter(|bytes| !Receipt::from_file(bytes).is_ok_and(|it| is_own(&it)))
+}
+
+fn has_only_receipts(folder: &Path) -> bool {
+    let is_receipt = |name: &OsStr| {
+        line_of(name).is_some() || Path::new(name).extension().is_some_and(|it| it == "earlier")
+    };
+    fs::read_dir(folder)
+        .is_ok_and(|mut all| all.all(|it| it.is_ok_and(|it| is_receipt(&it.file_name()))))
+}
+
+fn line_of(name: &OsStr) -> Option<u64> {
+    name.to_str()?.strip_suffix(".receipt")?.parse().ok()
 }
 
 /// The file for the receipt of a payroll's line.

@@ -9,7 +9,7 @@ use std::{fmt::Display, path::PathBuf, time::Duration};
 use anyhow::{Context, Result};
 use serde_json::json;
 use tallyport_client::{Client, Error};
-use tallyport_protocol::{Receipt, ShardId};
+use tallyport_protocol::{LiveNetwork, Receipt, ShardId};
 
 use crate::{
     answer::{Answer, Verdict, warn},
@@ -34,9 +34,18 @@ pub struct Args {
 }
 
 impl Args {
-    /// Clears the receipt's file, which comes before anything that can fail.
+    /// Clears the receipt's file, which comes before anything that can fail. Another network's is never its own.
     pub fn clear(&self, clearing: &mut Clearing, is_own: impl Fn(&Receipt) -> bool) -> Result<()> {
-        self.receipt.iter().try_for_each(|file| clearing.file(file, &is_own))
+        let verifies = |it: &Receipt| {
+            self.network().is_some_and(|network| it.verify(&network, &mut rand::rng()).is_ok())
+        };
+        let is_own = |it: &Receipt| is_own(it) && verifies(it);
+        self.receipt.iter().try_for_each(|file| clearing.file(file, is_own))
+    }
+
+    /// The network, unless its folder cannot be used.
+    pub fn network(&self) -> Option<LiveNetwork> {
+        Some(Session::open(&self.session).ok()?.network().clone())
     }
 }
 

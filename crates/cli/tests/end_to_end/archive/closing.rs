@@ -92,7 +92,7 @@ fn a_network_that_has_come_to_rest_is_carried_into_a_new_one() {
     let balances = ["1:7", "2:9", "3:19"].map(|account| new.balance(account).0);
     assert_eq!(balances, [OPENING - 1_250, OPENING + 1_250, OPENING]);
     fs::write(new.path("old.csv"), "from,to,amount\n1:7,2:9,1250\n").unwrap();
-    assert_eq!(new.json("transfer --csv old.csv", 3)["doubt"], "before_opening");
+    assert_eq!(new.json("transfer --csv old.csv --name old.csv", 3)["doubt"], "before_opening");
 
     new.shell("(echo host,site; seq 7 | sed 's/.*/m&,s&/') > machines.csv").exits(0);
     let is_successor = |edit: &str| {

@@ -99,7 +99,7 @@ fn a_lapse_is_proved_in_time_is_no_outcome_and_leaves_the_key_to_pay_once() {
 
     fs::write(scratch.path("pay.csv"), "from,to,amount\n2:3,1:1,100\n").unwrap();
     thread::scope(|scope| {
-        scope.spawn(|| scratch.json("transfer --csv pay.csv --timeout 30", 0));
+        scope.spawn(|| scratch.json("transfer --csv pay.csv --name pay.csv --timeout 30", 0));
         // Its first attempts lapse meanwhile.
         thread::sleep(Duration::from_secs(9));
         ShardId(1).replicas().for_each(|id| replicas.resume(id).unwrap());

@@ -21,7 +21,7 @@ use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_client::IdempotencyKey;
 use tallyport_protocol::{
-    Action, Digest, Domain, Entry, Era, Network, Reason, Request, RequestId, Rules, Transfer,
+    Action, Domain, Entry, Era, Network, Reason, Request, RequestId, Rules, Transfer,
 };
 
 const NAME: Domain = Domain::new("tallyport payroll name");
@@ -37,24 +37,19 @@ const NAME_MASK: u64 = (1 << 46) - 1;
 const VARIANT: u128 = 0b10 << 62;
 
 /// A payroll's name, as its ids have it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Name(u64);
 
 impl Name {
     pub fn of(name: &OsStr) -> Self {
-        Self::from(NAME.hash(name.as_bytes()))
+        let hash = NAME.hash(name.as_bytes());
+        Self(u64::from_be_bytes(*hash.0.first_chunk().expect("a hash is longer")) & NAME_MASK)
     }
 
     /// The id of one of its [notes](super::declines). It is a UUIDv7, and so of no era.
     pub fn note(self, time_ms: u64, number: u16) -> RequestId {
         let [time_ms, name, number] = [time_ms, self.0, number.into()].map(u128::from);
         RequestId(((time_ms << 80) | (7 << 76) | VARIANT | (name << 16) | number).to_be_bytes())
-    }
-}
-
-impl From<Digest> for Name {
-    fn from(hash: Digest) -> Self {
-        Self(u64::from_be_bytes(*hash.0.first_chunk().expect("a hash is longer")) & NAME_MASK)
     }
 }
 

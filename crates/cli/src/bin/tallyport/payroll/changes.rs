@@ -1,53 +1,51 @@
-//! Whether a changed file is a correction, if only its file name says which payroll it is.
+//! A name that has paid, or been declined, takes another file only as a correction.
 //!
-//! Next week's file may have the same name, every line that was paid, and one more. Taken for a
-//! correction, it would pay only that line and call everyone paid. So a file is one unasked only if it
-//! has dropped a line that was [lately](LATELY_MS) declined.
+//! Next week's file may have every line that was paid, and one more. Nothing in it tells it from a
+//! correction, which would pay only that line and call everyone paid. So the caller must say.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 
 use super::{
-    attempts::MINUTE_MS,
-    claims,
-    copies::LATELY_MS,
-    declines,
-    plan::submitter,
+    attempts::Attempt,
+    claims, declines,
     shards::Shards,
     stop::{Refusal, Stop},
     trail::Trail,
 };
 
-/// Refuses a plan that would pay new lines under a name which has paid for another plan, unless it is a correction.
-pub async fn refuse_unasked<S: Shards>(trail: &mut Trail<'_, S>) -> Result<(), Stop> {
+/// Refuses a plan that may not go on under its name. Returns whether the name has been used: until
+/// then another file may still come first.
+pub async fn admit<S: Shards>(trail: &Trail<'_, S>) -> Result<bool, Stop> {
     let plan = trail.plan;
-    let (mut paid, mut unpaid) = (Vec::new(), Vec::new());
-    for (number, transfer) in plan.transfers.iter().enumerate() {
-        match trail.paid(number) {
-            Some(place) => paid.push((place.attempt.minute, submitter(transfer))),
-            None => unpaid.push(transfer),
+    // The claim of a minute in which the name was used shows by which plan.
+    let admits = async |minutes: &BTreeSet<_>| {
+        for &(payer, minute) in minutes {
+            if plan.is_correction || claims::was_own(trail, payer, minute).await? {
+                return Ok(true);
+            }
         }
-    }
-    let (Some(&(first, _)), Some(&(last, payer))) = (paid.iter().min(), paid.iter().max()) else {
-        return Ok(());
+        Ok::<_, Stop>(false)
     };
-    if unpaid.is_empty() || !claims::was_anothers(trail, payer, last).await? {
-        return Ok(());
+    let paid = (0..plan.transfers.len()).filter_map(|number| trail.paid(number));
+    let paid = BTreeSet::from_iter(paid.flat_map(|it| {
+        it.transfer.debits.iter().map(|leg| (leg.account.cooperative, it.place.attempt.minute))
+    }));
+    if admits(&paid).await? {
+        return Ok(true);
     }
+
     let declines = declines::read(trail).await?;
-    let declined: HashSet<_> = declines.iter().filter_map(|it| it.request.transfer()).collect();
-    let new = unpaid.iter().filter(|it| !declined.contains(**it)).count();
-    if new == 0 {
-        return Ok(());
+    // All plans of one transfer have the same claim.
+    let kept = declines.iter().map(|it| &it.request).filter(|it| match &plan.transfers[..] {
+        [only] => plan.is_correction || it.transfer() == Some(only),
+        _ => true,
+    });
+    if admits(&kept.map(|it| (it.key.submitter, Attempt::of(it.key.id).minute)).collect()).await? {
+        return Ok(true);
     }
-    if let Some(paid_ms) = trail.last_paid_by_others().await?.filter(|it| it / MINUTE_MS >= first) {
-        return Err(Stop::Refusal(Refusal::Shared { paid_ms }));
+    match (paid.is_empty() && declines.is_empty(), plan.is_correction) {
+        (true, false) => Ok(false),
+        (true, true) => Err(Stop::Refusal(Refusal::NothingToCorrect)),
+        (false, _) => Err(Stop::Refusal(Refusal::OtherFile)),
     }
-    let lately_ms = trail.shards.now_ms().saturating_sub(LATELY_MS);
-    let kept: HashSet<_> = plan.transfers.iter().collect();
-    let mut late = declines.iter().filter(|it| it.request.key.id.time_ms() >= lately_ms);
-    if late.any(|it| it.request.transfer().is_some_and(|it| !kept.contains(it))) {
-        return Ok(());
-    }
-    let (name, paid, paid_ms) = (plan.name.clone(), paid.len(), last * MINUTE_MS);
-    Err(Stop::Refusal(Refusal::Changed { name, paid, paid_ms }))
 }

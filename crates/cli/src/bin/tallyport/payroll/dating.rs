@@ -8,6 +8,7 @@ use std::{fs, path::Path, time::UNIX_EPOCH};
 
 use tallyport_protocol::Network;
 
+use super::sheet::is_pipe;
 use crate::{
     answer::{Answer, Verdict},
     layout::date,
@@ -16,11 +17,9 @@ use crate::{
 /// Some file systems round a file's date down by this much.
 const ROUNDING_MS: u64 = 2_000;
 
-/// When a file was last written. A pipe or a descriptor has no such date, and no name of its own either.
-pub fn saved_ms(file: &Path) -> Option<u64> {
-    let is_descriptor =
-        ["-", "/dev/stdin", "/dev/fd", "/proc"].iter().any(|it| file.starts_with(it));
-    let metadata = fs::metadata(file).ok().filter(|it| it.is_file() && !is_descriptor)?;
+/// When a file was last written. A pipe has no such date.
+fn saved_ms(file: &Path) -> Option<u64> {
+    let metadata = fs::metadata(file).ok().filter(|_| !is_pipe(file))?;
     let saved = metadata.modified().ok()?.duration_since(UNIX_EPOCH).unwrap_or_default();
     Some(saved.as_millis() as u64)
 }

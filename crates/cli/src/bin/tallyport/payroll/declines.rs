@@ -18,7 +18,7 @@ use tallyport_protocol::{
 
 use super::{
     attempts::{Name, Place},
-    plan::submitter,
+    plan::{Due, submitter},
     record::WAVE,
     shards::{LOOKUPS, Shards},
     stop::Stop,
@@ -28,8 +28,8 @@ use super::{
 /// A longer period has home remember each note for longer. A shorter one takes more lookups.
 const PERIOD_MS: u64 = 30 * 86_400_000;
 
-/// The notes of this many periods before the present one are read, which is over a year.
-const PERIODS: u64 = 13;
+/// The period in which 2026 began. No program made a note before.
+const FIRST_PERIOD: u64 = 681;
 
 /// The most ids in a note.
 const MAX_IDS: usize = 256;
@@ -43,11 +43,18 @@ pub fn is_passing(reason: Reason) -> bool {
     matches!(reason, Reason::Expired | Reason::ShardUnavailable | Reason::FundsHeld)
 }
 
-/// The receipts of the name's declines, as far as they can be found.
+/// What a decline stands against: that payment, from those payers.
+pub fn subject(transfer: &Transfer) -> (Due, &[Leg]) {
+    (Due::of(transfer), &transfer.debits)
+}
+
+/// The receipts of the payroll's declines, as far as they can be found.
 pub async fn read<S: Shards>(trail: &Trail<'_, S>) -> Result<Vec<Receipt>, Stop> {
     let mut keys = noted(trail).await?;
     keys.extend(beside_payments(trail));
-    fetch(trail.shards, keys.iter()).await
+    let mut declines = fetch(trail.shards, keys.iter()).await?;
+    declines.retain(|it| it.request.transfer().is_some_and(|it| !trail.plan.is_anothers(it)));
+    Ok(declines)
 }
 
 /// The ids that unpaid lines had, if they were sent together with a line that was paid. That finds the
@@ -56,7 +63,9 @@ fn beside_payments<S: Shards>(trail: &Trail<S>) -> Vec<RequestKey> {
     let (mut keys, transfers) = (Vec::new(), &trail.plan.transfers);
     for first in (0..transfers.len()).step_by(WAVE) {
         let wave = first..transfers.len().min(first + WAVE);
-        let Some(paid) = wave.clone().find_map(|line| trail.paid(line)) else { continue };
+        let Some(paid) = wave.clone().find_map(|line| Some(trail.paid(line)?.place)) else {
+            continue;
+        };
         let unpaid = wave.filter(|&line| trail.paid(line).is_none());
         keys.extend(
             unpaid
@@ -94,8 +103,12 @@ pub fn note<S: Shards>(trail: &Trail<S>, count: u16, body: &Transfer) -> Request
 
 async fn noted<S: Shards>(trail: &Trail<'_, S>) -> Result<BTreeSet<RequestKey>, Stop> {
     let present = trail.shards.now_ms() / PERIOD_MS;
-    let first = present.saturating_sub(PERIODS).max(trail.since_ms.unwrap_or(0) / PERIOD_MS);
-    let submitters = BTreeSet::from_iter(trail.plan.transfers.iter().map(submitter));
+    let first = FIRST_PERIOD.min(present).max(trail.since_ms.unwrap_or(0) / PERIOD_MS);
+    let mut submitters = BTreeSet::from_iter(trail.plan.transfers.iter().map(submitter));
+    // What it corrects may have had other payers.
+    if trail.plan.is_correction {
+        submitters.extend(trail.shards.cooperatives());
+    }
     // Another machine's clock may be in the next period.
     let series = (first..=present + 1).flat_map(|it| submitters.iter().map(move |&by| (it, by)));
     let lists = try_join_all(series.map(async |(period, submitter)| {

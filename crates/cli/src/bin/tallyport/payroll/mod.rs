@@ -1,6 +1,7 @@
 //! `tallyport transfer --csv`: a file of payments, each made at most once however often the command
 //! is run, wherever it is killed, and on whichever machines.
 //!
+//! A payroll is known by the name that its payer gives it, and a payment within it by what is [due](plan::Due).
 //! The [file](sheet) becomes a [plan]: one transfer, or one for each line. The payroll's name decides
 //! the ids of all [attempts] at each transfer, and the ledger's [trail] shows which have paid and which
 //! are over. For the rest, [claims] have the ledger decide which plan the name stands for. The [record]
@@ -9,7 +10,6 @@
 mod attempts;
 mod changes;
 mod claims;
-mod copies;
 mod dating;
 mod declines;
 mod dry_run;
@@ -26,7 +26,7 @@ mod stop;
 mod tests;
 mod trail;
 
-use std::{ffi::OsString, path::PathBuf};
+use std::{collections::BTreeSet, ffi::OsString, path::PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueHint;
@@ -35,8 +35,10 @@ use tallyport_client::{self as client, IdempotencyKey, unix_ms};
 
 pub use self::sheet::FileArgs;
 use self::{
+    attempts::Name,
     paying::Payer,
     plan::Plan,
+    receipts::Files,
     sheet::Sheet,
     stop::{Refusal, Stop},
 };
@@ -55,7 +57,7 @@ const KEY_MARGIN_MS: u64 = 600_000;
 #[group(id = "payroll", requires = "csv")]
 pub struct Args {
     /// Make the payments in this file, or in standard input for -, all or none. Its columns are
-    /// from,to,amount and perhaps reference. Running it again pays nobody twice
+    /// from,to,amount and perhaps reference. It needs --name or --key, under which it pays nobody twice
     #[arg(long, value_name = "FILE", required = false, value_hint = ValueHint::FilePath)]
     csv: PathBuf,
     /// Make each line a transfer of its own, with its own result
@@ -64,9 +66,13 @@ pub struct Args {
     /// Write each line's certified outcome to LINE.receipt in this folder
     #[arg(long, value_name = "FOLDER", requires = "line_by_line", value_hint = ValueHint::DirPath)]
     receipts: Option<PathBuf>,
-    /// What this payroll is remembered by. A new name pays anew [default: the file's name]
+    /// The payroll's occasion, such as wages-2027-06. Use one name for a payroll and all its
+    /// corrections. A new name pays every line anew
     #[arg(long, value_name = "NAME", conflicts_with = "key")]
     name: Option<OsString>,
+    /// This file corrects an earlier one of that name or key, so pay only what is still unpaid
+    #[arg(long)]
+    correction: bool,
     /// Try again what an earlier run on any machine saw declined, as for want of funds
     #[arg(long)]
     retry_declined: bool,
@@ -79,37 +85,55 @@ pub async fn run(
     reference: &str,
     ending: ending::Args,
 ) -> Result<Answer> {
-    let file = args.csv.display();
-    let sheet = Sheet::read(&args.csv, &reading.flags, reference)
-        .with_context(|| format!("cannot use {file}"))?;
-    let made_ms = key.as_ref().map(|key| key.id().time_ms());
-    let chosen = key.map(|key| key.id().to_string().into()).or(args.name.clone());
-    ensure!(
-        chosen.is_some() || dating::saved_ms(&args.csv).is_some() || reading.dry_run,
-        "a payroll on standard input or from a pipe has no name to be remembered by: give --name or \
-         --key. Each occasion, such as a month, needs its own, and keeps it whenever it is run again"
-    );
-    let name = chosen.as_deref().or(args.csv.file_name()).unwrap_or_default();
-    ensure!(PathBuf::from(name).file_name() == Some(name), "a payroll's name is like a file's");
-    let plan = Plan::new(name.to_owned(), chosen.is_some(), sheet, args.line_by_line)
-        .with_context(|| {
+    let read = |name| {
+        let file = args.csv.display();
+        let sheet = Sheet::read(&args.csv, &reading.flags, reference)
+            .with_context(|| format!("cannot use {file}"))?;
+        Plan::new(name, args.correction, sheet, args.line_by_line).with_context(|| {
             format!("{file} cannot be one transfer, though --line-by-line would do")
-        })?;
+        })
+    };
     if reading.dry_run {
-        return Ok(dry_run::answer(&plan));
+        return Ok(dry_run::answer(&read(OsString::new())?));
     }
+    let made_ms = key.as_ref().map(|key| key.id().time_ms());
+    let name = key.map(|key| key.id().to_string().into()).or(args.name.clone()).context(
+        "a payroll is known by its occasion, so give --name or --key, as in --name wages-2027-06.\n\
+         Use one name for a payroll and all its corrections, and a new one for each occasion.\n\
+         If it has ever been run without either, its name is that file's, as in --name july.csv. Any \
+         other would pay it again",
+    )?;
+    ensure!(PathBuf::from(&name).file_name() == Some(&name), "a payroll's name is like a file's");
+    ensure!(
+        reading.flags.expect_total.is_some()
+            || reading.flags.expect_count.is_some()
+            || !sheet::is_pipe(&args.csv),
+        "a pipe whose writer has died reads as a shorter payroll, so give --expect-total or \
+         --expect-count"
+    );
+
+    let (file, folder) = (ending.receipt.clone(), args.receipts.clone());
+    let mut files = Files { file, folder, clearing: Clearing::default() };
+    let network = ending.network();
+    let cleared = files.keep_commits(Name::of(&name), network.as_deref());
+    let plan = match read(name) {
+        Ok(plan) => plan,
+        Err(error) => return files.clearing.end(Err(error)),
+    };
+    let paid = match cleared.and_then(|()| files.keep_lines(&plan)) {
+        Ok(()) => pay(&args, &plan, made_ms, ending, &mut files).await,
+        Err(error) => Err(error.into()),
+    };
 
     // Whoever took a failure for a final no would pay again under a new name.
     let advice = "This is not an outcome: another run of this payroll may have paid, or may yet.\n\
                   Put it right, and run the same command again. Do not give it a new name or key.";
-    let mut clearing = Clearing::default();
-    let answer = match pay(&args, &plan, made_ms, ending, &mut clearing).await {
+    files.clearing.end(match paid {
         Ok(answer) => Ok(answer),
         Err(Stop::Refusal(refusal)) => Err(anyhow!("{refusal}")),
         Err(Stop::Failure(error)) => Ok(Answer::error(Verdict::Unknown, error).paragraph(advice)),
         Err(Stop::Obstacle(_) | Stop::Doubt(_)) => unreachable!("a report tells of those"),
-    };
-    clearing.end(answer)
+    })
 }
 
 /// `made_ms` is the time of the payroll's key.
@@ -118,25 +142,38 @@ async fn pay(
     plan: &Plan,
     made_ms: Option<u64>,
     ending: ending::Args,
-    clearing: &mut Clearing,
+    files: &mut Files,
 ) -> Result<Answer, Stop> {
-    receipts::prepare(clearing, plan, &ending, args.receipts.as_deref())?;
     let ending = Ending::prepare(ending)?;
     let session = &ending.session;
-    let payers = Vec::from_iter(plan.payers.values().copied());
+    let payers = Vec::from_iter(plan.payers.iter().copied());
     session.check_owners(&payers).map_err(|it| Stop::Refusal(Refusal::Other(it.to_string())))?;
     if let Some(answer) = dating::before_opening(session.network(), made_ms, &args.csv) {
         return Ok(answer);
     }
-    let client = session.connect_for(&payers)?;
+    let mut cooperatives = BTreeSet::from_iter(payers.iter().map(|it| it.cooperative));
+    if session.only.is_none() {
+        let at_hand = session.folder.cooperatives_at_hand();
+        cooperatives.extend(at_hand.filter(|&it| session.folder.home_of(it).is_some()));
+    }
+    let epoch = session.network().epoch();
+    let client = session.connect(session.folder.credentials_of(cooperatives.clone())?)?;
     args.receipts.iter().try_for_each(|folder| receipts::create(folder))?;
 
     let payrolls = session.memory.payrolls()?;
     let since_ms = made_ms.map(|made_ms| made_ms.saturating_sub(KEY_MARGIN_MS));
-    let shards = shards::Remote::new(&client, session.timeout);
+    let shards = shards::Remote::new(&client, cooperatives, session.timeout);
     let begun = Payer::begin(&shards, plan, &payrolls, since_ms, session.timeout);
-    let Some(begun) = shards.unless_stalled(begun).await else {
-        let late = anyhow!("the ledger did not show within {:?} what is paid", session.timeout);
+    let begun = shards.unless_stalled(begun).await;
+    if client.network().epoch() != epoch {
+        files.keep_commits(Name::of(&plan.name), Some(client.network()))?;
+    }
+    let Some(begun) = begun else {
+        let late = anyhow!(
+            "the ledger did not show within {:?} what is paid. That takes the shard of every \
+             cooperative whose key is here, unless --as names the only one that has paid for it",
+            session.timeout
+        );
         return Err(Stop::Failure(late));
     };
     let mut payer = match begun {
@@ -146,8 +183,7 @@ async fn pay(
     };
     let may_have_paid =
         |payer: &Payer<_>| payer.record.payments.iter().any(|it| it.progress.may_have_paid());
-    let paid_before = payer.paid();
-    if paid_before.contains(&false) {
+    if payer.paid_before().contains(&false) {
         let patience = shards.deadline().patience(session.timeout);
         Session::check_clock(&client, plan.sheet.lines[0].from.cooperative, patience).await?;
         let is_due = made_ms < Some(unix_ms() + KEY_MARGIN_MS / 2);
@@ -167,7 +203,7 @@ async fn pay(
         }
         paid => paid.err(),
     };
-    let seem_unpaid = payer.seem_unpaid();
+    let (paid_before, seem_unpaid) = (payer.paid_before(), payer.seem_unpaid());
     let run =
         report::Run { record: &payer.record, ending: &ending, paid_before, seem_unpaid, stop };
     let folder = args.receipts.as_deref();

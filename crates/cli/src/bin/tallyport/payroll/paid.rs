@@ -1,117 +1,129 @@
-//! Which of a plan's transfers the debits of its name have paid, under this plan or an earlier one.
+//! Which of a plan's transfers its name has paid, under this plan or an earlier one.
 //!
-//! A debit is matched by what it paid, and not by its number. So a file may be corrected or sorted, as
-//! long as it keeps every line that has been paid. Equal lines have one payer, so every run sees their
-//! debits in one order, and gives each to the same line.
+//! A payment is known by what was [due](Due). The plan must have every one that its name has made,
+//! since it would otherwise pay someone the old amount and the new.
 //!
-//! A debit of an account that pays nothing in the file is another employer's, unless it paid any payee of the
-//! file the same. Then only the payer was edited.
+//! One payment may be due several times. Which of those lines count as paid does not depend on the order
+//! in which debits were read, so two runs of a plan go on with the same lines.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use anyhow::Context;
 use futures::future::try_join_all;
-use tallyport_client::Error;
-use tallyport_protocol::{Entry, Network, RequestKey, Transfer};
+use tallyport_protocol::{Entry, Request, RequestKey, Transfer};
 
 use super::{
     attempts::Place,
-    plan::Plan,
+    plan::{Due, Plan},
     shards::{LOOKUPS, Shards},
     stop::{Refusal, Stop},
 };
 
+/// A transfer as it was made, and the attempt that made it.
+#[derive(Clone)]
+pub struct Made {
+    pub place: Place,
+    pub transfer: Transfer,
+}
+
+impl Made {
+    pub fn request(&self) -> Request {
+        self.place.request(&self.transfer)
+    }
+}
+
 pub struct Paid<'a> {
-    network: &'a Network,
     plan: &'a Plan,
-    /// The attempt that paid each transfer, by the transfer's place in the plan.
-    pub places: BTreeMap<usize, Place>,
-    /// The places of those that none has.
-    unpaid: HashMap<Transfer, BTreeSet<usize>>,
-    /// The debits that have yet to be matched, in their order.
-    queue: VecDeque<(Place, Entry)>,
-    /// The requests that have been queued. One with several payers has several debits.
+    /// The requests that have been noted. One with several payers has several debits.
     seen: BTreeSet<RequestKey>,
-    /// The transfers of other accounts whose payees have yet to be compared.
-    others: Vec<RequestKey>,
+    /// The debits whose transfers have yet to be found.
+    unread: Vec<(Place, Entry)>,
+    /// The payments that the plan has unchanged, under the number in their ids.
+    in_place: BTreeMap<usize, Made>,
+    others: Vec<Made>,
+    /// By number in the plan, which of the `others` has paid a transfer.
+    moved: BTreeMap<usize, usize>,
 }
 
 impl<'a> Paid<'a> {
-    pub fn new(network: &'a Network, plan: &'a Plan) -> Self {
-        let mut unpaid = HashMap::<_, BTreeSet<_>>::new();
-        for (place, transfer) in plan.transfers.iter().enumerate() {
-            unpaid.entry(transfer.clone()).or_default().insert(place);
-        }
-        let (places, queue, seen, others) = Default::default();
-        Self { network, plan, places, unpaid, queue, seen, others }
+    pub fn new(plan: &'a Plan) -> Self {
+        let (seen, unread, in_place, others, moved) = Default::default();
+        Self { plan, seen, unread, in_place, others, moved }
+    }
+
+    /// What has paid the plan's transfer with this number.
+    pub fn get(&self, number: usize) -> Option<&Made> {
+        self.in_place.get(&number).or_else(|| Some(&self.others[*self.moved.get(&number)?]))
     }
 
     /// Takes in a debit of the name.
     pub fn note(&mut self, place: Place, debit: &Entry) {
-        let has_changed_payer = |mut transfer: Transfer| {
-            transfer.debits[0].account = debit.account;
-            place.explains(self.network, debit, &transfer)
-        };
-        let numbered = self.plan.transfers.get(usize::from(place.transfer));
-        if self.plan.accounts.contains(&debit.account)
-            || numbered.cloned().is_some_and(has_changed_payer)
-        {
-            if self.seen.insert(debit.key) {
-                self.queue.push_back((place, debit.clone()));
-            }
-        } else if debit.key.submitter == debit.account.cooperative
-            && self.others.last() != Some(&debit.key)
-        {
-            self.others.push(debit.key);
+        if self.seen.insert(debit.key) {
+            self.unread.push((place, debit.clone()));
         }
     }
 
     /// Matches those debits, and refuses if the plan lacks what one paid. It may be dropped at any time.
     pub async fn catch_up(&mut self, shards: &impl Shards) -> Result<(), Stop> {
-        while !self.queue.is_empty() {
-            let batch = self.queue.iter().take(LOOKUPS);
-            let found =
-                try_join_all(batch.map(|(place, it)| self.find(shards, *place, it))).await?;
-            for transfer in found {
-                let (place, debit) = &self.queue[0];
-                let unpaid = transfer.and_then(|it| self.unpaid.get_mut(&it));
-                let line = unpaid
-                    .and_then(|it| it.take(&place.transfer.into()).or_else(|| it.pop_first()));
-                self.places
-                    .insert(line.ok_or(Stop::Refusal(Refusal::Edited(debit.key.id)))?, *place);
-                self.queue.pop_front();
-            }
-        }
-        while !self.others.is_empty() {
-            let rest = self.others.len().saturating_sub(LOOKUPS);
-            let batch = &self.others[rest..];
-            let found = try_join_all(batch.iter().map(|&key| shards.transfer(key))).await?;
-            for (key, transfer) in batch.iter().zip(found) {
-                if transfer.is_some_and(|it| self.plan.shares_a_credit_with(&it)) {
-                    return Err(Stop::Refusal(Refusal::Edited(key.id)));
+        while !self.unread.is_empty() {
+            let rest = self.unread.len().saturating_sub(LOOKUPS);
+            let batch = self.unread[rest..].iter();
+            let found = try_join_all(batch.map(|(at, it)| self.find(shards, *at, it))).await?;
+            self.unread.truncate(rest);
+            for made in found.into_iter().filter(|it| !self.plan.is_anothers(&it.transfer)) {
+                let number = usize::from(made.place.transfer);
+                if self.plan.transfers.get(number) == Some(&made.transfer)
+                    && !self.in_place.contains_key(&number)
+                {
+                    self.in_place.insert(number, made);
+                    self.moved.remove(&number);
+                } else {
+                    self.others.push(made);
                 }
             }
-            self.others.truncate(rest);
+        }
+        if self.moved.len() < self.others.len() {
+            self.moved = self.match_others().map_err(Stop::Refusal)?;
         }
         Ok(())
     }
 
-    /// The transfer that made a debit, unless that shows it to be none of the plan's. A debit does not name
-    /// its payee, so one whose line has moved takes a lookup.
-    async fn find(
-        &self,
-        shards: &impl Shards,
-        place: Place,
-        debit: &Entry,
-    ) -> Result<Option<Transfer>, Error> {
+    /// Gives each the first free line that is just like it. Only then do the rest get the first that is the same payment.
+    fn match_others(&self) -> Result<BTreeMap<usize, usize>, Refusal> {
+        let (plan, mut moved) = (self.plan, BTreeMap::new());
+        let mut unmatched = HashMap::<_, Vec<_>>::new();
+        for (other, made) in self.others.iter().enumerate() {
+            unmatched.entry(&made.transfer).or_default().push(other);
+        }
+        for (number, transfer) in plan.transfers.iter().enumerate() {
+            let equal =
+                unmatched.get_mut(transfer).filter(|_| !self.in_place.contains_key(&number));
+            moved.extend(equal.and_then(Vec::pop).map(|other| (number, other)));
+        }
+        let changed = BTreeSet::from_iter(unmatched.into_values().flatten());
+        let mut lines = HashMap::new();
+        for &other in &changed {
+            let made @ Made { transfer, .. } = &self.others[other];
+            let same = lines.entry(Due::of(transfer)).or_insert(plan.numbers_of(transfer).iter());
+            let free = same.find(|it| !self.in_place.contains_key(it) && !moved.contains_key(*it));
+            moved.insert(*free.ok_or_else(|| Refusal::Lacks(made.request().key))?, other);
+        }
+        if changed.is_empty() || plan.is_correction { Ok(moved) } else { Err(Refusal::OtherFile) }
+    }
+
+    /// The transfer that made a debit. That takes a lookup, unless the plan has it in its old place.
+    async fn find(&self, shards: &impl Shards, place: Place, debit: &Entry) -> Result<Made, Stop> {
+        let is_it = |it: &Transfer| place.explains(shards.network(), debit, it);
         let numbered = self.plan.transfers.get(usize::from(place.transfer));
-        if let Some(transfer) = numbered.filter(|it| place.explains(self.network, debit, it)) {
-            return Ok(Some(transfer.clone()));
+        if let Some(transfer) = numbered.cloned().filter(is_it) {
+            return Ok(Made { place, transfer });
         }
-        if self.plan.lines_like(debit).is_empty()
-            || debit.key.submitter != debit.account.cooperative
-        {
-            return Ok(None);
+        if !shards.cooperatives().contains(&debit.key.submitter) {
+            return Err(Stop::Refusal(Refusal::Unreadable(debit.key.submitter)));
         }
-        shards.transfer(debit.key).await
+        let transfer = shards.transfer(debit.key).await?.filter(is_it).with_context(|| {
+            format!("the ledger no longer shows what its request {} paid", debit.key.name())
+        })?;
+        Ok(Made { place, transfer })
     }
 }

@@ -1,13 +1,21 @@
 //! Paying a payroll, wave by wave: read the trail, sign, put on record, make the claims, send, and put
 //! the outcomes on record. Last, fence off what was aborted, and note what was declined.
 
-use std::{collections::BTreeMap, mem, ops::Range, path::Path, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    ops::Range,
+    path::Path,
+    time::Duration,
+};
 
 use anyhow::Context;
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use indicatif::ProgressBar;
 use tallyport_client::Error;
-use tallyport_protocol::{Outcome, Reason, Receipt, Request, ShardProof, SignedRequest, Transfer};
+use tallyport_protocol::{
+    Outcome, Reason, Receipt, Request, RequestKey, ShardProof, SignedRequest, Transfer,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
@@ -41,6 +49,10 @@ pub struct Payer<'a, S> {
     claims: Claims,
     /// Whether it must read the notes of declines before it sends an attempt.
     awaits_notes: bool,
+    /// Whether the ledger has shown for good that the plan [may go on](changes) under its name.
+    is_admitted: bool,
+    /// The attempts that it has sent without knowing them to have paid.
+    sent: BTreeSet<RequestKey>,
     pub record: Record,
 }
 
@@ -55,42 +67,39 @@ impl<'a, S: Shards> Payer<'a, S> {
         patience: Duration,
     ) -> Result<Self, Stop> {
         let mut trail = Trail::new(shards, plan, since_ms);
-        let refuse_copy = |trail: &Trail<S>| {
-            let mut verdict = trail.refuse_copy();
-            if let Err(Stop::Refusal(Refusal::Copy { of, text, .. })) = &mut verdict {
-                *text = Record::text_of(payrolls, *of);
-            }
-            verdict
-        };
-        if Record::is_new(payrolls, plan)? {
-            // A record that is begun for a copy would stand in the way of the original.
-            if !plan.may_repeat {
-                trail.await_present(patience).await?;
-            }
+        let mut is_admitted = false;
+        // A record that is begun for a file that is refused would stand in the way of the original.
+        let is_new = Record::is_new(payrolls, plan, shards)?;
+        if is_new {
             trail.catch_up().await?;
-            refuse_copy(&trail)?;
-            if !plan.may_repeat {
-                changes::refuse_unasked(&mut trail).await?;
-            }
+            is_admitted = trail.is_present() && changes::admit(&trail).await?;
         }
-        let record = Record::open(payrolls, plan)?;
-        // Another machine may since have tried again what this one saw aborted.
-        if record.payments.iter().any(Payment::is_aborted) {
+        let mut record = Record::open(payrolls, plan, shards)?;
+        if !is_new {
+            trail.latest().await?;
+        }
+        record.forget_void(shards.network());
+        // Another machine may since have paid the rest.
+        if !is_new && !record.payments.iter().all(Payment::is_paid) {
             trail.catch_up().await?;
-            refuse_copy(&trail)?;
         }
-        Ok(Self { shards, patience, trail, claims: Claims::default(), awaits_notes: false, record })
+        let (claims, sent) = Default::default();
+        Ok(Self { shards, patience, trail, claims, awaits_notes: false, is_admitted, sent, record })
     }
 
-    /// For each transfer, whether it is known to be paid.
-    pub fn paid(&self) -> Vec<bool> {
-        let payments = self.record.payments.iter().enumerate();
-        payments.map(|(number, it)| it.is_paid() || self.trail.paid(number).is_some()).collect()
+    /// For each transfer, whether it is known to be paid, and not by this run.
+    pub fn paid_before(&self) -> Vec<bool> {
+        let is_earlier = |(number, it): (usize, &Payment)| {
+            let key = it.progress.request().filter(|_| it.is_paid()).map(|it| it.key);
+            let key = key.or_else(|| Some(self.trail.paid(number)?.request().key));
+            key.is_some_and(|it| !self.sent.contains(&it))
+        };
+        self.record.payments.iter().enumerate().map(is_earlier).collect()
     }
 
     /// For each transfer, whether this run has read the trail, and found no payment of it there.
     pub fn seem_unpaid(&self) -> Vec<bool> {
-        let is_read = self.trail.open.len() == self.trail.plan.payers.len();
+        let is_read = !self.trail.open.is_empty();
         let numbers = 0..self.record.payments.len();
         numbers.map(|number| is_read && self.trail.paid(number).is_none()).collect()
     }
@@ -188,16 +197,17 @@ impl<'a, S: Shards> Payer<'a, S> {
             // A withdrawal would also do as a permit, so it obeys the claims as an attempt does.
             let transfer = |number: usize| &self.record.payments[number].transfer;
             let attempts = Vec::from_iter(links.iter().map(|(&n, &(link, _))| (link, transfer(n))));
-            match self.claims.step(&self.trail, &attempts)? {
+            match self.claims.step(&self.trail, &attempts) {
                 Step::Claim(claims) => self.claim(wave, &claims).await?,
                 Step::Wait(obstacle) => self.wait(obstacle, &mut blocked_since).await?,
                 Step::Send => {
-                    let (shards, patience, name) = (self.shards, self.patience, self.trail.name);
+                    let (Trail { shards, plan, name, .. }, patience) = (&self.trail, self.patience);
+                    let (shards, name) = (*shards, *name);
                     try_join_all(links.iter_mut().map(async |(&number, link)| {
                         let place = Place { name, transfer: number as u16, attempt: link.0 };
                         let fence = shards.sign(claims::fence(place, transfer(number)))?;
                         let receipt = settle(shards, &fence, patience).await?;
-                        *link = beyond(&fence.request, transfer(number), receipt);
+                        *link = beyond(&fence.request, plan, receipt);
                         Ok::<_, Stop>(())
                     }))
                     .await?;
@@ -221,10 +231,21 @@ impl<'a, S: Shards> Payer<'a, S> {
             let unpaid = payments.filter(|(number, _)| self.trail.paid(*number).is_none());
             let mut attempts = Vec::from_iter(unpaid.filter_map(|(_, it)| in_doubt(it)));
             attempts.retain(|(attempt, transfer)| !self.trail.is_over(*attempt, transfer));
-            let step = self.claims.step(&self.trail, &attempts);
+            let (mut step, is_paying) =
+                (Ok(self.claims.step(&self.trail, &attempts)), !attempts.is_empty());
+            // Another file may have used the name while this run waited for its claims.
+            if matches!(step, Ok(Step::Send)) && !self.is_admitted {
+                match changes::admit(&self.trail).await {
+                    Ok(is_admitted) => self.is_admitted = is_admitted,
+                    Err(stop) => step = Err(stop),
+                }
+            }
             match &step {
                 Ok(Step::Send) => {
-                    let is_paying = !attempts.is_empty();
+                    let unpaid = wave.clone().filter(|&it| self.trail.paid(it).is_none());
+                    let sent =
+                        unpaid.map(|it| &self.record.payments[it]).filter(|it| !it.is_paid());
+                    self.sent.extend(sent.filter_map(|it| Some(it.progress.request()?.key)));
                     self.record.save(wave)?;
                     // The claims show that the shard is deciding, so no answer here is an old one.
                     if is_paying && mem::take(&mut self.awaits_notes) {
@@ -255,10 +276,12 @@ impl<'a, S: Shards> Payer<'a, S> {
         let (Payment { transfer, progress }, trail) =
             (&mut self.record.payments[number], &self.trail);
         let has_outlived = |attempt| trail.has_outlived(attempt, transfer);
-        let own = |attempt| Place { name: trail.name, transfer: number as u16, attempt };
-        let place = match (trail.paid(number), progress.next_attempt(number)) {
+        let own = |attempt| {
+            Place { name: trail.name, transfer: number as u16, attempt }.request(transfer)
+        };
+        let request = match (trail.paid(number), progress.next_attempt(number)) {
             _ if progress.outcome() == Some(Outcome::Committed) => return Ok(None),
-            (Some(paid), _) => paid,
+            (Some(paid), _) => paid.request(),
             (None, Some(next)) if is_owed => own(next.at_least(trail.first_open(transfer))),
             // Home would not even abort an attempt that a wrong clock dated, until its date came.
             (None, None) if progress.id().map(Attempt::of).is_some_and(has_outlived) => {
@@ -266,7 +289,6 @@ impl<'a, S: Shards> Payer<'a, S> {
             }
             (None, _) => return Ok(None),
         };
-        let request = place.request(transfer);
         Ok(Some(mem::replace(
             progress,
             Progress::InDoubt(Box::new(self.shards.sign(request)?.into())),
@@ -301,7 +323,7 @@ impl<'a, S: Shards> Payer<'a, S> {
         });
         let lasts_ms = match obstacle {
             // A run that has ended may have claimed this minute and the next.
-            Obstacle::OtherPlan | Obstacle::OtherName => {
+            Obstacle::OtherPlan => {
                 2 * MINUTE_MS + u64::from(self.shards.network().rules().vote_deadline_ms)
             }
             Obstacle::Hold(_) | Obstacle::OldBlock(_) => 0,
@@ -317,7 +339,7 @@ impl<'a, S: Shards> Payer<'a, S> {
 
     /// Sends every request that is in doubt, and notes each outcome as it comes.
     async fn send_wave(&mut self, wave: &Range<usize>, bar: &ProgressBar) -> Result<(), Stop> {
-        let (shards, patience) = (self.shards, self.patience);
+        let (shards, patience, plan) = (self.shards, self.patience, self.trail.plan);
         let payments = &mut self.record.payments[wave.clone()];
         let attempts = attempts_in_doubt(payments);
         let settling = async {
@@ -326,7 +348,7 @@ impl<'a, S: Shards> Payer<'a, S> {
                     if let Progress::InDoubt(filed) = &payment.progress {
                         let signed = &filed.signed();
                         payment.progress =
-                            progress_of(signed, settle(shards, signed, patience).await?)?;
+                            progress_of(signed, plan, settle(shards, signed, patience).await?)?;
                         bar.inc(1);
                     }
                     Ok(())
@@ -386,7 +408,7 @@ async fn await_new_era<S: Shards>(trail: &mut Trail<'_, S>, attempts: &[(Attempt
 }
 
 /// Where a chain goes on from a fence, given the receipt of its id, and whether it ends there.
-fn beyond(fence: &Request, transfer: &Transfer, receipt: Option<Receipt>) -> (Attempt, bool) {
+fn beyond(fence: &Request, plan: &Plan, receipt: Option<Receipt>) -> (Attempt, bool) {
     let link = Attempt::of(fence.key.id);
     let Some(receipt) = receipt else { return (link.after(Reason::Expired), false) };
     let is_late = |proof: &ShardProof| proof.finality.header().time_ms / MINUTE_MS > link.minute;
@@ -399,32 +421,35 @@ fn beyond(fence: &Request, transfer: &Transfer, receipt: Option<Receipt>) -> (At
         Some(Outcome::Aborted { reason, .. }) => {
             (link.after_abort(&receipt.request, reason), false)
         }
-        _ if is_anothers(&receipt, transfer) => (link.after_another(), false),
+        _ if is_anothers(&receipt, plan) => (link.after_another(), false),
         // The trail will show it.
         _ => (link, false),
     }
 }
 
 /// Another version of the file, or a fence, may have used the id.
-fn progress_of(sent: &SignedRequest, receipt: Option<Receipt>) -> Result<Progress, Stop> {
-    let (id, link) = (sent.request.key.id, Attempt::of(sent.request.key.id));
+fn progress_of(
+    sent: &SignedRequest,
+    plan: &Plan,
+    receipt: Option<Receipt>,
+) -> Result<Progress, Stop> {
+    let link = Attempt::of(sent.request.key.id);
     let Some(receipt) = receipt else { return Ok(Progress::Unsent(link.after(Reason::Expired))) };
     match receipt.claimed_outcome() {
         _ if receipt.request == sent.request => Ok(Progress::Decided(receipt.into())),
         Some(Outcome::Aborted { reason, .. }) => {
             Ok(Progress::Unsent(link.after_abort(&receipt.request, reason)))
         }
-        _ if sent.request.transfer().is_some_and(|own| is_anothers(&receipt, own)) => {
-            Ok(Progress::Unsent(link.after_another()))
+        _ if is_anothers(&receipt, plan) => Ok(Progress::Unsent(link.after_another())),
+        // The trail will show it.
+        _ if receipt.request.transfer().is_some_and(|it| !plan.numbers_of(it).is_empty()) => {
+            Ok(Progress::Unsent(link))
         }
-        _ => Err(Stop::Refusal(Refusal::Edited(id))),
+        _ => Err(Stop::Refusal(Refusal::Lacks(sent.request.key))),
     }
 }
 
 /// Whether a commit is of another employer's payroll with the same name.
-fn is_anothers(commit: &Receipt, own: &Transfer) -> bool {
-    let is_own = |account| own.debits.iter().any(|leg| leg.account == account);
-    commit.request.transfer().is_some_and(|it| {
-        it.credits != own.credits && !it.debits.iter().any(|leg| is_own(leg.account))
-    })
+fn is_anothers(commit: &Receipt, plan: &Plan) -> bool {
+    commit.request.transfer().is_some_and(|it| plan.is_anothers(it))
 }

@@ -1,15 +1,14 @@
 //! What has been sent for a payroll, and what came of it, in `DIR/client/payrolls/NAME/`.
 //!
 //! - `plan` has the digest of its transfers, so that an edit of the file is noticed.
-//! - `payments` has the digest of what it pays, so that a copy of the file is noticed.
 //! - `original.csv` is the file as it was, for whoever has edited theirs.
 //! - `waves/N` has the [`Progress`] of [`WAVE`] consecutive transfers.
 //!
-//! A payroll of that name whose payers are others has a folder within it, named for its first payer.
+//! Another employer's payroll of that name has a folder within it, named for its first payer.
 //!
 //! Each file is replaced whole, and a wave is checksummed: damage stops the command, and is never taken
 //! for "not yet sent". A record that is lost is rebuilt from the ledger.
-//! One call at a time may use a record.
+//! A receipt in it counts only while it verifies, since a shard's resume undoes blocks. One call at a time may use a record.
 
 use std::{
     collections::HashMap,
@@ -24,14 +23,15 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport::durable;
 use tallyport_client::format_mark;
 use tallyport_protocol::{
-    Digest, Domain, Outcome, Receipt, Request, RequestId, Transfer, decode, encode,
+    Digest, Domain, Network, Outcome, Receipt, Request, RequestId, Transfer, decode, encode,
 };
 
 use super::{
-    attempts::{Attempt, Name, Place},
-    declines::is_decline,
+    attempts::{Attempt, Place},
+    declines::{is_decline, subject},
     plan::Plan,
-    stop::{DUE_AGAIN, Refusal, Stop},
+    shards::Shards,
+    stop::{Refusal, Stop},
 };
 use crate::{filed::Filed, layout::quoted, memory::read_if_there};
 
@@ -67,7 +67,7 @@ impl Progress {
         self.request().map(|request| request.key.id)
     }
 
-    fn request(&self) -> Option<&Request> {
+    pub fn request(&self) -> Option<&Request> {
         match self {
             Self::Unsent(_) => None,
             Self::InDoubt(signed) => Some(&signed.request),
@@ -125,29 +125,35 @@ pub struct Record {
 
 impl Record {
     /// Whether this machine has yet to begin a plan. It is refused if another plan of its name is in
-    /// doubt here or, unless it may repeat them, if its payments were begun under another name.
-    pub fn is_new(payrolls: &Path, plan: &Plan) -> Result<bool, Stop> {
+    /// doubt here, or has paid from a cooperative that the run would not read.
+    pub fn is_new(payrolls: &Path, plan: &Plan, shards: &impl Shards) -> Result<bool, Stop> {
         let folder = folder_of(payrolls, plan)?;
         if has(&folder.join("plan"), plan.digest)? {
             return Ok(false);
         }
-        if !plan.may_repeat {
-            refuse_copy(payrolls, plan)?;
+        for progress in read_waves(&folder)?.iter().filter(|it| it.may_have_paid()) {
+            let Progress::Decided(receipt) = progress else {
+                return Err(in_doubt(&folder, &plan.name));
+            };
+            let payer = receipt.request.key.submitter;
+            if !shards.cooperatives().contains(&payer) {
+                return Err(Stop::Refusal(Refusal::Unreadable(payer)));
+            }
         }
-        refuse_edit(&folder, &plan.name).map(|()| true)
+        Ok(true)
     }
 
     /// Begins or resumes a payroll, unless [that is refused](Self::is_new).
-    pub fn open(payrolls: &Path, plan: &Plan) -> Result<Self, Stop> {
+    pub fn open(payrolls: &Path, plan: &Plan, shards: &impl Shards) -> Result<Self, Stop> {
         let Plan { name, transfers, .. } = plan;
-        // Two names for one plan must not be begun at once.
+        // Two employers must not choose one folder at once.
         let beginning = File::open(payrolls)?;
         beginning.lock()?;
         let folder = folder_of(payrolls, plan)?;
         let lock = lock(&folder)?;
         let failure = || format!("cannot write in {}", folder.display());
         let mut earlier = Vec::new();
-        if Self::is_new(payrolls, plan)? {
+        if Self::is_new(payrolls, plan, shards)? {
             earlier = read_waves(&folder)?;
             begin(&folder, plan).with_context(failure)?;
         }
@@ -166,18 +172,28 @@ impl Record {
         Ok(record)
     }
 
-    /// The text of a name, if this machine has its record.
-    pub fn text_of(payrolls: &Path, name: Name) -> Option<OsString> {
-        let mut texts = fs::read_dir(payrolls).ok()?.flatten().map(|it| it.file_name());
-        texts.find(|text| Name::of(text) == name)
+    /// Forgets each outcome that does not verify under the network's latest amendments.
+    pub fn forget_void(&mut self, network: &Network) {
+        // Each was verified when it came, so one speaks for all that are of the same blocks.
+        let mut verdicts = HashMap::new();
+        for Payment { progress, .. } in &mut self.payments {
+            let Progress::Decided(receipt) = &*progress else { continue };
+            let blocks = encode(&Vec::from_iter(receipt.proofs.iter().map(|it| &it.finality)));
+            let verifies = || receipt.verify(network, &mut rand::rng()).is_ok();
+            if !*verdicts.entry(blocks).or_insert_with(verifies) {
+                *progress = Progress::Unsent(Attempt::default());
+            }
+        }
     }
 
-    /// Lets the declines of other runs stand for the same transfers here, unless those are paid.
+    /// Lets the declines of other runs stand for the same payments here, unless those are paid.
     pub fn adopt<'a>(&mut self, declines: impl Iterator<Item = &'a Receipt>) -> Result<()> {
-        let declines: HashMap<_, _> = declines.map(|it| (it.request.transfer(), it)).collect();
+        let declines: HashMap<_, _> =
+            declines.filter_map(|it| Some((subject(it.request.transfer()?), it))).collect();
         let mut last = None;
         for (number, payment) in self.payments.iter_mut().enumerate() {
-            if let Some(&decline) = declines.get(&Some(&payment.transfer))
+            let decline = declines.get(&subject(&payment.transfer)).copied();
+            if let Some(decline) = decline
                 && !payment.is_paid()
                 && payment.progress.decline().is_none()
             {
@@ -205,7 +221,7 @@ impl Record {
 
 fn folder_of(payrolls: &Path, plan: &Plan) -> Result<PathBuf> {
     let named = payrolls.join(&plan.name);
-    let within = named.join(plan.accounts.first().expect("a plan has a payer").to_string());
+    let within = named.join(plan.payers.first().expect("a plan has a payer").to_string());
     for folder in [&named, &within] {
         format_mark::check(folder).with_context(|| format!("cannot use {}", folder.display()))?;
     }
@@ -213,10 +229,8 @@ fn folder_of(payrolls: &Path, plan: &Plan) -> Result<PathBuf> {
         return Ok(named);
     }
     let earlier = read_waves(&named)?;
-    let transfers = earlier.iter().filter_map(|progress| progress.request()?.transfer());
-    let mut debits = transfers.flat_map(|transfer| &transfer.debits).peekable();
-    let is_anothers =
-        debits.peek().is_some() && debits.all(|it| !plan.accounts.contains(&it.account));
+    let mut transfers = earlier.iter().filter_map(|it| it.request()?.transfer()).peekable();
+    let is_anothers = transfers.peek().is_some() && transfers.all(|it| plan.is_anothers(it));
     Ok(if is_anothers || within.exists() { within } else { named })
 }
 
@@ -238,38 +252,18 @@ fn begin(folder: &Path, plan: &Plan) -> Result<()> {
         fs::remove_dir_all(&waves)?;
     }
     durable::replace(&folder.join("original.csv"), &plan.sheet.bytes)?;
-    durable::replace(&folder.join("payments"), &plan.payments.0)?;
     Ok(durable::replace(&folder.join("plan"), &plan.digest.0)?)
 }
 
-fn refuse_edit(folder: &Path, name: &OsStr) -> Result<(), Stop> {
-    if !read_waves(folder)?.iter().any(|progress| matches!(progress, Progress::InDoubt(_))) {
-        return Ok(());
-    }
-    Err(Stop::Refusal(Refusal::Other(format!(
+fn in_doubt(folder: &Path, name: &OsStr) -> Stop {
+    Stop::Refusal(Refusal::Other(format!(
         "the file was edited, or the flags changed, while payroll {name} has payments in doubt, so \
          nothing was sent. First finish it: use its flags with --csv {} --name {name}. Or remove {}, \
          and the ledger will show what it has paid. Then run this again",
         quoted(&folder.join("original.csv")),
         quoted(folder),
         name = quoted(name.as_ref()),
-    ))))
-}
-
-fn refuse_copy(payrolls: &Path, plan: &Plan) -> Result<(), Stop> {
-    for other in fs::read_dir(payrolls)? {
-        let (folder, name) = other.map(|other| (other.path(), other.file_name()))?;
-        if name == plan.name || !(folder.is_dir() && has(&folder.join("payments"), plan.payments)?)
-        {
-            continue;
-        }
-        return Err(Stop::Refusal(Refusal::Other(format!(
-            "the same payments were begun as payroll {name}, so nothing was sent. To finish it or \
-             see what it paid, add --name {name}.\n{DUE_AGAIN}",
-            name = quoted(name.as_ref()),
-        ))));
-    }
-    Ok(())
+    )))
 }
 
 fn has(path: &Path, digest: Digest) -> Result<bool> {

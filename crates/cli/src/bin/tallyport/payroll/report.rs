@@ -4,7 +4,7 @@ use std::path::Path;
 
 use indicatif::HumanCount;
 use serde_json::{Value, json};
-use tallyport_protocol::{Amount, Outcome};
+use tallyport_protocol::{AccountId, Amount, Outcome};
 
 use super::{
     record::{Payment, Progress, Record},
@@ -22,7 +22,7 @@ use crate::{
 pub struct Run<'a> {
     pub record: &'a Record,
     pub ending: &'a Ending,
-    /// For each transfer, whether it was known to be paid when the run began.
+    /// For each transfer, whether another run is known to have paid it.
     pub paid_before: Vec<bool>,
     /// For each transfer, whether it has read the entries, and found no payment of it.
     pub seem_unpaid: Vec<bool>,
@@ -150,8 +150,9 @@ impl Run<'_> {
         }
         if self.record.payments.iter().any(Payment::is_aborted) && self.stop.is_none() {
             answer = answer.paragraph(
-                "To try again what was aborted, add --retry-declined, or correct those lines and \
-                 keep the others.\nFirst take out any line that you have paid in another way.",
+                "To try again what was aborted, add --retry-declined, or change those lines, keep \
+                 the others and add --correction.\nFirst take out any line that you have paid in \
+                 another way.",
             );
         }
         answer
@@ -168,6 +169,11 @@ const RESULTS: [&str; 4] = ["committed", "aborted", "unknown", "unsent"];
 /// A line, how far it has come, and which of the [`RESULTS`] that is.
 type Row<'a> = (&'a Line, &'a Progress, &'static str);
 
+/// An earlier file may have paid the line from another account.
+fn payer(line: &Line, progress: &Progress) -> AccountId {
+    progress.request().and_then(|it| it.transfer()).map_or(line.from, |it| it.debits[0].account)
+}
+
 fn row(((line, progress, result), &was_paid): (Row, &bool)) -> [String; 6] {
     let result = match progress.outcome() {
         Some(Outcome::Aborted { reason, leg }) if result == "aborted" => {
@@ -177,12 +183,12 @@ fn row(((line, progress, result), &was_paid): (Row, &bool)) -> [String; 6] {
         _ => result.to_owned(),
     };
     let id = progress.id().map(|id| id.to_string()).unwrap_or_default();
-    let Line { number, from, to, amount, .. } = line;
+    let (Line { number, to, amount, .. }, from) = (line, payer(line, progress));
     [format!("line {number}"), from.to_string(), format!("-> {to}"), amount.to_string(), id, result]
 }
 
 fn line_json((line, progress, result): Row) -> Value {
-    let Line { number, from, to, amount, reference, .. } = line;
+    let (Line { number, to, amount, reference, .. }, from) = (line, payer(line, progress));
     let mut json = json!({
         "line": number, "from": from, "to": to, "amount": amount, "reference": reference,
         "id": progress.id(), "outcome": result,

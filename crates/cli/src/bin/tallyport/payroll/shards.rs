@@ -1,6 +1,6 @@
 //! All that a payroll asks of the network and of the clock, so that it can be run against simulated ones.
 
-use std::{cell::Cell, future::pending, time::Duration};
+use std::{cell::RefCell, collections::BTreeSet, future::pending, time::Duration};
 
 use tallyport_client::{Client, Error, Page, Selection, Statement, health::survey_shard, unix_ms};
 use tallyport_protocol::{
@@ -21,6 +21,14 @@ const BACK_OFF: Duration = Duration::from_millis(50);
 /// Every answer is certified, and as of a block no older than any that it has had of that shard.
 pub trait Shards {
     fn network(&self) -> &Network;
+
+    /// Each cooperative whose key the run has, the payers' among them. An earlier file may have paid from any.
+    fn cooperatives(&self) -> &BTreeSet<CooperativeId>;
+
+    /// Their shards.
+    fn homes(&self) -> BTreeSet<ShardId> {
+        self.cooperatives().iter().filter_map(|&it| self.network().shard_of(it)).collect()
+    }
 
     /// This machine's date.
     fn now_ms(&self) -> u64;
@@ -66,19 +74,26 @@ pub trait Shards {
 }
 
 /// The real shards. A run on a stalled one would wait in vain several times over, so it has a deadline
-/// until it first gets anywhere. From then on it takes as long as it needs, and each wait has its own.
+/// until it has got anywhere with each. From then on it takes as long as it needs, and each wait has its own.
 pub struct Remote<'a> {
     client: &'a Client,
-    deadline: Cell<Deadline>,
+    cooperatives: BTreeSet<CooperativeId>,
+    deadline: Deadline,
+    heard: RefCell<BTreeSet<ShardId>>,
 }
 
 impl<'a> Remote<'a> {
-    pub fn new(client: &'a Client, timeout: Duration) -> Self {
-        Self { client, deadline: Cell::new(Deadline::NONE.or_in(timeout)) }
+    pub fn new(
+        client: &'a Client,
+        cooperatives: BTreeSet<CooperativeId>,
+        timeout: Duration,
+    ) -> Self {
+        let (deadline, heard) = (Deadline::NONE.or_in(timeout), RefCell::default());
+        Self { client, cooperatives, deadline, heard }
     }
 
     pub fn deadline(&self) -> Deadline {
-        self.deadline.get()
+        if self.heard.borrow().is_superset(&self.homes()) { Deadline::NONE } else { self.deadline }
     }
 
     /// Does `work`, unless the deadline comes first.
@@ -94,14 +109,18 @@ impl<'a> Remote<'a> {
         }
     }
 
-    fn note_progress(&self) {
-        self.deadline.set(Deadline::NONE);
+    fn note_progress(&self, at: CooperativeId) {
+        self.heard.borrow_mut().extend(self.network().shard_of(at));
     }
 }
 
 impl Shards for Remote<'_> {
     fn network(&self) -> &Network {
         self.client.network()
+    }
+
+    fn cooperatives(&self) -> &BTreeSet<CooperativeId> {
+        &self.cooperatives
     }
 
     fn now_ms(&self) -> u64 {
@@ -117,7 +136,11 @@ impl Shards for Remote<'_> {
     }
 
     async fn has_pulse(&self, shard: ShardId) -> bool {
-        self.client.pulse(shard).await.inspect(|_| self.note_progress()).is_ok()
+        self.client
+            .pulse(shard)
+            .await
+            .inspect(|_| _ = self.heard.borrow_mut().insert(shard))
+            .is_ok()
     }
 
     async fn survey(&self, shard: ShardId) {
@@ -138,7 +161,7 @@ impl Shards for Remote<'_> {
         let mut page = statements.page(&selection, PAGE_ENTRIES).await?;
         let latest = page.latest;
         while reader(&page) && page.next < latest {
-            self.note_progress();
+            self.note_progress(cooperative);
             selection.after = page.next;
             page = statements.page(&selection, PAGE_ENTRIES).await?;
         }
@@ -162,7 +185,9 @@ impl Shards for Remote<'_> {
             match self.client.settle(signed.clone()).await {
                 // A lapse ends no id, and another machine may be sending this one. So the very same request goes again.
                 Err(Error::Refused | Error::Lapsed { .. }) => sleep(BACK_OFF).await,
-                answer => return answer.inspect(|_| self.note_progress()),
+                answer => {
+                    return answer.inspect(|_| self.note_progress(signed.request.key.submitter));
+                }
             }
         }
     }

@@ -50,6 +50,12 @@ pub struct FileArgs {
     pub dry_run: bool,
 }
 
+/// Whether a path names a pipe or a descriptor, and not a file of its own.
+pub fn is_pipe(path: &Path) -> bool {
+    ["-", "/dev/stdin", "/dev/fd", "/proc"].iter().any(|it| path.starts_with(it))
+        || path.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir())
+}
+
 /// A file that has been read and checked.
 pub struct Sheet {
     pub bytes: Vec<u8>,
@@ -93,15 +99,15 @@ impl Sheet {
         Ok(Self { bytes, lines })
     }
 
-    /// The first `count` lines together, with one leg for each account. The legs are sorted, so the
+    /// The lines together, with one leg for each account. The legs are sorted, so the
     /// order of the lines makes no difference.
-    pub fn as_one_transfer(&self, count: usize) -> Result<Transfer> {
+    pub fn as_one_transfer(&self) -> Result<Transfer> {
         let mut transfer = Transfer {
             debits: Few::default(),
             credits: Few::default(),
             ..self.lines[0].transfer()
         };
-        for Line { number, from, to, amount, reference, end_to_end } in &self.lines[..count] {
+        for Line { number, from, to, amount, reference, end_to_end } in &self.lines {
             ensure!(*reference == transfer.reference, "line {number} has another reference");
             ensure!(*end_to_end == transfer.end_to_end, "line {number} has another end-to-end id");
             add(&mut transfer.debits, *from, *amount)?;

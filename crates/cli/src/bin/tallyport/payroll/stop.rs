@@ -1,18 +1,14 @@
 //! Why a run does not finish its payroll.
 
-use std::{ffi::OsString, fmt};
+use std::fmt;
 
-use tallyport_protocol::{CooperativeId, RequestId};
+use tallyport_protocol::{CooperativeId, RequestKey};
 
-use super::attempts::Name;
-use crate::{
-    ending::Doubt,
-    layout::{count, date, quoted},
-};
+use crate::{ending::Doubt, layout::date};
 
 /// The only advice that names a way to pay again.
 pub const DUE_AGAIN: &str = "A new --name pays every line, those that were paid before too. It is \
-    only for another occasion, such as next week or month.";
+    only for another occasion, such as next week or month, or for another employer.";
 
 pub enum Stop {
     Refusal(Refusal),
@@ -30,15 +26,15 @@ impl<E: Into<anyhow::Error>> From<E> for Stop {
 
 /// Why the same command can never go on.
 pub enum Refusal {
-    /// The payroll's name has paid a transfer that its plan lacks, by the request with this id.
-    Edited(RequestId),
-    /// Some of its payments have been made under another name, whose text this machine may know.
-    Copy { of: Name, paid_ms: u64, text: Option<OsString> },
-    /// Several payrolls have made some of its payments, the last at this time.
-    Shared { paid_ms: u64 },
-    /// It has all the lines that its name has paid, and may be a correction or another occasion's.
-    Changed { name: OsString, paid: usize, paid_ms: u64 },
-    /// This machine's records show one of those, or the command cannot act for a payer. The text says which.
+    /// The payroll's name has made a payment that its plan lacks, by this request.
+    Lacks(RequestKey),
+    /// The name was used with another file, and nobody has said that this one corrects it.
+    OtherFile,
+    /// It is said to be a correction, and the name has neither paid nor been declined.
+    NothingToCorrect,
+    /// The name has paid through this cooperative, for which the run has no key.
+    Unreadable(CooperativeId),
+    /// Another file is in doubt on this machine, or the command cannot act for a payer. The text says which.
     Other(String),
 }
 
@@ -47,8 +43,6 @@ pub enum Refusal {
 pub enum Obstacle {
     /// Another plan has claimed the name for a minute that is not over.
     OtherPlan,
-    /// Another name has claimed the payments for such a minute.
-    OtherName,
     /// This cooperative's money is held for an attempt of another minute, which may still commit.
     Hold(CooperativeId),
     /// The latest known block of this cooperative's shard is from well before the run's attempts.
@@ -58,39 +52,30 @@ pub enum Obstacle {
 impl fmt::Display for Refusal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Edited(id) => write!(
+            Self::Lacks(key) => write!(
                 f,
-                "the file was edited, or the flags changed, since this payroll paid request {id} \
+                "the file was edited, or the flags changed, since this payroll paid request {} \
                  around {}, and it no longer has that payment.\nTo correct the payroll, keep the \
-                 first flags and every line that was paid as it was, and change only the others. \
-                 Then only what is unpaid is paid.\n{DUE_AGAIN}",
-                date(id.time_ms()),
+                 first flags and every line that was paid, change only the others, and add \
+                 --correction. Then only what is unpaid is paid.\n{DUE_AGAIN}",
+                key.name(),
+                date(key.id.time_ms()),
             ),
-            Self::Copy { paid_ms, text, .. } => write!(
+            Self::OtherFile => write!(
                 f,
-                "the ledger shows that payments of this file were made under another name, at \
-                 {}.\nTo finish or correct that payroll, add {}. Then only what is unpaid is \
-                 paid.\n{DUE_AGAIN}",
-                date(*paid_ms),
-                text.as_ref().map_or(
-                    "its --key, or else its --name, which is its file's by default".to_owned(),
-                    |name| format!("--name {}", quoted(name.as_ref()))
-                ),
+                "this name has been used, and the ledger does not show that it was with this very \
+                 file and these flags.\nIf this is still that payroll, add --correction. Then only \
+                 what is unpaid is paid.\n{DUE_AGAIN}"
             ),
-            Self::Shared { paid_ms } => write!(
-                f,
-                "the ledger shows that payments of this file were made by several payrolls, last at \
-                 {}.\nTake out every line that the statements show paid for this occasion, and give \
-                 the rest a new --name.\n{DUE_AGAIN}",
-                date(*paid_ms),
+            Self::NothingToCorrect => f.write_str(
+                "there is nothing to correct: this name has neither paid nor been declined at any \
+                 cooperative whose key this run has.\nCheck the name's spelling, and that the run \
+                 has the keys of the earlier payers. Only if both are right, leave out --correction.",
             ),
-            Self::Changed { name, paid, paid_ms } => write!(
+            Self::Unreadable(payer) => write!(
                 f,
-                "the file has changed since a payroll of its name paid {} of it, around {}.\nIf it \
-                 is still that payroll, add --name {}. Then only the other lines are paid.\n{DUE_AGAIN}",
-                count(*paid, "line"),
-                date(*paid_ms),
-                quoted(name.as_ref()),
+                "this name has paid through cooperative {payer}, and without its key this run cannot \
+                 tell what.\nRun it in a folder that has that key too, and without --as.\n{DUE_AGAIN}"
             ),
             Self::Other(text) => f.write_str(text),
         }
@@ -103,10 +88,6 @@ impl fmt::Display for Obstacle {
             Self::OtherPlan => write!(
                 f,
                 "this payroll was just run with another file or other flags, or another employer has its name, and that run may still pay"
-            ),
-            Self::OtherName => write!(
-                f,
-                "the same payments were just begun under another name, and that run may still pay"
             ),
             Self::Hold(cooperative) => write!(
                 f,

@@ -8,30 +8,22 @@
 //! The block's date counts only as far as this machine's clock has come too, so a shard whose clocks
 //! jump ahead closes no attempt that another run could still send.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::{join_all, try_join_all};
-use tallyport_client::{Error, Page, Selection};
+use tallyport_client::{Error, Page, Selection, Statement};
 use tallyport_protocol::{CooperativeId, Entry, Receipt, ShardId, Side, Transfer};
-use tokio::time::{sleep, timeout};
 
 use super::{
     attempts::{Attempt, MINUTE_MS, Name, Place},
-    copies::Copies,
-    paid::Paid,
+    paid::{Made, Paid},
     plan::{Plan, submitter},
-    shards::{LOOKUPS, Shards},
-    stop::{Refusal, Stop},
+    shards::Shards,
+    stop::Stop,
 };
 
 /// Reading more entries than this takes long enough to be worth a word.
 const MANY_ENTRIES: u64 = 500_000;
-
-/// How long after a pulse has failed the next is asked for.
-const PULSE_PAUSE: Duration = Duration::from_millis(200);
 
 pub struct Trail<'a, S> {
     pub shards: &'a S,
@@ -39,15 +31,14 @@ pub struct Trail<'a, S> {
     pub name: Name,
     /// No run of the payroll was earlier.
     pub since_ms: Option<u64>,
-    /// How far each payer's feed has been read.
+    /// How far each cooperative's feed has been read.
     cursors: BTreeMap<CooperativeId, u64>,
     /// What is open at each, as of a block that its cursor has reached.
     pub open: BTreeMap<CooperativeId, Open>,
     paid: Paid<'a>,
-    copies: Copies<'a>,
     /// The shards that are known to have been read as of a block from after this run began.
     present: BTreeSet<ShardId>,
-    /// The height of each payer's shard when this run first read it.
+    /// The height of each shard when this run first read it.
     first_heights: BTreeMap<ShardId, u64>,
 }
 
@@ -64,32 +55,21 @@ pub struct Open {
 
 impl<'a, S: Shards> Trail<'a, S> {
     pub fn new(shards: &'a S, plan: &'a Plan, since_ms: Option<u64>) -> Self {
-        let (name, paid) = (Name::of(&plan.name), Paid::new(shards.network(), plan));
-        let copies = Copies::new(shards.network(), plan, shards.now_ms());
+        let (name, paid) = (Name::of(&plan.name), Paid::new(plan));
         let (cursors, open, present, first_heights) = Default::default();
-        Self { shards, plan, name, since_ms, cursors, open, paid, copies, present, first_heights }
+        Self { shards, plan, name, since_ms, cursors, open, paid, present, first_heights }
     }
 
-    /// Waits for a pulse of each payer's shard, after which no read can miss what was paid before this call.
-    pub async fn await_present(&mut self, patience: Duration) -> Result<(), Error> {
-        let shards = self.shards;
-        let pulses = self.homes().into_iter().map(async |home| {
-            let pulse = async {
-                while !shards.has_pulse(home).await {
-                    sleep(PULSE_PAUSE).await;
-                }
-            };
-            timeout(patience, pulse).await.map(|()| home).map_err(|_| Error::Unavailable(home))
-        });
-        self.present.extend(try_join_all(pulses).await?);
-        Ok(())
+    /// Whether no read can miss what was paid before this run began.
+    pub fn is_present(&self) -> bool {
+        self.present == self.shards.homes()
     }
 
     /// Sees to it that no later read is of an old block, which would hide what has been paid since.
     /// A shard that has halted has no pulse, and then the latest block of any replica must do.
     pub async fn find_present(&mut self) {
         let shards = self.shards;
-        let found = self.homes().into_iter().map(async |home| {
+        let found = shards.homes().into_iter().map(async |home| {
             if shards.has_pulse(home).await {
                 return Some(home);
             }
@@ -99,29 +79,36 @@ impl<'a, S: Shards> Trail<'a, S> {
         self.present.extend(join_all(found).await.into_iter().flatten());
     }
 
-    /// Reads on to the present. Refuses if the payroll's name has paid a transfer that the plan lacks.
-    pub async fn catch_up(&mut self) -> Result<(), Stop> {
-        if self.open.is_empty() && self.present.is_empty() {
+    /// What a late block says of each cooperative. By then the client has followed the amendments up to those blocks.
+    pub async fn latest(&mut self) -> Result<Vec<Statement>, Error> {
+        if self.first_heights.is_empty() {
             self.find_present().await;
         }
-        for &payer in self.plan.payers.keys() {
-            let open = self.read(payer).await?;
-            self.paid.catch_up(self.shards).await?;
-            self.open.insert(payer, open);
+        let shards = self.shards;
+        let blocks =
+            try_join_all(shards.cooperatives().iter().map(|&it| shards.latest(it))).await?;
+        for (&cooperative, block) in shards.cooperatives().iter().zip(&blocks) {
+            if let Some(home) = shards.network().shard_of(cooperative) {
+                self.first_heights.entry(home).or_insert(block.height);
+            }
         }
-        if self.may_be_copy() {
-            self.compare_payees().await?;
+        Ok(blocks)
+    }
+
+    /// Reads on to the present. Refuses if the payroll's name has made a payment that the plan lacks.
+    pub async fn catch_up(&mut self) -> Result<(), Stop> {
+        let (shards, mut open) = (self.shards, BTreeMap::new());
+        for (&cooperative, block) in shards.cooperatives().iter().zip(self.latest().await?) {
+            open.insert(cooperative, self.read(cooperative, block).await?);
         }
+        self.paid.catch_up(shards).await?;
+        self.open = open;
         Ok(())
     }
 
-    /// The attempt that is known to have paid the transfer at this place in the plan.
-    pub fn paid(&self, transfer: usize) -> Option<Place> {
-        self.paid.places.get(&transfer).copied()
-    }
-
-    pub fn has_paid(&self) -> bool {
-        !self.paid.places.is_empty()
+    /// What is known to have paid the transfer at this place in the plan.
+    pub fn paid(&self, transfer: usize) -> Option<&Made> {
+        self.paid.get(transfer)
     }
 
     /// No earlier attempt at this transfer can pay, unless it [has](Self::paid).
@@ -150,48 +137,8 @@ impl<'a, S: Shards> Trail<'a, S> {
         headers.any(|it| self.first_heights.get(&it.shard).is_none_or(|&first| first < it.height))
     }
 
-    /// Refuses payments that have been begun under another name and not under this one, unless they may repeat.
-    pub fn refuse_copy(&self) -> Result<(), Stop> {
-        let originals = if self.may_be_copy() { self.copies.originals() } else { Vec::new() };
-        let Some(&(of, paid_ms)) = originals.iter().max_by_key(|it| it.1) else { return Ok(()) };
-        // Under the name of one, the file would pay again what only the others have paid.
-        Err(Stop::Refusal(match originals.len() {
-            1 => Refusal::Copy { of, paid_ms, text: None },
-            _ => Refusal::Shared { paid_ms },
-        }))
-    }
-
-    /// When a payroll of another name, of which the file is a copy, last paid.
-    pub async fn last_paid_by_others(&mut self) -> Result<Option<u64>, Error> {
-        self.compare_payees().await?;
-        Ok(self.copies.originals().into_iter().map(|(_, paid_ms)| paid_ms).max())
-    }
-
-    fn may_be_copy(&self) -> bool {
-        !self.plan.may_repeat && !self.has_paid()
-    }
-
-    async fn compare_payees(&mut self) -> Result<(), Error> {
-        for batch in self.copies.unread().chunks(LOOKUPS) {
-            let found =
-                try_join_all(batch.iter().map(|&(_, key)| self.shards.transfer(key))).await?;
-            for (&(name, _), transfer) in batch.iter().zip(found) {
-                self.copies.compare(name, transfer.as_ref());
-            }
-        }
-        Ok(())
-    }
-
-    fn homes(&self) -> BTreeSet<ShardId> {
-        self.plan.payers.keys().filter_map(|&it| self.shards.network().shard_of(it)).collect()
-    }
-
-    async fn read(&mut self, payer: CooperativeId) -> Result<Open, Error> {
+    async fn read(&mut self, payer: CooperativeId, block: Statement) -> Result<Open, Error> {
         let (shards, since_ms) = (self.shards, self.since_ms.unwrap_or(0));
-        let block = shards.latest(payer).await?;
-        if let Some(home) = shards.network().shard_of(payer) {
-            self.first_heights.entry(home).or_insert(block.height);
-        }
         let after = self.cursors.get(&payer).copied().unwrap_or(0);
         if self.since_ms.is_none() && block.latest.saturating_sub(after) > MANY_ENTRIES {
             shards.warn(format!(
@@ -237,12 +184,8 @@ impl<'a, S: Shards> Trail<'a, S> {
 
     /// A debit counts whoever submitted it, since its cooperative has signed. A credit proves nothing.
     fn note(&mut self, entry: &Entry) {
-        let Some(place) = Place::of(entry.key.id).filter(|_| entry.side == Side::Debit) else {
-            return;
-        };
-        if place.name != self.name {
-            self.copies.note(place, entry);
-        } else {
+        let place = Place::of(entry.key.id).filter(|it| it.name == self.name);
+        if let Some(place) = place.filter(|_| entry.side == Side::Debit) {
             self.paid.note(place, entry);
         }
     }

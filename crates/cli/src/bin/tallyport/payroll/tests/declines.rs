@@ -21,7 +21,7 @@ const HOUR: Duration = Duration::from_secs(3_600);
 async fn assert_a_retry_is_not_hidden(fault: impl AsyncFn(&World)) {
     let (world, payee) = (World::calm(), "2:1".parse().unwrap());
     let wages = ["0:1", "1:1"].map(|payer| (payer.parse().unwrap(), payee, Amount(100)));
-    let (office, plan) = (Office::new(&world), plan("may", true, &wages, false));
+    let (office, plan) = (Office::new(&world), plan("may", &wages, false));
     let story = async {
         world.change(payee, AccountChange::Freeze);
         assert!(office.reports_a_decline(&plan, 0).await);
@@ -70,7 +70,7 @@ async fn nor_while_a_liar_keeps_that_try_back() {
 async fn a_decline_that_was_reported_again_and_again_is_retried_without_a_wait() {
     let (world, wage) =
         (World::calm(), ("0:1".parse().unwrap(), "2:1".parse().unwrap(), Amount(1)));
-    let (office, plan) = (Office::new(&world), plan("may", true, &[wage], true));
+    let (office, plan) = (Office::new(&world), plan("may", &[wage], true));
     let story = async {
         sleep(Duration::from_millis(70_000 - world.now_ms() % 60_000)).await;
         world.change(wage.1, AccountChange::Freeze);
@@ -87,14 +87,14 @@ async fn a_decline_that_was_reported_again_and_again_is_retried_without_a_wait()
 async fn a_try_that_the_fence_finds_paid_is_waited_for_even_if_the_date_steps_back() {
     let (world, payee) = (World::calm(), "2:1".parse().unwrap());
     let wages = ["0:1", "1:1"].map(|payer| (payer.parse().unwrap(), payee, Amount(100)));
-    let (office, plan) = (Office::new(&world), plan("may", true, &wages, false));
+    let (office, plan) = (Office::new(&world), plan("may", &wages, false));
     let story = async {
         world.change(payee, AccountChange::Freeze);
         assert!(office.reports_a_decline(&plan, 0).await);
         world.change(payee, AccountChange::Unfreeze);
         sleep(Duration::from_millis(190_000 - world.now_ms() % 60_000)).await;
 
-        let (link, records) = (Link::new(&world, 0), office.folder.path().join("0"));
+        let (link, records) = (Link::new(&world, &plan, 0), office.folder.path().join("0"));
         let mut payer = Payer::begin(&link, &plan, &records, None, PATIENCE).await.ok().unwrap();
         let cut = async {
             world.await_hold(OTHER).await;
@@ -118,7 +118,7 @@ async fn a_try_that_the_fence_finds_paid_is_waited_for_even_if_the_date_steps_ba
 async fn more_declines_than_one_note_has_stand_on_another_machine_a_year_later() {
     let (world, payee) = (World::calm(), "2:1".parse().unwrap());
     let wages = Vec::from_iter((1..=300).map(|it| ("0:1".parse().unwrap(), payee, Amount(it))));
-    let (office, plan) = (Office::new(&world), plan("may", true, &wages, true));
+    let (office, plan) = (Office::new(&world), plan("may", &wages, true));
     let story = async {
         world.change(payee, AccountChange::Freeze);
         assert!(office.reports_a_decline(&plan, 0).await);
@@ -134,7 +134,7 @@ async fn more_declines_than_one_note_has_stand_on_another_machine_a_year_later()
 async fn a_decline_that_has_no_note_is_found_beside_a_line_that_was_paid() {
     let world = World::calm();
     let wages = ["2:1", "2:2"].map(|to| ("0:1".parse().unwrap(), to.parse().unwrap(), Amount(1)));
-    let (office, plan) = (Office::new(&world), plan("may", true, &wages, true));
+    let (office, plan) = (Office::new(&world), plan("may", &wages, true));
     let story = async {
         sleep(Duration::from_millis(130_000 - world.now_ms() % 60_000)).await;
         world.change(wages[0].1, AccountChange::Freeze);

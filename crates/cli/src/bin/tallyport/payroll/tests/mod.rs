@@ -10,11 +10,11 @@ mod world;
 use std::{cell::RefCell, ffi::OsString, fs, time::Duration};
 
 use indicatif::ProgressBar;
-use tallyport_protocol::{AccountId, Amount, Transfer};
+use tallyport_protocol::{AccountId, Amount, CooperativeId, Transfer};
 use tempfile::TempDir;
 use tokio::time::Instant;
 
-use self::world::{Link, World};
+use self::world::{COOPERATIVES, Link, World};
 use super::{
     paying::Payer,
     plan::Plan,
@@ -27,7 +27,7 @@ const PATIENCE: Duration = Duration::from_secs(15);
 /// A payer, a payee and an amount.
 type Payment = (AccountId, AccountId, Amount);
 
-fn plan(name: &str, is_named: bool, payments: &[Payment], by_line: bool) -> Plan {
+fn plan(name: &str, payments: &[Payment], by_line: bool) -> Plan {
     let line = |(number, &(from, to, amount))| Line {
         number,
         from,
@@ -37,12 +37,15 @@ fn plan(name: &str, is_named: bool, payments: &[Payment], by_line: bool) -> Plan
         end_to_end: String::new(),
     };
     let sheet = Sheet { bytes: Vec::new(), lines: (2..).zip(payments).map(line).collect() };
-    Plan::new(name.into(), is_named, sheet, by_line).unwrap()
+    Plan::new(name.into(), false, sheet, by_line).unwrap()
 }
 
-fn with_its_name(unnamed: &Plan) -> Plan {
-    let lines = Vec::from_iter(unnamed.sheet.lines.iter().map(|it| (it.from, it.to, it.amount)));
-    plan(unnamed.name.to_str().unwrap(), true, &lines, unnamed.transfers.len() > 1)
+/// The same file with `--correction`.
+fn correction(of: &Plan) -> Plan {
+    let lines = Vec::from_iter(of.sheet.lines.iter().map(|it| (it.from, it.to, it.amount)));
+    let mut plan = plan(of.name.to_str().unwrap(), &lines, of.transfers.len() > 1);
+    plan.is_correction = true;
+    plan
 }
 
 /// The machines that run payrolls.
@@ -51,7 +54,9 @@ struct Office<'a> {
     folder: TempDir,
     /// What a key would say of the first run.
     since_ms: Option<u64>,
-    /// Whether a run that is told to add its `--name` is made again with that.
+    /// Whether a machine has every cooperative's key, and not only its file's payers'.
+    has_all_keys: bool,
+    /// Whether a run that is told to add `--correction` is made again with that.
     takes_advice: bool,
     /// The name and the transfers of each run that was not refused at its start.
     begun: RefCell<Vec<(OsString, Vec<Transfer>)>>,
@@ -69,6 +74,7 @@ impl<'a> Office<'a> {
             world,
             folder,
             since_ms: None,
+            has_all_keys: false,
             takes_advice: false,
             begun: RefCell::default(),
             declines: RefCell::default(),
@@ -96,28 +102,38 @@ impl<'a> Office<'a> {
         skew_ms: i64,
         retry_declined: bool,
     ) -> bool {
-        let (mut link, began) = (Link::new(self.world, skew_ms), Instant::now());
+        let (mut link, began) = (Link::new(self.world, plan, skew_ms), Instant::now());
+        if self.has_all_keys {
+            link.keys.extend((0..COOPERATIVES).map(CooperativeId));
+        }
         if !retry_declined {
             let standing = self.standing.borrow().clone().into_iter();
             link.barred = standing.filter(|it| it.0 == plan.name).map(|it| it.1).collect();
         }
         let records = self.folder.path().join(machine.to_string());
         fs::create_dir_all(&records).unwrap();
-        let mut payer = match Payer::begin(&link, plan, &records, self.since_ms, PATIENCE).await {
-            Ok(payer) => payer,
-            Err(Stop::Refusal(Refusal::Changed { .. })) if self.takes_advice => {
+        let run = async {
+            let mut payer = Payer::begin(&link, plan, &records, self.since_ms, PATIENCE).await?;
+            self.begun.borrow_mut().push((plan.name.clone(), plan.transfers.clone()));
+            match payer.pay(retry_declined, &ProgressBar::hidden()).await {
+                Err(stop @ Stop::Refusal(_)) => Err(stop),
+                paid => Ok((payer, paid.is_ok())),
+            }
+        };
+        let (payer, has_finished) = match run.await {
+            Ok(ending) => ending,
+            Err(Stop::Refusal(Refusal::OtherFile)) if self.takes_advice => {
                 let is_draft = |(name, transfers): &(OsString, Vec<Transfer>)| {
                     (*name == plan.name && *transfers != plan.transfers)
-                        && transfers.iter().any(|it| plan.transfers.contains(it))
+                        && transfers.iter().any(|it| !plan.is_anothers(it))
                 };
                 assert!(self.begun.borrow().iter().any(is_draft), "the file has not changed");
-                let named = with_its_name(plan);
-                return Box::pin(self.run_with(&named, machine, skew_ms, retry_declined)).await;
+                let plan = correction(plan);
+                return Box::pin(self.run_with(&plan, machine, skew_ms, retry_declined)).await;
             }
             Err(_) => return false,
         };
-        self.begun.borrow_mut().push((plan.name.clone(), plan.transfers.clone()));
-        if payer.pay(retry_declined, &ProgressBar::hidden()).await.is_ok() {
+        if has_finished {
             let aborted = payer.record.payments.iter().filter(|payment| payment.is_aborted());
             let payees = aborted.flat_map(|payment| &payment.transfer.credits);
             self.declines.borrow_mut().extend(payees.map(|leg| (leg.account, began)));

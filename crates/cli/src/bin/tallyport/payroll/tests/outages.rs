@@ -7,7 +7,7 @@ use tallyport_protocol::{AccountChange, Amount, ShardId};
 use tokio::time::{sleep, timeout};
 
 use super::{
-    Office, Payment, plan,
+    Office, Payment, correction, plan,
     world::{Link, World},
 };
 use crate::payroll::{KEY_MARGIN_MS, paying::Payer};
@@ -25,7 +25,7 @@ fn payment(from: &str, to: &str) -> Payment {
 #[tokio::test(start_paused = true)]
 async fn a_payroll_that_is_run_again_on_the_first_block_after_an_outage_pays_once() {
     let (world, wage) = (World::calm(), payment("0:1", "1:1"));
-    let (office, plan) = (Office::new(&world), plan("may", true, &[wage], false));
+    let (office, plan) = (Office::new(&world), plan("may", &[wage], false));
     let story = async {
         // Home starts the first attempt, and stops before it has the vote.
         let outage = async {
@@ -53,7 +53,7 @@ async fn a_payroll_that_is_run_again_on_the_first_block_after_an_outage_pays_onc
 /// The edit leaves out the submitter, whose feed alone shows the payment so far.
 async fn assert_a_debit_in_flight_is_not_paid_again(step_ms: i64) {
     let (world, wages) = (World::calm(), [payment("0:1", "2:1"), payment("1:1", "3:1")]);
-    let (whole, edited) = (plan("may", true, &wages, false), plan("may", true, &wages[1..], false));
+    let (whole, edited) = (plan("may", &wages, false), plan("may", &wages[1..], false));
     let office = Office::new(&world);
     let story = async {
         let cut = async {
@@ -86,7 +86,7 @@ async fn nor_is_it_if_the_date_has_stepped_back_to_before_that_attempt() {
 #[tokio::test(start_paused = true)]
 async fn nor_is_it_if_its_debit_is_dated_before_the_payrolls_key() {
     let (world, wages) = (World::calm(), [payment("0:1", "2:1"), payment("1:1", "3:1")]);
-    let (whole, edited) = (plan("may", true, &wages, false), plan("may", true, &wages[1..], false));
+    let (whole, edited) = (plan("may", &wages, false), plan("may", &wages[1..], false));
     let office = Office { since_ms: Some(world.now_ms() - KEY_MARGIN_MS), ..Office::new(&world) };
     let story = async {
         let step_back = async {
@@ -106,7 +106,7 @@ async fn nor_is_it_if_its_debit_is_dated_before_the_payrolls_key() {
 #[tokio::test(start_paused = true)]
 async fn nor_is_it_if_the_co_payers_date_alone_steps_back_to_an_attempt_that_it_had_not_heard_of() {
     let (world, wages) = (World::calm(), [payment("0:1", "2:1"), payment("1:1", "3:1")]);
-    let (whole, edited) = (plan("may", true, &wages, false), plan("may", true, &wages[1..], false));
+    let (whole, edited) = (plan("may", &wages, false), plan("may", &wages[1..], false));
     let (office, began_ms) = (Office::new(&world), world.now_ms());
     let story = async {
         world.deafen(OTHER, HOUR);
@@ -131,8 +131,8 @@ async fn a_name_that_has_paid_nothing_is_free_for_another_plan_once_its_minute_i
     let (world, wages) = (World::calm(), [payment("0:1", "2:1"), payment("0:1", "2:99")]);
     let office = Office::new(&world);
     let story = async {
-        assert!(!office.run(&plan("may", true, &wages, false), 0).await);
-        assert!(!office.run(&plan("may", true, &wages, true), 0).await);
+        assert!(!office.run(&plan("may", &wages, false), 0).await);
+        assert!(!office.run(&correction(&plan("may", &wages, true)), 0).await);
     };
     world.during(story).await;
     assert_eq!(world.credits(wages[0].1).len(), 1);
@@ -141,7 +141,7 @@ async fn a_name_that_has_paid_nothing_is_free_for_another_plan_once_its_minute_i
 #[tokio::test(start_paused = true)]
 async fn another_machine_finishes_a_payroll_in_the_minute_in_which_an_outage_aborted_it() {
     let (world, wage) = (World::calm(), payment("0:1", "1:1"));
-    let (office, plan) = (Office::new(&world), plan("may", true, &[wage], false));
+    let (office, plan) = (Office::new(&world), plan("may", &[wage], false));
     let story = async {
         sleep(Duration::from_millis(110_000 - world.now_ms() % 60_000)).await;
         world.halt(OTHER, HOUR);
@@ -158,7 +158,7 @@ async fn another_machine_finishes_a_payroll_in_the_minute_in_which_an_outage_abo
 #[tokio::test(start_paused = true)]
 async fn so_it_does_if_the_payee_was_frozen_and_it_is_asked_to_retry_declines() {
     let (world, wage) = (World::calm(), payment("0:1", "2:1"));
-    let (office, plan) = (Office::new(&world), plan("may", true, &[wage], false));
+    let (office, plan) = (Office::new(&world), plan("may", &[wage], false));
     let story = async {
         sleep(Duration::from_millis(130_000 - world.now_ms() % 60_000)).await;
         world.change(wage.1, AccountChange::Freeze);
@@ -175,7 +175,7 @@ async fn so_it_does_if_the_payee_was_frozen_and_it_is_asked_to_retry_declines() 
 /// The clocks are an hour ahead, and a liar keeps an attempt back until its date truly comes.
 async fn assert_paid_once_after(steps_back: usize) {
     let (world, wage) = (World::calm(), payment("0:1", "2:1"));
-    let (office, plan) = (Office::new(&world), plan("may", true, &[wage], false));
+    let (office, plan) = (Office::new(&world), plan("may", &[wage], false));
     let story = async {
         sleep(Duration::from_millis(70_000 - world.now_ms() % 60_000)).await;
         world.set_clocks(HOUR.as_millis() as i64);
@@ -210,7 +210,7 @@ async fn nor_after_4096() {
 #[tokio::test(start_paused = true)]
 async fn once_eras_are_counted_anew_a_payroll_is_declined_until_the_furthest_date_has_come() {
     let (world, wage) = (World::calm(), payment("0:1", "2:1"));
-    let (office, plan) = (Office::new(&world), plan("may", true, &[wage], false));
+    let (office, plan) = (Office::new(&world), plan("may", &[wage], false));
     let story = async {
         let hour_ms = HOUR.as_millis() as i64;
         for step_ms in [hour_ms, -hour_ms].repeat(4_096) {
@@ -219,7 +219,7 @@ async fn once_eras_are_counted_anew_a_payroll_is_declined_until_the_furthest_dat
         }
         assert!(!office.run(&plan, 0).await);
 
-        let (link, records) = (Link::new(&world, 0), office.folder.path());
+        let (link, records) = (Link::new(&world, &plan, 0), office.folder.path());
         let mut patient = Payer::begin(&link, &plan, records, None, HOUR).await.ok().unwrap();
         assert!(patient.pay(false, &ProgressBar::hidden()).await.is_ok());
         assert!(patient.record.payments[0].is_aborted());

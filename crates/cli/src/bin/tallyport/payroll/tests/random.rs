@@ -2,9 +2,9 @@
 //! at once, with lost records, kills, wrong clocks and [faults](super::world). No payee is paid twice, no
 //! decline hides an earlier request or is tried again unasked, and once the faults are over some file can be finished.
 //!
-//! Each payee has one line, which is the same in every file that has it. A seed's files have either
-//! one name or the same lines, since a file with another name and other lines is another payroll.
+//! Each payee has one line, which is the same in every file that has it. A seed's files have one name.
 //! A second test has a bad line that is corrected, a line that is due twice, and two employers with one name.
+//! In a third, each file has other payers, of any cooperative.
 //!
 //! `PAYROLL_SEEDS=1000..6000 cargo test --workspace --bin tallyport payroll` runs other seeds.
 
@@ -50,9 +50,31 @@ fn nor_does_that_keep_a_corrected_file_from_being_paid_in_full() {
     assert_every_seed_holds(corrections, true);
 }
 
+#[test]
+fn no_payee_is_paid_twice_whoever_pays() {
+    assert_every_seed_holds(other_payers, true);
+}
+
+/// Three files that differ in their order and their payers.
+fn other_payers(rng: &mut ChaCha8Rng) -> Files {
+    let (mut payments, by_line) = (payments(rng), rng.random_bool(0.7));
+    payments.extend(payments.choose(rng).copied().filter(|_| by_line));
+    let file = |_| {
+        let mut lines = payments.clone();
+        lines.shuffle(rng);
+        let payers = [(); 2].map(|()| CooperativeId(rng.random_range(0..COOPERATIVES)));
+        lines.iter_mut().for_each(|line| line.0.cooperative = *payers.choose(rng).unwrap());
+        plan("may", &lines, by_line)
+    };
+    let plans = (0..3).map(file).collect();
+    Files { payments, plans, complete: 3, may_have_key: true }
+}
+
 fn edits(rng: &mut ChaCha8Rng) -> Files {
     let payments = payments(rng);
-    Files { plans: plans(rng, &payments), payments, complete: 0 }
+    let are_copies = rng.random_bool(0.4);
+    let may_have_key = !are_copies && rng.random_bool(0.8);
+    Files { plans: plans(rng, &payments, are_copies), payments, complete: 0, may_have_key }
 }
 
 struct Files {
@@ -60,6 +82,7 @@ struct Files {
     plans: Vec<Plan>,
     /// So many of the first plans lack nothing that another can pay, and so can always be finished.
     complete: usize,
+    may_have_key: bool,
 }
 
 fn assert_every_seed_holds(draw: fn(&mut ChaCha8Rng) -> Files, has_lapses: bool) {
@@ -88,10 +111,12 @@ async fn play(
 ) -> Result<(), String> {
     let (mut world, mut rng) = (World::new(seed), ChaCha8Rng::seed_from_u64(!seed));
     world.has_lapses = has_lapses;
-    let Files { payments, plans, complete } = draw(&mut rng);
-    let has_key = plans[0].may_repeat && rng.random();
+    let Files { payments, plans, complete, may_have_key } = draw(&mut rng);
+    let has_key = may_have_key && rng.random();
     let since_ms = has_key.then(|| world.now_ms() - KEY_MARGIN_MS);
-    let office = Office { since_ms, takes_advice: true, ..Office::new(&world) };
+    // A file is sure to be finished only where all that its name has paid can be read.
+    let has_all_keys = complete > 0;
+    let office = Office { since_ms, has_all_keys, takes_advice: true, ..Office::new(&world) };
 
     let mut start = Duration::ZERO;
     let runs = Vec::from_iter((0..RUNS).map(|number| {
@@ -173,9 +198,7 @@ fn payments(rng: &mut ChaCha8Rng) -> Vec<Payment> {
 }
 
 /// A file, and two more that are made of it.
-fn plans(rng: &mut ChaCha8Rng, payments: &[Payment]) -> Vec<Plan> {
-    let are_copies = rng.random_bool(0.4);
-    let is_named = !are_copies && rng.random_bool(0.8);
+fn plans(rng: &mut ChaCha8Rng, payments: &[Payment], are_copies: bool) -> Vec<Plan> {
     let (mut lines, mut by_line) = (payments[..rng.random_range(1..=4)].to_vec(), rng.random());
     let next = |number| {
         match rng.random_range(0..if are_copies { 3 } else { 6 }) {
@@ -199,7 +222,7 @@ fn plans(rng: &mut ChaCha8Rng, payments: &[Payment]) -> Vec<Plan> {
                 }
             }
         }
-        plan(&format!("pay-{}.csv", if are_copies { number } else { 0 }), is_named, &lines, by_line)
+        plan("pay-0.csv", &lines, by_line)
     };
     (0..3).map(next).collect()
 }
@@ -207,7 +230,7 @@ fn plans(rng: &mut ChaCha8Rng, payments: &[Payment]) -> Vec<Plan> {
 /// A whole file, another employer's of that name, and two drafts of the first, in other orders.
 fn corrections(rng: &mut ChaCha8Rng) -> Files {
     let mut own = payments(rng);
-    let (is_named, by_line) = (rng.random(), rng.random_bool(0.7));
+    let (may_have_key, by_line) = (rng.random(), rng.random_bool(0.7));
     // One transfer would make one credit of the two.
     own.extend(own.choose(rng).copied().filter(|_| by_line));
     let other = |&(from, to, amount): &Payment| {
@@ -218,19 +241,16 @@ fn corrections(rng: &mut ChaCha8Rng) -> Files {
         )
     };
     let others = Vec::from_iter(own[..2].iter().map(other));
-    let mut plans = vec![
-        plan("pay.csv", is_named, &own, by_line),
-        plan("pay.csv", is_named, &others, rng.random()),
-    ];
+    let mut plans = vec![plan("pay.csv", &own, by_line), plan("pay.csv", &others, rng.random())];
     for _ in 0..2 {
         let mut draft = own.clone();
         draft.shuffle(rng);
         draft.truncate(rng.random_range(2..=draft.len()));
         let bad = rng.random_range(0..draft.len());
         draft[bad].1.member = 63;
-        plans.push(plan("pay.csv", is_named, &draft, by_line));
+        plans.push(plan("pay.csv", &draft, by_line));
     }
-    Files { payments: [own, others].concat(), plans, complete: 2 }
+    Files { payments: [own, others].concat(), plans, complete: 2, may_have_key }
 }
 
 /// For a while each, it may freeze a payee so that its line is declined, set every clock wrong, and

@@ -24,7 +24,7 @@ use tallyport_protocol::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::payroll::shards::Shards;
+use crate::payroll::{plan::Plan, shards::Shards};
 
 pub const COOPERATIVES: u32 = 4;
 pub const MEMBERS: u32 = 16;
@@ -387,13 +387,16 @@ pub struct Link<'a> {
     skew_ms: i64,
     /// How many of each shard's blocks it knows to exist.
     seen: RefCell<[usize; 2]>,
+    /// The cooperatives whose keys it has.
+    pub keys: BTreeSet<CooperativeId>,
     /// The transfers that this run must not pay.
     pub barred: Vec<Transfer>,
 }
 
 impl<'a> Link<'a> {
-    pub fn new(world: &'a World, skew_ms: i64) -> Self {
-        Self { world, skew_ms, seen: [1; 2].into(), barred: Vec::new() }
+    pub fn new(world: &'a World, plan: &Plan, skew_ms: i64) -> Self {
+        let keys = plan.payers.iter().map(|it| it.cooperative).collect();
+        Self { world, skew_ms, keys, seen: [1; 2].into(), barred: Vec::new() }
     }
 
     fn see(&self, shard: ShardId, blocks: usize) {
@@ -428,6 +431,10 @@ impl<'a> Link<'a> {
 impl Shards for Link<'_> {
     fn network(&self) -> &Network {
         &self.world.network
+    }
+
+    fn cooperatives(&self) -> &BTreeSet<CooperativeId> {
+        &self.keys
     }
 
     fn now_ms(&self) -> u64 {
