@@ -172,7 +172,8 @@ impl Client {
                 core.chunk(now, replica, request, allowed_until.min(now + CHUNK_PATIENCE))
             })
         };
-        let mut chunk = fetch(ChunkRequest::Start { min_height }).await.or(Err(Failure::Silent))?;
+        let first = self.once_kept(fetch(ChunkRequest::Start { min_height }));
+        let mut chunk = first.await.or(Err(Failure::Silent))?;
         let (header, total_bytes) = (chunk.certified.header.clone(), chunk.total_bytes);
         if header.height < min_height || total_bytes > MAX_SNAPSHOT_BYTES {
             return Err(Failure::False);

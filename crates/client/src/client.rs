@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::{OptionFuture, join};
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use tallyport_net::{Credentials, Events, Links, Setbacks, tcp};
 use tallyport_protocol::{
@@ -24,6 +25,7 @@ use crate::{
     clock::Moment,
     core::{Answer, Core, Submission},
     driver::{Driver, Shared},
+    keeping::Keeping,
     pulse::Takings,
 };
 
@@ -47,6 +49,7 @@ pub struct Client {
     /// Where long computations go. Without one they run in place, which keeps them deterministic.
     pub(crate) runtime: Option<Handle>,
     lifetime_ms: u64,
+    keeping: Option<Arc<Keeping>>,
     bell: mpsc::Sender<()>,
     coalescer: Option<tcp::Coalescer>,
     setbacks: Setbacks,
@@ -110,11 +113,16 @@ impl Client {
         mut rng: R,
     ) -> (Self, impl Future<Output = ()> + Send + 'static + use<N, L, C, R>) {
         let network = network.into();
-        let (deadline, lifetime) = (config.deadline, config.lifetime);
+        let (deadline, lifetime, keeper) =
+            (config.deadline, config.lifetime, config.keeper.clone());
         let credentials = Arc::new(credentials);
         let core =
             Core::new(network.clone(), credentials.clone(), config, StdRng::from_rng(&mut rng));
         let shared = Shared::new(core, clock);
+        let (keeping, writer) =
+            keeper.map(|it| Keeping::new(it, shared.sightings.clone(), network.clone())).unzip();
+        let timer = shared.clone();
+        let writing = writer.map(|it| async move { it.run(&*timer.clock).await });
         let (bell, rung) = mpsc::channel(1);
         let setbacks = links.setbacks();
         let driver = Driver {
@@ -135,10 +143,11 @@ impl Client {
             deadline,
             runtime: None,
             lifetime_ms: lifetime.as_millis().try_into().unwrap_or(u64::MAX),
+            keeping,
             bell,
             coalescer: None,
         };
-        (client, driver.run())
+        (client, async move { _ = join(driver.run(), OptionFuture::from(writing)).await })
     }
 
     /// The network that this client belongs to, as far as it has followed the amendments.
@@ -157,6 +166,7 @@ impl Client {
     /// [`Config::coalesces_wakeups`].
     pub fn coalesce_wakeups(&self, home: ShardId) {
         if let Some(coalescer) = &self.coalescer
+            && !self.keeping.as_ref().is_some_and(|it| it.is_awaited())
             && let Some(lull) = self.lull(home)
         {
             coalescer.wait_for(lull);
@@ -169,9 +179,21 @@ impl Client {
     }
 
     /// The shards that have yet to certify a transfer which home has committed, as far as the calls
-    /// that are waiting for its id know. Another body's commit does not count. See [`Error::InFlight`].
+    /// that are waiting for its id know. Another body's commit does not count, nor does one
+    /// that is not [kept](Self::kept) yet. See [`Error::InFlight`].
     pub fn in_flight_to(&self, request: &Request) -> Option<Vec<ShardId>> {
-        self.shared.with_core(|core, _| core.in_flight_to(request))
+        let (commit, shards) = self.shared.with_core(|core, _| core.in_flight_to(request))?;
+        self.keeping.as_ref().is_none_or(|it| it.covers(&commit)).then_some(shards)
+    }
+
+    /// Resolves once its [keeper](crate::Keeper) has all that it has seen. Every answer has waited for that.
+    pub async fn kept(&self) {
+        self.once_kept(async {}).await;
+    }
+
+    /// Why its [keeper](crate::Keeper) lacks what it has seen, while it does.
+    pub fn keeping_fault(&self) -> Option<String> {
+        self.keeping.as_ref()?.fault()
     }
 
     /// The highest height that this client has seen of one shard.
@@ -270,7 +292,7 @@ impl Client {
             if self.shared.submit(now_ms, submission) {
                 self.ring();
             }
-            Ok(answer)
+            Ok(self.once_kept(answer))
         });
         let setbacks = self.setbacks.clone();
         async move {
@@ -326,7 +348,11 @@ impl Client {
         let now_ms = self.shared.clock.unix_ms();
         decided(
             key,
-            home.map(|home| self.start(|core, now| core.lookup(now, now_ms, home, key, patience))),
+            home.map(|home| {
+                self.once_kept(
+                    self.start(|core, now| core.lookup(now, now_ms, home, key, patience)),
+                )
+            }),
         )
     }
 
@@ -345,7 +371,7 @@ impl Client {
         &self,
         account: AccountId,
     ) -> impl Future<Output = Result<Balance, Error>> + Send + 'static + use<> {
-        answered(
+        self.answered(
             self.readable(account.cooperative)
                 .map(|shard| (shard, self.start(|core, now| core.read(now, shard, account)))),
         )
@@ -354,7 +380,7 @@ impl Client {
     /// The same for a cooperative's next accounts from `first` on.
     pub(crate) async fn list(&self, first: AccountId) -> Result<Listing, Error> {
         let shard = self.readable(first.cooperative)?;
-        answered(Ok((shard, self.start(|core, now| core.list(now, shard, first))))).await
+        self.answered(Ok((shard, self.start(|core, now| core.list(now, shard, first))))).await
     }
 
     /// A cooperative's decided requests that have these ids and digests, in any order. Only home is asked, and for no proof.
@@ -367,7 +393,7 @@ impl Client {
             return Ok(Vec::new());
         }
         let home = self.readable(submitter)?;
-        answered(Ok((home, self.start(|core, now| core.requests(now, home, wanted))))).await
+        self.answered(Ok((home, self.start(|core, now| core.requests(now, home, wanted))))).await
     }
 
     /// Asks one replica how it is doing, and waits two seconds at most. The tip, its streams and the
@@ -377,7 +403,9 @@ impl Client {
         replica: ReplicaId,
     ) -> impl Future<Output = Result<Status, Error>> + Send + 'static + use<> {
         let exists = self.network.replica(replica).ok_or(Error::NoSuchReplica);
-        answered(exists.map(|_| (replica.shard, self.start(|core, now| core.status(now, replica)))))
+        self.answered(
+            exists.map(|_| (replica.shard, self.start(|core, now| core.status(now, replica)))),
+        )
     }
 
     /// An id from before the opening is neither sent, which could pay it again, nor called unused.
@@ -395,6 +423,31 @@ impl Client {
         started
     }
 
+    /// An answer of the core, once all that the client had seen by then is [kept](crate::keeping).
+    pub(crate) fn once_kept<F: Future>(
+        &self,
+        answer: F,
+    ) -> impl Future<Output = F::Output> + use<F> {
+        let keeping = self.keeping.clone();
+        async move {
+            let answer = answer.await;
+            if let Some(keeping) = keeping {
+                keeping.kept().await;
+            }
+            answer
+        }
+    }
+
+    fn answered<T>(
+        &self,
+        asked: Result<(ShardId, Answer<T>), Error>,
+    ) -> impl Future<Output = Result<T, Error>> + use<T> {
+        self.once_kept(async {
+            let (shard, answer) = asked?;
+            answer.await.map_err(|_| Error::Unavailable(shard))
+        })
+    }
+
     fn ring(&self) {
         // A full bell is ringing already, and a closed one belongs to a core that has stopped.
         let _ = self.bell.try_send(());
@@ -410,14 +463,9 @@ impl Client {
     }
 }
 
-async fn decided(
+async fn decided<E>(
     key: RequestKey,
-    asked: Result<Answer<Result<Decided, Error>>, Error>,
+    asked: Result<impl Future<Output = Result<Result<Decided, Error>, E>>, Error>,
 ) -> Result<Decided, Error> {
     asked?.await.unwrap_or(Err(Error::Unknown { key, too_old: false }))
-}
-
-async fn answered<T>(asked: Result<(ShardId, Answer<T>), Error>) -> Result<T, Error> {
-    let (shard, answer) = asked?;
-    answer.await.map_err(|_| Error::Unavailable(shard))
 }

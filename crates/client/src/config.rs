@@ -1,10 +1,10 @@
 //! What a client's user may choose.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tallyport_protocol::Certified;
 
-use crate::Heights;
+use crate::{Heights, Keeper, Seen};
 
 /// A client's settings.
 #[derive(Clone, Debug)]
@@ -22,11 +22,21 @@ pub struct Config {
     pub heights: Heights,
     /// The [latest headers](crate::Client::latest) that an earlier client had. Those that do not verify are ignored.
     pub headers: Vec<Certified>,
+    /// Where those two are kept for the next client. Every answer waits for it.
+    pub keeper: Option<Arc<dyn Keeper>>,
     /// Whether a client whose cooperatives share a home keeps a link to each replica there, so that one
     /// which starts is shown the latest header before it votes. Any client shows that when it connects.
     pub stands_witness: bool,
     /// Whether [`Client::coalesce_wakeups`](crate::Client::coalesce_wakeups) has any effect. It takes a second file for each link.
     pub coalesces_wakeups: bool,
+}
+
+impl Config {
+    /// The usual settings, with a keeper and what it has kept so far.
+    pub fn kept_by(keeper: Arc<dyn Keeper>, Seen { heights, headers }: Seen) -> Self {
+        let headers = headers.into_values().collect();
+        Self { heights, headers, keeper: Some(keeper), ..Self::default() }
+    }
 }
 
 impl Default for Config {
@@ -38,6 +48,7 @@ impl Default for Config {
             window: 12_000,
             heights: Heights::default(),
             headers: Vec::new(),
+            keeper: None,
             stands_witness: false,
             coalesces_wakeups: false,
         }

@@ -283,7 +283,17 @@ impl Feed {
         answer: Answer<Reading>,
     ) {
         let asked = Asked { replica, after, at: self.client.shared.clock.elapsed(), standing };
-        self.questions.push(answer.map(move |reading| (asked, reading.ok())).boxed());
+        let (is_first, kept) = (!self.has_answered, self.client.once_kept(async {}));
+        let reading = async move {
+            let reading = answer.await.ok();
+            // A later answer without entries is never passed on, so a quiet feed costs no write.
+            if matches!(&reading, Some(Reading::Proved(it, _)) if is_first || !it.entries.is_empty())
+            {
+                kept.await;
+            }
+            (asked, reading)
+        };
+        self.questions.push(reading.boxed());
     }
 
     /// What the reader should be given of an answer, if anything. Every question names a cursor that

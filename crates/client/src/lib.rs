@@ -35,7 +35,7 @@
 //! - A commit is reported only when every shard involved has certified it, and an abort only when
 //!   home has.
 //! - A balance is certified, and no older than any block of its shard that this client had seen
-//!   when the read began. [`Config::heights`] carries that across restarts.
+//!   when the read began. A [`Keeper`] carries that across restarts: no answer is given before it has its block.
 //! - A [`Feed`] gives a cooperative's debits and credits certified, in order, with none left out.
 //!   So do [`Statements`], by account and by date, and [`Reservations`] its notices.
 //! - A replica's bare word decides nothing. Only the client refuses, at once and by never sending.
@@ -64,10 +64,12 @@ mod following;
 pub mod format_mark;
 pub mod health;
 mod heights;
+mod keeping;
 mod key;
 mod pulse;
 mod reservations;
 mod scout;
+mod seen;
 mod statements;
 mod unused;
 mod wrong_clock;
@@ -78,9 +80,11 @@ pub use config::Config;
 pub use error::Error;
 pub use feed::Feed;
 pub use heights::Heights;
+pub use keeping::Keeper;
 pub use key::{IdempotencyKey, KeyError};
 pub use pulse::{PULSE_PATIENCE, Pulse, PulseWatch};
 pub use reservations::Reservations;
+pub use seen::Seen;
 pub use statements::{
     Balances, Copies, Flow, ListedAccount, MatrixRow, Page, Period, PeriodStatement, Positions,
     Selection, Shelf, Statements, Walk,

@@ -30,11 +30,16 @@ impl Drop for Search<'_> {
 impl Client {
     /// The decision on an id, or `None` if a quorum of its home has not seen the id used.
     pub async fn find(&self, key: RequestKey) -> Result<Option<Decided>, Error> {
+        self.find_as_of(key, 0).await
+    }
+
+    /// Like [`Self::find`], and each of that quorum must have got as far as this height.
+    pub async fn find_as_of(&self, key: RequestKey, height: u64) -> Result<Option<Decided>, Error> {
         let _search = Search(self, key);
         tokio::select! {
             biased;
             found = self.lookup(key) => found.map(Some),
-            true = self.is_unused(key) => Ok(None),
+            true = self.is_unused_as_of(key, height) => Ok(None),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
-use tallyport_client::{Client, Config, Credentials, Heights};
+use tallyport_client::{Client, Config, Credentials};
 use tallyport_gateway::{Error, Tokens};
 use tallyport_protocol::{CooperativeId, LiveNetwork};
 
@@ -18,8 +18,8 @@ pub struct Settings {
     pub network: LiveNetwork,
     /// Its keys. The audit, and the blocks of a transfer's path, need the auditor's.
     pub credentials: Credentials,
-    /// What has been seen already. It shows no balance that is older.
-    pub heights: Heights,
+    /// Its client's settings, with what has been seen already and where to keep more.
+    pub config: Config,
     /// The host names that it answers to, besides `localhost` and bare addresses.
     pub hosts: Vec<String>,
     /// The pause between audits that nobody asked for, if there are to be any.
@@ -42,15 +42,14 @@ pub struct Console {
 impl Console {
     /// Reads its tokens, or makes them.
     pub fn open(settings: Settings) -> Result<Self, Error> {
-        let Settings { folder, network, credentials, heights, hosts, audit_every } = settings;
+        let Settings { folder, network, credentials, config, hosts, audit_every } = settings;
         fs::create_dir_all(&folder).map_err(|cause| Error::File { path: folder.clone(), cause })?;
         let cooperatives = credentials.cooperatives.keys().copied().collect();
         let is_auditor = credentials.auditor.is_some();
         if audit_every.is_some() && !is_auditor {
             return Err(tallyport_client::Error::NotAuditor.into());
         }
-        let client =
-            Client::connect(network, credentials, Config { heights, ..Config::default() })?;
+        let client = Client::connect(network, credentials, config)?;
         Ok(Self {
             observer: Observer::new(client.clone()),
             auditor: Auditor::new(client.clone()),

@@ -36,6 +36,8 @@ pub enum Error {
     DiskFull,
     #[error("the gateway's disk is full: without direct I/O, it needs {bytes} bytes for a copy of {}", path.display())]
     NoRoomForCopy { path: PathBuf, bytes: u64 },
+    #[error("the gateway cannot keep its shard's latest header: {0}")]
+    Unkept(String),
     #[error(transparent)]
     Client(#[from] tallyport_client::Error),
 }

@@ -74,7 +74,6 @@ pub struct Gateway {
     pub(crate) readiness: Readiness,
     pub(crate) batch_places: BatchPlaces,
     pub(crate) tokens: Tokens,
-    pub(crate) floor: Floor,
     /// Why it cannot count on its disk, while it cannot.
     pub(crate) disk_fault: Mutex<Option<String>>,
     request_store: Arc<DiskRequestStore>,
@@ -97,6 +96,8 @@ impl Gateway {
         let shard = shard.ok_or(tallyport_client::Error::NoSuchCooperative(cooperative))?;
         let created = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
         created.map_err(|cause| Error::file(&folder, cause))?;
+        // All that is synced below rests on the names of these two, which the first start makes.
+        folder.ancestors().take(2).for_each(|it| _ = crate::floor::durable::sync_folder_of(it));
         let data = folder.join("data");
         format_mark::check(&data).map_err(|cause| Error::file(&data, cause))?;
 
@@ -111,20 +112,16 @@ impl Gateway {
             }
             unsettled => unsettled?,
         };
-        let (floor, header) = Floor::open(&folder.join("data/height"), &network)?;
-        format_mark::put(&data);
+        let (floor, seen) = Floor::open(&data, network.clone(), shard)?;
         let tokens = Tokens::open(&folder)?;
 
-        let heights = [(shard, floor.height())].into_iter().collect();
         let cooperatives = [(cooperative, key)].into();
         let credentials = Credentials { cooperatives, auditor: None };
         let config = Config {
-            heights,
-            headers: Vec::from_iter(header),
             stands_witness: true,
             coalesces_wakeups: true,
             window: limits.pending_requests.min(MAX_OPEN),
-            ..Config::default()
+            ..Config::kept_by(Arc::new(floor), seen)
         };
         let (dispatcher, work) = Dispatcher::open(Parts {
             cooperative,
@@ -157,7 +154,6 @@ impl Gateway {
             readiness,
             batch_places: BatchPlaces::default(),
             tokens,
-            floor,
             disk_fault: Mutex::default(),
             request_store,
             work,
@@ -206,9 +202,9 @@ impl Gateway {
             if mem::replace(&mut *self.disk_fault.lock(), fault.clone()) != fault {
                 match fault {
                     Some(error) => {
-                        tracing::error!(error, "not ready, since it cannot keep requests")
+                        tracing::error!(error, "not ready, since it cannot count on its disk")
                     }
-                    None => tracing::info!("it can keep requests again"),
+                    None => tracing::info!("it can count on its disk again"),
                 }
             }
             sleep(SWEEP_INTERVAL).await;
@@ -227,6 +223,6 @@ impl Gateway {
         let bytes = request_store.disk_bytes()?;
         self.metrics.disk_bytes.set(bytes as i64);
         dispatcher.is_full.store(bytes > self.limits.disk_bytes, Relaxed);
-        Ok(())
+        dispatcher.client.keeping_fault().map_or(Ok(()), |fault| Err(Error::Unkept(fault)))
     }
 }

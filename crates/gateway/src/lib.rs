@@ -3,12 +3,13 @@
 //! # Promises
 //!
 //! - One idempotency key has one outcome, at every gateway of its cooperative and for ever. The key
-//!   and the body decide the whole request, and the ledger decides that once. So a gateway's disk is
-//!   only a cache.
+//!   and the body decide the whole request, and the ledger decides that once. So no outcome
+//!   depends on a gateway's disk.
 //! - A request is shown as aborted only on home's certificate, or on the word of a quorum of home
 //!   that it never will decide it, which they sign when the receipt is asked for.
 //!   Whatever is not known is not a failure.
 //! - A request that is shown without an outcome is on disk, and is pursued across restarts.
+//! - Nothing certified is shown, by any route, before its header is on disk.
 //! - No balance is older than an answer that this gateway has given, even with another disk.
 //! - The feed and the statements leave out no entry without saying so.
 //!

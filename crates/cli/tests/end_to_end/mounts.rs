@@ -231,6 +231,42 @@ fn a_gateway_starts_on_a_full_disk_and_comes_back_by_itself_once_there_is_room()
     propose("third").is(202);
 }
 
+/// A folder takes no block of a tmpfs, so its inodes are used up.
+#[test]
+fn a_gateway_that_has_lost_its_data_starts_on_a_full_disk() {
+    const MOUNT: &str = "mount -t tmpfs -o size=4m,nr_inodes=200 small tallyport-dev/gateways/1";
+    let (scratch, port) = (Scratch::new(), Ports::reserve(1).unwrap());
+    let folder = scratch.create().path().join("gateways/1");
+    fs::create_dir_all(&folder).unwrap();
+    if !can_mount(
+        &mut apart(&scratch, &format!("{MOUNT} && {MORTAL} --help")),
+        "a start without data",
+    ) {
+        return;
+    }
+    let _dev = scratch.dev("--no-gateways");
+    let start = format!("{MORTAL} gateway --as 1 --listen 127.0.0.1:{}", port.first());
+    let fill = "(cd tallyport-dev/gateways/1 && rm -r data && mkdir filler && cd filler \
+        && ! seq 200 | xargs touch 2>/dev/null)";
+    let line = format!(
+        "{MOUNT} && {{ {start} & read again && kill -9 $! && wait && {fill} && exec {start}; }}"
+    );
+    let child = apart(&scratch, &line).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
+    let mut shell = Running { child: child.unwrap(), fuse: None };
+    let await_start = shell.starts();
+    await_start();
+    writeln!(shell.child.stdin.as_ref().unwrap(), "again").unwrap();
+    await_start();
+
+    let inside = format!("/proc/{}/root{}", shell.child.id(), folder.display());
+    let caller = Caller::with(&scratch, &format!("{inside}/../.."), 1, "spend.token");
+    caller.pay("rent", "1:1", "2:1", 100).is(200);
+    assert_eq!(caller.get("/readyz").status, 503);
+    fs::remove_dir_all(format!("{inside}/filler")).unwrap();
+    eventually("it is ready", || caller.get("/readyz").status == 200);
+    assert!(fs::read(format!("{inside}/data/height")).unwrap().iter().any(|&byte| byte != 0));
+}
+
 /// The gateway's disk is thin: its image is on a file system that fills up, so a sync fails although the
 /// disk has room. Mounting it again empties the kernel's cache of it, as a power cut does.
 #[test]

@@ -13,8 +13,8 @@ use std::{
 
 use slotmap::{DefaultKey, SlotMap};
 use tallyport_protocol::{
-    CooperativeId, Decision, Few, Lapse, LiveNetwork, Network, ReplicaId, Request, RequestKey,
-    ShardId,
+    CooperativeId, Decision, Few, Header, Lapse, LiveNetwork, Network, ReplicaId, Request,
+    RequestKey, ShardId,
 };
 
 use super::{
@@ -133,10 +133,12 @@ impl Waits {
         self.on(key).any(Wait::is_overdue_abroad)
     }
 
-    /// The shards for which some wait on this id still waits, if it has home's commit of this body.
-    pub fn in_flight_to(&self, request: &Request) -> Option<Vec<ShardId>> {
-        let mut flights = self.on(request.key).filter_map(|wait| wait.proofs.in_flight());
-        flights.find(|(it, _)| it.action == request.action).map(|(_, shards)| shards)
+    /// Home's block, and the shards for which some wait on this id still waits, if it has home's commit of this body.
+    pub fn in_flight_to(&self, request: &Request) -> Option<(Header, Vec<ShardId>)> {
+        self.on(request.key).find_map(|Wait { proofs, .. }| {
+            let (_, shards) = proofs.in_flight().filter(|(it, _)| it.action == request.action)?;
+            Some((proofs.of_home()?.finality.header().clone(), shards))
+        })
     }
 
     /// Gives a verified decision of `shard` to every wait that needs it. If it is one that the

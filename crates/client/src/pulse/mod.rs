@@ -64,7 +64,7 @@ impl Client {
     ) -> Result<Header, Error> {
         self.network.replica(replica).ok_or(Error::NoSuchReplica)?;
         let asked = self.start(|core, now| core.lead(now, replica, now.saturating_add(patience)));
-        asked.await.map_err(|_| Error::Unavailable(replica.shard))
+        self.once_kept(asked).await.map_err(|_| Error::Unavailable(replica.shard))
     }
 
     /// How far ahead of ours another clock is at least, given a reading of it from since `asked_ms`.

@@ -119,6 +119,8 @@ async fn what_retired_keys_could_have_forged_needs_the_word_of_three_present_rep
             stage.say(HOME.replica(index), ToClient::Requests(vec![request.clone()]));
         }
         assert!(!still_waits(&call).await);
+        assert_eq!(stage.client.height(HOME), 10, "a later read could be older than the commit");
+        assert_eq!(stage.client.latest(HOME).is_some(), retired < 3);
     }
 }
 

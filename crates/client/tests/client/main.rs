@@ -10,6 +10,7 @@ mod epochs;
 mod feeds;
 mod home;
 mod inspection;
+mod keeping;
 mod keys;
 mod lapses;
 mod long_proofs;

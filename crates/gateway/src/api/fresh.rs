@@ -55,8 +55,6 @@ pub async fn await_present(gateway: &Gateway) -> Answer<()> {
 }
 
 pub fn stamp(gateway: &Gateway, mut response: Response) -> Response {
-    let seen = gateway.dispatcher.seen();
-    gateway.floor.raise(seen, || gateway.dispatcher.client.latest(gateway.shard));
-    response.headers_mut().insert(SEEN, seen.into());
+    response.headers_mut().insert(SEEN, gateway.dispatcher.seen().into());
     response
 }

@@ -40,7 +40,7 @@ enum Found {
 /// Make a transfer
 ///
 /// It applies on all of its shards or on none. An abort is a 402, whose `code` is the reason.
-/// With a `Tallyport-Seen` header, it is not said to await signatures as of an older block.
+/// With a `Tallyport-Seen` header, it is not said to be pending, or to await signatures, as of an older block.
 #[utoipa::path(
     post, path = "/v1/transfers", tag = "transfers",
     params(IdempotencyKey, Wait), request_body = NewTransfer,
@@ -86,9 +86,10 @@ pub async fn change_account(
     Path((AccountNumber(account), change)): Path<(AccountNumber, Change)>,
     key: IdempotencyKey,
     Query(wait): Query<Wait>,
+    Seen(seen): Seen,
 ) -> Answer<Response> {
     check_own(&gateway, account)?;
-    submit(&gateway, key, Action::Account(account, change.into()), wait.or(USUAL_WAIT)?, None).await
+    submit(&gateway, key, Action::Account(account, change.into()), wait.or(USUAL_WAIT)?, seen).await
 }
 
 /// Look up a transfer
@@ -204,6 +205,10 @@ async fn look_up(
 
 /// An own request, or else the problem that says whose it is.
 async fn find(gateway: &Gateway, name: Name, wait: Duration, Seen(seen): Seen) -> Answer<Found> {
+    // An alias is looked for in the entries, which must be as new as the caller has seen too.
+    if let Some(seen) = seen.filter(|&seen| seen > gateway.dispatcher.seen()) {
+        gateway.dispatcher.catch_up(seen).await?;
+    }
     let id = name.own_id(gateway).await?;
     match gateway.dispatcher.find(id, wait, seen).await {
         Ok(Some(record)) => Ok(Found::Record(record)),

@@ -188,12 +188,13 @@ pub async fn create_reservation(
     gateway: Shared,
     key: IdempotencyKey,
     Query(wait): Query<Wait>,
+    Seen(seen): Seen,
     Body(body): Body<NewReservation>,
 ) -> Answer<Response> {
     let NewReservation { debits, credits, expires_in_s, reference, end_to_end, full_vote } = body;
     let payment = NewTransfer { debits, credits, reference, end_to_end, full_vote }.try_into()?;
     let transfer = Transfer { purpose: Purpose::Reserve { seconds: expires_in_s }, ..payment };
-    send(&gateway, key, transfer, wait.or(USUAL_WAIT)?).await
+    send(&gateway, key, transfer, wait.or(USUAL_WAIT)?, seen).await
 }
 
 /// Accept a reservation
@@ -212,12 +213,13 @@ pub async fn accept_reservation(
     Path(name): Path<Name>,
     key: IdempotencyKey,
     Query(wait): Query<Wait>,
+    Seen(seen): Seen,
     body: body::Body,
 ) -> Answer<Response> {
     let (wait, body) = (wait.or(USUAL_WAIT)?, read_body(body).await?);
     let Acceptance { amount } = if body.is_empty() { Acceptance::default() } else { parse(&body)? };
     let made = name.find_for_payee(&gateway).await?;
-    send(&gateway, key, made.acceptance(amount.map(Amount)), wait).await
+    send(&gateway, key, made.acceptance(amount.map(Amount)), wait, seen).await
 }
 
 /// Reject a reservation
@@ -236,9 +238,10 @@ pub async fn reject_reservation(
     Path(name): Path<Name>,
     key: IdempotencyKey,
     Query(wait): Query<Wait>,
+    Seen(seen): Seen,
 ) -> Answer<Response> {
     let wait = wait.or(USUAL_WAIT)?;
-    send(&gateway, key, name.find_for_payee(&gateway).await?.rejection(), wait).await
+    send(&gateway, key, name.find_for_payee(&gateway).await?.rejection(), wait, seen).await
 }
 
 /// See whether a reservation is open, or how it ended
@@ -296,11 +299,12 @@ async fn send(
     key: IdempotencyKey,
     transfer: Transfer,
     wait: Duration,
+    seen: Option<u64>,
 ) -> Answer<Response> {
     transfer.check()?;
     let action = Action::Transfer(transfer);
     check_own(gateway, action.first_account()?)?;
-    submit(gateway, key, action, wait, None).await
+    submit(gateway, key, action, wait, seen).await
 }
 
 async fn in_time<T>(search: impl Future<Output = T>) -> Answer<T> {

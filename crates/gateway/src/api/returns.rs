@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 use super::{
     Shared,
-    fresh::Fresh,
+    fresh::{Fresh, Seen},
     guard::check_own,
     input::{Body, IdempotencyKey, Query, Wait, present},
     problem::{Answer, Kind},
@@ -54,6 +54,7 @@ pub async fn create_return(
     key: IdempotencyKey,
     Query(wait): Query<Wait>,
     _: Fresh,
+    Seen(seen): Seen,
     Body(body): Body<NewReturn>,
 ) -> Answer<Response> {
     let NewReturn { transfer, account: AccountNumber(account), amount, reason } = body;
@@ -64,7 +65,7 @@ pub async fn create_return(
         Kind::NotFound.because(format!("account {account} has no credit by transfer {transfer}"))
     };
     let transfer = Transfer::returning(&credit.ok_or_else(missing)?, amount.map(Amount), &reason)?;
-    submit(&gateway, key, Action::Transfer(transfer), wait, None).await
+    submit(&gateway, key, Action::Transfer(transfer), wait, seen).await
 }
 
 pub async fn find_credit(

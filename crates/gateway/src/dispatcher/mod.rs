@@ -272,7 +272,7 @@ impl Dispatcher {
     }
 
     /// Makes the request that `key` and `action` stand for, and waits up to `wait` for its outcome.
-    /// It is not said to lack signatures as of a block before the one that the caller has `seen`.
+    /// It is not said to be open as of a block before the one that the caller has `seen`.
     pub async fn submit(
         &self,
         key: IdempotencyKey,
@@ -307,35 +307,24 @@ impl Dispatcher {
             Arc::make_mut(&mut record).key = key;
         }
         let decided_at = record.decision().and_then(|it| it.heights().remove(&self.shard));
-        let was_decided = decided_at.is_some_and(|decided_at| decided_at <= height);
+        let was_decided =
+            decided_at.is_some_and(|decided_at| decided_at <= height.max(seen.unwrap_or(0)));
         Ok(Accepted { record, is_replay: !is_new || was_decided })
     }
 
     /// The request with this id, if it is open here or the ledger has decided it. If the caller has
-    /// `seen` a block at any gateway, a decision up to that block is found.
+    /// `seen` a block at any gateway, and has [caught up](Self::catch_up) with it, a decision up to that block is found.
     pub async fn find(
         &self,
         id: RequestId,
         wait: Duration,
         seen: Option<u64>,
     ) -> Result<Option<Arc<Record>>, Refusal> {
-        if let Some(seen) = seen.filter(|&seen| seen > self.seen()) {
-            self.catch_up(seen).await?;
-        }
         let case = self.within(HISTORY_PATIENCE, self.case_of(id)).await;
         let Some(case) = case.ok_or(client::Error::Unavailable(self.shard))?? else {
             return Ok(None);
         };
-        let record = self.show(&case, wait, seen).await?;
-        // Another gateway may have had the outcome first. "Pending" stays true if the ledger cannot say.
-        if record.is_pending()
-            && seen.is_some()
-            && let Some(Ok(Some(found))) =
-                self.within(COMPLETION_PATIENCE, self.client.find(self.key_of(id))).await
-        {
-            return Ok(Some(Record::decided(record.key.clone(), found).into()));
-        }
-        Ok(Some(record))
+        self.show(&case, wait, seen).await.map(Some)
     }
 
     /// The certificate of an id that home has never decided, and never will.
@@ -612,7 +601,7 @@ impl Dispatcher {
         }
     }
 
-    /// A request once it is no longer pending, or else after `wait`. If it is open, it is on file.
+    /// A request once it is no longer pending, or else after `wait`, as of the block that the caller has `seen`.
     async fn show(
         &self,
         case: &Case,
@@ -620,6 +609,24 @@ impl Dispatcher {
         seen: Option<u64>,
     ) -> Result<Arc<Record>, Refusal> {
         self.confirm_collecting(case, seen.unwrap_or(0)).await?;
+        let record = self.await_or_file(case, wait).await?;
+        // Another gateway may have had the outcome first. "Pending" stays true if the ledger cannot say
+        // in that time, and the request's own pursuit has been asking it throughout the wait.
+        if let Some(seen) = seen.filter(|_| record.is_pending() && wait < COMPLETION_PATIENCE) {
+            let search = Box::pin(self.client.find_as_of(record.request.key, seen));
+            if let Some(Ok(Some(found))) = self.within(COMPLETION_PATIENCE - wait, search).await {
+                return Ok(Record::decided(record.key.clone(), found).into());
+            }
+        }
+        if record.is_pending() {
+            // So that it can be said to be in flight, if it is.
+            self.client.kept().await;
+        }
+        Ok(record)
+    }
+
+    /// The same, as far as this gateway knows. If it is open, it is on file.
+    async fn await_or_file(&self, case: &Case, wait: Duration) -> Result<Arc<Record>, Refusal> {
         self.within(wait, case.record.once(|record| !record.is_pending())).await;
         case.is_promised.store(true, SeqCst);
         let record = case.record.get();

@@ -39,7 +39,6 @@ pub async fn run(args: Args) -> Result<Answer> {
         Ok(read) => read,
         Err(error) => return session.unanswered(error),
     };
-    session.remember(&client);
 
     let (cursor, is_final) = (period.until, period.is_over);
     let object = |it: &ListedAccount| json!({ "account": it.account, "status": it.status, "balance": it.balance });

@@ -32,7 +32,6 @@ pub async fn run(args: Args) -> Result<Answer> {
     let audited =
         session.unless_silent(&client, session.network().shards(), client.audit(note)).await;
     bar.finish_and_clear();
-    session.remember(&client);
     match audited {
         Ok(totals) => balanced(&totals),
         Err(Error::Audit(violation)) => Ok(Answer::new(

@@ -27,7 +27,6 @@ pub async fn run(Args { account: id, moment, session }: Args) -> Result<Answer> 
     let session = Session::open(&session)?;
     let client = session.connect_to_read(id)?;
     let answer = read(&session, &client, id, moment).await;
-    session.remember(&client);
     answer.or_else(|error| session.unanswered(error))
 }
 

@@ -18,8 +18,8 @@ use crate::{
     answer::{Answer, Format, Verdict, keyword, warn},
     interrupt::Interrupt,
     logging,
-    memory::Memory,
     session::DEFAULT_DIR,
+    sightings::Sightings,
     web::{self, listen},
 };
 
@@ -119,7 +119,7 @@ fn settings(folder: &NetworkFolder, only: Option<CooperativeId>) -> Result<Setti
         folder: folder.console_path(only),
         network: folder.live_network().clone(),
         credentials,
-        heights: Memory::new(folder.client_path()).heights()?,
+        config: Sightings::of(folder).config()?,
         hosts: Vec::new(),
         audit_every: None,
     })

@@ -53,7 +53,6 @@ pub async fn run(Args { cooperative, entry, out, session }: Args) -> Result<Answ
         }
         Err(error) => return session.unanswered(error),
     };
-    session.remember(&client);
     Kind::Credit.write(&out, &proof.to_file())?;
     Ok(answer(&proof).paragraph(format!("Its proof is in {}.", out.display())))
 }

@@ -74,7 +74,6 @@ pub async fn run(AgainArgs { mut name, body, ending }: AgainArgs) -> Result<Answ
     {
         return Ok(foreign(theirs, &entries));
     }
-    session.remember(&client);
     let decided = match &found {
         Ok(found) => Some(Body::of(&found.request().action)),
         Err(Error::InFlight { action, .. }) => Some(Body::of(action)),

@@ -39,6 +39,7 @@ mod request;
 mod reservation;
 mod returns;
 mod session;
+mod sightings;
 mod statement;
 mod status;
 mod supervise;

@@ -1,7 +1,6 @@
 //! What the command remembers between calls, in `DIR/client/`.
 //!
-//! - `heights.json` has the highest block that any call has seen of each shard. No later call
-//!   accepts an older proof, so a read reflects every transfer seen committed before it.
+//! - `heights.json` and `headers` have the [highest blocks](crate::sightings) that any call has seen.
 //! - `sent/ID` has a signed request. It is on disk before it is first sent, so that whatever
 //!   becomes of the call, the identical request can be asked after or sent again. If one key is used
 //!   with further bodies, or by further cooperatives, those are in `sent/ID.1`, `sent/ID.2` and so on.
@@ -18,7 +17,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use tallyport::durable;
-use tallyport_client::{Heights, format_mark};
+use tallyport_client::format_mark;
 use tallyport_protocol::{Lapse, RequestId, SignedRequest, decode, encode};
 
 use crate::filed::Filed;
@@ -34,26 +33,6 @@ pub struct Memory {
 impl Memory {
     pub fn new(path: PathBuf) -> Self {
         Self { path }
-    }
-
-    pub fn heights(&self) -> Result<Heights> {
-        let path = self.heights_path();
-        let Some(bytes) = read_if_there(&path)? else { return Ok(Heights::default()) };
-        serde_json::from_slice(&bytes).with_context(|| format!("{} is damaged", path.display()))
-    }
-
-    /// Raises the heights on file to these. It lowers none.
-    pub fn raise_heights(&self, seen: &Heights) -> Result<()> {
-        let failure = || format!("cannot write {}", self.heights_path().display());
-        let _lock = self.lock().with_context(failure)?;
-        let known = self.heights()?;
-        let mut heights = known.clone();
-        heights.merge(seen);
-        if heights != known {
-            let bytes = serde_json::to_vec(&heights)?;
-            durable::replace(&self.heights_path(), &bytes).with_context(failure)?;
-        }
-        Ok(())
     }
 
     /// Puts a request on file, and forgets the oldest ids beyond [`KEPT_REQUESTS`].
@@ -98,7 +77,7 @@ impl Memory {
     }
 
     /// Keeps other calls from writing until it is dropped.
-    fn lock(&self) -> io::Result<File> {
+    pub fn lock(&self) -> io::Result<File> {
         fs::create_dir_all(&self.path)?;
         let folder = File::open(&self.path)?;
         folder.lock()?;
@@ -128,10 +107,6 @@ impl Memory {
             }
         }
         Ok(())
-    }
-
-    fn heights_path(&self) -> PathBuf {
-        self.path.join("heights.json")
     }
 
     fn lapse_path(&self, id: RequestId) -> PathBuf {

@@ -42,19 +42,17 @@ struct Report {
 
 pub async fn run(args: Args) -> Result<Answer> {
     let (session, dates_ms) = (Session::open(&args.session)?, args.dates.to_ms()?);
-    let (client, report) = match args.cooperative.map(CooperativeId).or(session.only) {
+    let report = match args.cooperative.map(CooperativeId).or(session.only) {
         Some(cooperative) => {
             let client = session.connect_to_read(AccountId { cooperative, member: 0 })?;
             let read = read(&session, &client, cooperative, &dates_ms).await;
-            (client, read.map(|(period, positions)| of_one(period, &positions)))
+            read.map(|(period, positions)| of_one(period, &positions))
         }
         None => {
             let client = session.connect_as_auditor()?;
-            let report = of_all(&session, &client, &dates_ms).await;
-            (client, report)
+            of_all(&session, &client, &dates_ms).await
         }
     };
-    session.remember(&client);
     match report {
         Ok(Report { json, columns, text }) => {
             let text = if args.csv { csv(columns, &json) } else { text };

@@ -347,12 +347,14 @@ async fn send(
         }
     };
     let decided = interrupt.unless_raised(ending.session.deadline.unless_passed(settled)).await;
-    ending.session.remember(client);
     let doubt = match decided {
         Some(Some(Ok(it))) if it.request.action == request.action => return Ok(ending.decided(&it)),
         Some(Some(Ok(_))) => return Err(Error::IdReused(question.key).into()),
         Some(Some(Err(error))) => return ending.undecided(client, question, error, true).await,
-        Some(None) => client.in_flight_to(&request).map_or(Doubt::Timeout, Doubt::InFlight),
+        Some(None) => {
+            client.kept().await;
+            client.in_flight_to(&request).map_or(Doubt::Timeout, Doubt::InFlight)
+        }
         None => Doubt::Interrupted,
     };
     Ok(ending.unknown(question, doubt, true))

@@ -183,7 +183,6 @@ async fn read<T>(
         question(client.reservations(cooperative)?).await
     };
     let answer = session.unless_silent(&client, [shard], asking).await;
-    session.remember(&client);
     Ok(answer)
 }
 

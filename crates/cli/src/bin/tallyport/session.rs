@@ -12,15 +12,16 @@ use futures::{
     future::{select_ok, try_join_all},
 };
 use tallyport::folder::NetworkFolder;
-use tallyport_client::{Client, Config, Credentials, Error, Heights, format_mark};
+use tallyport_client::{Client, Config, Credentials, Error, format_mark};
 use tallyport_protocol::{AccountId, CooperativeId, LiveNetwork, ShardId};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    answer::{Answer, Verdict, warn},
+    answer::{Answer, Verdict},
     deadline::{Deadline, parse_timeout},
     layout::{program, quoted},
     memory::Memory,
+    sightings::{Closing, Sightings},
 };
 
 pub const DEFAULT_DIR: &str = "./tallyport-dev";
@@ -52,6 +53,7 @@ pub struct Session {
     /// The longest that it waits for any one answer.
     pub timeout: Duration,
     pub deadline: Deadline,
+    sightings: Closing,
 }
 
 impl Session {
@@ -61,7 +63,8 @@ impl Session {
         format_mark::check(&path).with_context(|| format!("cannot use {}", path.display()))?;
         let memory = Memory::new(path);
         let (only, deadline) = (args.only.map(CooperativeId), Deadline::given());
-        Ok(Self { folder, memory, only, timeout: args.timeout, deadline })
+        let sightings = Closing(Sightings::of(&folder));
+        Ok(Self { folder, memory, only, timeout: args.timeout, deadline, sightings })
     }
 
     /// How long to wait for something that the command can go on without, so that the rest has time too.
@@ -138,10 +141,9 @@ impl Session {
         self.connect(self.folder.auditor_credentials()?)
     }
 
-    /// A client with these keys.
+    /// A client with these keys. It gives no answer before all that it has seen is on file.
     pub fn connect(&self, credentials: Credentials) -> Result<Client> {
-        let heights = self.memory.heights()?;
-        let config = Config { deadline: self.timeout, heights, ..Config::default() };
+        let config = Config { deadline: self.timeout, ..self.sightings.0.config()? };
         Ok(Client::connect(self.folder.live_network().clone(), credentials, config)?)
     }
 
@@ -155,17 +157,6 @@ impl Session {
         checked
             .unwrap_or(Ok(()))
             .map_err(|wrong| anyhow!("this machine's {wrong}. This call sent nothing"))
-    }
-
-    /// Puts the heights and the amendments that `client` has seen on file. This comes before any answer is printed.
-    pub fn remember(&self, client: &Client) {
-        self.folder.save_amendments().unwrap_or_else(warn);
-        let seen = client.heights();
-        if seen != Heights::default()
-            && let Err(error) = self.memory.raise_heights(&seen)
-        {
-            warn(error.context("a later call may accept a balance older than this answer"));
-        }
     }
 
     /// `tallyport VERB` on this network, ready to be pasted.

@@ -69,7 +69,6 @@ pub async fn run(Args { whose, after, dates, balances, limit, session }: Args) -
         let reading = with_balances(&session, &client, whose, &dates_ms, limit.get());
         let home = session.folder.home_of(whose.cooperative);
         let answer = session.unless_silent(&client, home, reading).await;
-        session.remember(&client);
         return answer.or_else(|error| session.unanswered(error));
     }
     let selection = Selection { member: whose.member, after, dates_ms };
@@ -104,14 +103,12 @@ pub async fn run(Args { whose, after, dates, balances, limit, session }: Args) -
     if whose.member.is_some() && entries.is_empty() && is_fresh {
         match client.balance(account).await {
             Ok(read) if read.account.status == AccountStatus::Unknown => {
-                session.remember(&client);
                 return Ok(balance::answer(account, read));
             }
             Ok(_) => {}
             Err(error) => return session.unanswered(error),
         }
     }
-    session.remember(&client);
 
     let json = json!({ "entries": to_json(&entries), "through": through, "latest": latest });
     let text = match entries[..] {

@@ -70,7 +70,6 @@ pub async fn run(args: Args) -> Result<Answer> {
     let pulse = async |shard| session.deadline.unless_passed(client.pulse(shard)).await?.ok();
     let pulses = network.shards().map(pulse);
     let (shards, pulses) = join(survey(&client), join_all(pulses)).await;
-    session.remember(&client);
 
     let serving = pulses.iter().flatten().count();
     let is_misdated = pulses.iter().flatten().any(|pulse| is_date_wrong(network, pulse.ahead_ms));

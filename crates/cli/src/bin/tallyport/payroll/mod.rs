@@ -196,7 +196,6 @@ async fn pay(
     let paying = async { paying.await.unwrap_or(Err(Stop::Doubt(Doubt::Timeout))) };
     let paid = Interrupt::catch()?.unless_raised(paying).await;
     bar.finish_and_clear();
-    session.remember(&client);
     let stop = match paid.unwrap_or(Err(Stop::Doubt(Doubt::Interrupted))) {
         Err(Stop::Refusal(refusal)) if !may_have_paid(&payer) => {
             return Err(Stop::Refusal(refusal));

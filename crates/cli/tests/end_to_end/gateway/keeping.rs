@@ -1,0 +1,87 @@
+//! Whoever has told of a commit, by any route, has its block on disk.
+
+use std::fs;
+
+use serde_json::Value;
+use tallyport_protocol::{Certified, decode, decode_first};
+
+use super::{
+    caller::{Caller, payment},
+    entries::Feed,
+    keys::{new_folder, new_gateway, uuid},
+    second_opinions::{having_seen, seen_in},
+};
+use crate::harness::{ONE_SHARD, Scratch};
+
+/// The height of the highest header that cooperative 1's gateway has on file in this folder.
+fn kept_by_gateway(scratch: &Scratch, dir: &str) -> Option<u64> {
+    let file = fs::read(scratch.path(&format!("{dir}/gateways/1/data/height"))).unwrap();
+    let headers = file.chunks(4096).filter_map(|sector| decode_first(&mut &sector[16..]).ok());
+    headers.map(|it: Certified| it.header.height).max()
+}
+
+#[test]
+fn an_entry_leaves_in_the_feed_only_once_its_header_is_on_file() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let (_gateway, payee) = new_gateway(&scratch, "payee");
+    let mut feed = Feed::from_now(&payee);
+    for _ in 0..3 {
+        scratch.json("transfer --from 2:1=7.00 --to 1:1=7.00", 0);
+        let entry = feed.next().unwrap();
+        assert!(kept_by_gateway(&scratch, "payee") >= entry["height"].as_u64());
+    }
+}
+
+#[test]
+fn a_gateway_keeps_the_amendments_that_its_header_needs() {
+    let scratch = Scratch::new();
+    let dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let (mut gateway, caller) = new_gateway(&scratch, "own");
+    scratch.shell("cp own/network.toml first.toml").exits(0);
+    scratch.json("amend suspend 3", 0);
+    caller.pay("rent", "1:1", "2:1", 100).is(200);
+    gateway.kill();
+    drop(dev);
+    scratch.shell("cp first.toml own/network.toml").exits(0);
+    gateway.restart();
+    let manifest = caller.get("/v1/network").is(200)["manifest"].take();
+    assert!(manifest.as_str().unwrap().contains("[[amendments]]"));
+}
+
+#[test]
+fn a_payees_lookup_leaves_the_height_and_the_header_for_the_next_command() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    new_folder(&scratch, "payee");
+    let paid = scratch.json("transfer --from 2:1=7.00 --to 1:1=7.00", 0);
+    let lookup = format!("lookup 2.{} --dir payee --json", paid["id"].as_str().unwrap());
+    assert_eq!(scratch.run(&lookup).json()["entries"][0]["amount"], 700);
+
+    let read = |name| fs::read(scratch.path("payee/client").join(name)).unwrap();
+    let heights: Value = serde_json::from_slice(&read("heights.json")).unwrap();
+    let headers: Vec<Certified> = decode(&read("headers")).unwrap();
+    let height = paid["heights"]["0"].as_u64().unwrap();
+    assert!(heights["0"].as_u64() >= Some(height) && headers[0].header.height >= height);
+}
+
+#[test]
+fn a_repeat_that_has_seen_the_commit_is_not_called_pending_by_another_gateway() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --gateways 1"));
+    let (first, (_gateway, second)) =
+        (Caller::spending(&scratch, 1), new_gateway(&scratch, "second"));
+    let mut reservation = payment("1:1", "2:1", 1);
+    reservation["expires_in_s"] = 600.into();
+    for (route, body) in [
+        ("/v1/transfers", payment("1:1", "2:1", 1)),
+        ("/v1/reservations", reservation),
+        ("/v1/accounts/1:5/freeze", Value::Null),
+    ] {
+        let key = uuid(0);
+        let paid = first.post(route, &key, &body);
+        let repeat =
+            having_seen(&second, seen_in(&paid)).post(&format!("{route}?wait=0"), &key, &body);
+        assert_eq!(repeat.is(200), paid.is(200));
+    }
+}
