@@ -6,12 +6,11 @@
 
 use std::{
     fs,
-    io::{self, ErrorKind, Write},
+    io::{self, ErrorKind},
     path::Path,
 };
 
 use axum::http::{HeaderMap, header::AUTHORIZATION};
-use tempfile::NamedTempFile;
 
 use crate::Error;
 
@@ -37,7 +36,7 @@ impl Tokens {
         let mut tokens = Vec::new();
         for (scope, name) in [(Scope::Read, "read"), (Scope::Spend, "spend")] {
             let path = folder.join(format!("{name}.token"));
-            let lines = read_or_make(folder, &path, name).map_err(|e| Error::file(path, e))?;
+            let lines = read_or_make(&path, name).map_err(|e| Error::file(path, e))?;
             let hashed = |token: String| (scope, token.clone(), blake3::hash(token.as_bytes()));
             tokens.extend(lines.into_iter().map(hashed));
         }
@@ -66,13 +65,10 @@ pub fn bearer(headers: &HeaderMap) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }
 
-fn read_or_make(folder: &Path, path: &Path, name: &str) -> io::Result<Vec<String>> {
+fn read_or_make(path: &Path, name: &str) -> io::Result<Vec<String>> {
     if !path.try_exists()? {
-        let mut file = NamedTempFile::new_in(folder)?;
-        writeln!(file, "tp_{name}_{}", hex::encode(rand::random::<[u8; 20]>()))?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        fs::File::open(folder)?.sync_all()?;
+        let token = format!("tp_{name}_{}\n", hex::encode(rand::random::<[u8; 20]>()));
+        tallyport_durable::create_if_missing(path, token.as_bytes())?;
     }
     let tokens = Vec::from_iter(fs::read_to_string(path)?.split_whitespace().map(str::to_owned));
     if tokens.iter().any(|token| token.len() < MIN_TOKEN_BYTES) {

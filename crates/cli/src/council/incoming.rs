@@ -37,14 +37,13 @@ pub(super) fn make_if_missing(file: &Path) -> Result<()> {
     }
     let text = format!("{}\n", SecretKey::generate(&mut rand::rng()).reveal());
     (durable::create_folder(durable::folder_of(file)))
-        .and_then(|()| durable::replace(file, text.as_bytes()))
+        .and_then(|()| durable::create_if_missing(file, text.as_bytes()))
         .with_context(|| format!("cannot write {}", file.display()))
 }
 
 pub(super) fn move_key(file: &Path, place: &Path) -> Result<()> {
     (durable::create_folder(durable::folder_of(place)))
-        .and_then(|()| fs::rename(file, place))
-        .and_then(|()| durable::sync_folder_of(place))
+        .and_then(|()| durable::rename(file, place))
         .with_context(|| format!("cannot move {} to {}", file.display(), place.display()))
 }
 

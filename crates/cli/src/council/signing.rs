@@ -7,13 +7,11 @@
 
 use std::{
     fs,
-    io::{ErrorKind, Write},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use tallyport_protocol::{Amendment, Change, Endorsement, Fence, Network, SecretKey, Signed};
-use tempfile::NamedTempFile;
 
 use super::{Proposal, Proposed};
 use crate::{
@@ -98,15 +96,8 @@ impl Signer {
             folder.join(format!("{:.16}-{number}-{round}{suffix}", network_id.to_string()));
         let keep = || {
             durable::create_folder(&folder)?;
-            let mut file = NamedTempFile::with_prefix_in(durable::PARTIAL, &folder)?;
-            file.write_all(text.as_bytes())?;
-            file.as_file().sync_all()?;
-            match file.persist_noclobber(&record) {
-                Err(refused) if refused.error.kind() != ErrorKind::AlreadyExists => {
-                    Err(refused.error)
-                }
-                _ => durable::sync_folder_of(&record).and_then(|()| fs::read_to_string(&record)),
-            }
+            durable::create_if_missing(&record, text.as_bytes())?;
+            fs::read_to_string(&record)
         };
         keep().with_context(|| format!("cannot record the signature in {}", folder.display()))
     }

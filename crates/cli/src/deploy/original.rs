@@ -106,12 +106,7 @@ fn renew(replica: &Path) -> io::Result<()> {
     _ = fs::remove_file(&next);
     date(&mut File::create_new(&next)?, &own)?;
     // A copy may have arrived during that sync.
-    if lineage()? == Some(own) {
-        fs::rename(next, path)?;
-        File::open(replica.join("data"))?.sync_all()
-    } else {
-        fs::remove_file(next)
-    }
+    if lineage()? == Some(own) { durable::rename(&next, &path) } else { fs::remove_file(next) }
 }
 
 fn date(mark: &mut File, lineage: &str) -> io::Result<()> {

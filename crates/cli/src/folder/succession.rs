@@ -95,7 +95,7 @@ impl NetworkFolder {
                 durable::replace(&draft.join("replica.toml"), &settings)?;
             }
             durable::replace(&draft.join(ADDRESS), address.as_bytes())?;
-            fs::rename(&draft, &path).and_then(|()| durable::sync_folder_of(&path))
+            durable::rename(&draft, &path)
         };
         finish().with_context(|| format!("cannot create {}", path.display()))?;
         Ok(Successor { seat, path, key: key.public(), address: address.to_owned() })
@@ -111,7 +111,7 @@ impl NetworkFolder {
             successor.mark_seated()?;
             if let Ok(old) = name.canonicalize() {
                 durable::create_folder(&retired)?;
-                fs::rename(&old, retired.join(old.file_name().unwrap_or_default()))?;
+                durable::rename(&old, &retired.join(old.file_name().unwrap_or_default()))?;
             }
             _ = fs::remove_file(&name);
             symlink(path.file_name().unwrap_or_default(), &name)?;

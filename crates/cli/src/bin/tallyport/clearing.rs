@@ -84,7 +84,7 @@ impl Clearing {
     pub fn end(mut self, ending: Result<Answer>) -> Result<Answer> {
         self.0.retain(|(file, aside)| match ending {
             Ok(_) => aside.exists(),
-            Err(_) => output::rename_to_new(aside, file).is_err(),
+            Err(_) => durable::rename_to_new(aside, file).is_err(),
         });
         match &self.0[..] {
             [] => {}

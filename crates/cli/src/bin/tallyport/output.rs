@@ -5,23 +5,22 @@
 //! the only copy, so unless the output says the same it is kept as `FILE.ID.earlier`.
 
 use std::{
-    fs::{self, File, Permissions},
+    convert::identity,
+    fs::{self, File},
     io::{self, ErrorKind, Read, Write},
-    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use tallyport::{
     deploy::{Plan, fingerprint},
-    durable,
+    durable::{self, Draft, rename_to_new},
     folder::NetworkFolder,
 };
 use tallyport_protocol::{
     Absence, CreditError, CreditProof, Domain, Equivocation, EquivocationError, Fork, ForkError,
     Network, Receipt, ReceiptError,
 };
-use tempfile::{Builder, TempPath};
 
 /// No more of a file is read. Only an export's and a backup are larger, and those are told by their start.
 const MAX_BYTES: u64 = 64 << 20;
@@ -134,38 +133,31 @@ impl Kind {
 
     /// Writes a file that survives a power cut. No reader ever sees a part of it.
     pub fn write(self, path: &Path, bytes: &[u8]) -> Result<()> {
-        let written = || {
-            self.put(path, bytes, File::sync_all)?;
-            anyhow::Ok(durable::sync_folder_of(path)?)
-        };
-        written().with_context(|| self.failure(path))
+        self.put(path, bytes, identity).with_context(|| self.failure(path))
     }
 
     /// The same for a copy of what is safe elsewhere, which a power cut may leave empty.
     pub fn write_copy(self, path: &Path, bytes: &[u8]) -> Result<()> {
-        self.put(path, bytes, |_| Ok(())).with_context(|| self.failure(path))
+        self.put(path, bytes, Draft::expendable).with_context(|| self.failure(path))
     }
 
-    fn put(self, path: &Path, bytes: &[u8], sync: fn(&File) -> io::Result<()>) -> Result<()> {
+    fn put(self, path: &Path, bytes: &[u8], treat: fn(Draft) -> Draft) -> Result<()> {
         // The process's mask decides who may read it.
-        let mode = Permissions::from_mode(0o666);
-        let mut file = Builder::new().permissions(mode).tempfile_in(durable::folder_of(path))?;
+        let mut file = treat(Draft::with_mode(durable::folder_of(path), 0o666)?);
         file.write_all(bytes)?;
-        sync(file.as_file())?;
+        file.sync()?;
         // Another call may be writing the same path.
         loop {
             match self.admit(path)? {
                 Some(earlier) if is_blank(&earlier) || says_the_same(&earlier, bytes) => {
-                    break drop(file.persist(path)?);
+                    break file.replace(path)?;
                 }
                 Some(earlier) => drop(self.set_aside(path, &earlier)?),
                 None => {}
             }
-            match file.persist_noclobber(path) {
-                Err(failure) if failure.error.kind() == ErrorKind::AlreadyExists => {
-                    file = failure.file;
-                }
-                persisted => break drop(persisted?),
+            match file.create(path) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                created => break created?,
             }
         }
         let twin = self.id_of(bytes).map(|id| aside_path(path, &id, 1));
@@ -202,13 +194,6 @@ pub fn read(path: &Path) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
     File::open(path)?.take(MAX_BYTES).read_to_end(&mut bytes)?;
     Ok(bytes)
-}
-
-/// Renames a file, unless the new name is taken.
-pub fn rename_to_new(from: &Path, to: &Path) -> io::Result<()> {
-    let mut file = TempPath::try_from_path(from)?;
-    file.disable_cleanup(true);
-    Ok(file.persist_noclobber(to)?)
 }
 
 /// Whether it is empty, or has only the zeros that a power cut may leave of a copy.

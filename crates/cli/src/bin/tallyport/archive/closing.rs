@@ -15,13 +15,12 @@ use std::{
 
 use anyhow::Result;
 use serde_json::json;
-use tallyport::opening::ORIGIN;
+use tallyport::{durable::Draft, opening::ORIGIN};
 use tallyport_ledger::{
     Ledger,
     audit::{Position, money, reconcile},
 };
 use tallyport_protocol::{AccountStatus, CooperativeId, Network, ShardId, StreamHead};
-use tempfile::NamedTempFile;
 
 use super::{
     date,
@@ -55,7 +54,7 @@ pub struct Closing {
     only: Option<CooperativeId>,
     origin: String,
     table: Table<{ BALANCES.len() }>,
-    csv: BufWriter<NamedTempFile>,
+    csv: BufWriter<Draft>,
     states: BTreeMap<ShardId, State>,
     /// The sum of the balances that are written.
     total: i128,
@@ -72,7 +71,7 @@ struct State {
 impl Closing {
     pub fn create(folder: &Path, network: &Network, only: Option<CooperativeId>) -> Result<Self> {
         let table = Table::create(folder, "balances", BALANCES)?;
-        let mut csv = BufWriter::new(NamedTempFile::new_in(folder)?);
+        let mut csv = BufWriter::new(Draft::new(folder)?);
         writeln!(csv, "account,balance,status,{ORIGIN}")?;
         let origin = format!("{:.8}", network.id().to_string());
         Ok(Self { only, origin, table, csv, states: BTreeMap::new(), total: 0, not_open: 0 })
@@ -112,7 +111,7 @@ impl Closing {
         };
         self.csv.flush()?;
         let digest = |file| blake3::Hasher::new().update_reader(file).map(|it| it.finalize());
-        Ok(digest(earlier)? == digest(self.csv.get_ref().reopen()?)?)
+        Ok(digest(earlier)? == digest(File::open(self.csv.get_ref().path())?)?)
     }
 
     /// Gives the files their names, and adds to an answer what they are good for.
@@ -145,9 +144,7 @@ impl Closing {
                 money(totals.in_flight)
             ),
             Some(totals) => {
-                let file = csv.into_inner()?;
-                file.as_file().sync_all()?;
-                file.persist(folder.join(CSV))?;
+                csv.into_inner()?.replace(&folder.join(CSV))?;
                 format!(
                     "{CSV} has them for --opening-csv: all of the network's money, with nothing in \
                      flight. Of that, {} is held for reservations or undecided transfers. Frozen or closed: {}.",

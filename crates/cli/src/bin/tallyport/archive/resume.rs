@@ -92,10 +92,9 @@ impl FreshKey {
         fs::hard_link(&file, &kept)?;
         let [signed, kept] = [&file, &kept].map(|it| it.with_added_extension("signed"));
         if signed.exists() {
-            fs::rename(signed, kept)?;
+            durable::rename(&signed, &kept)?;
         }
-        fs::rename(next, &file)?;
-        durable::sync_folder_of(&file)?;
+        durable::rename(&next, &file)?;
         Ok(Self { seat, height, key: key.public() })
     }
 }

@@ -18,8 +18,8 @@ use parquet::{
     },
     schema::parser::parse_message_type,
 };
+use tallyport::durable::Draft;
 use tallyport_protocol::format::FORMAT;
-use tempfile::{NamedTempFile, TempPath};
 
 /// The rows that are held in memory, and then written as one row group.
 const GROUP_ROWS: usize = 65_536;
@@ -75,8 +75,7 @@ struct Column {
 pub struct Table<const COLUMNS: usize> {
     name: &'static str,
     path: PathBuf,
-    partial: TempPath,
-    writer: SerializedFileWriter<File>,
+    writer: SerializedFileWriter<Draft>,
     columns: [Column; COLUMNS],
     rows: usize,
 }
@@ -97,13 +96,11 @@ impl<const COLUMNS: usize> Table<COLUMNS> {
         let schema = parse_message_type(&format!("message {name} {{ {} }}", fields.concat()))?;
         let properties =
             WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
-        let (file, partial) = NamedTempFile::new_in(folder)
-            .with_context(|| format!("cannot write in {}", folder.display()))?
-            .into_parts();
+        let file =
+            Draft::new(folder).with_context(|| format!("cannot write in {}", folder.display()))?;
         Ok(Self {
             name,
             path: folder.join(format!("{name}.parquet")),
-            partial,
             writer: SerializedFileWriter::new(file, schema.into(), Arc::new(properties.build()))?,
             columns: columns.map(|_| Column::default()),
             rows: 0,
@@ -129,8 +126,7 @@ impl<const COLUMNS: usize> Table<COLUMNS> {
             self.write_group()?;
         }
         self.writer.append_key_value_metadata(KeyValue::new(FORMAT_KEY.into(), FORMAT.to_string()));
-        self.writer.into_inner()?.sync_all()?;
-        self.partial.persist(&self.path)?;
+        self.writer.into_inner()?.replace(&self.path)?;
         Ok((self.name, self.rows as u64))
     }
 
