@@ -39,11 +39,14 @@ const FILES: &str = "printf 'account,balance\\n1:1,1000\\n2:1,0\\n' > opening.cs
 fn a_successor_pays_a_payroll_only_under_a_key_from_after_its_opening() {
     let scratch = Scratch::new();
     scratch.shell(FILES).exits(0);
-    let old_key = format!("--key {}/wages", unix_ms() - 1);
-    let _dev = scratch.dev("--shards 1 --opening-csv opening.csv --successor --no-gateways");
+    let key_aged = |minutes: u64| format!("--key {}/wages", unix_ms() - minutes * 60_000);
+    let (old_key, early_key) = (key_aged(11), key_aged(7));
+    let successor = "--shards 1 --opening-csv opening.csv --successor --no-gateways";
+    drop(scratch.dev_with_clock(successor, "-11m"));
+    let _dev = scratch.dev("--no-gateways");
     scratch.shell("cp old.csv copy.csv").exits(0);
     for file in ["old.csv", "copy.csv"] {
-        for flags in ["--name june", &old_key] {
+        for flags in ["--name june", &old_key, &early_key] {
             let answer = scratch.json(&format!("transfer --csv {file} {flags}"), 3);
             assert_eq!(answer["doubt"], "before_opening");
         }

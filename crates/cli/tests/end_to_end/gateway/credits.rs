@@ -93,7 +93,7 @@ fn the_payers_own_id_reaches_the_payee_from_a_call_a_batch_the_command_and_a_fil
     let pay = |name: &str, line: &str| {
         fs::write(scratch.path(name), format!("from,to,amount,end_to_end\n1:7,2:9,300,{line}"))
             .unwrap();
-        scratch.run(&format!("transfer --csv {name} --name {name} --line-by-line"))
+        scratch.run(&format!("transfer --csv {name} --name may --line-by-line"))
     };
     pay("cut.csv", "fi").says("may be cut short");
     pay("may.csv", "file\n").exits(0);

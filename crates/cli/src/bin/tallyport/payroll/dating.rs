@@ -8,7 +8,7 @@ use std::{fs, path::Path, time::UNIX_EPOCH};
 
 use tallyport_protocol::Network;
 
-use super::sheet::is_pipe;
+use super::{KEY_MARGIN_MS, sheet::is_pipe};
 use crate::{
     answer::{Answer, Verdict},
     layout::date,
@@ -28,8 +28,10 @@ fn saved_ms(file: &Path) -> Option<u64> {
 pub fn before_opening(network: &Network, made_ms: Option<u64>, file: &Path) -> Option<Answer> {
     let manifest = network.manifest();
     let opened_ms = manifest.opened_ms?;
+    // An earlier network may have paid a payroll ahead of its key's time.
+    let safe_ms = opened_ms + if manifest.successor { KEY_MARGIN_MS } else { 0 };
     let (is_doubted, evidence) = match made_ms {
-        Some(made_ms) => (made_ms < opened_ms, "the payroll's key is"),
+        Some(made_ms) => (made_ms < safe_ms, "the payroll's key may be"),
         None if manifest.successor => (true, "a payroll without a key may be"),
         None if manifest.deployment_plan().is_none() => return None,
         None => (saved_ms(file).is_none_or(|it| it + ROUNDING_MS < opened_ms), "the file may be"),
@@ -39,10 +41,13 @@ pub fn before_opening(network: &Network, made_ms: Option<u64>, file: &Path) -> O
          paid on an earlier network, of which this one knows nothing",
         date(opened_ms)
     );
-    let advice = "If it has been run on this network under a key, give that --key again.\nIf not, take \
-                  out every line that the statements show paid for this occasion, here or on an \
-                  earlier network. Then give the rest a new --key, as `tallyport key` prints, and \
-                  keep that key for every run.";
+    let advice = format!(
+        "If it has been run on this network under a key, give that --key again.\nIf not, take out \
+         every line that the statements show paid for this occasion, here or on an earlier network. \
+         Then give the rest a new --key, as `tallyport key` prints after {}, and keep that key for \
+         every run.",
+        date(safe_ms)
+    );
     let answer = Answer::error(Verdict::Unknown, error).paragraph(advice);
     is_doubted
         .then(|| answer.field("doubt", "before_opening").field("network_opened_ms", opened_ms))
