@@ -90,6 +90,27 @@ pub enum Change {
     Format { format: u32 } = 16,
 }
 
+impl Change {
+    /// Whether it sets just what `earlier` has set, so that nothing of that would be left.
+    pub fn overrides(&self, earlier: &Self) -> bool {
+        use Change::*;
+        match (self, earlier) {
+            (Council(_), Council(_))
+            | (Auditor { .. }, Auditor { .. })
+            | (Agent { .. }, Agent { .. })
+            | (Rules(_), Rules(_))
+            | (Timing(_), Timing(_)) => true,
+            (Address { seat: one, .. } | Seat { seat: one, .. }, Address { seat: other, .. })
+            | (Nominate { seat: one, .. }, Nominate { seat: other, .. }) => one == other,
+            (Keys { cooperative: one, .. }, Keys { cooperative: other, .. })
+            | (Limits { cooperative: one, .. }, Limits { cooperative: other, .. })
+            | (Suspend { cooperative: one }, Reinstate { cooperative: other })
+            | (Reinstate { cooperative: one }, Suspend { cooperative: other }) => one == other,
+            _ => false,
+        }
+    }
+}
+
 /// Gives up the proposals of one round, and of the rounds before it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
@@ -101,7 +122,7 @@ pub struct Fence {
     pub number: u32,
     /// Their round.
     pub round: u32,
-    /// The lost shards, which need not execute it. Their headers do not open it, and the next round must halt them.
+    /// The lost shards, which need not execute it. Their headers do not open it, and the next round must halt them, unless they execute a fence after all.
     #[serde(default)]
     pub without: Vec<ShardId>,
 }
@@ -114,6 +135,25 @@ pub struct Fenced {
     /// [`Fence::round`].
     pub round: u32,
     without: Digest,
+}
+
+impl Fenced {
+    /// What a header shows of a fence of the amendment with this number.
+    pub fn shown_by(books: &CertifiedBooks, number: u32) -> Option<Self> {
+        // An earlier epoch's keys may be retired.
+        let is_current = number.checked_sub(1) == Some(books.certified.header.epoch());
+        books.roots.rest.fence.filter(|it| is_current && it.number == number)
+    }
+
+    /// Whether it leaves any shard out.
+    pub fn leaves_out(&self) -> bool {
+        self.without != LEFT_OUT.hash(&Vec::<ShardId>::new())
+    }
+
+    /// Whether it gives up this amendment's round.
+    pub fn bars(&self, amendment: &Amendment) -> bool {
+        self.number == amendment.number && self.round >= amendment.round
+    }
 }
 
 impl Fence {
@@ -146,9 +186,7 @@ impl Fence {
     /// Whether a header shows it, or one of a later round that leaves out the same shards.
     pub fn is_shown_by(&self, books: &CertifiedBooks) -> bool {
         let is_it = |it: Fenced| Fenced { round: it.round.min(self.round), ..it } == self.shown();
-        // An earlier epoch's keys may be retired.
-        self.number.checked_sub(1) == Some(books.certified.header.epoch())
-            && books.roots.rest.fence.is_some_and(is_it)
+        Fenced::shown_by(books, self.number).is_some_and(is_it)
     }
 }
 
@@ -216,7 +254,7 @@ impl Amendment {
 
     /// Whether a shard with this fence needs another shard's word for it.
     pub fn is_barred_by(&self, fence: Option<&Fence>) -> bool {
-        fence.is_some_and(|fence| fence.number == self.number && fence.round >= self.round)
+        fence.is_some_and(|fence| fence.shown().bars(self))
     }
 }
 

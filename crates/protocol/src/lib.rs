@@ -155,7 +155,10 @@ pub const VERSION: u8 = 1;
 
 /// The *wire*: the version of all that is said on links. Programs run side by side if they have one
 /// [in common](Versions::of_wires), and refuse each other if not. Unlike [`VERSION`], it is no part of the network id.
-pub const WIRE_VERSION: u8 = 7;
+pub const WIRE_VERSION: u8 = 8;
+
+/// The oldest wire that this program speaks. Later ones only add messages, which a program of this one drops.
+pub const OLDEST_WIRE_VERSION: u8 = 7;
 
 /// Replicas in a shard: 3f + 1.
 pub const REPLICAS: usize = 7;

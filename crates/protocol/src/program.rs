@@ -5,7 +5,7 @@ use std::{fmt, sync::OnceLock};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::Serialize;
 
-use crate::{WIRE_VERSION, format, trial};
+use crate::{OLDEST_WIRE_VERSION, WIRE_VERSION, format, trial};
 
 static VERSION: OnceLock<String> = OnceLock::new();
 
@@ -66,7 +66,7 @@ impl Versions {
 
     /// The wires that this program speaks.
     pub fn of_wires() -> Self {
-        Self::from_oldest(WIRE_VERSION)
+        Self { oldest: OLDEST_WIRE_VERSION, ..Self::from_oldest(WIRE_VERSION) }
     }
 
     fn from_oldest(oldest: u8) -> Self {

@@ -9,6 +9,7 @@ use tallyport_protocol::{
     LiveNetwork, Motion, Network, ShardId, Signed, Step, decode, encode,
 };
 
+use super::Fences;
 use crate::durable;
 
 /// A motion on its way to enough signatures.
@@ -111,6 +112,13 @@ impl Proposal {
                 let after = network
                     .changed(&motion.changes)
                     .map_err(|flaw| anyhow!("it cannot apply: {flaw}"))?;
+                for (at, change) in motion.changes.iter().enumerate() {
+                    ensure!(
+                        !motion.changes[..at].iter().any(|earlier| change.overrides(earlier)),
+                        "its change number {} would undo an earlier one",
+                        at + 1
+                    );
+                }
                 crate::deploy::check_amendment(network, &after)?;
                 motion.changes.iter().try_for_each(|it| check_key_is_new(network, it))?;
                 (motion.round, Vec::from_iter(after.bylaws().halted.iter().copied()))
@@ -123,28 +131,19 @@ impl Proposal {
 
     /// A shard that has not fenced the last round could still execute that round's amendment.
     /// A fence that skipped rounds could bar them all, and with them every future amendment.
-    /// A shard that was left out may have executed it, and must be among the `spared`: halted, or left out again.
+    /// One that was left out, and shows no fence, may have executed it. It must be among the `spared`: halted, or left out again.
     fn check_round_is_open(&self, round: u32, spared: &[ShardId], network: &Network) -> Result<()> {
         let Some(round) = round.checked_sub(1) else { return Ok(()) };
-        let (_, (without, fences)) = self.evidence()?;
-        let last = Fence { without, ..Amendment::after(network, round, Vec::new()).fence() };
-        for shard in network.shards().filter(|&it| !network.is_halted(it)) {
-            if last.without.contains(&shard) {
-                ensure!(
-                    spared.contains(&shard),
-                    "round {round} was given up without shard {shard}, so it must halt that shard"
-                );
-                continue;
-            }
-            let shows_it = |books: &CertifiedBooks| {
-                books.certified.header.shard == shard
-                    && last.is_shown_by(books)
-                    && books.check().is_ok()
-                    && books.certified.verify(network, shard, &mut rand::rng()).is_ok()
-            };
+        let (_, (without, headers)) = self.evidence()?;
+        let fences = Fences::among(headers, network);
+        for shard in fences.unproved(round) {
             ensure!(
-                fences.iter().any(shows_it),
+                without.contains(&shard) && fences.leave_out(round, &without),
                 "it does not prove that shard {shard} has given round {round} up"
+            );
+            ensure!(
+                spared.contains(&shard),
+                "round {round} was given up without shard {shard}, so it must halt that shard"
             );
         }
         Ok(())

@@ -73,5 +73,5 @@ fn a_part_names_its_format_and_one_that_names_none_is_of_the_first() {
 #[test]
 fn the_version_names_the_commit_and_the_formats() {
     let ran = Scratch::new().run("--version").exits(0).says("(commit ");
-    ran.says(&format!("data format {FORMAT},")).says(&format!("wire format {WIRE_VERSION})"));
+    ran.says(&format!("data format {FORMAT},")).says(&format!("wire format 7 to {WIRE_VERSION})"));
 }

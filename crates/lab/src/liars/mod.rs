@@ -309,6 +309,7 @@ impl Liar {
             | PeerMessage::Rekeys(_)
             | PeerMessage::Epoch(_)
             | PeerMessage::Amended(_)
+            | PeerMessage::Fenced(_)
             | PeerMessage::Final(_) => self.send_news(to, message),
             message => self.send_lesson(to, message),
         }

@@ -1,7 +1,7 @@
 //! Ends that cannot talk to each other, and say why.
 
 use tallyport_net::tcp::{Incompatible, probe};
-use tallyport_protocol::WIRE_VERSION;
+use tallyport_protocol::{OLDEST_WIRE_VERSION, WIRE_VERSION};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -21,7 +21,9 @@ async fn a_dialler_of_another_version_is_told_ours_and_nothing_more() {
     stream.write_all(&opening).await.unwrap();
     let mut answer = Vec::new();
     stream.read_to_end(&mut answer).await.unwrap();
-    assert_eq!(answer, hello(WIRE_VERSION, fixture.network.id()));
+    let mut ours = hello(OLDEST_WIRE_VERSION, fixture.network.id());
+    *ours.last_mut().unwrap() = WIRE_VERSION;
+    assert_eq!(answer, ours);
 }
 
 #[tokio::test]

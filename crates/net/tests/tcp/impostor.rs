@@ -4,7 +4,9 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use commonware_codec::{Copying, DecodeExt, Encode};
 use commonware_cryptography::handshake::sake::{self, Context, Version};
 use rand::RngExt;
-use tallyport_protocol::{Digest, Domain, PublicKey, ReplicaId, SecretKey, WIRE_VERSION, encode};
+use tallyport_protocol::{
+    Digest, Domain, OLDEST_WIRE_VERSION, PublicKey, ReplicaId, SecretKey, WIRE_VERSION, encode,
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -31,7 +33,7 @@ pub struct Pose {
 
 impl Pose {
     pub fn honest(key: SecretKey) -> Self {
-        Self { claimed: key.public(), key, version: WIRE_VERSION }
+        Self { claimed: key.public(), key, version: OLDEST_WIRE_VERSION }
     }
 }
 
@@ -47,7 +49,7 @@ impl Impostor {
         let mut stream = TcpStream::connect(fixture.address(to)).await.unwrap();
         stream.set_nodelay(true).unwrap();
         // The hello always fits, so that it is the handshake which has to notice a lie.
-        let mut hello = hello(WIRE_VERSION, fixture.network.id());
+        let mut hello = hello(OLDEST_WIRE_VERSION, fixture.network.id());
         stream.write_all(&[&hello, &pose.claimed.0[..], &syn.encode()].concat()).await.unwrap();
         stream.read_exact(&mut hello).await.ok()?;
         let mut syn_ack = [0; SYN_ACK_BYTES];
@@ -55,7 +57,9 @@ impl Impostor {
         let syn_ack = DecodeExt::decode(Copying(&syn_ack[..])).unwrap();
         let (ack, mut secret) = sake::dial_end(state, syn_ack).unwrap();
         stream.write_all(&ack.encode()).await.unwrap();
-        secret.commit(&[WIRE_VERSION; 4][..]);
+        secret.commit(
+            &[OLDEST_WIRE_VERSION, OLDEST_WIRE_VERSION, OLDEST_WIRE_VERSION, WIRE_VERSION][..],
+        );
         let key: [u8; 32] = secret.noise(b"from the dialler").random();
         let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).unwrap());
         Some(Self { stream, key, records: 0 })

@@ -9,9 +9,9 @@ use strum::{EnumDiscriminants, FromRepr};
 use tallyport_archive::history::{Custody, Piece, Progress};
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
-    Block, BlockDecisions, Certificate, Contacts, CooperativeId, DecisionProof, Digest, Enactment,
-    Evidence, Finality, Frame, Header, Nonce, REPLICAS, RekeyNews, ReplicaId, RequestKey, ShardId,
-    SignedRequest, SignedVote, Slice, SliceProof, Step, Tags,
+    Block, BlockDecisions, Certificate, CertifiedBooks, Contacts, CooperativeId, DecisionProof,
+    Digest, Enactment, Evidence, Finality, Frame, Header, Nonce, REPLICAS, RekeyNews, ReplicaId,
+    RequestKey, ShardId, SignedRequest, SignedVote, Slice, SliceProof, Step, Tags,
     catalog::Index,
     encode,
     wire::{Chunk, ChunkRequest, ToClient},
@@ -152,6 +152,8 @@ pub enum PeerMessage {
     Rekeys(RekeyNews),
     /// Work waits for the block of this view.
     Prompt(u64),
+    /// The sender's shard has a fence that leaves some shard out.
+    Fenced(Box<CertifiedBooks>),
 }
 
 /// Which of a shard's proofs a relay wants.

@@ -13,6 +13,7 @@
 //! | `steps` | The council's amendments and fences |
 //! | `leftovers` | Handing on what a slow view has passed by |
 
+mod elsewhere;
 mod inbox;
 mod leftovers;
 mod previews;

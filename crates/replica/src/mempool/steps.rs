@@ -1,7 +1,7 @@
 //! The council's motions, and cooperatives' rekeys, that wait for a block.
 //!
 //! An amendment that any shard has executed comes first, and needs no submission here. Otherwise a
-//! leader takes what has been submitted: a fence, or an amendment that no fence bars. A rekey goes in a block that has neither.
+//! leader takes what has been submitted: a fence, or an amendment that no fence bars, here or [elsewhere](super::elsewhere). A rekey goes in a block that has neither.
 
 use std::sync::Arc;
 
@@ -9,7 +9,10 @@ use rand::CryptoRng;
 use tallyport_ledger::Branch;
 use tallyport_protocol::{Amendment, Fence, LiveNetwork, Motion, Rekey, Rekeys, Signed, Step};
 
+use super::elsewhere::Elsewhere;
+
 pub(crate) struct Steps {
+    pub elsewhere: Elsewhere,
     known: LiveNetwork,
     /// The latest of those submitted, by number and then by round. Their signatures are true and enough.
     amendment: Option<Arc<Signed<Amendment>>>,
@@ -26,7 +29,14 @@ fn rank(amendment: &Signed<Amendment>) -> (u32, u32) {
 
 impl Steps {
     pub fn new(known: LiveNetwork) -> Self {
-        Self { known, amendment: None, fence: None, seen: Default::default(), rekeys: Vec::new() }
+        Self {
+            elsewhere: Elsewhere::default(),
+            known,
+            amendment: None,
+            fence: None,
+            seen: Default::default(),
+            rekeys: Vec::new(),
+        }
     }
 
     /// Shares the rekeys of the final state, and queues those that it lacks. Returns the ones that it has queued.
@@ -101,6 +111,15 @@ impl Steps {
         let signed = self.amendment.clone()?;
         (signed.motion.check_turn(network).is_ok() && !signed.motion.is_barred_by(fence))
             .then_some(Step::Amendment { signed, executed_by: None })
+            .filter(|step| !self.could_split(step))
+    }
+
+    /// Whether this shard would be the first to execute it, and the others might not follow. It then gets no vote.
+    pub fn could_split(&self, step: &Step) -> bool {
+        let Step::Amendment { signed, executed_by: None } = step else { return false };
+        self.known.shards().len() > 1
+            && self.known.epoch() < signed.motion.number
+            && !self.elsewhere.allows(&signed.motion)
     }
 
     /// Whether a child of `parent` would have a step, or be the first block of an epoch.

@@ -198,7 +198,9 @@ impl Node {
         self.post.deliver(self.sync.tend_download(now));
         self.sync.expire_exports(now);
         self.mempool.tick(now);
+        self.mempool.steps.elsewhere.tick(self.chain.tip().height, now);
         self.remind_of_epoch(now);
+        self.remind_of_fence(now);
         let (host, is_past) = (&self.host, self.sync.is_past_lost_votes());
         if let Some(save) = self.storage.checkpoint_if_due(&mut self.chain, host, is_past) {
             self.chores.start(save.map_ok(Done::Checkpoint));

@@ -23,6 +23,7 @@ impl Node {
             }
             Some(Ok(PeerMessage::Epoch(epoch))) => self.on_epoch(sender, epoch),
             Some(Ok(PeerMessage::Amended(enactment))) => self.on_amended(sender, &enactment),
+            Some(Ok(PeerMessage::Fenced(proof))) => self.on_fenced(sender, &proof),
             Some(Ok(PeerMessage::Rekeys(news))) => {
                 let reply = self.on_rekeys(&news).map(PeerMessage::Rekeys);
                 self.post.deliver(reply.map(|it| Envelope::to_outsider(sender, it)));
@@ -96,7 +97,8 @@ impl Node {
             Tags(view, tags) => self.relay.keep_tags(peer, view, tags),
             Final(finalization) => self.on_finalization(*finalization),
             Step(step) => _ = mempool.steps.take(&step, rng),
-            Subscribe(_) | Proofs(_) | WantReach | Seen(_) | Epoch(_) | Amended(_) | Rekeys(_) => {}
+            Subscribe(_) | Proofs(_) | WantReach | Seen(_) | Epoch(_) | Amended(_) | Fenced(_)
+            | Rekeys(_) => {}
 
             Rejoin(nonce) => {
                 if sync.on_rejoining(peer) {

@@ -56,6 +56,7 @@ const STORED: &[(u32, [&str; 5])] = &[
 const SAID: &[(u8, [&str; 4])] = &[
     (6, ["06f907b280426e54", "a28bf96ae5b974cc", "15b507eb95a2934e", "f2cbea58c6777196"]),
     (7, ["3e2146343e11f42f", "a37404868369961a", "f8484983c7fb233a", "4fdae2c1b461a0df"]),
+    (8, ["3e2146343e11f42f", "b5b83d501bae3f1d", "f8484983c7fb233a", "4fdae2c1b461a0df"]),
 ];
 
 #[test]

@@ -13,9 +13,9 @@ use tallyport_archive::{Archive, MemoryStore};
 use tallyport_ledger::Ledger;
 use tallyport_net::{ClientId, Event, Peer};
 use tallyport_protocol::{
-    Amendment, Certificate, Change, CooperativeId, Council, Enactment, Header, Inputs, Limits,
-    Motion, Network, OldResume, REPLICAS, SecretKey, ShardId, Signed, Step, Verified, encode,
-    wire::ToReplica,
+    Amendment, Certificate, CertifiedBooks, Change, CooperativeId, Council, Enactment, Fence,
+    Header, Inputs, Limits, Motion, Network, OldResume, REPLICAS, SecretKey, ShardId, Signed, Step,
+    Verified, encode, wire::ToReplica,
 };
 use tallyport_replica::messages::PeerMessage;
 use tokio::time::sleep;
@@ -98,22 +98,34 @@ impl Shard {
     }
 
     pub fn enacted_by(&self, shard: ShardId, network: &Network) -> Enactment {
+        let steps = (1..=network.epoch()).map(|it| last_step(network.at(it).unwrap()));
+        Enactment {
+            amendments: network.amendments_after(0),
+            proof: Some(self.header_after(shard, steps)),
+        }
+    }
+
+    /// A shard's header, one block after it has executed these steps.
+    fn header_after(
+        &self,
+        shard: ShardId,
+        steps: impl IntoIterator<Item = Step>,
+    ) -> CertifiedBooks {
         let mut ledger = Ledger::genesis(self.wires.network.clone(), shard, None).unwrap();
-        for epoch in 1..=network.epoch() + 1 {
-            let amendment = network.at(epoch).ok().map(|it| last_step(it).into());
+        let steps = steps.into_iter().map(|it| Some(it.into())).chain([None]);
+        for (view, amendment) in (1..).zip(steps) {
             let inputs = Inputs { amendment, ..Inputs::default() };
             ledger.finalize(ledger.settled().execute(
-                epoch.into(),
+                view,
                 1,
                 Verified::vouched_by_quorum(&inputs),
             ));
         }
-        let digest = ledger.header().finalize_vote().digest(network);
+        let digest = ledger.header().finalize_vote().digest(ledger.network());
         let signatures = std::array::from_fn(|it| {
             self.wires.keyring.replicas[shard.index() * REPLICAS + it].sign(&digest)
         });
-        let proof = ledger.prove_books(&Certificate { signers: 31, signatures });
-        Enactment { amendments: network.amendments_after(0), proof: Some(proof) }
+        ledger.prove_books(&Certificate { signers: 31, signatures })
     }
 
     /// Has one replica of the other shard tell one of ours.
@@ -243,6 +255,58 @@ async fn a_lost_shards_amendment_comes_from_a_client_unless_a_fence_has_left_tha
         let in_force = shard.status(3).await.books.rest.amendment;
         assert_eq!((shard.epoch(3).await, in_force == first.amendment_digest()), (1, is_heeded));
     }
+}
+
+/// A shard of two, the network after a proposal of round 0, and the fence of that round which leaves `lost` out.
+async fn given_up_without(lost: ShardId) -> (Shard, Network, Step) {
+    let shard = Shard::one_of_two().await;
+    let first = shard.next(&shard.wires.network, 100);
+    let fence = Fence { without: vec![lost], ..first.amendment().unwrap().motion.fence() };
+    let step = Step::Fence(shard.passed(&shard.wires.network, fence));
+    (shard, first, step)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_is_back_hears_of_the_fence_that_left_it_out_before_it_amends() {
+    for by_liars in [false, true] {
+        let (mut shard, first, fence) = given_up_without(SHARD).await;
+        ALL.for_each(|index| shard.kill(index));
+        ALL.for_each(|index| shard.start(index));
+        if by_liars {
+            shard.wires.state().liars = vec![0, 1];
+            shard.wires.state().padding.amendment = Some(last_step(&first).into());
+        } else {
+            shard.ask_all(&ToReplica::Step(last_step(&first).into()));
+        }
+        sleep(SECOND).await;
+        let news = encode(&PeerMessage::Fenced(shard.header_after(OTHER, [fence]).into()));
+        shard.wires.deliver(3, Event::Frame(Peer::Replica(OTHER.replica(3)), news.into()));
+        sleep(10 * SECOND).await;
+        shard.must_pay(10 * SECOND).await;
+        assert_eq!(shard.epoch(3).await, 0, "by liars: {by_liars}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fence_that_leaves_a_shard_out_is_told_to_it_even_after_a_restart() {
+    let (mut shard, _, fence) = given_up_without(OTHER).await;
+    shard.offer(fence).await;
+    ALL.for_each(|index| shard.kill(index));
+    shard.wires.state().told.clear();
+    ALL.for_each(|index| shard.start(index));
+    sleep(5 * SECOND).await;
+    assert!(ALL.into_iter().all(|it| shard.wires.state().told.contains(&(it, OTHER.replica(it)))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_was_left_out_is_heeded_in_the_next_round() {
+    let (shard, first, fence) = given_up_without(OTHER).await;
+    shard.offer(fence).await;
+    let genesis = &shard.wires.network;
+    let second = Amendment { round: 1, ..first.amendment().unwrap().motion.clone() };
+    let amended = genesis.amended(shard.passed(genesis, second).into()).unwrap();
+    shard.tell(shard.enacted_elsewhere(&amended)).await;
+    assert_eq!(shard.epoch(3).await, 1);
 }
 
 #[tokio::test(start_paused = true)]

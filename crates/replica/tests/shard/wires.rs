@@ -65,7 +65,7 @@ pub struct State {
     pub asked: Vec<(u8, u8)>,
     /// The answers to the other shard's questions of that kind.
     pub seen: Vec<Reach>,
-    /// Which replica has told which of another shard's of an epoch.
+    /// Which replica has told which of another shard's of an epoch, or of a fence.
     pub told: Vec<(u8, ReplicaId)>,
     pub statuses: [Option<Status>; REPLICAS],
     pub decisions: Vec<Decision>,
@@ -224,7 +224,9 @@ impl Links for End {
             Peer::Replica(to) if to.shard != SHARD => match decode(&frame).unwrap() {
                 PeerMessage::Slice(slice) => wires.state().slices.push((to.index, *slice)),
                 PeerMessage::WantReach => wires.state().asked.push((*index, to.index)),
-                PeerMessage::Amended(_) => wires.state().told.push((*index, to)),
+                PeerMessage::Amended(_) | PeerMessage::Fenced(_) => {
+                    wires.state().told.push((*index, to))
+                }
                 PeerMessage::Seen(seen) => wires.state().seen.push(seen),
                 _ => {}
             },

@@ -70,8 +70,18 @@ pub async fn run(args: Args) -> Result<Answer> {
     let pulse = async |shard| session.deadline.unless_passed(client.pulse(shard)).await?.ok();
     let pulses = network.shards().map(pulse);
     let (shards, pulses) = join(survey(&client), join_all(pulses)).await;
+    let (mut shards, pulses) = join(survey(&client), join_all(pulses)).await;
+    let network = session.network();
+    // A shard that follows an amendment is a few blocks behind the first.
+    let trailing = zip(&shards, &pulses)
+        .filter(|(it, pulse)| pulse.is_some() && stuck_in(network, it).is_some());
+    let trailing = Vec::from_iter(trailing.map(|(it, _)| it.shard));
+    if !trailing.is_empty() {
+        join_all(trailing.into_iter().map(async |it| (pulse(it).await, pulse(it).await))).await;
+        shards = survey(&client).await;
+    }
 
-    let serving = pulses.iter().flatten().count();
+    let serving = zip(&shards, &pulses).filter(|&it| is_serving(network, it)).count();
     let is_misdated = pulses.iter().flatten().any(|pulse| is_date_wrong(network, pulse.ahead_ms));
     let is_forked = shards.iter().any(|shard| shard.fork().is_some());
     let is_up = serving == shards.len() && !is_misdated && !is_forked;
@@ -81,7 +91,7 @@ pub async fn run(args: Args) -> Result<Answer> {
         "epoch": network.epoch(),
         "format": network.format(),
         "serving": serving == shards.len(),
-        "shards": Value::from_iter(zip(&shards, &pulses).map(to_json)),
+        "shards": Value::from_iter(zip(&shards, &pulses).map(|it| to_json(network, it))),
     });
     let replicas = || shards.iter().flat_map(|shard| &shard.replicas);
     if replicas().all(|(_, status)| status.is_none()) {
@@ -98,7 +108,9 @@ pub async fn run(args: Args) -> Result<Answer> {
         network.epoch(),
     );
     let heading = ["shard", "block", "0 1 2 3 4 5 6", ""].map(str::to_owned);
-    let rows = Vec::from_iter([heading].into_iter().chain(zip(&shards, &pulses).map(row)));
+    let rows = Vec::from_iter(
+        [heading].into_iter().chain(zip(&shards, &pulses).map(|it| row(network, it))),
+    );
     let [voting, behind, silent] =
         [State::Voting, State::CatchingUp, State::Silent].map(State::mark);
     let answer = Answer::new(verdict, headline, json)
@@ -109,10 +121,37 @@ pub async fn run(args: Args) -> Result<Answer> {
     equivocation::report(answer, &shards, args.proofs.as_deref())
 }
 
-fn row((shard, pulse): (&ShardHealth, &Option<Pulse>)) -> [String; 4] {
+/// The latest epoch that any of its replicas proves.
+fn epoch(shard: &ShardHealth) -> Option<u32> {
+    shard
+        .replicas
+        .iter()
+        .filter_map(|(_, it)| Some(it.as_ref()?.tip.as_ref()?.header.epoch()))
+        .max()
+}
+
+/// Its epoch, if the network has left that.
+fn stuck_in(network: &Network, shard: &ShardHealth) -> Option<u32> {
+    epoch(shard).filter(|&it| it < network.epoch())
+}
+
+/// Whether it decides, and can pay the other shards.
+fn is_serving(network: &Network, (shard, pulse): (&ShardHealth, &Option<Pulse>)) -> bool {
+    pulse.is_some() && !network.is_halted(shard.shard) && stuck_in(network, shard).is_none()
+}
+
+fn row(network: &Network, (shard, pulse): (&ShardHealth, &Option<Pulse>)) -> [String; 4] {
     let marks = shard.replicas.iter().map(|(_, status)| State::of(status.as_ref()).mark());
     let remark = match shard.voting().checked_sub(QUORUM) {
         _ if shard.fork().is_some() => style("forked".to_owned()).red(),
+        _ if network.is_halted(shard.shard) => {
+            style("halted, until it is resumed".to_owned()).red()
+        }
+        _ if pulse.is_some()
+            && let Some(epoch) = stuck_in(network, shard) =>
+        {
+            style(format!("still in epoch {epoch}, so other shards cannot pay it")).red()
+        }
         None if pulse.is_none() => style(format!("stalled until {QUORUM} vote")).red(),
         Some(_) if pulse.is_none() => {
             style("stalled, though they say that they vote".to_owned()).red()
@@ -145,7 +184,7 @@ fn wrong_clocks(network: &Network, shards: &[ShardHealth], pulses: &[Option<Puls
     format!("Either this machine's clock is wrong, or these are:\n{}", table("ll", &rows))
 }
 
-fn to_json((shard, pulse): (&ShardHealth, &Option<Pulse>)) -> Value {
+fn to_json(network: &Network, (shard, pulse): (&ShardHealth, &Option<Pulse>)) -> Value {
     let replica = |(id, status): &(ReplicaId, Option<Status>)| {
         let status = status.as_ref();
         json!({
@@ -159,10 +198,11 @@ fn to_json((shard, pulse): (&ShardHealth, &Option<Pulse>)) -> Value {
     };
     json!({
         "shard": shard.shard,
-        "serving": pulse.is_some(),
+        "serving": is_serving(network, (shard, pulse)),
+        "halted": network.is_halted(shard.shard),
         "clock_ahead_ms": pulse.map(|pulse| pulse.ahead_ms),
         "height": shard.height(),
-        "epoch": shard.replicas.iter().filter_map(|(_, it)| Some(it.as_ref()?.tip.as_ref()?.header.epoch())).max(),
+        "epoch": epoch(shard),
         "voting": shard.voting(),
         "equivocations": Value::from_iter(shard.equivocations().map(equivocation::to_json)),
         "fork": shard.fork().map(fork::to_json),

@@ -505,6 +505,22 @@ fn a_network_that_has_lost_every_shard_resumes_and_no_disk_from_before_starts() 
     scratch.run("replica tallyport-dev/replicas/0-3").exits(2).says("other resumes");
 }
 
+#[test]
+fn a_round_that_was_given_up_does_not_block_a_resume_of_every_shard() {
+    let scratch = Scratch::new();
+    let folder = scratch.create();
+    let dev = scratch.dev("--no-gateways");
+    scratch.json("amend give-up", 0);
+    wait_for_backup(&folder, scratch.json("status", 0)["shards"][0]["height"].as_u64().unwrap());
+    LOST.replicas().for_each(|id| scratch.replicas().kill(id).unwrap());
+    drop(dev);
+    scratch.shell("rm -r tallyport-dev/replicas/*/data").exits(0);
+    let last = &scratch.json("archive rebuild --shard 0 --out rebuilt", 0)["shards"][0]["height"];
+    scratch.json(&format!("archive resume rebuilt/0.backup --accept-loss-after {last}"), 0);
+    amend(&scratch, "resume");
+    assert_eq!(seated(&scratch), 7);
+}
+
 /// Such a network, whose operators are ready. Two members have signed another proposal.
 fn lost_while_half_signed() -> Scratch {
     let scratch = rebuilt_alone();

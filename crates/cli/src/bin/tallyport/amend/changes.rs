@@ -1,13 +1,13 @@
 //! The flags of each change.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use tallyport::{
     council::{incoming, limits},
     folder::{COUNCIL_MEMBERS, NetworkFolder},
 };
 use tallyport_protocol::{
-    Amount, Bounds, Change, CooperativeId, Council, Limits, Pacing, PublicKey, Replica, ReplicaId,
-    ShardId, Timing,
+    Amount, Bounds, Change, CooperativeId, Council, Limits, Network, Pacing, PublicKey, Replica,
+    ReplicaId, ShardId, Timing,
 };
 
 use super::{formats::Readiness, resumes, seats::await_nominee};
@@ -18,7 +18,7 @@ use crate::session::Session;
 pub enum Wish {
     /// Add a cooperative, with the next number and no accounts
     AdmitCooperative {
-        /// Where its accounts will be [default: the shard with the fewest cooperatives]
+        /// Where its accounts will be [default: the running shard with the fewest cooperatives]
         #[arg(long)]
         shard: Option<u16>,
         #[command(flatten)]
@@ -202,13 +202,19 @@ impl Wish {
         shards.iter().copied().map(ShardId).collect()
     }
 
-    /// Its changes, once the replicas are ready for them.
-    pub async fn changes_once_ready(
+    /// Adds its changes to a proposal's, once the replicas are ready for them. It builds on those, so it
+    /// takes the place of an earlier change of the same figures, and keeps the figures that it does not name.
+    pub async fn add_to(
         &self,
+        proposed: &mut Vec<Change>,
         session: &Session,
         makes_keys: bool,
-    ) -> Result<Vec<Change>> {
-        let changes = self.changes(&session.folder, makes_keys)?;
+    ) -> Result<()> {
+        let so_far = (!proposed.is_empty()).then(|| session.network().changed(proposed));
+        let so_far =
+            so_far.transpose().map_err(|flaw| anyhow!("the proposal cannot apply: {flaw}"))?;
+        let network = so_far.as_ref().unwrap_or(session.network());
+        let changes = self.changes(&session.folder, network, makes_keys)?;
         match self {
             &Self::Seat { seat } => await_nominee(session, seat).await?,
             Self::Format { readiness, .. } => readiness.check(session, &changes).await?,
@@ -216,11 +222,21 @@ impl Wish {
             Self::Resume(args) => args.check_backups(session).await?,
             _ => {}
         }
-        Ok(changes)
+        for change in changes {
+            if matches!(change, Change::Limits { .. } | Change::Rules(_) | Change::Timing(_)) {
+                proposed.retain(|earlier| !change.overrides(earlier));
+            }
+            proposed.push(change);
+        }
+        Ok(())
     }
 
-    fn changes(&self, folder: &NetworkFolder, makes_keys: bool) -> Result<Vec<Change>> {
-        let network = folder.network();
+    fn changes(
+        &self,
+        folder: &NetworkFolder,
+        network: &Network,
+        makes_keys: bool,
+    ) -> Result<Vec<Change>> {
         let or_new = |given: &Option<PublicKey>, flag: &str| match *given {
             None if makes_keys => incoming::key(folder, flag),
             given => given.with_context(|| {
@@ -241,7 +257,9 @@ impl Wish {
         };
         let change = match self {
             Self::AdmitCooperative { shard, keys, limits } => {
-                let emptiest = network.shards().min_by_key(|&it| network.residents(it).len());
+                let emptiest = network
+                    .shards()
+                    .min_by_key(|&it| (network.is_halted(it), network.residents(it).len()));
                 let shard = shard.map(ShardId).or(emptiest).expect("a network has a shard");
                 let ((key, recovery), limits) =
                     (both(keys)?, limits.or(limits::of_newcomer(network)));

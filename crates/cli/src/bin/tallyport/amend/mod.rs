@@ -161,17 +161,20 @@ async fn propose_change(session: &Session, wish: &Wish, file: &Path) -> Result<A
             ),
         }
     }
-    changes.extend(wish.changes_once_ready(session, false).await?);
+    wish.add_to(&mut changes, session, false).await?;
     proposed(session, &draft(session, round, changes)?, file)
 }
 
 fn draft(session: &Session, round: Round, changes: Vec<Change>) -> Result<Proposal> {
     let network = session.network();
-    ensure!(
-        !round.is_being_given_up,
-        "round {} has been given up on only some shards. Finish that first, with `tallyport amend give-up`, and --without any shard that is lost",
-        round.number
-    );
+    if let Some(shard) = round.unfinished.first() {
+        bail!(
+            "round {} is known to be given up on only some shards: this folder has no proof of that from shard {shard}. \
+             If the give-up was finished, propose from the folder that submitted it. Otherwise finish it, with \
+             `tallyport amend give-up`, and --without any shard that is lost, which must then be halted",
+            round.number
+        );
+    }
     let signed = Signed::by_nobody(Amendment::after(network, round.number, changes));
     let proposal = Proposal::new(Proposed::Amendment(signed), network, round.fences);
     proposal.check(network).context("the amendment is refused")?;
@@ -211,7 +214,7 @@ async fn enact_wish(session: &Session, wish: &Wish) -> Result<Answer> {
     if !matches!(wish, Wish::Council { .. }) {
         changes = changes::founding(&session.folder)?;
     }
-    changes.extend(wish.changes_once_ready(session, true).await?);
+    wish.add_to(&mut changes, session, true).await?;
     enact(session, draft(session, round, changes)?).await
 }
 
@@ -293,7 +296,9 @@ async fn submit(session: &Session, files: &[PathBuf], readiness: &Readiness) -> 
             .is_ok_and(|it| it.amendment_digest() == proposal.digest())
         {
             return Err(refusal(format!("it is in force already, as amendment {}", motion.number)));
-        } else if motion.number == session.network().epoch() + 1 && motion.round < round.number {
+        } else if motion.number == session.network().epoch() + 1
+            && motion.round < round.number.saturating_add(round.could_split.into())
+        {
             return Err(refusal(format!("its round, {}, has been given up", motion.round)));
         }
     }

@@ -9,10 +9,11 @@ use futures::{
     stream::FuturesUnordered,
 };
 use serde_json::json;
-use tallyport::council::{GivenUp, Proposal, Proposed};
+use tallyport::council::{Fences, GivenUp, Proposal, Proposed};
 use tallyport_client::Client;
 use tallyport_protocol::{
-    Amendment, CertifiedBooks, Change, Fence, Network, QUORUM, ReplicaId, ShardId, Step, term,
+    CertifiedBooks, Change, Fence, Fenced, Network, QUORUM, ReplicaId, ShardId, Step,
+    term,
 };
 use tokio::time::{sleep, timeout};
 
@@ -27,13 +28,14 @@ use crate::{
 const PAUSE: Duration = Duration::from_millis(50);
 
 /// The round of the next amendment that may be signed.
-#[derive(Default)]
 pub struct Round {
     pub number: u32,
     /// Each shard's proof that it has given the round before up. The first round needs none.
     pub fences: GivenUp,
-    /// Whether some shard has fenced this round too.
-    pub is_being_given_up: bool,
+    /// If some shard has fenced this round too, those that are not proved to have.
+    pub unfinished: Vec<ShardId>,
+    /// Whether that fence leaves a shard out. This round's amendment could then apply on that one alone.
+    pub could_split: bool,
     /// Whether any shard has answered.
     pub is_heard: bool,
 }
@@ -45,40 +47,41 @@ impl Round {
     }
 
     /// The same, but a round also counts as given up if the fence leaves out just these shards.
-    pub async fn ask_without(session: &Session, without: Vec<ShardId>) -> Result<Self> {
+    pub async fn ask_without(session: &Session, mut without: Vec<ShardId>) -> Result<Self> {
         let is_heard = session.folder.follow();
         settle(session)?;
         let mut keys = session.folder.each_key_at_hand();
-        let Some(key) = keys.find(|it| is_heard && it.check(session.network()).is_ok()) else {
+        let key = keys.find(|it| is_heard && it.check(session.network()).is_ok());
+        let (is_heard, mut tips) = (key.is_some(), Vec::new());
+        if let Some(key) = key {
+            let (client, network) = (session.connect(key)?, session.network());
+            let running = network.shards().filter(|&it| !network.is_halted(it));
+            tips.extend(join_all(running.map(|it| tip(&client, it))).await.into_iter().flatten());
+        } else {
             warn("no replica answered, so the folder may lack the latest amendments");
-            return Ok(Self::default());
-        };
-        let client = session.connect(key)?;
-        let network = session.network();
-        let running = network.shards().filter(|&it| !network.is_halted(it));
-        let mut tips = join_all(running.map(async |it| (it, tip(&client, it).await))).await;
-        let mut fence = Fence { without, ..Amendment::after(network, 0, Vec::new()).fence() };
-        let mut others = tips.iter().filter(|(shard, _)| !fence.without.contains(shard));
-        if !others.all(|(_, tip)| tip.as_ref().is_some_and(|it| fence.is_shown_by(it))) {
-            fence.without.clear();
         }
-        tips.retain(|(shard, _)| !fence.without.contains(shard));
-        let (next, tips) = (fence.number, Vec::from_iter(tips.into_iter().map(|(_, tip)| tip)));
-
-        let rounds = tips.iter().map(|tip| {
-            let fence = tip.as_ref().and_then(|it| it.roots.rest.fence);
-            fence.filter(|it| it.number == next).map_or(0, |it| it.round.saturating_add(1))
-        });
-        let [least, most] = [rounds.clone().min(), rounds.max()].map(Option::unwrap_or_default);
-        let is_being_given_up = least < most;
-        let fences = (fence.without, tips.into_iter().flatten().filter(|_| least > 0).collect());
+        let fences = keep_fences(session, tips);
+        if !fences.leave_out(0, &without) {
+            without.clear();
+        }
+        let last = fences.each().map(|it| it.round).max();
+        let unfinished = last.filter(|&it| !fences.leave_out(it, &without));
+        let unfinished = unfinished.map(|it| fences.unproved(it)).unwrap_or_default();
         Ok(Self {
-            number: most - u32::from(is_being_given_up),
-            fences,
-            is_being_given_up,
+            number: last.map_or(0, |it| it.saturating_add(unfinished.is_empty().into())),
+            could_split: !unfinished.is_empty()
+                && fences.each().any(|it| Some(it.round) == last && it.leaves_out()),
+            fences: (without, fences.headers()),
+            unfinished,
             is_heard,
         })
     }
+}
+
+fn keep_fences(session: &Session, tips: Vec<CertifiedBooks>) -> Fences<'_> {
+    let fences = Fences::known(&session.folder, tips);
+    fences.keep(&session.folder).unwrap_or_else(warn);
+    fences
 }
 
 /// A client with any of the folder's keys that the network lists.
@@ -170,8 +173,16 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
         return Ok(Answer::error(Verdict::Unknown, doubt));
     }
     let fence = if let Step::Fence(signed) = &step { Some(&signed.motion) } else { None };
+    // A shard that is not left out must also stop heeding those that are. For the others any fence of the round will do.
+    let is_fenced = |tip: &CertifiedBooks, it: &Fence| {
+        if it.without.is_empty() || it.without.contains(&tip.certified.header.shard) {
+            Fenced::shown_by(tip, it.number).is_some_and(|shown| shown.round >= it.round)
+        } else {
+            it.is_shown_by(tip)
+        }
+    };
     let shows_it = |tip: &CertifiedBooks| {
-        tip.certified.header.epoch() > before.epoch() || fence.is_some_and(|it| it.is_shown_by(tip))
+        tip.certified.header.epoch() > before.epoch() || fence.is_some_and(|it| is_fenced(tip, it))
     };
     // The only shard that has executed an earlier amendment may be lost.
     let missed = |tip: CertifiedBooks| {
@@ -180,21 +191,35 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
         Some(Step::Amendment { signed: next.amendment()?.clone(), executed_by })
     };
     let insist = async |shard| loop {
-        let tip = tip(&client, shard).await;
-        if tip.as_ref().is_some_and(shows_it) {
-            break;
+        match tip(&client, shard).await {
+            Some(tip) if shows_it(&tip) => break tip,
+            // A fence that has lost its race could keep a shard from following the winner.
+            _ if fence.is_some() && session.network().epoch() > before.epoch() => {}
+            tip => client.offer_step(shard, tip.and_then(missed).as_ref().unwrap_or(&step)),
         }
-        client.offer_step(shard, tip.and_then(missed).as_ref().unwrap_or(&step));
         sleep(PAUSE).await;
     };
+    // A shard that is left out may have come back. Once the others no longer heed it, it must not execute the old proposal.
+    for &shard in fence.iter().flat_map(|it| &it.without).filter(|&&it| !before.is_halted(it)) {
+        if client.pulse(shard).await.is_ok()
+            && timeout(session.timeout, insist(shard)).await.is_err()
+        {
+            let doubt = format!(
+                "shard {shard} is back, but has not shown the give-up, so no other shard was given it"
+            );
+            return Ok(Answer::error(Verdict::Unknown, doubt));
+        }
+    }
     let is_lost = |shard| {
         before.is_halted(shard)
             || after.is_halted(shard)
             || fence.is_some_and(|it| it.without.contains(&shard))
     };
     let waits = (before.shards().filter(|&it| !is_lost(it)))
-        .map(async |it| timeout(session.timeout, insist(it)).await.err().map(|_| it));
-    let lagging = Vec::from_iter(join_all(waits).await.into_iter().flatten());
+        .map(async |it| timeout(session.timeout, insist(it)).await.map_err(|_| it));
+    let shown = join_all(waits).await;
+    let lagging = Vec::from_iter(shown.iter().filter_map(|it| it.as_ref().err().copied()));
+    keep_fences(session, shown.into_iter().flatten().collect());
     settle(session).unwrap_or_else(warn);
 
     let enacted = session.network().at(before.epoch() + 1).ok();
@@ -207,8 +232,14 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
             .paragraph("That amendment came first, so this proposal changes nothing."),
         None if lagging.is_empty() => {
             let word = keyword(Verdict::Success, "Given up");
-            let text =
-                format!("{word}  Every shard has fenced the round, so the next one is open.");
+            let text = match fence.is_some_and(|it| it.without.is_empty()) {
+                true => {
+                    format!("{word}  Every shard has fenced the round, so the next one is open.")
+                }
+                false => format!(
+                    "{word}  The other shards have fenced the round. Now halt what was left out, or give up again if that comes back."
+                ),
+            };
             Answer::new(Verdict::Success, text, json!({ "epoch": before.epoch() }))
         }
         None => {

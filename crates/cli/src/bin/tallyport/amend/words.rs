@@ -79,8 +79,9 @@ fn of_changes(changes: &[Change], network: &Network) -> String {
         ),
         Change::Admit { shard, key, recovery, limits } => {
             let number = numbers.next().expect("it has no end");
+            let halted = if network.is_halted(*shard) { " which is halted," } else { "" };
             format!(
-                "Cooperative {number} joins, on shard {shard}, with {}.{}",
+                "Cooperative {number} joins, on shard {shard},{halted} with {}.{}",
                 most(limits),
                 both(*key, *recovery)
             )

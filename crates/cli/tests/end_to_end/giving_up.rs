@@ -1,0 +1,144 @@
+//! A council that gives a proposal up, around the outage of a shard.
+
+use serde_json::json;
+use tallyport_protocol::{Network, ShardId};
+
+use crate::{
+    amendments::{all_vote_in_epoch, party},
+    harness::{ONE_SHARD, Scratch, TWO_SHARDS},
+};
+
+fn stop(scratch: &Scratch, shard: u16) {
+    ShardId(shard).replicas().for_each(|id| scratch.replicas().kill(id).unwrap());
+}
+
+#[test]
+fn a_proposal_that_was_given_up_without_a_shard_is_refused_when_that_is_back() {
+    let scratch = Scratch::new();
+    let (_dev, replicas) = (scratch.dev(TWO_SHARDS), scratch.replicas());
+    party(&scratch, "unaware", 1);
+    scratch.json("amend suspend 3 --propose old", 0);
+    scratch.json("amend sign old", 0);
+    stop(&scratch, 1);
+    scratch.json("amend give-up --without 1", 0);
+    ShardId(1).replicas().for_each(|id| replicas.restart(id).unwrap());
+    all_vote_in_epoch(&scratch, 0);
+
+    scratch.run("amend --dir unaware submit old").exits(2).says("has been given up");
+    all_vote_in_epoch(&scratch, 0);
+    replicas.stop();
+}
+
+#[test]
+fn the_council_goes_on_when_a_shard_that_it_left_out_is_back() {
+    let scratch = Scratch::new();
+    let (_dev, replicas) = (scratch.dev(TWO_SHARDS), scratch.replicas());
+    stop(&scratch, 1);
+    scratch.json("amend give-up --without 1", 0);
+    ShardId(1).replicas().for_each(|id| replicas.restart(id).unwrap());
+    all_vote_in_epoch(&scratch, 0);
+
+    scratch.json("amend give-up", 0);
+    assert_eq!(scratch.json("amend suspend 0", 0)["round"], 1);
+    all_vote_in_epoch(&scratch, 1);
+    replicas.stop();
+}
+
+#[test]
+fn an_outage_after_a_give_up_stops_no_amendment() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(TWO_SHARDS);
+    party(&scratch, "unaware", 0);
+    scratch.json("amend give-up", 0);
+    stop(&scratch, 1);
+
+    let unproved = scratch.run("amend --dir unaware suspend 0 --propose file");
+    unproved.exits(2).says("no proof of that from shard 1");
+    assert_eq!(scratch.json("amend --timeout 4 suspend 0", 3)["lagging_shards"], json!([1]));
+    let reason = scratch.abort_reason("transfer --from 0:1=1.00 --to 2:1=1.00");
+    assert_eq!(reason, "cooperative_suspended");
+}
+
+/// Shard 0 gives a proposal up while shard 1 is down, and shard 1 is then given it while shard 0 is down.
+fn submit_while_every_fenced_shard_is_down(check: impl FnOnce(&Scratch)) {
+    let scratch = Scratch::new();
+    let (_dev, replicas) = (scratch.dev(TWO_SHARDS), scratch.replicas());
+    party(&scratch, "unaware", 1);
+    scratch.json("amend suspend 3 --propose old", 0);
+    scratch.json("amend sign old", 0);
+    stop(&scratch, 1);
+    scratch.json("amend give-up --without 1", 0);
+    stop(&scratch, 0);
+    let start = |shard: u16| {
+        ShardId(shard).replicas().for_each(|id| replicas.restart(id).unwrap());
+        crate::harness::eventually("the shard is back", || {
+            scratch.run("status --json").json()["shards"][usize::from(shard)]["voting"] == 7
+        });
+    };
+    start(1);
+    scratch.run("amend submit old").exits(2).says("has been given up");
+    scratch.run("amend --dir unaware submit old");
+    start(0);
+    check(&scratch);
+    replicas.stop();
+}
+
+#[test]
+fn status_is_up_only_while_all_shards_are_in_one_epoch() {
+    submit_while_every_fenced_shard_is_down(|scratch| {
+        scratch.run("status").exits(1).says("still in epoch 0");
+    });
+}
+
+#[test]
+#[tallyport_known_issue::known_issue(L27)]
+fn a_proposal_that_was_given_up_applies_nowhere_though_nobody_can_tell_of_that() {
+    submit_while_every_fenced_shard_is_down(|scratch| {
+        assert_eq!(scratch.run("status --json").json()["shards"][1]["epoch"], 0);
+    });
+}
+
+#[test]
+fn status_shows_a_halted_shard_that_runs_and_no_newcomer_is_put_there() {
+    let scratch = Scratch::new();
+    let (_dev, replicas) = (scratch.dev(TWO_SHARDS), scratch.replicas());
+    stop(&scratch, 0);
+    scratch.json("amend halt 0", 0);
+    ShardId(0).replicas().for_each(|id| replicas.restart(id).unwrap());
+    crate::harness::eventually("it makes blocks", || {
+        scratch.run("status --json").json()["shards"][0]["clock_ahead_ms"].is_i64()
+    });
+
+    scratch.run("status").exits(1).says("halted");
+    assert_eq!(scratch.json("status", 1)["shards"][0]["halted"], true);
+    assert_eq!(scratch.json("amend admit-cooperative", 0)["changes"][0]["shard"], 1);
+}
+
+#[test]
+fn each_change_of_a_proposal_builds_on_those_before_it() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    for change in [
+        "limits 1 --issued 100.00",
+        "rules --retention-days 7300",
+        "limits 1 --accounts 50000",
+        "rules --silence-limit-ms 4000",
+        "suspend 2",
+    ] {
+        scratch.json(&format!("amend {change} --propose all"), 0);
+    }
+    scratch.json("amend keygen one", 0);
+    scratch.json("amend keygen two", 0);
+    let agent = |name| format!("tallyport amend agent --key $(cat {name}.pub) --propose all");
+    scratch.shell(&agent("one")).exits(0);
+    let second = scratch.shell(&agent("two"));
+    scratch.json("amend sign all", 0);
+    scratch.json("amend submit all", 0);
+
+    let manifest = std::fs::read_to_string(scratch.path("tallyport-dev/network.toml")).unwrap();
+    let network = Network::from_toml(&manifest).unwrap();
+    let (limits, rules) = (network.bylaws().memberships[1].limits.unwrap(), network.rules());
+    assert_eq!((limits.issued.0, limits.accounts), (10_000, 50_000));
+    assert_eq!((rules.retention_days, rules.silence_limit_ms), (7_300, 4_000));
+    second.exits(2).says("would undo an earlier one");
+}

@@ -1,0 +1,43 @@
+//! Whether a shard may be the first to execute an amendment.
+//!
+//! While it was down, the other shards may have given the amendment's round up without it. They would not
+//! follow it then. They keep telling it of their fence, so a shard that has been away listens before it amends.
+
+use std::time::Duration;
+
+use tallyport_protocol::{Amendment, Fenced};
+
+/// A shard without a final block for this long may have been taken for lost.
+const AWAY_AFTER: Duration = Duration::from_secs(5);
+
+/// How long it listens once it has final blocks again.
+const LISTENING: Duration = Duration::from_millis(1_500);
+
+/// What is known of fences on other shards.
+#[derive(Default)]
+pub(crate) struct Elsewhere {
+    /// The latest fence that another shard has proved.
+    pub fence: Option<Fenced>,
+    /// The tip's height, and when that was first seen.
+    tip: Option<(u64, Duration)>,
+    back_since: Option<Duration>,
+    has_listened: bool,
+}
+
+impl Elsewhere {
+    pub fn tick(&mut self, height: u64, now: Duration) {
+        let (seen, at) = *self.tip.get_or_insert((height, now));
+        if at + AWAY_AFTER <= now {
+            self.back_since = None;
+        }
+        if height != seen {
+            self.tip = Some((height, now));
+            self.back_since.get_or_insert(now);
+        }
+        self.has_listened = self.back_since.is_some_and(|since| since + LISTENING <= now);
+    }
+
+    pub fn allows(&self, amendment: &Amendment) -> bool {
+        self.has_listened && !self.fence.is_some_and(|fence| fence.bars(amendment))
+    }
+}
