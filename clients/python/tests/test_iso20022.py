@@ -1,15 +1,21 @@
 """Messages of ISO 20022 pay once, and no answer invites a second payment."""
 
 import re
+import shutil
+import subprocess
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
+from uuid import uuid4
+from xml.etree import ElementTree
 
 import httpx
 import pytest
-from harness import OPENING, PATIENCE_S, Dev, Gateway, eventually, fresh, start
+from harness import OPENING, PATIENCE_S, Dev, Gateway, eventually, free_ports, fresh, start
 from iso_messages import (
     Fields,
     account,
@@ -24,7 +30,7 @@ from iso_messages import (
 )
 from stdnum import iban as outside_iban
 
-from tallyport import Client, Refused, iban
+from tallyport import Client, Committed, Refused, iban
 
 
 @pytest.fixture
@@ -100,6 +106,7 @@ def test_a_payment_a_rejection_a_return_and_a_statement(client: Client, third: C
     for message, status in [
         (back, "ACSC"),
         (back, "ACSC"),
+        (re.sub(b"DbtDtTm>2[^<]*", b"DbtDtTm>" + in_minutes(0).encode(), back), "ACSC"),
         (pacs004(payee, original, "2.51"), "RJCT AM09"),
         (pacs004(payee, original, "1", OrgnlIntrBkSttlmAmt=euros("12")), "RJCT AM09"),
         (pacs004(payee, original, "1", OrgnlEndToEndId="E-2"), "RJCT FF08"),
@@ -121,27 +128,139 @@ def test_a_payment_a_rejection_a_return_and_a_statement(client: Client, third: C
     assert balances(earlier) == {"OPBD": 0, "CLBD": -1250}
     assert balances(later) == {"OPBD": -1250, "ITBD": -250}
     assert earlier.ntry + later.ntry == statement.ntry
+    assert read_camt053(client.camt053(payer, before=returned)).id == earlier.id != later.id
+    assert earlier.cre_dt_tm is not None
+    assert [it.bk_tx_cd.domn.fmly.cd for it in statement.ntry] == ["ICDT", "ICDT"]
 
 
-def test_a_resend_pays_once_and_a_faulty_one_is_not_rejected(
+def restamped(one: Fields, **ids: str | None) -> Fields:
+    return one | {"AccptncDtTm": in_minutes(0), "PmtId": one["PmtId"] | ids}
+
+
+def test_a_copy_of_what_has_paid_gets_its_status_or_is_named_a_duplicate(
     gateway: Gateway, client: Client
 ) -> None:
     payer = fresh(1)
     first, unsent = (payment(payer, fresh(3), "0.29") for _ in range(2))
-    assert statuses(client, pacs008(first)) == ["ACSC"]
+    [paid] = send(client, pacs008(first)).tx_inf_and_sts
     gateway.wipe()
     gateway.start()
+    [copy] = send(client, pacs008(restamped(first))).tx_inf_and_sts
+    assert (copy.tx_sts, copy.acct_svcr_ref) == ("ACSC", paid.acct_svcr_ref)
+    renamed = restamped(first, TxId=uuid4().hex)
     for message, expected in [
-        (pacs008(first, unsent, CtrlSum="1"), ["PDNG AM10", "RJCT AM10"]),
-        (pacs008(first | {"Purp": {"Cd": "SALA"}}), ["PDNG CH17"]),
+        (pacs008(first, unsent, CtrlSum="1"), ["ACSC", "RJCT AM10"]),
+        (pacs008(first | {"Purp": {"Cd": "SALA"}}), ["ACSC"]),
+        (pacs008(first | {"AccptncDtTm": None}), ["ACSC"]),
         (pacs008(first), ["ACSC"]),
+        (pacs008(restamped(first, UETR=None)), ["ACSC"]),
+        (pacs008(restamped(first, UETR=str(uuid4()))), ["ACSC"]),
+        (pacs008(restamped(first, TxId=None)), ["ACSC"]),
+        (pacs008(renamed), ["RJCT AM05"]),
+        (pacs008(restamped(renamed, UETR=None)), ["RJCT AM05"]),
         (pacs008(first | {"IntrBkSttlmAmt": euros("0.30")}), ["RJCT AM05"]),
+        (pacs008(restamped(first) | {"IntrBkSttlmAmt": euros("0.001")}), ["RJCT AM05"]),
         (pacs028(first), ["ACSC"]),
+        (pacs028(restamped(first)), ["ACSC"]),
+        (pacs028(renamed), ["RJCT AM05"]),
         (pacs028(first, OrgnlEndToEndId="E-2"), ["PDNG FF08"]),
         (pacs028(first, AccptncDtTm=None), ["PDNG CH21"]),
     ]:
         assert statuses(client, message) == expected
     assert client.account(payer).balance == OPENING - 29
+
+
+def test_what_was_rejected_never_pays(gateway: Gateway, client: Client) -> None:
+    payer = fresh(1)
+    sound = [payment(payer, fresh(3), "1") for _ in range(4)]
+    faults: list[Fields] = [
+        {"XchgRate": "1.1"},
+        {"AccptncDtTm": None},
+        {"AccptncDtTm": in_minutes(-2)},
+        {"IntrBkSttlmAmt": euros("10000.01")},
+    ]
+    message = pacs008(*(one | fault for one, fault in zip(sound, faults, strict=True)))
+    assert statuses(client, message) == ["RJCT CH17", "RJCT CH21", "RJCT AB01", "RJCT AM04"]
+    gateway.wipe()
+    gateway.start()
+    expected = ["RJCT NARR", "RJCT NARR", "RJCT AB01", "RJCT AM04"]
+    for copies in [sound, map(restamped, sound), [restamped(it, TxId=uuid4().hex) for it in sound]]:
+        assert statuses(client, pacs008(*copies)) == expected
+    assert [statuses(client, pacs028(it))[0] for it in sound] == expected
+    assert client.account(payer).balance == OPENING
+
+
+def test_copies_that_race_at_two_gateways_pay_once(
+    dev: Dev, client: Client, tmp_path: Path
+) -> None:
+    stores = shutil.ignore_patterns("replicas", "gateways", "archive", "logs")
+    shutil.copytree(dev.dir, tmp_path, ignore=stores, dirs_exist_ok=True)
+    payer, paid = fresh(1), 0
+    with ExitStack() as stack:
+        twin = stack.enter_context(start(tmp_path, "gateway --as 1 --listen 127.0.0.1:0 --dir ."))
+        stack.callback(twin.kill)
+        url, token = ((tmp_path / "gateways/1" / it).read_text() for it in ["url", "spend.token"])
+        other = stack.enter_context(
+            Client(url.strip(), token.strip(), dev.network, timeout=PATIENCE_S)
+        )
+        threads = stack.enter_context(ThreadPoolExecutor())
+        for fault in [{}, {"XchgRate": "1.1"}] * 3:
+            first = [payment(payer, "3:1", "0.01") for _ in range(10)]
+            messages = [pacs008(*first), pacs008(*(restamped(it) | fault for it in first))]
+            here, there = (
+                [(it.tx_sts, it.acct_svcr_ref) for it in report.tx_inf_and_sts]
+                for report in threads.map(send, [client, other], messages)
+            )
+            assert here == there
+            paid += sum(status == "ACSC" for status, _ in here)
+    assert OPENING - client.account(payer).balance == paid >= 30
+
+
+def test_an_id_is_kept_for_five_days_even_if_the_date_steps_back(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # It fails if a killed process with the same id has left its semaphore behind.
+    ask = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
+    answers = (subprocess.run(ask, capture_output=True, check=False).stdout for _ in range(100))
+    monkeypatch.setenv("LD_PRELOAD", next(filter(None, answers)).decode().strip())
+    monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+    flags = f"--shards 1 --cooperatives 2 --currency EUR --port {free_ports(7)}"
+    monkeypatch.setenv("FAKETIME", "-3h")
+    with Dev(tmp_path, flags):
+        one = payment("1:7", "0:9", "1")
+    for hours, payments in [(0, 1), (-2, 1), (119, 1), (121, 2)]:
+        monkeypatch.setenv("FAKETIME", f"{hours:+}h")
+        with Dev(tmp_path, "--gateways 1") as dev, dev.client(1) as client:
+            copy = one | {"AccptncDtTm": in_minutes(60 * hours)}
+            assert statuses(client, pacs008(copy)) == ["ACSC"]
+            assert client.account("1:7").balance == OPENING - 100 * payments
+
+
+@pytest.mark.parametrize("precision", ["seconds", "microseconds"])
+def test_what_paid_before_the_register_is_not_paid_again(client: Client, precision: str) -> None:
+    """0.2.0 made the same request of a payment as a JSON call with its key does."""
+    payer, payee = fresh(1), fresh(3)
+    time = datetime.now(UTC).isoformat(timespec=precision)
+    first, alike = (payment(payer, payee, "1") | {"AccptncDtTm": time} for _ in range(2))
+    key = f"{time}/{first['PmtId']['TxId']}"
+
+    def has_paid() -> bool:
+        legs = {payer: 100}, {payee: 100}
+        return isinstance(client.transfer(*legs, end_to_end="E-1", idempotency_key=key), Committed)
+
+    eventually("it has paid", has_paid)
+    for copy in [restamped(first), first, alike]:
+        assert statuses(client, pacs008(copy)) == ["ACSC"]
+    assert client.account(payer).balance == OPENING - 200
+
+
+def test_what_the_schema_allows_is_not_blamed(client: Client) -> None:
+    sound, foreign, fine = (payment(fresh(1), "3:1", it) for it in ["1", "2", "3.005"])
+    foreign["IntrBkSttlmAmt"]["Ccy"] = "USD"
+    message = pacs008(
+        sound | {"IntrBkSttlmDt": in_minutes(0)[:10] + "Z", "RmtInf": {}}, foreign, fine
+    )
+    assert statuses(client, message) == ["ACSC", "RJCT AM03", "RJCT CH20"]
 
 
 def test_what_may_still_pay_is_pending(dev: Dev, client: Client) -> None:
@@ -242,7 +361,7 @@ def test_xml_that_is_malformed_huge_deep_or_has_entities_changes_nothing(
         (sound.removesuffix(b"</ns0:Document>"), "cut short"),
         (with_id(b"</a>"), "FF01"),
         (with_id(b"\xff"), "not UTF-8"),
-        (with_id(b"&#1;"), "character"),
+        (with_id(b"&#1;"), "malformed entity reference"),
         (with_id(b"&e;"), "entity"),
         (with_id(b"&e;", f'<!ENTITY e SYSTEM "{file.as_uri()}">'), "DOCTYPE"),
         (with_id(b"&e9;", f'<!ENTITY e0 "ha">{laughs}'), "DOCTYPE"),
@@ -257,3 +376,23 @@ def test_xml_that_is_malformed_huge_deep_or_has_entities_changes_nothing(
             client.send_iso20022(message)
         assert (refusal.value.code, refusal.value.is_final) == ("invalid_request", False)
     assert client.account(payer).balance == OPENING
+
+
+def test_no_mutation_that_expat_refuses_is_taken(client: Client) -> None:
+    """Its transaction has no id, so one that is taken is rejected at once."""
+    sound = (
+        b"<?xml version='1.0' encoding='UTF-8' standalone='no'?><!--a--><Document "
+        b"xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.004.001.09'><PmtRtr><GrpHdr><MsgId>M</MsgId>"
+        b"<CreDtTm>2027-01-01T00:00:00</CreDtTm></GrpHdr><TxInf><A b='&lt;'>&#65;<![CDATA[c]]></A>"
+        b"</TxInf></PmtRtr></Document>"
+    )
+    extras = [b"<", b"&", b"]]>", b"'", b"\0", b"--", b":", b"?>", b"<?xml version='1.0'?>"]
+    client.send_iso20022(sound)
+    for at in range(len(sound) + 1):
+        cuts = [sound[:at], sound[:at] + sound[at + 1 :]]
+        for file in cuts + [sound[:at] + it + sound[at:] for it in extras]:
+            try:
+                ElementTree.fromstring(file)
+            except (ElementTree.ParseError, LookupError):
+                with pytest.raises(Refused):
+                    print(file, client.send_iso20022(file))

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use crate::{
     Error, Tenant, Tokens,
-    api::{BatchPlaces, Readiness},
+    api::{BatchPlaces, Readiness, Register},
     dispatcher::{Dispatcher, MAX_OPEN, Parts},
     entries::Entries,
     floor::Floor,
@@ -68,6 +68,7 @@ pub struct Gateway {
     pub(crate) threads: Arc<Threads>,
     pub(crate) entries: Entries,
     pub(crate) reservations: Reservations,
+    pub(crate) register: Register,
     pub(crate) webhook: Arc<Webhook>,
     pub(crate) shard: ShardId,
     pub(crate) metrics: Arc<Metrics>,
@@ -145,6 +146,7 @@ impl Gateway {
         let (readiness, work) = (Readiness::default(), Mutex::new(Some(work.boxed())));
         Ok(Self {
             reservations: dispatcher.client.reservations(cooperative)?,
+            register: Register::new(&dispatcher),
             webhook: Webhook::new(&folder, dispatcher.client.clone(), cooperative),
             threads: Threads::new(Some(dispatcher.clone())),
             dispatcher,

@@ -53,7 +53,7 @@ pub use self::{
     batch::BatchPlaces,
     entry::{Entry, Fields},
     input::read_up_to,
-    iso20022::Iban,
+    iso20022::{Iban, Register},
     operations::Readiness,
     problem::{Kind, Problem},
     reservations::Notice,

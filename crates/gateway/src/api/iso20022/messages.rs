@@ -5,14 +5,15 @@
 use std::collections::BTreeSet;
 
 use jiff::{Timestamp, civil::Date, tz::Offset};
-use tallyport_client::IdempotencyKey;
+use tallyport_client::{IdempotencyKey, KeyError};
 use tallyport_protocol::{
     AccountId, Amount, CooperativeId, Malformed, Purpose, RequestName, ReturnReason, Transfer,
 };
 
 use super::{
+    pages::Name,
     reasons::*,
-    values::{NOT_PROVIDED, NOTE, Read, TEXT, decimal},
+    values::{NOT_PROVIDED, NOTE, Read, TEXT, date, instant, number},
     xml::{self, Element, branch, leaf},
 };
 
@@ -31,9 +32,14 @@ pub struct Message {
 
 pub struct Transaction {
     pub carried: Carried,
+    /// Its `TxId` or `RtrId`, and then its `UETR`, as far as it has them. A question has its id as each of the first two.
+    pub names: Vec<Name>,
     pub key: Read<IdempotencyKey>,
     pub order: Read<Order>,
-    amount: Option<Amount>,
+    /// What else is wrong with it, or with its message.
+    pub fault: Option<Fault>,
+    /// Its amount as a bare [`number`], whatever its currency and its decimals.
+    amount: Option<i128>,
 }
 
 /// What the answer repeats.
@@ -102,8 +108,10 @@ impl Reader<'_> {
         let transactions = elements.into_iter().map(read).collect();
         let mut message = Message { name, id, created, transactions };
         if let Err(fault) = self.group(&mut message, body).and_then(|()| document.finish()) {
-            let sound = message.transactions.iter_mut().filter(|it| it.order.is_ok());
-            sound.for_each(|it| it.order = Err(fault.clone()));
+            message
+                .transactions
+                .iter_mut()
+                .for_each(|it| _ = it.fault.get_or_insert(fault.clone()));
         }
         Ok(message)
     }
@@ -125,14 +133,17 @@ impl Reader<'_> {
             PAYMENTS => "GrpHdr/TtlIntrBkSttlmAmt",
             _ => "GrpHdr/TtlRtrdIntrBkSttlmAmt",
         };
-        let control = body.text("GrpHdr/CtrlSum", TEXT)?.as_deref().map(decimal).transpose()?;
-        let sum = all.iter().try_fold(Amount::ZERO, |sum, it| sum.checked_add(it.amount?));
-        for stated in [control, body.money(total, self.currency)?].into_iter().flatten() {
-            CONTROL_SUM.unless(sum == Some(stated), format!("the amounts' sum is not {stated}"))?;
+        let sum: Option<i128> = all.iter().map(|it| it.amount).sum();
+        let control = body.text("GrpHdr/CtrlSum", TEXT)?;
+        for stated in [control, body.money_text(total, self.currency)?].into_iter().flatten() {
+            CONTROL_SUM
+                .unless(sum.is_some(), "the sum cannot be checked: an amount is no decimal")?;
+            CONTROL_SUM
+                .unless(sum == number(&stated), format!("the amounts' sum is not {stated}"))?;
         }
         let mut ids = BTreeSet::new();
-        for key in all.iter().flat_map(|it| &it.key) {
-            DUPLICATE_TRANSACTION.unless(ids.insert(key.id()), format!("it has {key} twice"))?;
+        for id in all.iter().flat_map(|it| &it.carried.id) {
+            DUPLICATE_TRANSACTION.unless(ids.insert(id), format!("it has {id} twice"))?;
         }
         body.need("GrpHdr/SttlmInf/SttlmMtd", |it, path| it.one_of(path, &["CLRG"]))?;
         body.one_of("GrpHdr/BtchBookg", &["false", "0"])?;
@@ -140,7 +151,7 @@ impl Reader<'_> {
         body.finish()
     }
 
-    /// Its key and its amount are read whatever else is wrong.
+    /// Its names, its key and its amount are read whatever else is wrong.
     fn transaction(
         self,
         name: &str,
@@ -153,26 +164,29 @@ impl Reader<'_> {
             RETURNS => ("SttlmTmIndctn/DbtDtTm", "RtrId", Some("RtrdIntrBkSttlmAmt")),
             _ => ("AccptncDtTm", "OrgnlTxId", None),
         };
+        let (names, written) =
+            (names(name, it, id), amount.and_then(|path| number(it.peek(path)?)));
         let key = key(it, time, id, &mut carried);
-        let amount = amount.map(|path| it.need(path, |it, path| it.money(path, self.currency)));
-        let mut read_order = || {
-            let Some(amount) = amount.clone() else { return question(it, &mut carried) };
-            let order = match name {
-                PAYMENTS => self.payment(it, amount, &mut carried)?,
-                _ => self.payment_return(it, amount, &mut carried)?,
-            };
-            // There are no charges, whoever would bear them.
-            it.one_of("ChrgBr", &["SLEV", "SHAR", "DEBT", "CRED"])?;
-            let dates = [date.clone()?, settlement_date(it, "IntrBkSttlmDt")?];
-            let is_due = |date| carried.time.is_some_and(|time| is_date_somewhere(date, time));
-            let words = format!("IntrBkSttlmDt must be the date of {time}");
-            INVALID_DATE.unless(dates.into_iter().flatten().all(is_due), words).map(|()| order)
+        let money = amount.map(|path| it.need(path, |it, path| it.money(path, self.currency)));
+        let order = match money {
+            Some(money) if name == PAYMENTS => self.payment(it, money, &mut carried),
+            Some(money) => self.payment_return(it, money, &mut carried),
+            None => question(it, &mut carried),
         };
-        let order = read_order().and_then(|order| {
+        let check_rest = || {
+            if amount.is_some() {
+                // There are no charges, whoever would bear them.
+                it.one_of("ChrgBr", &["SLEV", "SHAR", "DEBT", "CRED"])?;
+                let dates = [date?, settlement_date(it, "IntrBkSttlmDt")?];
+                let is_due = |date| carried.time.is_some_and(|time| is_date_somewhere(date, time));
+                let words = format!("IntrBkSttlmDt must be the date of {time}");
+                INVALID_DATE.unless(dates.into_iter().flatten().all(is_due), words)?;
+            }
             agent(it, "InstgAgt", self.cooperative)?;
-            it.finish().map(|()| order)
-        });
-        Transaction { carried, key, order, amount: amount.and_then(Result::ok) }
+            it.finish()
+        };
+        let fault = check_rest().err();
+        Transaction { carried, names, key, order, fault, amount: written }
     }
 
     fn payment(self, it: &mut Element, amount: Read<Amount>, carried: &mut Carried) -> Read<Order> {
@@ -180,8 +194,8 @@ impl Reader<'_> {
         carried.end_to_end = Some(end_to_end.clone());
         carried.instruction = it.id("PmtId/InstrId")?;
         carried.uetr = it.uetr("PmtId/UETR")?;
-        carried.debtor = party(it, "Dbtr")?;
-        carried.creditor = party(it, "Cdtr")?;
+        carried.debtor = only_text(it, "Dbtr", "Nm")?;
+        carried.creditor = only_text(it, "Cdtr", "Nm")?;
         let payer = self.own(it.account("DbtrAcct", DEBTOR_ACCOUNT)?)?;
         let payee = it.account("CdtrAcct", CREDITOR_ACCOUNT)?;
         agent(it, "DbtrAgt", payer.cooperative)?;
@@ -189,7 +203,7 @@ impl Reader<'_> {
         agent(it, "InstdAgt", payee.cooperative)?;
         it.one_of("PmtTpInf/LclInstrm/Cd", &["INST"])?;
         let transfer = Transfer {
-            reference: it.text("RmtInf/Ustrd", TEXT)?.unwrap_or_default(),
+            reference: only_text(it, "RmtInf", "Ustrd")?.unwrap_or_default(),
             end_to_end: if end_to_end == NOT_PROVIDED { String::new() } else { end_to_end },
             ..Transfer::between(payer, payee, amount?, Purpose::Payment)
         };
@@ -235,12 +249,28 @@ fn question(it: &mut Element, carried: &mut Carried) -> Read<Order> {
 /// a message that has paid pay again.
 fn key(it: &mut Element, time: &str, id: &str, carried: &mut Carried) -> Read<IdempotencyKey> {
     let zoned = (INVALID_DATE, "a time since 1970, with its zone");
-    let parse = |text: &str| text.parse().ok().filter(|&it| it >= Timestamp::UNIX_EPOCH);
+    let parse = |text: &str| instant(text).filter(|&it| it >= Timestamp::UNIX_EPOCH);
     let time = it.need(time, |it, path| it.parsed(path, zoned, parse));
     let name = it.need(id, Element::id);
     (carried.time, carried.id) = (time.clone().ok(), name.clone().ok());
     let unprintable = |_| INVALID_CONTENT.because(format!("{id} must be ASCII, without spaces"));
-    format!("{}/{}", time?, name?).parse().map_err(unprintable)
+    key_of(time?, &name?).map_err(unprintable)
+}
+
+pub fn key_of(time: Timestamp, id: &str) -> Result<IdempotencyKey, KeyError> {
+    format!("{time}/{id}").parse()
+}
+
+/// They are read however they are spelled, since a faulty copy must still be known for one.
+fn names(message: &str, it: &Element, id: &str) -> Vec<Name> {
+    let id = it.peek(id).filter(|id| !id.is_empty());
+    let uetr = it.peek("PmtId/UETR").and_then(|it| it.parse().ok());
+    let names = match message {
+        PAYMENTS => [id.map(Name::of_payment), uetr.map(Name::of_uetr)],
+        RETURNS => [id.map(Name::of_return), None],
+        _ => [id.map(Name::of_payment), id.map(Name::of_return)],
+    };
+    names.into_iter().flatten().collect()
 }
 
 fn original_group(it: &mut Element) -> Read<Option<Element>> {
@@ -251,11 +281,11 @@ fn original_group(it: &mut Element) -> Read<Option<Element>> {
     group.finish().map(|()| branch("OrgnlGrpInf", [id, name, created]))
 }
 
-/// A party's name, which is all that it may have.
-fn party(it: &mut Element, path: &str) -> Read<Option<String>> {
-    let mut party = it.take(path).unwrap_or_default();
-    let name = party.text("Nm", TEXT)?;
-    party.finish().map(|()| name)
+/// The text of the one child that an element may have.
+fn only_text(it: &mut Element, path: &str, child: &str) -> Read<Option<String>> {
+    let mut element = it.take(path).unwrap_or_default();
+    let text = element.text(child, TEXT)?;
+    element.finish().map(|()| text)
 }
 
 /// Checks that an agent is this cooperative, or is not identified.
@@ -267,7 +297,7 @@ fn agent(it: &mut Element, path: &str, cooperative: CooperativeId) -> Read<()> {
 }
 
 fn settlement_date(it: &mut Element, path: &str) -> Read<Option<Date>> {
-    it.parsed(path, (INVALID_DATE, "a date"), |text| text.parse().ok())
+    it.parsed(path, (INVALID_DATE, "a date"), date)
 }
 
 /// Whether some time zone has this date at this time.

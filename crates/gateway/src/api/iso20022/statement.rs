@@ -7,12 +7,12 @@ use axum::{
 use jiff::Timestamp;
 use serde::Deserialize;
 use tallyport_client::PeriodStatement;
-use tallyport_protocol::{Amount, Entry, Side};
+use tallyport_protocol::{Amount, Domain, Entry, Side};
 use utoipa::IntoParams;
 
 use super::{
     Iban, MEDIA_TYPE, currency,
-    values::{account, end_to_end, header, money, new_id, reference},
+    values::{account, created, end_to_end, header, money, new_id, reference},
     xml::{self, Element, branch, leaf},
 };
 use crate::api::{
@@ -23,6 +23,8 @@ use crate::api::{
     problem::Answer,
     shapes::{AccountNumber, File},
 };
+
+const STATEMENT: Domain = Domain::new("tallyport iso 20022 statement");
 
 /// A statement is made in memory, where this many take about 110 MB.
 const MAX_ENTRIES: usize = 10_000;
@@ -67,8 +69,14 @@ pub async fn export_camt053(
         false => ("ITBD", period.time_ms),
     };
     let first_ms = dates_ms.start.min(last_ms);
+    // Every gateway gives a final statement one id. Only a resume can change its entries, and so its id.
+    let keys = Vec::from_iter(entries.iter().map(|it| it.key));
+    let contents =
+        (gateway.dispatcher.network().id(), owner, first_ms, last_ms, opening, closing, keys);
+    let id = hex::encode(&STATEMENT.hash(&contents).0[..16]);
     let heading = [
-        new_id("Id"),
+        if period.is_over { leaf("Id", id) } else { new_id("Id") },
+        created(),
         branch("FrToDt", [time("FrDtTm", first_ms), time("ToDtTm", last_ms)]),
         branch("Acct", [leaf("Id/IBAN", Iban(owner)), leaf("Ccy", currency)]),
         balance("OPBD", opening, first_ms, currency),
@@ -87,14 +95,16 @@ fn balance(kind: &str, amount: Amount, time_ms: u64, currency: &str) -> Option<E
 fn entry(entry: &Entry, currency: &str) -> Option<Element> {
     let Entry { memo, key, .. } = entry;
     let returned = memo.purpose.as_return();
-    let (side, family, mut parties) = match entry.side {
-        Side::Debit => ("DBIT", "ICDT", [Some(entry.account), entry.other]),
-        Side::Credit => ("CRDT", "RCDT", [entry.other, Some(entry.account)]),
+    let (side, mut parties) = match entry.side {
+        Side::Debit => ("DBIT", [Some(entry.account), entry.other]),
+        Side::Credit => ("CRDT", [entry.other, Some(entry.account)]),
     };
-    // The parties to a return keep the roles that they had in its payment.
+    // The parties to a return keep the roles that they had in its payment, and so their families of codes.
     if returned.is_some() {
         parties.reverse();
     }
+    let is_debtors = (entry.side == Side::Debit) != returned.is_some();
+    let family = if is_debtors { "ICDT" } else { "RCDT" };
     let kind = if returned.is_some() { "RRTN" } else { "DMCT" };
     let family = branch("Fmly", [leaf("Cd", family), leaf("SubFmlyCd", kind)]);
     let codes =

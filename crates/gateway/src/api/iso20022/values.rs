@@ -3,7 +3,12 @@
 //! Reading a value takes it out of the tree. So what is [left](Element::finish) is exactly what nobody has
 //! honoured, and no element can be ignored by oversight.
 
-use jiff::{Timestamp, civil::DateTime};
+use jiff::{
+    Timestamp,
+    civil::{Date, DateTime},
+    fmt::temporal::Pieces,
+    tz::Offset,
+};
 use tallyport_protocol::{AccountId, Amount, RequestId};
 
 use super::{
@@ -79,10 +84,13 @@ impl Element {
     /// A time with or without its zone, spelled so that it can be sent back.
     pub fn time(&mut self, path: &str) -> Read<Option<String>> {
         self.parsed(path, (INVALID_DATE, "a date and a time"), |text| {
-            let zoned = text.parse::<Timestamp>().map(|it| it.to_string());
-            let time = zoned.or_else(|_| text.parse::<DateTime>().map(|it| it.to_string()));
+            let (time, zone) = date_time(text)?;
+            let time = match zone {
+                Some(zone) => zone.to_timestamp(time).ok()?.to_string(),
+                None => time.to_string(),
+            };
             // XML Schema spells the earliest years differently.
-            time.ok().filter(|it| !it.starts_with(['-', '0']))
+            Some(time).filter(|it| !it.starts_with(['-', '0']))
         })
     }
 
@@ -93,13 +101,20 @@ impl Element {
         })
     }
 
-    pub fn money(&mut self, path: &str, currency: &str) -> Read<Option<Amount>> {
+    /// The text of an amount in this currency.
+    pub fn money_text(&mut self, path: &str, currency: &str) -> Read<Option<String>> {
         let Some(mut element) = self.take(path) else { return Ok(None) };
         let named = element.attributes.extract_if(.., |(name, _)| name == "Ccy").next();
         let is_ours = named.is_some_and(|(_, code)| code == currency);
         WRONG_CURRENCY.unless(is_ours, format_args!("{path} must be in {currency}"))?;
-        let amount = decimal(&std::mem::take(&mut element.text))?;
-        element.finish().map(|()| Some(amount))
+        let text = std::mem::take(&mut element.text);
+        element.finish().map(|()| Some(text))
+    }
+
+    pub fn money(&mut self, path: &str, currency: &str) -> Read<Option<Amount>> {
+        let amount = self.money_text(path, currency)?.as_deref().map(decimal).transpose()?;
+        let fits = has_decimals(currency) || amount.is_none_or(|it| it.0 % 100 == 0);
+        TOO_MANY_DECIMALS.unless(fits, format_args!("{currency} has no decimals")).map(|()| amount)
     }
 
     /// The account at `path`. A wrong one has this code.
@@ -113,15 +128,61 @@ impl Element {
     }
 }
 
-/// Any spelling that XML Schema has for a decimal. Nothing is rounded.
-pub fn decimal(text: &str) -> Read<Amount> {
-    let text = text.trim_ascii();
+/// Whether ISO 4217 gives a currency any. The ledger counts hundredths even of one that has none.
+fn has_decimals(currency: &str) -> bool {
+    let none = "BIF CLP DJF GNF ISK JPY KMF KRW PYG RWF UGX UYI VND VUV XAF XOF XPF";
+    !none.split(' ').any(|it| it == currency)
+}
+
+/// XML Schema's date. Its zone does not change which day it names.
+pub fn date(text: &str) -> Option<Date> {
+    let (day, zone) = text.split_at_checked(10)?;
+    Some(date_time(&format!("{day}T00:00:00{zone}"))?.0.date())
+}
+
+/// A time with its zone, by RFC 3339 as in any key, or by XML Schema.
+pub fn instant(text: &str) -> Option<Timestamp> {
+    let by_schema = || date_time(text).and_then(|(time, zone)| zone?.to_timestamp(time).ok());
+    text.parse().ok().or_else(by_schema)
+}
+
+/// XML Schema's date and time, which may be 24:00:00 and have any number of decimals.
+fn date_time(text: &str) -> Option<(DateTime, Option<Offset>)> {
+    let (day, rest) = text.split_once('T')?;
+    let (clock, zone) = rest.split_at(rest.find(['Z', '+', '-']).unwrap_or(rest.len()));
+    let (clock, fraction) = clock.split_once('.').unwrap_or((clock, "0"));
+    let has_shape = (day.len(), clock.len()) == (10, 8) && [0, 1, 6].contains(&zone.len());
+    (has_shape && fraction.bytes().all(|it| it.is_ascii_digit())).then_some(())?;
+    let (mut day, mut clock) = (day.parse::<Date>().ok()?, clock);
+    if clock == "24:00:00" && fraction.bytes().all(|it| it == b'0') {
+        (day, clock) = (day.tomorrow().ok()?, "00:00:00");
+    }
+    let plain = format!("{day}T{clock}.{fraction:.9}{zone}");
+    let pieces = Pieces::parse(&plain).ok()?;
+    Some((day.to_datetime(pieces.time()?), pieces.to_numeric_offset()))
+}
+
+/// The digits before and after the point, in any spelling that XML Schema has for a decimal with no minus.
+fn digits(text: &str) -> Option<(&str, &str)> {
     let text = text.strip_prefix('+').unwrap_or(text);
     let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
     let digits = format!("{whole}{fraction}");
     let is_decimal = !digits.is_empty() && digits.bytes().all(|it| it.is_ascii_digit());
-    INVALID_AMOUNT.unless(is_decimal, "an amount is a decimal such as 12.50")?;
-    let fraction = fraction.trim_end_matches('0');
+    is_decimal.then(|| (whole.trim_start_matches('0'), fraction.trim_end_matches('0')))
+}
+
+/// Any decimal that ISO 20022 allows, times 10¹⁷, as a control sum counts it.
+pub fn number(text: &str) -> Option<i128> {
+    let text = text.trim_ascii();
+    let (sign, text) = text.strip_prefix('-').map_or(("", text), |rest| ("-", rest));
+    let (whole, fraction) = digits(text).filter(|it| it.0.len() <= 18 && it.1.len() <= 17)?;
+    format!("{sign}{whole}{fraction:0<17}").parse().ok()
+}
+
+/// Nothing is rounded.
+fn decimal(text: &str) -> Read<Amount> {
+    let no_decimal = || INVALID_AMOUNT.because("an amount is a decimal such as 12.50");
+    let (whole, fraction) = digits(text.trim_ascii()).ok_or_else(no_decimal)?;
     TOO_MANY_DECIMALS.unless(fraction.len() <= 2, "an amount is whole hundredths")?;
     let amount = format!("0{whole}.{fraction:0<2}").parse().ok().filter(|&it| it <= Amount::MAX);
     amount.ok_or_else(|| AMOUNT_TOO_LARGE.because(format!("an amount is at most {}", Amount::MAX)))
@@ -129,7 +190,10 @@ pub fn decimal(text: &str) -> Read<Amount> {
 
 pub fn money(name: &str, amount: Amount, currency: &str) -> Option<Element> {
     let attributes = vec![("Ccy".to_owned(), currency.to_owned())];
-    Some(Element { attributes, ..leaf(name, amount)? })
+    // Another route may have paid a part of a yen, and nothing is rounded.
+    let is_whole = !has_decimals(currency) && amount.0.is_multiple_of(100);
+    let element = if is_whole { leaf(name, amount.0 / 100) } else { leaf(name, amount) };
+    Some(Element { attributes, ..element? })
 }
 
 pub fn account(name: &str, account: Option<AccountId>) -> Option<Element> {
@@ -151,12 +215,43 @@ pub fn end_to_end(id: &str) -> &str {
 
 /// The header of a message that the gateway makes now.
 pub fn header() -> Option<Element> {
-    branch("GrpHdr", [new_id("MsgId"), leaf("CreDtTm", format_args!("{:.3}", Timestamp::now()))])
+    branch("GrpHdr", [new_id("MsgId"), created()])
+}
+
+pub fn created() -> Option<Element> {
+    leaf("CreDtTm", format_args!("{:.3}", Timestamp::now()))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn dates_and_times_are_those_of_xml_schema() {
+        for zone in ["", "Z", "+00:00", "+14:00", "-05:00"] {
+            assert_eq!(date(&format!("2027-01-09{zone}")), Some(jiff::civil::date(2027, 1, 9)));
+        }
+        for text in ["20270109", "2027-02-30", "2027-01-09+01", "2027-01-09T00:00:00"] {
+            assert_eq!(date(text), None, "{text}");
+        }
+        let read = |text| instant(text).unwrap().to_string();
+        assert_eq!(read("2027-01-09T24:00:00+01:00"), "2027-01-09T23:00:00Z");
+        assert_eq!(read("2027-01-09T08:00:00.123456789012Z"), "2027-01-09T08:00:00.123456789Z");
+        for text in ["2027-01-09", "2027-01-09T08:00", "2027-01-09T24:00:00.1"] {
+            assert_eq!(date_time(text), None, "{text}");
+        }
+    }
+
+    #[test]
+    fn yen_have_no_decimals_unless_the_ledger_has_them() {
+        let written = |amount, currency| money("Amt", Amount(amount), currency).unwrap();
+        let texts = [(10_000, "JPY"), (10_050, "JPY"), (10_000, "EUR")];
+        assert_eq!(texts.map(|(amount, it)| written(amount, it).text), ["100", "100.50", "100.00"]);
+        let read =
+            |amount| branch("A", [Some(written(amount, "JPY"))]).unwrap().money("Amt", "JPY");
+        assert_eq!(read(10_000).unwrap(), Some(Amount(10_000)));
+        assert_eq!(read(10_050).unwrap_err().code, TOO_MANY_DECIMALS);
+    }
 
     #[test]
     fn a_decimal_is_exact_or_is_refused() {

@@ -1,21 +1,23 @@
 //! XML as a small tree, read within bounds and written so that any text stays text.
 //!
-//! There is no DTD, and so no entity but XML's own five. Nothing that a document names is ever opened.
+//! roxmltree says what is well formed. There is no DTD, and so no entity but XML's own five. Nothing that a document names is ever opened.
 
 use std::{fmt::Display, io};
 
 use quick_xml::{
-    NsReader, Writer, XmlVersion,
-    escape::resolve_xml_entity,
-    events::{BytesDecl, BytesStart, BytesText, Event},
-    name::{Namespace, NamespaceResolver, ResolveResult},
+    Writer,
+    events::{BytesDecl, BytesStart, BytesText, Event, attributes::Attribute},
 };
+use roxmltree::{Document, Node, ParsingOptions};
 
 /// The deepest element that is supported is the seventh.
 const MAX_DEPTH: usize = 16;
 
-/// Of one element, with its declarations of namespaces.
-const MAX_ATTRIBUTES: usize = 8;
+/// Of one element.
+const MAX_ATTRIBUTES: u32 = 8;
+
+/// The namespaces in scope, summed over the elements that declare any.
+const MAX_BINDINGS: u32 = 4_096;
 
 /// A message's namespace is this and its name, such as `pacs.008.001.08`.
 const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:";
@@ -23,7 +25,7 @@ const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:";
 /// Every element's is compared with the document's, so a long one would cost the square of a message's size.
 const MAX_NAMESPACE_BYTES: usize = 256;
 
-const SCHEMA_INSTANCE: Namespace = Namespace("http://www.w3.org/2001/XMLSchema-instance");
+const SCHEMA_INSTANCE: &str = "http://www.w3.org/2001/XMLSchema-instance";
 
 type Error = Box<dyn std::error::Error + Send + Sync>;
 
@@ -65,82 +67,86 @@ fn is_illegal(character: char) -> bool {
 
 /// The message's name, and its `Document`.
 pub fn read(bytes: &[u8]) -> Result<(String, Element), Error> {
-    let mut reader = NsReader::from_str(str::from_utf8(bytes).or(Err("it is not UTF-8"))?);
-    reader.config_mut().expand_empty_elements = true;
-    reader.config_mut().check_comments = true;
-    // The first stands for what is outside the root.
-    let (mut current, mut parents) = (Element::default(), Vec::new());
-    let mut namespace = None;
-    loop {
-        match reader.read_event()? {
-            Event::Start(_) if parents.len() == MAX_DEPTH => {
-                Err(format!("it is nested more than {MAX_DEPTH} deep"))?;
-            }
-            Event::Start(tag) => {
-                let child = open(&tag, reader.resolver(), &mut namespace)?;
-                parents.push(std::mem::replace(&mut current, child));
-            }
-            Event::End(_) if current.text.contains(is_illegal) => {
-                Err("it has a character that XML forbids")?;
-            }
-            Event::End(_) => {
-                let parent = parents.pop().ok_or("it closes an element that is not open")?;
-                let child = std::mem::replace(&mut current, parent);
-                current.children.push(child);
-            }
-            Event::Text(text) => current.text += &text.xml10_content(),
-            Event::CData(text) => current.text += &text.xml10_content(),
-            Event::GeneralRef(entity) => match entity.resolve_char_ref()? {
-                Some(character) => current.text.push(character),
-                None => current.text += resolve_xml_entity(&entity).ok_or("it has an entity")?,
-            },
-            Event::Decl(declaration) => {
-                let encoding = declaration.encoding().transpose()?;
-                if encoding.is_some_and(|it| !it.eq_ignore_ascii_case("UTF-8")) {
-                    Err("it is not UTF-8")?;
-                }
-            }
-            Event::DocType(_) => Err("it has a DOCTYPE")?,
-            Event::PI(_) => Err("it has a processing instruction")?,
-            Event::Comment(_) => {}
-            Event::Empty(_) => unreachable!("the reader expands it"),
-            Event::Eof if parents.is_empty() => break,
-            Event::Eof => Err("it is cut short")?,
+    let text = str::from_utf8(bytes).or(Err("it is not UTF-8"))?;
+    let options = ParsingOptions {
+        attributes_limit: MAX_ATTRIBUTES,
+        namespaces_limit: MAX_BINDINGS,
+        ..ParsingOptions::default()
+    };
+    let document = Document::parse_with_options(text, options).map_err(|error| {
+        use roxmltree::Error::*;
+        match error {
+            DtdDetected => "it has a DOCTYPE".to_owned(),
+            UnclosedRootNode | UnexpectedEndOfStream => "it is cut short".to_owned(),
+            error => format!("it is not one Document of well-formed XML: {error}"),
         }
-    }
-    let root = current.children.pop().filter(|it| it.name == "Document" && current.is_empty());
-    let name = namespace.as_deref().and_then(|it| it.strip_prefix(NAMESPACE)).map(str::to_owned);
-    Ok(name.zip(root).ok_or(format!("it is not one Document in a namespace {NAMESPACE}…"))?)
+    })?;
+    check_spellings(text.trim_start_matches('\u{feff}'))?;
+    let root = document.root_element();
+    let namespace = root.tag_name().namespace().unwrap_or_default();
+    let name = namespace.strip_prefix(NAMESPACE).filter(|_| root.tag_name().name() == "Document");
+    let name = name.ok_or(format!("it is not one Document in a namespace {NAMESPACE}…"))?;
+    Ok((name.to_owned(), element(root, namespace, 1)?))
 }
 
-/// The element that a tag opens. The root gives the document its namespace.
-fn open(
-    tag: &BytesStart,
-    resolver: &NamespaceResolver,
-    document: &mut Option<String>,
-) -> Result<Element, Error> {
-    let (namespace, name) = resolver.resolve_element(tag.name());
-    let namespace = Option::<Namespace>::try_from(namespace)?.map_or("", Namespace::into_inner);
+/// What the parser lets pass, and leaves out of its tree: a declaration's values, and stray colons in names.
+fn check_spellings(text: &str) -> Result<(), Error> {
+    let mut reader = quick_xml::Reader::from_str(text);
+    loop {
+        let is_stray = match reader.read_event()? {
+            Event::Decl(declaration) => check_declaration(&declaration, text).map(|()| false)?,
+            Event::Start(tag) | Event::Empty(tag) => {
+                let is_stray = |Attribute { key, value }| {
+                    key.0.starts_with(':') || (key.0.starts_with("xmlns:") && value.is_empty())
+                };
+                tag.starts_with(':') || tag.attributes().with_checks(false).flatten().any(is_stray)
+            }
+            Event::End(tag) => tag.starts_with(':'),
+            Event::PI(instruction) => instruction.target().contains(':'),
+            Event::Eof => return Ok(()),
+            _ => false,
+        };
+        if is_stray {
+            Err("it has a prefix that names no namespace")?;
+        }
+    }
+}
+
+fn check_declaration(declaration: &str, text: &str) -> Result<(), Error> {
+    for attribute in BytesStart::from_content(declaration, "xml".len()).attributes() {
+        let attribute = attribute?;
+        let (name, value) = (attribute.key.0, &*attribute.value);
+        let is = |encoding| value.eq_ignore_ascii_case(encoding);
+        match (name, value) {
+            ("version", "1.0" | "1.1") | ("standalone", "yes" | "no") => {}
+            ("encoding", _) if is("UTF-8") || (is("US-ASCII") && text.is_ascii()) => {}
+            ("encoding", _) => Err(format!("it declares {value}, and not UTF-8"))?,
+            _ => Err(format!("its declaration has a wrong {name}"))?,
+        }
+    }
+    Ok(())
+}
+
+/// Comments and processing instructions are no part of it.
+fn element(node: Node, document: &str, depth: usize) -> Result<Element, Error> {
+    let namespace = node.tag_name().namespace().unwrap_or_default();
+    if depth > MAX_DEPTH {
+        Err(format!("it is nested more than {MAX_DEPTH} deep"))?;
+    }
     if namespace.len() > MAX_NAMESPACE_BYTES {
         Err(format!("a namespace has more than {MAX_NAMESPACE_BYTES} bytes"))?;
     }
-    let is_own = document.get_or_insert_with(|| namespace.to_owned()) == namespace;
-    let name = format!("{}{}", if is_own { "" } else { "foreign:" }, name.into_inner());
-    let mut element = Element { name, ..Element::default() };
-    for (index, attribute) in tag.attributes().enumerate() {
-        if index == MAX_ATTRIBUTES {
-            Err(format!("an element has more than {MAX_ATTRIBUTES} attributes"))?;
-        }
-        let attribute = attribute?;
-        let (namespace, name) = resolver.resolve_attribute(attribute.key);
-        let is_hint = namespace == ResolveResult::Bound(SCHEMA_INSTANCE)
-            && name.into_inner() == "schemaLocation";
-        let value = attribute.normalized_value(XmlVersion::Implicit1_0)?;
-        if !is_hint && attribute.key.as_namespace_binding().is_none() {
-            element.attributes.push((attribute.key.0.to_owned(), value.into_owned()));
-        }
-    }
-    Ok(element)
+    let name = |is_own, name| format!("{}{name}", if is_own { "" } else { "foreign:" });
+    let attributes = (node.attributes())
+        .filter(|it| (it.namespace(), it.name()) != (Some(SCHEMA_INSTANCE), "schemaLocation"))
+        .map(|it| (name(it.namespace().is_none(), it.name()), it.value().to_owned()));
+    let children = node.children().filter(Node::is_element);
+    Ok(Element {
+        name: name(namespace == document, node.tag_name().name()),
+        attributes: attributes.collect(),
+        text: node.children().filter(Node::is_text).filter_map(|it| it.text()).collect(),
+        children: children.map(|it| element(it, document, depth + 1)).collect::<Result<_, _>>()?,
+    })
 }
 
 /// The file of the message that has this name and this body.
@@ -158,6 +164,13 @@ impl Element {
     /// Whether it says nothing.
     pub fn is_empty(&self) -> bool {
         self.children.is_empty() && self.attributes.is_empty() && self.text.trim_ascii().is_empty()
+    }
+
+    /// The text of the first element at `path`, without the spaces around it.
+    pub fn peek(&self, path: &str) -> Option<&str> {
+        let found = (path.split('/'))
+            .try_fold(self, |it, name| it.children.iter().find(|child| child.name == name));
+        Some(found?.text.trim_ascii())
     }
 
     /// Removes the first element at `path`, and any parent which that leaves empty.
@@ -202,6 +215,44 @@ mod tests {
         let (_, mut document) = read(&write("m", leaf("A", format!("{text}\0\u{ffff}")))).unwrap();
         assert_eq!(document.take("A").unwrap().text, format!("{text}\u{fffd}\u{fffd}"));
         assert!(document.is_empty());
+    }
+
+    #[test]
+    fn only_well_formed_xml_is_read() {
+        let file = |head, inner, foot| {
+            read(
+                format!("{head}<Document xmlns='{NAMESPACE}m'>{inner}</Document>{foot}").as_bytes(),
+            )
+        };
+        for inner in [
+            "<A>1<?xml version='1.0'?>00.00</A>",
+            "<A>]]></A>",
+            "<A b='<'/>",
+            "<A b='1'c='2'/>",
+            "<A b='\u{1}'/>",
+            "<!-- \0 -->",
+            "<1A/>",
+            "<A p:b='1'/>",
+        ] {
+            assert!(file("", inner, "").is_err(), "{inner}");
+        }
+        for head in [
+            " <?xml version='1.0'?>",
+            "<?xml?>",
+            "<?xml version='x'?>",
+            "<?xml version='1.0' standalone='maybe'?>",
+            "<?xml version='1.0' standalone='yes?>'?>",
+            "<?xml version='1.0' encoding='ISO-8859-1'?>",
+            "<?xml version='1.0'><Document/><?xml version='1.0'?>",
+            "&#32;",
+            "<![CDATA[]]>",
+        ] {
+            assert!(file(head, "", "").is_err(), "{head}");
+        }
+        assert!(file("", "", "<?xml version='1.0'?>").is_err());
+        let ascii = "<?xml version='1.0' encoding='us-ascii'?><?xml-stylesheet href='a'?>";
+        assert_eq!(file(ascii, "<A>a<!-- b -->&#233;</A>", "").unwrap().1.peek("A"), Some("aé"));
+        assert!(file(ascii, "<A>é</A>", "").is_err());
     }
 
     #[test]

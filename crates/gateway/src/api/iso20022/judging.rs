@@ -1,0 +1,292 @@
+//! Which status a transaction gets.
+//!
+//! A bank pays again when it is told `RJCT`. So that needs a proof that the transaction never pays, and whatever
+//! is not known is `PDNG`. There is one rule: **a transaction's status is that of the request under which the
+//! [register](super::register) has its names.** The first copy to come decides which request that is. A sound copy is
+//! sent under it. A first copy that has a fault is withdrawn under it, so that no later copy can pay.
+
+use std::time::Duration;
+
+use tallyport_client::{self as client, IdempotencyKey};
+use tallyport_protocol::{
+    AccountId, Action, Amount, Entry, Purpose, RequestId, RequestKey, Transfer,
+};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::{
+    messages::{Carried, Order, Return, Transaction},
+    pages::Filing,
+    reasons::*,
+    report::{Status, Verdict},
+    values::{Read, end_to_end},
+    xml,
+};
+use crate::{
+    Gateway,
+    api::{returns::find_credit, shapes},
+    dispatcher::{KEY_LEAD_MS, Record, Refusal},
+};
+
+/// How long a call waits for the register, however short its wait for outcomes is. Nothing can be sent before.
+const REGISTER_PATIENCE: Duration = Duration::from_secs(8);
+
+/// The reference of the withdrawal that stands for a transaction which was not sent.
+const NOT_SENT: &str = "ISO 20022 transaction, not sent";
+
+pub struct Call<'a> {
+    pub gateway: &'a Gateway,
+    pub began: Instant,
+    pub wait: Duration,
+    pub seen: Option<u64>,
+}
+
+impl Call<'_> {
+    /// Answers a payment or a return.
+    pub async fn judge(&self, transaction: &Transaction) -> Result<Verdict, Refusal> {
+        let Transaction { carried, names, key, order, fault, .. } = transaction;
+        self.catch_up().await?;
+        let transfer = match order {
+            Ok(Order::Pay(transfer)) => Ok(transfer.clone()),
+            Ok(Order::Return(order)) => {
+                let credit = find_credit(self.gateway, order.account.member, order.of).await?;
+                returning(credit, order, carried)
+            }
+            Ok(Order::Ask) => unreachable!("only a pacs.028 asks"),
+            Err(fault) => Err(fault.clone()),
+        };
+        let fault = key.as_ref().err().or(transfer.as_ref().err()).or(fault.as_ref());
+        let (own, transfer) = (key.as_ref().ok().map(IdempotencyKey::id), transfer.as_ref().ok());
+        if let Some(fault) = fault.filter(|_| names.is_empty()) {
+            return Ok(Status::Rejected.because(fault.clone()));
+        }
+        let (filings, is_first) = self.patiently(self.file(transaction, transfer)).await?;
+        // What a key has paid stays paid, even once its name stands for another.
+        if let Some(own) = own.filter(|&own| own != filings[0].id)
+            && let Some(paid) = self.look_up(own).await?.filter(|it| it.status != Status::Rejected)
+        {
+            return Ok(of_copy(paid, transfer));
+        }
+
+        let Filing { id, is_borrowed } = filings[0];
+        let transfer = transfer.filter(|_| !is_borrowed);
+        let other = filings.last().map(|it| it.id).filter(|&other| other != id);
+        if let (Some(transfer), None, None) = (transfer, fault, other) {
+            let action = Action::Transfer(transfer.clone());
+            match self.gateway.dispatcher.submit(id.into(), action, self.left(), self.seen).await {
+                Err(Refusal::KeyReused(_)) => {}
+                sent => return Ok(self.verdict(&sent?.record)),
+            }
+        }
+        let mut verdict = self.conclude(id, is_first || own == Some(id)).await?;
+        if verdict.status != Status::Rejected {
+            return Ok(of_copy(verdict, transfer));
+        }
+        if let Some(other) = other {
+            let verdict = self.conclude(other, false).await?;
+            if verdict.status != Status::Rejected {
+                return Ok(of_copy(verdict, None));
+            }
+        }
+        let Fault { code, words } = verdict.reason.take().expect("a rejection has a reason");
+        let earlier = code.because(format!("its id or UETR has been rejected already: {words}"));
+        Ok(Status::Rejected.because(fault.cloned().unwrap_or(earlier)))
+    }
+
+    /// Answers a pacs.028.
+    pub async fn answer(&self, question: &Transaction) -> Result<Verdict, Refusal> {
+        let Transaction { carried, names, key, order, fault, .. } = question;
+        let own = match (key, order, fault) {
+            (Err(fault), ..) | (_, Err(fault), _) | (.., Some(fault)) => {
+                return Ok(Status::Pending.because(fault.clone()));
+            }
+            (Ok(key), ..) => key.id(),
+        };
+        let (dispatcher, register) = (&self.gateway.dispatcher, &self.gateway.register);
+        self.catch_up().await?;
+        dispatcher.client.pulse(dispatcher.shard).await?;
+        let verdict = match self.look_up(own).await? {
+            Some(verdict) if verdict.status != Status::Rejected => verdict,
+            // It may have been sent without being filed. Its rejection is final only once it is.
+            Some(Verdict { transfer: Some(transfer), .. }) => {
+                let name = names[usize::from(transfer.purpose.as_return().is_some())];
+                self.conclude(self.patiently(register.file(&[name], own)).await?[0].id, false)
+                    .await?
+            }
+            _ => match self.patiently(register.find(names)).await?[..] {
+                [Filing { id, is_borrowed: false }] => self.conclude(id, false).await?,
+                [Filing { id, .. }] => of_copy(self.conclude(id, false).await?, None),
+                [payment, back] if [payment.id, back.id].contains(&own) => {
+                    self.conclude(own, false).await?
+                }
+                _ => undecided(),
+            },
+        };
+        let check = |transfer: &Transfer| check_end_to_end(carried, &transfer.end_to_end).err();
+        let fault = verdict.transfer.as_ref().and_then(check);
+        Ok(fault.map_or(verdict, |fault| Status::Pending.because(fault)))
+    }
+
+    /// The filing of each of a transaction's names, and whether this call has made them.
+    async fn file(
+        &self,
+        Transaction { carried, names, key, .. }: &Transaction,
+        transfer: Option<&Transfer>,
+    ) -> Result<(Vec<Filing>, bool), Refusal> {
+        let register = &self.gateway.register;
+        match register.find(names).await?[..] {
+            [] => {}
+            ref all if all.len() == names.len() => return Ok((all.into(), false)),
+            [known, ..] => return Ok((register.file(names, known.id).await?, false)),
+        }
+        let date_ms = self.gateway.dispatcher.date_ms().await?;
+        let paid = match (&carried.id, transfer) {
+            (Some(name), Some(transfer)) if register.is_young() => {
+                let name = (name.trim_ascii(), carried.time);
+                register.unfiled.find(self.gateway, name, transfer, date_ms).await?
+            }
+            _ => None,
+        };
+        let id =
+            paid.or(key.as_ref().ok().map(IdempotencyKey::id)).unwrap_or_else(|| new_id(date_ms));
+        // Filed under a wrong time, it could not be put right.
+        let ahead_ms = id.time_ms().saturating_sub(date_ms);
+        if paid.is_none() && ahead_ms > KEY_LEAD_MS {
+            return Err(Refusal::KeyPremature { ahead_ms });
+        }
+        let filings = register.file(names, id).await?;
+        let is_first = filings[0].id == id;
+        Ok((filings, is_first))
+    }
+
+    /// How a filed id stands, for a call that sends no payment under it. An unused one is withdrawn if it
+    /// `is_own`, or if it has expired: whoever filed it may have died.
+    async fn conclude(&self, id: RequestId, is_own: bool) -> Result<Verdict, Refusal> {
+        if let Some(verdict) = self.look_up(id).await? {
+            return Ok(verdict);
+        }
+        let (dispatcher, cooperative) =
+            (&self.gateway.dispatcher, self.gateway.dispatcher.cooperative);
+        let [payer, payee] = [0, 1].map(|member| AccountId { cooperative, member });
+        let body = Transfer::between(payer, payee, Amount(1), Purpose::Payment);
+        let body = Action::Transfer(Transfer { reference: NOT_SENT.to_owned(), ..body });
+        let request = IdempotencyKey::from(id).request(cooperative, body);
+        // Whatever comes of these, the lookup below has the ledger's word.
+        if is_own || request.has_expired(dispatcher.date_ms().await?) {
+            let withdrawal = dispatcher.client.decide(request.withdrawal().into());
+            _ = timeout_at(self.began + self.wait.max(REGISTER_PATIENCE), withdrawal).await;
+        } else {
+            let key = RequestKey { submitter: cooperative, id };
+            _ = dispatcher.client.lookup_within(key, self.left().min(REGISTER_PATIENCE)).await;
+        }
+        Ok(self.look_up(id).await?.unwrap_or_else(undecided))
+    }
+
+    /// How an id stands, as of every block that the gateway has seen.
+    async fn look_up(&self, id: RequestId) -> Result<Option<Verdict>, Refusal> {
+        let dispatcher = &self.gateway.dispatcher;
+        match dispatcher.find(id, self.left(), Some(dispatcher.seen())).await {
+            Err(never @ Refusal::NeverDecided(_)) => {
+                Ok(Some(Status::Rejected.because(TIMEOUT.because(never))))
+            }
+            found => Ok(found?.map(|record| self.verdict(&record))),
+        }
+    }
+
+    async fn patiently<T>(
+        &self,
+        work: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
+        let done = timeout(REGISTER_PATIENCE, work).await;
+        done.map_err(|_| client::Error::Unavailable(self.gateway.shard))?
+    }
+
+    /// What is left of the caller's wait.
+    fn left(&self) -> Duration {
+        self.wait.saturating_sub(self.began.elapsed())
+    }
+
+    async fn catch_up(&self) -> Result<(), Refusal> {
+        self.gateway.dispatcher.catch_up(self.seen.unwrap_or(0)).await
+    }
+
+    /// What the JSON routes would say of a request.
+    fn verdict(&self, record: &Record) -> Verdict {
+        let is_stand_in = |it: &Transfer| it.reference == NOT_SENT;
+        if record.request.is_withdrawal() && record.request.transfer().is_some_and(is_stand_in) {
+            let words = "it had a fault, or was not sent in time. A correction needs new ids";
+            return Status::Rejected.because(NARRATIVE.because(words));
+        }
+        let shown = shapes::Request::new(self.gateway.dispatcher.network(), record);
+        let is_debtors =
+            shown.account_at_fault.map(|it| it.0) == record.request.action.first_account().ok();
+        let verdict = match (shown.reason, shown.status) {
+            (Some(reason), _) => {
+                let name = serde_json::to_value(reason).unwrap_or_default();
+                let code = Code::of_abort(reason, is_debtors);
+                Status::Rejected.because(code.because(name.as_str().unwrap_or_default()))
+            }
+            (_, shapes::Status::Committed)
+                if record.request.transfer().is_some_and(|it| it.purpose.moves_money()) =>
+            {
+                Verdict { status: Status::Settled, ..Verdict::default() }
+            }
+            (_, shapes::Status::Committed) => {
+                Status::Rejected.because(KEY_REUSED.because(Refusal::KeyReused(record.id())))
+            }
+            (_, shapes::Status::Unknown) => {
+                let words = "it is older than the network or its history, and may have paid";
+                Status::Pending.because(NARRATIVE.because(words))
+            }
+            _ => Verdict::default(),
+        };
+        Verdict {
+            request: Some(record.request.key),
+            transfer: record.request.transfer().cloned(),
+            ..verdict
+        }
+    }
+}
+
+/// What a copy is told of its original. Only the very same transfer is told that it has paid.
+fn of_copy(original: Verdict, transfer: Option<&Transfer>) -> Verdict {
+    match original.request {
+        Some(paid)
+            if original.status == Status::Settled && original.transfer.as_ref() != transfer =>
+        {
+            let words = format!("a duplicate: its id or UETR has paid, by request {}", paid.id);
+            Status::Rejected.because(KEY_REUSED.because(words))
+        }
+        _ => original,
+    }
+}
+
+/// A UUIDv7 for a transaction that has no key.
+fn new_id(date_ms: u64) -> RequestId {
+    let random = u128::from(rand::random::<u64>() >> 2);
+    RequestId(((u128::from(date_ms) << 80) | (7 << 76) | (0b10 << 62) | random).to_be_bytes())
+}
+
+fn undecided() -> Verdict {
+    let words = "it is not decided, and may be on its way: send it again, unchanged";
+    Status::Pending.because(NARRATIVE.because(words))
+}
+
+fn returning(credit: Option<Entry>, order: &Return, carried: &Carried) -> Read<Transfer> {
+    let Return { account, of, credited, amount, reason, words } = order;
+    let missing = || NO_ORIGINAL.because(format!("account {account} has no credit by {of}"));
+    let credit = credit.ok_or_else(missing)?;
+    check_end_to_end(carried, &credit.memo.end_to_end)?;
+    let is_right = credited.is_none_or(|it| it == credit.amount);
+    WRONG_AMOUNT.unless(is_right, format_args!("the credit was of {}", credit.amount))?;
+    let bare = Transfer::returning(&credit, Some(*amount), &reason.to_string())?;
+    let transfer = Transfer { reference: words.clone(), ..bare };
+    transfer.check()?;
+    Ok(transfer)
+}
+
+/// Fails if a message is about another payment than the one that was found.
+fn check_end_to_end(carried: &Carried, found: &str) -> Read<()> {
+    let found = xml::legal(end_to_end(found));
+    let is_same = carried.end_to_end.as_ref().is_none_or(|it| *it == found);
+    WRONG_END_TO_END.unless(is_same, format_args!("that payment's EndToEndId is {found}"))
+}

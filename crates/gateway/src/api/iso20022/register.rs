@@ -1,0 +1,263 @@
+//! Which request each `TxId`, `RtrId` and `UETR` of the last five days stands for.
+//!
+//! The ledger decides an id once, but an id has a time, and those names have none. So before a transaction is
+//! sent or rejected, its names are **filed** under its id, in a log of [pages](super::pages) that the ledger keeps.
+//!
+//! - **One order.** A page counts only if a block of its own minute decided it. So a block's date closes all
+//!   earlier minutes, and a few lookups find all that they will ever have.
+//! - **One filing.** A gateway writes only the page after the last, having read all before it. If another was
+//!   first, home answers with that one's page.
+//! - **Nothing to lose.** What a gateway has in memory is a copy. It reads the log at its first message of ISO 20022,
+//!   and again if the shard's date steps back or the shard resumes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tallyport_client::{Client, Decided, Error};
+use tallyport_protocol::{CooperativeId, Digest, Era, RequestId, RequestKey, ShardId};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::sleep,
+};
+
+use super::{
+    pages::{Filing, MAX_LINES, MINUTE_MS, Name, Page, Place},
+    unfiled::Unfiled,
+};
+use crate::dispatcher::{Dispatcher, Refusal};
+
+const DAY_MINUTES: u64 = 24 * 60;
+
+/// Five days, and the time that an outcome may take after its filing.
+pub const KEPT_MINUTES: u64 = 5 * DAY_MINUTES + 10;
+
+/// Each takes roughly 100 bytes.
+const MAX_NAMES: usize = 1 << 24;
+
+/// How many minutes are looked up at once.
+const LOOKUPS: usize = 128;
+
+/// The pause after the shard has failed to answer.
+const PAUSE: Duration = Duration::from_millis(200);
+
+pub struct Register {
+    ledger: Ledger,
+    questions: OnceLock<mpsc::Sender<Question>>,
+    pub(super) unfiled: Unfiled,
+    early_ids: EarlyIds,
+}
+
+/// The ids that have been filed, for as long as the register is younger than its period.
+type EarlyIds = Arc<Mutex<Option<BTreeSet<RequestId>>>>;
+
+struct Question {
+    names: Vec<Name>,
+    /// What to file them under, if none is filed.
+    id: Option<RequestId>,
+    reply: oneshot::Sender<Result<Vec<Filing>, Refusal>>,
+}
+
+impl Register {
+    pub fn new(dispatcher: &Dispatcher) -> Self {
+        let Dispatcher { cooperative, shard, ref client, .. } = *dispatcher;
+        let (questions, unfiled, early_ids) = Default::default();
+        let ledger = Ledger { client: client.clone(), cooperative, shard };
+        Self { ledger, questions, unfiled, early_ids }
+    }
+
+    /// The filings of those of these names that have one.
+    pub(super) async fn find(&self, names: &[Name]) -> Result<Vec<Filing>, Refusal> {
+        self.ask(names, None).await
+    }
+
+    /// The filing of each of a transaction's one or two names. New ones get `id`, or else borrow the other's.
+    pub(super) async fn file(&self, names: &[Name], id: RequestId) -> Result<Vec<Filing>, Refusal> {
+        self.ask(names, Some(id)).await
+    }
+
+    /// Whether some of the last five days are from before the register, as of its latest answer.
+    pub(super) fn is_young(&self) -> bool {
+        self.early_ids.lock().is_some()
+    }
+
+    /// Whether a young register has this id.
+    pub(super) fn has_early(&self, id: RequestId) -> bool {
+        self.early_ids.lock().as_ref().is_some_and(|ids| ids.contains(&id))
+    }
+
+    async fn ask(&self, names: &[Name], id: Option<RequestId>) -> Result<Vec<Filing>, Refusal> {
+        let questions = self.questions.get_or_init(|| {
+            let (sender, questions) = mpsc::channel(MAX_LINES);
+            let (ledger, early_ids) = (self.ledger.clone(), self.early_ids.clone());
+            tokio::spawn(Clerk { ledger, early_ids, copy: Transcript::default() }.run(questions));
+            sender
+        });
+        let (reply, answer) = oneshot::channel();
+        _ = questions.send(Question { names: names.into(), id, reply }).await;
+        answer.await.map_err(|_| Error::Unavailable(self.ledger.shard))?
+    }
+}
+
+/// The one task that reads and writes. A long first reading outlasts its callers.
+struct Clerk {
+    ledger: Ledger,
+    early_ids: EarlyIds,
+    copy: Transcript,
+}
+
+/// What has been read.
+#[derive(Default)]
+struct Transcript {
+    /// The shard's era and last resume at the time.
+    under: Option<(Era, Option<Digest>)>,
+    /// Every page before this one has been read.
+    next: Place,
+    first_minute: Option<u64>,
+    /// Each with the height of its page.
+    names: BTreeMap<Name, (Filing, u64)>,
+    by_minute: BTreeMap<u64, Vec<Name>>,
+}
+
+impl Clerk {
+    async fn run(mut self, mut questions: mpsc::Receiver<Question>) {
+        let mut open = Vec::new();
+        while questions.recv_many(&mut open, MAX_LINES / 2).await > 0 {
+            while !open.is_empty() {
+                if let Err(error) = self.attend(&mut open).await {
+                    tracing::debug!(%error, "the register of ISO 20022 is held up");
+                    sleep(PAUSE).await;
+                }
+                open.retain(|it| !it.reply.is_closed());
+            }
+        }
+    }
+
+    /// Answers what the ledger's pages answer, and tries to write a page for the rest.
+    async fn attend(&mut self, open: &mut Vec<Question>) -> Result<(), Error> {
+        self.catch_up().await?;
+        let Transcript { names, next, first_minute, .. } = &self.copy;
+        let filed = |name: &Name| names.get(name).map(|&(filing, _)| filing);
+        let is_answered =
+            |it: &mut Question| it.id.is_none() || it.names.iter().all(|it| filed(it).is_some());
+        for Question { names, reply, .. } in open.extract_if(.., is_answered) {
+            _ = reply.send(Ok(names.iter().filter_map(filed).collect()));
+        }
+        if names.len() >= MAX_NAMES {
+            open.drain(..).for_each(|it| _ = it.reply.send(Err(Refusal::Overloaded)));
+        }
+        let mut lines = BTreeMap::new();
+        for Question { names, id, .. } in open.iter().filter(|it| !it.reply.is_closed()) {
+            let known = names.iter().find_map(|it| filed(it).or(lines.get(it).copied()));
+            let id = known.map(|it| it.id).or(*id).expect("any other is answered");
+            for &name in names.iter().filter(|it| filed(it).is_none()) {
+                lines.entry(name).or_insert(Filing { id, is_borrowed: known.is_some() });
+            }
+        }
+        if !lines.is_empty() {
+            let first_minute = first_minute.unwrap_or(next.minute);
+            let page = Page { first_minute, lines: Vec::from_iter(lines) };
+            let first = self.ledger.write(*next, &page).await?;
+            self.take_in(self.copy.next.minute, &first);
+            self.copy.next.number += 1;
+        }
+        Ok(())
+    }
+
+    /// Reads every page of the period, as of a block no older than any that the gateway has seen.
+    async fn catch_up(&mut self) -> Result<(), Error> {
+        let Ledger { client, cooperative, shard } = &self.ledger;
+        let resume = client.network().last_resume(*shard);
+        let block = client.statement(*cooperative, u64::MAX).await?;
+        let (present, under) = (block.time_ms / MINUTE_MS, Some((block.era, resume)));
+        if self.copy.under != under {
+            self.copy = Transcript::default();
+            *self.early_ids.lock() = Some(BTreeSet::new());
+            // The date has stepped back, so some pages may be dated ahead.
+            if block.era != Era::default() {
+                self.read(Place::first_of(present + 1), present + DAY_MINUTES).await?;
+            }
+            (self.copy.under, self.copy.next) = (under, Place::default());
+        }
+        let oldest = present.saturating_sub(KEPT_MINUTES);
+        while let Some(minute) = self.copy.by_minute.first_entry().filter(|it| *it.key() < oldest) {
+            minute.remove().iter().for_each(|name| _ = self.copy.names.remove(name));
+        }
+        self.read(self.copy.next.max(Place::first_of(oldest)), present).await?;
+        if self.copy.first_minute.is_some_and(|first| first < oldest) {
+            *self.early_ids.lock() = None;
+        }
+        Ok(())
+    }
+
+    async fn read(&mut self, from: Place, last_minute: u64) -> Result<(), Error> {
+        let ledger = self.ledger.clone();
+        let starts = (from.minute..=last_minute).map(move |it| from.max(Place::first_of(it)));
+        let mut minutes =
+            stream::iter(starts).map(move |it| ledger.clone().read(it)).buffered(LOOKUPS);
+        while let Some((pages, end)) = minutes.next().await.transpose()? {
+            pages.iter().for_each(|page| self.take_in(end.minute, page));
+            self.copy.next = end;
+        }
+        Ok(())
+    }
+
+    fn take_in(&mut self, minute: u64, decided: &Decided) {
+        let (receipt, copy) = (decided.receipt(), &mut self.copy);
+        let block = receipt.proofs[0].finality.header();
+        let page = Page::of(&receipt.request).filter(|_| block.time_ms / MINUTE_MS == minute);
+        let Some(Page { first_minute, lines }) = page else { return };
+        copy.first_minute = Some(first_minute.min(copy.first_minute.unwrap_or(u64::MAX)));
+        if let Some(ids) = &mut *self.early_ids.lock() {
+            ids.extend(lines.iter().map(|(_, filing)| filing.id));
+        }
+        for (name, filing) in lines {
+            match copy.names.entry(name) {
+                Entry::Vacant(vacant) => {
+                    vacant.insert((filing, block.height));
+                    copy.by_minute.entry(minute).or_default().push(name);
+                }
+                // A page that was on its way while the date stepped back can repeat a name.
+                Entry::Occupied(mut later) if block.height < later.get().1 => {
+                    later.insert((filing, block.height));
+                }
+                Entry::Occupied(_) => {}
+            }
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Ledger {
+    client: Client,
+    cooperative: CooperativeId,
+    shard: ShardId,
+}
+
+impl Ledger {
+    /// One minute's pages from a place on, and the first place that a quorum says has none.
+    async fn read(self, mut place: Place) -> Result<(Vec<Decided>, Place), Error> {
+        let mut pages = Vec::new();
+        loop {
+            let key = RequestKey { submitter: self.cooperative, id: place.id() };
+            match self.client.find(key).await {
+                Ok(Some(page)) => pages.push(page),
+                // The period ends at the network's opening, and at its retention.
+                Ok(None) | Err(Error::NeverDecided(_) | Error::Unknown { too_old: true, .. }) => {
+                    return Ok((pages, place));
+                }
+                Err(error) => return Err(error),
+            }
+            place.number += 1;
+        }
+    }
+
+    /// Returns the page that has the place, which is another gateway's if that was first.
+    async fn write(&self, place: Place, page: &Page) -> Result<Decided, Error> {
+        self.client.decide(page.request(self.cooperative, place).into()).await
+    }
+}

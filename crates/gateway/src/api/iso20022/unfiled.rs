@@ -1,0 +1,113 @@
+//! Transactions that paid without being filed, during the [register's](super::register) first five days.
+//!
+//! A gateway of 0.2.0 files nothing. But the id of what it paid is a hash of the time and the `TxId`, and the debit
+//! has that id. So the debtor's like debits are candidates, and only the hash says whether one is the transaction.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use jiff::Timestamp;
+use parking_lot::Mutex;
+use tallyport_client::{Error, Selection};
+use tallyport_protocol::{AccountId, Amount, Digest, RequestId, Side, Transfer};
+use tokio::task::yield_now;
+
+use super::{messages::key_of, pages::MINUTE_MS, register::KEPT_MINUTES};
+use crate::Gateway;
+
+/// Once this many accounts and debits have been noted, all are dropped.
+const MAX_NOTED: usize = 1 << 21;
+
+/// The debits that have been read, by member.
+#[derive(Default)]
+pub struct Unfiled {
+    accounts: Mutex<BTreeMap<u64, Arc<tokio::sync::Mutex<Debits>>>>,
+    noted: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Debits {
+    /// The shard's last resume when they were read.
+    resume: Option<Digest>,
+    cursor: u64,
+    /// By payee, amount and end-to-end id.
+    ids: HashMap<(Option<AccountId>, Amount, String), Vec<RequestId>>,
+}
+
+impl Unfiled {
+    /// The request by which this transfer has paid under this `TxId` or `RtrId`, whatever its time was.
+    pub async fn find(
+        &self,
+        gateway: &Gateway,
+        (name, time): (&str, Option<Timestamp>),
+        transfer: &Transfer,
+        date_ms: u64,
+    ) -> Result<Option<RequestId>, Error> {
+        // An id has only the milliseconds of its time, so the rest is searched for. A sender is taken to keep to
+        // its precision, which one time in a thousand understates.
+        let nanoseconds = time.map_or(0, |it| it.subsec_nanosecond() as usize);
+        let shown_ns = [1_000_000, 1_000].into_iter().find(|&it| nanoseconds.is_multiple_of(it));
+        let debits = self.like_debits(gateway, transfer, date_ms).await?;
+        for (age, id) in debits.into_iter().rev().enumerate() {
+            let step_ns = shown_ns.unwrap_or(1).min(if age < 8 { 1_000 } else { usize::MAX });
+            for (count, more_ns) in (0..1_000_000).step_by(step_ns).enumerate() {
+                let time =
+                    Timestamp::from_nanosecond(i128::from(id.time_ms()) * 1_000_000 + more_ns);
+                if time.is_ok_and(|time| key_of(time, name).is_ok_and(|key| key.id() == id)) {
+                    return Ok(Some(id));
+                }
+                if count % 1_000 == 0 {
+                    yield_now().await;
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// What it has read stays, even if the caller gives up.
+    async fn like_debits(
+        &self,
+        gateway: &Gateway,
+        transfer: &Transfer,
+        date_ms: u64,
+    ) -> Result<Vec<RequestId>, Error> {
+        let (payer, payee) = (transfer.debits[0].account, transfer.credits[0]);
+        let latest = gateway.client().balance(payer).await?.account.last_entry.number();
+        let account = self.account(payer.member);
+        let debits = &mut *account.lock().await;
+        let resume = gateway.dispatcher.network().last_resume(gateway.shard);
+        if debits.resume != resume {
+            *debits = Debits { resume, ..Debits::default() };
+        }
+        while debits.cursor < latest {
+            let dates_ms = date_ms.saturating_sub(KEPT_MINUTES * MINUTE_MS)..u64::MAX;
+            let selection =
+                Selection { member: Some(payer.member), after: debits.cursor, dates_ms };
+            let page = gateway.entries.statements.page(&selection, 4_096).await?;
+            for it in page.entries.iter().filter(|it| it.side == Side::Debit) {
+                if !gateway.register.has_early(it.key.id) {
+                    let likeness = (it.other, it.amount, it.memo.end_to_end.clone());
+                    debits.ids.entry(likeness).or_default().push(it.key.id);
+                    self.noted.fetch_add(1, Relaxed);
+                }
+            }
+            debits.cursor = page.next;
+        }
+        let likeness = (Some(payee.account), payee.amount, transfer.end_to_end.clone());
+        Ok(debits.ids.get(&likeness).cloned().unwrap_or_default())
+    }
+
+    fn account(&self, member: u64) -> Arc<tokio::sync::Mutex<Debits>> {
+        let mut accounts = self.accounts.lock();
+        if accounts.len() + self.noted.load(Relaxed) >= MAX_NOTED {
+            accounts.clear();
+            self.noted.store(0, Relaxed);
+        }
+        accounts.entry(member).or_default().clone()
+    }
+}

@@ -1,0 +1,23 @@
+# W44: a pacs.008 that was resent with a new time paid again
+
+**Found by** an independent test, by a language model. The page on ISO 20022 had warned of it.
+
+**How it showed.** One payment of 12.50 was sent twice, with one `TxId` and one `UETR`, and times 2 s apart. Both paid. A third copy, whose time had no zone, got `RJCT`.
+An `RJCT` for a fault also said nothing of a sound copy, which could still pay.
+
+**Cause.** A transaction's only identity was its key, `TIME/TxId`. A faulty one left no trace in the ledger.
+
+**Fix.** [The register](the-register-of-transactions.md). A payment's id is what it was, so an unchanged resend pays once among old and new gateways, at any age.
+
+0.2.0 filed nothing. So for the register's first five days, a new name is also looked for among the debtor's debits that have the same payee, amount and end-to-end id.
+Each one's id is a hash of a time and a `TxId`, and shows the time's milliseconds. The rest is found by trying: 1,000 hashes for microseconds.
+What 0.2.0 paid is not found by its `UETR`, which it never stored, or from a copy whose time and legs have both changed.
+
+**A wrong guess.** That search first went back six days, for safety. The test of the period then found an id still refused after 121 hours, but only at a gateway that had seen no page. Both now use one period.
+
+**Tests.** In `clients/python/tests/test_iso20022.py`: `test_a_copy_of_what_has_paid_gets_its_status_or_is_named_a_duplicate`, `test_what_was_rejected_never_pays`,
+`test_copies_that_race_at_two_gateways_pay_once`, `test_an_id_is_kept_for_five_days_even_if_the_date_steps_back` and `test_what_paid_before_the_register_is_not_paid_again`.
+
+**Cost.** A correction needs new ids. A transaction with a `UETR` adds about six legs to its shard's blocks and archive. A gateway keeps five days of names in memory. No format changes.
+
+COSTS
