@@ -69,7 +69,6 @@ pub async fn run(args: Args) -> Result<Answer> {
     let network = session.network();
     let pulse = async |shard| session.deadline.unless_passed(client.pulse(shard)).await?.ok();
     let pulses = network.shards().map(pulse);
-    let (shards, pulses) = join(survey(&client), join_all(pulses)).await;
     let (mut shards, pulses) = join(survey(&client), join_all(pulses)).await;
     let network = session.network();
     // A shard that follows an amendment is a few blocks behind the first.
