@@ -4,7 +4,10 @@ use std::{fs, process::Command};
 
 use rustix::process::Signal;
 
-use crate::harness::{BINARY, ONE_SHARD, Scratch, eventually};
+use crate::{
+    deployment::Deployment,
+    harness::{BINARY, ONE_SHARD, Scratch, eventually},
+};
 
 /// The files below the scratch folder that any other user may read or write, by their own modes.
 fn shared_files(scratch: &Scratch) -> String {
@@ -41,4 +44,26 @@ fn what_parties_send_each_other_is_public() {
         .shell(&format!("umask 022; {plan} && tallyport deploy keygen --dir m0 --host m0"))
         .exits(0);
     assert_eq!(shared_files(&scratch), "./m0/part.toml\n./plan.toml\n");
+}
+
+#[test]
+fn root_leaves_only_the_owners_files_in_a_services_folder() {
+    let deployment = Deployment::before("## 5.");
+    // The other user may have no way into the scratch folder.
+    let reachable = tempfile::tempdir_in("/tmp").unwrap();
+    let run = |line: &str| {
+        deployment.on(&deployment.hosts[0], &format!("AT={:?}; {line}", reachable.path()))
+    };
+    run("cp -a $HOST $AT/dir && cp network.toml $AT && chmod a+rx $AT $AT/network.toml").exits(0);
+    if run("chown -R 1:1 $AT/dir").code != Some(0) {
+        return println!("left out, since only root can give a folder away");
+    }
+    let join = "tallyport deploy join --dir $AT/dir --network $AT/network.toml";
+    run(join).exits(0);
+    assert_eq!(run("find $AT/dir ! -uid 1 -o ! -gid 1").exits(0).stdout, "");
+    // Root could write in this store, and the service could not.
+    run("tallyport deploy archive --dir $AT/dir $AT/store").exits(2);
+
+    // A container's root keeps a folder in which it has written everything.
+    run(&format!("chown -R 0:0 $AT/dir/* && {join}")).exits(0);
 }

@@ -1,5 +1,7 @@
 //! The `tallyport` command.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod accounts;
 mod amend;
 mod answer;
@@ -49,13 +51,13 @@ mod version;
 mod web;
 mod webhook;
 
-use std::{env, process::ExitCode};
+use std::{env, iter, path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
-use tallyport::private::keep_new_files_private;
+use tallyport::private::{act_as_owner_of, keep_new_files_private};
 
-use crate::answer::{Answer, Format, Verdict, warn};
+use crate::answer::{Answer, Format, Verdict, note, warn};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -153,8 +155,11 @@ fn main() -> ExitCode {
         keep_new_files_private();
     }
     // A command fails only before it has changed anything. After that it has an answer.
-    let matches = innermost(&matches);
     let refuse = |error| Answer::error(Verdict::BadInput, error);
+    if let Err(error) = enter_folder(&matches) {
+        return refuse(error).print(format);
+    }
+    let matches = innermost(&matches);
     let asks_one_thing = match &cli.command {
         Command::Transfer(args) => !args.is_payroll(),
         Command::Return(_) | Command::Account(_) | Command::Lookup(_) | Command::Retry(_) => true,
@@ -203,6 +208,19 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Replica(args) => replica::run(&args),
         Command::Completions(args) => completions::run(&args, Cli::command()),
     }
+}
+
+/// Makes root the owner of the folder that the command names. No thread may have been started yet.
+fn enter_folder(matches: &ArgMatches) -> Result<()> {
+    let levels = iter::successors(Some(matches), |it| Some(it.subcommand()?.1));
+    let mut named =
+        levels.flat_map(|it| ["dir", replica::FOLDER].map(|id| it.try_get_one::<PathBuf>(id)));
+    if let Some(folder) = named.find_map(|it| it.ok()?)
+        && let Some(owner) = act_as_owner_of(folder)?
+    {
+        note(format!("Running as user {owner}, who owns {}, and not as root.", folder.display()));
+    }
+    Ok(())
 }
 
 /// The flags of the command that is to run, however deep it is.

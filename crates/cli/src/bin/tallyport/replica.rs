@@ -15,10 +15,13 @@ use crate::{
 /// needs only now and then, such as for a segment, is given to the kernel and faulted in again each time.
 const PURGE_DELAY: (&str, &str) = ("MIMALLOC_PURGE_DELAY", "10000");
 
+/// The id of the argument that names the replica's folder.
+pub const FOLDER: &str = "replica_folder";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The replica's folder
-    #[arg(value_name = "DIR/replicas/SHARD-INDEX")]
+    #[arg(id = FOLDER, value_name = "DIR/replicas/SHARD-INDEX")]
     folder: PathBuf,
     /// Exit as soon as standard input ends, as it does when the process that holds it dies
     #[arg(long, hide = true)]

@@ -38,9 +38,6 @@ fn the_trial_has_all_that_is_saved_for_the_service_and_nothing_else_of_the_shell
     shell.push(("AWS_SESSION_TOKEN", "for an hour"));
     choose(&url, &shell).exits(2).says("would expire");
     choose("elsewhere", &[]).exits(0).says("ReadWritePaths=");
-    if deployment.on(host, "chown -R 1 $HOST").code == Some(0) {
-        choose("elsewhere", &[]).exits(2).says("the user that owns");
-    }
 }
 
 /// No store is opened, since one without keys would ask the cloud for them.

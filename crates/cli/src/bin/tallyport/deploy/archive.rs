@@ -5,13 +5,11 @@
 
 use std::{
     env,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::Command,
 };
 
 use anyhow::{Result, anyhow, ensure};
-use rustix::process::geteuid;
 use serde_json::{Value, json};
 use tallyport::{archive, folder::NetworkFolder};
 use tallyport_archive::Location;
@@ -42,11 +40,6 @@ pub async fn run(Args { dir, location, trial }: Args) -> Result<Answer> {
     let folder = NetworkFolder::open(&dir)?;
     let held = folder.held();
     ensure!(!held.is_empty(), "{} has no replica", dir.display());
-    ensure!(
-        folder.replica_path(held[0]).metadata()?.uid() == geteuid().as_raw(),
-        "run this as the user that owns {}, or the replicas could not read their settings",
-        dir.display()
-    );
     try_as_the_service(&dir, &location)?;
     archive::choose(&folder, &location)?;
     let (word, replicas) = (keyword(Verdict::Success, "Chosen"), count(held.len(), "replica"));
