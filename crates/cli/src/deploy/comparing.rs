@@ -12,7 +12,7 @@ const MANIFEST: Domain = Domain::new("tallyport manifest");
 /// The one value that parties compare. It covers the whole manifest: the network id, and also the
 /// addresses, sites, timing and resumes, which may change under one id. Amendments prove themselves, and are left out.
 pub fn fingerprint(network: &Network) -> Digest {
-    MANIFEST.hash(&network.first().to_toml())
+    MANIFEST.hash(&network.at_genesis().to_toml())
 }
 
 /// A value that two manifests do not share.

@@ -26,10 +26,9 @@ use super::{
 use crate::{
     durable,
     folder::{
-        AGENT_KEY, AUDITOR_KEY, JOINED, MANIFEST, NetworkFolder, OPENING, PART, cooperative_key,
-        council_key,
+        AGENT_KEY, AUDITOR_KEY, JOINED, NetworkFolder, OPENING, PART, cooperative_key, council_key,
         creation::{self, write_file, write_key},
-        read_joined, read_opening, recovery_key, replica_folder,
+        manifest_file, read_joined, read_opening, recovery_key, replica_folder,
     },
 };
 
@@ -86,16 +85,17 @@ fn check_moves(last: &Network, network: &Network) -> Result<()> {
 /// Installs a manifest that follows the plan, has this party's keys, and can keep the 10 s. After
 /// the first, it takes only another with the same id, in which addresses, sites and timing may differ.
 /// The resumes of format 1 decide which certificates count, so those never change.
+/// The folder keeps its own amendments, and gains those of the manifest.
 ///
 /// What was agreed to is in the party's part and in its record of the last join. A `network.toml`
 /// that lies in the folder shows nothing, since anyone's file may have been saved there.
 pub fn join(
     dir: &Path,
-    network: &Network,
+    amended: &Network,
     balances: Option<&OpeningBalances>,
     accepts_moves: bool,
 ) -> Result<Joined> {
-    let part = Part::read(&dir.join(PART))?;
+    let (part, network) = (Part::read(&dir.join(PART))?, &amended.at_genesis());
     if let Some(holder) = part.missing_from(network) {
         bail!(
             "the manifest does not have the key that was made here for {holder}: it is another \
@@ -145,17 +145,15 @@ pub fn join(
         check(&read_opening(&installed).context("give the opening balances with --opening-csv")?)?;
     }
     // The record comes last, so that a join which is cut short shows its changes again.
-    let text = network.to_toml();
-    [MANIFEST, JOINED]
-        .iter()
-        .try_for_each(|it| durable::replace(&dir.join(it), text.as_bytes()))?;
+    manifest_file::update(dir, |_| Ok(amended.clone()))?;
+    durable::replace(&dir.join(JOINED), network.to_toml().as_bytes())?;
     let changes = last.map(|last| Change::all(&last, network)).unwrap_or_default();
     let has_unchecked_balances = is_imported && !has_replicas && balances.is_none();
     Ok(Joined { holders, changes, has_unchecked_balances })
 }
 
 /// The places whose keys a party's folder has. Its part does not show which replicas have moved since.
-pub(super) fn holders_in(dir: &Path, part: &Part, network: &Network) -> Vec<Holder> {
+fn holders_in(dir: &Path, part: &Part, network: &Network) -> Vec<Holder> {
     let replicas = network.manifest().replicas.iter().map(|replica| replica.id);
     let here = replicas.filter(|&id| replica_folder(dir, id).exists()).map(Holder::Replica);
     part.holders().filter(|holder| !matches!(holder, Holder::Replica(_))).chain(here).collect()

@@ -1,29 +1,28 @@
 //! Bringing a party's folder back from a copy of it.
 //!
-//! All that cannot be made again comes back: keys, settings, tokens, and what the command remembers of
-//! requests and payrolls. The data of replicas and gateways does not, since an old copy would pass for current.
+//! Every file of the backup comes back, or is named as [left](is_left). So a file that this module has never
+//! heard of is kept.
 
 use std::{
-    fs,
+    fs::{self, File},
+    io,
+    os::unix::fs::{MetadataExt, OpenOptionsExt, symlink},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use tallyport_protocol::Network;
 
-use super::{Holder, Part, party::holders_in};
-use crate::folder::{
-    AGENT_KEY, AUDITOR_KEY, BUCKET, CLIENT, CONSOLE, COUNCIL, GATEWAYS, JOINED, MANIFEST,
-    NetworkFolder, OPENING, PART, RECOVERY, cooperative_key,
-    creation::{self, sync_folder, write_file},
-    read_joined, replica_folder,
+use super::{Holder, Part};
+use crate::{
+    durable::PARTIAL,
+    folder::{
+        AUDITOR_KEY, GATEWAYS, LOGS, MANIFEST, NetworkFolder, PART, REPLICA_FOLDERS, RETIRED,
+        UNFINISHED, cooperative_key,
+        creation::{self, sync_folder},
+        manifest_file, read_joined, read_manifest, read_secret, replica_folder,
+    },
 };
-
-/// The files of a replica's folder that are not its data.
-const REPLICA_FILES: [&str; 2] = ["key", "replica.toml"];
-
-/// What a gateway makes again.
-const GATEWAYS_OWN: [&str; 2] = ["data", "url"];
 
 /// A folder that has been restored.
 pub struct Restored {
@@ -31,82 +30,134 @@ pub struct Restored {
     pub folder: NetworkFolder,
     /// The files of tokens in it.
     pub tokens: Vec<PathBuf>,
-    /// What else the backup has at its top, such as a store or the party's own files.
+    /// All that the backup has and the folder lacks.
     pub left: Vec<PathBuf>,
 }
 
 /// Creates a party's folder from a copy of it.
 pub fn restore(dir: &Path, backup: &Path) -> Result<Restored> {
-    let (network, mut holders) = contents(backup)?;
-    let is_retired = |id| tallyport_replica::is_retired(&replica_folder(backup, id));
-    holders.retain(|it| !matches!(*it, Holder::Replica(id) if is_retired(id)));
-    ensure!(!holders.is_empty(), "{} has no keys", backup.display());
-    let mut files = Vec::new();
-    creation::create(dir, "copy of the keys", || {
-        let mut copy_named = |name: &str| copy(&backup.join(name), &dir.join(name), &mut files);
-        // Keys that belong offline may have been taken away.
-        let optional = [
-            PART, JOINED, COUNCIL, RECOVERY, AGENT_KEY, OPENING, BUCKET, GATEWAYS, CONSOLE, CLIENT,
-        ]
-        .into_iter();
-        optional.filter(|name| backup.join(name).exists()).try_for_each(&mut copy_named)?;
-        let mut copy = |from: PathBuf, to: PathBuf| copy(&from, &to, &mut files);
-        for holder in holders {
-            match holder {
-                Holder::Auditor => copy(backup.join(AUDITOR_KEY), dir.join(AUDITOR_KEY))?,
-                Holder::Cooperative(id) => {
-                    copy(cooperative_key(backup, id), cooperative_key(dir, id))?;
-                }
-                Holder::CouncilMember(_) | Holder::Agent | Holder::Recovery(_) => {}
-                Holder::Replica(id) => {
-                    let (from, to) = (replica_folder(backup, id), replica_folder(dir, id));
-                    fs::create_dir(&to)?;
-                    REPLICA_FILES.iter().try_for_each(|it| copy(from.join(it), to.join(it)))?;
-                    sync_folder(&to)?;
-                }
-            }
-        }
-        Ok(write_file(&dir.join(MANIFEST), network.to_toml().as_bytes(), 0o600)?)
+    let network = network_of(backup)?;
+    check_keys(backup, &network)?;
+    let store = format!("{:.16}", network.id().to_string());
+    let mut copy = Copier { backup, dir, store, files: Vec::new(), left: Vec::new() };
+    let names = names_in(backup)?;
+    creation::create_with(dir, "copy of the keys", &names, || {
+        copy.folder("".as_ref(), &[backup.canonicalize()?, dir.canonicalize()?])?;
+        let is_key = |it: &PathBuf| it.ends_with("key") || it.extension() == Some("key".as_ref());
+        ensure!(copy.files.iter().any(is_key), "{} has no keys", backup.display());
+        manifest_file::update(dir, |copied| {
+            let is_joined =
+                copied.is_some_and(|it| it.first().manifest() == network.first().manifest());
+            copy.left.extend(Some(backup.join(MANIFEST)).filter(|it| !is_joined && it.exists()));
+            Ok(network.clone())
+        })
     })?;
-    files.retain(|file| file.extension().is_some_and(|it| it == "token"));
-    files.sort();
-    let entries = fs::read_dir(backup)?.flatten();
-    let left = entries.filter(|it| !dir.join(it.file_name()).exists()).map(|it| it.path());
-    let mut left = Vec::from_iter(left);
-    left.sort();
-    Ok(Restored { folder: NetworkFolder::open(dir)?, tokens: files, left })
+    let Copier { files: mut tokens, left, .. } = copy;
+    tokens.retain(|file| file.extension().is_some_and(|it| it == "token"));
+    Ok(Restored { folder: NetworkFolder::open(dir)?, tokens, left })
 }
 
-/// A backup's network, with the amendments that it knows of, and the places whose keys it has.
-fn contents(backup: &Path) -> Result<(Network, Vec<Holder>)> {
-    let amended = NetworkFolder::open(backup).ok().filter(|it| it.live_network().epoch() > 0);
-    // A machine that a council has brought in has no part.
-    if let Some(newcomer) = amended.as_ref().filter(|_| !backup.join(PART).exists()) {
-        let holders = newcomer.held().into_iter().map(Holder::Replica).collect();
-        return Ok((Network::clone(newcomer.network()), holders));
+/// Whether this path within a folder must not come back.
+fn is_left(path: &Path) -> bool {
+    match Vec::from_iter(path.iter().map(|it| it.to_str().unwrap_or_default()))[..] {
+        // An old copy would pass for current: a replica would vote again, on a log that lacks its votes.
+        [REPLICA_FOLDERS | RETIRED | GATEWAYS, _, "data"] => true,
+        // These speak of processes, or of a file system, that are gone.
+        [REPLICA_FOLDERS, _, "pid"] | [GATEWAYS, _, "url"] | [LOGS, _] | ["lost+found"] => true,
+        [.., name] => name.starts_with(PARTIAL),
+        [] => false,
     }
-    let part = Part::read(&backup.join(PART))?;
+}
+
+/// A backup's network, with the amendments that it knows of. A party that a council has brought in has no part.
+fn network_of(backup: &Path) -> Result<Network> {
+    ensure!(!backup.join(UNFINISHED).exists(), "{} was never finished", backup.display());
+    let on_file = read_manifest(&backup.join(MANIFEST));
+    if !backup.join(PART).exists() {
+        return on_file;
+    }
     let joined = read_joined(backup)?
         .with_context(|| format!("{} has not joined a network", backup.display()))?;
-    let holders = holders_in(backup, &part, &joined);
-    Ok((amended.map_or(joined, |it| Network::clone(it.network())), holders))
+    manifest_file::merged(&joined, on_file.as_ref().ok())
 }
 
-/// Copies a file, or a folder with all in it but what a gateway makes again. Adds each file to `files`.
-fn copy(from: &Path, to: &Path, files: &mut Vec<PathBuf>) -> Result<()> {
-    let failure = || format!("cannot read {}", from.display());
-    if !from.is_dir() {
-        write_file(to, &fs::read(from).with_context(failure)?, 0o600)?;
-        files.push(to.to_owned());
-        return Ok(());
+/// Refuses a backup that has lost a key which it is known to need. Keys that belong offline may have been taken away.
+fn check_keys(backup: &Path, network: &Network) -> Result<()> {
+    let part =
+        Some(backup.join(PART)).filter(|it| it.exists()).map(|it| Part::read(&it)).transpose()?;
+    let seats = network.manifest().replicas.iter().map(|it| Holder::Replica(it.id));
+    for holder in part.iter().flat_map(Part::holders).chain(seats) {
+        let file = match holder {
+            Holder::Auditor => backup.join(AUDITOR_KEY),
+            Holder::Cooperative(id) => cooperative_key(backup, id),
+            Holder::Replica(id) if replica_folder(backup, id).exists() => {
+                replica_folder(backup, id).join("key")
+            }
+            _ => continue,
+        };
+        read_secret(&file, &holder.to_string())?;
     }
-    fs::create_dir_all(to)?;
-    let is_gateway = to.parent().is_some_and(|it| it.ends_with(GATEWAYS));
-    for entry in fs::read_dir(from).with_context(failure)? {
-        let name = entry.with_context(failure)?.file_name();
-        if !(is_gateway && GATEWAYS_OWN.iter().any(|it| name == *it)) {
-            copy(&from.join(&name), &to.join(&name), files)?;
+    Ok(())
+}
+
+fn names_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    let list = || {
+        fs::read_dir(folder)?.map(|it| Ok(it?.file_name().into())).collect::<io::Result<Vec<_>>>()
+    };
+    let mut names = list().with_context(|| format!("cannot read {}", folder.display()))?;
+    names.sort();
+    Ok(names)
+}
+
+struct Copier<'a> {
+    backup: &'a Path,
+    dir: &'a Path,
+    /// The name under which a store has this network. A store may have terabytes, and its replicas fill it again.
+    store: String,
+    files: Vec<PathBuf>,
+    left: Vec<PathBuf>,
+}
+
+impl Copier<'_> {
+    /// Copies what is in one folder. No link is followed back into one of the folders that are `open`.
+    fn folder(&mut self, within: &Path, open: &[PathBuf]) -> Result<()> {
+        for path in names_in(&self.backup.join(within))?.iter().map(|it| within.join(it)) {
+            let from = self.backup.join(&path);
+            if is_left(&path)
+                || !self
+                    .entry(&path, open)
+                    .with_context(|| format!("cannot copy {}", from.display()))?
+            {
+                self.left.push(from);
+            }
         }
+        Ok(sync_folder(&self.dir.join(within))?)
     }
-    Ok(sync_folder(to)?)
+
+    /// Returns whether it was something that can be copied.
+    fn entry(&mut self, path: &Path, open: &[PathBuf]) -> Result<bool> {
+        let (from, to) = (self.backup.join(path), self.dir.join(path));
+        if !from.try_exists()? || from.ends_with(&self.store) || from.join(&self.store).is_dir() {
+            return Ok(false);
+        }
+        let (found, real) = (from.metadata()?, from.canonicalize()?);
+        // A link to a neighbour, as from a seat's name to its successor's folder, must stay one.
+        if let Some(neighbour) =
+            from.read_link().ok().filter(|it| it.file_name() == Some(it.as_os_str()))
+        {
+            symlink(neighbour, to)?;
+        } else if found.is_file() {
+            let mode = found.mode() & 0o100 | 0o600;
+            let mut file = File::options().write(true).create_new(true).mode(mode).open(&to)?;
+            io::copy(&mut File::open(from)?, &mut file)?;
+            file.sync_all()?;
+            self.files.push(to);
+        } else if found.is_dir() && !open.iter().any(|it| it.starts_with(&real)) {
+            fs::create_dir_all(to)?;
+            self.folder(path, &[open, &[real]].concat())?;
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
 }

@@ -1,13 +1,16 @@
 //! A folder is created whole or not at all.
 //!
-//! While it is being filled it has a file named `unfinished`. A failure removes what was written;
+//! While it is being filled it has a file named `unfinished`, which lists any names beyond the usual ones. A failure removes what was written;
 //! after a crash, the next creation does.
 
 use std::{
     fs::{self, DirBuilder, File, OpenOptions, Permissions},
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
-    path::Path,
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
+    },
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -39,17 +42,38 @@ pub(crate) fn sync_folder(path: &Path) -> io::Result<()> {
 /// Creates a folder, which must be empty if it exists, with its subfolders and whatever `fill`
 /// writes. A failure changes nothing.
 pub(crate) fn create(path: &Path, what: &str, fill: impl FnOnce() -> Result<()>) -> Result<()> {
+    create_with(path, what, &[], fill)
+}
+
+/// The same, where `fill` may write these `names` too.
+pub(crate) fn create_with(
+    path: &Path,
+    what: &str,
+    names: &[PathBuf],
+    fill: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let mark = Vec::from_iter(names.iter().flat_map(|it| listing(it)));
     let missing = Vec::from_iter(path.ancestors().take_while(|folder| !folder.exists()));
     let written = fs::create_dir_all(path)
         .with_context(|| format!("cannot create {}", path.display()))
-        .and_then(|()| create_alone(path, what, fill));
+        .and_then(|()| create_alone(path, what, &mark, fill));
     if written.is_err() {
         missing.into_iter().for_each(|folder| drop(fs::remove_dir(folder)));
     }
     written
 }
 
-fn create_alone(path: &Path, what: &str, fill: impl FnOnce() -> Result<()>) -> Result<()> {
+/// A name as the mark has it. No text looks like that.
+fn listing(name: &Path) -> Vec<u8> {
+    [name.as_os_str().as_bytes(), b"\0"].concat()
+}
+
+fn create_alone(
+    path: &Path,
+    what: &str,
+    mark: &[u8],
+    fill: impl FnOnce() -> Result<()>,
+) -> Result<()> {
     let _lock = FolderLock::acquire(path)?;
     if path.join(UNFINISHED).exists() {
         discard_unfinished(path);
@@ -60,12 +84,12 @@ fn create_alone(path: &Path, what: &str, fill: impl FnOnce() -> Result<()>) -> R
         "{} is not empty, so no new {what} can be created there",
         path.display()
     );
-    (fill_marked(path, fill).inspect_err(|_| discard_unfinished(path)))
+    (fill_marked(path, mark, fill).inspect_err(|_| discard_unfinished(path)))
         .with_context(|| format!("cannot create a {what} in {}", path.display()))
 }
 
-fn fill_marked(path: &Path, fill: impl FnOnce() -> Result<()>) -> Result<()> {
-    write_file(&path.join(UNFINISHED), b"", 0o644)?;
+fn fill_marked(path: &Path, mark: &[u8], fill: impl FnOnce() -> Result<()>) -> Result<()> {
+    write_file(&path.join(UNFINISHED), mark, 0o644)?;
     sync_folder(path)?;
     for name in [COOPERATIVES, COUNCIL, RECOVERY, REPLICA_FOLDERS, LOGS] {
         DirBuilder::new().mode(0o700).create(path.join(name))?;
@@ -85,9 +109,13 @@ fn discard_unfinished(path: &Path) {
     {
         let _ = fs::remove_dir_all(path.join(name));
     }
-    let entries = fs::read_dir(path).into_iter().flatten().flatten();
-    for entry in entries.filter(|it| it.file_name().to_string_lossy().starts_with(PARTIAL)) {
-        let _ = fs::remove_file(entry.path());
+    let mark = fs::read(path.join(UNFINISHED)).unwrap_or_default();
+    for entry in fs::read_dir(path).into_iter().flatten().flatten() {
+        let name = entry.file_name();
+        let is_listed = mark.split_inclusive(|&it| it == 0).any(|it| it == listing(name.as_ref()));
+        if name != "lost+found" && (is_listed || name.to_string_lossy().starts_with(PARTIAL)) {
+            let _ = fs::remove_file(entry.path()).or_else(|_| fs::remove_dir_all(entry.path()));
+        }
     }
     for name in [MANIFEST, OPENING, AUDITOR_KEY, AGENT_KEY, BUCKET, PART, JOINED, UNFINISHED] {
         let _ = fs::remove_file(path.join(name));

@@ -11,7 +11,7 @@ use tallyport_client::{Client, Credentials};
 use tallyport_net::tcp;
 use tallyport_protocol::{CooperativeId, Network, QUORUM, REPLICAS, ShardId};
 
-use super::{AUDITOR_KEY, NetworkFolder, cooperative_key, reread_manifest};
+use super::{AUDITOR_KEY, NetworkFolder, cooperative_key, manifest_file, reread_manifest};
 use crate::durable;
 
 /// How often a program that serves looks for new amendments and new keys.
@@ -75,18 +75,15 @@ impl NetworkFolder {
         if changes(&self.network) == 0 {
             return Ok(());
         }
-        // Its addresses or its timing may have changed since this program started.
         let on_file = reread_manifest(&path, &self.on_file)?;
         let lacks_rekey = self.network.rekeys().beyond(on_file.rekeys()).next().is_some();
         if on_file.epoch() < self.network.epoch() || lacks_rekey {
-            let amended = on_file.caught_up_with(&self.network)?;
-            let save = || {
-                let permissions = fs::metadata(&path)?.permissions();
-                durable::check_replaceable(&path)?;
-                durable::replace(&path, amended.to_toml().as_bytes())?;
-                fs::set_permissions(&path, permissions)
-            };
-            save().with_context(|| format!("cannot add the amendments to {}", path.display()))?;
+            durable::check_replaceable(&path)
+                .with_context(|| format!("cannot add the amendments to {}", path.display()))?;
+            // Its addresses or its timing may have changed since this program started.
+            manifest_file::update(&self.path, |on_file| {
+                manifest_file::merged(on_file.context("it is no manifest")?, Some(self.network()))
+            })?;
         }
         Ok(())
     }
@@ -101,6 +98,18 @@ impl NetworkFolder {
         while let Some(answer) = answers.next().await {
             answer.iter().for_each(|news| _ = self.network.learn(news, &mut rand::rng()));
         }
+    }
+
+    /// Learns every amendment that a shard has executed, without a key. Returns whether a quorum of it answered.
+    /// A quorum executed the amendment too, and the two have a correct replica in common.
+    pub async fn hear_all_news_of(&self, shard: ShardId) -> bool {
+        let network = self.network.latest();
+        let asked = shard.replicas().filter_map(|it| network.replica(it));
+        let answers = FuturesUnordered::from_iter(asked.map(|it| tcp::ask_for_news(network, it)));
+        let holds = |news| self.network.learn(&news, &mut rand::rng()).is_ok();
+        let sound =
+            answers.filter_map(|it| ready(it.is_ok_and(|it| it.is_none_or(holds)).then_some(())));
+        sound.take(QUORUM).count().await == QUORUM
     }
 
     /// Takes up the amendments of a later manifest that has been put in the folder.

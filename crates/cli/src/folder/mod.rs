@@ -25,6 +25,7 @@ pub(crate) mod creation;
 mod following;
 mod genesis;
 mod lock;
+pub(crate) mod manifest_file;
 mod size;
 mod succession;
 
@@ -66,8 +67,9 @@ pub(crate) const REPLICA_FOLDERS: &str = "replicas";
 pub(crate) const CLIENT: &str = "client";
 pub(crate) const CONSOLE: &str = "console";
 pub(crate) const GATEWAYS: &str = "gateways";
-const LOGS: &str = "logs";
-const UNFINISHED: &str = "unfinished";
+pub(crate) const LOGS: &str = "logs";
+pub(crate) const RETIRED: &str = "retired";
+pub(crate) const UNFINISHED: &str = "unfinished";
 
 /// A folder that holds a network.
 #[derive(Clone, Debug)]

@@ -13,10 +13,8 @@ use std::{
 use anyhow::{Context, Result};
 use tallyport_protocol::{PublicKey, Replica, ReplicaId, SecretKey};
 
-use super::{FolderLock, NetworkFolder, REPLICA_FOLDERS, read_secret};
+use super::{FolderLock, NetworkFolder, REPLICA_FOLDERS, RETIRED, read_secret};
 use crate::durable;
-
-const RETIRED: &str = "retired";
 
 /// A successor's file with its address. A command that is run again must sign the same amendment.
 const ADDRESS: &str = "address";

@@ -6,6 +6,7 @@ use tallyport::folder::read_manifest;
 use tallyport_protocol::{Digest, Network, OldResume, ShardId};
 
 use crate::{
+    amendments::MANUAL,
     deployment::Deployment,
     harness::{ONE_SHARD, Scratch, eventually},
 };
@@ -28,9 +29,9 @@ fn a_cooperative_is_restored_with_its_tokens_and_its_records_and_without_its_cac
         server.wait().unwrap();
     }
     fs::write(scratch.path("cooperatives/tls.pem"), "the party's own").unwrap();
-    restore("late").exits(0).says("gateways/1/spend.token").says("cooperatives/tls.pem");
+    restore("late").exits(0).says("gateways/1/spend.token").says("cooperatives/gateways/1/data");
     let tokens = "gateways/1/spend.token gateways/1/read.token console/1/spend.token";
-    for file in tokens.split(' ').chain([&*sent]) {
+    for file in tokens.split(' ').chain([&*sent, "tls.pem"]) {
         scratch.shell(&format!("cmp cooperatives/{file} late/{file}")).exits(0);
     }
     assert!(scratch.path("cooperatives/gateways/1/data").exists());
@@ -117,4 +118,61 @@ fn dev_leaves_the_consoles_usual_port_to_the_network_on_the_usual_ports() {
     assert_ne!(console_port(""), 8300);
     let chosen = scratch.port() + 20;
     assert_eq!(console_port(&format!("--console-port {chosen}")), chosen);
+}
+
+#[test]
+fn a_restore_brings_back_every_file_or_names_it_and_one_that_fails_leaves_nothing() {
+    let deployment = Deployment::before("## 4. Choose");
+    let (scratch, on) =
+        (&deployment.scratch, |line: &str| deployment.on(&deployment.hosts[0], line));
+    let id = read_manifest(&scratch.path("network.toml")).unwrap().id().to_string();
+    on(&format!(
+        "cp -a $HOST backup && cd backup && mkdir -p store/{id:.16} notes/2027 && echo kept > notes/2027/data
+        mkfifo pipe && ln -s .. notes/up && ln -s nowhere dangling && echo outside > ../far && ln -s ../far link
+        cd replicas && mv 0-0 0-0.1 && ln -s 0-0.1 0-0 && cd 0-0 && cp key old-1.key && echo 1 > pid"
+    ))
+    .exits(0);
+    let left =
+        ["dangling", "notes/up", "pipe", "replicas/0-0.1/data", "replicas/0-0.1/pid", "store"];
+    let named = scratch.json("deploy restore --dir new --from backup", 0)["left"].take();
+    let named = Vec::from_iter(named.as_array().unwrap().iter().map(|it| it.as_str().unwrap()));
+    let of_others = |it: &&str| it.starts_with("backup/replicas/1-") && it.ends_with("/data");
+    assert_eq!(
+        Vec::from_iter(named.iter().copied().filter(|it| !of_others(it))),
+        left.map(|it| format!("backup/{it}"))
+    );
+    on(&format!("rm -r {} && diff -r backup new && test -L new/replicas/0-0", named.join(" ")))
+        .exits(0);
+
+    on("rm -r backup/replicas/* && mkdir empty").exits(0);
+    scratch.run("deploy restore --dir empty --from backup").exits(2).says("has no keys");
+    on("rmdir empty").exits(0);
+}
+
+#[test]
+fn what_came_after_genesis_outlives_a_restore_and_a_join() {
+    let mut deployment = Deployment::before("## Upgrading");
+    deployment.wait_until_all_vote();
+    deployment.follow(MANUAL.split_once("### A stolen key").unwrap().0);
+    let (scratch, host) = (&deployment.scratch, deployment.hosts[0].as_str());
+    scratch.shell("cp newcomer/cooperatives/4.key cooperatives/cooperatives").exits(0);
+    let kept = [
+        ("cooperatives", "cooperatives"),
+        ("newcomer", "cooperatives"),
+        ("ann", "council"),
+        (host, "replicas/0-0/key.signed"),
+    ];
+    for (party, files) in kept {
+        scratch.run(&format!("deploy restore --dir {party}.new --from {party}")).exits(0);
+        scratch.shell(&format!("diff -r {party}/{files} {party}.new/{files}")).exits(0);
+    }
+    scratch.json("transfer --dir newcomer.new --from 4:1=1.00 --to 1:7=1.00", 0);
+
+    let epoch =
+        |party: &str| read_manifest(&scratch.path(party).join("network.toml")).unwrap().epoch();
+    let behind = format!("{host}.backup");
+    assert_eq!([".", &behind, "auditor"].map(epoch), [0, 0, 2]);
+    scratch.json(&format!("deploy join --dir {behind} --network auditor/network.toml"), 0);
+    scratch.json("deploy join --dir auditor --network network.toml", 0);
+    assert_eq!([&behind, "auditor"].map(epoch), [2, 2]);
 }

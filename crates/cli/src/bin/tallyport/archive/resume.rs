@@ -121,14 +121,17 @@ impl FromStr for FreshKey {
     }
 }
 
-/// Waits until the manifest lists a replica's fresh key, if it has one. It asks the other shards for the amendment.
+/// Asks other replicas for the amendment that names a key which was made after genesis, unless the manifest has it.
+/// A fresh key waits for that. A nominee asks once, as its folder may be from before its nomination.
 pub fn await_amendment(replica: &Path) -> Result<()> {
-    let Some(fresh) = FreshKey::read(replica) else { return Ok(()) };
+    let fresh = FreshKey::read(replica);
+    let nominee = || fs::read_to_string(replica.join("key.pub")).ok()?.trim().parse().ok();
+    let Some(key) = fresh.map(|it| it.key).or_else(nominee) else { return Ok(()) };
     for attempt in 0_u64.. {
         let folder = NetworkFolder::open(&replica.join("../.."))?;
-        if folder.network().last_entry_of(&fresh.key).is_some() {
+        if folder.network().last_entry_of(&key).is_some() || (fresh.is_none() && attempt > 0) {
             break;
-        } else if attempt == 0 {
+        } else if let Some(fresh) = fresh.filter(|_| attempt == 0) {
             warn(format!("replica {} waits for the amendment that resumes its shard", fresh.seat));
         }
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

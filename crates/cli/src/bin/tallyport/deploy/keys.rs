@@ -127,10 +127,11 @@ pub fn keygen(args: &KeygenArgs) -> Result<Answer> {
 }
 
 pub fn join(args: &JoinArgs) -> Result<Answer> {
-    let network = read_manifest(&args.network)?.first().clone();
+    let amended = read_manifest(&args.network)?;
+    let network = amended.at_genesis();
     let balances = args.opening.read(Some(&network.genesis().opening))?.map(|it| it.balances);
     let Joined { holders, changes, has_unchecked_balances } =
-        party::join(&args.dir, &network, balances.as_ref(), args.accept_moves)?;
+        party::join(&args.dir, &amended, balances.as_ref(), args.accept_moves)?;
     let (plan, fingerprint) = (Plan::of(network.manifest()), fingerprint(&network));
     let (edits, retention_days) = (Change::by_hand(&network), plan.rules.retention_days);
     let survival = Survival::of(&plan.replicas, &[]);
