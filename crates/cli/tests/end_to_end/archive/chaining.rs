@@ -38,7 +38,7 @@ fn exports_that_are_chained_by_the_time_that_they_name_have_each_entry_once() {
     assert_eq!(entries(&scratch, &["first", "second"]), json!([28, 28]));
     scratch.run("archive export --from 2999-01-01 --out none").exits(3).says("whole only until");
 
-    for command in ["export --out some", "verify", "prune"] {
+    for command in ["export --out some", "verify", "prune --network-ended"] {
         let command = format!("archive {command} --shard 1");
         scratch.run(&command).exits(0).says("it lacks shard 0");
         assert_eq!(scratch.json(&command, 0)["lacking_shards"], json!([0]));
@@ -46,6 +46,9 @@ fn exports_that_are_chained_by_the_time_that_they_name_have_each_entry_once() {
     scratch.run("archive export --out some --shard 1").says("nothing left out of shard 1 until");
     scratch.run("archive export --out next --after some").exits(2).says("other shards");
     assert_eq!(scratch.json("archive verify", 0)["lacking_shards"], json!([]));
+
+    scratch.shell("rm -r tallyport-dev/replicas/0-*").exits(0);
+    scratch.run("archive verify").exits(3).says("give --shard 1");
 }
 
 #[test]

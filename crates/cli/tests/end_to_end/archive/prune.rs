@@ -1,7 +1,9 @@
 //! `tallyport archive prune` deletes what is older than the retention, and no clock makes it early.
 
+use tallyport_protocol::ShardId;
+
 use super::past::{DAY_MS, Past, days_ago};
-use crate::harness::Scratch;
+use crate::harness::{Scratch, eventually};
 
 const RETENTION_DAYS: u64 = 3_653;
 
@@ -16,7 +18,7 @@ fn pruned(times_ms: impl Iterator<Item = u64>) -> usize {
     let mut past = Past::new(&scratch);
     past.pay_at(times_ms);
     past.snapshot();
-    scratch.json("archive prune --yes", 0);
+    scratch.json("archive prune --network-ended --yes", 0);
     (0..past.blocks.len() - 1).filter(|&it| !past.segment_path(it as u64).exists()).count()
 }
 
@@ -29,14 +31,15 @@ fn only_what_is_older_than_the_retention_goes_and_the_rest_is_still_whole() {
     past.block(days_ago(0), []);
     past.snapshot();
     let kept = || Vec::from_iter((0..days).filter(|&number| past.segment_path(number).exists()));
-    let planned = scratch.json("archive prune", 0)["shards"][0]["segments"].as_u64().unwrap();
+    let planned =
+        scratch.json("archive prune --network-ended", 0)["shards"][0]["segments"].as_u64().unwrap();
     assert_eq!(kept().len() as u64, days);
     // It stays one leap of 36 days, and at most half of another, on the safe side.
     assert!((365 - 55..=365 - 36).contains(&planned), "{planned}");
 
-    scratch.run("archive prune --yes").exits(0).says("Deleted");
+    scratch.run("archive prune --network-ended --yes").exits(0).says("Deleted");
     assert_eq!(kept(), Vec::from_iter(planned..days));
-    scratch.run("archive prune --yes").exits(0).says("Kept");
+    scratch.run("archive prune --network-ended --yes").exits(0).says("Kept");
     assert_eq!(scratch.json("archive verify", 0)["shards"][0]["segments"], days - planned);
     assert_eq!(scratch.json("archive export --out kept", 0)["outcomes"], 2 * (days - planned));
     scratch.run("archive export --out all --from 2000-01-01").exits(1).says("is missing");
@@ -67,7 +70,9 @@ fn replicas_serve_all_that_was_kept_and_call_nothing_unpaid_that_was_pruned() {
     let (mut past, days) = (Past::new(&scratch), RETENTION_DAYS + 365);
     past.pay_at(every_fifth(days_ago(days), days));
     past.snapshot();
-    let kept = scratch.json("archive prune --yes", 0)["shards"][0]["keep_from"].as_u64().unwrap();
+    let kept = scratch.json("archive prune --network-ended --yes", 0)["shards"][0]["keep_from"]
+        .as_u64()
+        .unwrap();
     (0..7).for_each(|index| _ = scratch.json(&format!("archive seed 0-{index}"), 0));
     let _dev = scratch.dev("--no-gateways");
 
@@ -83,4 +88,37 @@ fn replicas_serve_all_that_was_kept_and_call_nothing_unpaid_that_was_pruned() {
     scratch.json("transfer --from 1:1=1.00 --to 2:1=1.00", 0);
     scratch.json("archive verify --live", 0);
     assert!(!past.segment_path(kept - 1).exists());
+}
+
+#[test]
+fn nothing_goes_by_a_retention_that_the_council_may_have_lengthened() {
+    let scratch = Scratch::new();
+    let mut past = Past::of(scratch.create_shards(2, |rules| rules.retention_days = 1_000), 0);
+    past.pay_within(every_fifth(days_ago(1_100), 1_100));
+    past.snapshot();
+    // A machine that is down from here on, with its own store.
+    scratch
+        .shell("mkdir down && cp -r tallyport-dev/archive tallyport-dev/network.toml down")
+        .exits(0);
+    let prune = |flags: &str| {
+        scratch.shell("rm -rf stale; mkdir stale; cp down/network.toml stale").exits(0);
+        scratch.run(&format!("archive prune --dir stale --archive down/archive --shard 0 {flags}"))
+    };
+    prune("--yes --timeout 0.1").exits(3).says("shards 0, 1");
+    scratch.shell("rm -r tallyport-dev/archive").exits(0);
+    let _dev = scratch.dev("--no-gateways");
+    prune("--timeout 60").exits(0).says("Found");
+
+    scratch.json("amend rules --retention-days 2000 --timeout 60", 0);
+    prune("--yes --timeout 60").exits(0).says("Kept");
+    ShardId(1).replicas().take(3).for_each(|id| scratch.replicas().kill(id).unwrap());
+    prune("--yes --timeout 1").exits(3).says("1 answer");
+
+    // The store has the amendment only in another shard's part.
+    let copy = "for n in down/archive/*; do mkdir -p $n/1; cp -r tallyport-dev/archive/*/0/amendments $n/1; done";
+    eventually("the amendment is archived", || {
+        scratch.shell(&format!("{copy}; ls down/archive/*/1/amendments/000001")).code == Some(0)
+    });
+    prune("--yes --network-ended").exits(0).says("Kept");
+    scratch.shell("ls down/archive/*/0/segments/000000/000/000").exits(0);
 }

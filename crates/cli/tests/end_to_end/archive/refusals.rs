@@ -84,7 +84,7 @@ fn every_command_exits_3_with_the_stores_own_words() {
 
     let (verify, export, rebuild) = ("verify", "export --out out", "rebuild --shard 0 --out out");
     let readers: [(_, &[_]); 3] = [
-        ("snapshot", &[verify, export, rebuild, "prune", "seed 0-0"]),
+        ("snapshot", &[verify, export, rebuild, "prune --network-ended", "seed 0-0"]),
         ("segments/000000/000/000", &[verify, export]),
         ("segments/000000/000/002", &[verify, rebuild]),
     ];

@@ -248,6 +248,7 @@ fn the_parties_of_a_deployment_follow_the_runbook() {
             "archive resume",
             &format!("DIR={host} HEIGHT={height}"),
         )));
+        deployment.on(host, "cp -a $HOST $HOST.prepared").exits(0);
         deployment.start(host);
     }
     let (scratch, (absent, host)) = (&deployment.scratch, &hosts[6]);
@@ -258,6 +259,16 @@ fn the_parties_of_a_deployment_follow_the_runbook() {
     scratch.json("audit --dir auditor", 0);
     eventually("the replica that kept its old key stops", || {
         tallyport_replica::is_retired(&scratch.path(&format!("{host}/replicas/{absent}")))
+    });
+
+    let (id, host) = &hosts[0];
+    deployment.stop(host);
+    deployment
+        .on(host, "rm -r $HOST; tallyport deploy restore --dir $HOST --from $HOST.prepared")
+        .exits(0);
+    deployment.start(host);
+    eventually("a replica that was backed up before the amendment runs", || {
+        deployment.scratch.path(&format!("{host}/replicas/{id}/pid")).exists()
     });
 }
 
@@ -666,4 +677,19 @@ fn replicas_that_all_lost_their_snapshots_under_load_roll_forward_to_their_last_
     load.stop();
     load.assert_nothing_is_lost();
     scratch.json("audit", 0);
+}
+
+#[test]
+fn a_store_at_a_wrong_path_does_not_pass_for_one_without_a_later_block() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([days_ago(1)]);
+    past.snapshot();
+    let rebuild = "archive rebuild --shard 0 --out rebuilt --archive tallyport-dev/archive";
+    scratch
+        .run(&format!("{rebuild} --archive tallyport-dev"))
+        .exits(2)
+        .says("tallyport-dev has nothing");
+    assert!(!scratch.path("rebuilt").exists());
+    scratch.run(rebuild).exits(0);
 }

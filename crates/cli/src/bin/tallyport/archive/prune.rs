@@ -7,10 +7,16 @@
 //! 2. The history after them **shows** that much time passing, and one [leap](LEAPS) more. Only small
 //!    steps from one date to the next count, so neither a clock that goes wrong nor one that is put
 //!    right makes anything older. A long idle spell looks the same, and does not count either.
+//!
+//! The council can lengthen the retention, and that is in force once any one shard has executed it. So every
+//! shard is asked for its amendments, before the cuts are found and again before they are made.
 
-use std::{pin::pin, time::SystemTime};
+use std::{
+    pin::pin,
+    time::{Duration, SystemTime},
+};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanCount;
 use serde::Serialize;
@@ -18,10 +24,11 @@ use serde_json::json;
 use tallyport_archive::{Archive, ArchiveError, StoreFailure};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{ShardId, catalog::Summary};
+use tokio::time::{Instant, sleep};
 
 use super::{
     date,
-    source::{self, Source},
+    source::{self, Source, named},
     walk,
 };
 use crate::{
@@ -34,11 +41,18 @@ const LEAPS: u64 = 100;
 
 const DELETIONS_AT_ONCE: usize = 16;
 
+const SHARDS_ASKED_AT_ONCE: usize = 40;
+
+const ASKING_PAUSE: Duration = Duration::from_millis(250);
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Delete. Without it, the command only says what it would delete
     #[arg(long)]
     yes: bool,
+    /// Ask no replica for amendments: the network has stopped for good, and DIR or the store has them all
+    #[arg(long, conflicts_with = "live")]
+    network_ended: bool,
     #[command(flatten)]
     source: source::Args,
 }
@@ -55,8 +69,15 @@ struct Cut {
     segments: u64,
 }
 
-pub async fn run(Args { yes, source }: Args) -> Result<Answer> {
+pub async fn run(Args { yes, network_ended, source }: Args) -> Result<Answer> {
     let source = Source::open(&source)?;
+    source.follow().await?;
+    let unheard = async || if network_ended { None } else { hear_every_shard(&source).await.err() };
+    if let Some(refusal) = unheard().await {
+        return Ok(refusal);
+    }
+    let retention_days = || source.session.network().rules().retention_days;
+    let days = retention_days();
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     let mut cuts = Vec::new();
     for archive in &source.archives {
@@ -72,12 +93,51 @@ pub async fn run(Args { yes, source }: Args) -> Result<Answer> {
             }
         }
     }
+    if yes && let Some(refusal) = unheard().await {
+        return Ok(refusal);
+    }
+    ensure!(
+        retention_days() == days,
+        "the retention has just been amended, so nothing was deleted"
+    );
     if yes {
         for (archive, cut) in source.archives.iter().zip(&cuts) {
             cut.make(archive).await?;
         }
     }
-    Ok(source.qualify(answer(&cuts, yes, source.session.network().rules().retention_days)))
+    Ok(source.qualify(answer(&cuts, yes, days)))
+}
+
+/// Learns every amendment that is in force, or says why that cannot be known.
+async fn hear_every_shard(Source { session, .. }: &Source) -> Result<(), Answer> {
+    let (network, deadline) = (session.network(), Instant::now() + session.timeout);
+    // An amendment may change who speaks for a shard, so only an answer in the latest epoch counts.
+    let mut heard_in = vec![None; network.shards().len()];
+    let mut asked_in = None;
+    loop {
+        let epoch = Some(network.epoch());
+        let is_unheard = |it: &ShardId| !network.is_halted(*it) && heard_in[it.index()] != epoch;
+        let unheard = Vec::from_iter(network.shards().filter(is_unheard));
+        if unheard.is_empty() {
+            return Ok(());
+        } else if asked_in == epoch && Instant::now() >= deadline {
+            let why = format!(
+                "too few replicas of {} answer, so the council may have lengthened the retention. Nothing was deleted",
+                named(&unheard)
+            );
+            let advice = "Try again when they run. Only for a network that has stopped for good, give --network-ended.";
+            return Err(Answer::error(Verdict::Unknown, why).paragraph(advice));
+        } else if asked_in == epoch {
+            sleep(ASKING_PAUSE).await;
+        }
+        asked_in = epoch;
+        let ask = async |shard| (shard, session.folder.hear_all_news_of(shard).await);
+        let mut answers =
+            pin!(stream::iter(unheard).map(ask).buffer_unordered(SHARDS_ASKED_AT_ONCE));
+        while let Some((shard, is_heard)) = answers.next().await {
+            heard_in[shard.index()] = epoch.filter(|_| is_heard);
+        }
+    }
 }
 
 impl Cut {

@@ -21,18 +21,19 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use futures::TryStreamExt;
 use serde_json::{Value, json};
 use tallyport::durable;
 use tallyport_archive::{Archive, ArchiveError, StoreFailure};
 use tallyport_client::{PULSE_PATIENCE, health::survey_shard};
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{Header, Network, Receipt, format};
+use tallyport_protocol::{Header, Network, Receipt, ShardId, format};
 use tallyport_replica::backup::{Findings, Rebuilt};
 
 use super::{
     date,
-    source::{Running, existing_shards, open_store},
+    source::{Running, existing_shards, named, open_store},
     walk::{self, Pruned},
 };
 use crate::{
@@ -75,10 +76,16 @@ pub async fn run(args: Args) -> Result<Answer> {
     let locations = args.archive.iter().map(|location| Some(location.as_str()));
     let locations = locations.chain(args.archive.is_empty().then_some(None));
     let stores = locations.map(|it| open_store(&session, it)).collect::<Result<Vec<_>>>()?;
-    for (store, &shard) in stores.iter().flat_map(|store| shards.iter().map(move |it| (store, it)))
-    {
-        let archive = Archive::new(store.clone(), session.folder.live_network().clone(), shard);
-        archive.follow(&mut rand::rng()).await?;
+    for (place, store) in stores.iter().enumerate() {
+        let mut absent = Vec::new();
+        for &shard in &shards {
+            let archive = Archive::new(store.clone(), session.folder.live_network().clone(), shard);
+            archive.follow(&mut rand::rng()).await?;
+            absent.extend(is_empty(&archive).await?.then_some(shard));
+        }
+        if let Some(location) = args.archive.get(place) {
+            check_location(location, &absent, &shards)?;
+        }
     }
     session.folder.save_amendments().unwrap_or_else(warn);
     let network = session.network();
@@ -172,6 +179,29 @@ pub async fn run(args: Args) -> Result<Answer> {
         return Ok(Answer::error(Verdict::Unknown, why));
     }
     publish(network, &lost, &args.out)
+}
+
+/// Whether a store has no block of the shard, sound or not.
+async fn is_empty(archive: &Archive) -> Result<bool, StoreFailure> {
+    for folder in ["backup", "segments"] {
+        if archive.store().list(&archive.name(folder)).try_next().await?.is_some() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// A mistyped location must not pass for a store without a later block. An operator may run only some of the lost shards.
+fn check_location(location: &str, absent: &[ShardId], lost: &[ShardId]) -> Result<()> {
+    let lack = format!("{location} has nothing of this network's {}", named(absent));
+    ensure!(
+        absent != lost,
+        "{lack}. Give the location that is in its operator's replica.toml, or leave it out if the store is lost"
+    );
+    if !absent.is_empty() {
+        warn(lack);
+    }
+    Ok(())
 }
 
 fn read_receipt(network: &Network, path: &PathBuf) -> Result<Receipt> {

@@ -45,6 +45,8 @@ pub struct Source {
     pub session: Session,
     /// Each shard's part of the store.
     pub archives: Vec<Archive>,
+    /// Whether the caller has named those shards.
+    pub is_chosen: bool,
     is_live: bool,
     running: OnceCell<Running>,
 }
@@ -76,7 +78,22 @@ impl Source {
         let archive =
             |shard| Archive::new(store.clone(), session.folder.live_network().clone(), shard);
         let archives = shards.into_iter().map(archive).collect();
-        Ok(Self { session, archives, is_live: args.live, running: OnceCell::new() })
+        Ok(Self {
+            session,
+            archives,
+            is_chosen: !args.shard.is_empty(),
+            is_live: args.live,
+            running: OnceCell::new(),
+        })
+    }
+
+    /// Learns the amendments that any shard's part of the store has.
+    pub async fn follow(&self) -> Result<(), StoreFailure> {
+        let (store, network) = (self.archives[0].store(), self.session.network());
+        for shard in network.shards() {
+            Archive::new(store.clone(), network.clone(), shard).follow(&mut rand::rng()).await?;
+        }
+        Ok(())
     }
 
     /// The shard's latest state, and what the backup holds.
@@ -150,7 +167,8 @@ impl Source {
     }
 }
 
-fn named(shards: &[ShardId]) -> String {
+/// `shard 1`, or `shards 0, 2`.
+pub fn named(shards: &[ShardId]) -> String {
     let numbers = Vec::from_iter(shards.iter().map(ShardId::to_string)).join(", ");
     format!("{} {numbers}", if shards.len() == 1 { "shard" } else { "shards" })
 }

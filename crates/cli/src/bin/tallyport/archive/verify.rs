@@ -202,6 +202,15 @@ fn answer(source: &Source, reports: &[Report]) -> Answer {
             let why = source.without_anchor(ShardId(report.shard));
             (Verdict::Unknown, "Unknown", format!("Nothing proves the archive whole: {why}"))
         }
+        None if !source.is_chosen && !source.lacking().is_empty() => {
+            let flags =
+                String::from_iter(reports.iter().map(|it| format!(" --shard {}", it.shard)));
+            let text = format!(
+                "Every proof{} holds, and no other shard was read. To ask about no more, give{flags}",
+                source.of_which()
+            );
+            (Verdict::Unknown, "Unknown", text)
+        }
         None => {
             let text = format!("Every proof holds, and nothing is left out{}", source.of_which());
             (Verdict::Success, "Whole", text)
