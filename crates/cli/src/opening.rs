@@ -3,21 +3,22 @@
 //! A network's folder keeps them in [one plain form](OpeningBalances::to_csv), so a replica needs
 //! neither this reader nor its flags.
 
-use std::path::Path;
+use std::{path::Path, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use tallyport_protocol::{Opening, OpeningBalances};
+use tallyport_protocol::{Network, Opening, OpeningBalances};
 
 use crate::spreadsheet::{self, Checked, Fault, Flags, Layout, Reading};
 
 const MAX_BYTES: u64 = 4 << 30;
 
-/// The column that marks an export's closing balances. It has the start of their network's id.
+/// The column that marks an export's closing balances. It has their [`origin`].
 pub const ORIGIN: &str = "tallyport_network";
 
-const ALL_OPEN: &str = "Every account of a new network is open. Remove the lines of closed accounts, \
-                        and then that column only. Once the network runs, and before anyone can pay, \
-                        freeze the frozen ones with `tallyport account freeze`.";
+const ALL_OPEN: &str = "Every account of a new network is open, with nothing held and nobody suspended. Remove the lines \
+                        of closed accounts, give what is held to whoever is to have it, and then remove that column \
+                        only. Once the network runs, and before anyone can pay, repeat each `tallyport account \
+                        freeze` and `tallyport amend suspend`.";
 
 const LAYOUT: Layout = Layout {
     rows: "accounts",
@@ -43,12 +44,20 @@ const LAYOUT: Layout = Layout {
     ],
 };
 
+/// The start of a network's id, and a time after that of every id which one of its shards had decided by `decided_ms`.
+pub fn origin(network: &Network, decided_ms: u64) -> String {
+    let closed_ms = decided_ms + u64::from(network.rules().id_lead_ms) + 1;
+    format!("{:.8}/{closed_ms}", network.id().to_string())
+}
+
 /// What a file has.
 pub struct Books {
     /// Each account's balance.
     pub balances: OpeningBalances,
     /// Whether any line is [marked](ORIGIN) as another network's closing balance.
     pub are_closing: bool,
+    /// A time after that of every id which that network decided, as far as the file shows.
+    pub closed_ms: Option<u64>,
     /// What the file's owner should know, though it is no fault.
     pub warnings: Vec<String>,
 }
@@ -57,13 +66,26 @@ pub struct Books {
 /// of it is in doubt.
 pub fn read(path: &Path, flags: &Flags, known: Option<&Opening>) -> Result<Books> {
     let read = || parse(&spreadsheet::load(path, MAX_BYTES)?, flags, known);
-    read().with_context(|| format!("cannot use {}", path.display()))
+    let mut books = read().with_context(|| format!("cannot use {}", path.display()))?;
+    if books.are_closing && books.closed_ms.is_none() && known.is_none() {
+        let saved = path.metadata().and_then(|it| it.modified()).ok();
+        books.closed_ms =
+            saved.and_then(|it| Some(it.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64));
+        books.warnings.push(
+            "it does not say when its network last paid, so only this machine's clock and the file's date \
+             keep an old key from paying again. Export it again with this version"
+                .to_owned(),
+        );
+    }
+    Ok(books)
 }
 
 pub(crate) fn parse(bytes: &[u8], flags: &Flags, known: Option<&Opening>) -> Result<Books> {
-    let (mut rows, mut are_closing) = (Vec::new(), false);
+    let (mut rows, mut are_closing, mut closed_ms) = (Vec::new(), false, None);
     let mut reading = Reading::new(bytes, &LAYOUT, flags, |row| {
         are_closing |= !row.text(ORIGIN).is_empty();
+        let time = row.text(ORIGIN).split_once('/').and_then(|(_, it)| it.parse::<u64>().ok());
+        closed_ms = closed_ms.max(time.filter(|&it| it < 1 << 48));
         let (line, balance) = (row.number, row.amount.unwrap_or_default());
         rows.extend(row.account("account").map(|account| (account, line, balance)));
     })?;
@@ -82,5 +104,5 @@ pub(crate) fn parse(bytes: &[u8], flags: &Flags, known: Option<&Opening>) -> Res
         reading.confirm();
     }
     let warnings = reading.finish()?;
-    Ok(Books { balances: balances?, are_closing, warnings })
+    Ok(Books { balances: balances?, are_closing, closed_ms, warnings })
 }

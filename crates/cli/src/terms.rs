@@ -26,6 +26,8 @@ pub struct Terms {
     pub listed: usize,
     /// Whether that file is known to have another network's closing balances.
     pub successor: bool,
+    /// A time after that of every id which that network decided, if it is known.
+    pub closed_ms: Option<u64>,
 }
 
 /// How many accounts each of so many cooperatives opens with. Imported ones are counted only if they are given.
@@ -45,9 +47,11 @@ pub(crate) fn accounts_by_cooperative(
 }
 
 impl Terms {
-    /// The opening of a network that is made now. Money that is made up has no past, and so no such date.
+    /// The opening of a network that is made now, however slow this clock is. Money that is made up has no past, and so no such date.
     pub fn opened_ms(&self) -> Option<u64> {
-        matches!(self.opening, Opening::Imported { .. }).then(tallyport_client::unix_ms)
+        matches!(self.opening, Opening::Imported { .. })
+            .then(tallyport_client::unix_ms)
+            .max(self.closed_ms)
     }
 
     /// Every account starts alike.
@@ -122,6 +126,7 @@ impl Terms {
             csv: None,
             listed: 0,
             successor: false,
+            closed_ms: None,
         })
     }
 }

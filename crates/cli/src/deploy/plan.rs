@@ -134,7 +134,7 @@ impl Plan {
         // Until that time the network would take no request.
         ensure!(
             self.opened_ms <= Some(unix_ms() + MAX_LIFETIME_MS),
-            "its opened_ms is still to come, so this machine's clock or the planner's is wrong"
+            "its opened_ms is still to come, so this machine's clock is wrong, or the planner's or the earlier network's was"
         );
         let are_stated = |it: &PlannedCharter| it.limits.len() == self.cooperatives.len();
         ensure!(

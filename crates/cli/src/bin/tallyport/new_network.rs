@@ -39,6 +39,7 @@ impl NewNetwork {
             None => Terms::generate(&self.size)?,
         };
         terms.currency.clone_from(&self.currency);
+        terms.closed_ms = books.as_ref().and_then(|it| it.closed_ms);
         terms.successor = self.successor || books.is_some_and(|it| it.are_closing);
         Ok(self.retention_days.into_iter().fold(terms, Terms::with_retention))
     }

@@ -10,7 +10,7 @@ use super::{
     export::query,
     past::{Past, days_ago, transfer},
 };
-use crate::harness::{OPENING, Scratch, TWO_SHARDS, eventually};
+use crate::harness::{ONE_SHARD, OPENING, Ran, Scratch, TWO_SHARDS, eventually};
 
 #[test]
 fn every_account_is_there_with_its_status_and_only_one_moments_figures_can_open_a_network() {
@@ -34,7 +34,7 @@ fn every_account_is_there_with_its_status_and_only_one_moments_figures_can_open_
     assert_eq!(query(&scratch, "out", sql), changed);
     let csv = fs::read_to_string(scratch.path("out/closing.csv")).unwrap();
     assert_eq!(csv.lines().count() as u64, 1 + total / OPENING);
-    let frozen = format!("\n3:5,1000000,frozen,{:.8}\n", folder.network().id().to_string());
+    let frozen = format!("\n3:5,1000000,frozen,{:.8}/", folder.network().id().to_string());
     assert!(csv.starts_with("account,balance,status,tallyport_network\n") && csv.contains(&frozen));
 
     let has = |name: &str| scratch.path(&format!("out/{name}")).exists();
@@ -105,4 +105,43 @@ fn a_network_that_has_come_to_rest_is_carried_into_a_new_one() {
     assert!(is_successor(without_status) && is_successor(saved_again));
     // Any bank's books may have these columns.
     assert!(!is_successor("cut -d, -f1-3"));
+}
+
+const PLAN: &str = "deploy plan --machines machines.csv --opening-csv out/closing.csv";
+const MACHINES: &str = "(echo host,site; seq 7 | sed 's/.*/m&,s&/') > machines.csv";
+
+#[test]
+fn a_successor_opens_after_every_id_that_was_decided_whatever_the_planners_clock() {
+    let scratch = Scratch::new();
+    let (mut past, latest_ms) = (Past::new(&scratch), days_ago(1));
+    // Block time then steps back.
+    past.pay_at([latest_ms, days_ago(2)]);
+    past.snapshot();
+    scratch.json("archive export --balances-only --out out", 0);
+    scratch.shell(MACHINES).exits(0);
+    let plan = || Ran::of(scratch.command_with_clock(PLAN, "-3d")).exits(0);
+    let opened_ms = || Plan::read(&scratch.path("plan.toml")).unwrap().opened_ms.unwrap();
+    plan();
+    assert!(opened_ms() > latest_ms + 20_000 && opened_ms() < days_ago(0) - 60_000);
+
+    // As release 0.2.0 wrote it.
+    scratch.shell("sed -i 's|/.*||' out/closing.csv").exits(0);
+    plan().says("does not say when its network last paid");
+    assert!(Plan::read(&scratch.path("plan.toml")).unwrap().successor);
+}
+
+#[test]
+fn no_network_opens_with_a_suspension_or_a_reservation_that_nobody_has_seen_to() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    scratch.json("reservation make --from 2:7 --to 3:9 --amount 1.00 --seconds 86400", 0);
+    scratch.json("amend suspend 1", 0);
+    let closing = scratch.json("archive export --balances-only --live --out out", 0);
+    scratch.shell(MACHINES).exits(0);
+    scratch.run(PLAN).exits(2).says("suspended");
+    assert_eq!(closing["closing"]["suspended"], json!([1]));
+    scratch.shell("sed -i s/suspended/open/ out/closing.csv").exits(0);
+    scratch.run(PLAN).exits(2).says("held");
+    scratch.shell("sed -i /^2:7,/s/held/open/ out/closing.csv").exits(0);
+    scratch.run(PLAN).exits(0);
 }

@@ -5,17 +5,22 @@
 //! even where the sum happens to be right. So only then is there a file that opens a new network.
 //!
 //! A balance includes what is held. In such a moment, what a hold is for has applied nowhere.
+//!
+//! A new network has nothing but balances. Whatever else restricts an account is in that file's `status`, so the file
+//! is refused until somebody has seen to it.
 
 use std::{
-    collections::BTreeMap,
-    fs::File,
+    collections::{BTreeMap, BTreeSet},
     io::{BufWriter, Write},
     path::Path,
 };
 
 use anyhow::Result;
 use serde_json::json;
-use tallyport::{durable::Draft, opening::ORIGIN};
+use tallyport::{
+    durable::Draft,
+    opening::{ORIGIN, origin},
+};
 use tallyport_ledger::{
     Ledger,
     audit::{Position, money, reconcile},
@@ -24,6 +29,7 @@ use tallyport_protocol::{AccountStatus, CooperativeId, Network, ShardId, StreamH
 
 use super::{
     date,
+    destination::Destination,
     table::{
         Cell,
         Kind::{self, Number, Text, Time},
@@ -52,13 +58,13 @@ const BALANCES: [(&str, Kind); 10] = [
 
 pub struct Closing {
     only: Option<CooperativeId>,
-    origin: String,
     table: Table<{ BALANCES.len() }>,
     csv: BufWriter<Draft>,
     states: BTreeMap<ShardId, State>,
     /// The sum of the balances that are written.
     total: i128,
     not_open: usize,
+    suspended: BTreeSet<CooperativeId>,
 }
 
 /// What is kept of a shard's state.
@@ -69,17 +75,28 @@ struct State {
 }
 
 impl Closing {
-    pub fn create(folder: &Path, network: &Network, only: Option<CooperativeId>) -> Result<Self> {
+    pub fn create(folder: &Path, only: Option<CooperativeId>) -> Result<Self> {
         let table = Table::create(folder, "balances", BALANCES)?;
         let mut csv = BufWriter::new(Draft::new(folder)?);
         writeln!(csv, "account,balance,status,{ORIGIN}")?;
-        let origin = format!("{:.8}", network.id().to_string());
-        Ok(Self { only, origin, table, csv, states: BTreeMap::new(), total: 0, not_open: 0 })
+        Ok(Self {
+            only,
+            table,
+            csv,
+            states: BTreeMap::new(),
+            total: 0,
+            not_open: 0,
+            suspended: BTreeSet::new(),
+        })
     }
 
     pub fn add(&mut self, ledger: &Ledger) -> Result<()> {
         let (header, only) = (ledger.header(), self.only);
-        let accounts = ledger.accounts();
+        let (accounts, network) = (ledger.accounts(), ledger.settled().next_network());
+        // Block time may have stepped back, so the last block's says too little.
+        let decided_ms =
+            ledger.catalog().summaries().map(|it| it.dates.latest_ms).max().unwrap_or(0);
+        let origin = origin(network, decided_ms);
         for (id, account) in accounts.filter(|(id, _)| only.is_none_or(|it| it == id.cooperative)) {
             let (balance, status) = (account.balance.0, name(account.status));
             self.table.push([
@@ -94,7 +111,14 @@ impl Closing {
                 Cell::number(header.height),
                 Cell::number(header.time_ms),
             ])?;
-            writeln!(self.csv, "{id},{balance},{status},{}", self.origin)?;
+            let is_suspended = network.is_suspended(id.cooperative);
+            let restriction = match account.status {
+                AccountStatus::Open if is_suspended => "suspended",
+                AccountStatus::Open if account.held.0 > 0 => "held",
+                _ => status,
+            };
+            writeln!(self.csv, "{id},{balance},{restriction},{origin}")?;
+            self.suspended.extend(is_suspended.then_some(id.cooperative));
             self.total += i128::from(balance);
             self.not_open += usize::from(account.status != AccountStatus::Open);
         }
@@ -103,24 +127,18 @@ impl Closing {
         Ok(())
     }
 
-    /// Whether it will write the very [`CSV`] that the folder has.
-    pub fn repeats(&mut self, folder: &Path, network: &Network) -> Result<bool> {
-        let earlier = File::open(folder.join(CSV)).ok();
-        let Some(earlier) = earlier.filter(|_| self.is_all(network) && self.is_one_moment()) else {
-            return Ok(false);
-        };
-        self.csv.flush()?;
-        let digest = |file| blake3::Hasher::new().update_reader(file).map(|it| it.finalize());
-        Ok(digest(earlier)? == digest(File::open(self.csv.get_ref().path())?)?)
-    }
-
-    /// Gives the files their names, and adds to an answer what they are good for.
-    pub fn finish(self, folder: &Path, network: &Network, answer: Answer) -> Result<Answer> {
+    /// Hands the files over, and adds to an answer what they are good for.
+    pub fn finish(
+        self,
+        out: &mut Destination,
+        network: &Network,
+        answer: Answer,
+    ) -> Result<Answer> {
         let (is_all, is_one_moment) = (self.is_all(network), self.is_one_moment());
-        let Self { table, csv, states, total, not_open, .. } = self;
+        let Self { table, csv, states, total, not_open, suspended, .. } = self;
         let positions = Vec::from_iter(states.values().map(|it| it.position.clone()));
         let totals = is_all.then(|| reconcile(network, &positions)).transpose()?;
-        let (_, rows) = table.finish()?;
+        let (_, rows) = table.finish(out)?;
         let times = || states.values().map(|it| it.time_ms);
         let (first, last) = (times().min().unwrap_or(0), times().max().unwrap_or(0));
         let when =
@@ -144,22 +162,27 @@ impl Closing {
                 money(totals.in_flight)
             ),
             Some(totals) => {
-                csv.into_inner()?.replace(&folder.join(CSV))?;
+                out.add(CSV.to_owned(), csv.into_inner()?)?;
                 format!(
                     "{CSV} has them for --opening-csv: all of the network's money, with nothing in \
-                     flight. Of that, {} is held for reservations or undecided transfers. Frozen or closed: {}.",
+                     flight. Of that, {} is held for reservations or undecided transfers. Frozen or closed: {}. \
+                     Suspended: {}.",
                     money(totals.held),
-                    count(not_open, "account")
+                    count(not_open, "account"),
+                    count(suspended.len(), "cooperative")
                 )
             }
         };
+        if is_written && network.epoch() > 0 {
+            text += "\nA new network has its own plan's limits, rules and currency, and none of this one's amendments.";
+        }
         let states = states.iter().map(|(shard, State { time_ms, position, .. })| {
             json!({ "shard": shard, "height": position.height, "time_ms": time_ms })
         });
         let json = json!({
-            "accounts": rows, "not_open": not_open, "total": total, "one_moment": is_one_moment,
+            "accounts": rows, "not_open": not_open, "suspended": suspended, "total": total, "one_moment": is_one_moment,
             "in_flight": totals.map(|it| it.in_flight), "states": Vec::from_iter(states),
-            "file": is_written.then(|| folder.join(CSV).to_string_lossy().into_owned()),
+            "file": is_written.then(|| out.folder.join(CSV).to_string_lossy().into_owned()),
         });
         Ok(answer.paragraph(text).field("closing", json))
     }

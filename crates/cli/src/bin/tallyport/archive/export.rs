@@ -5,12 +5,7 @@
 //! Every shard's state is read before any row, since the period ends where the slowest shard's
 //! history does. Those states also give the [closing balances](super::closing).
 
-use std::{
-    fs,
-    future::ready,
-    path::{Path, PathBuf},
-    pin::pin,
-};
+use std::{future::ready, path::PathBuf, pin::pin};
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
@@ -22,34 +17,22 @@ use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     CooperativeId, ShardId,
     catalog::{Catalog, Summary},
-    format::{self, FORMAT},
+    format::FORMAT,
 };
 
 use super::{
-    closing::{self, Closing},
+    closing::Closing,
     date,
-    extent::{self, Extent},
+    destination::Destination,
+    extent::Extent,
     rows::Tables,
     source::{self, Source},
-    table,
     walk::{self, Pruned},
 };
 use crate::{
-    answer::{Answer, Verdict, keyword, note},
+    answer::{Answer, Verdict, keyword},
     layout::{quoted, table},
-    output::{self, Kind},
 };
-
-/// All that an export may write. The extent comes first, so that it never stands beside another export's tables.
-const FILES: [&str; 7] = [
-    extent::FILE,
-    "entries.parquet",
-    "outcomes.parquet",
-    "legs.parquet",
-    "frames.parquet",
-    closing::TABLE,
-    closing::CSV,
-];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -104,14 +87,11 @@ pub async fn run(args: Args) -> Result<Answer> {
             "{dir} has no replica of shard {home}: give --archive"
         );
     }
-    fs::create_dir_all(&args.out)
-        .with_context(|| format!("cannot create {}", args.out.display()))?;
-    FILES.iter().try_for_each(|&name| kind_of(name).check(&args.out.join(name)))?;
-    check_formats(&args.out)?;
+    let out = Destination::open(&args.out)?;
     let answer = if args.balances_only {
-        balances(&source, &args.out, only).await?
+        balances(&source, out, only).await?
     } else {
-        period(&source, &args, only).await?
+        period(&source, &args, out, only).await?
     };
     Ok(answer
         .map_or_else(|refusal| refusal, |it| if only.is_some() { it } else { source.qualify(it) }))
@@ -120,28 +100,38 @@ pub async fn run(args: Args) -> Result<Answer> {
 /// What was exported, or else why no file was written.
 type Exported = Result<Answer, Answer>;
 
-async fn balances(source: &Source, out: &Path, only: Option<CooperativeId>) -> Result<Exported> {
+async fn balances(
+    source: &Source,
+    mut files: Destination<'_>,
+    only: Option<CooperativeId>,
+) -> Result<Exported> {
+    let out = files.folder;
     ensure!(
         !out.join("entries.parquet").exists(),
         "{} has an export of entries: give --balances-only a folder of its own",
         out.display()
     );
     let network = source.session.network();
-    let mut closing = Closing::create(out, network, only)?;
+    let mut closing = Closing::create(out, only)?;
     for archive in &source.archives {
         let Some(ledger) = source.state(archive).await?.0 else {
             return Ok(unknown(source.without_anchor(archive.shard())));
         };
         closing.add(&ledger)?;
     }
-    clear(out, true, closing.repeats(out, network)?)?;
     let headline = format!("{}  to {}.", keyword(Verdict::Success, "Exported"), out.display());
     let shards = Vec::from_iter(source.archives.iter().map(Archive::shard));
     let answer = Answer::new(Verdict::Success, headline, json!({ "shards": shards }));
-    closing.finish(out, network, answer).map(Ok)
+    let answer = closing.finish(&mut files, network, answer)?;
+    files.publish(None).map(|()| Ok(answer))
 }
 
-async fn period(source: &Source, args: &Args, only: Option<CooperativeId>) -> Result<Exported> {
+async fn period(
+    source: &Source,
+    args: &Args,
+    mut files: Destination<'_>,
+    only: Option<CooperativeId>,
+) -> Result<Exported> {
     let (network, out) = (source.session.network(), &args.out);
     let earlier = args.after.as_deref().map(Extent::read).transpose()?;
     let mut extent = Extent {
@@ -152,6 +142,8 @@ async fn period(source: &Source, args: &Args, only: Option<CooperativeId>) -> Re
         whole_from_ms: 0,
         until_ms: args.until.unwrap_or(u64::MAX),
         open_segments: source.archives.iter().map(|archive| (archive.shard(), 0)).collect(),
+        resumes: 0,
+        tables: Default::default(),
     };
     if let Some((folder, earlier)) = args.after.as_ref().zip(earlier.as_ref()) {
         ensure!(
@@ -162,8 +154,7 @@ async fn period(source: &Source, args: &Args, only: Option<CooperativeId>) -> Re
         extent.check_same(earlier)?;
     }
     let start_ms = args.from.or(earlier.as_ref().map(|it| it.until_ms));
-    let mut closing =
-        args.until.is_none().then(|| Closing::create(out, network, only)).transpose()?;
+    let mut closing = args.until.is_none().then(|| Closing::create(out, only)).transpose()?;
     let (mut whole_from_ms, mut catalogs) = (start_ms.unwrap_or(0), Vec::new());
     for archive in &source.archives {
         let shard = archive.shard();
@@ -210,10 +201,8 @@ async fn period(source: &Source, args: &Args, only: Option<CooperativeId>) -> Re
     }
     bar.finish_and_clear();
     extent.whole_from_ms = whole_from_ms;
-    let is_repeat = closing.as_mut().map_or(Ok(false), |it| it.repeats(out, network))?;
-    clear(out, Extent::read(out).is_ok_and(|there| extent.covers(&there)), is_repeat)?;
-    let files = tables.finish()?;
-    extent.write(out)?;
+    extent.resumes = network.bylaws().resumes.len();
+    let counts = tables.finish(&mut files)?;
 
     let shards = Vec::from_iter(source.archives.iter().map(Archive::shard));
     let json = json!({ "shards": shards, "whole_from_ms": whole_from_ms, "whole_until_ms": extent.until_ms });
@@ -226,51 +215,16 @@ async fn period(source: &Source, args: &Args, only: Option<CooperativeId>) -> Re
         out.display(),
         date(extent.until_ms)
     );
-    let rows = files.map(|(name, rows)| [format!("{name}.parquet"), HumanCount(rows).to_string()]);
+    let rows = counts.map(|(name, rows)| [format!("{name}.parquet"), HumanCount(rows).to_string()]);
     let answer = Answer::new(Verdict::Success, headline, json)
         .paragraph(table("lr", &rows))
         .paragraph(format!("To go on from there, give the next export --after {}.", quoted(out)));
-    let answer = files.into_iter().fold(answer, |answer, (name, rows)| answer.field(name, rows));
-    Ok(Ok(match closing {
-        Some(closing) => closing.finish(out, network, answer)?,
+    let answer = counts.into_iter().fold(answer, |answer, (name, rows)| answer.field(name, rows));
+    let answer = match closing {
+        Some(closing) => closing.finish(&mut files, network, answer)?,
         None => answer,
-    }))
-}
-
-/// Refuses a folder with an export of a later format, or with balances that no export wrote.
-fn check_formats(out: &Path) -> Result<()> {
-    if out.join(extent::FILE).exists() {
-        Extent::read(out)?;
-    }
-    let path = out.join(closing::TABLE);
-    let found = if path.exists() { table::format_of(&path) } else { Some(FORMAT) };
-    let check = || {
-        anyhow::Ok(format::check(found.context("it holds something else, which would be lost")?)?)
     };
-    check().with_context(|| format!("cannot write an export to {}", path.display()))
-}
-
-fn kind_of(name: &str) -> Kind {
-    if name == closing::CSV { Kind::Balances } else { Kind::Export }
-}
-
-/// Takes an earlier export out of the way. Unless this one has all of its rows it is kept, since the archive
-/// may have been pruned of them, or be another network's. A network may have opened from its closing balances,
-/// so those are kept too, unless this one's are a repeat of them.
-fn clear(out: &Path, is_covered: bool, is_repeat: bool) -> Result<()> {
-    for name in FILES.into_iter().filter(|&name| !(is_repeat && name == closing::CSV)) {
-        let path = out.join(name);
-        let Ok(earlier) = output::read(&path) else { continue };
-        let failure = || format!("cannot clear away {}", path.display());
-        if is_covered && name != closing::CSV {
-            fs::remove_file(&path).with_context(failure)?;
-        } else if let Some(aside) =
-            kind_of(name).set_aside(&path, &earlier).with_context(failure)?
-        {
-            note(format!("The earlier {name} is now {}.", aside.display()));
-        }
-    }
-    Ok(())
+    files.publish(Some(extent)).map(|()| Ok(answer))
 }
 
 fn unknown(why: impl std::fmt::Display) -> Exported {

@@ -7,7 +7,6 @@ use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tallyport::durable;
 use tallyport_protocol::{CooperativeId, Digest, ShardId, format};
 
 pub const FILE: &str = "export.json";
@@ -26,6 +25,12 @@ pub struct Extent {
     pub until_ms: u64,
     /// Each shard's first segment that had not ended.
     pub open_segments: BTreeMap<ShardId, u64>,
+    /// How often the network's shards had been resumed. A resume may undo rows that were exported.
+    #[serde(default)]
+    pub resumes: usize,
+    /// The BLAKE3 hash of each of its tables of history. Nothing here is known of any other file.
+    #[serde(default)]
+    pub tables: BTreeMap<String, Digest>,
 }
 
 impl Extent {
@@ -37,10 +42,6 @@ impl Extent {
             anyhow::Ok(serde_json::from_value(json)?)
         };
         read().with_context(|| format!("cannot read {}", path.display()))
-    }
-
-    pub fn write(&self, folder: &Path) -> Result<()> {
-        Ok(durable::replace(&folder.join(FILE), &serde_json::to_vec(self)?)?)
     }
 
     /// Whether it has a block with this time, of a segment below `end`.
@@ -61,8 +62,11 @@ impl Extent {
 
     /// Whether its tables have all that another's have.
     pub fn covers(&self, earlier: &Self) -> bool {
+        // One that followed another may have rows that are dated before its own period.
         self.check_same(earlier).is_ok()
-            && self.whole_from_ms <= earlier.whole_from_ms
+            && self.resumes == earlier.resumes
+            && (self.whole_from_ms <= earlier.from_ms
+                || (self.from_ms, self.whole_from_ms) == (earlier.from_ms, earlier.whole_from_ms))
             && self.reaches(earlier)
     }
 

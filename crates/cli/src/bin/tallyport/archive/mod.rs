@@ -1,6 +1,7 @@
 //! `tallyport archive`: what an operator or an auditor does with an object store.
 
 mod closing;
+mod destination;
 mod export;
 mod extent;
 pub mod holding;

@@ -8,6 +8,7 @@ use tallyport_protocol::{
     Network, Outcome, RequestKey, Side, SignedRequest, encode,
 };
 
+use super::destination::Destination;
 use super::table::{
     Cell,
     Kind::{self, Number, Text, Time},
@@ -159,12 +160,12 @@ impl Tables {
     }
 
     /// Returns each table's name and its number of rows.
-    pub fn finish(self) -> Result<[(&'static str, u64); 4]> {
+    pub fn finish(self, out: &mut Destination) -> Result<[(&'static str, u64); 4]> {
         Ok([
-            self.entries.finish()?,
-            self.outcomes.finish()?,
-            self.legs.finish()?,
-            self.frames.finish()?,
+            self.entries.finish(out)?,
+            self.outcomes.finish(out)?,
+            self.legs.finish(out)?,
+            self.frames.finish(out)?,
         ])
     }
 

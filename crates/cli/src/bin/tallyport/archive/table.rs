@@ -1,10 +1,6 @@
 //! A Parquet file that is written a row at a time, and appears whole or not at all.
 
-use std::{
-    fs::File,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{fs::File, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, bail};
 use parquet::{
@@ -21,18 +17,22 @@ use parquet::{
 use tallyport::durable::Draft;
 use tallyport_protocol::format::FORMAT;
 
+use super::destination::Destination;
+
 /// The rows that are held in memory, and then written as one row group.
 const GROUP_ROWS: usize = 65_536;
 
 /// The key of a file's format in its metadata.
 const FORMAT_KEY: &str = "tallyport_format";
 
-/// The format that a file names, if it is such a table.
+/// The format that a file names, if it is such a table. One of format 1 names only itself.
 pub fn format_of(path: &Path) -> Option<u32> {
     let metadata = ParquetMetaDataReader::new().parse_and_finish(&File::open(path).ok()?).ok()?;
-    let named =
-        metadata.file_metadata().key_value_metadata()?.iter().find(|it| it.key == FORMAT_KEY);
-    named?.value.as_ref()?.parse().ok()
+    let file = metadata.file_metadata();
+    match file.key_value_metadata().into_iter().flatten().find(|it| it.key == FORMAT_KEY) {
+        Some(named) => named.value.as_ref()?.parse().ok(),
+        None => (path.file_stem()? == file.schema().name()).then_some(1),
+    }
 }
 
 /// What a column holds.
@@ -74,7 +74,6 @@ struct Column {
 
 pub struct Table<const COLUMNS: usize> {
     name: &'static str,
-    path: PathBuf,
     writer: SerializedFileWriter<Draft>,
     columns: [Column; COLUMNS],
     rows: usize,
@@ -100,7 +99,6 @@ impl<const COLUMNS: usize> Table<COLUMNS> {
             Draft::new(folder).with_context(|| format!("cannot write in {}", folder.display()))?;
         Ok(Self {
             name,
-            path: folder.join(format!("{name}.parquet")),
             writer: SerializedFileWriter::new(file, schema.into(), Arc::new(properties.build()))?,
             columns: columns.map(|_| Column::default()),
             rows: 0,
@@ -120,13 +118,13 @@ impl<const COLUMNS: usize> Table<COLUMNS> {
         if self.rows.is_multiple_of(GROUP_ROWS) { self.write_group() } else { Ok(()) }
     }
 
-    /// Gives the file its name, and returns the table's name and its number of rows.
-    pub fn finish(mut self) -> Result<(&'static str, u64)> {
+    /// Hands the file over, and returns the table's name and its number of rows.
+    pub fn finish(mut self, out: &mut Destination) -> Result<(&'static str, u64)> {
         if !self.rows.is_multiple_of(GROUP_ROWS) {
             self.write_group()?;
         }
         self.writer.append_key_value_metadata(KeyValue::new(FORMAT_KEY.into(), FORMAT.to_string()));
-        self.writer.into_inner()?.replace(&self.path)?;
+        out.add(format!("{}.parquet", self.name), self.writer.into_inner()?)?;
         Ok((self.name, self.rows as u64))
     }
 
