@@ -42,9 +42,20 @@ These were weighed by argument. Only the chosen ones were built.
 
 The random tests of `payroll/tests/random.rs` pass their 1,000 seeds each. Their copies now share a name, and their machines have every key where two employers share one. A new one gives each file other payers.
 `a_payroll_has_the_ids_and_the_plan_that_it_always_had` pins the ids, and `format_1::` finishes 0.1.0's payrolls under their files' names.
+By hand, 0.2.0's command paid in both modes under a file's name, `--name` and `--key`, had a line declined, and ran 3,000 lines at the same time as the new one. Nothing was paid again, with or without the record.
 
 ## What it costs
 
 - A command without a name exits 2, and so does a sorted file without `--correction`.
 - A folder with many keys reads each of those feeds, and makes a claim a minute at each. It pays nothing while one of their shards is halted. `--as` gives that up.
 - Two employers with a payee in common need a name each.
+
+One run each, on two shards and four busy cores. The new command was a test build.
+
+| Keys in the folder | 2 lines, 0.2.0 | Now | 3,000 lines, 0.2.0 | Now |
+|---|---|---|---|---|
+| 40 | 1.8 s | 1.7 s | 3.5 s | 3.0 s |
+| 400 | 1.4 s | 3.1 s | 2.5 s | 2.3 s |
+| 5,000 | 1.2 s | 8.4 s | 6.6 s | 31.9 s |
+
+A correction at first looked for declines at every one of those cooperatives too. That took 6.8 s with 400 keys, and timed out with 5,000. It now looks only at its payers', since no other decline could stand against it.

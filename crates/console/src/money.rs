@@ -106,7 +106,12 @@ pub async fn follow(
             Refusal(StatusCode::NOT_FOUND, why.into())
         })?;
     }
-    Ok(Json(path::trace(&console.client, key).await?))
+    let found = console.client.lookup(key).await?;
+    if found.request().is_placeholder() {
+        let why = "this is a payroll's key, or another cooperative's id: follow a transfer's name";
+        return Err(Refusal(StatusCode::NOT_FOUND, why.into()));
+    }
+    Ok(Json(path::trace(&console.client, found).await?))
 }
 
 fn legs(typed: &[(String, String)]) -> Result<Vec<Leg>, Refusal> {

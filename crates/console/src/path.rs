@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
 use serde::Serialize;
-use tallyport_client::{Client, Error};
+use tallyport_client::{Client, Decided, Error};
 use tallyport_protocol::{
     AccountId, Block, CooperativeId, Decision, Digest, Header, Leg, Message, Network, Outcome,
     Reason, Receipt, Refusal, Request, RequestId, RequestKey, ShardId, ShardProof, SignedRequest,
@@ -113,8 +113,8 @@ struct Walk<'a> {
     ticket: Option<Ticket>,
 }
 
-pub async fn trace(client: &Client, key: RequestKey) -> Result<Path, Error> {
-    let (found, network) = (client.lookup(key).await?, client.network());
+pub async fn trace(client: &Client, found: Decided) -> Result<Path, Error> {
+    let (key, network) = (found.request().key, client.network());
     let home = network.shard_of(key.submitter).ok_or(Error::NoSuchCooperative(key.submitter))?;
     let proofs = found.receipt().proofs;
     let mut others = Vec::from_iter(proofs.iter().map(|proof| Walk::new(client, proof)));

@@ -278,6 +278,19 @@ impl Request {
         self.expires_ms == 0
     }
 
+    /// The reference of a payroll's permit, which is a [placeholder](Self::is_placeholder).
+    pub const PAYROLL_PERMIT: &str = "payroll permit";
+
+    /// The reference of the [placeholder](Self::is_placeholder) of a payroll's key.
+    pub const PAYROLL_KEY: &str = "payroll key";
+
+    /// Whether it is a payroll's withdrawal under an id by which people know something else: that
+    /// payroll's key, or its transfer that another cooperative submits. Its abort says nothing of those.
+    pub fn is_placeholder(&self) -> bool {
+        let reference = self.transfer().map(|it| it.reference.as_str());
+        self.is_withdrawal() && matches!(reference, Some(Self::PAYROLL_PERMIT | Self::PAYROLL_KEY))
+    }
+
     /// Whether home may take it however far its id is dated ahead. That ends a request whose date was
     /// wrong. An id that is bound to an era needs no such end, since the step back was one.
     pub fn may_be_early(&self) -> bool {

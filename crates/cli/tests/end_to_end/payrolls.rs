@@ -555,6 +555,21 @@ fn one_bad_line_refuses_the_whole_file() {
     assert_refused(&scratch, &[(AS_ONE, "it has no heading")]);
 }
 
+#[test]
+fn a_foreign_currency_is_refused_even_by_a_folder_that_has_yet_to_hear_of_the_networks() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let there = other_machine(&scratch);
+    scratch.json("amend currency EUR", 0);
+    write(&scratch, "0:1,1:1,9.00 HUF\n");
+    for flags in [there, "--dry-run", ""] {
+        scratch.run(&format!("{AS_ONE} --units major {flags}")).exits(2).says("HUF");
+    }
+    write(&scratch, "0:1,1:1,1.00 EUR\n");
+    scratch.json(&format!("{AS_ONE} --units major {there}"), 0);
+    assert_eq!(scratch.balance("1:1"), (OPENING + 100, 0));
+}
+
 /// Begins a payroll with every clock wrong by `error`, and stops the network before it has decided.
 /// Returns the attempt's id. The signed request is put where `retry` finds it, as a liar would keep it.
 fn leave_an_attempt_in_doubt(scratch: &Scratch, error: &str) -> RequestId {

@@ -211,8 +211,8 @@ async fn find(gateway: &Gateway, name: Name, wait: Duration, Seen(seen): Seen) -
     }
     let id = name.own_id(gateway).await?;
     match gateway.dispatcher.find(id, wait, seen).await {
-        Ok(Some(record)) => Ok(Found::Record(record)),
-        Ok(None) => Err(name.not_here(gateway).await),
+        Ok(Some(record)) if !record.request.is_placeholder() => Ok(Found::Record(record)),
+        Ok(_) => Err(name.not_here(gateway).await),
         Err(Refusal::NeverDecided(_)) => {
             name.check_not_foreign(gateway).await.map(|()| Found::Never(id))
         }

@@ -74,6 +74,17 @@ pub async fn run(AgainArgs { mut name, body, ending }: AgainArgs) -> Result<Answ
     {
         return Ok(foreign(theirs, &entries));
     }
+    let is_of_payroll = match &found {
+        Ok(found) => found.request().is_placeholder(),
+        Err(Error::NeverDecided(_)) => session.memory.has_payroll(key.id),
+        Err(_) => false,
+    };
+    if is_of_payroll && body.is_none() {
+        let entries =
+            entries(&client, key.submitter, RequestName { submitter: None, ..name }, deadline)
+                .await;
+        return Ok(entries.first().map_or_else(|| of_payroll(key), |it| foreign(it.key, &entries)));
+    }
     let decided = match &found {
         Ok(found) => Some(Body::of(&found.request().action)),
         Err(Error::InFlight { action, .. }) => Some(Body::of(action)),
@@ -148,4 +159,11 @@ fn foreign(key: RequestKey, entries: &[Entry]) -> Answer {
             .paragraph("  It has committed, as these certified entries of yours show:")
             .paragraph(statement::to_table(entries)),
     }
+}
+
+fn of_payroll(key: RequestKey) -> Answer {
+    outcome::about(key, Verdict::Unknown, "Unknown", "unknown").field("doubt", "payroll").paragraph(
+        "  This is a payroll's key, or the id of its transfer at another cooperative.\n  To see what \
+         it has paid, run that payroll again. It pays nobody twice.",
+    )
 }

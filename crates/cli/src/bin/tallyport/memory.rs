@@ -76,6 +76,11 @@ impl Memory {
         self.folder("payrolls").with_context(|| format!("cannot write in {}", self.path.display()))
     }
 
+    /// Whether a payroll has been run here under this key.
+    pub fn has_payroll(&self, key: RequestId) -> bool {
+        self.path.join("payrolls").join(key.to_string()).exists()
+    }
+
     /// Keeps other calls from writing until it is dropped.
     pub fn lock(&self) -> io::Result<File> {
         fs::create_dir_all(&self.path)?;

@@ -106,3 +106,22 @@ fn the_payers_own_id_reaches_the_payee_from_a_call_a_batch_the_command_and_a_fil
     eventually("each id has come", || ids() == json!(["=call", "batch", "command", "file"]));
     assert!(payee.get("/v1/statement.csv").text().contains(",1:7,,'=call,,\n"));
 }
+
+#[test]
+fn no_lookup_of_a_paid_payrolls_id_or_key_says_that_it_was_aborted() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 1"));
+    fs::write(scratch.path("pay.csv"), "from,to,amount\n0:7,3:1,500\n1:7,3:2,600\n").unwrap();
+    let key = scratch.run("key").stdout;
+    let paid = scratch.json(&format!("transfer --csv pay.csv --key {key}"), 0);
+    let (id, key) = (paid["id"].as_str().unwrap(), key.trim());
+    fs::remove_dir_all(scratch.path("tallyport-dev/client/payrolls")).unwrap();
+
+    let answer = scratch.json(&format!("lookup {id} --as 1"), 3);
+    assert_eq!(answer["entries"][0]["amount"], 600, "{answer}");
+    assert_eq!(scratch.json(&format!("lookup {key} --as 1"), 3)["doubt"], "payroll");
+    for id in [id, key] {
+        Caller::reading(&scratch, 1).get(&format!("/v1/transfers/{id}")).is(404);
+    }
+    scratch.run(&format!("transfer --from 1:7=6 --to 3:2=6 --key {key}")).exits(2);
+}

@@ -18,7 +18,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_protocol::{
-    AccountId, Amount, CooperativeId, Digest, Domain, Era, Leg, Request, RequestKey, Transfer,
+    AccountId, Action, Amount, CooperativeId, Digest, Domain, Era, Leg, Request, RequestId,
+    RequestKey, Transfer,
 };
 
 use super::{
@@ -33,8 +34,6 @@ const CLAIMANT: Domain = Domain::new("tallyport payroll claimant");
 
 /// The number in a claim's id, which no transfer has.
 const CLAIM: u16 = u16::MAX;
-
-const PERMIT: &str = "payroll permit";
 
 /// One or two minutes are open at a time. A trail that shows more than this is of an old block.
 const MAX_MINUTES: u64 = 10;
@@ -131,7 +130,11 @@ fn permits<S: Shards>(trail: &Trail<S>, attempt: Attempt, transfer: &Transfer) -
     let elsewhere = payers.into_iter().filter(|&it| shard_of(it) != shard_of(submitter(transfer)));
     let permit = |payer| {
         let attempt = attempt.in_era(trail.open[&payer].first.era);
-        withdrawal(payer, Place { name: trail.name, transfer: 0, attempt }, PERMIT.to_owned())
+        withdrawal(
+            payer,
+            Place { name: trail.name, transfer: 0, attempt },
+            Request::PAYROLL_PERMIT.to_owned(),
+        )
     };
     elsewhere.map(permit).collect()
 }
@@ -151,11 +154,20 @@ fn claim<S>(trail: &Trail<S>, payer: CooperativeId, minute: u64) -> Request {
     withdrawal(payer, Place { name: trail.name, transfer: CLAIM, attempt }, reference)
 }
 
-/// A withdrawal needs a body, whose accounts nothing looks at.
+/// Uses up a payroll's key, so that no single transfer can, and no lookup says that it never applied.
+pub fn placeholder(payer: CooperativeId, key: RequestId) -> Request {
+    Request::new(payer, key, 0, Action::Transfer(body(payer, Request::PAYROLL_KEY.to_owned())))
+        .withdrawal()
+}
+
 fn withdrawal(payer: CooperativeId, place: Place, reference: String) -> Request {
+    place.request(&body(payer, reference)).withdrawal()
+}
+
+/// A withdrawal needs a body, whose accounts nothing looks at.
+fn body(payer: CooperativeId, reference: String) -> Transfer {
     let side = |member| {
         vec![Leg { account: AccountId { cooperative: payer, member }, amount: Amount(1) }].into()
     };
-    let body = Transfer { debits: side(0), credits: side(1), reference, ..Default::default() };
-    place.request(&body).withdrawal()
+    Transfer { debits: side(0), credits: side(1), reference, ..Default::default() }
 }

@@ -104,11 +104,7 @@ pub fn note<S: Shards>(trail: &Trail<S>, count: u16, body: &Transfer) -> Request
 async fn noted<S: Shards>(trail: &Trail<'_, S>) -> Result<BTreeSet<RequestKey>, Stop> {
     let present = trail.shards.now_ms() / PERIOD_MS;
     let first = FIRST_PERIOD.min(present).max(trail.since_ms.unwrap_or(0) / PERIOD_MS);
-    let mut submitters = BTreeSet::from_iter(trail.plan.transfers.iter().map(submitter));
-    // What it corrects may have had other payers.
-    if trail.plan.is_correction {
-        submitters.extend(trail.shards.cooperatives());
-    }
+    let submitters = BTreeSet::from_iter(trail.plan.transfers.iter().map(submitter));
     // Another machine's clock may be in the next period.
     let series = (first..=present + 1).flat_map(|it| submitters.iter().map(move |&by| (it, by)));
     let lists = try_join_all(series.map(async |(period, submitter)| {

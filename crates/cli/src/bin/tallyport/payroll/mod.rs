@@ -30,8 +30,11 @@ use std::{collections::BTreeSet, ffi::OsString, path::PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueHint;
+use futures::future::{join, join_all};
 use indicatif::{ProgressBar, ProgressStyle};
 use tallyport_client::{self as client, IdempotencyKey, unix_ms};
+use tallyport_protocol::RequestId;
+use tokio::time::timeout;
 
 pub use self::sheet::FileArgs;
 use self::{
@@ -39,6 +42,7 @@ use self::{
     paying::Payer,
     plan::Plan,
     receipts::Files,
+    shards::Shards,
     sheet::Sheet,
     stop::{Refusal, Stop},
 };
@@ -85,9 +89,10 @@ pub async fn run(
     reference: &str,
     ending: ending::Args,
 ) -> Result<Answer> {
+    let network = ending.network();
     let read = |name| {
         let file = args.csv.display();
-        let sheet = Sheet::read(&args.csv, &reading.flags, reference)
+        let sheet = Sheet::read(&args.csv, &reading.flags_for(network.as_deref()), reference)
             .with_context(|| format!("cannot use {file}"))?;
         Plan::new(name, args.correction, sheet, args.line_by_line).with_context(|| {
             format!("{file} cannot be one transfer, though --line-by-line would do")
@@ -96,8 +101,8 @@ pub async fn run(
     if reading.dry_run {
         return Ok(dry_run::answer(&read(OsString::new())?));
     }
-    let made_ms = key.as_ref().map(|key| key.id().time_ms());
-    let name = key.map(|key| key.id().to_string().into()).or(args.name.clone()).context(
+    let key = key.map(|key| key.id());
+    let name = key.map(|key| key.to_string().into()).or(args.name.clone()).context(
         "a payroll is known by its occasion, so give --name or --key, as in --name wages-2027-06.\n\
          Use one name for a payroll and all its corrections, and a new one for each occasion.\n\
          If it has ever been run without either, its name is that file's, as in --name july.csv. Any \
@@ -114,14 +119,13 @@ pub async fn run(
 
     let (file, folder) = (ending.receipt.clone(), args.receipts.clone());
     let mut files = Files { file, folder, clearing: Clearing::default() };
-    let network = ending.network();
     let cleared = files.keep_commits(Name::of(&name), network.as_deref());
     let plan = match read(name) {
         Ok(plan) => plan,
         Err(error) => return files.clearing.end(Err(error)),
     };
     let paid = match cleared.and_then(|()| files.keep_lines(&plan)) {
-        Ok(()) => pay(&args, &plan, made_ms, ending, &mut files).await,
+        Ok(()) => pay(&args, reading, &plan, key, ending, &mut files).await,
         Err(error) => Err(error.into()),
     };
 
@@ -136,22 +140,23 @@ pub async fn run(
     })
 }
 
-/// `made_ms` is the time of the payroll's key.
 async fn pay(
     args: &Args,
+    reading: &FileArgs,
     plan: &Plan,
-    made_ms: Option<u64>,
+    key: Option<RequestId>,
     ending: ending::Args,
     files: &mut Files,
 ) -> Result<Answer, Stop> {
     let ending = Ending::prepare(ending)?;
-    let session = &ending.session;
+    let (session, made_ms) = (&ending.session, key.map(|it| it.time_ms()));
     let payers = Vec::from_iter(plan.payers.iter().copied());
     session.check_owners(&payers).map_err(|it| Stop::Refusal(Refusal::Other(it.to_string())))?;
     if let Some(answer) = dating::before_opening(session.network(), made_ms, &args.csv) {
         return Ok(answer);
     }
-    let mut cooperatives = BTreeSet::from_iter(payers.iter().map(|it| it.cooperative));
+    let paying = BTreeSet::from_iter(payers.iter().map(|it| it.cooperative));
+    let mut cooperatives = paying.clone();
     if session.only.is_none() {
         let at_hand = session.folder.cooperatives_at_hand();
         cooperatives.extend(at_hand.filter(|&it| session.folder.home_of(it).is_some()));
@@ -166,6 +171,10 @@ async fn pay(
     let begun = Payer::begin(&shards, plan, &payrolls, since_ms, session.timeout);
     let begun = shards.unless_stalled(begun).await;
     if client.network().epoch() != epoch {
+        // The council may have named the currency, or undone blocks.
+        let checked = plan.sheet.check(&reading.flags_for(Some(client.network())));
+        checked
+            .map_err(|it| Stop::Refusal(Refusal::Other(format!("cannot use the file: {it}"))))?;
         files.keep_commits(Name::of(&plan.name), Some(client.network()))?;
     }
     let Some(begun) = begun else {
@@ -192,7 +201,13 @@ async fn pay(
 
     let style = ProgressStyle::with_template("{bar:28.green} {pos}/{len} transfers")?;
     let bar = ProgressBar::new(plan.transfers.len() as u64).with_style(style);
-    let paying = shards.unless_stalled(payer.pay(args.retry_declined, &bar));
+    // No payment depends on these, and home takes none for a key that is very old.
+    let placeholders = join_all(paying.into_iter().map(async |payer| {
+        let signed = shards.sign(claims::placeholder(payer, key?)).ok()?;
+        timeout(session.timeout, shards.settle(&signed)).await.ok()
+    }));
+    let paying = shards
+        .unless_stalled(async { join(payer.pay(args.retry_declined, &bar), placeholders).await.0 });
     let paying = async { paying.await.unwrap_or(Err(Stop::Doubt(Doubt::Timeout))) };
     let paid = Interrupt::catch()?.unless_raised(paying).await;
     bar.finish_and_clear();

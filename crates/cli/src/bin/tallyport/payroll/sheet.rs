@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use tallyport::spreadsheet::{self, Checked, Fault, Flags, Layout, Reading, Row};
-use tallyport_protocol::{AccountId, Amount, Few, Leg, MAX_LEGS, Malformed, Transfer};
+use tallyport_protocol::{AccountId, Amount, Few, Leg, MAX_LEGS, Malformed, Network, Transfer};
 
 use crate::answer::warn;
 
@@ -48,6 +48,14 @@ pub struct FileArgs {
     /// Show the file's payments as they are read, and send nothing
     #[arg(long, requires = "csv", conflicts_with_all = ["from", "to"])]
     pub dry_run: bool,
+}
+
+impl FileArgs {
+    /// How a file is read for this network.
+    pub fn flags_for(&self, network: Option<&Network>) -> Flags {
+        let currency = network.and_then(|it| it.bylaws().currency.clone());
+        Flags { currency, ..self.flags.clone() }
+    }
 }
 
 /// Whether a path names a pipe or a descriptor, and not a file of its own.
@@ -97,6 +105,11 @@ impl Sheet {
         }
         reading.finish()?.iter().for_each(|it| warn(format_args!("{}: {it}", path.display())));
         Ok(Self { bytes, lines })
+    }
+
+    /// Refuses the file if other flags would have.
+    pub fn check(&self, flags: &Flags) -> Result<()> {
+        Reading::new(&self.bytes, &LAYOUT, flags, |_| {})?.finish().map(drop)
     }
 
     /// The lines together, with one leg for each account. The legs are sorted, so the

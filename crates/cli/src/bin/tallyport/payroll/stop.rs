@@ -34,7 +34,7 @@ pub enum Refusal {
     NothingToCorrect,
     /// The name has paid through this cooperative, for which the run has no key.
     Unreadable(CooperativeId),
-    /// Another file is in doubt on this machine, or the command cannot act for a payer. The text says which.
+    /// Another file is in doubt on this machine, or this one does not suit the network. The text says which.
     Other(String),
 }
 
@@ -68,9 +68,9 @@ impl fmt::Display for Refusal {
                  what is unpaid is paid.\n{DUE_AGAIN}"
             ),
             Self::NothingToCorrect => f.write_str(
-                "there is nothing to correct: this name has neither paid nor been declined at any \
-                 cooperative whose key this run has.\nCheck the name's spelling, and that the run \
-                 has the keys of the earlier payers. Only if both are right, leave out --correction.",
+                "there is nothing to correct: this run finds no payment of this name, and no decline \
+                 at its payers' cooperatives.\nCheck the name's spelling, and that the run has the \
+                 keys of the earlier payers. Only if both are right, leave out --correction.",
             ),
             Self::Unreadable(payer) => write!(
                 f,
