@@ -99,7 +99,7 @@ These held:
 
 ## What is left
 
-- `h2` logs a warning whenever it ends a connection for too many resets, and nothing limits how often.
+- `h2` logs a warning whenever it ends a connection for too many resets, and nothing limited how often. Its warnings are [now left out](bug-s20-unread-answers-filled-a-gateway.md).
 - An answer with no body, and a reset, hold no place while they wait in a connection that is not read. They are bounded only by 1,024 for each connection that has shown a token.
 - Behind a proxy that mixes callers on one connection, readers can take all of its 1,024 streams. The proxy must then open another.
 - A batch that is refused whole is not spared as a repeat, since its keys are in a body that has not been parsed.

@@ -13,11 +13,14 @@
 //! are slow to take a connection, the door itself refuses the call, before its body is parsed.
 //!
 //! An HTTP/1.1 connection goes wherever its one call does. The calls of an HTTP/2 connection are [`streams`],
-//! and each goes by itself.
+//! and each goes by itself. Either way, what a caller leaves unread is [bounded](unsent).
 
 mod ration;
 mod streams;
 mod tenants;
+#[cfg(test)]
+mod tests;
+mod unsent;
 
 use std::{convert::Infallible, io, net, path::Path, pin::pin, sync::Arc, time::Duration};
 
@@ -52,7 +55,10 @@ use tokio_rustls::{
     rustls::{
         ServerConfig,
         crypto::aws_lc_rs,
-        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+        pki_types::{
+            CertificateDer, PrivateKeyDer,
+            pem::{self, PemObject},
+        },
     },
 };
 
@@ -60,6 +66,7 @@ pub use self::tenants::{Tenant, Tenants};
 use self::{
     ration::Ration,
     streams::{Step, StreamPlaces, Streams},
+    unsent::{Outlet, Watch},
 };
 use crate::{
     Error, Scope,
@@ -104,9 +111,9 @@ impl Tls {
     /// Reads them from PEM files.
     pub fn read(chain: &Path, key: &Path) -> Result<Self, Error> {
         let certificates = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
-        let certificates = certificates.map_err(|e| Error::file(chain, io::Error::other(e)))?;
+        let certificates = certificates.map_err(|it| unreadable(chain, "certificate", it))?;
         let secret = PrivateKeyDer::from_pem_file(key);
-        let secret = secret.map_err(|e| Error::file(key, io::Error::other(e)))?;
+        let secret = secret.map_err(|it| unreadable(key, "private key", it))?;
         let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
             .with_safe_default_protocol_versions()
             .and_then(|builder| {
@@ -125,16 +132,24 @@ impl Tls {
     }
 }
 
+/// The parser's own error would quote the file, and either file may have the key.
+fn unreadable(path: &Path, wanted: &str, error: pem::Error) -> Error {
+    let cause = match error {
+        pem::Error::Io(cause) => cause,
+        pem::Error::NoItemsFound => {
+            io::Error::other(format!("it has no unencrypted {wanted} in PEM"))
+        }
+        _ => {
+            io::Error::other("it is not whole PEM: a BEGIN line, lines of base64, and an END line")
+        }
+    };
+    Error::file(path, cause)
+}
+
 /// Serves for ever. Its threads end with the current runtime.
 pub async fn serve(listener: TcpListener, tls: Option<Tls>, tenants: Tenants) -> Infallible {
     let door = threads::start("door", &Handle::current()).unwrap_or_else(Handle::current);
-    let server = Arc::new(Server {
-        tls,
-        tenants,
-        door: door.clone(),
-        strangers: Share::new().into(),
-        stream_places: StreamPlaces::new(),
-    });
+    let server = Server::new(tls, tenants, door.clone());
     let listener = listener.into_std().expect("a listener can leave its thread");
     door.spawn(server.accept(listener)).await.expect("the door stays open")
 }
@@ -157,9 +172,15 @@ struct Visit {
     mover: Arc<Mover>,
     ration: Ration,
     streams: Streams,
+    watch: Watch,
 }
 
 impl Server {
+    fn new(tls: Option<Tls>, tenants: Tenants, door: Handle) -> Arc<Self> {
+        let (strangers, stream_places) = (Share::new().into(), StreamPlaces::new());
+        Arc::new(Self { tls, tenants, door, strangers, stream_places })
+    }
+
     async fn answer_stranger(&self, request: Request<Body>) -> Result<Response, Infallible> {
         let is_health_check = is_health_check(&request);
         let call = self.tenants.lobby.call(request);
@@ -175,16 +196,8 @@ impl Server {
                 Ok((stream, _)) => {
                     arrivals += 1;
                     let (closer, closing) = AbortHandle::new_pair();
-                    let (place, mover) =
-                        (places.take(arrivals, closer).await, Arc::<Mover>::default());
-                    let visit = Arc::new(Visit {
-                        server: self.clone(),
-                        place,
-                        station: Mutex::default(),
-                        mover: mover.clone(),
-                        ration: Ration::default(),
-                        streams: Streams::new(),
-                    });
+                    let visit = Visit::new(self.clone(), places.take(arrivals, closer).await);
+                    let mover = visit.mover.clone();
                     let conversation = Abortable::new(visit.attend(stream), closing);
                     tokio::spawn(mover.host(conversation.map(drop).boxed()));
                     if arrivals % ACCEPTS == 0 {
@@ -201,6 +214,12 @@ impl Server {
 }
 
 impl Visit {
+    fn new(server: Arc<Server>, place: Place) -> Arc<Self> {
+        let (station, mover, ration) = Default::default();
+        let (streams, watch) = (Streams::new(), Watch::new());
+        Arc::new(Self { server, place, station, mover, ration, streams, watch })
+    }
+
     async fn attend(self: Arc<Self>, stream: TcpStream) {
         if let Err(error) = self.open(stream).await {
             tracing::debug!(%error, "a connection ended");
@@ -238,6 +257,7 @@ impl Visit {
         http1.writev(false);
         streams::set_limits(&mut http.http2());
         let (visit, share) = (self.clone(), self.server.strangers.clone());
+        let stream = self.watch.apply_to(stream);
         let stream =
             TokioIo::new(self.ration.apply_to(stream, share, move || visit.place.weigh_down()));
         let mut connection = pin!(http.serve_connection(stream, service));
@@ -282,7 +302,11 @@ impl Visit {
                 self.mover.move_to(tenant.threads.of(lane).clone(), ready(()).boxed()).await;
             }
         }
-        Ok(tenant.answer(holder.scope, request.map(Body::new)).await)
+        Ok(tenant.answer(holder.scope, request.map(Body::new), self.outlet()).await)
+    }
+
+    fn outlet(&self) -> Outlet {
+        Outlet { watch: self.watch.clone(), backlog: None, is_safe: false, place: None }
     }
 
     /// Notes the lane where a spender's connection belongs now. Returns that, and whether it has to move there.

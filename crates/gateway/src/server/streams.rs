@@ -12,6 +12,7 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
+    time::Duration,
 };
 
 use axum::{
@@ -19,7 +20,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures::{
-    FutureExt,
+    FutureExt, StreamExt,
     future::{BoxFuture, ready},
 };
 use hyper::{
@@ -32,10 +33,10 @@ use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
-use super::{HEAD_BYTES, IDLE_TIMEOUT, Visit, is_health_check, no_place};
+use super::{HEAD_BYTES, IDLE_TIMEOUT, Visit, is_health_check, no_place, unsent::Outlet};
 use crate::{
     Scope,
     api::{Kind, Problem, read_up_to},
@@ -56,6 +57,10 @@ const STREAM_WINDOW_BYTES: u32 = 65_535;
 
 /// No route takes a reader's body, unless it says nothing.
 const READERS_BODY_BYTES: usize = 1 << 10;
+
+/// How much of a refused call's body is read, and for how long.
+const DRAINED_BYTES: usize = 64 << 10;
+const DRAIN_TIME: Duration = Duration::from_secs(10);
 
 /// How much of an endless answer is made ahead of a slow reader.
 const AHEAD_BYTES: usize = 32 << 10;
@@ -149,13 +154,14 @@ impl Visit {
             return reset();
         }
         let Some(holder) = holder else { return self.take_strangers_stream(request) };
+        let request = request.map(|body| Drained(Body::new(body)));
         let tenant = self.server.tenants.all[holder.tenant].clone();
         let places = &tenant.stream_places;
         if !is_seated {
             return self.refuse(places, no_place());
         }
         let kind = if holder.scope == Scope::Read { &places.readers } else { &places.spenders };
-        let Some(place) = self.take_place(kind) else { return self.refuse(places, too_many()) };
+        let Some(outlet) = self.take_place(kind) else { return self.refuse(places, too_many()) };
         let under_way = (holder.scope == Scope::Spend).then(|| tenant.threads.begin(1));
         let lane = under_way.as_ref().map(|under_way| {
             if self.place.holder() != Some(holder) {
@@ -178,9 +184,10 @@ impl Visit {
             drop(waiting);
             let (head, body) = request.into_parts();
             let body = body_for(Some(holder.scope), Body::new(body)).await;
-            let response = tenant.answer(holder.scope, Request::from_parts(head, body)).await;
+            let response =
+                tenant.answer(holder.scope, Request::from_parts(head, body), outlet).await;
             drop(under_way);
-            Ok(place.keep_for(response))
+            Ok(response)
         }
         .boxed()
     }
@@ -190,7 +197,7 @@ impl Visit {
         let places = &server.stream_places;
         let kind = if is_health_check(&request) { &places.brief } else { &places.strangers };
         // Anybody can use up the places of calls without a token, and must not stop health checks by that.
-        let Some(place) =
+        let Some(outlet) =
             self.take_place(kind).or_else(|| self.take_place(&self.streams.own_place))
         else {
             return self.refuse(places, too_many());
@@ -200,7 +207,7 @@ impl Visit {
             let (head, body) = request.into_parts();
             let request = Request::from_parts(head, body_for(None, Body::new(body)).await);
             let Ok(response) = server.answer_stranger(request).await;
-            Ok(place.keep_for(response))
+            Ok(outlet.send(response))
         }
         .boxed()
     }
@@ -212,6 +219,7 @@ impl Visit {
             biased;
             step = poll_fn(|_| state.lock().step.take().map_or(Poll::Pending, Poll::Ready)) => step,
             step = self.outstay() => step,
+            step = self.watch.overdue() => step,
         }
     }
 
@@ -270,14 +278,15 @@ impl Visit {
         !is_strangers || state.calls <= CALLS_AT_THE_DOOR
     }
 
-    fn take_place(&self, places: &Arc<Semaphore>) -> Option<StreamPlace> {
+    fn take_place(&self, places: &Arc<Semaphore>) -> Option<Outlet> {
         let permit = places.clone().try_acquire_owned().ok()?;
-        Some(StreamPlace { _shared: Arc::new((permit, self.streams.under_way.clone())) })
+        let place = StreamPlace { _shared: Arc::new((permit, self.streams.under_way.clone())) };
+        Some(Outlet { place: Some(place), ..self.outlet() })
     }
 
     fn refuse(&self, places: &StreamPlaces, problem: Problem) -> Answering {
         match self.take_place(&places.brief) {
-            Some(place) => ready(Ok(place.keep_for(problem.into_response()))).boxed(),
+            Some(outlet) => ready(Ok(outlet.send(problem.into_response()))).boxed(),
             None => reset(),
         }
     }
@@ -308,37 +317,43 @@ fn reset() -> Answering {
 
 /// One call's place, until every copy is dropped.
 #[derive(Clone)]
-struct StreamPlace {
+pub struct StreamPlace {
     _shared: Arc<(OwnedSemaphorePermit, Arc<()>)>,
 }
 
-impl StreamPlace {
-    fn keep_for(self, response: Response) -> Response {
-        response.map(|body| Body::new(Placed(body, self)))
+/// A token holder's body, whose rest is read even if its call is refused first.
+///
+/// `h2` never forgives a short frame that comes for a stream which it has reset. After about 1,800 of those it would
+/// end the connection, with every call on it.
+struct Drained(Body);
+
+impl Drop for Drained {
+    fn drop(&mut self) {
+        if !self.0.is_end_stream()
+            && let Ok(thread) = Handle::try_current()
+        {
+            let (mut rest, mut bytes) = (mem::take(&mut self.0).into_data_stream(), 0);
+            let drain = async move {
+                while bytes < DRAINED_BYTES
+                    && let Some(Ok(piece)) = rest.next().await
+                {
+                    bytes += piece.len();
+                }
+            };
+            thread.spawn(async { timeout(DRAIN_TIME, drain).await });
+        }
     }
 }
 
-/// A body, or a piece of one, that keeps its call's place. A piece can wait in the connection long after
-/// the call's task has ended.
-struct Placed<T>(T, StreamPlace);
-
-impl AsRef<[u8]> for Placed<Bytes> {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
-}
-
-impl HttpBody for Placed<Body> {
+impl HttpBody for Drained {
     type Data = Bytes;
     type Error = axum::Error;
 
     fn poll_frame(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
-        let Self(body, place) = self.get_mut();
-        let keep_place = |piece| Bytes::from_owner(Placed(piece, place.clone()));
-        Pin::new(body).poll_frame(cx).map_ok(|frame| frame.map_data(keep_place))
+        Pin::new(&mut self.0).poll_frame(cx)
     }
 
     fn is_end_stream(&self) -> bool {

@@ -5,14 +5,24 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use axum::{Router, extract::Request, http::HeaderMap, response::Response, routing::get};
+use axum::{
+    Router,
+    extract::Request,
+    http::HeaderMap,
+    response::{IntoResponse, Response},
+    routing::get,
+};
 use futures::FutureExt;
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use tallyport_client::IdempotencyKey;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{UNSTARTED, streams::StreamPlaces};
+use super::{
+    UNSTARTED,
+    streams::StreamPlaces,
+    unsent::{Backlog, Outlet},
+};
 use crate::{
     Error, Gateway, Metrics, Scope, Tokens,
     api::{self, Kind, Problem},
@@ -33,6 +43,8 @@ pub struct Tenant {
     pub(super) metrics: Arc<Metrics>,
     pub(super) stream_places: StreamPlaces,
     pub(super) unstarted: Arc<Semaphore>,
+    /// That of its readers, and that of its spenders.
+    backlogs: [Backlog; 2],
     tokens: Tokens,
     gateway: Option<Arc<Gateway>>,
 }
@@ -55,6 +67,7 @@ impl Tenant {
             metrics: Arc::default(),
             stream_places: StreamPlaces::new(),
             unstarted: Semaphore::new(UNSTARTED).into(),
+            backlogs: Default::default(),
             tokens,
             gateway: None,
         }
@@ -70,13 +83,18 @@ impl Tenant {
     }
 
     /// Answers a call whose token has this scope.
-    pub(super) async fn answer(&self, scope: Scope, request: Request) -> Response {
-        match &self.gateway {
+    pub(super) async fn answer(&self, scope: Scope, request: Request, outlet: Outlet) -> Response {
+        let (backlog, is_safe) = (&self.backlogs[scope as usize], request.method().is_safe());
+        if let Err(problem) = backlog.check() {
+            return outlet.send(problem.into_response());
+        }
+        let response = match &self.gateway {
             Some(gateway) if scope == Scope::Spend && api::is_plain_transfer(&request) => {
                 api::attend_plain_transfer(gateway, request).await
             }
             _ => self.router.call(request).map(|Ok(response)| response).boxed().await,
-        }
+        };
+        Outlet { backlog: Some(backlog.clone()), is_safe, ..outlet }.send(response)
     }
 
     /// What to keep for as long as a spender's call waits for this lane's thread.

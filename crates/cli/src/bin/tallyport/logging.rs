@@ -6,7 +6,9 @@ use tracing_subscriber::EnvFilter;
 
 /// Starts the log, which `RUST_LOG` filters.
 pub fn start() {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,tallyport=info".into());
+    // Any caller can make `h2` warn, as often as it likes.
+    let filter =
+        EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,h2=error,tallyport=info".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
     let log = log.log_internal_errors(false);
     if io::stderr().is_terminal() {

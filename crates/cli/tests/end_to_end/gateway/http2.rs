@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{future::join_all, stream};
+use futures::{channel::mpsc, future::join_all, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::{
     Request, Response,
@@ -310,4 +310,60 @@ async fn many_short_bodies_that_end_in_frames_of_their_own_do_not_end_the_connec
     };
     post().await;
     timeout(PATIENCE, join_all((0..1_000).map(|_| post()))).await.expect("there is no answer");
+}
+
+#[tokio::test]
+async fn bodies_that_come_after_their_refusals_do_not_end_the_connection() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let spender = Caller::spending(&scratch, 1);
+    let stream = TcpStream::connect(spender.url.trim_start_matches("http://")).await.unwrap();
+    stream.set_nodelay(true).unwrap();
+    let shaken = Builder::new(TokioExecutor::new()).handshake(TokioIo::new(stream));
+    let (sender, connection) = shaken.await.unwrap();
+    tokio::spawn(connection);
+    let post = async || {
+        let request = Request::post(format!("{}/v1/transfers", spender.url))
+            .header("authorization", format!("Bearer {}", spender.token.as_ref().unwrap()))
+            .header("idempotency-key", "undated");
+        let (body, frames) = mpsc::unbounded::<Result<_, Infallible>>();
+        let request = request.body(StreamBody::new(frames)).unwrap();
+        let answer = sender.clone().send_request(request).await.unwrap();
+        assert!([400, 429].contains(&answer.status().as_u16()), "{answer:?}");
+        answer.collect().await.unwrap();
+        body
+    };
+    for _ in 0..8 {
+        let bodies = timeout(PATIENCE, join_all((0..400).map(|_| post()))).await.unwrap();
+        for body in bodies {
+            let sent = body.unbounded_send(Ok(Frame::data(Bytes::from("{}"))));
+            sent.expect(
+                "the stream was reset, and a frame on its way would count against the connection",
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn unread_answers_have_a_bound_in_bytes_that_holds_up_no_payment() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let (spender, reader) = (Caller::spending(&scratch, 1), Caller::reading(&scratch, 1));
+    let (mut connections, mut unread) = (Vec::new(), Vec::new());
+    for _ in 0..4 {
+        let connection = Connection::with_window(&reader, 1).await;
+        unread.extend(join_all((0..1_000).map(|_| connection.get(&reader, "/openapi.json"))).await);
+        connections.push(connection);
+    }
+    let length = |it: &Response<Incoming>| {
+        it.headers()["content-length"].to_str().unwrap().parse::<usize>().unwrap()
+    };
+    let kept: usize = unread.iter().filter(|it| it.status() == 200).map(length).sum();
+    assert!((100 << 20..=128 << 20).contains(&kept), "{kept} bytes are kept");
+
+    let connection = Connection::to(&reader).await;
+    assert_eq!(connection.pay(&spender).await, 200);
+    drop(unread);
+    let served = async { while connection.get(&reader, "/openapi.json").await.status() != 200 {} };
+    timeout(PATIENCE, served).await.expect("the room is not given back");
 }
