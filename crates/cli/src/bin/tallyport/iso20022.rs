@@ -1,4 +1,6 @@
 //! `tallyport iso20022`: messages of ISO 20022. The adapter is in the gateway, so these commands call one.
+//!
+//! A gateway's answer has no proof. So the command also has the network certify what it rests on, and no later read is older.
 
 use std::{
     fs::{self, File},
@@ -9,22 +11,28 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
+use futures::future::try_join_all;
 use reqwest::{Client, Method, RequestBuilder, StatusCode, header::CONTENT_TYPE, redirect::Policy};
 use serde_json::{Value, json};
 use tallyport::folder::NetworkFolder;
+use tallyport_client::{self as network, Config};
 use tallyport_gateway::Iban;
-use tallyport_protocol::{AccountId, CooperativeId, MAX_EXACT};
+use tallyport_protocol::{AccountId, CooperativeId, MAX_EXACT, RequestKey, ShardId};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{
-    answer::{Answer, Verdict},
+    answer::{Answer, Verdict, warn},
     deadline::parse_timeout,
     ending::left_open,
     period::Dates,
     session::DEFAULT_DIR,
+    sightings::{Closing, Sightings},
 };
 
 /// One byte more than a gateway takes, so that it refuses a longer file.
 const READ_BYTES: u64 = (256 << 10) + 1;
+
+const SEEN: &str = "tallyport-seen";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -80,7 +88,8 @@ pub async fn run(command: Command) -> Result<Answer> {
             let Range { start, end } = dates.to_ms()?;
             let query = format!("from_ms={start}&before_ms={}", end.min(MAX_EXACT));
             let route = format!("/v1/accounts/{account}/statement.xml?{query}");
-            let answer = ask(gateway.call(account.cooperative, Method::GET, &route)?).await;
+            let call = gateway.call(account.cooperative, Method::GET, &route)?;
+            let answer = ask(call, gateway.follower(account.cooperative)?).await;
             Ok(answer.unwrap_or_else(|(verdict, why)| Answer::error(verdict, why)))
         }
     }
@@ -92,7 +101,20 @@ impl Gateway {
         (File::open(file).and_then(|it| it.take(READ_BYTES).read_to_end(&mut message)))
             .with_context(|| format!("cannot read {}", file.display()))?;
         let call = self.call(sender, Method::POST, "/v1/iso20022")?;
-        ask(call.header(CONTENT_TYPE, "application/xml").body(message)).await.map_err(|it| it.1)
+        let call = call.header(CONTENT_TYPE, "application/xml").body(message);
+        ask(call, self.follower(sender)?).await.map_err(|it| it.1)
+    }
+
+    /// A folder that has only a cooperative's tokens makes no certified reads for it, and needs none.
+    fn follower(&self, cooperative: CooperativeId) -> Result<Option<Follower>> {
+        let folder = NetworkFolder::open(&self.dir)?;
+        let keys = folder.credentials_of([cooperative]).ok();
+        let Some((keys, home)) = keys.zip(folder.home_of(cooperative)) else { return Ok(None) };
+        let sightings = Closing(Sightings::of(&folder));
+        let config = Config { deadline: self.timeout, ..sightings.0.config()? };
+        let client = network::Client::connect(folder.live_network().clone(), keys, config)?;
+        let deadline = Instant::now() + self.timeout;
+        Ok(Some(Follower { client, cooperative, home, deadline, _sightings: sightings }))
     }
 
     fn call(&self, owner: CooperativeId, method: Method, route: &str) -> Result<RequestBuilder> {
@@ -115,11 +137,44 @@ impl Gateway {
     }
 }
 
+/// A client that keeps the folder's heights up with the gateway's answers.
+struct Follower {
+    client: network::Client,
+    cooperative: CooperativeId,
+    home: ShardId,
+    deadline: Instant,
+    _sightings: Closing,
+}
+
+impl Follower {
+    /// Sees every shard's proof of each request that a pacs.002 names, and a block of home as high as the gateway's.
+    async fn follow(&self, seen: u64, message: &str) -> Result<(), network::Error> {
+        let Self { ref client, cooperative: submitter, home, .. } = *self;
+        let ids = message.split("<TxInfAndSts>").skip(1).filter_map(|status| {
+            let (_, rest) = status.split_once("<TxSts>ACSC<")?.1.split_once("<AcctSvcrRef>")?;
+            rest.split_once('<')?.0.parse().ok()
+        });
+        try_join_all(ids.map(|id| client.lookup(RequestKey { submitter, id }))).await?;
+        if client.height(home) < seen {
+            client.statement(submitter, u64::MAX).await?;
+        }
+        if client.height(home) < seen {
+            client.pulse(home).await?;
+        }
+        Ok(())
+    }
+}
+
 /// The gateway's message, or else why there is none.
-async fn ask(call: RequestBuilder) -> Result<Answer, (Verdict, anyhow::Error)> {
+async fn ask(
+    call: RequestBuilder,
+    follower: Option<Follower>,
+) -> Result<Answer, (Verdict, anyhow::Error)> {
     let silent =
         |error| (Verdict::Unknown, anyhow::Error::new(error).context("the gateway did not answer"));
-    let response = call.send().await.map_err(silent)?;
+    let seen = follower.as_ref().map_or(0, |it| it.client.height(it.home));
+    let response = call.header(SEEN, seen).send().await.map_err(silent)?;
+    let seen = response.headers().get(SEEN).and_then(|it| it.to_str().ok()?.parse().ok());
     let (status, text) = (response.status(), response.text().await.map_err(silent)?);
     // Users' text is escaped, so only a status can look like this.
     let verdict = match status {
@@ -133,5 +188,12 @@ async fn ask(call: RequestBuilder) -> Result<Answer, (Verdict, anyhow::Error)> {
             return Err((if is_ours { Verdict::BadInput } else { Verdict::Unknown }, why));
         }
     };
+    if let Some(it) = follower
+        && !matches!(timeout_at(it.deadline, it.follow(seen.unwrap_or(0), &text)).await, Ok(Ok(())))
+    {
+        warn(
+            "the network did not answer, so a later call may accept a balance older than this answer",
+        );
+    }
     Ok(Answer::new(verdict, &text, json!({ "message": text })))
 }

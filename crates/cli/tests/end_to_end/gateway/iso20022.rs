@@ -2,15 +2,17 @@
 
 use std::fs;
 
+use tallyport_client::Heights;
+
 use crate::{
-    harness::{ONE_SHARD, OPENING, Scratch, eventually},
+    harness::{ONE_SHARD, OPENING, Scratch, TWO_SHARDS, eventually},
     quick_start::{matches, steps_of},
 };
 
 #[test]
 fn the_example_prints_what_its_page_shows() {
     let scratch = Scratch::new();
-    let _dev = scratch.dev(&format!("{ONE_SHARD} --currency EUR"));
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --currency EUR"));
     let (page, mut codes) = (include_str!("../../../../../docs/iso-20022.md"), Vec::new());
     for (command, shown) in steps_of(page, "shell-session") {
         let mut last = None;
@@ -18,6 +20,11 @@ fn the_example_prints_what_its_page_shows() {
         let ran = last.unwrap();
         assert!(matches(shown, &ran.stdout), "the page shows\n{shown}\nbut {ran:#?}");
         codes.push(ran.code.unwrap());
+        if shown.contains("ACSC") {
+            let heights = fs::read(scratch.path("tallyport-dev/client/heights.json")).unwrap();
+            let heights: Heights = serde_json::from_slice(&heights).unwrap();
+            assert_eq!(heights.iter().count(), 2, "a read of either shard could lack the payment");
+        }
     }
     // Show an IBAN, write the message, pay, fail to pay more with its key, read.
     assert_eq!(codes, [0, 0, 0, 1, 0]);
