@@ -44,7 +44,7 @@ pub fn is_chosen(folder: &NetworkFolder, location: &str) -> Result<bool> {
 
 /// The variables of this process that are saved with a location.
 pub fn variables(location: &str) -> Result<BTreeMap<String, String>> {
-    let Location::Url(url) = Location::of(location) else { return Ok(BTreeMap::new()) };
+    let url @ Location::Url(_) = Location::of(location) else { return Ok(BTreeMap::new()) };
     let shell = env::vars_os()
         .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
     Location::lasting_variables(shell).map_err(|why| {

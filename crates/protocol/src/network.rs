@@ -21,7 +21,7 @@ use crate::{
 pub enum ManifestError {
     /// It is not the expected TOML.
     #[error("the manifest cannot be read: {0}")]
-    Syntax(#[from] toml::de::Error),
+    Syntax(#[from] crate::TomlError),
     /// It was written for another version of the formats.
     #[error("the manifest is of version {0}, and this program reads only version {VERSION}")]
     Version(u8),
@@ -344,7 +344,7 @@ impl Network {
     /// Parses and checks the text of `network.toml`.
     pub fn from_toml(text: &str) -> Result<Self, ManifestError> {
         // Another version may have other fields, and a complaint about those would mislead.
-        let file: File = toml::from_str(text).or_else(|error| {
+        let file: File = crate::parse_toml(text).or_else(|error| {
             check_version(toml::from_str::<Heading>(text).map_or(VERSION, |it| it.version))?;
             Err(ManifestError::Syntax(error))
         })?;

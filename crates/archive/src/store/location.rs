@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs, io,
+    fmt, fs, io,
     path::{self, Component, Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -101,6 +101,9 @@ impl<'a> Location<'a> {
                 for (name, value) in settings {
                     let key = name.parse::<AmazonS3ConfigKey>();
                     let key = key.map_err(|_| format!("`{name}` is not a setting of a bucket"))?;
+                    if key == AmazonS3ConfigKey::Endpoint {
+                        check_no_password(value.as_str().unwrap_or_default())?;
+                    }
                     builder = builder.with_config(key, plain(value));
                 }
                 bucket(&url, builder)
@@ -116,6 +119,34 @@ impl<'a> Location<'a> {
             }
         }
     }
+}
+
+/// It leaves out any password.
+impl fmt::Display for Location<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let text = match *self {
+            Self::Url(url) => url.into(),
+            Self::Bucket(path) | Self::Folder(path) => path.to_string_lossy(),
+        };
+        match around_password(&text) {
+            Some((scheme, rest)) => write!(f, "{scheme}://…@{rest}"),
+            None => f.write_str(&text),
+        }
+    }
+}
+
+/// The two ends of `SCHEME://USER:PASSWORD@REST`. A secret key may have slashes, so no parser of URLs would find it.
+fn around_password(url: &str) -> Option<(&str, &str)> {
+    let (scheme, rest) = url.split_once("://")?;
+    let (keys, rest) = rest.rsplit_once('@')?;
+    keys.split('/').next()?.contains(':').then_some((scheme, rest))
+}
+
+/// Every failure of a store names its URL.
+fn check_no_password(url: &str) -> Result<(), &'static str> {
+    let advice =
+        "a URL may have no keys: give them as AWS_* variables, or as settings in a .toml file";
+    around_password(url).map_or(Ok(()), |_| Err(advice))
 }
 
 /// The same path from the root, without links or `..`. Its last parts need not exist.
@@ -146,6 +177,7 @@ fn plain(value: toml::Value) -> String {
 }
 
 fn bucket(url: &str, builder: AmazonS3Builder) -> Result<Arc<dyn ObjectStore>, String> {
+    check_no_password(url)?;
     let path = url.strip_prefix(SCHEME).ok_or(format!("its `url` must begin with {SCHEME}"))?;
     let (name, prefix) = path.split_once('/').unwrap_or((path, ""));
     let retry =

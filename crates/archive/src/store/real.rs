@@ -20,7 +20,7 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(3_600);
 /// Opens the store at a [`Location`], which need not be up. Its operations need a tokio runtime.
 pub fn open_store(location: &str) -> Result<Arc<dyn Store>, StoreFailure> {
     let place = Location::of(location);
-    let objects = place.open().map_err(|why| StoreFailure::Failed(format!("{location}: {why}")))?;
+    let objects = place.open().map_err(|why| StoreFailure::Failed(format!("{place}: {why}")))?;
     let Location::Folder(path) = place else {
         return Ok(Arc::new(RealStore { objects, folder: None }));
     };

@@ -52,5 +52,5 @@ fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let version = text.parse::<toml::Table>().ok().and_then(|it| it.get("version")?.as_integer());
     format::check(version.and_then(|it| it.try_into().ok()).unwrap_or(1))
         .with_context(|| path.display().to_string())?;
-    toml::from_str(&text).map_err(|error| anyhow!("{}: {error}", path.display()))
+    tallyport_protocol::parse_toml(&text).map_err(|error| anyhow!("{}: {error}", path.display()))
 }

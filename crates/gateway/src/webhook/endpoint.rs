@@ -11,7 +11,7 @@ use borsh::BorshSerialize;
 use reqwest::{Certificate, Url, dns, redirect};
 use serde::{Deserialize, Serialize};
 use tallyport_net::names;
-use tallyport_protocol::Network;
+use tallyport_protocol::{Network, parse_toml};
 
 use super::{Stream, now_ms};
 
@@ -91,9 +91,9 @@ impl Endpoint {
     }
 
     fn read_file(path: PathBuf) -> Result<Option<Self>, Error> {
-        // The whole error would quote the file, whose URL may have a password.
-        let parse =
-            |text: String| toml::from_str(&text).map_err(|it| io::Error::other(it.message()));
+        // The error's message could quote the URL, which may have a password.
+        let wrong = |line| io::Error::other(format!("its settings are wrong at line {line}"));
+        let parse = |text: String| parse_toml(&text).map_err(|it| wrong(it.line));
         match fs::read_to_string(&path).and_then(parse) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             read => read.map(Some).map_err(|cause| Error::file(path, cause)),

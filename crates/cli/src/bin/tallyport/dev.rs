@@ -161,7 +161,8 @@ fn reopen(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
     if let Some(location) = &args.archive {
         ensure!(
             archive::is_chosen(&folder, location)?,
-            "the network in {dir} does not keep its history in {location}: {remedy}"
+            "the network in {dir} does not keep its history in {}: {remedy}",
+            tallyport_archive::Location::of(location)
         );
     }
     ensure!(

@@ -163,11 +163,18 @@ fn remove(folder: &Path) -> Result<Answer> {
     Ok(Answer::new(Verdict::Success, text, json!({ "removed": removed })))
 }
 
+/// A file may also have a private key, which must not be copied.
 fn read_certificates(path: &Path) -> Result<String> {
     let text = File::open(path).and_then(|it| io::read_to_string(it.take(MAX_CA_BYTES as u64 + 1)));
     let text = text.with_context(|| format!("cannot read {}", path.display()))?;
     ensure!(text.len() <= MAX_CA_BYTES, "{} has over {MAX_CA_BYTES} bytes", path.display());
-    Ok(text)
+    let (begin, end) = ("-----BEGIN CERTIFICATE-----", "-----END CERTIFICATE-----");
+    let bodies = text.split(begin).skip(1).map(|rest| {
+        let body = rest.split_once(end).map(|(body, _)| body).filter(|it| !it.contains('-'));
+        body.map(|body| format!("{begin}{body}{end}\n"))
+    });
+    let cut_short = || format!("{} has a certificate that is cut short", path.display());
+    bodies.collect::<Option<_>>().with_context(cut_short)
 }
 
 /// Returns the newest.

@@ -12,8 +12,7 @@ use serde_json::json;
 use tallyport::council::{Fences, GivenUp, Proposal, Proposed};
 use tallyport_client::Client;
 use tallyport_protocol::{
-    CertifiedBooks, Change, Fence, Fenced, Network, QUORUM, ReplicaId, ShardId, Step,
-    term,
+    CertifiedBooks, Change, Fence, Fenced, Network, QUORUM, ReplicaId, ShardId, Step, term,
 };
 use tokio::time::{sleep, timeout};
 

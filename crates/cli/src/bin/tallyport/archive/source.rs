@@ -213,7 +213,7 @@ pub fn open_store(session: &Session, location: Option<&str>) -> Result<Arc<dyn S
 /// A store that must be there already. A mistyped folder is bad input, and not an empty archive.
 pub fn open_location(location: &str) -> Result<Arc<dyn Store>> {
     let exists = !matches!(Location::of(location), Location::Folder(path) if !path.exists());
-    ensure!(exists, "there is no archive at {location}");
+    ensure!(exists, "there is no archive at {}", Location::of(location));
     tallyport_archive::open_store(location).map_err(|failure| match failure {
         StoreFailure::Failed(why) => anyhow!(why),
         other => other.into(),
