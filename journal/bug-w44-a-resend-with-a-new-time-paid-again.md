@@ -20,4 +20,10 @@ What 0.2.0 paid is not found by its `UETR`, which it never stored, or from a cop
 
 **Cost.** A correction needs new ids. A transaction with a `UETR` adds about six legs to its shard's blocks and archive. A gateway keeps five days of names in memory. No format changes.
 
-COSTS
+A payment now waits for two decisions in turn. These are single runs from Python, on 4 cores of a machine with a load of about 100, so they show only the order of size.
+
+| Median, in ms | 0.2.0, release build | Now, debug build |
+|---|---|---|
+| 1 payment, of 7 messages | 172 | 246 |
+| 100 payments, of 6 messages | 373 | 565 |
+| 10 payments, from 8 callers for 65 s | 328 | 560 |
