@@ -150,3 +150,10 @@ def test_answers_have_only_the_fields_that_the_changelog_adds_and_may_have_more_
     for name, answer in answers:
         assert set(first[name]["required"]) <= answer.keys() <= first[name]["properties"].keys()
         assert today[name]["additionalProperties"] is True
+
+
+def test_the_document_allows_the_greatest_member_number(document: Path) -> None:
+    schemas = json.loads(document.read_text())["components"]["schemas"].values()
+    patterns = [it["pattern"] for it in schemas if "1:7" in it.get("examples", [])]
+    assert patterns
+    assert all(re.search(pattern, f"1:{2**64 - 1}") for pattern in patterns)

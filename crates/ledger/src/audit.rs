@@ -9,14 +9,18 @@
 //! ```
 //!
 //! holds for any choice of heights, and fails if any shard has applied a commit twice, not at all,
-//! or for another amount.
+//! or for another amount. It would also hold for a commit that its home has lost. So each end of a stream is held
+//! against the other, if that was read no earlier than the blocks on which it has acted.
 
 use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tallyport_protocol::{AccountId, Amount, Network, RequestKey, ShardId, Side};
 
-use crate::{Ledger, stream::Stream};
+use crate::{
+    Ledger,
+    stream::{End, Stream},
+};
 
 /// What an audit found wrong.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +32,10 @@ pub enum AuditError {
     Hold(AccountId),
     #[error("return {} is undecided, and does not count against its credit", .0.name())]
     Return(RequestKey),
+    #[error(
+        "shard {taker} has acted on messages or acknowledgements that the history of shard {sender} lacks"
+    )]
+    Unsent { taker: ShardId, sender: ShardId },
     #[error("the audit needs the position of each shard, once")]
     Incomplete,
     #[error(
@@ -61,6 +69,11 @@ pub struct Position {
     pub undecided: u64,
     /// How many credits within the window have a return.
     pub returned_credits: u64,
+    #[serde(skip)]
+    view: u64,
+    /// By the other shard.
+    #[serde(skip)]
+    streams: Vec<End>,
 }
 
 /// The network's money, in minor units.
@@ -91,11 +104,17 @@ impl Ledger {
     /// that `other` has not sent, dropped one that `other` has not taken, or did either on the proof of a
     /// later block. That shard can then never go on from `other`.
     pub fn has_seen_beyond(&self, other: &Self) -> bool {
-        let ours = &self.books.streams[other.header.shard.index()];
-        let theirs = other.books.streams[self.header.shard.index()].head();
-        ours.head().received > theirs.sent
-            || ours.unacknowledged().start > theirs.received
-            || ours.seen_view() > other.header.view
+        let ours = self.books.streams[other.header.shard.index()].end();
+        let theirs = other.books.streams[self.header.shard.index()].end();
+        ours.seen_view > other.header.view || !ours.is_borne_out_by(&theirs)
+    }
+
+    /// Another shard on whose block this one has acted, though a resume in `network` has undone that block.
+    pub fn rests_on_undone(&self, network: &Network) -> Option<ShardId> {
+        network.shards().find(|&shard| {
+            let seen_view = self.books.streams[shard.index()].seen_view();
+            network.check_kept(shard, self.header.epoch(), seen_view).is_err()
+        })
     }
 
     /// Adds up every account, and checks each hold against the undecided transfers and the reservations.
@@ -134,6 +153,8 @@ impl Ledger {
         let sent = self.network.shards().zip(self.books.streams.iter().map(Stream::in_flight));
         Ok(Position {
             in_flight_to: sent.filter(|&(_, amount)| amount != 0).collect(),
+            view: self.header.view,
+            streams: self.books.streams.iter().map(Stream::end).collect(),
             shard: self.header.shard,
             height: self.header.height,
             accounts,
@@ -163,6 +184,15 @@ pub fn reconcile(network: &Network, positions: &[Position]) -> Result<Totals, Au
     let total = i128::from(network.genesis().total.0) + issued;
     if balances + in_flight != total {
         return Err(AuditError::Unbalanced { found: balances + in_flight, expected: total });
+    }
+    for (taker, sender) in
+        positions.iter().flat_map(|it| positions.iter().map(move |other| (it, other)))
+    {
+        let (ours, theirs) =
+            (taker.streams[sender.shard.index()], sender.streams[taker.shard.index()]);
+        if ours.seen_view <= sender.view && !ours.is_borne_out_by(&theirs) {
+            return Err(AuditError::Unsent { taker: taker.shard, sender: sender.shard });
+        }
     }
     let accounts = positions.iter().map(|position| position.accounts).sum();
     let reserved = sum(|p| p.reserved);

@@ -56,6 +56,26 @@ struct Counts {
     collected: i128,
 }
 
+/// One shard's [counts](Counts) of its two streams with another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct End {
+    sent: u64,
+    acknowledged: u64,
+    received: u64,
+    pub seen_view: u64,
+    paid: i128,
+    collected: i128,
+}
+
+impl End {
+    /// Whether the other end has sent all that this has taken, and taken all that this has dropped.
+    pub fn is_borne_out_by(&self, other: &Self) -> bool {
+        self.acknowledged <= other.received
+            && (self.received < other.sent
+                || (self.received, self.collected) == (other.sent, other.paid))
+    }
+}
+
 /// What is left of a shard's silence once it has acknowledged one batch, and still owes `owed`.
 ///
 /// If that wiped it out, a shard could fall any distance behind and still be sent more. It comes to
@@ -223,6 +243,12 @@ impl Stream {
     /// What our commits have paid the other shard, less what we have collected from its.
     pub fn outflow(&self) -> i128 {
         self.counts.paid - self.counts.collected
+    }
+
+    /// What an audit holds against the other shard's end.
+    pub fn end(&self) -> End {
+        let Counts { acknowledged, received, seen_view, paid, collected, .. } = self.counts;
+        End { sent: self.unacknowledged().end, acknowledged, received, seen_view, paid, collected }
     }
 
     /// What our commits have paid the other shard, and it has not acknowledged.

@@ -17,7 +17,7 @@ use crate::dispatcher::{Record, Stage};
 
 /// `COOP:MEMBER`.
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
-#[schema(value_type = String, pattern = "^[0-9]{1,10}:[0-9]{1,10}$", examples("1:7"))]
+#[schema(value_type = String, pattern = "^[0-9]{1,10}:[0-9]{1,20}$", examples("1:7"))]
 pub struct AccountNumber(pub AccountId);
 
 /// A request's id: a UUID that begins with its time. Another cooperative's request may have the same.

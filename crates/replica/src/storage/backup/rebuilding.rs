@@ -188,6 +188,7 @@ fn advance(
 }
 
 /// A snapshot's state, if it is true. It has as much memory as a true one could need.
+/// A snapshot is verified under its own amendments, which know of no later resume.
 fn load_state(
     network: &Arc<Network>,
     shard: ShardId,
@@ -195,6 +196,7 @@ fn load_state(
     rng: &mut impl CryptoRng,
 ) -> Option<AnyChain> {
     AnyChain::load(network, shard, snapshot, Ledger::ample_room(network, snapshot.len()), rng)
+        .filter(|chain| !network.has_undone(chain.tip()))
 }
 
 /// The record and the certificate of each [block](super::Shipped) of a shipment, as far as it is well formed.

@@ -14,6 +14,7 @@ use crate::{
     archive::{
         Running, contradiction,
         resume::{FreshKey, read_backup},
+        undone,
     },
     session::Session,
 };
@@ -62,6 +63,9 @@ impl Args {
         };
         backups.iter().try_for_each(check)?;
         let network = session.network();
+        if let Some(trace) = backups.iter().find_map(|it| undone(it, network)) {
+            bail!("a backup goes too far. {trace}");
+        }
         let is_lost =
             |shard| network.is_halted(shard) || backups.iter().any(|it| it.header().shard == shard);
         let others = Vec::from_iter(network.shards().filter(|&it| !is_lost(it)));

@@ -19,7 +19,7 @@ use jiff::Timestamp;
 use tallyport_archive::StoreFailure;
 
 pub use self::{
-    rebuild::contradiction,
+    rebuild::{contradiction, undone},
     source::{Running, existing_shards},
 };
 use crate::{

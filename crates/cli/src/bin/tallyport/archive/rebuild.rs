@@ -114,6 +114,7 @@ pub async fn run(args: Args) -> Result<Answer> {
             ("a receipt", headers.filter(|it| it.shard == shard).map(|it| it.height).max()),
             ("an earlier resume", network.resumes(shard).map(|(_, it)| it.height).chain(old).max()),
         ];
+        traces.extend(undone(&rebuilt.ledger, network));
         let executed = rebuilt.ledger.settled().next_network();
         traces.extend((!network.continues(executed)).then(|| {
             format!(
@@ -257,6 +258,16 @@ async fn missing_segments(archives: &[Archive], rebuilt: &Rebuilt) -> Result<u64
     }
     let present = present.into_iter().reduce(|all, more| &all | &more).unwrap_or_default();
     Ok(present.gaps(&(pruned.min(end)..end)).map(|gap| gap.end - gap.start).sum())
+}
+
+/// What a rebuilt shard has taken that another's resume has undone, in words.
+pub fn undone(rebuilt: &Ledger, network: &Network) -> Option<String> {
+    let (&Header { shard, height, .. }, source) =
+        (rebuilt.header(), rebuilt.rests_on_undone(network)?);
+    Some(format!(
+        "By block {height}, shard {shard} had acted on blocks that the resume of shard {source} has undone, \
+         so going on from there would make money or lose it. Rebuild it from the stores that were used for that resume."
+    ))
 }
 
 /// What another shard has taken that a rebuilt one does not account for, in words.
