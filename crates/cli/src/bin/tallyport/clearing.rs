@@ -37,6 +37,10 @@ impl Clearing {
     }
 
     /// Clears each `LINE.receipt` in the folder of a `--receipts`, whether or not this run has that line.
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "it moves a folder away and back, and replaces nothing"
+    )]
     pub fn folder(&mut self, folder: &Path, is_own: impl Fn(u64, &Receipt) -> bool) -> Result<()> {
         let folder = &PathBuf::from_iter(folder.components());
         let hidden = &folder.with_added_extension("clearing");

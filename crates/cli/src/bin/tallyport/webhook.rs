@@ -154,8 +154,8 @@ fn rotate(folder: &Path, finish: bool) -> Result<Answer> {
 
 fn remove(folder: &Path) -> Result<Answer> {
     let path = folder.join(Endpoint::FILE);
-    let set_aside = fs::rename(&path, folder.join(Endpoint::REMOVED_FILE));
-    let (text, removed) = match set_aside.and_then(|()| durable::sync_folder_of(&path)) {
+    let set_aside = durable::rename(&path, &folder.join(Endpoint::REMOVED_FILE));
+    let (text, removed) = match set_aside {
         Ok(()) => ("The webhook is removed.", true),
         Err(error) if error.kind() == ErrorKind::NotFound => ("There was no webhook.", false),
         Err(error) => return Err(error).context(format!("cannot remove {}", path.display())),
