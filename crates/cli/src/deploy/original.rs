@@ -22,11 +22,11 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 
 use crate::{durable, folder::FolderLock};
 
-const MARK: &str = "data/original";
+pub(super) const MARK: &str = "data/original";
 const NEXT_MARK: &str = "data/original.new";
 const LINEAGE: &str = "lineage";
 
@@ -43,6 +43,7 @@ pub fn vouch(replica: &Path) -> Result<()> {
 /// The same, for a replica that may be a later version than this program.
 pub(super) fn vouch_in_any_format(replica: &Path) -> Result<()> {
     let (data, path) = (replica.join("data"), replica.join(MARK));
+    ensure!(replica.is_dir(), "{} is not there", replica.display());
     let mut mark = fs::create_dir_all(&data)
         .and_then(|()| File::options().create(true).read(true).append(true).open(&path))
         .with_context(|| format!("cannot write {}", path.display()))?;

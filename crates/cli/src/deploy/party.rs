@@ -180,7 +180,9 @@ fn check_own_machines(dir: &Path, seats: &[Seat]) -> Result<()> {
 /// mark is renewed for as long as the answer is kept.
 pub fn admit_replica(replica: &Path) -> Result<Option<Renewal>> {
     let dir = replica.join("../..");
-    if !dir.join(PART).exists() || !replica.join("key").exists() {
+    // A party that a council has brought in has no part, but its data is marked.
+    let is_a_partys = dir.join(PART).exists() || replica.join(original::MARK).exists();
+    if !is_a_partys || !replica.join("key").exists() {
         return Ok(None);
     }
     NetworkFolder::open(&dir.canonicalize()?)?;

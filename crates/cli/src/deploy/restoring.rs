@@ -20,7 +20,7 @@ use crate::{
         AUDITOR_KEY, GATEWAYS, LOGS, MANIFEST, NetworkFolder, PART, REPLICA_FOLDERS, RETIRED,
         UNFINISHED, cooperative_key,
         creation::{self, sync_folder},
-        manifest_file, read_joined, read_manifest, read_secret, replica_folder,
+        manifest_file, read_joined, read_manifest, read_secret,
     },
 };
 
@@ -37,7 +37,7 @@ pub struct Restored {
 /// Creates a party's folder from a copy of it.
 pub fn restore(dir: &Path, backup: &Path) -> Result<Restored> {
     let network = network_of(backup)?;
-    check_keys(backup, &network)?;
+    check_keys(backup)?;
     let store = format!("{:.16}", network.id().to_string());
     let mut copy = Copier { backup, dir, store, files: Vec::new(), left: Vec::new() };
     let names = names_in(backup)?;
@@ -82,17 +82,13 @@ fn network_of(backup: &Path) -> Result<Network> {
 }
 
 /// Refuses a backup that has lost a key which it is known to need. Keys that belong offline may have been taken away.
-fn check_keys(backup: &Path, network: &Network) -> Result<()> {
+fn check_keys(backup: &Path) -> Result<()> {
     let part =
         Some(backup.join(PART)).filter(|it| it.exists()).map(|it| Part::read(&it)).transpose()?;
-    let seats = network.manifest().replicas.iter().map(|it| Holder::Replica(it.id));
-    for holder in part.iter().flat_map(Part::holders).chain(seats) {
+    for holder in part.iter().flat_map(Part::holders) {
         let file = match holder {
             Holder::Auditor => backup.join(AUDITOR_KEY),
             Holder::Cooperative(id) => cooperative_key(backup, id),
-            Holder::Replica(id) if replica_folder(backup, id).exists() => {
-                replica_folder(backup, id).join("key")
-            }
             _ => continue,
         };
         read_secret(&file, &holder.to_string())?;
@@ -138,6 +134,13 @@ impl Copier<'_> {
     fn entry(&mut self, path: &Path, open: &[PathBuf]) -> Result<bool> {
         let (from, to) = (self.backup.join(path), self.dir.join(path));
         if !from.try_exists()? || from.ends_with(&self.store) || from.join(&self.store).is_dir() {
+            return Ok(false);
+        }
+        // A replaced replica's key is destroyed in every backup. Its folder would pass for a replica.
+        if path.parent() == Some(REPLICA_FOLDERS.as_ref())
+            && from.is_dir()
+            && !from.join("key").try_exists()?
+        {
             return Ok(false);
         }
         let (found, real) = (from.metadata()?, from.canonicalize()?);

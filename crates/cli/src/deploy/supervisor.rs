@@ -75,6 +75,9 @@ impl Supervisor {
         loop {
             if let Some(exit) = self.local.next_exit() {
                 let (replica, folder) = (exit.replica, self.local.folder());
+                if self.is_gone(replica) {
+                    continue;
+                }
                 let is_planned =
                     fs::remove_file(folder.replica_path(replica).join(PLANNED)).is_ok();
                 // One that was killed has no last words.
@@ -95,12 +98,20 @@ impl Supervisor {
                 Some((now, replica)) = is_due => {
                     self.due.remove(&replica);
                     self.starts.entry(replica).and_modify(|(started, _)| *started = now);
-                    if let Err(cause) = self.restart(replica) {
+                    if !self.is_gone(replica) && let Err(cause) = self.restart(replica) {
                         return self.schedule(replica, cause);
                     }
                 }
             }
         }
+    }
+
+    /// Whether a replica's folder has been destroyed, or moved to another machine.
+    fn is_gone(&self, replica: ReplicaId) -> bool {
+        let path = self.local.folder().replica_path(replica);
+        // A disk that is away takes the folder above with it, or leaves a link.
+        path.symlink_metadata().is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
+            && path.parent().is_some_and(Path::exists)
     }
 
     /// The folder may have changed since the first start, so it is checked again. So may the binary, which judges the format itself.

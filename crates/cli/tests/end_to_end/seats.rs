@@ -142,9 +142,14 @@ fn the_runbook_replaces_a_replica_that_was_caught_lying() {
     .unwrap();
 
     let steps = RUNBOOK.split_once("## A lying replica").unwrap().1;
-    deployment.follow(
-        &steps.split_once("## A new member").unwrap().0.replace("new.example.org", NEW_HOST),
-    );
+    let steps = steps.split_once("## A new member").unwrap().0.replace("new.example.org", NEW_HOST);
+    let (nomination, seating) = steps.split_once("Then the council *seats* it").unwrap();
+    deployment.follow(nomination);
+    deployment.on(NEW_HOST, "tallyport deploy restart --dir $HOST").exits(0).says("runs again");
+    // That empties the supervisor's log, which must show no other restart.
+    deployment.stop(NEW_HOST);
+    deployment.start(NEW_HOST);
+    deployment.follow(seating);
     deployment.wait_until_all_vote();
     eventually("the old one retires", || {
         tallyport_replica::is_retired(&machine.replica_path(liar))
@@ -164,6 +169,8 @@ fn the_runbook_replaces_a_replica_that_was_caught_lying() {
     deployment.on(&host, "tallyport deploy restart --dir $HOST").exits(0);
     deployment.on(NEW_HOST, "tallyport deploy restart --dir $HOST").exits(0);
     deployment.stop(NEW_HOST);
+    let by_hand = "cp -a $HOST copy && timeout 60 tallyport replica copy/replicas/0-3";
+    deployment.on(NEW_HOST, by_hand).exits(2).says("is a copy");
     deployment
         .on(NEW_HOST, "mv $HOST backup && tallyport deploy restore --dir $HOST --from backup")
         .exits(0);

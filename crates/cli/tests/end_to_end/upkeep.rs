@@ -176,3 +176,29 @@ fn what_came_after_genesis_outlives_a_restore_and_a_join() {
     scratch.json("deploy join --dir auditor --network network.toml", 0);
     assert_eq!([&behind, "auditor"].map(epoch), [2, 2]);
 }
+
+#[test]
+fn a_replica_that_is_destroyed_stays_so_and_the_machines_other_is_still_restored() {
+    let mut deployment = Deployment::before("## 5. Run");
+    let has_two = |host: &&String| deployment.replicas(host).folder().held().len() == 2;
+    let host = deployment.hosts.iter().find(has_two).unwrap().clone();
+    let replicas = deployment.replicas(&host);
+    let [destroyed, other] = replicas.folder().held()[..] else { unreachable!() };
+    let restore = "tallyport deploy restore --dir new --from backup";
+    let restored = deployment.on(
+        &host,
+        &format!("cp -a $HOST backup && rm backup/replicas/{destroyed}/key && {restore}"),
+    );
+
+    deployment.start(&host);
+    eventually("both run", || replicas.pids().len() == 2);
+    let pid = replicas.pid(destroyed).unwrap();
+    deployment.on(&host, &format!("mv $HOST/replicas/{destroyed} away && kill -9 {pid}")).exits(0);
+    for _ in 0..2 {
+        replicas.kill(other).unwrap();
+        eventually("the other runs again", || replicas.pid(other).is_some());
+    }
+    assert_eq!(replicas.folder().held(), [other]);
+    restored.exits(0).says(&format!("backup/replicas/{destroyed}\n"));
+    assert_eq!(deployment.replicas("new").folder().held(), [other]);
+}

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures::{
     FutureExt, StreamExt,
     future::{join_all, ready},
@@ -55,12 +55,19 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     folder.hear_news().await;
     let (local, held) = (LocalNetwork::attach(&env::current_exe()?, &folder), folder.held());
     for &replica in &held {
-        let took = match restart(&local, replica, &args).await {
+        let nominee = folder.network().nominee(replica);
+        let (restarted, event, does) =
+            if nominee.is_some() && nominee == folder.entry_of_held(replica) {
+                (restart_nominee(&local, replica, &args).await, "running", "runs")
+            } else {
+                (restart(&local, replica, &args).await, "voting", "votes")
+            };
+        let took = match restarted {
             Ok(took) => took,
             Err(error) => return Ok(Answer::error(Verdict::Negative, error)),
         };
-        let text = format!("Replica {replica} votes again, after {:.1} s.", took.as_secs_f64());
-        let json = json!({ "event": "voting", "replica": replica, "after_ms": took.as_millis() });
+        let text = format!("Replica {replica} {does} again, after {:.1} s.", took.as_secs_f64());
+        let json = json!({ "event": event, "replica": replica, "after_ms": took.as_millis() });
         Answer::new(Verdict::Success, text, json).print(format);
     }
     let word = keyword(Verdict::Success, "Restarted");
@@ -78,16 +85,31 @@ async fn restart(local: &LocalNetwork, me: ReplicaId, args: &Args) -> Result<Dur
         bail!("left replica {me} running, because its shard is without {out}");
     }
     let began = Instant::now();
-    // A replica has nothing to save, and one that has ended by itself needs no help.
+    end(local, me)?;
+    let back = repeat(args.timeout, || client.next_block_of(me, PULSE_PATIENCE)).await;
+    back.map(|_| began.elapsed()).map_err(|_| not_back(folder, me))
+}
+
+/// A nominee has no vote, so its shard can do without it. It is back once it listens.
+async fn restart_nominee(local: &LocalNetwork, me: ReplicaId, args: &Args) -> Result<Duration> {
+    let began = Instant::now();
+    end(local, me)?;
+    let back = repeat(args.timeout, async || local.pid(me).ok_or(())).await;
+    back.map(|_| began.elapsed()).map_err(|()| not_back(local.folder(), me))
+}
+
+/// A replica has nothing to save, and one that has ended by itself needs no help.
+fn end(local: &LocalNetwork, me: ReplicaId) -> Result<()> {
     if local.pid(me).is_some() {
         // That only words the supervisor's log, so a full disk need not stop the restart.
-        _ = Supervisor::announce_restart(folder, me);
+        _ = Supervisor::announce_restart(local.folder(), me);
         local.kill(me)?;
     }
-    if repeat(args.timeout, || client.next_block_of(me, PULSE_PATIENCE)).await.is_err() {
-        bail!("replica {me} has not come back: see {}", folder.log_path(me).display());
-    }
-    Ok(began.elapsed())
+    Ok(())
+}
+
+fn not_back(folder: &NetworkFolder, me: ReplicaId) -> anyhow::Error {
+    anyhow!("replica {me} has not come back: see {}", folder.log_path(me).display())
 }
 
 /// Checks that at most `spare` of the others are out, or else names those that are.

@@ -1,0 +1,10 @@
+# H44. A replica that was destroyed came back without its key
+
+**Found by** an independent test, by a language model. An operator destroyed a replaced replica's folder, as the runbook says. The supervisor made it again, and `deploy restart`, `archive verify` and `deploy restore` then failed for the whole machine.
+So did the restore of a backup in which only the key was destroyed.
+
+**Cause.** The supervisor knew a retired replica only by a file in its folder, and a restart made any folder that was missing. `restore` took every folder for a replica.
+
+**Fix.** The supervisor forgets a replica whose folder is gone, and never makes one. `restore` leaves a replica's folder that has no key, and names it.
+
+**Test.** `upkeep::a_replica_that_is_destroyed_stays_so_and_the_machines_other_is_still_restored`.
