@@ -5,7 +5,7 @@
 //! | `segments/000001/234/567` | [Segment](crate::segment) 1,234,567 |
 //! | `indexes/000001/234/575` | A copy of the indexes that segment 1,234,575 carries |
 //! | `amendments/000012` | The network's first 12 [amendments](Archive::follow), and their proof |
-//! | `pruned` | A number, in decimal: an operator has deleted the segments below it |
+//! | `pruned` | A number, in decimal: an operator has deleted the segments below it, here or before this store was filled |
 //! | `verified/INDEX` | A number: that replica has found every segment below it here |
 //!
 //! `NETWORK` is the first 16 digits of the network id. The two numbers are only hints. No replica
@@ -17,6 +17,7 @@ use std::{
 };
 
 use futures::TryStreamExt;
+use rand::CryptoRng;
 use rangemap::RangeSet;
 use tallyport_protocol::{
     Digest, LiveNetwork, Network, ShardId,
@@ -236,6 +237,25 @@ impl Archive {
     /// Says so. It must come before the deleting, or replicas will repair what was deleted.
     pub async fn set_pruned(&self, number: u64) -> Result<(), StoreFailure> {
         self.set_hint("pruned", number).await
+    }
+
+    /// The retention that a prune below this segment is held to. A longer one cannot bring history back, so it is the
+    /// shortest since the segment was made. If that does not prove its epoch, it is today's.
+    pub async fn retention_below_ms(
+        &self,
+        first_kept: u64,
+        rng: &mut impl CryptoRng,
+    ) -> Result<u64, StoreFailure> {
+        let network = self.network();
+        let mut epoch = None;
+        if first_kept > 0 && network.shortest_retention_ms(0) < network.rules().retention_ms() {
+            let proved = match self.get(first_kept).await {
+                Err(ArchiveError::Store(failure)) => return Err(failure),
+                segment => segment.ok().and_then(|it| it.prove(network, rng).ok()),
+            };
+            epoch = proved.and_then(|it| Some(it.blocks.first()?.finality.header().epoch()));
+        }
+        Ok(network.shortest_retention_ms(epoch.unwrap_or(network.epoch())))
     }
 
     /// The store's word that the replica with this index found every segment below this number.

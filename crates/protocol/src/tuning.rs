@@ -91,3 +91,11 @@ fn within(name: &str, figure: u32, range: RangeInclusive<u32>) -> Result<u32, St
     (range.contains(&figure).then_some(figure))
         .ok_or_else(|| format!("{name} must be from {least} to {most}, and is {figure}"))
 }
+
+impl crate::Network {
+    /// The shortest retention that has been in force from `epoch` on. History of that epoch may have been pruned by it.
+    pub fn shortest_retention_ms(&self, epoch: u32) -> u64 {
+        let since = self.epochs().take_while(|it| it.epoch() >= epoch);
+        since.map(|it| it.rules().retention_ms()).fold(self.rules().retention_ms(), u64::min)
+    }
+}

@@ -10,6 +10,9 @@
 //! While the store is down, what is fetched stays on the disk. A segment that peers have archived is
 //! then fetched only into a quarter of the room, so that old history does not slow the shard. Any
 //! other may be on nothing but disks, and is fetched for as long as this disk has space.
+//!
+//! A new store does not say what was pruned before it was made. If no peer has a segment, and more than can be faulty
+//! say that it has been pruned, the replica notes that in its store.
 
 use std::{
     collections::BTreeSet,
@@ -76,6 +79,8 @@ pub enum Want {
     Index(u64, Digest),
     /// The number below which the other's store has every segment.
     Archived,
+    /// The number below which the other's segments have been pruned.
+    Horizon,
 }
 
 /// The answer. It is empty if the other has nothing to give.
@@ -87,6 +92,7 @@ pub enum Offer {
     Piece(Option<Box<Piece>>),
     Index(Option<Index>),
     Archived(u64),
+    Horizon(u64),
 }
 
 /// The questions that a history has, each with the peer to ask.
@@ -119,6 +125,7 @@ impl History {
                 Offer::Index(index.map(Arc::unwrap_or_clone))
             }
             Want::Archived => Offer::Archived(self.archived_below()),
+            Want::Horizon => Offer::Horizon(self.holdings().horizon),
         }
     }
 
@@ -130,7 +137,7 @@ impl History {
     pub(super) async fn refill(&self) -> Infallible {
         let mut asking = Asking { peer: self.0.setup.index, patience: PATIENCE, most_entries: 0 };
         let (mut tried, mut failures, mut most_failures) = (RangeSet::new(), 0, FIRST_FAILURES);
-        let (mut open_tried, mut archived_below) = (None, None);
+        let (mut open_tried, mut archived_below, mut unfound) = (None, None, RangeSet::new());
         loop {
             while self.holdings().unwritten() >= MAX_UNWRITTEN {
                 self.0.refilling.notified().await;
@@ -146,8 +153,12 @@ impl History {
                 && self.has_room_for(number, &mut archived_below, &mut asking).await
             {
                 tried.insert(number..number + 1);
-                failures += u64::from(self.restore(number, &mut asking).await.is_none());
+                if self.restore(number, &mut asking).await.is_none() {
+                    failures += 1;
+                    unfound.insert(number..number + 1);
+                }
             } else {
+                self.note_pruned(mem::take(&mut unfound), &mut asking).await;
                 asking.patience = if failures > 0 { SLOW_PATIENCE } else { PATIENCE };
                 most_failures =
                     if failures < most_failures { FIRST_FAILURES } else { 2 * failures };
@@ -200,18 +211,49 @@ impl History {
 
     /// A number below which the store of some correct peer has every segment, leaving out these peers.
     async fn archived_by_peers(&self, left_out: &[u8], asking: &mut Asking) -> u64 {
+        self.believed(Want::Archived, left_out, asking).await
+    }
+
+    /// The highest number that some correct peer's answer reaches, leaving out these peers.
+    async fn believed(&self, want: Want, left_out: &[u8], asking: &mut Asking) -> u64 {
         let mut claims = Vec::new();
         let note = |peer, offer| {
-            if let Offer::Archived(below) = offer
+            if let (Want::Archived, Offer::Archived(below)) | (Want::Horizon, Offer::Horizon(below)) =
+                (&want, offer)
                 && !left_out.contains(&peer)
             {
                 claims.push(below);
             }
             None::<()>
         };
-        self.ask(Want::Archived, asking, note).await;
+        self.ask(want.clone(), asking, note).await;
         claims.sort_unstable();
         claims.into_iter().nth_back(FAULTS).unwrap_or(0)
+    }
+
+    /// Gives up the newest of these segments that a correct peer has pruned, with all before it. Peers must have had time
+    /// to go to their stores. A store that has its oldest segment is one whose operator has chosen to keep more.
+    async fn note_pruned(&self, unfound: RangeSet<u64>, asking: &mut Asking) -> Option<()> {
+        let (horizon, first_ms) = {
+            let holdings = self.holdings();
+            (holdings.horizon, holdings.catalog.summaries().next()?.dates.earliest_ms)
+        };
+        let due_ms = first_ms.saturating_add(self.network().shortest_retention_ms(0));
+        let may_be_pruned = !unfound.is_empty()
+            && asking.patience == SLOW_PATIENCE
+            && due_ms < self.0.setup.clock.unix_ms()
+            && matches!(self.get(horizon).await, Err(ArchiveError::Missing(_)));
+        may_be_pruned.then_some(())?;
+        let pruned = self.believed(Want::Horizon, &[], asking).await;
+        let below = unfound.iter().rfind(|run| run.start < pruned)?.end.min(pruned);
+        let raise = async {
+            if self.archive().pruned().await? < below {
+                self.archive().set_pruned(below).await
+            } else {
+                Ok(())
+            }
+        };
+        raise.await.inspect_err(|failure| self.failed(failure)).ok()
     }
 
     /// Finds a segment in the store, or else gathers its blocks for the writer.
@@ -272,7 +314,7 @@ impl History {
                 None => {
                     let is_it = |_, offer| match offer {
                         Offer::Index(index) => index.filter(|index| index.digest() == digest),
-                        Offer::Blocks(_) | Offer::Piece(_) | Offer::Archived(_) => None,
+                        _ => None,
                     };
                     self.keep_index(
                         digest,

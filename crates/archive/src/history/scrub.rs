@@ -50,9 +50,10 @@ impl History {
         if pruned <= self.holdings().horizon {
             return;
         }
+        let retention = self.archive().retention_below_ms(pruned, &mut self.rng()).await;
+        let Ok(retention_ms) = retention.inspect_err(|it| self.failed(it)) else { return };
         let catalog = self.holdings().catalog.clone();
-        let oldest_ms =
-            self.0.setup.clock.unix_ms().saturating_sub(self.network().rules().retention_ms());
+        let oldest_ms = self.0.setup.clock.unix_ms().saturating_sub(retention_ms);
         let is_kept = |it: &Summary| {
             it.segments.end > pruned.min(catalog.open_segment()) || it.dates.latest_ms >= oldest_ms
         };

@@ -111,7 +111,7 @@ async fn a_replica_with_nothing_gets_everything_although_two_peers_lie() {
         |offer| match offer {
             Offer::Blocks(blocks) => _ = blocks.drain(..blocks.len().min(1)),
             Offer::Index(index) => index.iter_mut().for_each(|index| index.0.swap(0, 1)),
-            Offer::Piece(_) | Offer::Archived(_) => {}
+            Offer::Piece(_) | Offer::Archived(_) | Offer::Horizon(_) => {}
         },
         |offer| {
             let Offer::Blocks(blocks) = offer else { return };
@@ -190,7 +190,7 @@ async fn disks_that_are_lost_in_turn_lose_nothing_however_much_waits_for_the_sto
         Offer::Blocks(blocks) => blocks.clear(),
         Offer::Index(index) => *index = None,
         Offer::Piece(piece) => *piece = None,
-        Offer::Archived(below) => *below = u64::MAX,
+        Offer::Archived(below) | Offer::Horizon(below) => *below = u64::MAX,
     }));
     for index in 0..5 {
         rig.disks[index] = Default::default();

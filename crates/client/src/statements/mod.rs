@@ -150,7 +150,7 @@ impl<C: Copies> Statements<C> {
 
     /// No entry of this date or later can have been pruned by `now_ms`.
     fn retained_ms(&self, now_ms: u64) -> u64 {
-        now_ms.saturating_sub(self.client.network().rules().retention_ms())
+        now_ms.saturating_sub(self.client.network().shortest_retention_ms(0))
     }
 
     /// Entry `after + 1`, which must exist, and some of those that follow it up to `until`.

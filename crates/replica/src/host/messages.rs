@@ -154,6 +154,10 @@ pub enum PeerMessage {
     Prompt(u64),
     /// The sender's shard has a fence that leaves some shard out.
     Fenced(Box<CertifiedBooks>),
+    /// Asks how far the receiver's history has been pruned.
+    WantHorizon,
+    /// The sender's segments below this one have been pruned.
+    Horizon(u64),
 }
 
 /// Which of a shard's proofs a relay wants.

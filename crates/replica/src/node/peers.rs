@@ -144,6 +144,8 @@ impl Node {
             WantPiece(first, sent) => self.on_want_history(peer, Want::Piece(first, sent)),
             WantIndex(carrier, digest) => self.on_want_history(peer, Want::Index(carrier, digest)),
             WantArchived => post.to_peers([peer], &Archived(storage.history().archived_below())),
+            WantHorizon => self.on_want_history(peer, Want::Horizon),
+            Horizon(below) => storage.history().heard(peer, Offer::Horizon(below)),
             History(blocks) => storage.history().heard(peer, Offer::Blocks(blocks)),
             Piece(piece) => storage.history().heard(peer, Offer::Piece(piece)),
             Index(index) => storage.history().heard(peer, Offer::Index(index)),

@@ -177,7 +177,9 @@ impl Node {
                 return matches!(message, Epoch(_));
             }
             Epoch(_) | WantChain(_) | WantBlock(_) | WantChunk(_) | WantCustody(_)
-            | WantHistory(..) | WantPiece(..) | WantIndex(..) | WantArchived => return true,
+            | WantHistory(..) | WantPiece(..) | WantIndex(..) | WantArchived | WantHorizon => {
+                return true;
+            }
             Rejoin(nonce) => self.mempool.take_nonce(guest.index, nonce),
             Tip(view) if view.saturating_add(LEVEL_VIEWS) >= self.chain.tip().view => {
                 self.term.ready_until[usize::from(guest.seat().index)] =

@@ -33,6 +33,7 @@ pub(crate) fn ask_for_history(peer: u8, want: Want) -> Envelope {
         Want::Piece(first, sent) => PeerMessage::WantPiece(first, sent),
         Want::Index(carrier, digest) => PeerMessage::WantIndex(carrier, digest),
         Want::Archived => PeerMessage::WantArchived,
+        Want::Horizon => PeerMessage::WantHorizon,
     };
     Envelope::to_peer(peer, question)
 }
@@ -93,6 +94,7 @@ impl Synchronizer {
             Offer::Piece(piece) => PeerMessage::Piece(piece),
             Offer::Index(index) => PeerMessage::Index(index),
             Offer::Archived(below) => PeerMessage::Archived(below),
+            Offer::Horizon(below) => PeerMessage::Horizon(below),
         };
         Envelope::to_peer(peer, answer)
     }

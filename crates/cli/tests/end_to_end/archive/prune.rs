@@ -122,3 +122,22 @@ fn nothing_goes_by_a_retention_that_the_council_may_have_lengthened() {
     prune("--yes --network-ended").exits(0).says("Kept");
     scratch.shell("ls down/archive/*/0/segments/000000/000/000").exits(0);
 }
+
+#[test]
+fn a_longer_retention_does_not_make_an_earlier_prune_a_flaw() {
+    let scratch = Scratch::new();
+    let mut past = Past::of(scratch.create_with_rules(|rules| rules.retention_days = 1_000), 0);
+    past.pay_at(every_fifth(days_ago(1_100), 1_100));
+    past.snapshot();
+    let cut = scratch.json("archive prune --network-ended --yes", 0);
+    let kept = cut["shards"][0]["keep_from"].as_u64().unwrap();
+    (0..7).for_each(|index| _ = scratch.json(&format!("archive seed 0-{index}"), 0));
+    let dev = scratch.dev("--no-gateways");
+    scratch.json("amend rules --retention-days 2000 --timeout 60", 0);
+    drop(dev);
+
+    let _dev = scratch.dev("--no-gateways");
+    scratch.json("archive verify --live --timeout 60", 0);
+    scratch.json("archive export --out out --timeout 60", 0);
+    assert_eq!(scratch.json("statement 2 --timeout 60", 1)["resume_after"], 2 * kept);
+}

@@ -121,3 +121,19 @@ fn a_wrong_location_is_bad_input_and_no_error_shows_a_secret() {
         assert_eq!(scratch.contents(), before);
     }
 }
+
+#[test]
+fn a_segment_that_a_later_one_has_overtaken_is_waited_for() {
+    let scratch = Scratch::new();
+    let (mut past, first_ms) = (Past::new(&scratch), days_ago(1));
+    past.pay_at([first_ms, first_ms + 10_000]);
+    past.snapshot();
+    past.pay_at([first_ms + 20_000, first_ms + 30_000]);
+    // One is in the state's catalog, and one is beyond it.
+    for late in [0, 2].map(|number| past.segment_path(number)) {
+        let verify = format!(
+            "mv {late:?} late; tallyport archive verify --timeout 100 & sleep 1; mv late {late:?}; wait $!"
+        );
+        scratch.shell(&verify).exits(0);
+    }
+}

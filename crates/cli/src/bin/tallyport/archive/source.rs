@@ -23,6 +23,12 @@ use crate::{
 
 const POLL: Duration = Duration::from_millis(250);
 
+/// Segments reach a store out of order. So many of the newest may still be on their way.
+pub const IN_TRANSIT: usize = 64;
+
+/// One that had ended this long before a later block is not.
+const TRANSIT_MS: u64 = 30_000;
+
 #[derive(clap::Args)]
 #[group(id = "source")]
 pub struct Args {
@@ -110,25 +116,41 @@ impl Source {
     }
 
     /// The same, as the state whose catalog says which segments there must be. It may be ahead of
-    /// the segments by a moment, so this waits for the last of them.
+    /// the segments by a moment, so this waits for the newest of them.
     pub async fn anchor(&self, archive: &Archive) -> Result<(Option<Ledger>, Findings)> {
         let (ledger, findings) = self.state(archive).await?;
         let deadline = Instant::now() + self.session.timeout;
-        if let Some(last) =
-            ledger.as_ref().and_then(|it| it.catalog().open_segment().checked_sub(1))
-        {
-            while last >= archive.pruned().await?
-                && matches!(archive.get(last).await, Err(ArchiveError::Missing(_)))
-                && Instant::now() < deadline
-            {
-                sleep(POLL).await;
-            }
+        if let Some(ledger) = &ledger {
+            let (catalog, since_ms) =
+                (ledger.catalog(), ledger.header().time_ms.saturating_sub(TRANSIT_MS));
+            let recent = catalog.summaries().filter(|it| it.dates.latest_ms >= since_ms);
+            let first = recent
+                .map(|it| it.segments.start)
+                .fold(catalog.open_segment().saturating_sub(1), u64::min);
+            let newest = (first.max(archive.pruned().await?)..catalog.open_segment()).rev();
+            self.await_segments(archive, newest.take(IN_TRANSIT).collect()).await;
         }
         let epoch = ledger.as_ref().map_or(0, |it| it.header().epoch());
         while archive.follow(&mut rand::rng()).await? < epoch && Instant::now() < deadline {
             sleep(POLL).await;
         }
         Ok((ledger, findings))
+    }
+
+    /// Waits until none of these segments is missing, or else for the timeout. Returns those that are there.
+    pub async fn await_segments(&self, archive: &Archive, numbers: Vec<u64>) -> Vec<u64> {
+        let (deadline, mut arrived) = (Instant::now() + self.session.timeout, Vec::new());
+        for number in numbers {
+            loop {
+                if !matches!(archive.get(number).await, Err(ArchiveError::Missing(_))) {
+                    break arrived.push(number);
+                } else if Instant::now() >= deadline {
+                    break;
+                }
+                sleep(POLL).await;
+            }
+        }
+        arrived
     }
 
     /// The network's shards that are not read.

@@ -17,7 +17,7 @@ use tallyport_replica::backup::Findings;
 
 use super::{
     date,
-    source::{self, Source},
+    source::{self, IN_TRANSIT, Source},
     walk::{self, Stretch, Unindexed},
 };
 use crate::{
@@ -76,7 +76,7 @@ pub async fn run(args: Args) -> Result<Answer> {
         if ledger.as_ref().is_some_and(|it| it.header().epoch() > report.amendments) {
             report.flaw(format!("amendment {} is missing or spoiled", report.amendments + 1));
         }
-        report.check_segments(archive, ledger.as_ref(), &bar).await?;
+        report.check_segments(&source, archive, ledger.as_ref(), &bar).await?;
         reports.push(report);
     }
     bar.finish_and_clear();
@@ -112,13 +112,22 @@ impl Report {
 
     async fn check_segments(
         &mut self,
+        source: &Source,
         archive: &Archive,
         ledger: Option<&Ledger>,
         bar: &ProgressBar,
     ) -> Result<(), StoreFailure> {
-        let (pruned, retention_ms) = (self.pruned, archive.network().rules().retention_ms());
+        let pruned = self.pruned;
+        let retention_ms = archive.retention_below_ms(pruned, &mut rand::rng()).await?;
         let catalog = ledger.map(|ledger| ledger.catalog().clone()).unwrap_or_default();
-        let listed = archive.list().await?;
+        let mut listed = archive.list().await?;
+        let (open, end) =
+            (catalog.open_segment().max(pruned), listed.last().map_or(0, |it| it.end));
+        let overtaken =
+            Vec::from_iter((open..end).rev().take(IN_TRANSIT).filter(|it| !listed.contains(it)));
+        listed.extend(
+            source.await_segments(archive, overtaken).await.into_iter().map(|it| it..it + 1),
+        );
         let is_kept = |summary: &Summary| summary.segments.end > pruned;
         let alone = |numbers: Range<u64>| stream::iter(numbers.start.max(pruned)..numbers.end);
         let alone = |numbers| alone(numbers).map(|number| (number, None));

@@ -88,7 +88,8 @@ impl Pruned {
                 until_ms = until_ms.max(dates.latest_ms.saturating_add(1));
             }
         }
-        let due_ms = until_ms.saturating_add(archive.network().rules().retention_ms()) - 1;
+        let retention_ms = archive.retention_below_ms(below, &mut rand::rng()).await?;
+        let due_ms = until_ms.saturating_add(retention_ms) - 1;
         let is_early = below > ledger.catalog().open_segment()
             || (below > 0 && due_ms > ledger.header().time_ms);
         Ok(Self { below, until_ms, is_early })
