@@ -219,7 +219,7 @@ class Judge:
                 self.broken(
                     22, f"new gateways never gave cooperative {cooperative} its whole statement"
                 )
-            if [entry["cursor"] for entry in entries] != list(range(1, len(entries) + 1)):
+            if not receipt.count_from_one(self.record.manifest, cooperative, entries):
                 self.broken(
                     22, f"the cursors of cooperative {cooperative} do not count from 1 without gaps"
                 )

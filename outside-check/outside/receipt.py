@@ -189,6 +189,27 @@ def homes_in(manifest, epoch=None):
     return [cooperative["shard"] for cooperative in manifest["cooperatives"] + admitted]
 
 
+def cursor_in(manifest, cooperative, number, height):
+    """The cursor of an entry or a notice at this height. Each earlier resume adds to it."""
+    changes = (
+        change for it in manifest.get("amendments", ()) for change in it["motion"]["changes"]
+    )
+    resumes = [
+        change
+        for change in changes
+        if change["kind"] == "resume" and change["shard"] == homes_in(manifest, None)[cooperative]
+    ]
+    earlier = (count for count, it in enumerate(resumes, start=1) if it["height"] < height)
+    return max(earlier, default=0) * 10**13 + number
+
+
+def count_from_one(manifest, cooperative, entries):
+    return all(
+        it["cursor"] == cursor_in(manifest, cooperative, number, it["height"])
+        for number, it in enumerate(entries, start=1)
+    )
+
+
 def keys_in(manifest, shard, epoch, view):
     """A shard's keys in an epoch, unless a later resume has undone that view."""
     keys = [replica["key"] for replica in manifest["replicas"][7 * shard : 7 * shard + 7]]
@@ -303,7 +324,8 @@ def verify_credit(file, manifest):
     require(line["side"] == "credit" and cooperative < len(homes), "line")
     require(digest("books 2", root_of(leaf, position, path), rest) == block["books"], "path")
     verify_certificate(certificate, homes[cooperative], manifest)
-    return line | {"height": block["height"]}
+    cursor = cursor_in(manifest, cooperative, line["cursor"], block["height"])
+    return line | {"cursor": cursor, "height": block["height"]}
 
 
 def verify_lapse(file, manifest):

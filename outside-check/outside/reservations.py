@@ -5,6 +5,7 @@ from collections import defaultdict
 
 from .callers import owner
 from .names import name_in, name_of
+from .receipt import count_from_one
 from .recorder import cooperative_of
 
 ENDINGS = {"accept": "accepted", "reject": "rejected"}
@@ -76,7 +77,7 @@ def final_notices(judge):
 
 def check_pages(judge, notices):
     for cooperative, own in notices.items():
-        if [notice["cursor"] for notice in own] != list(range(1, len(own) + 1)):
+        if not count_from_one(judge.record.manifest, cooperative, own):
             judge.broken(100, f"the notices of cooperative {cooperative} do not count from 1")
     for call in judge.answered("notices"):
         own, page = notices.get(cooperative_of(call["gateway"])), call["answer"]

@@ -10,7 +10,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import islice
@@ -27,10 +27,12 @@ from tallyport import (
     Client,
     Committed,
     Delivery,
+    Entry,
     Event,
     InvalidWebhook,
     Refused,
     Reserved,
+    Undone,
     Unknown,
     new_key,
     verify_webhook,
@@ -517,6 +519,22 @@ def test_entries_that_take_the_cursors_of_undone_ones_are_delivered(
     run("amend resume rebuilt/0.backup")
     with network() as bank:
         bank.make_entries(5)
-        bank.await_delivery(8)
+        bank.await_delivery(10**13 + 8)
         entries = list(bank.client.statement())
-    assert [it.data for it in booked(receiver.calls, secret)] == entries[:3] + undone + entries[3:]
+        assert_readers_are_told(bank, undone[-1], entries)
+    events = [it.data for it in booked(receiver.calls, secret) if it.type.startswith("entry.")]
+    assert events == [*entries[:3], *undone, Undone(3, 10**13), *entries[3:]]
+
+
+def assert_readers_are_told(bank: Bank, undone: Entry, entries: list[Entry]) -> None:
+    """A client has seen a lost block, which the shard is far from reaching again."""
+    url, token = (bank.dev.gateway_file(3, name) for name in ("url", "spend.token"))
+    with Client(url, token, bank.client.network, timeout=PATIENCE_S, seen=10**6) as client:
+        with pytest.raises(Refused, match="cursor_undone") as refusal:
+            next(client.feed(after=undone.cursor))
+        assert refusal.value.resume_after == 3
+        with closing(client.feed(after=2)) as feed:
+            assert list(islice(feed, 6)) == entries[2:]
+        assert client.credit(entries[-1]).cursor == entries[-1].cursor
+        back = decided(lambda key: client.return_credit(entries[-1], "AC04", idempotency_key=key))
+        assert isinstance(back, Committed)

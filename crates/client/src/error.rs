@@ -84,6 +84,18 @@ pub enum Error {
         /// The oldest cursor that is likely to work. It is the replicas' word, and it moves on.
         resume_after: u64,
     },
+    /// A resume has undone the entry or the notice at the caller's [cursor](crate::cursor_of).
+    #[error(
+        "the shard has resumed from a backup, which has undone all that came after cursor \
+         {resume_after}, up to this one"
+    )]
+    Undone {
+        /// The cursor of the last that was kept.
+        resume_after: u64,
+    },
+    /// What had been read so far may be undone. Nothing has changed, so begin again.
+    #[error("a shard has resumed from a backup meanwhile, so this must be asked again")]
+    Resumed,
     /// The answer about a period would be beyond a limit.
     #[error("{0}, so ask for a shorter period")]
     TooLarge(String),
@@ -104,6 +116,8 @@ impl Error {
                 | Self::NeverDecided(_)
                 | Self::Unavailable(_)
                 | Self::TooOld { .. }
+                | Self::Undone { .. }
+                | Self::Resumed
                 | Self::Audit(_)
         )
     }

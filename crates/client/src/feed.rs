@@ -62,6 +62,8 @@ pub struct Feed {
     latest: u64,
     height: u64,
     has_answered: bool,
+    /// How often the shard had resumed by the first answer.
+    resumes: usize,
     /// The replica that brought the last statement, until it has been asked again.
     favourite: Option<ReplicaId>,
     /// When it is asked again, unless the relay catches up first.
@@ -107,6 +109,7 @@ impl Client {
             latest: 0,
             height: self.height(shard),
             has_answered: false,
+            resumes: 0,
             favourite: None,
             rematch: Moment::ZERO,
             standing: None,
@@ -158,7 +161,7 @@ impl Feed {
     ///
     /// It fails with [`Error::Unavailable`] if no newer block is proved within the client's deadline,
     /// and with [`Error::TooOld`] if the next entry is no longer kept. Neither moves the cursor, and
-    /// it may be called again.
+    /// it may be called again. Once its shard has resumed, it fails with [`Error::Resumed`] for good.
     pub async fn next(&mut self) -> Result<Statement, Error> {
         let shared = self.client.shared.clone();
         loop {
@@ -178,6 +181,13 @@ impl Feed {
                 Some(answer) = self.questions.next() => answer,
                 () = shared.clock.sleep_until(wake) => continue,
             };
+            let resumes = self.client.network.resumes(self.shard).count();
+            if !self.has_answered {
+                (self.resumes, self.height) =
+                    (resumes, self.height.min(self.client.height(self.shard)));
+            } else if self.resumes != resumes {
+                return Err(Error::Resumed);
+            }
             let stands = standing.is_some_and(|number| self.await_sequel(number, &mut reading));
             match reading {
                 Some(Reading::Proved(statement, _)) => {

@@ -68,6 +68,7 @@ mod keeping;
 mod key;
 mod pulse;
 mod reservations;
+mod resumes;
 mod scout;
 mod seen;
 mod statements;
@@ -84,10 +85,11 @@ pub use keeping::Keeper;
 pub use key::{IdempotencyKey, KeyError};
 pub use pulse::{PULSE_PATIENCE, Pulse, PulseWatch};
 pub use reservations::Reservations;
+pub use resumes::Remembered;
 pub use seen::Seen;
 pub use statements::{
-    Balances, Copies, Flow, ListedAccount, MatrixRow, Page, Period, PeriodStatement, Positions,
-    Selection, Shelf, Statements, Walk,
+    Balances, CURSOR_STEP, Copies, Flow, ListedAccount, MatrixRow, Page, Period, PeriodStatement,
+    Positions, Selection, Shelf, Statements, Walk, cursor_of,
 };
 pub use tallyport_net::{Clock, Credentials, TokioClock, unix_ms};
 pub use wrong_clock::WrongClock;

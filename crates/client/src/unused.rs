@@ -52,14 +52,17 @@ impl Client {
     /// Like [`Self::is_unused`], and each must have got as far as this height too.
     pub async fn is_unused_as_of(&self, key: RequestKey, height: u64) -> bool {
         let Ok(home) = self.readable(key.submitter) else { return false };
-        let (clock, seen) = (&self.shared.clock, self.height(home).max(height));
+        let Ok(height) = self.unless_undone(home, height).await else { return false };
+        let (clock, own) = (&self.shared.clock, self.height(home));
+        // Its own height goes back if it learns of a resume meanwhile.
+        let seen = move || own.min(self.height(home)).max(height);
         let deadline = clock.elapsed().saturating_add(self.deadline);
         let ask = |replica| async move {
             while clock.elapsed() < deadline {
                 let asked = clock.elapsed();
                 let again =
                     match self.start(|core, now| core.is_unused(now, replica, key, ROUND)).await {
-                        Ok(height) if height >= seen => return true,
+                        Ok(height) if height >= seen() => return true,
                         Ok(_) => clock.elapsed() + LAG_PAUSE,
                         Err(_) => asked + ROUND,
                     };

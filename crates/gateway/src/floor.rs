@@ -20,6 +20,7 @@ use std::{
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tallyport_client::{Keeper, Seen, format_mark};
+use tallyport_durable as durable;
 use tallyport_protocol::{Enactment, LiveNetwork, Rekey, ShardId, decode, decode_first, encode};
 use tokio::task::spawn_blocking;
 
@@ -145,29 +146,5 @@ impl Keeper for Floor {
     /// A gateway neither reads another shard nor stands witness for one.
     fn only_shard(&self) -> Option<ShardId> {
         Some(self.shard)
-    }
-}
-
-pub mod durable {
-    use std::{
-        fs::{self, File},
-        io::{self, Write},
-        path::Path,
-    };
-
-    pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
-        let mut file = tempfile::NamedTempFile::new_in(path.with_file_name("."))?;
-        file.write_all(bytes)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        sync_folder_of(path)
-    }
-
-    pub fn create_folder(path: &Path) -> io::Result<()> {
-        fs::create_dir_all(path).and_then(|()| sync_folder_of(path))
-    }
-
-    pub fn sync_folder_of(path: &Path) -> io::Result<()> {
-        File::open(path.with_file_name("."))?.sync_all()
     }
 }

@@ -12,7 +12,7 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use tallyport_client::{Client, Config, Credentials, Reservations, TokioClock, format_mark};
+use tallyport_client::{Client, Config, Credentials, Remembered, TokioClock, format_mark};
 use tallyport_protocol::{CooperativeId, LiveNetwork, SecretKey, ShardId};
 use tokio::time::sleep;
 
@@ -20,8 +20,8 @@ use crate::{
     Error, Tenant, Tokens,
     api::{BatchPlaces, Readiness, Register},
     dispatcher::{Dispatcher, MAX_OPEN, Parts},
-    entries::Entries,
     floor::Floor,
+    knowledge::Knowledge,
     metrics::Metrics,
     request_store::DiskRequestStore,
     store::has_room,
@@ -66,8 +66,9 @@ impl Limits {
 pub struct Gateway {
     pub(crate) dispatcher: Arc<Dispatcher>,
     pub(crate) threads: Arc<Threads>,
-    pub(crate) entries: Entries,
-    pub(crate) reservations: Reservations,
+    pub(crate) knowledge: Mutex<Remembered<Arc<Knowledge>>>,
+    /// The folder of its stores.
+    pub(crate) data: PathBuf,
     pub(crate) register: Register,
     pub(crate) webhook: Arc<Webhook>,
     pub(crate) shard: ShardId,
@@ -80,7 +81,7 @@ pub struct Gateway {
     request_store: Arc<DiskRequestStore>,
     /// The dispatcher's work, until [`Self::start`] takes it.
     work: Mutex<Option<BoxFuture<'static, Infallible>>>,
-    limits: Limits,
+    pub(crate) limits: Limits,
 }
 
 impl Gateway {
@@ -98,7 +99,7 @@ impl Gateway {
         let created = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
         created.map_err(|cause| Error::file(&folder, cause))?;
         // All that is synced below rests on the names of these two, which the first start makes.
-        folder.ancestors().take(2).for_each(|it| _ = crate::floor::durable::sync_folder_of(it));
+        folder.ancestors().take(2).for_each(|it| _ = tallyport_durable::sync_folder_of(it));
         let data = folder.join("data");
         format_mark::check(&data).map_err(|cause| Error::file(&data, cause))?;
 
@@ -132,25 +133,14 @@ impl Gateway {
             request_store: request_store.clone(),
             metrics: metrics.clone(),
         })?;
-        // A store of its own, so that no request waits for a batch of entries to be written.
-        let (path, timer) = (folder.join("data/entries"), metrics.commit_seconds("entries"));
-        let entries = Entries::open(
-            &path,
-            dispatcher.client.clone(),
-            cooperative,
-            dispatcher.paid_keys.clone(),
-            limits.cached_entries,
-            timer,
-        )
-        .await?;
         let (readiness, work) = (Readiness::default(), Mutex::new(Some(work.boxed())));
-        Ok(Self {
-            reservations: dispatcher.client.reservations(cooperative)?,
+        let gateway = Self {
+            knowledge: dispatcher.client.remembered().into(),
             register: Register::new(&dispatcher),
             webhook: Webhook::new(&folder, dispatcher.client.clone(), cooperative),
             threads: Threads::new(Some(dispatcher.clone())),
             dispatcher,
-            entries,
+            data,
             shard,
             metrics,
             readiness,
@@ -160,7 +150,9 @@ impl Gateway {
             request_store,
             work,
             limits,
-        })
+        };
+        gateway.known().entries.cache.open().await?;
+        Ok(gateway)
     }
 
     /// The tokens that it accepts.
@@ -188,7 +180,7 @@ impl Gateway {
         // Tasks of their own, so that their frequent wake-ups do not poll all that is below.
         let work = tokio::spawn(self.work.lock().take().expect("a gateway starts once"));
         let follower = self.clone();
-        self.threads.keep_running("entries", async move { follower.entries.run().await });
+        self.threads.keep_running("entries", async move { follower.follow_entries().await });
         tokio::select! {
             never = self.watch_disk() => match never {},
             () = self.threads.panic() => {}

@@ -116,7 +116,7 @@ fn replace_with_copy(path: &Path, file: &File, length: u64) -> io::Result<()> {
             copy.write_all_at(&piece(file, start, length)?, start)?;
         }
         copy.sync_all()?;
-        fs::rename(&draft, path)
+        tallyport_durable::rename(&draft, path)
     };
     replace().inspect_err(|_| _ = fs::remove_file(&draft))
 }

@@ -25,6 +25,7 @@ mod error;
 mod floor;
 mod gateway;
 mod journal;
+mod knowledge;
 mod metrics;
 mod moving;
 mod places;

@@ -124,7 +124,7 @@ impl Disk {
                 Err(cause) if cause.kind() != ErrorKind::NotFound => return Err(failure(cause)),
                 _ => drop(Self::open_in_place(&draft, owner, commit_seconds.clone()).await?),
             }
-            fs::rename(&draft, path).map_err(failure)?;
+            tallyport_durable::rename(&draft, path).map_err(failure)?;
         }
         // Even if it was there: whoever renamed it may have been killed before this step.
         folder.sync_all().map_err(failure)?;

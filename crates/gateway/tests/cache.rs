@@ -11,7 +11,9 @@ use tallyport_protocol::{
 use tempfile::tempdir;
 
 async fn open(path: &Path, cooperative: u32) -> Cache {
-    Cache::open(path, (Digest::ZERO, CooperativeId(cooperative)), Histogram::new([])).await.unwrap()
+    let cache = Cache::new(path, (Digest::ZERO, CooperativeId(cooperative)), Histogram::new([]));
+    cache.open().await.unwrap();
+    cache
 }
 
 /// Members 0 and 1 are paid in turn.

@@ -34,7 +34,7 @@ from .periods import AccountList, DatedBalance, ListedAccount, PeriodStatement, 
 from .receipt import Receipt, verify_receipt
 from .requests import AccountChange, Change, Purpose, Reason, Transfer
 from .reservations import Notice, Reservation
-from .webhooks import Delivery, Event, WebhookStatus, verify_webhook
+from .webhooks import Delivery, Event, Undone, WebhookStatus, verify_webhook
 
 __all__ = [
     "Aborted",
@@ -75,6 +75,7 @@ __all__ = [
     "TallyportError",
     "Transfer",
     "Unavailable",
+    "Undone",
     "Unknown",
     "WebhookStatus",
     "dated_key",

@@ -6,7 +6,7 @@ import httpx
 from httpx_sse import connect_sse
 from pydantic import TypeAdapter, ValidationError
 
-from . import _wire
+from . import _cursors, _wire
 from ._http import Patience, endure
 from .books import Entry
 from .errors import Unavailable
@@ -45,6 +45,6 @@ def _successor(after: int | None, data: str) -> Entry:
         entry = _ENTRY.validate_json(data)
     except ValidationError as error:
         raise Unavailable(f"the entry after {after} cannot be read") from error
-    if after is not None and entry.cursor != after + 1:
+    if after is not None and not _cursors.follows(entry.cursor, after):
         raise Unavailable(f"the gateway sent entry {entry.cursor} after entry {after}")
     return entry

@@ -24,7 +24,7 @@ class Entry:
     """One debit or credit of one of the cooperative's accounts."""
 
     cursor: int
-    """Its place among all of the cooperative's entries, from 1 and without gaps."""
+    """Its place among all of the cooperative's entries, from 1. Only a resume leaves a gap."""
     account: str
     side: Literal["debit", "credit"]
     amount: int

@@ -12,7 +12,7 @@ from uuid import UUID
 import httpx
 from pydantic import TypeAdapter, ValidationError
 
-from . import _arguments, _batch, _feed, _wire
+from . import _arguments, _batch, _cursors, _feed, _wire
 from ._arguments import Legs, must_be, natural, of_type
 from ._http import Patience, Seen, call
 from ._submission import Submission, fetch_lapse, fetch_receipt, verify_following
@@ -173,7 +173,7 @@ class Client:
             {entry.payer: amount},
             words,
             end_to_end=entry.end_to_end,
-            purpose=Purpose("return", entry.name, entry.cursor, code),
+            purpose=Purpose("return", entry.name, _cursors.number(entry.cursor), code),
         )
         body = {
             "transfer": entry.name,
@@ -266,7 +266,7 @@ class Client:
         while True:
             page = self._ask(_NOTICES, "GET", "/v1/notices", waits=True, params={"after": after})
             for notice in page.data:
-                if notice.cursor != after + 1:
+                if not _cursors.follows(notice.cursor, after):
                     raise Unavailable(f"the gateway sent notice {notice.cursor} after {after}")
                 after = notice.cursor
                 yield notice
@@ -405,6 +405,9 @@ class Client:
         It reconnects by itself, and raises `Unavailable` only if that fails for `timeout` seconds.
         Store each entry's `cursor` together with its effect, and pass the last one to resume.
         To begin from now, pass `progress().latest`.
+
+        If a resume of the shard has undone entries that it gave, it raises `Refused`, as
+        `cursor_undone`. Reverse those after its `resume_after`, and follow the feed from there.
         """
         return self._follow(_cursor(after))
 

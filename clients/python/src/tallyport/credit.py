@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from uuid import UUID
 
-from . import _arguments
+from . import _arguments, _cursors
 from ._certificates import check_certificate, check_epoch, check_signatures
 from ._format import parse_credit
 from ._primitives import keyed_hash
@@ -55,7 +55,7 @@ def verify_credit(file: bytes, network: Network) -> Credit:
     check_signatures(proof, network)
     return Credit(
         account=str(line.account),
-        cursor=line.number,
+        cursor=network.resumes_by(shard, block.epoch) * _cursors.STEP + line.number,
         amount=line.amount,
         payer=None if line.other is None else str(line.other),
         submitter=line.submitter,

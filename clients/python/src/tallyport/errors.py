@@ -30,7 +30,7 @@ class Refused(TallyportError):
 
     `code` is what to match on, such as `unauthorized` or `idempotency_key_reused`, and `next` says
     what to do. With `cursor_too_old`, `resume_after` is where entries go on, beyond those past the
-    retention.
+    retention. With `cursor_undone`, it is the last that a resume of the shard has kept.
     """
 
     def __init__(

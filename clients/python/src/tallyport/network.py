@@ -108,6 +108,10 @@ class Network:
         """Whether a later amendment has resumed the shard from an earlier view."""
         return any(later.resumed.get(shard, view) < view for later in self._epochs[epoch + 1 :])
 
+    def resumes_by(self, shard: int, epoch: int) -> int:
+        """How many amendments up to this epoch have resumed the shard."""
+        return sum(shard in it.resumed for it in self._epochs[: epoch + 1])
+
     def shard_of(self, cooperative: int, epoch: int = -1) -> int | None:
         """Where a cooperative's accounts are in an epoch, or in the last, if it is listed."""
         members, cooperative = (

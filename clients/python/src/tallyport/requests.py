@@ -40,7 +40,7 @@ class Purpose:
     of: str | None = None
     """The name of the transfer that it returns, or of the reservation that it ends."""
     entry: int | None = None
-    """The cursor of the credit that it returns."""
+    """The certified number of the credit that it returns."""
     reason: str | None = None
     """A return's code, such as `AC04`."""
     seconds: int | None = None

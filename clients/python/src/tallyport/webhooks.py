@@ -27,15 +27,23 @@ class Headers(Protocol):
 
 
 @dataclass(frozen=True)
+class Undone:
+    """A resume of the shard has undone any event of this stream between these two cursors."""
+
+    after: int
+    before: int
+
+
+@dataclass(frozen=True)
 class Event:
-    """One entry or one notice."""
+    """One entry, one notice, or the news that some were undone."""
 
     id: str
     """The same at every gateway and on every attempt. Book each id once."""
     type: str
-    """`entry.created` or `notice.created`."""
+    """`entry.created`, `notice.created`, `entry.undone` or `notice.undone`."""
     timestamp: datetime
-    data: Entry | Notice
+    data: Entry | Notice | Undone
 
 
 @dataclass(frozen=True)
@@ -70,6 +78,8 @@ _BATCH = TypeAdapter(list[_Envelope])
 _SHAPES: dict[str, TypeAdapter[Any]] = {
     "entry.created": TypeAdapter(Entry),
     "notice.created": TypeAdapter(Notice),
+    "entry.undone": TypeAdapter(Undone),
+    "notice.undone": TypeAdapter(Undone),
 }
 
 

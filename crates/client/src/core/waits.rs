@@ -269,6 +269,18 @@ impl Waits {
         self.schedule.first().map(|&(due, _)| due).into_iter().chain(visit).min()
     }
 
+    /// Ends, as unknown, every call that has gathered a proof which a resume has undone.
+    pub fn forget_undone(&mut self) {
+        self.leftovers = Leftovers::default();
+        let undone = self.waits.iter().filter(|(_, Slot { wait, .. })| {
+            let mut proofs = wait.proofs.abroad().chain(wait.proofs.of_home());
+            proofs.any(|it| self.network.has_undone(&it.finality.certified.header))
+        });
+        for id in Vec::from_iter(undone.map(|(slot, it)| (it.wait.key, slot))) {
+            self.remove(id).fail(Error::Unknown { key: id.0, too_old: false });
+        }
+    }
+
     /// Drops every wait.
     pub fn abandon(&mut self) {
         *self = Self::new(self.network.clone(), self.window_size);

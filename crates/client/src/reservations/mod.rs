@@ -32,6 +32,7 @@ const LATE_NOTICES: usize = 16_384;
 const BOOKMARKS: usize = 4_096;
 
 /// A reader of one cooperative's notices. Any number of callers may share it, and may drop its futures.
+/// Do not keep it [beyond a resume](crate::Remembered).
 pub struct Reservations {
     client: Client,
     series: Series,

@@ -22,6 +22,7 @@
 mod account;
 mod balances;
 mod credits;
+mod cursors;
 mod dates;
 mod matrix;
 mod periods;
@@ -39,6 +40,7 @@ use tokio::sync::Mutex;
 use self::sources::Sources;
 pub use self::{
     balances::{Balances, ListedAccount},
+    cursors::{CURSOR_STEP, cursor_of},
     matrix::MatrixRow,
     periods::{Period, PeriodStatement},
     positions::{Flow, Positions},
@@ -88,7 +90,8 @@ impl Page {
     }
 }
 
-/// A reader of one cooperative's statements. It remembers its searches, so keep it between pages.
+/// A reader of one cooperative's statements. It remembers its searches, so keep it between pages,
+/// but [not beyond a resume](crate::Remembered).
 pub struct Statements<C> {
     client: Client,
     series: Series,

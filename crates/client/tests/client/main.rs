@@ -18,6 +18,7 @@ mod pulse;
 mod reads;
 mod relays;
 mod reservations;
+mod resumes;
 mod routing;
 mod shards;
 mod shuttle;

@@ -8,7 +8,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Shared, accounts,
-    feed::check_cursor,
+    feed::{check_cursor, cursor_at},
     fresh::{Fresh, Seen},
     guard::check_own,
     input::{Path, Query, dates_ms},
@@ -97,11 +97,16 @@ pub async fn get_balance(
     _: Fresh,
 ) -> Answer<Json<DatedBalance>> {
     check_own(&gateway, account.0)?;
-    let statements = &gateway.entries.statements;
+    let statements = &gateway.known().entries.statements;
     let period = statements.period(&dates_ms(None, before_ms)?).await?;
     let balance = statements.balance_at(account.0.member, period.until).await?;
     let balance = balance.ok_or_else(|| accounts::unknown(account.0))?.0;
-    Ok(Json(DatedBalance { account, balance, cursor: period.until, is_final: period.is_over }))
+    Ok(Json(DatedBalance {
+        account,
+        balance,
+        cursor: cursor_at(&gateway, period.until).await?,
+        is_final: period.is_over,
+    }))
 }
 
 /// List the cooperative's accounts, with their total
@@ -126,18 +131,19 @@ pub async fn list_accounts(
     let Some(first) = after.map_or(Some(0), |account| account.member.checked_add(1)) else {
         return refuse("no account can follow that one");
     };
-    let statements = &gateway.entries.statements;
-    let (cursor, is_final) = match (cursor, before_ms, after) {
+    let statements = &gateway.known().entries.statements;
+    let (number, is_final) = match (cursor, before_ms, after) {
         (Some(_), Some(_), _) => return refuse("give cursor or before_ms, and not both"),
         (None, _, Some(_)) => return refuse("after needs the cursor of the page before"),
-        (Some(cursor), None, _) => check_cursor(&gateway, cursor).await.map(|()| (cursor, true))?,
+        (Some(cursor), None, _) => (check_cursor(&gateway, cursor).await?, true),
         (None, _, None) => {
             let period = statements.period(&dates_ms(None, before_ms)?).await?;
             (period.until, period.is_over)
         }
     };
-    let _turn = gateway.entries.turn_to_report().await;
-    let Balances { accounts, has_more, total } = statements.balances(cursor, first, limit).await?;
+    let _turn = gateway.known().entries.turn_to_report().await;
+    let Balances { accounts, has_more, total } = statements.balances(number, first, limit).await?;
+    let cursor = cursor_at(&gateway, number).await?;
     let data = accounts.into_iter().map(ListedAccount::from).collect();
     Ok(Json(AccountList { data, has_more, total: total.0, cursor, is_final }))
 }
@@ -152,9 +158,9 @@ pub async fn export_accounts(
     Query(Moment { before_ms }): Query<Moment>,
     _: Fresh,
 ) -> Answer<Response> {
-    let statements = &gateway.entries.statements;
+    let statements = &gateway.known().entries.statements;
     let period = statements.period(&dates_ms(None, before_ms)?).await?;
-    let _turn = gateway.entries.turn_to_report().await;
+    let _turn = gateway.known().entries.turn_to_report().await;
     let balances = statements.balances(period.until, 0, MAX_FILE_ACCOUNTS).await?;
     if balances.has_more {
         let why = format!(
@@ -162,7 +168,8 @@ pub async fn export_accounts(
         );
         return Err(Kind::InvalidRequest.because(why));
     }
-    let line = move |it| (ListedAccount::from(it), period.until, period.is_over);
+    let cursor = cursor_at(&gateway, period.until).await?;
+    let line = move |it| (ListedAccount::from(it), cursor, period.is_over);
     let lines = balances.accounts.into_iter().map(line);
     spreadsheet::file("account,status,balance,cursor,is_final", lines).await
 }

@@ -26,9 +26,9 @@ use super::{
     )),
 )]
 pub async fn get_credit_proof(gateway: Shared, Path(cursor): Path<u64>) -> Answer<Response> {
-    check_cursor(&gateway, cursor).await?;
+    let number = check_cursor(&gateway, cursor).await?;
     let cooperative = gateway.dispatcher.cooperative;
-    let proof = gateway.dispatcher.client.credit(cooperative, cursor).await?;
+    let proof = gateway.dispatcher.client.credit(cooperative, number).await?;
     let proof = proof
         .map_err(|why| Kind::NotFound.because(format!("entry {cursor} has no proof: {why}")))?;
     let name = format!("attachment; filename=\"{cooperative}.{cursor}.credit\"");

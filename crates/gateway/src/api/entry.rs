@@ -1,7 +1,10 @@
 //! An entry, as JSON or a line of CSV.
 
 use serde::{Deserialize, Serialize};
-use tallyport_protocol::{self as protocol, AccountId, RequestId, RequestName, ReturnReason};
+use tallyport_client::cursor_of;
+use tallyport_protocol::{
+    self as protocol, AccountId, Network, RequestId, RequestName, ReturnReason,
+};
 use utoipa::{IntoParams, ToSchema};
 
 /// Which fields an entry is shown with.
@@ -17,7 +20,8 @@ pub struct Fields {
 /// A certified debit or credit of one of the cooperative's accounts.
 #[derive(Clone, Serialize, ToSchema)]
 pub struct Entry {
-    /// Its place among all of the cooperative's entries: from 1, without gaps.
+    /// Its place among all of the cooperative's entries: from 1, without gaps, except that a resume of
+    /// its shard adds 10^13 to all later ones.
     pub cursor: u64,
     #[schema(value_type = String, examples("2:9"))]
     pub account: AccountId,
@@ -88,11 +92,11 @@ impl Fields {
         format!("{cells}{}\n", ",".repeat(empty))
     }
 
-    pub fn show(self, entry: protocol::Entry) -> Entry {
+    pub fn show(self, network: &Network, entry: protocol::Entry) -> Entry {
         let party = |side| entry.other.filter(|_| entry.side == side);
         let returned = entry.memo.purpose.as_return();
         Entry {
-            cursor: entry.number,
+            cursor: cursor_of(network, entry.account.cooperative, entry.number, entry.height),
             account: entry.account,
             side: match entry.side {
                 protocol::Side::Debit => Side::Debit,

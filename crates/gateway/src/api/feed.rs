@@ -1,6 +1,6 @@
 //! The feed: every entry from a cursor on, as server-sent events.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -12,8 +12,8 @@ use axum::{
 };
 use futures::{StreamExt, stream};
 use serde::Deserialize;
+use serde_json::json;
 use tallyport_client as client;
-use tallyport_protocol as protocol;
 use tokio::time::{sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
 
@@ -24,7 +24,7 @@ use super::{
     input::Query,
     problem::{Answer, Kind},
 };
-use crate::{Gateway, entries::Progress};
+use crate::{Gateway, entries::Progress, knowledge::Knowledge};
 
 /// The most entries that are held in memory for a slow reader.
 const BATCH_ENTRIES: u64 = 1_000;
@@ -57,7 +57,8 @@ enum Start {
 /// Follow the cooperative's debits and credits
 ///
 /// Each is an event of type `entry`, whose `id` is its cursor. None is ever left out: the stream
-/// would wait or end instead, and the next try say why.
+/// would wait or end instead, and the next try say why. If a resume undoes entries that it has sent,
+/// it ends with an event of type `undone`, whose `resume_after` is the cursor of the last that was kept.
 #[utoipa::path(
     get, path = "/v1/feed", tag = "entries",
     params(
@@ -76,19 +77,20 @@ pub async fn follow_feed(
     let given = last_event_id(&headers)?.or(after);
     let latest = latest(&gateway).await?;
     let from_now = given.is_none() && start == Some(Start::Now);
-    let after = if from_now { present_cursor(&gateway).await? } else { given.unwrap_or(0) };
-    check_cursor(&gateway, after).await?;
-    let first = if after < latest { next_batch(&gateway, after).await? } else { Vec::new() };
+    let cursor = match from_now {
+        true => cursor_at(&gateway, present_number(&gateway).await?).await?,
+        false => given.unwrap_or(0),
+    };
+    let is_behind = check_cursor(&gateway, cursor).await? < latest;
+    let mut reader = Reader { gateway: gateway.0, fields, cursor };
+    let first = if is_behind { reader.next_batch().await? } else { Vec::new() };
 
     // A reader that loses its connection before any entry must still resume from the right place.
-    let place = from_now.then(|| Ok(Event::default().id(after.to_string())));
-    let rest = stream::unfold((gateway.0, after + first.len() as u64), go_on);
-    let entries = stream::iter([first]).chain(rest).flat_map(stream::iter).map(move |entry| {
-        let event = Event::default().event("entry").id(entry.number.to_string());
-        event.json_data(fields.show(entry))
-    });
-    let events = stream::iter(place).chain(entries);
-    Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
+    let place = from_now.then(|| Event::default().id(cursor.to_string()));
+    let rest = stream::unfold(Some(reader), async |reader| reader?.go_on().await);
+    let events =
+        stream::iter(place).chain(stream::iter([first]).chain(rest).flat_map(stream::iter));
+    Ok(Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(KeepAlive::default()).into_response())
 }
 
 /// See how far the gateway has caught up
@@ -100,40 +102,47 @@ pub async fn follow_feed(
 )]
 pub async fn get_progress(gateway: Shared) -> Answer<Json<Progress>> {
     latest(&gateway).await?;
-    let present = present_cursor(&gateway).await?;
-    let progress = gateway.entries.progress().expect("the follower has started");
-    Ok(Json(Progress { latest: progress.latest.max(present), ..progress }))
+    let present = present_number(&gateway).await?;
+    let progress = gateway.known().entries.progress().ok_or(client::Error::Resumed)?;
+    let latest = cursor_at(&gateway, progress.latest.max(present)).await?;
+    Ok(Json(Progress { latest, ..progress }))
 }
 
-/// Refuses a cursor that no gateway can have shown.
-pub async fn check_cursor(gateway: &Gateway, cursor: u64) -> Answer<()> {
-    if cursor <= latest(gateway).await? {
-        return Ok(());
-    }
-    if cursor <= count(gateway).await? {
-        return Ok(());
+/// The number of the entry at a caller's cursor. It refuses one that is undone, or that no gateway can have shown.
+pub async fn check_cursor(gateway: &Gateway, cursor: u64) -> Answer<u64> {
+    let followed = latest(gateway).await?;
+    let number = gateway.known().entries.statements.number(cursor).await?;
+    if number <= followed || number <= count(gateway).await? {
+        return Ok(number);
     }
     // The replica that answered may be behind the one that told another gateway.
-    match present_cursor(gateway).await? {
-        latest if cursor <= latest => Ok(()),
-        latest => Err(Kind::InvalidRequest.because(format!("the latest cursor is {latest}"))),
+    let latest = present_number(gateway).await?;
+    if number <= latest {
+        return Ok(number);
     }
+    let latest = cursor_at(gateway, latest).await?;
+    Err(Kind::InvalidRequest.because(format!("the latest cursor is {latest}")))
 }
 
-/// A cursor that no entry from before this call is beyond. The follower's may be any one replica's, and old.
-pub async fn present_cursor(gateway: &Gateway) -> Answer<u64> {
+/// The cursor of the entry with this number.
+pub async fn cursor_at(gateway: &Gateway, number: u64) -> Answer<u64> {
+    Ok(gateway.known().entries.statements.cursor(number).await?)
+}
+
+/// A number that no entry from before this call is beyond. The follower's may be any one replica's, and old.
+async fn present_number(gateway: &Gateway) -> Answer<u64> {
     await_present(gateway).await?;
     count(gateway).await
 }
 
-/// The latest cursor, as of a block no older than any that the gateway has seen.
+/// The latest number, as of a block no older than any that the gateway has seen.
 async fn count(gateway: &Gateway) -> Answer<u64> {
     let dispatcher = &gateway.dispatcher;
     Ok(dispatcher.client.statement(dispatcher.cooperative, u64::MAX).await?.latest)
 }
 
 async fn latest(gateway: &Gateway) -> Answer<u64> {
-    let latest = timeout(START_TIMEOUT, gateway.entries.reaches(0)).await;
+    let latest = timeout(START_TIMEOUT, gateway.known().entries.reaches(0)).await;
     Ok(latest.map_err(|_| client::Error::Unavailable(gateway.shard))?)
 }
 
@@ -143,24 +152,45 @@ fn last_event_id(headers: &HeaderMap) -> Answer<Option<u64>> {
     cursor.map(Some).ok_or_else(|| Kind::InvalidRequest.because("Last-Event-ID is not a cursor"))
 }
 
-/// A reader, and its cursor.
-type Place = (Arc<Gateway>, u64);
-
-/// The next entries, however long they take. There are none if the network no longer keeps them.
-async fn go_on((gateway, after): Place) -> Option<(Vec<protocol::Entry>, Place)> {
-    loop {
-        match next_batch(&gateway, after).await {
-            Ok(entries) => {
-                let after = after + entries.len() as u64;
-                return Some((entries, (gateway, after)));
-            }
-            Err(client::Error::Unavailable(_)) => sleep(FETCH_PAUSE).await,
-            Err(_) => return None,
-        }
-    }
+/// It holds only its cursor, so it goes on just as one that connects again would.
+struct Reader {
+    gateway: Arc<Gateway>,
+    fields: Fields,
+    cursor: u64,
 }
 
-async fn next_batch(gateway: &Gateway, after: u64) -> Result<Vec<protocol::Entry>, client::Error> {
-    let latest = gateway.entries.reaches(after + 1).await;
-    gateway.entries.statements.consecutive(after, latest.min(after + BATCH_ENTRIES)).await
+impl Reader {
+    /// The next events, however long they take. There are none if the network no longer keeps the entries.
+    async fn go_on(mut self) -> Option<(Vec<Event>, Option<Self>)> {
+        loop {
+            match self.next_batch().await {
+                Ok(events) => return Some((events, Some(self))),
+                Err(client::Error::Undone { resume_after }) => {
+                    let data = json!({ "resume_after": resume_after }).to_string();
+                    return Some((vec![Event::default().event("undone").data(data)], None));
+                }
+                Err(client::Error::Unavailable(_) | client::Error::Resumed) => {
+                    sleep(FETCH_PAUSE).await
+                }
+                Err(_) => return None,
+            }
+        }
+    }
+
+    async fn next_batch(&mut self) -> Result<Vec<Event>, client::Error> {
+        let Knowledge { network, entries, .. } = &*self.gateway.known();
+        let read = async {
+            let after = entries.statements.number(self.cursor).await?;
+            let latest = entries.reaches(after + 1).await;
+            entries.statements.consecutive(after, latest.min(after + BATCH_ENTRIES)).await
+        };
+        let batch = self.gateway.client().unless_resumed(network, read).await??;
+        let event = |entry| {
+            let entry = self.fields.show(network, entry);
+            self.cursor = entry.cursor;
+            let event = Event::default().event("entry").id(entry.cursor.to_string());
+            event.json_data(entry).expect("it has only what JSON can carry")
+        };
+        Ok(batch.into_iter().map(event).collect())
+    }
 }

@@ -216,7 +216,13 @@ async fn attend_open(front: State<Arc<Front>>, request: Request, next: Next) -> 
 impl Front {
     async fn serve(&self, request: Request, next: Next) -> Response {
         let mut response = match self.documented.check(request).await {
-            Ok(request) => next.run(request).await,
+            // Only the ledger ends a request, so a call that makes one may wait through a resume.
+            Ok(request) if request.method() == Method::POST => next.run(request).await,
+            Ok(request) => {
+                let client = self.gateway.client();
+                let answer = client.unless_resumed(client.network(), next.run(request)).await;
+                answer.map_err(Problem::from).into_response()
+            }
             Err(problem) => problem.into_response(),
         };
         // An answer of no known length comes as things happen, and nginx would hold it until its buffer is full.

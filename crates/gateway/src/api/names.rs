@@ -34,7 +34,7 @@ impl Name {
 
     /// The transfer that an alias stands for.
     async fn resolve(self, gateway: &Gateway) -> Answer<RequestKey> {
-        let entries = gateway.entries.statements.search(self.0).await;
+        let entries = gateway.known().entries.statements.search(self.0).await;
         entries.first().map(|entry| entry.key).ok_or_else(|| {
             Kind::ForeignRequest.because(format!(
                 "{} is an alias, which is what an entry calls another cooperative's transfer. That \
@@ -50,7 +50,7 @@ impl Name {
         if self.0.submitter.is_some() {
             return Ok(());
         }
-        let entries = gateway.entries.statements.search(self.0).await;
+        let entries = gateway.known().entries.statements.search(self.0).await;
         entries.first().map_or(Ok(()), |entry| Err(foreign(entry.key)))
     }
 

@@ -85,7 +85,7 @@ pub async fn get_metrics(gateway: Shared) -> impl IntoResponse {
     for stream in Stream::ALL {
         gateway.metrics.note_webhook(stream, &gateway.webhook.standing(stream).unwrap_or_default());
     }
-    if let Some(progress) = gateway.entries.progress() {
+    if let Some(progress) = gateway.known().entries.progress() {
         gateway.metrics.feed_cursor.set(progress.latest as i64);
         gateway.metrics.uncopied_entries.set(progress.remaining as i64);
     }

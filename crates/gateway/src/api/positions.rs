@@ -89,9 +89,9 @@ pub async fn export_positions(
 }
 
 async fn read(gateway: &Gateway, Dates { from_ms, before_ms }: Dates) -> Answer<Positions> {
-    let statements = &gateway.entries.statements;
+    let statements = &gateway.known().entries.statements;
     let period = statements.period(&dates_ms(from_ms, before_ms)?).await?;
-    let _turn = gateway.entries.turn_to_report().await;
+    let _turn = gateway.known().entries.turn_to_report().await;
     let client::Positions { against, supply, turnover, .. } = statements.positions(period).await?;
     let position = |(CooperativeId(cooperative), flow @ Flow { paid, received })| Position {
         cooperative,
@@ -106,8 +106,8 @@ async fn read(gateway: &Gateway, Dates { from_ms, before_ms }: Dates) -> Answer<
         redeemed: supply.paid,
         debits: turnover.paid,
         credits: turnover.received,
-        after: period.after,
-        cursor: period.until,
+        after: statements.cursor(period.after).await?,
+        cursor: statements.cursor(period.until).await?,
         is_final: period.is_over,
     })
 }

@@ -86,6 +86,7 @@ pub enum Kind {
     MethodNotAllowed,
     IdempotencyKeyReused,
     CursorTooOld,
+    CursorUndone,
     Overloaded,
     Unavailable,
     ClockWrong,
@@ -137,7 +138,8 @@ impl Kind {
             Self::Aborted(_)
             | Self::IdempotencyKeyUndated
             | Self::IdempotencyKeyReused
-            | Self::CursorTooOld => Retry::Never,
+            | Self::CursorTooOld
+            | Self::CursorUndone => Retry::Never,
         }
     }
 
@@ -171,6 +173,8 @@ impl Kind {
                 "Send the first body to learn its outcome, or use a new key for a new request."),
             Self::CursorTooOld => (410, "Some entries are beyond the network's retention",
                 "Go on from `resume_after`, and reconcile with the balances of the entries there."),
+            Self::CursorUndone => (410, "A resume of the shard has undone what this cursor names",
+                "Reverse all that you have booked after `resume_after`, and then go on from there."),
             Self::Overloaded => (429, "There is no room for this call now",
                 "This is not an outcome: an earlier call with its key may have paid. Wait, and \
                 repeat the request with the same key."),
@@ -264,10 +268,12 @@ impl From<Refusal> for Problem {
 
 impl From<client::Error> for Problem {
     fn from(error: client::Error) -> Self {
-        let client::Error::TooOld { resume_after, .. } = error else {
-            return Refusal::Client(error).into();
+        let (kind, resume_after) = match error {
+            client::Error::TooOld { resume_after, .. } => (Kind::CursorTooOld, resume_after),
+            client::Error::Undone { resume_after } => (Kind::CursorUndone, resume_after),
+            _ => return Refusal::Client(error).into(),
         };
-        let mut problem = Kind::CursorTooOld.because(error);
+        let mut problem = kind.because(error);
         problem.0.resume_after = Some(resume_after);
         problem
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use axum::{Json, body, response::Response};
 use serde::{Deserialize, Serialize};
+use tallyport_client::cursor_of;
 use tallyport_protocol::{
     self as protocol, Action, Amount, CooperativeId, NoticeKind, Purpose, RequestName, Side,
     Transfer,
@@ -23,7 +24,7 @@ use super::{
     requests::submit,
     shapes::{AccountNumber, Id, Leg, NewTransfer, Request},
 };
-use crate::{Gateway, dispatcher::USUAL_WAIT};
+use crate::{Gateway, dispatcher::USUAL_WAIT, knowledge::Knowledge};
 
 /// The most notices in one answer.
 const PAGE_NOTICES: usize = 1_000;
@@ -123,7 +124,8 @@ enum State {
 /// One certified step in a reservation's life. It is no debit and no credit.
 #[derive(Serialize, ToSchema)]
 pub struct Notice {
-    /// Its place among all of the cooperative's notices: from 1, without gaps.
+    /// Its place among all of the cooperative's notices: from 1, without gaps, except that a resume of
+    /// its shard adds 10^13 to all later ones.
     cursor: u64,
     /// `reserved`, `accepted`, `rejected` or `expired`. Pass over any other.
     #[schema(value_type = String)]
@@ -256,8 +258,8 @@ pub async fn get_reservation(
     Path(name): Path<Name>,
     _: Fresh,
 ) -> Answer<Json<Reservation>> {
-    let made = name.only(in_time(gateway.reservations.find(name.0)).await??)?;
-    let end = in_time(gateway.reservations.end_of(&made)).await??;
+    let made = name.only(in_time(gateway.known().reservations.find(name.0)).await??)?;
+    let end = in_time(gateway.known().reservations.end_of(&made)).await??;
     Ok(Json(Reservation::new(gateway.dispatcher.cooperative, &made, end)))
 }
 
@@ -274,8 +276,8 @@ pub async fn get_notices(
     Query(wait): Query<Wait>,
     _: Fresh,
 ) -> Answer<Json<Notices>> {
-    let (reader, after, wait) =
-        (&gateway.reservations, after.unwrap_or(0), wait.or(Duration::ZERO)?);
+    let Knowledge { network, reservations: reader, notices: cursors, .. } = &*gateway.known();
+    let (wait, after) = (wait.or(Duration::ZERO)?, cursors.number(after.unwrap_or(0)).await?);
     let mut latest = reader.latest().await?;
     if latest < after {
         // The replica that answered may be behind the one that told another gateway.
@@ -283,6 +285,7 @@ pub async fn get_notices(
         latest = reader.latest().await?;
     }
     if latest < after {
+        let latest = cursors.cursor(latest).await?;
         return Err(Kind::InvalidRequest.because(format!("the latest cursor is {latest}")));
     }
     if !wait.is_zero() {
@@ -290,8 +293,10 @@ pub async fn get_notices(
     }
     let notices = reader.notices(after, PAGE_NOTICES).await?;
     let next = notices.last().map_or(after, |it| it.number);
-    let data = notices.iter().map(|it| Notice::new(gateway.dispatcher.cooperative, it)).collect();
-    Ok(Json(Notices { data, next, latest: latest.max(next) }))
+    let data =
+        notices.iter().map(|it| Notice::new(network, gateway.dispatcher.cooperative, it)).collect();
+    let (next, latest) = (cursors.cursor(next).await?, cursors.cursor(latest.max(next)).await?);
+    Ok(Json(Notices { data, next, latest }))
 }
 
 async fn send(
@@ -318,7 +323,7 @@ async fn in_time<T>(search: impl Future<Output = T>) -> Answer<T> {
 impl Name {
     /// The reservation to be answered. One that the cooperative has itself made under the same id is no rival.
     async fn find_for_payee(self, gateway: &Gateway) -> Answer<protocol::Notice> {
-        let found = in_time(gateway.reservations.find(self.0)).await??.into_iter();
+        let found = in_time(gateway.known().reservations.find(self.0)).await??.into_iter();
         let (own, others): (Vec<_>, _) =
             found.partition(|it| it.payee.cooperative == gateway.dispatcher.cooperative);
         self.only(if own.is_empty() { others } else { own })
@@ -366,9 +371,9 @@ impl Reservation {
 }
 
 impl Notice {
-    pub fn new(own: CooperativeId, notice: &protocol::Notice) -> Self {
+    pub fn new(network: &protocol::Network, own: CooperativeId, notice: &protocol::Notice) -> Self {
         Self {
-            cursor: notice.number,
+            cursor: cursor_of(network, own, notice.number, notice.height),
             kind: notice.kind,
             role: if notice.side == Side::Debit { "payer" } else { "payee" },
             reservation: Id(notice.reservation.id_at(own)),

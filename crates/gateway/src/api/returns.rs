@@ -73,7 +73,7 @@ pub async fn find_credit(
     member: u64,
     transfer: RequestName,
 ) -> Result<Option<Entry>, client::Error> {
-    match gateway.entries.statements.credit(member, transfer).await {
+    match gateway.known().entries.statements.credit(member, transfer).await {
         // A 410 would pass for the key's outcome.
         Err(client::Error::TooOld { .. }) => Ok(None),
         found => found,

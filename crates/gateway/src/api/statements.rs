@@ -18,14 +18,14 @@ use axum::{
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tallyport_client::{Page, Selection, Walk};
-use tallyport_protocol::{self as protocol, AccountId};
+use tallyport_protocol::{self as protocol, AccountId, Network};
 use tokio::time::{sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Shared, accounts,
     entry::{Entry, Fields},
-    feed::check_cursor,
+    feed::{check_cursor, cursor_at},
     fresh::{Fresh, Seen, await_present},
     guard::check_own,
     input::{Path, Query, dates_ms},
@@ -33,7 +33,7 @@ use super::{
     shapes::AccountNumber,
     spreadsheet,
 };
-use crate::Gateway;
+use crate::{Gateway, knowledge::Knowledge};
 
 const USUAL_LIMIT: usize = 100;
 
@@ -116,6 +116,7 @@ pub struct Statement {
 /// What a file is made of. Each reading of it gives the same bytes.
 #[derive(Clone)]
 struct Contents {
+    known: Arc<Knowledge>,
     fields: Fields,
     member: Option<u64>,
     /// The lines before the entries.
@@ -220,7 +221,8 @@ async fn show(
         accounts::read(gateway, account).await?;
     }
     let (has_more, Page { entries, next, height, .. }) = (page.has_more(), page);
-    let data = entries.into_iter().map(|entry| fields.show(entry)).collect();
+    let (next, network) = (cursor_at(gateway, next).await?, gateway.client().network());
+    let data = entries.into_iter().map(|entry| fields.show(network, entry)).collect();
     let (opening_balance, closing_balance, is_final) = (None, None, None);
     Ok(Json(Statement { data, has_more, next, height, opening_balance, closing_balance, is_final }))
 }
@@ -232,8 +234,9 @@ async fn show_with_balances(
     limit: usize,
     fields: Fields,
 ) -> Answer<Statement> {
-    let period = gateway.entries.statements.period(&dates_ms).await?;
-    let page = in_time(gateway.entries.statements.page_of(period, member, after, limit)).await?;
+    let period = gateway.known().entries.statements.period(&dates_ms).await?;
+    let page =
+        in_time(gateway.known().entries.statements.page_of(period, member, after, limit)).await?;
     let has_more = page.has_more();
     let balance_if = async |is_due, cursor| match is_due {
         true => balance_at(gateway, account, cursor).await.map(Some),
@@ -243,18 +246,22 @@ async fn show_with_balances(
         opening_balance: balance_if(after <= period.after, period.after).await?,
         closing_balance: balance_if(!has_more, period.until).await?,
         is_final: (!has_more).then_some(period.is_over),
-        data: page.entries.into_iter().map(|entry| fields.show(entry)).collect(),
+        data: page
+            .entries
+            .into_iter()
+            .map(|entry| fields.show(gateway.client().network(), entry))
+            .collect(),
         has_more,
-        next: page.next,
+        next: cursor_at(gateway, page.next).await?,
         height: page.height,
     })
 }
 
 /// An account's balance at a cursor, or else the cooperative's total.
 async fn balance_at(gateway: &Gateway, account: Option<AccountId>, cursor: u64) -> Answer<u64> {
-    let statements = &gateway.entries.statements;
+    let statements = &gateway.known().entries.statements;
     let Some(account) = account else {
-        let _turn = gateway.entries.turn_to_report().await;
+        let _turn = gateway.known().entries.turn_to_report().await;
         return Ok(statements.total_at(cursor).await?.0);
     };
     let balance = statements.balance_at(account.member, cursor).await?;
@@ -289,7 +296,7 @@ impl Contents {
         period: Period,
         fields: Fields,
     ) -> Answer<Self> {
-        let (balances, statements) = (period.balances, &gateway.entries.statements);
+        let (balances, statements) = (period.balances, &gateway.known().entries.statements);
         let Selection { member, after, dates_ms } = select(gateway, account, period).await?;
         let (mut head, mut foot) = (fields.heading(), String::new());
         let stretches = if balances {
@@ -300,7 +307,8 @@ impl Contents {
                 [(&mut head, cursors.start, "opening"), (&mut foot, cursors.end, closing)]
             {
                 let balance = balance_at(gateway, account, cursor).await?;
-                *lines += &fields.balance_line(cursor, account, kind, balance);
+                *lines +=
+                    &fields.balance_line(cursor_at(gateway, cursor).await?, account, kind, balance);
             }
             vec![cursors]
         } else {
@@ -310,24 +318,27 @@ impl Contents {
             }
             statements.stretches(after, &dates_ms).await?
         };
-        Ok(Self { fields, member, head, stretches, foot })
+        Ok(Self { known: gateway.known(), fields, member, head, stretches, foot })
     }
 
     /// The file, some thousands of lines at a time.
     fn lines(self, gateway: Arc<Gateway>) -> impl Stream<Item = Answer<Vec<u8>>> {
-        let Self { fields, member, head, stretches, foot } = self;
+        let Self { known, fields, member, head, stretches, foot } = self;
         let entries = stream::iter(stretches).flat_map(move |cursors| {
-            let gateway = gateway.clone();
+            let (gateway, known) = (gateway.clone(), known.clone());
             stream::try_unfold(None, move |walk: Option<Walk>| {
-                let (gateway, cursors) = (gateway.clone(), cursors.clone());
+                let (gateway, known, cursors) = (gateway.clone(), known.clone(), cursors.clone());
                 async move {
-                    let statements = &gateway.entries.statements;
-                    let mut walk = match walk {
-                        Some(walk) => walk,
-                        None => statements.walk(member, cursors).await?,
+                    let (network, statements) = (&known.network, &known.entries.statements);
+                    let read = async {
+                        let mut walk = match walk {
+                            Some(walk) => walk,
+                            None => statements.walk(member, cursors).await?,
+                        };
+                        let lines = to_csv(network, statements.next(&mut walk).await?, fields)?;
+                        Ok((!lines.is_empty()).then_some((lines, Some(walk))))
                     };
-                    let lines = to_csv(statements.next(&mut walk).await?, fields)?;
-                    Ok((!lines.is_empty()).then_some((lines, Some(walk))))
+                    gateway.client().unless_resumed(network, read).await?
                 }
             })
         });
@@ -342,14 +353,13 @@ async fn select(
     period: Period,
 ) -> Answer<Selection> {
     account.map_or(Ok(()), |account| check_own(gateway, account))?;
-    let after = period.after.unwrap_or(0);
     let dates_ms = dates_ms(period.from_ms, period.before_ms)?;
-    check_cursor(gateway, after).await?;
+    let after = check_cursor(gateway, period.after.unwrap_or(0)).await?;
     Ok(Selection { member: account.map(|account| account.member), after, dates_ms })
 }
 
 async fn read(gateway: &Gateway, selection: &Selection, limit: usize) -> Answer<Page> {
-    in_time(gateway.entries.statements.page(selection, limit)).await
+    in_time(gateway.known().entries.statements.page(selection, limit)).await
 }
 
 async fn in_time(
@@ -359,9 +369,9 @@ async fn in_time(
     Ok(page.map_err(|_| Kind::Unavailable.because("the entries are still being fetched"))??)
 }
 
-fn to_csv(entries: Vec<protocol::Entry>, fields: Fields) -> Answer<Vec<u8>> {
+fn to_csv(network: &Network, entries: Vec<protocol::Entry>, fields: Fields) -> Answer<Vec<u8>> {
     spreadsheet::lines(entries.into_iter().map(|entry| {
-        let mut entry = fields.show(entry);
+        let mut entry = fields.show(network, entry);
         entry.reference = spreadsheet::as_text(&entry.reference);
         entry.end_to_end = spreadsheet::as_text(&entry.end_to_end);
         entry

@@ -56,8 +56,10 @@ async fn delivery(
     let standing = webhook.standing(stream);
     let standing = standing.ok_or_else(|| Kind::NotFound.because("this gateway has no webhook"))?;
     let (lag_ms, Standing { delivered, error, .. }) = (standing.lag().as_millis() as u64, standing);
-    let count = dispatcher.client.statement(stream.of(dispatcher.cooperative), u64::MAX).await?;
-    Ok(Delivery { delivered, latest: count.latest, lag_ms, error })
+    let (client, series) = (&dispatcher.client, stream.of(dispatcher.cooperative));
+    let count = client.statement(series, u64::MAX).await?;
+    let latest = client.statements(series, ())?.cursor(count.latest).await?;
+    Ok(Delivery { delivered, latest, lag_ms, error })
 }
 
 /// Adds what a receiver is sent.
@@ -68,14 +70,25 @@ pub fn describe(document: &mut OpenApi) {
         let events = json!({ "type": "array", "minItems": 1, "items": reference(&event) });
         let one = format!("The next of the cooperative's {}", stream.name());
         let many = format!("The next few {}, if the operator has asked for batches", stream.name());
+        let undone = format!("A resume has undone any {} between two cursors", stream.name());
         for (name, kind, summary, data) in [
             (event, stream.event_type(), one, reference(shape)),
             (batch, stream.batch_type(), many, events),
+            (format!("{shape}UndoneEvent"), stream.undone_type(), undone, reference("Undone")),
         ] {
             webhooks[kind] = json!({ "post": operation(&name, &summary) });
             schemas[name] = envelope(kind, data);
         }
     }
+    let cursor = |description: &str| json!({ "type": "integer", "format": "int64", "minimum": 0, "description": description });
+    schemas["Undone"] = json!({
+        "type": "object",
+        "required": ["after", "before"],
+        "properties": {
+            "after": cursor("The cursor of the last that was kept."),
+            "before": cursor("Every cursor from after the resume is above this."),
+        },
+    });
     let valid = "it is written as OpenAPI has it";
     document.webhooks = serde_json::from_value(webhooks).expect(valid);
     let components = document.components.get_or_insert_default();

@@ -5,17 +5,16 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    mem,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
 };
 
-use tallyport_client::Decided;
-use tallyport_protocol::{Lapse, Network, RequestId};
+use tallyport_client::{Client, Remembered};
+use tallyport_protocol::{Lapse, RequestId};
 
-use super::{Record, Stage, watched::Watched};
+use super::{PaidKeys, Record, Stage, watched::Watched};
 
 /// How many legs of decided requests are kept. A receipt is usually fetched within a second.
 const KEPT_WEIGHT: u32 = 4_096;
@@ -56,8 +55,13 @@ impl Case {
     }
 }
 
-#[derive(Default)]
 pub struct Cases {
+    open: HashMap<RequestId, Arc<Case>>,
+    ended: Remembered<Ended>,
+}
+
+#[derive(Default)]
+struct Ended {
     by_id: HashMap<RequestId, Arc<Case>>,
     /// Oldest first, with their weights and bytes.
     decided: VecDeque<(RequestId, u32, usize)>,
@@ -65,61 +69,63 @@ pub struct Cases {
     decided_bytes: usize,
     /// Newest first.
     lapses: VecDeque<Arc<Lapse>>,
-    /// How many resumes the network had when those were kept.
-    resumes: usize,
+    paid_keys: Arc<PaidKeys>,
 }
 
 impl Cases {
-    /// Drops every proof if a shard has resumed, which may have undone it.
-    pub fn follow(&mut self, network: &Network) {
-        let resumes = network.bylaws().resumes.len();
-        if mem::replace(&mut self.resumes, resumes) != resumes {
-            self.decided.drain(..).for_each(|(id, ..)| _ = self.by_id.remove(&id));
-            (self.decided_weight, self.decided_bytes) = (0, 0);
-            self.lapses.clear();
-        }
+    pub fn new(client: &Client) -> Self {
+        Self { open: HashMap::new(), ended: client.remembered() }
     }
 
-    pub fn get(&self, id: RequestId) -> Option<Arc<Case>> {
-        self.by_id.get(&id).cloned()
+    pub fn get(&mut self, id: RequestId) -> Option<Arc<Case>> {
+        self.open.get(&id).cloned().or_else(|| self.ended().by_id.get(&id).cloned())
+    }
+
+    pub fn paid_keys(&mut self) -> Arc<PaidKeys> {
+        self.ended().paid_keys.clone()
     }
 
     /// The proofs of the latest lapses, newest first.
-    pub fn lapses(&self) -> VecDeque<Arc<Lapse>> {
-        self.lapses.clone()
+    pub fn lapses(&mut self) -> VecDeque<Arc<Lapse>> {
+        self.ended().lapses.clone()
     }
 
     /// Keeps a proof, which many cases may share.
     pub fn keep_lapse(&mut self, proof: &Arc<Lapse>) {
-        if !self.lapses.iter().any(|kept| Arc::ptr_eq(kept, proof)) {
-            self.lapses.push_front(proof.clone());
-            self.lapses.truncate(KEPT_LAPSES);
+        let lapses = &mut self.ended().lapses;
+        if !lapses.iter().any(|kept| Arc::ptr_eq(kept, proof)) {
+            lapses.push_front(proof.clone());
+            lapses.truncate(KEPT_LAPSES);
         }
     }
 
     pub fn open_count(&self) -> usize {
-        self.by_id.len() - self.decided.len()
+        self.open.len()
     }
 
     /// Adds an open case, unless its id has one. Returns the id's case, and whether it is new.
     pub fn open(&mut self, record: Record) -> (Arc<Case>, bool) {
-        let mut is_new = false;
-        let case = self.by_id.entry(record.id()).or_insert_with(|| {
-            is_new = true;
-            Case::new(record)
-        });
-        (case.clone(), is_new)
+        match self.get(record.id()) {
+            Some(case) => (case, false),
+            None => (self.open.entry(record.id()).or_insert(Case::new(record)).clone(), true),
+        }
     }
 
     /// Notes how an open case has ended. Only a proof is worth keeping.
     pub fn close(&mut self, ended: &Record) {
-        match ended.decision().map(Decided::proof_bytes) {
-            Some(bytes) => self.keep(ended.id(), ended.request.weight(), bytes),
-            None => _ = self.by_id.remove(&ended.id()),
+        if let Some((case, decided)) = self.open.remove(&ended.id()).zip(ended.decision()) {
+            self.ended().keep(ended.id(), case, ended.request.weight(), decided.proof_bytes());
         }
     }
 
-    fn keep(&mut self, id: RequestId, weight: u32, bytes: usize) {
+    fn ended(&mut self) -> &mut Ended {
+        self.ended.get(Ended::default)
+    }
+}
+
+impl Ended {
+    fn keep(&mut self, id: RequestId, case: Arc<Case>, weight: u32, bytes: usize) {
+        self.by_id.insert(id, case);
         self.decided.push_back((id, weight, bytes));
         self.decided_weight += weight;
         self.decided_bytes += bytes;
@@ -141,15 +147,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn long_proofs_push_the_oldest_out_and_leave_open_cases_alone() {
-        let (mut cases, ids) = (Cases::default(), [0, 1, 2, 3].map(|n| RequestId([n; 16])));
-        for key in ids.map(IdempotencyKey::from) {
-            let action = Action::Account(AccountId::new(0, 0), AccountChange::Open);
+    fn long_proofs_push_the_oldest_out() {
+        let (mut ended, ids) = (Ended::default(), [1, 2, 3].map(|n| RequestId([n; 16])));
+        for id in ids {
+            let (key, action) = (
+                IdempotencyKey::from(id),
+                Action::Account(AccountId::new(0, 0), AccountChange::Open),
+            );
             let request = key.request(CooperativeId(0), action);
-            cases.open(Record { key, request, consents: [].into(), stage: Stage::Sending });
+            let record = Record { key, request, consents: [].into(), stage: Stage::Sending };
+            ended.keep(id, Case::new(record), 1, KEPT_BYTES / 2);
         }
-        ids[1..].iter().for_each(|&id| cases.keep(id, 1, KEPT_BYTES / 2));
-        assert_eq!(ids.map(|id| cases.get(id).is_some()), [true, false, true, true]);
-        assert_eq!(cases.open_count(), 1);
+        assert_eq!(ids.map(|id| ended.by_id.contains_key(&id)), [false, true, true]);
     }
 }

@@ -151,8 +151,6 @@ pub struct Dispatcher {
     pub client: Client,
     /// Whether the stores have used up their share of the disk.
     pub is_full: AtomicBool,
-    /// Whoever follows the cooperative's entries keeps this up to date.
-    pub paid_keys: Arc<PaidKeys>,
     clock: Box<dyn Clock>,
     request_store: Arc<dyn RequestStore>,
     metrics: Arc<Metrics>,
@@ -218,9 +216,9 @@ impl Dispatcher {
         let dispatcher = Arc::new(Self {
             cooperative,
             shard: shard.ok_or(client::Error::NoSuchCooperative(cooperative))?,
+            cases: Cases::new(&client).into(),
             client,
             is_full: AtomicBool::default(),
-            paid_keys: Arc::default(),
             clock,
             request_store,
             metrics,
@@ -229,7 +227,6 @@ impl Dispatcher {
             readers: Semaphore::new(READERS_IN_LINE),
             repeats: Semaphore::new(SPARED_REPEATS).into(),
             vigils: Vigils::default(),
-            cases: Mutex::default(),
         });
         let own_lane = dispatcher.open_lane(LaneId::OWN);
         let filed = unsettled.into_iter().map(|record| dispatcher.take_up(record, None).0);
@@ -264,6 +261,11 @@ impl Dispatcher {
     /// The network that it belongs to.
     pub fn network(&self) -> &Arc<Network> {
         self.client.network()
+    }
+
+    /// Whoever follows the cooperative's entries keeps these up to date.
+    pub fn paid_keys(&self) -> Arc<PaidKeys> {
+        self.cases().paid_keys()
     }
 
     /// The shards that have yet to certify a pending transfer, if home is known to have committed it.
@@ -385,6 +387,7 @@ impl Dispatcher {
         if self.seen() < seen {
             self.client.balance(AccountId { cooperative: self.cooperative, member: 0 }).await?;
         }
+        let seen = self.client.unless_undone(self.shard, seen).await?;
         if self.seen() < seen {
             self.client.pulse(self.shard).await?;
         }
@@ -410,7 +413,7 @@ impl Dispatcher {
 
     /// The right not to be refused for want of CPU, if this id is in memory or may have paid.
     pub(crate) fn spare_repeat(&self, id: RequestId) -> Option<OwnedSemaphorePermit> {
-        let may_repeat = self.paid_keys.may_have(id) || self.cases().get(id).is_some();
+        let may_repeat = self.paid_keys().may_have(id) || self.cases().get(id).is_some();
         may_repeat.then(|| self.repeats.clone().try_acquire_owned().ok())?
     }
 
@@ -487,7 +490,7 @@ impl Dispatcher {
         if let Err(refusal) = self.check_room(request, now) {
             // A repeat needs no room if its id has been decided, at another gateway or with another disk.
             // Nothing in a key shows that it is not a repeat.
-            let has_paid = self.paid_keys.has(key.id());
+            let has_paid = self.paid_keys().has(key.id());
             let patience = if has_paid { HISTORY_PATIENCE } else { REPEAT_PATIENCE };
             match self.client.lookup_within(request.key, patience).await {
                 Ok(found) => {
@@ -649,9 +652,7 @@ impl Dispatcher {
     }
 
     fn cases(&self) -> MutexGuard<'_, Cases> {
-        let mut cases = self.cases.lock();
-        cases.follow(self.network());
-        cases
+        self.cases.lock()
     }
 
     fn key_of(&self, id: RequestId) -> RequestKey {

@@ -49,7 +49,7 @@ pub struct Cache(Arc<Parts>);
 
 struct Parts {
     path: PathBuf,
-    owner: Mutex<Owner>,
+    owner: Owner,
     commit_seconds: Histogram,
     disk: Slot<Disk>,
     recent: Mutex<Recent>,
@@ -72,14 +72,17 @@ struct Disk {
 }
 
 impl Cache {
-    pub async fn open(path: &Path, owner: Owner, commit_seconds: Histogram) -> Result<Self, Error> {
+    /// One whose store is not open yet.
+    pub fn new(path: &Path, owner: Owner, commit_seconds: Histogram) -> Self {
         let (path, disk, recent) = (path.to_owned(), Slot::empty(), Mutex::default());
-        let cache =
-            Self(Arc::new(Parts { path, owner: owner.into(), commit_seconds, disk, recent }));
-        match cache.open_disk().await {
-            Err(error) if !error.is_of_writing() => Err(error),
-            _ => Ok(cache),
-        }
+        Self(Arc::new(Parts { path, owner, commit_seconds, disk, recent }))
+    }
+
+    /// A store that cannot be written is [mended](Self::mend) later.
+    pub async fn open(&self) -> Result<(), Error> {
+        self.open_disk()
+            .await
+            .or_else(|error| if error.is_of_writing() { Ok(()) } else { Err(error) })
     }
 
     /// Opens the store again, if it has failed and the disk has room.
@@ -94,19 +97,16 @@ impl Cache {
         self.open_disk().await
     }
 
-    /// Drops every entry, since they are now another owner's. A store that fails to open is [mended](Self::mend) later.
-    pub async fn begin_again(&self, owner: Owner) {
-        *self.0.owner.lock() = owner;
-        self.0.recent.lock().0.clear();
+    /// Leaves the store to another cache.
+    pub async fn close(&self) {
         self.0.disk.close().await;
-        _ = self.open_disk().await;
     }
 
     async fn open_disk(&self) -> Result<(), Error> {
         let parts = self.0.clone();
         let opening = async move {
             let Parts { path, owner, commit_seconds, .. } = &*parts;
-            let owner = *owner.lock();
+            let owner = *owner;
             match Disk::open(path, owner, commit_seconds.clone()).await {
                 Err(error @ (Error::Foreign(_) | Error::Store(_) | Error::Damaged(_))) => {
                     tracing::warn!(%error, "the cache of entries will be filled again");

@@ -20,7 +20,7 @@ use serde::Serialize;
 use tallyport_client::{self as client, Client, Statement, Statements};
 use tallyport_protocol::CooperativeId;
 use tokio::{
-    sync::{Semaphore, SemaphorePermit, watch},
+    sync::{OwnedSemaphorePermit, Semaphore, watch},
     time::{Instant, sleep, timeout_at},
 };
 use utoipa::ToSchema;
@@ -51,15 +51,13 @@ pub struct Entries {
     client: Client,
     cooperative: CooperativeId,
     pub statements: Statements<Cache>,
-    cache: Cache,
-    /// Whose the cache was at the start.
-    owner: Owner,
+    pub cache: Cache,
     paid_keys: Arc<PaidKeys>,
     /// How many of the latest entries the disk should have.
     kept: u64,
     /// The cursors between which the follower has brought every entry, once it has started.
     followed: watch::Sender<Option<Range<u64>>>,
-    reports: Semaphore,
+    reports: Arc<Semaphore>,
 }
 
 /// How far the gateway has got with its own copy of the entries. It serves the others too, but has
@@ -83,7 +81,7 @@ fn owner(client: &Client, cooperative: CooperativeId) -> Owner {
 }
 
 impl Entries {
-    pub async fn open(
+    pub fn new(
         path: &Path,
         client: Client,
         cooperative: CooperativeId,
@@ -91,8 +89,7 @@ impl Entries {
         kept: u64,
         commit_seconds: Histogram,
     ) -> Result<Self, Error> {
-        let owner = owner(&client, cooperative);
-        let cache = Cache::open(path, owner, commit_seconds).await?;
+        let cache = Cache::new(path, owner(&client, cooperative), commit_seconds);
         let statements = client.statements(cooperative, cache.clone())?;
         // Until the follower has started, any key may have paid.
         paid_keys.begin_at(u64::MAX);
@@ -101,36 +98,23 @@ impl Entries {
             cooperative,
             statements,
             cache,
-            owner,
             paid_keys,
             kept,
             followed: watch::Sender::new(None),
-            reports: Semaphore::new(REPORTS),
+            reports: Semaphore::new(REPORTS).into(),
         })
     }
 
     /// Waits for a place among the reports that are being worked out.
-    pub async fn turn_to_report(&self) -> SemaphorePermit<'_> {
-        self.reports.acquire().await.expect("it is never closed")
+    pub async fn turn_to_report(&self) -> OwnedSemaphorePermit {
+        self.reports.clone().acquire_owned().await.expect("it is never closed")
     }
 
-    /// Follows and copies. It begins again if the shard resumes, which may have undone entries.
+    /// Follows and copies.
     pub async fn run(&self) -> Infallible {
-        let mut followed = self.owner;
-        loop {
-            let resume = async {
-                while owner(&self.client, self.cooperative) == followed {
-                    sleep(FOLLOW_PAUSE).await;
-                }
-            };
-            tokio::select! {
-                never = self.follow() => match never {},
-                never = self.copy() => match never {},
-                () = resume => {}
-            }
-            followed = owner(&self.client, self.cooperative);
-            self.followed.send_replace(None);
-            self.cache.begin_again(followed).await;
+        tokio::select! {
+            never = self.follow() => never,
+            never = self.copy() => never,
         }
     }
 

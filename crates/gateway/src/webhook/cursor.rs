@@ -4,18 +4,12 @@
 //! operator's [`Start`]. So a file that is lost, damaged, foreign or overruled counts as that start: events may come
 //! again, and none is passed over.
 
-use std::{
-    convert::Infallible,
-    fs::{self, File},
-    io::{self, Write},
-    path::PathBuf,
-    time::Duration,
-};
+use std::{convert::Infallible, fs, path::PathBuf, time::Duration};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use parking_lot::Mutex;
-use tallyport_client::{Client, Error};
-use tallyport_protocol::{Digest, Series, decode_first, encode};
+use tallyport_client::CURSOR_STEP;
+use tallyport_protocol::{Digest, Network, Series, ShardId, decode_first, encode};
 use tokio::time::sleep;
 
 use super::Start;
@@ -36,6 +30,7 @@ pub struct Cursor {
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserializeBounded)]
 struct Place {
+    /// An entry's number, or else the cursor that the operator gave.
     delivered: u64,
     /// The resumes up to this epoch have been allowed for.
     epoch: u32,
@@ -54,36 +49,16 @@ impl Cursor {
         self.place.lock().delivered
     }
 
-    pub fn move_to(&self, delivered: u64) {
-        self.place.lock().delivered = delivered;
+    /// How many of the shard's resumes have been allowed for.
+    pub fn resumes(&self, network: &Network, shard: ShardId) -> usize {
+        let Place { delivered, epoch } = *self.place.lock();
+        let allowed_for = network.resumes(shard).filter(|(began, _)| *began <= epoch);
+        allowed_for.count().max((delivered / CURSOR_STEP) as usize)
     }
 
-    pub fn has_missed_a_resume(&self, client: &Client) -> bool {
-        self.missed_resume(client).is_some()
-    }
-
-    /// The epoch and the height of the shard's first resume that has not been allowed for.
-    fn missed_resume(&self, client: &Client) -> Option<(u32, u64)> {
-        let (network, known) = (client.network(), self.place.lock().epoch);
-        let mut resumes = network.resumes(network.shard_of(self.owner.1.cooperative())?);
-        resumes.find(|(epoch, _)| *epoch > known).map(|(epoch, resume)| (*epoch, resume.height))
-    }
-
-    /// A resumed shard gives the numbers of its undone entries to new ones, which must be delivered too.
-    pub async fn step_back_over_resumes(&self, client: &Client) -> Result<(), Error> {
-        while let Some((epoch, height)) = self.missed_resume(client) {
-            let (mut kept, mut most) = (0, self.delivered());
-            while kept < most {
-                let after = kept.midpoint(most);
-                let is_kept = match client.statement(self.owner.1, after).await {
-                    Err(Error::TooOld { .. }) => true,
-                    statement => statement?.entries.first().is_some_and(|it| it.height <= height),
-                };
-                if is_kept { kept = after + 1 } else { most = after }
-            }
-            *self.place.lock() = Place { delivered: kept, epoch };
-        }
-        Ok(())
+    /// To the entry that has this number in this epoch.
+    pub fn move_to(&self, delivered: u64, epoch: u32) {
+        *self.place.lock() = Place { delivered, epoch };
     }
 
     pub async fn keep_saved(&self) -> Infallible {
@@ -97,20 +72,11 @@ impl Cursor {
     fn save(&self) {
         let (place, mut saved) = (*self.place.lock(), self.saved.lock());
         if *saved != place {
-            match self.replace_file(&seal(place, self.owner, self.start)) {
+            match tallyport_durable::replace(&self.path, &seal(place, self.owner, self.start)) {
                 Ok(()) => *saved = place,
                 Err(error) => tracing::warn!(%error, "cannot save the webhook's cursor"),
             }
         }
-    }
-
-    fn replace_file(&self, bytes: &[u8]) -> io::Result<()> {
-        let partial = self.path.with_extension("tmp");
-        let mut file = File::create(&partial)?;
-        file.write_all(bytes)?;
-        file.sync_all()?;
-        fs::rename(partial, &self.path)?;
-        File::open(self.path.with_file_name("."))?.sync_all()
     }
 }
 
@@ -138,7 +104,7 @@ mod tests {
             let owner = (Digest([network; 32]), CooperativeId(1).into());
             Cursor::open(path.clone(), owner, toml::from_str("after = 5").unwrap())
         };
-        open(1).move_to(70);
+        open(1).move_to(70, 0);
         assert_eq!((open(1).delivered(), open(2).delivered()), (70, 5));
         let whole = fs::read(&path).unwrap();
         for place in 0..whole.len() {

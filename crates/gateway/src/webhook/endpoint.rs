@@ -11,7 +11,7 @@ use borsh::BorshSerialize;
 use reqwest::{Certificate, Url, dns, redirect};
 use serde::{Deserialize, Serialize};
 use tallyport_net::names;
-use tallyport_protocol::{Network, parse_toml};
+use tallyport_protocol::parse_toml;
 
 use super::{Stream, now_ms};
 
@@ -54,7 +54,7 @@ pub struct Endpoint {
 #[serde(default, deny_unknown_fields)]
 pub struct Start {
     pub(super) after: u64,
-    /// The network's, when this was set. A later resume may have undone the cursor.
+    /// The resumes up to this epoch came before it, beside any that the cursor itself counts.
     pub(super) epoch: u32,
     /// It tells two orders to begin at one cursor apart.
     set_ms: u64,
@@ -62,8 +62,8 @@ pub struct Start {
 
 impl Start {
     /// An order to go on after this cursor, whatever has been delivered.
-    pub fn after(cursor: u64, network: &Network) -> Self {
-        Self { after: cursor, epoch: network.epoch(), set_ms: now_ms() }
+    pub fn after(cursor: u64) -> Self {
+        Self { after: cursor, epoch: 0, set_ms: now_ms() }
     }
 }
 

@@ -1,9 +1,11 @@
 //! What is posted. Certified data decides all of it, so every gateway makes the same event of an entry.
 
+use std::ops::Range;
+
 use axum::body::Bytes;
 use jiff::Timestamp;
 use serde::Serialize;
-use tallyport_protocol::{self as protocol, Digest, encode};
+use tallyport_protocol::{self as protocol, Network, Series, encode};
 
 use super::Stream;
 use crate::api::{Entry, Fields, Notice};
@@ -27,12 +29,13 @@ enum Data {
     Entry(Entry),
     Notice(Notice),
     Batch(Vec<Event>),
+    Undone { after: u64, before: u64 },
 }
 
 impl Message {
     /// Of one entry or notice, or of at least one if it `is_batch`.
     pub fn new(
-        network: Digest,
+        network: &Network,
         stream: Stream,
         entries: Vec<protocol::Entry>,
         is_batch: bool,
@@ -40,16 +43,30 @@ impl Message {
         let mut events =
             Vec::from_iter(entries.into_iter().map(|it| Event::new(network, stream, it)));
         let event = if is_batch { Event::batch(stream, events) } else { events.remove(0) };
+        Self::of(event)
+    }
+
+    /// Of a resume, which has undone all between these two cursors. No block dates it, so it has the present time.
+    pub fn undone(network: &Network, stream: Stream, series: Series, cursors: Range<u64>) -> Self {
+        Self::of(Event {
+            id: id("undone", &encode(&(network.id(), series, &cursors))),
+            r#type: stream.undone_type(),
+            timestamp: format!("{:.3}", Timestamp::now()),
+            data: Data::Undone { after: cursors.start, before: cursors.end },
+        })
+    }
+
+    fn of(event: Event) -> Self {
         let body = serde_json::to_vec(&event).expect("it has only what JSON can carry");
         Self { id: event.id, body: body.into() }
     }
 }
 
 impl Event {
-    fn new(network: Digest, stream: Stream, entry: protocol::Entry) -> Self {
+    fn new(network: &Network, stream: Stream, entry: protocol::Entry) -> Self {
         let own = entry.account.cooperative;
-        // A resume gives cursors out again. The transfer tells the new entry from the one that was undone.
-        let identity = (network, stream.of(own), entry.number, entry.key, entry.height);
+        // A resume gives numbers out again. The transfer tells the new entry from the one that was undone.
+        let identity = (network.id(), stream.of(own), entry.number, entry.key, entry.height);
         let time =
             i64::try_from(entry.time_ms).ok().and_then(|it| Timestamp::from_millisecond(it).ok());
         Self {
@@ -57,10 +74,10 @@ impl Event {
             r#type: stream.event_type(),
             timestamp: format!("{:.3}", time.unwrap_or(Timestamp::MAX)),
             data: match stream {
-                Stream::Entries => Data::Entry(Fields::ALL.show(entry)),
+                Stream::Entries => Data::Entry(Fields::ALL.show(network, entry)),
                 Stream::Notices => {
                     let notice = protocol::Notice::of(entry).expect("it was certified as a notice");
-                    Data::Notice(Notice::new(own, &notice))
+                    Data::Notice(Notice::new(network, own, &notice))
                 }
             },
         }

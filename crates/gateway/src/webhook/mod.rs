@@ -2,6 +2,7 @@
 //!
 //! - **In order.** Each [`Stream`] has one message under way at a time.
 //! - **At least once.** Its [cursor] moves only after a 2xx, and is saved later still. No failure moves it on.
+//! - **Nothing undone.** A resume ends the delivery that is under way, and is announced before the next.
 //! - **No queue.** The network keeps every entry, so a receiver that is down costs no disk.
 //! - **Only the operator aims it.** The [endpoint] is a file in the gateway's folder, and no route writes that.
 //!
@@ -24,8 +25,8 @@ use std::{
 use futures::{FutureExt, future::join_all};
 use jiff::Timestamp;
 use parking_lot::Mutex;
-use tallyport_client::{self as client, Client};
-use tallyport_protocol::{CooperativeId, Series};
+use tallyport_client::{self as client, CURSOR_STEP, Client, cursor_of};
+use tallyport_protocol::{CooperativeId, Entry, Network, Series};
 use tokio::{sync::watch, time::sleep};
 
 use self::{cursor::Cursor, message::Message, post::Receiver};
@@ -87,6 +88,11 @@ impl Stream {
     /// The `type` of a batch of events.
     pub fn batch_type(self) -> &'static str {
         ["entry.batch", "notice.batch"][self as usize]
+    }
+
+    /// The `type` of the news of a resume.
+    pub fn undone_type(self) -> &'static str {
+        ["entry.undone", "notice.undone"][self as usize]
     }
 
     pub fn of(self, cooperative: CooperativeId) -> Series {
@@ -153,8 +159,11 @@ impl Webhook {
         let cursor = Cursor::open(path, owner, endpoint.start(stream));
         self.standings[stream as usize].lock().delivered = cursor.delivered();
         let receiver = Receiver::new(endpoint, secrets.clone())?;
+        let network = self.client.network();
+        let work = self.follow(network, stream, endpoint, &receiver, &cursor);
+        let work = async { self.client.unless_resumed(network, work).await? };
         tokio::select! {
-            Err(error) = self.follow(stream, endpoint, &receiver, &cursor) => Err(error.to_string()),
+            Err(error) = work => Err(error.to_string()),
             never = cursor.keep_saved() => match never {},
         }
     }
@@ -162,43 +171,73 @@ impl Webhook {
     /// Delivers all that comes after the cursor, until the network fails to give it.
     async fn follow(
         &self,
+        network: &Network,
         stream: Stream,
         endpoint: &Endpoint,
         receiver: &Receiver,
         cursor: &Cursor,
     ) -> Result<Infallible, Unreadable> {
         let (standing, most) = (&self.standings[stream as usize], endpoint.batch.unwrap_or(1));
-        loop {
-            cursor.step_back_over_resumes(&self.client).await?;
-            let mut feed = self.client.feed(stream.of(self.cooperative), cursor.delivered())?;
-            let mut unsent = VecDeque::new();
-            while !cursor.has_missed_a_resume(&self.client) {
-                if unsent.is_empty() {
-                    let statement = feed.next().await?;
-                    if statement.latest < feed.cursor() {
-                        return Err(Unreadable::Ahead(feed.cursor(), statement.latest));
-                    }
-                    unsent.extend(statement.entries);
-                    // A feed brings one block at a time, and more may have come during the last delivery.
-                    while unsent.len() < most
-                        && let Some(Ok(statement)) = feed.next().now_or_never()
-                    {
-                        unsent.extend(statement.entries);
-                    }
-                } else {
-                    let entries = Vec::from_iter(unsent.drain(..most.min(unsent.len())));
-                    let last = entries[entries.len() - 1].number;
-                    standing.lock().waiting_since_ms = Some(entries[0].time_ms);
-                    let network = self.client.network().id();
-                    let message = Message::new(network, stream, entries, endpoint.batch.is_some());
-                    self.deliver(stream, receiver, &message).await;
-                    cursor.move_to(last);
-                }
-                let standing = &mut *standing.lock();
-                (standing.waiting_since_ms, standing.error) = (None, None);
-                standing.delivered = cursor.delivered();
-            }
+        let (series, after) = (
+            stream.of(self.cooperative),
+            self.announce_resumes(network, stream, receiver, cursor).await?,
+        );
+        let (mut feed, mut unsent) = (self.client.feed(series, after)?, VecDeque::new());
+        let first = feed.next().await?;
+        if first.latest < after {
+            return Err(Unreadable::Ahead(after, first.latest));
         }
+        unsent.extend(first.entries);
+        let mut delivered = self.client.statements(series, ())?.cursor(after).await?;
+        loop {
+            {
+                let standing = &mut *standing.lock();
+                (standing.delivered, standing.waiting_since_ms, standing.error) =
+                    (delivered, None, None);
+            }
+            if unsent.is_empty() {
+                unsent.extend(feed.next().await?.entries);
+            }
+            // A feed brings one block at a time, and more may have come during the last delivery.
+            while unsent.len() < most
+                && let Some(Ok(statement)) = feed.next().now_or_never()
+            {
+                unsent.extend(statement.entries);
+            }
+            let entries = Vec::from_iter(unsent.drain(..most.min(unsent.len())));
+            let Entry { number, height, .. } = entries[entries.len() - 1];
+            standing.lock().waiting_since_ms = Some(entries[0].time_ms);
+            let message = Message::new(network, stream, entries, endpoint.batch.is_some());
+            self.deliver(stream, receiver, &message).await;
+            cursor.move_to(number, network.epoch());
+            delivered = cursor_of(network, self.cooperative, number, height);
+        }
+    }
+
+    /// Tells of each resume since the cursor, and returns the number after which delivery goes on.
+    ///
+    /// It does so even if the cursor's own entry was kept. The receiver may have had later ones, by an attempt
+    /// that seemed to fail, before a crash, or from another gateway.
+    async fn announce_resumes(
+        &self,
+        network: &Network,
+        stream: Stream,
+        receiver: &Receiver,
+        cursor: &Cursor,
+    ) -> Result<u64, client::Error> {
+        let series = stream.of(self.cooperative);
+        let statements = self.client.statements(series, ())?;
+        let shard = network.shard_of(self.cooperative).expect("it has statements");
+        for (place, (epoch, _)) in
+            network.resumes(shard).enumerate().skip(cursor.resumes(network, shard))
+        {
+            let kept = statements.kept_by_resume(place, u64::MAX).await?;
+            let undone = statements.cursor(kept).await?..(place as u64 + 1) * CURSOR_STEP;
+            self.deliver(stream, receiver, &Message::undone(network, stream, series, undone)).await;
+            cursor.move_to(kept.min(cursor.delivered() % CURSOR_STEP), *epoch);
+        }
+        let is_known = cursor.resumes(network, shard) <= network.resumes(shard).count();
+        Ok(if is_known { cursor.delivered() % CURSOR_STEP } else { cursor.delivered() })
     }
 
     /// Returns once the receiver has taken the message, however long that takes.

@@ -32,15 +32,18 @@ pub async fn run(args: Args) -> Result<Answer> {
     let statements = client.statements(cooperative, ())?;
     let reading = async {
         let period = period::find(&session, &statements, &args.moment.to_ms()).await?;
-        Ok((period, statements.balances(period.until, 0, usize::MAX).await?))
+        Ok((
+            statements.cursor(period.until).await?,
+            period.is_over,
+            statements.balances(period.until, 0, usize::MAX).await?,
+        ))
     };
     let read = session.unless_silent(&client, session.folder.home_of(cooperative), reading).await;
-    let (period, Balances { accounts, total, .. }) = match read {
+    let (cursor, is_final, Balances { accounts, total, .. }) = match read {
         Ok(read) => read,
         Err(error) => return session.unanswered(error),
     };
 
-    let (cursor, is_final) = (period.until, period.is_over);
     let object = |it: &ListedAccount| json!({ "account": it.account, "status": it.status, "balance": it.balance });
     let mut json = json!({ "total": total, "cursor": cursor, "is_final": is_final });
     json["data"] = Value::from_iter(accounts.iter().map(object));

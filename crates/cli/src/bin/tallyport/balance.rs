@@ -46,7 +46,9 @@ async fn read(
     let balance = statements.balance_at(id.member, period.until).await?.unwrap_or_default();
     let finality = period::finality(period.is_over);
     let text = format!("Account {id} had {} before {before}. {finality}", style(balance).bold());
-    let json = json!({ "account": id, "balance": balance, "cursor": period.until, "is_final": period.is_over });
+    let cursor = statements.cursor(period.until).await?;
+    let json =
+        json!({ "account": id, "balance": balance, "cursor": cursor, "is_final": period.is_over });
     Ok(Answer::new(Verdict::Success, text, json))
 }
 

@@ -34,11 +34,14 @@ pub async fn run(Args { cooperative, entry, out, session }: Args) -> Result<Answ
     let shard = session.folder.home_of(cooperative);
     let shard = shard.ok_or(Error::NoSuchCooperative(cooperative))?;
     let asking = async {
-        match client.credit(cooperative, entry.get()).await? {
+        // Any answer brings the news of a resume, which the cursor is checked against.
+        client.statement(cooperative, u64::MAX).await?;
+        let number = client.statements(cooperative, ())?.number(entry.get()).await?;
+        match client.credit(cooperative, number).await? {
             // That is one replica's word, as of a block that may be old.
             Err(Unprovable::NoSuchEntry) => {
                 client.pulse(shard).await?;
-                client.credit(cooperative, entry.get()).await
+                client.credit(cooperative, number).await
             }
             answer => Ok(answer),
         }

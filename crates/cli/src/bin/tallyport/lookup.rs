@@ -142,7 +142,8 @@ async fn entries(
     deadline: Instant,
 ) -> Vec<Entry> {
     let Ok(statements) = client.statements(own, ()) else { return Vec::new() };
-    timeout_at(deadline, statements.search(name)).await.unwrap_or_default()
+    let found = timeout_at(deadline, statements.search(name)).await;
+    statement::with_cursors(client, found.unwrap_or_default())
 }
 
 /// It is no success, since the caller may have meant a request of its own that has the same id.

@@ -62,6 +62,7 @@ pub async fn run(args: Args) -> Result<Answer> {
     }
 }
 
+/// The period is given by its cursors.
 async fn read(
     session: &Session,
     client: &Client,
@@ -71,7 +72,9 @@ async fn read(
     let statements = client.statements(cooperative, ())?;
     let reading = async {
         let period = period::find(session, &statements, dates_ms).await?;
-        Ok((period, statements.positions(period).await?))
+        let (after, until) =
+            (statements.cursor(period.after).await?, statements.cursor(period.until).await?);
+        Ok((Period { after, until, ..period }, statements.positions(period).await?))
     };
     session.unless_silent(client, client.network().shard_of(cooperative), reading).await
 }

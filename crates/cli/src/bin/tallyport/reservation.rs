@@ -2,10 +2,10 @@
 
 use anyhow::{Result, bail};
 use serde_json::{Value, json};
-use tallyport_client::{Error, IdempotencyKey, Reservations};
+use tallyport_client::{Client, Error, IdempotencyKey, Reservations, cursor_of};
 use tallyport_protocol::{
-    AccountId, Action, Amount, CooperativeId, Notice, NoticeKind, Purpose, RequestName, Side,
-    Transfer,
+    AccountId, Action, Amount, CooperativeId, Notice, NoticeKind, Purpose, RequestName, Series,
+    Side, Transfer,
 };
 
 use crate::{
@@ -173,21 +173,21 @@ fn only(mut found: Vec<Notice>) -> Result<Option<Notice>> {
 async fn read<T>(
     session: &Session,
     cooperative: u32,
-    question: impl AsyncFnOnce(Reservations) -> Result<T, Error>,
+    question: impl AsyncFnOnce(Client, Reservations) -> Result<T, Error>,
 ) -> Result<Result<T, Error>> {
     let (client, cooperative) =
         (session.connect_to_read(AccountId::new(cooperative, 0))?, CooperativeId(cooperative));
     let shard = session.folder.home_of(cooperative).ok_or(Error::NoSuchCooperative(cooperative))?;
     let asking = async {
         client.pulse(shard).await?;
-        question(client.reservations(cooperative)?).await
+        question(client.clone(), client.reservations(cooperative)?).await
     };
     let answer = session.unless_silent(&client, [shard], asking).await;
     Ok(answer)
 }
 
 async fn show(session: &Session, Which { cooperative, name }: Which) -> Result<Answer> {
-    let question = async |reader: Reservations| {
+    let question = async |_, reader: Reservations| {
         let found = reader.find(name).await?;
         let end = if let [made] = &found[..] { reader.end_of(made).await? } else { None };
         Ok((found, end))
@@ -213,19 +213,22 @@ async fn show(session: &Session, Which { cooperative, name }: Which) -> Result<A
         json!({ "name": name, "status": word.to_lowercase(), "amount": made.amount, "paid": paid });
     Ok(with_notices(
         Answer::new(Verdict::Success, headline, json),
-        &Vec::from_iter([made].into_iter().chain(end)),
+        &with_cursors(session, cooperative, [made].into_iter().chain(end)),
     ))
 }
 
 async fn list(session: &Session, cooperative: u32, after: u64) -> Result<Answer> {
-    let question = async |reader: Reservations| {
-        Ok((reader.latest().await?, reader.notices(after, PAGE_NOTICES).await?))
+    let question = async |client: Client, reader: Reservations| {
+        let cursors = client.statements(Series::notices(CooperativeId(cooperative)), ())?;
+        let latest = cursors.cursor(reader.latest().await?).await?;
+        Ok((latest, reader.notices(cursors.number(after).await?, PAGE_NOTICES).await?))
     };
     let (latest, notices) = match read(session, cooperative, question).await? {
         Ok(answer) => answer,
         Err(error @ Error::TooOld { .. }) => return Ok(Answer::error(Verdict::Negative, error)),
         Err(error) => return session.unanswered(error),
     };
+    let notices = with_cursors(session, cooperative, notices);
     let next = notices.last().map_or(after, |it| it.number);
     let headline =
         format!("The latest notice of cooperative {cooperative} has the number {latest}.");
@@ -233,6 +236,18 @@ async fn list(session: &Session, cooperative: u32, after: u64) -> Result<Answer>
     let again = session.command(&format!("reservation notices {cooperative} --after {next}"));
     let more = if next < latest { format!("For the next:\n  {again}") } else { String::new() };
     Ok(with_notices(answer, &notices).paragraph(more))
+}
+
+/// The notices as they are shown, each with its cursor for a number.
+fn with_cursors(
+    session: &Session,
+    cooperative: u32,
+    notices: impl IntoIterator<Item = Notice>,
+) -> Vec<Notice> {
+    let cursor = |it: &Notice| {
+        cursor_of(session.network(), CooperativeId(cooperative), it.number, it.height)
+    };
+    notices.into_iter().map(|it| Notice { number: cursor(&it), ..it }).collect()
 }
 
 fn with_notices(answer: Answer, notices: &[Notice]) -> Answer {

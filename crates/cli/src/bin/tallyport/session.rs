@@ -169,6 +169,9 @@ impl Session {
         if error.is_bad_input() {
             return Err(error.into());
         }
+        if let Error::Undone { resume_after } = error {
+            return Ok(Answer::error(Verdict::Negative, error).field("resume_after", resume_after));
+        }
         Ok(Answer::error(Verdict::Unknown, error)
             .paragraph(format!("To see what is running:\n  {}", self.command("status"))))
     }

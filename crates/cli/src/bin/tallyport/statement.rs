@@ -8,7 +8,7 @@ use std::{num::NonZero, ops::Range, str::FromStr};
 use anyhow::Result;
 use jiff::Timestamp;
 use serde_json::{Value, json};
-use tallyport_client::{Client, Error, Page, PeriodStatement, Selection};
+use tallyport_client::{Client, Error, Page, PeriodStatement, Selection, cursor_of};
 use tallyport_protocol::{AccountId, AccountStatus, CooperativeId, Entry, Particulars, Side};
 use tokio::time::{sleep, timeout};
 
@@ -157,6 +157,7 @@ async fn with_balances(
         let account = AccountId { cooperative, member: member.unwrap_or(0) };
         return Ok(Answer::error(Verdict::Negative, format!("there is no account {account}")));
     };
+    let entries = with_cursors(client, entries);
     let json = json!({
         "opening_balance": opening,
         "entries": to_json(&entries),
@@ -171,7 +172,7 @@ async fn with_balances(
         )))
 }
 
-/// Joins pages until they are full, or reach the latest entry.
+/// Joins pages until they are full, or reach the latest entry. It takes and gives cursors in place of numbers.
 async fn read(
     client: &Client,
     cooperative: CooperativeId,
@@ -179,14 +180,30 @@ async fn read(
     limit: usize,
 ) -> Result<Page, Error> {
     let (statements, mut entries) = (client.statements(cooperative, ())?, Vec::new());
+    // Any answer brings the news of a resume, which the cursor is checked against.
+    client.statement(cooperative, u64::MAX).await?;
+    selection.after = statements.number(selection.after).await?;
     loop {
         let mut page = statements.page(&selection, limit - entries.len()).await?;
         entries.append(&mut page.entries);
         if entries.len() == limit || !page.has_more() {
-            return Ok(Page { entries, ..page });
+            let latest = statements.cursor(page.latest).await?;
+            let next = match page.next.checked_sub(page.latest) {
+                Some(beyond) => latest.saturating_add(beyond),
+                None => statements.cursor(page.next).await?,
+            };
+            return Ok(Page { entries: with_cursors(client, entries), next, latest, ..page });
         }
         selection.after = page.next;
     }
+}
+
+/// The entries as they are shown, each with its cursor for a number.
+pub fn with_cursors(client: &Client, mut entries: Vec<Entry>) -> Vec<Entry> {
+    for it in &mut entries {
+        it.number = cursor_of(client.network(), it.account.cooperative, it.number, it.height);
+    }
+    entries
 }
 
 pub fn to_table(entries: &[Entry]) -> String {

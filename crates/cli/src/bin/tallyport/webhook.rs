@@ -71,33 +71,31 @@ pub struct SetArgs {
 pub fn run(command: Command) -> Result<Answer> {
     match command {
         Command::Set(args) => set(args),
-        Command::Rotate { gateway, finish } => rotate(&gateway.open()?.1, finish),
-        Command::Remove(gateway) => remove(&gateway.open()?.1),
+        Command::Rotate { gateway, finish } => rotate(&gateway.open()?, finish),
+        Command::Remove(gateway) => remove(&gateway.open()?),
     }
 }
 
 impl Gateway {
-    /// The network's folder, and the gateway's in it.
-    fn open(&self) -> Result<(NetworkFolder, PathBuf)> {
+    /// The gateway's folder.
+    fn open(&self) -> Result<PathBuf> {
         let (folder, id) = (NetworkFolder::open(&self.dir)?, CooperativeId(self.cooperative));
         folder.credentials_of([id])?;
-        let path = folder.gateway_path(id);
-        Ok((folder, path))
+        Ok(folder.gateway_path(id))
     }
 }
 
 fn set(args: SetArgs) -> Result<Answer> {
     let SetArgs { url, gateway, batch, after_entry, after_notice, ca, plain_http } = args;
-    let (network, folder) = gateway.open()?;
+    let folder = gateway.open()?;
     let earlier = match after_entry.and(after_notice) {
         Some(_) => Endpoint::default(),
         None => earlier_endpoint(&folder).context(
             "where the webhook stood is not known, so give both --after-entry and --after-notice",
         )?,
     };
-    let start = |cursor| Start::after(cursor, network.network());
-    let entries = after_entry.map_or(earlier.entries, start);
-    let notices = after_notice.map_or(earlier.notices, start);
+    let entries = after_entry.map_or(earlier.entries, Start::after);
+    let notices = after_notice.map_or(earlier.notices, Start::after);
     let ca = ca.as_deref().map(read_certificates).transpose()?;
     let endpoint = Endpoint { url, plain_http, ca, batch, entries, notices };
     endpoint.check().map_err(|why| anyhow!(why))?;

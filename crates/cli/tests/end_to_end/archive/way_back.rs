@@ -1,5 +1,7 @@
 //! The runbook's ways back from the archive's backup, with the runbook's own commands.
 
+mod reading;
+
 use std::{
     collections::BTreeSet,
     fs,

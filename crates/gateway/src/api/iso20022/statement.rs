@@ -6,8 +6,8 @@ use axum::{
 };
 use jiff::Timestamp;
 use serde::Deserialize;
-use tallyport_client::PeriodStatement;
-use tallyport_protocol::{Amount, Domain, Entry, Side};
+use tallyport_client::{PeriodStatement, cursor_of};
+use tallyport_protocol::{Amount, Domain, Entry, Network, Side};
 use utoipa::IntoParams;
 
 use super::{
@@ -56,9 +56,9 @@ pub async fn export_camt053(
 ) -> Answer<Response> {
     check_own(&gateway, owner)?;
     let (dates_ms, currency) = (dates_ms(from_ms, before_ms)?, currency(&gateway)?);
-    let statements = &gateway.entries.statements;
+    let statements = &gateway.known().entries.statements;
     let period = statements.period(&dates_ms).await?;
-    let _turn = gateway.entries.turn_to_report().await;
+    let _turn = gateway.known().entries.turn_to_report().await;
     let statement = statements.of_period(period, Some(owner.member), MAX_ENTRIES).await?;
     let PeriodStatement { opening, entries, closing } =
         statement.ok_or_else(|| accounts::unknown(owner))?;
@@ -82,7 +82,9 @@ pub async fn export_camt053(
         balance("OPBD", opening, first_ms, currency),
         balance(kind, closing, last_ms, currency),
     ];
-    let parts = heading.into_iter().chain(entries.iter().map(|it| entry(it, currency)));
+    let parts = heading
+        .into_iter()
+        .chain(entries.iter().map(|it| entry(gateway.client().network(), it, currency)));
     let body = branch("BkToCstmrStmt", [header(), branch("Stmt", parts)]);
     Ok(([(CONTENT_TYPE, MEDIA_TYPE)], xml::write("camt.053.001.08", body)).into_response())
 }
@@ -92,7 +94,7 @@ fn balance(kind: &str, amount: Amount, time_ms: u64, currency: &str) -> Option<E
     branch("Bal", [kind, amount, leaf("CdtDbtInd", "CRDT"), time("Dt/DtTm", time_ms)])
 }
 
-fn entry(entry: &Entry, currency: &str) -> Option<Element> {
+fn entry(network: &Network, entry: &Entry, currency: &str) -> Option<Element> {
     let Entry { memo, key, .. } = entry;
     let returned = memo.purpose.as_return();
     let (side, mut parties) = match entry.side {
@@ -123,7 +125,7 @@ fn entry(entry: &Entry, currency: &str) -> Option<Element> {
         returned.and_then(|it| leaf("RtrInf/Rsn/Cd", it.reason)),
     ];
     let parts = [
-        leaf("NtryRef", entry.number),
+        leaf("NtryRef", cursor_of(network, entry.account.cooperative, entry.number, entry.height)),
         money("Amt", entry.amount, currency),
         leaf("CdtDbtInd", side),
         leaf("Sts/Cd", "BOOK"),

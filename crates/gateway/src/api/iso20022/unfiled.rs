@@ -88,7 +88,7 @@ impl Unfiled {
             let dates_ms = date_ms.saturating_sub(KEPT_MINUTES * MINUTE_MS)..u64::MAX;
             let selection =
                 Selection { member: Some(payer.member), after: debits.cursor, dates_ms };
-            let page = gateway.entries.statements.page(&selection, 4_096).await?;
+            let page = gateway.known().entries.statements.page(&selection, 4_096).await?;
             for it in page.entries.iter().filter(|it| it.side == Side::Debit) {
                 if !gateway.register.has_early(it.key.id) {
                     let likeness = (it.other, it.amount, it.memo.end_to_end.clone());
