@@ -8,7 +8,7 @@
 //! - A request is shown as aborted only on home's certificate, or on the word of a quorum of home
 //!   that it never will decide it, which they sign when the receipt is asked for.
 //!   Whatever is not known is not a failure.
-//! - A request that is shown without an outcome is on disk, and is pursued across restarts.
+//! - A request that has had a 202 is on disk, and is pursued across restarts.
 //! - Nothing certified is shown, by any route, before its header is on disk.
 //! - No balance is older than an answer that this gateway has given, even with another disk.
 //! - The feed and the statements leave out no entry without saying so.

@@ -57,7 +57,12 @@ async fn delivery(
     let standing = standing.ok_or_else(|| Kind::NotFound.because("this gateway has no webhook"))?;
     let (lag_ms, Standing { delivered, error, .. }) = (standing.lag().as_millis() as u64, standing);
     let (client, series) = (&dispatcher.client, stream.of(dispatcher.cooperative));
-    let count = client.statement(series, u64::MAX).await?;
+    let count = client.statement(series, u64::MAX).await.map_err(|cause| match &error {
+        Some(error) => {
+            Kind::Unavailable.because(format!("{cause}, and the webhook is held up: {error}"))
+        }
+        None => cause.into(),
+    })?;
     let latest = client.statements(series, ())?.cursor(count.latest).await?;
     Ok(Delivery { delivered, latest, lag_ms, error })
 }

@@ -4,7 +4,7 @@
 //! once. So the dispatcher decides nothing and need remember nothing: it answers a repeat by sending the
 //! request again. Any number of dispatchers may serve one cooperative.
 //!
-//! A request that is decided while its caller waits never touches the disk. One that is shown
+//! A request that is decided while its caller waits never touches the disk. One whose sender is answered
 //! without an outcome is first put in the [`RequestStore`], since that answer says that it will go on.
 //!
 //! What a gateway has in memory proves nothing of an id: another gateway may hold the key, or have
@@ -316,6 +316,7 @@ impl Dispatcher {
 
     /// The request with this id, if it is open here or the ledger has decided it. If the caller has
     /// `seen` a block at any gateway, and has [caught up](Self::catch_up) with it, a decision up to that block is found.
+    /// It changes nothing, so a request that no call has left open may still lapse.
     pub async fn find(
         &self,
         id: RequestId,
@@ -326,7 +327,7 @@ impl Dispatcher {
         let Some(case) = case.ok_or(client::Error::Unavailable(self.shard))?? else {
             return Ok(None);
         };
-        self.show(&case, wait, seen).await.map(Some)
+        self.look(&case, wait, seen).await.map(Some)
     }
 
     /// The certificate of an id that home has never decided, and never will.
@@ -605,14 +606,15 @@ impl Dispatcher {
     }
 
     /// A request once it is no longer pending, or else after `wait`, as of the block that the caller has `seen`.
-    async fn show(
+    async fn look(
         &self,
         case: &Case,
         wait: Duration,
         seen: Option<u64>,
     ) -> Result<Arc<Record>, Refusal> {
         self.confirm_collecting(case, seen.unwrap_or(0)).await?;
-        let record = self.await_or_file(case, wait).await?;
+        self.within(wait, case.record.once(|record| !record.is_pending())).await;
+        let record = case.record.get();
         // Another gateway may have had the outcome first. "Pending" stays true if the ledger cannot say
         // in that time, and the request's own pursuit has been asking it throughout the wait.
         if let Some(seen) = seen.filter(|_| record.is_pending() && wait < COMPLETION_PATIENCE) {
@@ -625,17 +627,31 @@ impl Dispatcher {
             // So that it can be said to be in flight, if it is.
             self.client.kept().await;
         }
-        Ok(record)
+        Self::unless_lapsed(case)
     }
 
-    /// The same, as far as this gateway knows. If it is open, it is on file.
-    async fn await_or_file(&self, case: &Case, wait: Duration) -> Result<Arc<Record>, Refusal> {
-        self.within(wait, case.record.once(|record| !record.is_pending())).await;
-        case.is_promised.store(true, SeqCst);
+    fn unless_lapsed(case: &Case) -> Result<Arc<Record>, Refusal> {
         let record = case.record.get();
         if let Stage::Lapsed(_) = record.stage {
-            return Err(Refusal::Lapsed(record.id()));
+            Err(Refusal::Lapsed(record.id()))
+        } else {
+            Ok(record)
         }
+    }
+
+    /// [Looks](Self::look) for a caller who has sent the request. If it is open, it is on file, and will go on.
+    async fn show(
+        &self,
+        case: &Case,
+        wait: Duration,
+        seen: Option<u64>,
+    ) -> Result<Arc<Record>, Refusal> {
+        let record = self.look(case, wait, seen).await?;
+        if !record.is_open() {
+            return Ok(record);
+        }
+        case.is_promised.store(true, SeqCst);
+        let record = Self::unless_lapsed(case)?;
         let signatures = 1 + record.consents.len();
         if !record.is_open() || case.filed.load(SeqCst) >= signatures {
             return Ok(record);

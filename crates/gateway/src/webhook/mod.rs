@@ -187,6 +187,10 @@ impl Webhook {
         if first.latest < after {
             return Err(Unreadable::Ahead(after, first.latest));
         }
+        // One replica that is cut off can say that there is nothing new, which must not end any trouble.
+        if first.entries.is_empty() && standing.lock().error.is_some() {
+            self.client.pulse(network.shard_of(self.cooperative).expect("it has a feed")).await?;
+        }
         unsent.extend(first.entries);
         let mut delivered = self.client.statements(series, ())?.cursor(after).await?;
         loop {

@@ -7,6 +7,7 @@ use std::{
 };
 
 use serde_json::{Value, json};
+use tallyport::ports::Ports;
 use tallyport_client::unix_ms;
 
 use super::caller::{Caller, Process, alias, leg};
@@ -267,4 +268,21 @@ pub fn create_with_short_history(scratch: &Scratch) {
         table["limits"]["history_bytes"] = 65_536.into();
         fs::write(settings, table.to_string()).unwrap();
     }
+}
+
+/// The four that are left can still prove that they have no new entry.
+#[test]
+fn a_webhook_reports_a_stalled_shard_for_as_long_as_it_is_stalled() {
+    let (scratch, receiver) = (Scratch::new(), Ports::reserve(1).unwrap());
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --gateways 1"));
+    scratch.json(&format!("webhook set http://127.0.0.1:{}/ --as 1", receiver.first()), 0);
+    let (caller, lost) = (Caller::reading(&scratch, 1), ["0-0", "0-1", "0-2"].map(replica));
+    let lag_ms = || {
+        let reply = Some(caller.get("/v1/webhook")).filter(|it| it.status == 200)?;
+        reply.is(200)["entries"]["lag_ms"].as_u64()
+    };
+    lost.iter().for_each(|&id| scratch.replicas().kill(id).unwrap());
+    eventually("the trouble lasts", || lag_ms() > Some(8_000));
+    lost.iter().for_each(|&id| scratch.replicas().restart(id).unwrap());
+    eventually("it ends", || lag_ms() == Some(0));
 }

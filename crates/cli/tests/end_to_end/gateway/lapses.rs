@@ -45,6 +45,27 @@ fn a_request_that_lapses_after_its_202_is_withdrawn_in_time() {
 }
 
 #[test]
+fn a_lookup_does_not_turn_a_lapse_into_an_abort() {
+    let scratch = patient_network();
+    let _dev = scratch.dev("");
+    let (caller, replicas) = (Caller::spending(&scratch, 2), scratch.replicas());
+    ShardId(1).replicas().for_each(|id| replicas.pause(id).unwrap());
+    scratch.json("transfer --from 2:1=0.01 --to 1:2=0.01 --timeout 3", 3);
+
+    let (key, reader) = (uuid(0), Caller::reading(&scratch, 2));
+    let posted = thread::scope(|scope| {
+        let posted = scope.spawn(|| caller.pay(&key, "2:1", "1:1", 1));
+        eventually("it is shown as pending", || {
+            reader.get(&format!("/v1/transfers/{key}")).text().contains("pending")
+                || posted.is_finished()
+        });
+        posted.join().unwrap()
+    });
+    ShardId(1).replicas().for_each(|id| replicas.resume(id).unwrap());
+    assert_eq!(posted.is_problem(429, "overloaded")["retry"], "same_key");
+}
+
+#[test]
 fn a_body_that_has_waited_behind_a_lapse_is_told_that_it_was_not_sent() {
     let scratch = patient_network();
     let _dev = scratch.dev("");
