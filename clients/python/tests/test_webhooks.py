@@ -478,7 +478,7 @@ def test_the_verifier_takes_only_what_the_secret_has_just_signed() -> None:
         verify_webhook(body.encode(), headers(), "whsec_")
 
 
-def test_entries_that_take_the_cursors_of_undone_ones_are_delivered(
+def test_readers_are_told_what_a_resume_has_undone_and_miss_nothing_new(
     receiver: Receiver, tmp_path: Path
 ) -> None:
     def run(arguments: str, *, check: bool = True) -> Any:
@@ -502,7 +502,9 @@ def test_entries_that_take_the_cursors_of_undone_ones_are_delivered(
     with network(f"--shards 1 --cooperatives 4 --port {free_ports(7)}") as bank:
         secret = bank.aim(receiver.url)
         bank.make_entries(3)
-        eventually("the archive has those", is_backed_up)
+        # A rebuild refuses while a replica is ahead of the archive.
+        with bank.dev.stalled(0):
+            eventually("the archive has those", is_backed_up)
     [rebuilt] = run(rebuild)["shards"]
     shutil.copytree(folder / "archive", tmp_path / "kept")
     with network() as bank:

@@ -13,9 +13,9 @@ use super::{
 };
 use crate::harness::{ONE_SHARD, Scratch};
 
-/// The height of the highest header that cooperative 1's gateway has on file in this folder.
-fn kept_by_gateway(scratch: &Scratch, dir: &str) -> Option<u64> {
-    let file = fs::read(scratch.path(&format!("{dir}/gateways/1/data/height"))).unwrap();
+/// The height of the highest header that the gateway with this folder has on file.
+pub fn kept_by_gateway(scratch: &Scratch, dir: &str) -> Option<u64> {
+    let file = fs::read(scratch.path(&format!("{dir}/data/height"))).unwrap();
     let headers = file.chunks(4096).filter_map(|sector| decode_first(&mut &sector[16..]).ok());
     headers.map(|it: Certified| it.header.height).max()
 }
@@ -29,7 +29,7 @@ fn an_entry_leaves_in_the_feed_only_once_its_header_is_on_file() {
     for _ in 0..3 {
         scratch.json("transfer --from 2:1=7.00 --to 1:1=7.00", 0);
         let entry = feed.next().unwrap();
-        assert!(kept_by_gateway(&scratch, "payee") >= entry["height"].as_u64());
+        assert!(kept_by_gateway(&scratch, "payee/gateways/1") >= entry["height"].as_u64());
     }
 }
 

@@ -8,7 +8,10 @@ use tallyport_client::{CURSOR_STEP, unix_ms};
 use super::{LOST, copy_archive, follow, lose_every_disk, rebuild, settle, start_and_amend};
 use crate::{
     archive::load::create,
-    gateway::caller::{Caller, Process, Reply, alias, payment},
+    gateway::{
+        caller::{Caller, Process, Reply, alias, payment},
+        keeping::kept_by_gateway,
+    },
     harness::{OPENING, Scratch, eventually},
 };
 
@@ -202,6 +205,8 @@ fn a_gateway_and_a_folder_that_went_through_a_resume_answer_as_new_ones_do() {
     assert_eq!(amounts(&said("notices")[1]), [(1, 80), (CURSOR_STEP + 2, 10)]);
     assert_eq!(said(&format!("entries/{}/proof", CURSOR_STEP + 2))[0], 200);
     assert_eq!(insist(|| old.get(&format!("/v1/{first_reservation}"))).is(200)["status"], "open");
+    let last_height = said("statement?from_ms=0")[1]["data"][3]["height"].as_u64().unwrap();
+    assert!(kept_by_gateway(&scratch, "old/gateways/2") >= Some(last_height));
     let ahead =
         Caller { flags: vec!["--header".into(), "Tallyport-Seen: 1000000".into()], ..old.clone() };
     assert_eq!(
