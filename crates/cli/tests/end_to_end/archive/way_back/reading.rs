@@ -1,6 +1,6 @@
 //! Every reading route and command, across a resume that undoes what they have read.
 
-use std::{fs, process::Stdio};
+use std::{fs, process::Stdio, thread};
 
 use serde_json::{Value, json};
 use tallyport_client::{CURSOR_STEP, unix_ms};
@@ -104,13 +104,13 @@ fn read_all(
         routes.extend(["transfers", "account-changes", "lapses"].map(|it| format!("{it}/{id}")));
     }
 
-    let of_gateway = routes.into_iter().map(|route| {
+    let get = |route: &String| {
         let reply = insist(|| caller.get(&format!("/v1/{route}")));
         // A 404 tells of a certificate of absence once the id's time has passed.
         let said =
             if reply.status == 404 { reply.is(404)["code"].take() } else { lasting(&reply.body) };
-        (route, json!([reply.status, said]))
-    });
+        (route.clone(), json!([reply.status, said]))
+    };
     let of_commands = commands.into_iter().map(|command| {
         let mut ran = None;
         eventually(&format!("`{command}` has an answer"), || {
@@ -121,7 +121,12 @@ fn read_all(
         assert_ne!(ran.code, Some(2), "{ran:?}");
         (command, json!([ran.code, lasting(ran.stdout.as_bytes())]))
     });
-    of_gateway.chain(of_commands).collect()
+    // Most wait for a pulse, which calls that are under way together share.
+    thread::scope(|scope| {
+        let share = |some| scope.spawn(move || Vec::from_iter(<[String]>::iter(some).map(get)));
+        let shares = Vec::from_iter(routes.chunks(12).map(share));
+        of_commands.chain(shares.into_iter().flat_map(|it| it.join().unwrap())).collect()
+    })
 }
 
 fn amounts(page: &Value) -> Vec<(u64, u64)> {
