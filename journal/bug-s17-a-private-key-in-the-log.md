@@ -17,7 +17,7 @@
 | A store's URL or `endpoint`, with `USER:PASSWORD@` | Every failure named it whole | It is refused, and named without them |
 | A bucket's `.toml`, a proposal, `webhook.secret`, tokens, a webhook's URL | Nothing of a secret is quoted | Unchanged |
 | A file with a key in hexadecimal | At most one character that is no digit is quoted | Unchanged |
-| `replica.toml` | It has no secret, and no command takes its path | Unchanged |
+| `replica.toml` | A line that an operator had added, such as a store's secret key, was quoted | `parse_toml` |
 
 **Tests.** `crates/cli/tests/end_to_end/secrets.rs`.
 

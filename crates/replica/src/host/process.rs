@@ -112,7 +112,7 @@ pub fn end_retirement(folder: &Path) {
 
 /// Where the replica in `folder` keeps its history.
 pub fn archive_location(folder: &Path) -> Result<String, Error> {
-    let settings: Settings = load(&folder.join("replica.toml"), |text| toml::from_str(text))?;
+    let settings: Settings = load(&folder.join("replica.toml"), tallyport_protocol::parse_toml)?;
     Ok(Location::of(&settings.archive).resolved(folder))
 }
 
@@ -141,7 +141,7 @@ impl Folder {
     /// The same, but for `seat` if the manifest does not list the key.
     pub fn open_as(path: &Path, seat: Option<ReplicaId>) -> Result<Self, Error> {
         let key: SecretKey = load(&path.join("key"), |text| text.parse().map_err(|_| "not a key"))?;
-        let settings: Settings = load(&path.join("replica.toml"), |text| toml::from_str(text))?;
+        let settings: Settings = load(&path.join("replica.toml"), tallyport_protocol::parse_toml)?;
         let network = load(&path.join(settings.network), Network::from_toml)?;
         let id =
             network.last_entry_of(&key.public()).map(|it| it.id).or(seat).ok_or_else(|| {
