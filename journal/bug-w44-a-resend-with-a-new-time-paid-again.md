@@ -27,3 +27,9 @@ A payment now waits for two decisions in turn. These are single runs from Python
 | 1 payment, of 7 messages | 172 | 246 |
 | 100 payments, of 6 messages | 373 | 565 |
 | 10 payments, from 8 callers for 65 s | 328 | 560 |
+
+After a cooperative had made 559,000 transfers in three minutes, and home had closed their first dates, a new gateway knew the first `TxId` in 0.7 s. Five days of a busy register were not tried.
+The search for what 0.2.0 paid costs more. A debtor with about 5,700 of 460,000 transfers took 9 s, and so one `PDNG`. That grows with the account's entries, is repeated at each start in those five days,
+and goes on only while a caller waits. A transaction whose key expires meanwhile is rejected as `AB01`.
+
+Beside a gateway of 0.2.0, an unchanged resend there paid nothing more, and nor did a sound copy of what the new gateway had rejected.

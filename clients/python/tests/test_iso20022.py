@@ -241,7 +241,8 @@ def test_what_paid_before_the_register_is_not_paid_again(client: Client, precisi
     """0.2.0 made the same request of a payment as a JSON call with its key does."""
     payer, payee = fresh(1), fresh(3)
     time = datetime.now(UTC).isoformat(timespec=precision)
-    first, alike = (payment(payer, payee, "1") | {"AccptncDtTm": time} for _ in range(2))
+    first, alike = (payment(payer, payee, "1") for _ in range(2))
+    first["AccptncDtTm"] = alike["AccptncDtTm"] = time
     key = f"{time}/{first['PmtId']['TxId']}"
 
     def has_paid() -> bool:
