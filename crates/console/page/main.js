@@ -12,11 +12,16 @@ const PAUSE_MS = 900;
 /** The console waits two seconds for a replica, and may be in the middle of another's turn. */
 const PATIENCE_MS = 6_000;
 
+/** The network that the page was first drawn for. One address may serve another later. */
+let network = null;
+
 let hasForms = false;
 
 async function refresh() {
   try {
     const { picture, audit, access, held_back } = await call("network", null, PATIENCE_MS);
+    network ??= picture.network;
+    if (network !== picture.network) return startOver();
     document.body.classList.remove("stale");
     redraw(byId("network"), `network ${picture.network.slice(0, 8)}`);
     drawVerdict(picture, audit, held_back);
@@ -38,6 +43,12 @@ async function refresh() {
     byId("verdict").className = "unknown";
     redraw(byId("verdict"), html("strong", `No news: ${error.message}.`), "What is below is old.");
   }
+}
+
+function startOver() {
+  // Some browsers keep what was typed over a reload.
+  for (const form of document.forms) form.reset();
+  location.reload();
 }
 
 function drawCharter({ shards, charter: { epoch, format, currency, members, pending_on } }) {
@@ -78,9 +89,7 @@ byId("unlock").addEventListener("submit", (event) => {
 byId("forget").addEventListener("click", () => {
   token.forget();
   unsettled.strip();
-  // Some browsers keep what was typed over a reload.
-  for (const form of document.forms) form.reset();
-  location.reload();
+  startOver();
 });
 byId("run-audit").addEventListener("click", () => call("audit", {}).then(refresh, refresh));
 addEventListener("hashchange", takeTokenFromLink);

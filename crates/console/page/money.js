@@ -10,15 +10,18 @@
 import { call } from "./api.js";
 import { byId, fill, html, money, number } from "./dom.js";
 import { describe, outcome, showPath } from "./path.js";
-import { followed, openRecords, unsettled } from "./records.js";
+import { followed, network, openRecords, unsettled } from "./records.js";
 
 /** The latest answer about each unsettled transfer that this tab has sent, by its id. */
 const news = new Map();
 
+/** The pause between lookups of an unsettled transfer. */
+const WATCH_MS = 5_000;
+
 let isSending = false;
 
-export function startForms(network) {
-  openRecords(network);
+export function startForms(id) {
+  openRecords(id);
   for (const [button, side, word] of [["add-payer", "debits", "From"], ["add-payee", "credits", "To"]]) {
     addLeg(side, word);
     byId(button).addEventListener("click", () => addLeg(side, word).querySelector("input").focus());
@@ -67,7 +70,7 @@ function signAndSend({ reference }) {
   return whileSending(async () => {
     let transfer;
     try {
-      transfer = { ...(await call("sign", form)), form };
+      transfer = { ...(await call("sign", { ...form, network })), form };
       unsettled.keep(transfer);
     } catch (error) {
       return fill(byId("outcome"), trouble(`nothing was sent: ${error.message}`));
@@ -100,6 +103,7 @@ async function send(transfer) {
   const { submitter, id, request } = transfer;
   const verdict = await call("send", { submitter, id, request }).catch((error) => ({ outcome: "unknown", why: error.message }));
   if (["unknown", "in_flight"].includes(verdict.outcome)) {
+    if (!news.has(id)) watch(transfer);
     news.set(transfer.id, { why: "no certificate arrived in time", ...verdict });
     fill(byId("outcome"));
   } else {
@@ -111,6 +115,17 @@ async function send(transfer) {
   return verdict.outcome;
 }
 
+/** Keeps a transfer's notice true. The notice stays until the user has acted on it. */
+async function watch(transfer) {
+  const { submitter, id } = transfer;
+  while (!news.get(id)?.path) {
+    await new Promise((resume) => setTimeout(resume, WATCH_MS));
+    if (!unsettled.has(transfer)) return;
+    await call(`transfers/${submitter}/${id}`).then((path) => news.set(id, { path }), () => {});
+  }
+  drawUnsettled();
+}
+
 function drawUnsettled() {
   const transfers = unsettled.all();
   byId("send").firstElementChild.disabled = isSending || transfers.some(({ isPutOff }) => !isPutOff);
@@ -119,7 +134,7 @@ function drawUnsettled() {
 
 function notice(transfer) {
   const { submitter, id, form, isPutOff } = transfer;
-  const { shards, why = "no answer has been seen" } = news.get(id) ?? {};
+  const { path, shards, why = "no answer has been seen" } = news.get(id) ?? {};
   const [headline, cause, fate] = shards
     ? ["In flight", `no certificate has come from shard ${shards.join(" or ")}`, "is decided at home, and will apply everywhere"]
     : ["Outcome unknown", why, "may have applied, or may yet"];
@@ -137,6 +152,10 @@ function notice(transfer) {
   const lookUp = action("Look it up", () => followAnother(transfer));
   const putOff = action("Follow it later", setAside(() => unsettled.keep({ ...transfer, isPutOff: true })));
   const dismiss = action("Dismiss", setAside(() => unsettled.forget(transfer)));
+  if (path) {
+    return html("div", html("p", outcome(path), ": transfer ", html("code", id), form && [", ", describe(form)], "."),
+      html("div.row", lookUp("button.primary"), dismiss("button")));
+  }
   const [first, second, advice] = form
     ? [sendAgain, lookUp, "Sending it again cannot pay twice, but a new transfer can."]
     : [lookUp, dismiss, "Its accounts and amounts were forgotten with the token. Look it up, or check the payer's statement, before you pay anew."];

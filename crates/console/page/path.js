@@ -7,9 +7,12 @@ const NAMED_LEGS = 6;
 
 const [WIDTH, LEFT, RIGHT, LANE, RADIUS] = [880, 120, 40, 62, 11];
 
+/** A reservation's receipt says nothing of how it ended. */
+const UNPAID = { reserved: "Reserved: any acceptance is a transfer of its own", released: "Released: nothing was paid" };
+
 export function outcome({ outcome, state, reason, account }) {
   if (outcome === "committed") return html("b.good", "Committed");
-  if (outcome === "unpaid") return html("b.warn", `${state[0].toUpperCase()}${state.slice(1)}: nothing was paid`);
+  if (outcome === "unpaid") return html("b.warn", UNPAID[state]);
   if (outcome === "never_decided") return html("b.bad", "Too late: it never applied, and never will");
   return html("b.bad", `Aborted: ${reason.replaceAll("_", " ")}`, account && ` (${account})`);
 }

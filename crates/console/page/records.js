@@ -1,7 +1,7 @@
 // What the browser remembers of transfers. One address may serve another network later, so each
 // network has records of its own.
 
-let network = null;
+export let network = null;
 
 export const openRecords = (id) => (network = id);
 

@@ -4,7 +4,7 @@
 
 import { byId, count, duration, fill, html, list, number, redraw, svg, table } from "./dom.js";
 
-const WORST_FIRST = ["stalled", "doubtful", "fragile", "degraded", "healthy"];
+const WORST_FIRST = ["halted", "stalled", "doubtful", "fragile", "degraded", "healthy"];
 
 /** Beyond this many shards, tiles are small. */
 const ROOMY_SHARDS = 8;
@@ -41,7 +41,7 @@ export function drawVerdict({ shards }, audit, heldBack) {
   const isSilent = replicas.every(({ state }) => state === "down");
   const stalled = isSilent ? "No replica answers this console." : ofShards("stalled", "is stalled", "are stalled");
   const doubtful = ofShards("doubtful", "may be stalled: too few of its replicas vote", "may be stalled: too few of their replicas vote");
-  const unserved = [stalled, !isSilent && doubtful].filter(Boolean).join(" ");
+  const unserved = [ofShards("halted", "is halted", "are halted"), stalled, !isSilent && doubtful].filter(Boolean).join(" ");
   const serving = shards.length === 1 ? "The shard is serving." : `All ${shards.length} shards are serving.`;
   const troubles = [
     ofShards("fragile", "cannot lose another replica", "cannot lose another replica"),

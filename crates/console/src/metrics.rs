@@ -46,9 +46,13 @@ impl Gauges {
             };
             self.add(name, help, shards.iter().filter_map(labelled));
         };
-        add("shard_serving", "Whether three leaders have just made final blocks", &|shard| {
-            Some((shard.condition != Condition::Stalled).into())
-        });
+        add(
+            "shard_serving",
+            "Whether three leaders have just made final blocks, with no halt",
+            &|shard| {
+                Some((!matches!(shard.condition, Condition::Stalled | Condition::Halted)).into())
+            },
+        );
         add("shard_sound_replicas", "Replicas that vote, keep up and are not caught", &|shard| {
             Some(shard.replicas.iter().filter(|replica| replica.is_sound()).count() as u64)
         });

@@ -15,7 +15,8 @@ use serde_json::{Value, json};
 use tallyport_client::{Balance, Error};
 use tallyport_gateway::Scope;
 use tallyport_protocol::{
-    Action, CooperativeId, Leg, RequestId, RequestKey, SignedRequest, Transfer, decode, encode,
+    Action, CooperativeId, Digest, Leg, RequestId, RequestKey, SignedRequest, Transfer, decode,
+    encode,
 };
 
 use crate::{
@@ -34,6 +35,8 @@ pub struct Form {
     debits: Vec<(String, String)>,
     credits: Vec<(String, String)>,
     reference: String,
+    /// The network under which the page will keep the transfer.
+    network: Option<Digest>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,8 +64,11 @@ pub async fn balance(
 
 pub async fn sign(
     State(console): State<Shared>,
-    Spending(Form { debits, credits, reference }): Spending<Form>,
+    Spending(Form { debits, credits, reference, network }): Spending<Form>,
 ) -> Answer<Signed> {
+    if network.is_some_and(|it| it != console.client.network().id()) {
+        return Err(Refusal::bad_input("this console now serves another network"));
+    }
     let transfer = Transfer {
         debits: legs(&debits)?.into(),
         credits: legs(&credits)?.into(),

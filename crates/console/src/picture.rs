@@ -73,6 +73,8 @@ pub enum Condition {
     Doubtful,
     /// It has no pulse, so it would decide nothing.
     Stalled,
+    /// The council has halted it, so no other shard takes what it sends.
+    Halted,
 }
 
 #[derive(Serialize)]
@@ -186,6 +188,7 @@ impl Shard {
             clock.map(|ms| ClockError { ahead_ms: ms, is_wrong: is_date_wrong(network, ms) });
         let voting = replicas.iter().filter(|replica| replica.state == State::Voting).count();
         let condition = match replicas.iter().filter(|replica| replica.is_sound()).count() {
+            _ if network.is_halted(shard) => Condition::Halted,
             _ if pulse.is_none() => Condition::Stalled,
             _ if voting < QUORUM => Condition::Doubtful,
             REPLICAS => Condition::Healthy,

@@ -72,12 +72,13 @@ def test_a_reservation_and_its_rejection_do_not_look_like_payments(
     made = network.run("reservation", "make", *where, *terms)
     refused = network.run("reservation", "reject", *where, 2, made["name"])
     page.goto(f"{network.url}/#token={network.token('spend')}")
+    proves = {"Reserved": "any acceptance is a transfer of its own", "Released": "nothing was paid"}
     for request, word in ((made, "Reserved"), (refused, "Released")):
         page.get_by_label("Submitting cooperative").fill(str(request["submitter"]))
         page.get_by_label("Transfer id").fill(request["id"])
         page.get_by_role("button", name="Follow").click()
         expect(page.locator("#path")).to_contain_text(request["id"])
-        assert page.locator("#path .summary b").text_content() == f"{word}: nothing was paid"
+        assert page.locator("#path .summary b").text_content() == f"{word}: {proves[word]}"
         expect(page.locator("#path")).to_contain_text("The decision: commit.")
 
 

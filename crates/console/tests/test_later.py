@@ -1,0 +1,67 @@
+"""What the page says once the network has changed under it."""
+
+import pytest
+from conftest import OPENING, Network, ask, bearer, form, running, send
+from playwright.sync_api import Page, Route, expect
+
+
+@pytest.fixture(scope="module")
+def shards() -> int:
+    return 2
+
+
+def test_a_tab_that_outlives_its_network_forgets_no_transfer(network: Network, page: Page) -> None:
+    def as_another_network(route: Route) -> None:
+        answer = route.fetch().json()
+        answer["picture"]["network"] = "0" * 64
+        route.fulfill(json=answer)
+
+    def lose_the_answer(route: Route) -> None:
+        route.fetch()
+        route.abort()
+
+    page.route("**/api/network", as_another_network, times=1)
+    page.goto(f"{network.url}/#token={network.token('spend')}")
+    real = network.run("status", "--dir", network.folder)["network"]
+    expect(page.locator("#network")).to_contain_text(real[:8])
+    page.route("**/api/send", lose_the_answer)
+    send(page, "0:1", "2:1", "1.00")
+    expect(page.locator("#unsettled")).to_contain_text("0:1")
+
+    page.reload()
+    expect(page.locator("#sending")).to_be_visible()
+    assert "0:1" in page.locator("#unsettled").inner_text()
+    assert network.balance("2:1") == OPENING + 100
+
+
+def test_nothing_is_signed_for_a_page_of_another_network(network: Network) -> None:
+    body = form("0:2", "2:2") | {"network": "0" * 64}
+    status, said = ask(network.url, "/api/sign", body, **bearer(network.token("spend")))
+    assert (status, "another network" in said) == (400, True)
+
+
+def test_a_transfer_is_not_called_in_flight_once_it_has_settled(
+    network: Network, page: Page
+) -> None:
+    def answer_early(route: Route) -> None:
+        route.fetch()
+        route.fulfill(json={"outcome": "in_flight", "shards": [1]})
+
+    page.goto(f"{network.url}/#token={network.token('spend')}")
+    page.route("**/api/send", answer_early)
+    send(page, "0:3", "1:3", "1.00")
+    expect(page.locator("#unsettled")).to_contain_text("Committed", timeout=60_000)
+    assert "In flight" not in page.locator("#unsettled").inner_text()
+
+
+def test_a_halted_shard_that_runs_is_not_called_serving(network: Network, page: Page) -> None:
+    for index in range(4, 7):
+        network.kill(f"1-{index}")
+    network.run("amend", "--dir", network.folder, "halt", 1)
+    with (
+        running("replica", network.folder / "replicas/1-4"),
+        running("replica", network.folder / "replicas/1-5"),
+    ):
+        page.goto(network.url)
+        expect(page.locator("#verdict")).to_contain_text("Shard 1 is halted", timeout=60_000)
+        assert 'tallyport_shard_serving{shard="1"} 0' in ask(network.url, "/metrics")[1]
