@@ -3,7 +3,7 @@
 **Finding.** A name stood for one plan for good. After one bad line the corrected file was refused, with the advice to give it a new name, which paid everyone again.
 A corrected copy was paid unasked. The same rule made two employers' `wages.csv` clash. Now a debit is matched to a line by what it paid.
 
-**Status.** Fixed. A corrected copy that is run before the original has paid anything is not recognized.
+**Status.** Fixed. Its rules about copies and 20 days have been [replaced](a-payroll-is-known-by-its-name.md).
 
 **Key numbers.** One run each, in a debug build on 4 busy cores. 10,000 lines of one amount took 4.0 s to pay, and 2.6 s and 2.9 s to recognize when reversed and shuffled.
 500 took 1.6 s, and 0.9 s.
