@@ -169,6 +169,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [All connections use our own links, and not the consensus library's p2p layer](links.md) | In force |
 | [The links keep their own record layer, since TLS costs more](tls-for-links.md) | In force |
 | [Every decoding has a memory budget](a-room-for-every-decoding.md) | In force |
+| [One resolver, on the system's C library](one-resolver.md) | In force |
 
 ### Overload and floods
 
@@ -203,6 +204,10 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [The API's schemas are flat, so that generated clients can read them](flat-schemas.md) | In force |
 | [The Python verifier checks signatures by ZIP-215, as replicas do](one-verdict-in-two-languages.md) | In force |
 | [A verifier was written from the receipt's specification alone, to test that specification](a-verifier-from-the-document.md) | In force |
+| [No answer before its header is kept](no-answer-before-its-header.md) | In force |
+| [Nothing outlives a resume](nothing-outlives-a-resume.md) | In force |
+| [The ledger keeps a register of `TxId`s, in withdrawals](the-register-of-transactions.md) | In force |
+| [What the operator's tools cannot keep](what-the-tools-cannot-keep.md) | In force |
 
 ### Commands and operations
 
@@ -220,6 +225,8 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [Restoring, retiming and choosing a store keep what a party has (L21, L22, H29)](what-a-party-keeps.md) | In force |
 | [A shard is up if three leaders make new final blocks](a-shards-pulse.md) | In force |
 | [The console believes no replica](the-console.md) | In force |
+| [A payroll is known by what its payer calls it](a-payroll-is-known-by-its-name.md) | In force |
+| [One way to replace a file](one-way-to-replace-a-file.md) | In force |
 
 ### Testing and measuring
 
@@ -248,6 +255,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [A release has thin link-time optimization, and the package a profile-guided build](the-build.md) | In force |
 | [Each replica keeps a process of its own](one-process-for-a-machine.md) | In force |
 | [Each of the replica's folders is one type with private state](one-type-for-each-folder.md) | In force |
+| [Which of the admitted limits of security can be lifted](the-limits-of-security.md) | In force |
 
 ### Decisions that were replaced
 
@@ -395,6 +403,69 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T33. Gateways and replicas that share too little CPU take over 10 s](bug-t33-too-many-gateways.md) | Open |
 | [T34. After a resume, a gateway shunned all seven replicas for ten seconds](bug-t34-shunned-after-a-resume.md) | Fixed |
 | [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
+| [H32. Lookups of a lost site's names stalled every shard](bug-h32-lookups-take-the-disks-threads.md) | Fixed |
+| [H33. With the first name server down, no connection was ever made](bug-h33-a-slow-name.md) | Fixed |
+| [H34. Only one of a name's addresses was served, or tried](bug-h34-one-address-of-a-name.md) | Fixed |
+| [H37. After a give-up, the council could pass nothing](bug-h37-stuck-after-a-give-up.md) | Fixed |
+| [H38. After a prune, no replica with a new store could be seated](bug-h38-a-new-store-after-a-prune.md) | Fixed |
+| [H39. A longer retention made an earlier prune a flaw](bug-h39-a-longer-retention-after-a-prune.md) | Fixed |
+| [H40. A backup from a resume gave a replica that never started](bug-h40-a-backup-from-a-resume.md) | Fixed |
+| [H41. One command as root locked the service out](bug-h41-root-locks-the-service-out.md) | Fixed |
+| [H43. A gateway without `data/` did not start on a full disk](bug-h43-no-start-without-data.md) | Fixed |
+| [H44. A replica that was destroyed came back without its key](bug-h44-a-destroyed-replica-comes-back.md) | Fixed |
+| [L25. A gateway was no witness for what only its feed had served](bug-l25-the-feed-left-no-witness.md) | Fixed |
+| [L27. A proposal that was given up applied on one shard](bug-l27-a-given-up-proposal.md) | Open |
+| [L28. `prune` deleted history within a retention that had been lengthened](bug-l28-prune-misses-an-amendment.md) | Fixed |
+| [L29. `deploy restore` dropped a later member's key](bug-l29-restore-drops-a-key.md) | Fixed |
+| [L30. `rebuild` passed over a store at a wrong path](bug-l30-a-store-at-a-wrong-path.md) | Fixed |
+| [L31. An export that failed deleted the earlier one](bug-l31-an-export-that-fails.md) | Fixed |
+| [L32. An export deleted balances, and a user's own table](bug-l32-an-export-deletes-other-files.md) | Fixed |
+| [L33. A webhook that was removed and set again skipped entries](bug-l33-a-removed-webhook-forgot-its-place.md) | Fixed |
+| [L34. A gateway's header was never synced, and its only copy of a 202 was called a cache](bug-l34-the-header-was-never-synced.md) | Fixed |
+| [L37. Two shards that were resumed in turn made money](bug-l37-a-second-resume-made-money.md) | Fixed |
+| [L38. A gateway that ran through a resume no longer wrote its header](bug-l38-no-witness-after-a-resume.md) | Fixed |
+| [N8. A payroll whose payers have all moved to another cooperative](bug-n8-payers-that-move.md) | Open |
+| [N23. A file that is cut at the end of a line pays short](bug-n23-cut-files.md) | Open |
+| [S17. A TLS private key was written into the log](bug-s17-a-private-key-in-the-log.md) | Fixed |
+| [S18. `deploy join` stripped every amendment](bug-s18-join-strips-amendments.md) | Fixed |
+| [S19. A restored key signed a rival amendment](bug-s19-restore-drops-signatures.md) | Fixed |
+| [S20. Answers that a reader left unread filled a gateway's memory](bug-s20-unread-answers-filled-a-gateway.md) | Fixed |
+| [T37. After 1,800 refusals, an HTTP/2 connection was ended with paid transfers unanswered](bug-t37-refusals-ended-an-http2-connection.md) | Fixed |
+| [U7. Small gaps in the connectors](bug-u7-small-gaps-in-the-connectors.md) | Fixed |
+| [U9. Two tools failed an operator who came later](bug-u9-an-operator-who-came-later.md) | Fixed |
+| [W38. A copy of a payroll paid twice, in five ways](bug-w38-copies.md) | Fixed |
+| [W39. A payroll paid 400.00 of 2200.00, and exited 0](bug-w39-paid-short.md) | Fixed |
+| [W40. A new end-to-end id paid a declined payroll](bug-w40-new-id-lifts-a-decline.md) | Fixed |
+| [W41. Amounts in a foreign currency were paid one for one](bug-w41-a-foreign-currency.md) | Fixed |
+| [W42. Ambiguous lines were paid](bug-w42-ambiguous-lines.md) | Fixed |
+| [W43. A successor network paid a key again](bug-w43-a-successor-pays-again.md) | Fixed |
+| [W44. A pacs.008 that was resent with a new time paid again](bug-w44-a-resend-with-a-new-time-paid-again.md) | Fixed |
+| [W45. XML that was not well formed paid](bug-w45-malformed-xml-paid.md) | Fixed |
+| [W46. A console's tab that outlived its network paid twice](bug-w46-a-tab-outlives-its-network.md) | Fixed |
+| [W47. A proposal undid one of its own changes](bug-w47-a-proposal-undid-itself.md) | Fixed |
+| [W48. A stale read after a payee's lookup](bug-w48-stale-read-after-a-lookup.md) | Fixed |
+| [W49. A stale read after a change of seats](bug-w49-stale-read-after-a-change-of-seats.md) | Fixed |
+| [W50. After a resume, an undone payroll exited 0 as paid](bug-w50-undone-payroll.md) | Fixed |
+| [W51. Statements kept entries that a resume had undone](bug-w51-statements-kept-undone-entries.md) | Fixed |
+| [W52. Notices kept reservations that a resume had undone](bug-w52-notices-kept-undone-reservations.md) | Fixed |
+| [W53. A feed skipped entries after a resume](bug-w53-a-feed-skipped-entries.md) | Fixed |
+| [W54. A webhook posted a credit that the gateway knew to be undone](bug-w54-a-webhook-posted-an-undone-credit.md) | Fixed |
+| [W56. `lookup` told a payer who had paid "Aborted. Make a new one"](bug-w56-lookup-denies-a-payroll.md) | Fixed |
+| [W57. Receipts of another network or month stood for this run's](bug-w57-stale-receipts.md) | Fixed |
+| [W58. `paid_now` was 3000 for a run that paid nothing](bug-w58-paid-now.md) | Fixed |
+| [W59. `status` and the alerts missed a halted shard](bug-w59-a-halt-went-unseen.md) | Fixed |
+| [W60. A POST ignored `Tallyport-Seen`](bug-w60-a-post-ignored-seen.md) | Fixed |
+| [W63. The console called an accepted reservation unpaid, and a settled transfer in flight](bug-w63-the-console-says-too-much.md) | Fixed |
+| [W64. A successor network lifted a suspension](bug-w64-a-successor-lifts-a-suspension.md) | Fixed |
+| [W66. Sound payments of ISO 20022 were rejected, with false reasons](bug-w66-sound-payments-were-rejected.md) | Fixed |
+| [W67. A final camt.053 had a new id each time, and yen had decimals](bug-w67-statement-ids-and-yen.md) | Fixed |
+| [W69. Closing balances had a payment that a resume had undone](bug-w69-an-undone-snapshot.md) | Fixed |
+| [W70. A sound store of a busy shard was called flawed](bug-w70-a-busy-store-is-called-flawed.md) | Fixed |
+| [W71. A balance was stale after `iso20022 send` had confirmed a payment](bug-w71-a-stale-balance-after-iso20022-send.md) | Fixed |
+| [W72. A generated client threw at member numbers of over ten digits](bug-w72-long-member-numbers.md) | Fixed |
+| [W74. A lookup aborted a transfer](bug-w74-a-lookup-aborted-a-transfer.md) | Fixed |
+| [W75. A webhook that was cut off reported no lag](bug-w75-a-cut-off-webhook-had-no-lag.md) | Fixed |
+| [W76. The audit called made money balanced](bug-w76-the-audit-passed-made-money.md) | Fixed |
 
 ### Other systems
 
