@@ -102,7 +102,7 @@ pub struct Holdings {
     /// Those that are believed on that word alone, and have yet to be listed.
     unlisted: RangeSet<u64>,
     /// The first segment to which this run added a block.
-    first_recorded: Option<u64>,
+    pub first_recorded: Option<u64>,
     /// The segments below this have been pruned, and are beyond the retention.
     pub horizon: u64,
     repairs: u64,
@@ -443,7 +443,7 @@ impl Holdings {
             && (self.filed.contains(&number) || self.is_archived(number))
     }
 
-    fn open_decisions(&self) -> (u64, Range<u64>) {
+    pub fn open_decisions(&self) -> (u64, Range<u64>) {
         let open = self.catalog.summaries().next_back().expect("one segment is open");
         (open.last_segment(), open.decisions.clone())
     }

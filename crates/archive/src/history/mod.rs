@@ -43,6 +43,7 @@ mod roll_call;
 mod roster;
 mod scrub;
 mod sources;
+mod unended;
 mod upload;
 mod walk;
 mod writer;
@@ -160,6 +161,7 @@ impl History {
             never = self.report() => match never {},
             never = self.upload() => match never {},
             never = self.archive_amendments() => match never {},
+            never = self.copy_unended() => match never {},
             never = self.refill() => match never {},
             never = self.search_slow_store() => match never {},
             never = self.scrub() => match never {},

@@ -340,7 +340,15 @@ impl History {
             let Some(gap) = self.holdings().gap(number, next..summary.decisions.end) else {
                 break Some(());
             };
-            let Some(blocks) = self.ask_for_blocks(number, &gap, asking).await else { break None };
+            let mut found = self.ask_for_blocks(number, &gap, asking).await;
+            if found.is_none() && self.reach_for_peers() == Reach::Store {
+                found = tokio::select! {
+                    biased;
+                    copied = self.unended(number, &gap) => copied.and_then(|it| self.check_blocks(Offer::Blocks(it), &gap)),
+                    () = self.sleep(asking.patience) => None,
+                };
+            }
+            let Some(blocks) = found else { break None };
             next = blocks.last().map_or(gap.end, |last| last.numbers().end);
             fetched.extend(blocks.into_iter().map(Block::new));
         };

@@ -12,6 +12,7 @@ const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/package
 fn the_package_runs_a_network_and_a_payment_and_its_units_start_their_services() {
     let scratch = Scratch::new();
     scratch.shell(&format!("dpkg-deb --extract \"$('{SCRIPT}' '{BINARY}' out)\" root")).exits(0);
+    scratch.shell("dpkg-deb --field out/*.deb Depends").exits(0).says("ca-certificates");
     let installed = |arguments: &str| {
         let mut command = Command::new(scratch.path("root/usr/bin/tallyport"));
         command.args(arguments.split_whitespace()).current_dir(scratch.path(""));

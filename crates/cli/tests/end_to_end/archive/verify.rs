@@ -137,3 +137,14 @@ fn a_segment_that_a_later_one_has_overtaken_is_waited_for() {
         scratch.shell(&verify).exits(0);
     }
 }
+
+#[test]
+fn a_spoiled_copy_of_indexes_is_a_flaw() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at((1..18).rev().map(days_ago));
+    past.snapshot();
+    fs::create_dir_all(past.path("indexes/000000/000")).unwrap();
+    fs::write(past.path("indexes/000000/000/015"), "junk").unwrap();
+    scratch.run("archive verify").exits(1).says("indexes/000000/000/015 is spoiled");
+}

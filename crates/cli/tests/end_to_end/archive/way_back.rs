@@ -11,7 +11,7 @@ use std::{
 };
 
 use serde_json::Value;
-use tallyport::folder::NetworkFolder;
+use tallyport::{folder::NetworkFolder, local::LocalNetwork};
 use tallyport_client::{Client, Config, health};
 use tallyport_known_issue::known_issue;
 use tallyport_protocol::ShardId;
@@ -26,7 +26,7 @@ use crate::{
     amendments::MANUAL,
     deployment::Deployment,
     gateway::caller::Caller,
-    harness::{OPENING, Ran, Scratch, eventually},
+    harness::{BINARY, OPENING, Ran, Scratch, Turn, eventually},
 };
 
 const RUNBOOK: &str = include_str!("../../../../../docs/runbook.md");
@@ -694,4 +694,23 @@ fn a_store_at_a_wrong_path_does_not_pass_for_one_without_a_later_block() {
         .says("tallyport-dev has nothing");
     assert!(!scratch.path("rebuilt").exists());
     scratch.run(rebuild).exits(0);
+}
+
+#[test]
+fn a_shard_that_is_lost_for_good_does_not_keep_another_from_being_rebuilt() {
+    let scratch = Scratch::new();
+    let folder = scratch.create_shards(3, |_| {});
+    let mut past = Past::of(folder, 0);
+    past.pay_within([days_ago(1)]);
+    past.snapshot();
+    scratch.shell("mv tallyport-dev/archive store && rm -r tallyport-dev/replicas/[01]-*").exits(0);
+    let (_turn, folder) = (Turn::wait(), scratch.replicas().folder().clone());
+    let _running = LocalNetwork::start_held(BINARY.as_ref(), &folder).unwrap();
+    eventually("the last shard runs", || {
+        scratch.run("transfer --from 2:1=1.00 --to 2:2=1.00").code == Some(0)
+    });
+    scratch.json("amend halt 0 1", 0);
+    let rebuild = "archive rebuild --shard 0 --shard 1 --archive store --out rebuilt --timeout 100";
+    assert_eq!(scratch.json(rebuild, 0)["not_rebuilt"][0], 1);
+    assert!(scratch.path("rebuilt/0.backup").exists());
 }

@@ -76,6 +76,8 @@ pub async fn run(args: Args) -> Result<Answer> {
     let locations = args.archive.iter().map(|location| Some(location.as_str()));
     let locations = locations.chain(args.archive.is_empty().then_some(None));
     let stores = locations.map(|it| open_store(&session, it)).collect::<Result<Vec<_>>>()?;
+    // Those that no store has anything of.
+    let mut vanished = shards.clone();
     for (place, store) in stores.iter().enumerate() {
         let mut absent = Vec::new();
         for &shard in &shards {
@@ -83,17 +85,23 @@ pub async fn run(args: Args) -> Result<Answer> {
             archive.follow(&mut rand::rng()).await?;
             absent.extend(is_empty(&archive).await?.then_some(shard));
         }
+        vanished.retain(|it| absent.contains(it));
         if let Some(location) = args.archive.get(place) {
             check_location(location, &absent, &shards)?;
         }
     }
     session.folder.save_amendments().unwrap_or_else(warn);
     let network = session.network();
+    // A halted shard that is lost for good holds no other back. Any later resume of it is held against this one.
+    vanished.retain(|&it| network.is_halted(it));
+    if vanished == shards {
+        vanished.clear();
+    }
     let receipts = args.receipt.iter().map(|path| read_receipt(network, path));
     let receipts = receipts.collect::<Result<Vec<_>>>()?;
 
     let (mut lost, mut traces) = (Vec::new(), Vec::new());
-    for &shard in &shards {
+    for &shard in shards.iter().filter(|it| !vanished.contains(it)) {
         let archive = |store: &_| Archive::new(Clone::clone(store), network.clone(), shard);
         let archives = Vec::from_iter(stores.iter().map(archive));
         let mut findings = Findings::of(&archives, &mut rand::rng()).await?;
@@ -144,7 +152,7 @@ pub async fn run(args: Args) -> Result<Answer> {
     let others = network.shards().filter(|it| !shards.contains(it));
     let others = Running::ask(&session, others, session.timeout.max(PULSE_PATIENCE)).await?;
     let (mut silent, mut unaware) = (None, None);
-    for shard in network.shards() {
+    for shard in network.shards().filter(|it| !vanished.contains(it)) {
         let running;
         let other = match ledgers.iter().find(|ledger| ledger.header().shard == shard) {
             Some(ledger) => Some(*ledger),
@@ -177,9 +185,17 @@ pub async fn run(args: Args) -> Result<Answer> {
     }
     if let Some(shard) = silent {
         let why = format!("shard {shard} makes no blocks, so nothing says what it was sent");
-        return Ok(Answer::error(Verdict::Unknown, why));
+        let advice = "If it is lost too, name it with --shard, and give any stores that it has.";
+        return Ok(Answer::error(Verdict::Unknown, why).paragraph(advice));
     }
-    publish(network, &lost, &args.out)
+    let answer = publish(network, &lost, &args.out)?.field("not_rebuilt", json!(vanished));
+    if vanished.is_empty() {
+        return Ok(answer);
+    }
+    Ok(answer.paragraph(format!(
+        "These stores have nothing of {}, which stays halted. If another store has any of it, rebuild again with that one first.",
+        named(&vanished)
+    )))
 }
 
 /// Whether a store has no block of the shard, sound or not.

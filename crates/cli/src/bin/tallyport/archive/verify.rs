@@ -12,7 +12,10 @@ use serde::Serialize;
 use serde_json::json;
 use tallyport_archive::{Archive, ArchiveError, StoreFailure};
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{ShardId, catalog::Summary};
+use tallyport_protocol::{
+    ShardId,
+    catalog::{Index, Summary},
+};
 use tallyport_replica::backup::Findings;
 
 use super::{
@@ -169,6 +172,9 @@ impl Report {
                     }
                 };
                 let Summary { segments, decisions, .. } = proved.summary;
+                if let Some(name) = spoiled_copy(archive, segments.start, &proved.indexes).await? {
+                    self.flaw(format!("{name} is spoiled"));
+                }
                 if expected.is_some_and(|expected| expected != decisions.start) {
                     self.flaw(format!("segment {} does not follow the one before", segments.start));
                 }
@@ -200,6 +206,21 @@ impl Report {
             whole_to.map_or("-".to_owned(), |it| format!("{}, {}", it.height, date(it.time_ms))),
         ]
     }
+}
+
+/// The name of the copy of a segment's indexes, if there is one and it lacks any of them.
+async fn spoiled_copy(
+    archive: &Archive,
+    carrier: u64,
+    indexes: &[Index],
+) -> Result<Option<String>, StoreFailure> {
+    let Some(name) = archive.indexes_name(carrier) else { return Ok(None) };
+    for index in indexes {
+        if archive.copied_index(carrier, index.digest()).await?.is_none() {
+            return Ok(archive.store().get_range(&name, 0..1).await?.map(|_| name));
+        }
+    }
+    Ok(None)
 }
 
 fn answer(source: &Source, reports: &[Report]) -> Answer {
