@@ -66,7 +66,7 @@ needs no new name, and a lost first or last segment is noticed.
 
 No later sector proves that the last write was complete. If that write alone is corrupted after its
 sync, replay takes it for a torn write. Closing the gap would take a second fsync for every sync, and would still miss a disk that was
-rolled back, which the replica has to survive in any case.
+rolled back, which the replica has to survive in any case. [A seal](bug-l36-a-seal-for-the-last-write.md) has since closed most of it without one.
 
 ## Without direct I/O
 

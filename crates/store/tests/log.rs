@@ -21,6 +21,7 @@ const SECTOR: u64 = SECTOR_BYTES as u64;
 const CONFIG: LogConfig =
     LogConfig { segment_bytes: 8 * SECTOR, spare_segments: 2, buffer_bytes: 64 << 10 };
 const FIRST_SEGMENT: &str = "log-0000000000";
+const SEAL: &str = "log.end";
 
 struct Store {
     disk: MemoryDisk,
@@ -88,17 +89,19 @@ fn creating_a_log_discards_the_old_one_and_no_other_file() {
     // Only the spare may come later than the sync. The old log must be gone by then.
     for steps in 0..20 {
         let disk = recreated(steps).lose_power(&mut rng(steps as u64));
-        assert!(
-            disk.files()
-                .iter()
-                .all(|(name, _)| name.as_str() < "log-0000000002" || name == "snapshot")
-        );
+        assert!(disk.files().iter().all(|(name, _)| name.as_str() < "log-0000000002"
+            || name == "snapshot"
+            || name == SEAL));
         assert_eq!(replay(disk).0, [&b"new"[..]]);
     }
     let disk = recreated(20);
     assert_eq!(replay(disk.crash()).0, [&b"new"[..]]);
     let disk = disk.crash();
-    assert_eq!(disk.files().len(), 4, "the layout, a segment, its spare and the snapshot");
+    assert_eq!(
+        disk.files().len(),
+        5,
+        "the layout, the seal, a segment, its spare and the snapshot"
+    );
     assert_eq!(complete(disk.read("snapshot")).unwrap().unwrap(), &b"kept"[..]);
 }
 
@@ -190,6 +193,27 @@ fn a_missing_file_is_damage_even_the_first_or_the_last() {
 }
 
 #[test]
+fn harm_to_the_last_write_is_damage_once_that_was_synced() {
+    let garbled = Store::counting_to(6).disk.crash();
+    let blank = garbled.copy();
+    garbled.corrupt(FIRST_SEGMENT, 5 * SECTOR + 30);
+    complete(blank.write_sectors(FIRST_SEGMENT, 5 * SECTOR, vec![0; SECTOR_BYTES].into())).unwrap();
+    [garbled, blank].into_iter().for_each(|disk| assert_damaged_after(5, disk));
+}
+
+/// Release 0.2.0 wrote none.
+#[test]
+fn a_log_without_a_seal_opens_whole_and_gets_one() {
+    let disk = Store::counting_to(6).disk.crash();
+    complete(disk.remove(SEAL)).unwrap();
+    let (records, store) = replay(disk);
+    assert_eq!(records.len(), 6);
+    let disk = store.unwrap().disk.crash();
+    disk.corrupt(FIRST_SEGMENT, 5 * SECTOR);
+    assert_damaged_after(5, disk);
+}
+
+#[test]
 fn a_truncated_segment_is_damage() {
     let disk = Store::counting_to(6).disk.crash();
     let start = complete(disk.read_at(FIRST_SEGMENT, 0..2 * SECTOR)).unwrap();
@@ -208,9 +232,12 @@ fn a_record_that_rots_is_an_error_to_read() {
 #[test]
 fn what_lay_beyond_a_tear_never_comes_back() {
     let mut store = Store::counting_to(1);
+    let seal = complete(store.disk.read(SEAL)).unwrap().unwrap();
     (0..8).for_each(|_| _ = store.log.append(&[9; 1_000]));
     store.commit(b"beyond");
     let disk = store.disk.crash();
+    // A write that is torn has not been sealed.
+    complete(disk.replace(SEAL, seal)).unwrap();
     disk.corrupt(FIRST_SEGMENT, SECTOR);
     let mut store = replay(disk).1.unwrap();
     store.commit(&[1]);
@@ -242,6 +269,7 @@ fn a_payload_made_of_real_sectors_is_only_a_payload() {
         let mut store = Store::counting_to(1);
         store.commit(&[&vec![0; shift], &sectors[..]].concat());
         let disk = store.disk.crash();
+        complete(disk.remove(SEAL)).unwrap();
         disk.corrupt(FIRST_SEGMENT, SECTOR);
         let (records, store) = replay(disk);
         assert_eq!(records.concat(), [0]);
@@ -259,7 +287,9 @@ fn pruned_segments_are_reused_and_their_records_stay_gone() {
     }
     store.driver.step(100);
     assert_eq!(store.read(positions[191]), None);
-    assert!(store.disk.files().iter().all(|(name, _)| name.as_str() < "log-0000000006"));
+    assert!(
+        store.disk.files().iter().all(|(name, _)| name.as_str() < "log-0000000006" || name == SEAL)
+    );
     assert_eq!(replay(store.disk.crash()).0.concat(), Vec::from_iter(192..203));
 }
 
@@ -268,7 +298,7 @@ fn pruning_frees_all_but_the_spares() {
     let mut store = Store::counting_to(100);
     store.log.prune(store.log.end());
     store.driver.step(100);
-    assert_eq!(store.disk.files().len(), 2 + CONFIG.spare_segments);
+    assert_eq!(store.disk.files().len(), 3 + CONFIG.spare_segments);
 }
 
 #[test]

@@ -52,6 +52,8 @@ struct Folder {
     sector_file: Mutex<Option<(PathBuf, Arc<File>, Filled)>>,
     /// Whether the last such write was quick.
     is_quick: AtomicBool,
+    /// The file that was last [jotted](Disk::jot) in, kept open likewise.
+    jotted_file: Mutex<Option<(PathBuf, File)>>,
 }
 
 impl FileDisk {
@@ -70,6 +72,7 @@ impl FileDisk {
             handle,
             sector_file: Mutex::default(),
             is_quick: false.into(),
+            jotted_file: Mutex::default(),
         };
         folder.recover().map_err(failed)?;
         Ok(Self(Arc::new(folder)))
@@ -88,6 +91,21 @@ impl FileDisk {
             let result = tokio::task::spawn_blocking(move || operation(&folder, &path)).await;
             let result = result.unwrap_or_else(|stopped| Err(stopped.into()));
             result.map_err(|cause| StoreError::io(action, file, cause))
+        })
+    }
+
+    /// The same, but on the caller's thread while the disk is quick.
+    fn run_briefly(
+        &self,
+        name: &str,
+        write: impl FnOnce(&Folder, &Path) -> io::Result<()> + Send + 'static,
+    ) -> Io<()> {
+        if !self.0.is_quick.load(Ordering::Relaxed) {
+            return self.run("write", name, write);
+        }
+        let (folder, path) = (self.0.clone(), self.0.path.join(name));
+        Box::pin(async move {
+            write(&folder, &path).map_err(|cause| StoreError::io("write", path, cause))
         })
     }
 }
@@ -140,9 +158,23 @@ impl Folder {
         Ok((file.clone(), filled.zeros_after(file, sectors)))
     }
 
+    fn jot(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        let mut last = self.jotted_file.lock();
+        let (_, file) = match &mut *last {
+            Some(open) if open.0 == path => open,
+            other => {
+                let file = File::options().write(true).create(true).truncate(false).open(path)?;
+                file.set_len(bytes.len() as u64)?;
+                other.insert((path.to_owned(), file))
+            }
+        };
+        file.write_all_at(bytes, 0)
+    }
+
     /// Must precede whatever gives this name to another file, or to none.
     fn close(&self, path: &Path) {
         self.sector_file.lock().take_if(|(last, ..)| last == path);
+        self.jotted_file.lock().take_if(|(last, _)| last == path);
     }
 
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
@@ -248,16 +280,13 @@ impl Disk for FileDisk {
     }
 
     fn write_sectors(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()> {
-        if bytes.len() > SMALL_WRITE_BYTES || !self.0.is_quick.load(Ordering::Relaxed) {
-            return self.run("write", name, move |folder, path| {
-                folder.write_sectors(path, offset, &bytes)
-            });
-        }
-        let (folder, path) = (self.0.clone(), self.0.path.join(name));
-        Box::pin(async move {
-            let result = folder.write_sectors(&path, offset, &bytes);
-            result.map_err(|cause| StoreError::io("write", path, cause))
-        })
+        let is_large = bytes.len() > SMALL_WRITE_BYTES;
+        let write = move |folder: &Folder, path: &Path| folder.write_sectors(path, offset, &bytes);
+        if is_large { self.run("write", name, write) } else { self.run_briefly(name, write) }
+    }
+
+    fn jot(&self, name: &str, bytes: Bytes) -> Io<()> {
+        self.run_briefly(name, move |folder, path| folder.jot(path, &bytes))
     }
 }
 

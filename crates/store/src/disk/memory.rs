@@ -173,12 +173,25 @@ impl MemoryDisk {
         name: &str,
         operation: impl FnOnce(&mut Device, &str) -> io::Result<T> + Send + 'static,
     ) -> Io<T> {
-        let (disk, name) = (self.clone(), name.to_owned());
+        let (disk, operation) = (self.clone(), self.at_once(action, name, operation));
         Box::pin(async move {
             let delay = disk.device().delay.clone();
             if let Some(delay) = delay {
                 delay().await;
             }
+            operation.await
+        })
+    }
+
+    /// An operation that does not wait for the device.
+    fn at_once<T: Send + 'static>(
+        &self,
+        action: &'static str,
+        name: &str,
+        operation: impl FnOnce(&mut Device, &str) -> io::Result<T> + Send + 'static,
+    ) -> Io<T> {
+        let (disk, name) = (self.clone(), name.to_owned());
+        Box::pin(async move {
             let mut device = disk.device();
             let result = if device.crashes == disk.crashes {
                 operation(&mut device, &name)
@@ -262,6 +275,18 @@ impl Disk for MemoryDisk {
             let len = device.files.get(name).map_or(0, |file| file.bytes.len());
             device.check_room((offset as usize + bytes.len()).saturating_sub(len))?;
             device.files.entry(name.to_owned()).or_default().write(offset as usize, &bytes);
+            Ok(())
+        })
+    }
+
+    fn jot(&self, name: &str, bytes: Bytes) -> Io<()> {
+        self.at_once("write", name, move |device, name| {
+            let len = device.files.get(name).map_or(0, |file| file.bytes.len());
+            device.check_room(bytes.len().saturating_sub(len))?;
+            let file = device.files.entry(name.to_owned()).or_default();
+            // No sync ever ends the list, so a power cut finds only the first write and the last.
+            file.undo.truncate(1);
+            file.write(0, &bytes);
             Ok(())
         })
     }

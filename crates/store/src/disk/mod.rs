@@ -51,6 +51,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Writes to a file, creating it if need be. Not durable until [`Disk::sync`].
     fn write_at(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()>;
 
+    /// Overwrites a file of a few bytes with as many, creating it if need be. It is never synced, and so as quick as memory.
+    fn jot(&self, name: &str, bytes: Bytes) -> Io<()> {
+        self.write_at(name, 0, bytes)
+    }
+
     /// Makes a file and its contents durable.
     fn sync(&self, name: &str) -> Io<()>;
 
@@ -101,6 +106,10 @@ impl<D: Disk + ?Sized> Disk for Arc<D> {
 
     fn write_at(&self, name: &str, offset: u64, bytes: Bytes) -> Io<()> {
         D::write_at(self, name, offset, bytes)
+    }
+
+    fn jot(&self, name: &str, bytes: Bytes) -> Io<()> {
+        D::jot(self, name, bytes)
     }
 
     fn sync(&self, name: &str) -> Io<()> {

@@ -10,13 +10,13 @@
 //! - **A payload cannot pass for the log's own structure**, because every sector starts with a
 //!   header of ours, and only a valid sector is parsed, from its start.
 //! - **Damage is told from a torn write**, because each sector says how much of the log was durable
-//!   when it was written. A bad sector is damage if any other vouches for it. Nothing vouches for
-//!   the very last write, so harm to that alone reads as a tear: like a disk that was rolled back,
-//!   it cannot be seen from inside.
+//!   when it was written. A bad sector is damage if any other vouches for it. For the very
+//!   last write the [seal] does, unless a power cut has taken that.
 
 mod fingerprint;
 mod layout;
 mod replay;
+mod seal;
 mod sector;
 mod writer;
 
@@ -162,6 +162,7 @@ impl Log {
     /// Starts an empty log, and discards any that is there. A crash leaves the one or the other.
     pub async fn create(disk: impl Disk, config: LogConfig) -> Result<(Self, Writer), StoreError> {
         let layout = Layout::empty(config);
+        disk.remove(seal::SEAL_FILE).await?;
         layout.save(&disk).await?;
         layout.remove_litter(&disk).await?;
         Ok(Self::resume(Box::new(disk), config, layout, 0, Fingerprint::default()))

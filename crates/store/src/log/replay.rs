@@ -9,6 +9,7 @@ use tracing::warn;
 use super::{
     Fingerprint, Log, LogConfig, Position, Writer,
     layout::{self, LAYOUT_FILE, Layout},
+    seal,
     sector::{self, Stamp},
 };
 use crate::{Disk, Io, SECTOR_BYTES, StoreError, checksum};
@@ -112,6 +113,7 @@ impl Replay {
         // First, since it may have the room that a copy needs.
         self.layout.remove_litter(&*self.disk).await?;
         self.settle_last_write().await?;
+        seal::write(&*self.disk, self.sector).await?;
         Ok(Some(Log::resume(self.disk, self.config, self.layout, self.sector, self.fingerprint)))
     }
 
@@ -146,6 +148,11 @@ impl Replay {
         if self.layout_is_lost {
             return Ok(Some(LAYOUT_FILE.to_owned()));
         }
+        let stopped_in = self.layout.extent(self.sector..u64::MAX);
+        let stopped_in = Some(stopped_in.map_or(LAYOUT_FILE.to_owned(), |extent| extent.file));
+        if seal::read(&*self.disk).await > self.sector {
+            return Ok(stopped_in);
+        }
         let mut next = self.sector;
         while let Some(extent) = self.layout.extent(next..u64::MAX) {
             let bytes = self.disk.read_sectors(&extent.file, extent.bytes.clone()).await?;
@@ -154,7 +161,7 @@ impl Replay {
             }
             let mut stamps = bytes.chunks(SECTOR_BYTES).filter_map(Stamp::read);
             if stamps.any(|stamp| stamp.durable > self.sector) {
-                return Ok(self.layout.extent(self.sector..u64::MAX).map(|extent| extent.file));
+                return Ok(stopped_in);
             }
             next = extent.sectors.end;
         }

@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 use super::{
     Log, SECTOR, State, Syncs,
     layout::{Extent, Layout},
+    seal,
     sector::Stamp,
 };
 use crate::{SECTOR_BYTES, StoreError};
@@ -88,7 +89,7 @@ impl Writer {
         }
     }
 
-    /// Writes sectors from number `next` on, one segment at a time.
+    /// Writes sectors from number `next` on, one segment at a time, and seals them.
     async fn write(&self, mut next: u64, mut batch: Bytes) -> Result<(), StoreError> {
         let end = next + batch.len() as u64 / SECTOR;
         while next < end {
@@ -102,7 +103,7 @@ impl Writer {
             self.log.0.disk.write_sectors(&file, bytes.start, piece).await?;
             next = sectors.end;
         }
-        Ok(())
+        seal::write(&*self.log.0.disk, end).await
     }
 
     async fn keep_segments(&self, may_end: &AtomicBool) -> Result<(), StoreError> {
