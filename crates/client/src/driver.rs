@@ -116,7 +116,7 @@ impl<L: Links> Driver<L> {
     pub async fn run(mut self) {
         let mut has_handles = true;
         let network = self.shared.with_core(|core, _| core.network().clone());
-        let (mut epoch, mut scout) = (None, Scout::default());
+        let (mut epoch, mut rekeys, mut scout) = (None, 0, Scout::default());
         let mut alarm_at = self.shared.with_core(|core, _| core.next_idle());
         let mut alarm = match alarm_at {
             Some(due) => self.shared.clock.sleep_until(due),
@@ -152,8 +152,13 @@ impl<L: Links> Driver<L> {
                 (outputs, *alarm_at)
             });
             let latest = network.latest();
-            if epoch.replace(latest.epoch()) != Some(latest.epoch()) {
+            let is_amended = epoch.replace(latest.epoch()) != Some(latest.epoch());
+            let is_rekeyed = mem::replace(&mut rekeys, latest.rekeys().count()) != rekeys;
+            // The links bring both to a replica that would otherwise turn this client's key away.
+            if is_amended || is_rekeyed {
                 self.links.follow(&Contacts::of_client(latest.clone()));
+            }
+            if is_amended {
                 self.shared.with_core(|core, now| core.follow_epoch(now));
             }
             outputs.into_iter().for_each(|output| self.carry_out(output, &mut scout));

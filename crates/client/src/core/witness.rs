@@ -7,13 +7,15 @@
 //! a link. It *owes* the header to each replica of its home, at its own start and whenever their link
 //! closes, and sends it every [`PERIOD`] until that replica votes and says so. With it goes the header
 //! that it had when the debt arose, since a later one may be of a chain that has forked meanwhile.
+//!
+//! A replica that lacks the header's keys names its epoch, and is [brought the amendments](Witness::amendments_for) since.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use tallyport_protocol::{Certified, ReplicaId, ShardId, encode, wire::ToReplica};
+use tallyport_protocol::{Certified, Network, ReplicaId, ShardId, Step, encode, wire::ToReplica};
 
 use super::{Sightings, outbox::Output};
 use crate::clock::Moment;
@@ -21,6 +23,9 @@ use crate::clock::Moment;
 /// Each frame dials if need be, so this is also how often a replica that is down is dialled. The
 /// replica's wait for gateways rests on it.
 const PERIOD: Duration = Duration::from_millis(150);
+
+/// How often one link may ask for the amendments, which can be long.
+const BRIEFING_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Witness {
@@ -31,6 +36,8 @@ pub struct Witness {
     used: BTreeSet<ReplicaId>,
     /// The header that was the latest when each debt arose, and when to send again.
     owed: BTreeMap<ReplicaId, (Certified, Moment)>,
+    /// When each replica may next be sent amendments.
+    briefed: BTreeMap<ReplicaId, Moment>,
 }
 
 impl Witness {
@@ -49,6 +56,7 @@ impl Witness {
     /// it need not for each dial that was made only to show the header.
     pub fn left(&mut self, replica: ReplicaId) -> bool {
         let is_news = self.used.remove(&replica) || !self.owed.contains_key(&replica);
+        self.briefed.remove(&replica);
         self.owe(replica);
         is_news
     }
@@ -56,6 +64,23 @@ impl Witness {
     /// Owes nothing to a shard that has resumed, until it has one of its new headers.
     pub fn forget(&mut self, shard: ShardId) {
         self.owed.retain(|replica, _| replica.shard != shard);
+    }
+
+    /// What a replica must be sent that has named this epoch as its own, if anything.
+    pub fn amendments_for(
+        &mut self,
+        now: Moment,
+        replica: ReplicaId,
+        epoch: u32,
+        network: &Network,
+    ) -> Option<[ToReplica; 2]> {
+        let is_due = self.briefed.get(&replica).is_none_or(|&due| due <= now);
+        let mut rest = (epoch < network.epoch() && is_due).then(|| network.enactment(epoch))??;
+        let latest = self.sightings.latest(replica.shard)?;
+        self.briefed.insert(replica, now + BRIEFING_PAUSE);
+        let signed = rest.amendments.remove(0);
+        let step = Step::Amendment { signed, executed_by: Some(rest.into()) };
+        Some([ToReplica::Step(step.into()), ToReplica::Witness(latest.into())])
     }
 
     pub fn answered(&mut self, replica: ReplicaId) {

@@ -306,3 +306,27 @@ async fn the_links_that_such_a_search_closes_begin_no_other_search() {
     }
     assert_eq!(stage.heard_after(0).await.by(|it| *it == ToReplica::Epoch(0)).len(), 7);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_names_an_earlier_epoch_is_brought_the_amendments_and_the_header_once() {
+    let stage = Stage::new();
+    let (enactment, _) = first_epoch(&stage, 0);
+    let tip = enactment.proof.clone().unwrap().certified;
+    stage.say(HOME.replica(0), ToClient::Amended(enactment.clone()));
+    let status = Status { tip: Some(tip.clone()), ..Status::default() };
+    stage.script(move |_, message| match message {
+        ToReplica::Status(serial) => Some(ToClient::Status(*serial, status.clone().into())),
+        _ => None,
+    });
+    stage.client.status(HOME.replica(0)).await.unwrap();
+    stage.heard_after(10).await;
+
+    for _ in 0..3 {
+        let none = Enactment { amendments: Vec::new(), proof: None };
+        stage.say(HOME.replica(0), ToClient::Amended(none.into()));
+    }
+    let mut rest = enactment;
+    let step = Step::Amendment { signed: rest.amendments.remove(0), executed_by: Some(rest) };
+    let heard = Vec::from_iter(stage.heard_after(10).await.0.into_iter().map(|(_, it)| it));
+    assert_eq!(heard, [ToReplica::Step(step.into()), ToReplica::Witness(tip.into())]);
+}

@@ -10,7 +10,8 @@
 //! to the first grantor (`vetting.rs`). No grantor may be named twice, and each batch is no larger than
 //! what has already proved true. So a dial costs at most twice as many checks as its sender has keys.
 //!
-//! The first grant brings its cooperative's [`Rekey`], if it has one. So a new key gets in while a thief with the old one holds every seat.
+//! The first grant brings its cooperative's [`Rekey`], as of the dial. So a new key gets in while a thief with the old one holds
+//! every seat, and at a replica whose disk is older than the key.
 
 use std::{collections::BTreeMap, io};
 
@@ -78,7 +79,7 @@ struct Grant {
 
 /// A session's grants, ready to send.
 pub struct Grants {
-    first: Option<Vec<u8>>,
+    first: Option<Grant>,
     others: Bytes,
 }
 
@@ -92,18 +93,19 @@ pub fn sign<'a>(
         grantor,
         signature: key.sign(&grantor.statement(network, session)),
     });
-    let rekey_of = |grantor| match grantor {
-        Grantor::Cooperative(id) => network.rekey_of(id),
-        _ => None,
-    };
-    let first = grants.next().map(|grant| encode(&(&grant, rekey_of(grant.grantor))));
+    let first = grants.next();
     Grants { first, others: encode(&Vec::from_iter(grants)).into() }
 }
 
 impl Grants {
     /// Sends the first as a note, and the others as one frame.
-    pub async fn present(&self, writer: &mut Writer) -> io::Result<()> {
-        writer.note(self.first.as_ref().ok_or_else(|| refused("the client has no key"))?).await?;
+    pub async fn present(&self, writer: &mut Writer, network: &Network) -> io::Result<()> {
+        let first = self.first.as_ref().ok_or_else(|| refused("the client has no key"))?;
+        let rekey = match first.grantor {
+            Grantor::Cooperative(id) => network.rekey_of(id),
+            Grantor::Auditor | Grantor::Operator(_) => None,
+        };
+        writer.note(&encode(&(first, rekey))).await?;
         writer.frames(std::slice::from_ref(&self.others)).await
     }
 }

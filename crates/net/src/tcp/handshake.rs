@@ -5,7 +5,7 @@
 //! would only limit the replay of a `Syn`, which earns nothing: the listener believes a dialler
 //! after its `Ack`, which answers a fresh key.
 
-use std::{io, sync::Arc};
+use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use commonware_codec::{Copying, DecodeExt, Encode, FixedSize};
 use commonware_cryptography::{
@@ -21,6 +21,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     sync::{mpsc, watch},
+    time::timeout,
 };
 
 use super::{
@@ -39,6 +40,9 @@ const FROM_LISTENER: &[u8] = b"from the listener";
 
 /// How many exchanges of news may wait, each way.
 const MAX_ERRANDS: usize = 4;
+
+/// How long a peer has to welcome a replica's dial, before it is offered news.
+const WELCOME_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Who this end of the links is.
 pub struct Identity {
@@ -130,9 +134,17 @@ impl Identity {
             encrypt(stream, entry.key, secret, [ours, theirs], FROM_LISTENER, FROM_DIALLER);
         if let Role::Client(grants) = &self.role {
             let grants = grants.lock().clone();
-            grants.present(&mut connection.writer).await?;
+            grants.present(&mut connection.writer, &self.network).await?;
         }
-        connection.confirm().await.inspect(|_| doubt.1 = None)
+        let mut confirmed = pin!(connection.confirm());
+        // A peer that has not heard of this key waits for news of it, and may be about to vote without us.
+        if self.replica().is_some_and(|me| me.shard == to.shard && self.network.epoch() > 0) {
+            match timeout(WELCOME_PATIENCE, &mut confirmed).await {
+                Ok(confirmed) => return confirmed.inspect(|_| doubt.1 = None),
+                Err(_) => drop(Doubt(self, Some(&entry))),
+            }
+        }
+        confirmed.await.inspect(|_| doubt.1 = None)
     }
 
     /// Answers a dial, as far as learning the dialler's key, unless it only wants news. The caller sets the deadline.

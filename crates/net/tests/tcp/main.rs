@@ -9,6 +9,7 @@ mod grants;
 mod hello;
 mod impostor;
 mod names;
+mod old_disks;
 mod redialling;
 mod replicas;
 mod silence;
