@@ -161,7 +161,7 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: Replica {{ $labels.replica }} cannot get a block that a client knows to be final.
+          summary: Replica {{ $labels.replica }} cannot get a block that a witness knows to be final.
           runbook: docs/runbook.md#a-stalled-shard
       - alert: PeerCaughtLying
         expr: max by (liar) (tallyport_replica_caught) > 0

@@ -247,7 +247,7 @@ pub struct Status {
     pub heard_voting_in: [u64; REPLICAS],
     /// What its own clock shows, in milliseconds since the Unix epoch.
     pub clock_ms: u64,
-    /// A proof against each peer that it has caught since it started, in their order.
+    /// A proof against each peer that it has caught, in their order.
     pub equivocations: Vec<Equivocation>,
     /// What it has seen its shard do.
     pub work: Work,

@@ -185,7 +185,7 @@ impl Catalog {
         Filing { segment, closing: (is_due && self.open_bytes > 0).then(|| self.close()) }
     }
 
-    pub(crate) fn open_segment(&self) -> u64 {
+    pub fn open_segment(&self) -> u64 {
         self.open.segments.start
     }
 

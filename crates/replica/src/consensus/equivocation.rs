@@ -93,6 +93,11 @@ impl Consensus {
         self.watch.caught.values().cloned().collect()
     }
 
+    /// Takes the verified proofs that an earlier process has kept.
+    pub fn recall(&mut self, proofs: Vec<Equivocation>) {
+        self.watch.caught.extend(proofs.into_iter().map(|proof| (proof.replica, proof)));
+    }
+
     /// Looks at a vote that a peer says another has sent it.
     pub fn on_hearsay(&mut self, host: &Host, signer: u8, signed: SignedVote) {
         self.watch.compare(&host.network, host.me.shard.replica(signer), signed);

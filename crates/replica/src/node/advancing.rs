@@ -2,7 +2,7 @@
 
 use std::{iter, time::Duration};
 
-use futures::{FutureExt, TryFutureExt};
+use futures::TryFutureExt;
 use tallyport_ledger::Branch;
 use tallyport_protocol::{Digest, ShardId};
 
@@ -21,6 +21,7 @@ impl Node {
         let now = self.host.clock.elapsed();
         self.follow_tip();
         self.check_tip_for_lost_vote();
+        self.heed_epoch(now);
         if self.next_tick <= now {
             self.next_tick = now + TICK;
             self.tick(now);
@@ -138,7 +139,7 @@ impl Node {
 
     /// Starts it at once, since the marker shows that no vote has been lost.
     pub(super) fn carry_on(&mut self, mark: Mark) {
-        self.sync.carry_on(&self.chain);
+        self.sync.carry_on(&self.chain, self.host.clock.elapsed());
         self.post.deliver(self.sync.ask_for_missed(self.host.me, &self.chain));
         self.with_consensus(|_, cx| cx.inherit(mark.notes));
         self.start_engine(iter::empty());
@@ -173,16 +174,10 @@ impl Node {
         } else {
             self.storage.flush_log();
         }
-        if self.term.is_seated || !self.sync.is_past_lost_votes() {
-            self.post.deliver(self.sync.ask_to_rejoin(&self.chain));
-        }
+        self.ask_witnesses(now);
         self.remind_of_term(now);
         if let Some(own) = self.chain.notarization() {
             self.sync.on_notarized(&self.host, &self.chain, self.host.me.index, own, &mut self.rng);
-        }
-        for look in self.sync.due_looks(now) {
-            let found = self.storage.look(look, &self.chain, &mut self.rng);
-            self.chores.start_in_background(found.map(move |it| Ok(Done::Looked(look, it.into()))));
         }
         self.post.deliver(self.pacemaker.retell_clock(&*self.host.clock, now));
         self.admission.allow_for_waits(self.pacemaker.pace().leeway());
@@ -205,7 +200,10 @@ impl Node {
         if let Some(save) = self.storage.checkpoint_if_due(&mut self.chain, host, is_past) {
             self.chores.start(save.map_ok(Done::Checkpoint));
         }
-        let work = self.storage.back_up_if_due(now);
+        if let Some(save) = self.accusations.save(self.consensus.caught()) {
+            self.chores.start(save.map_ok(Done::Accused));
+        }
+        let work = self.storage.back_up_if_due(&self.chain, now);
         self.back_up(work);
     }
 

@@ -5,7 +5,7 @@ use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use tallyport_archive::history::{Custody, Offer, Want, Wants};
 use tallyport_net::{ClientId, Peer};
 use tallyport_protocol::{
-    Fork, ReplicaId,
+    Equivocation, Fork, ReplicaId,
     wire::{ChunkRequest, Serial, ToClient},
 };
 
@@ -30,6 +30,7 @@ pub(super) enum Done {
     FormatMarked(u32),
     Forked(Option<Box<Fork>>),
     ForkKept,
+    Accused(Vec<Equivocation>),
     Backup(Step),
     Looked(Look, Box<Found>),
     Exported(Asker, ChunkRequest),
@@ -67,15 +68,13 @@ impl Node {
             Done::FormatMarked(format) => self.storage.format_marked(format),
             Done::Forked(fork) => self.on_fork(fork),
             Done::ForkKept => {}
+            Done::Accused(proofs) => self.accusations.saved(proofs),
             Done::Backup(step) => {
                 let now = self.host.clock.elapsed();
                 let work = self.storage.back_up_further(step, &self.chain, now, &mut self.rng);
                 self.back_up(work);
             }
-            Done::Looked(look, found) => {
-                let lost_vote = self.sync.on_look(&self.host, &mut self.chain, look, *found);
-                self.on_lost_vote(lost_vote);
-            }
+            Done::Looked(look, found) => self.on_look(look, *found),
             Done::Exported(asker, request) => self.export(asker, request),
             Done::BlockSent(client) => self.service.lookup_done(client),
             Done::Served(read) => self.with_service(|service, cx| service.finished(cx, *read)),

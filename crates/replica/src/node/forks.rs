@@ -8,27 +8,20 @@ use std::{mem, sync::Arc, time::Duration};
 
 use futures::{FutureExt, TryFutureExt};
 use rand::CryptoRng;
-use tallyport_net::ClientId;
-use tallyport_protocol::{Certified, Digest, Fork, term, wire::ToClient};
+use tallyport_protocol::{Certified, Digest, Fork, term};
 use tallyport_store::Disk;
 
 use super::{Done, Node};
-use crate::{
-    host::Host,
-    sync::{Showing, is_current},
-};
+use crate::{host::Host, sync::is_current};
 
 const FORK: &str = "fork";
-
-/// What a client's links are charged for a header that does not count, in units of waste.
-const VOID_HEADER: usize = 10;
 
 pub(super) struct Halt {
     disk: Arc<dyn Disk>,
     pub fork: Option<Box<Fork>>,
     /// Whether the log is being read for a proof.
     is_proving: bool,
-    /// Whether a block that a client has shown is overdue.
+    /// Whether a block that a witness has shown is overdue.
     pub lacks_block: bool,
 }
 
@@ -66,29 +59,11 @@ fn raise_alarm(fork: &Fork) {
 impl Node {
     /// Whether it votes, as it says to others.
     pub(super) fn takes_part(&self) -> bool {
-        self.term.is_seated && !self.sync.is_rejoining() && !self.halt.is_on()
+        let is_waiting = self.sync.is_rejoining() || self.sync.awaits_shown(&self.chain);
+        self.term.is_seated && !is_waiting && !self.halt.is_on()
     }
 
-    pub(super) fn on_witness(&mut self, client: ClientId, certified: Box<Certified>) {
-        let Self { host, post, chain, service, sync, rng, .. } = self;
-        let Some(rights) = service.rights(client).filter(|_| self.halt.fork.is_none()) else {
-            return;
-        };
-        match sync.on_shown(host, chain, rights, certified, rng) {
-            Showing::Known => {}
-            Showing::Void => {
-                host.setbacks.refused("void_header", 1);
-                service.charge_for_waste(post, client, VOID_HEADER);
-            }
-            Showing::Ahead(lost_vote) => self.on_lost_vote(lost_vote),
-            Showing::Rival(rival) => self.prove_fork(*rival),
-        }
-        if self.takes_part() {
-            self.post.to_client(client, &ToClient::Witnessed);
-        }
-    }
-
-    /// Goes after the blocks that clients have shown.
+    /// Goes after the blocks that witnesses have shown.
     pub(super) fn seek_shown(&mut self, missing: &mut Vec<Digest>, now: Duration) {
         if let Some(rival) = self.sync.seek_shown(&mut self.chain, missing, now)
             && !rival.is_in_doubt(&self.host.network)
@@ -97,11 +72,11 @@ impl Node {
         }
         let height = self.sync.lacked_height(now);
         if !mem::replace(&mut self.halt.lacks_block, height.is_some()) && height.is_some() {
-            tracing::warn!(height, "not voting without a block that a client knows to be final");
+            tracing::warn!(height, "not voting without a block that a witness knows to be final");
         }
     }
 
-    fn prove_fork(&mut self, rival: Certified) {
+    pub(super) fn prove_fork(&mut self, rival: Certified) {
         if !mem::replace(&mut self.halt.is_proving, true) {
             let proof = self.chain.prove_fork(rival, self.storage.log());
             self.chores.start(proof.map_ok(|fork| Done::Forked(fork.map(Box::new))));

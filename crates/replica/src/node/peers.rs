@@ -21,7 +21,10 @@ impl Node {
         match (is_peer || frame.len() <= SLICE_BYTES).then(|| decode(frame)) {
             Some(Ok(message)) if sender.is_guest() && !self.admits_from_guest(sender, &message) => {
             }
-            Some(Ok(PeerMessage::Epoch(epoch))) => self.on_epoch(sender, epoch),
+            Some(Ok(PeerMessage::Epoch(epoch))) => {
+                self.on_epoch(sender, epoch);
+                self.show_term_to(sender);
+            }
             Some(Ok(PeerMessage::Amended(enactment))) => self.on_amended(sender, &enactment),
             Some(Ok(PeerMessage::Fenced(proof))) => self.on_fenced(sender, &proof),
             Some(Ok(PeerMessage::Rekeys(news))) => {
@@ -58,6 +61,10 @@ impl Node {
     fn on_peer(&mut self, sender: ReplicaId, message: PeerMessage, frame_bytes: usize) {
         use PeerMessage::*;
         let (peer, now) = (sender.index, self.host.clock.elapsed());
+        if matches!(message, Rejoin(_) | Back) {
+            self.on_started(peer);
+            self.show_term_to(sender);
+        }
         let Self { host, post, chain, mempool, pacemaker, sync, storage, rng, .. } = self;
         match message {
             // The engine stays in its view, so that its open questions do not pile up.
@@ -101,9 +108,6 @@ impl Node {
             | Rekeys(_) => {}
 
             Rejoin(nonce) => {
-                if sync.on_rejoining(peer) {
-                    storage.marker().withdraw();
-                }
                 mempool.take_nonce(peer, nonce);
                 if host.network.epoch() > 0 {
                     post.to_peers([peer], &Epoch(host.network.proved().epoch()));

@@ -121,9 +121,7 @@ impl Node {
         let is_due = self.chain.is_between_terms() || self.term.reminded + REMINDER <= now;
         if network.term_epoch(me.shard) > 0 && is_due {
             self.term.reminded = now;
-            let guests =
-                me.shard.replicas().filter(|&it| self.has_successor(it)).map(ReplicaId::guest);
-            self.show_term(me.shard.replicas().chain(guests));
+            self.show_term(me.shard.replicas().chain(self.successors()));
         }
         // The last holder of a stretch of history may be the next to go, so a nominee must have all of it.
         let is_whole =
@@ -131,6 +129,19 @@ impl Node {
         if !self.term.is_seated && self.sync.is_past_lost_votes() && is_whole() {
             self.post.to_shard(&PeerMessage::Tip(self.chain.tip().view));
         }
+    }
+
+    /// Follows the amendments for a replica that has named its epoch. It may be a peer on a disk from before this term.
+    pub(super) fn show_term_to(&self, asker: ReplicaId) {
+        let Host { network, me, .. } = &self.host;
+        if asker.shard == me.shard && network.term_epoch(me.shard) > 0 {
+            self.show_term([asker]);
+        }
+    }
+
+    /// The guests that are yet to have their seats, as far as this replica knows.
+    pub(super) fn successors(&self) -> impl Iterator<Item = ReplicaId> {
+        self.host.me.shard.replicas().filter(|&it| self.has_successor(it)).map(ReplicaId::guest)
     }
 
     fn show_term(&self, to: impl IntoIterator<Item = ReplicaId>) {

@@ -7,8 +7,10 @@
 //! | `recovery` | The write-ahead log and the other files, and how a replica starts from them |
 //! | `checkpoint` | Snapshots, which let the log be pruned |
 //! | `marker` | What the machine's memory keeps, to show that the log has lost no vote |
+//! | `accusations` | The proofs of equivocation |
 //! | `backup` | The copy of the state in the archive |
 
+pub(crate) mod accusations;
 pub mod backup;
 mod checkpoint;
 #[cfg(test)]
@@ -258,8 +260,12 @@ impl Storage {
     }
 
     /// Begins a backup, if one is due.
-    pub fn back_up_if_due(&mut self, now: Duration) -> Option<BoxFuture<'static, Step>> {
-        self.shipper.tick(now)
+    pub fn back_up_if_due(
+        &mut self,
+        chain: &Chain,
+        now: Duration,
+    ) -> Option<BoxFuture<'static, Step>> {
+        self.shipper.note_term(chain.tip().view).or_else(|| self.shipper.tick(now))
     }
 
     /// Goes on with the backup, or ends it.

@@ -8,6 +8,7 @@
 //! | `snapshot` | A certified header, and the state after it | Fetched from peers, or read again if it could not be |
 //! | `history*` | The newest segments of history | Read from the archive, or refilled from peers |
 //! | `handover`, `ending` | What [the upgrade](mod@crate::upgrade) has left | The state is fetched from peers |
+//! | `equivocations` | The [proofs against peers](super::accusations) | Peers may have them too |
 //! | `amnesia` | Nothing. It says that votes may have been forgotten | |
 
 use std::{sync::Arc, time::Duration};

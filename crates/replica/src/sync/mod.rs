@@ -12,7 +12,7 @@
 //! | `download`, `exports` | Snapshots, to fetch and to serve |
 //! | `refill` | Gaps in the history |
 //! | `rejoin`, `witnesses`, `leads` | When a replica that has started may vote |
-//! | `shown` | The final blocks that clients know of |
+//! | `shown` | The final blocks that witnesses know of |
 
 mod blocks;
 mod download;
@@ -40,15 +40,16 @@ pub(crate) use self::{
     download::Sequel,
     exports::Exported,
     refill::{ask_for_history, next_want},
-    shown::{Showing, is_current},
+    shown::{Showing, ask_for_amendments, is_current},
+    witnesses::Witnesses,
 };
 use crate::{chain::Chain, host::Host};
 
 pub(crate) struct Synchronizer {
     /// `None` once this replica votes.
     rejoin: Option<Rejoin>,
-    /// The wait that its marker has spared it, until it has signed a final block.
-    spared: Option<Rejoin>,
+    /// The wait that it has ended without its nonce, until every witness has been heard and satisfied.
+    heeding: Option<Rejoin>,
     fetcher: Fetcher,
     downloads: Downloads,
     exports: Exports,
@@ -62,7 +63,7 @@ impl Synchronizer {
         let (fetcher, downloads, exports, refill, shown) = Default::default();
         Self {
             rejoin: Some(Rejoin::new(logged_view, host, rng)),
-            spared: None,
+            heeding: None,
             fetcher,
             downloads,
             exports,

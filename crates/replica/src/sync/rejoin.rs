@@ -28,26 +28,33 @@
 //! Amnesia ends with a snapshot that is beyond the nonce, and the replica votes only after that. It counts as
 //! correct from its first vote, so from then on a restart must not cost it the right to trust its log.
 //!
-//! **A marker speaks only for its own disk.** Its replica may have missed a block that three old disks have lost, and have
-//! the only witnesses that know of it. So if more than f peers ask to rejoin before it has signed a final block, it
-//! stops and rejoins with them. Liars alone cannot bring that about, and a shard of which three wait is stalled anyway.
+//! **A marker speaks only for its own disk.** Its replica may have missed a block that three others have lost, and have
+//! the only witnesses that know of it. So it asks them while it votes, and until it has signed a final block it votes for
+//! none while it lacks one that they show. If more than f peers start before then, it stops and rejoins
+//! with them. Liars alone cannot bring that about, and a shard of which four have started was stalled anyway.
+//!
+//! **A late witness still counts.** A replica that votes without its nonce goes on asking those that have not answered. A
+//! header then [stops it or proves a fork](super::shown), and another shard's lasting objection makes it rejoin.
 
 use std::{collections::VecDeque, mem, time::Duration};
 
 use rand::{CryptoRng, Rng, RngExt};
 use tallyport_protocol::{
-    Block, Certificate, Certified, Digest, FAULTS, Nonce, QUORUM, REPLICAS, ReplicaId,
-    SignatureBatch,
+    Block, Certificate, Digest, FAULTS, Nonce, QUORUM, REPLICAS, ReplicaId, SignatureBatch,
 };
 use tallyport_store::Log;
 
-use super::{Synchronizer, leads::Leads, witnesses::Witnesses};
+use super::{
+    Synchronizer,
+    leads::Leads,
+    witnesses::{PATIENCE, Witnesses},
+};
 use crate::{
     chain::{Chain, Notarization, Reach},
     consensus::engine::{MAX_MESSAGE_BYTES, write_notarization},
     host::Host,
     messages::{Channel, Envelope, PeerMessage},
-    storage::backup::{Found, Look},
+    storage::backup::Look,
 };
 
 /// How many leader timeouts a nonce is given: a faulty leader's, and a correct one's. With a second
@@ -64,8 +71,10 @@ pub(super) struct Rejoin {
     /// The latest view that the log knew of at the start.
     logged_view: u64,
     peers: [Witness; REPLICAS],
-    /// A bit for each peer that has asked to rejoin, while this replica was spared the wait.
-    rejoining: u8,
+    /// Whether it votes by its marker, and has yet to sign a final block.
+    is_spared: bool,
+    /// Since when another shard has objected, while this replica votes.
+    objected: Option<Duration>,
     witnesses: Witnesses,
     leads: Leads,
     /// Whether the operator has been told that a missing block keeps this replica from voting.
@@ -103,7 +112,8 @@ impl Rejoin {
             nonce_time,
             logged_view,
             peers,
-            rejoining: 0,
+            is_spared: false,
+            objected: None,
             witnesses,
             leads,
             has_warned,
@@ -125,9 +135,7 @@ impl Rejoin {
             unchanged => unchanged,
         };
         let is_level = |it: &&Witness| matches!(it, Witness::Level { .. } | Witness::Second { .. });
-        if self.peers.iter().filter(is_level).count() >= QUORUM - 1 {
-            self.witnesses.start_waiting(now);
-        }
+        self.witnesses.heard_peers(self.peers.iter().filter(is_level).count(), now);
     }
 
     fn saw_final(&mut self, block: &Block) {
@@ -159,7 +167,8 @@ impl Rejoin {
         }
         let has_lost = |it: &Notarization| self.has_lost(host, it.view, &it.certificate);
         let is_behind = chain.is_behind() || self.leads.open().any(has_lost);
-        let shards = self.witnesses.objectors(chain);
+        let reach = chain.reach();
+        let shards = self.witnesses.objectors(&reach);
         let is_lost = is_behind || !shards.is_empty();
         if is_lost && self.witnesses.is_overdue(now) && !mem::replace(&mut self.has_warned, true) {
             tracing::warn!(
@@ -168,48 +177,47 @@ impl Rejoin {
                 "not voting without a block that others know to be final"
             );
         }
-        !is_lost && (self.witnesses.have_answered(chain, now) || self.witnesses.is_overdue(now))
+        !is_lost && self.witnesses.is_wait_over(&reach, now)
     }
 }
 
 impl Synchronizer {
-    /// Our nonce for the peers, and our questions for the witnesses, until this replica votes.
-    pub fn ask_to_rejoin(&mut self, chain: &Chain) -> Vec<Envelope> {
-        let Some(rejoin) = &mut self.rejoin else { return Vec::new() };
-        let mut questions = vec![Envelope::Shard(PeerMessage::Rejoin(rejoin.nonce))];
-        questions.extend(rejoin.witnesses.ask(chain));
-        questions
+    /// Our nonce for the peers until this replica votes, and our questions for the witnesses until they answer.
+    pub fn ask_to_rejoin(&mut self, chain: &Chain, now: Duration) -> Vec<Envelope> {
+        let nonce = self.rejoin.as_ref().map(|it| Envelope::Shard(PeerMessage::Rejoin(it.nonce)));
+        let questions = self.witnesses().map(|it| it.ask(&chain.reach(), now));
+        nonce.into_iter().chain(questions.unwrap_or_default()).collect()
     }
 
     /// The witnesses, while this replica waits or may yet have to.
     pub(super) fn witnesses(&mut self) -> Option<&mut Witnesses> {
-        self.rejoin.as_mut().or(self.spared.as_mut()).map(|rejoin| &mut rejoin.witnesses)
+        self.rejoin.as_mut().or(self.heeding.as_mut()).map(|rejoin| &mut rejoin.witnesses)
     }
 
     /// The looks at the store that the caller must begin now.
     pub fn due_looks(&mut self, now: Duration) -> Vec<Look> {
-        self.rejoin.as_mut().map(|rejoin| rejoin.witnesses.due_looks(now)).unwrap_or_default()
+        self.witnesses().map(|it| it.due_looks(now)).unwrap_or_default()
     }
 
-    /// Takes what a look at the store has found, if anything. Returns its view if that shows a vote
-    /// which the log has lost.
-    #[must_use]
-    pub fn on_look(
-        &mut self,
-        host: &Host,
-        chain: &mut Chain,
-        look: Look,
-        found: Found,
-    ) -> Option<u64> {
-        self.rejoin.as_mut()?.witnesses.looked(look, found.is_err(), host.clock.elapsed());
-        let Certified { header, certificate } = found.ok()??;
-        chain.add_certificate(header.view, header.digest(), certificate.clone());
-        self.lost_vote(host, header.view, &certificate)
+    /// Notes that a look at the store has ended.
+    pub fn on_look(&mut self, look: Look, has_failed: bool, now: Duration) {
+        self.witnesses().into_iter().for_each(|it| it.looked(look, has_failed, now));
     }
 
     /// Takes the word of another shard's replica for what it has seen of this shard.
     pub fn on_seen(&mut self, outsider: ReplicaId, seen: Reach) {
-        self.rejoin.iter_mut().for_each(|it| it.witnesses.heard_outsider(outsider, seen));
+        self.witnesses().into_iter().for_each(|it| it.heard_outsider(outsider, seen));
+    }
+
+    /// Whether this replica still hears witnesses, and has only now learnt of this epoch.
+    pub fn is_new_epoch(&mut self, epoch: u32, now: Duration) -> bool {
+        self.witnesses().is_some_and(|it| it.heard_epoch(epoch, now))
+    }
+
+    /// Whether this replica has just started, and must first get a block that a witness has shown.
+    pub fn awaits_shown(&self, chain: &Chain) -> bool {
+        let starting = self.rejoin.as_ref().or(self.heeding.as_ref().filter(|it| it.is_spared));
+        starting.is_some_and(|it| chain.tip().view < it.witnesses.shown_view())
     }
 
     /// Takes the latest notarization of a peer, or of this replica, if its block may be needed.
@@ -226,7 +234,7 @@ impl Synchronizer {
         if *view > chain.tip().view
             && rejoin.leads.has_room(peer, *view)
             && (rejoin.has_lost(host, *view, certificate)
-                || !rejoin.witnesses.objectors(chain).is_empty())
+                || !rejoin.witnesses.objectors(&chain.reach()).is_empty())
             && certificate.check(&host.network, &vote, &mut batch).is_ok()
             && batch.verify(rng)
         {
@@ -269,9 +277,10 @@ impl Synchronizer {
     }
 
     /// Ends the wait before it has begun, for a replica that has lost no vote.
-    pub fn carry_on(&mut self, chain: &Chain) {
+    pub fn carry_on(&mut self, chain: &Chain, now: Duration) {
         tracing::info!(height = chain.tip().height, by_the_marker = true, "voting");
-        self.spared = self.rejoin.take();
+        self.heeding = self.rejoin.take().map(|it| Rejoin { is_spared: true, ..it });
+        self.witnesses().into_iter().for_each(|it| it.start_waiting(now));
     }
 
     pub fn is_rejoining(&self) -> bool {
@@ -280,22 +289,37 @@ impl Synchronizer {
 
     /// Takes the tip's certificate. A vote in it that the log did not have at the start is this process's.
     pub fn saw_signers(&mut self, host: &Host, view: u64, certificate: &Certificate) {
-        self.spared.take_if(|spared| spared.has_lost(host, view, certificate));
+        if let Some(heeding) = self.heeding.as_mut().filter(|it| it.is_spared) {
+            heeding.is_spared = !heeding.has_lost(host, view, certificate);
+        }
     }
 
-    /// Notes that a peer asks to rejoin. Returns whether this replica must now do so too, in spite of its marker.
+    /// Notes that a peer has started. Returns whether this replica must now rejoin, in spite of its marker.
     #[must_use]
-    pub fn on_rejoining(&mut self, peer: u8) -> bool {
-        let Some(spared) = self.spared.take_if(|spared| {
-            spared.rejoining |= 1 << peer;
-            spared.rejoining.count_ones() as usize > FAULTS
-        }) else {
-            return false;
-        };
-        tracing::info!("three peers doubt their disks; not voting until the witnesses are heard");
-        // It has lost no vote, whatever a certificate shows.
-        self.rejoin = Some(Rejoin { logged_view: u64::MAX, ..spared });
-        true
+    pub fn on_started(&mut self, peer: u8) -> bool {
+        let are_many = self.witnesses().is_some_and(|it| it.heard_start(peer) > FAULTS);
+        let spared = self.heeding.take_if(|it| it.is_spared && are_many);
+        spared.map(|it| self.rejoin_again(it, "three peers have started too")).is_some()
+    }
+
+    /// Returns whether this replica must stop voting and rejoin, since it has not got as far as another shard has seen.
+    #[must_use]
+    pub fn is_overruled(&mut self, chain: &Chain, now: Duration) -> bool {
+        self.heeding.take_if(|it| !it.is_spared && it.witnesses.are_satisfied(&chain.reach()));
+        let overruled = self.heeding.take_if(|it| {
+            let objects = !it.witnesses.objectors(&chain.reach()).is_empty();
+            it.objected = objects.then(|| it.objected.unwrap_or(now));
+            it.objected.is_some_and(|since| since + PATIENCE <= now)
+        });
+        overruled.map(|it| self.rejoin_again(it, "another shard has seen more")).is_some()
+    }
+
+    fn rejoin_again(&mut self, mut earlier: Rejoin, reason: &str) {
+        tracing::info!(reason, "not voting until the witnesses are heard");
+        earlier.witnesses.wait_again();
+        let (peers, is_spared, objected) = Default::default();
+        // A vote that a certificate shows may be this process's own.
+        self.rejoin = Some(Rejoin { logged_view: u64::MAX, peers, is_spared, objected, ..earlier });
     }
 
     /// Ends the wait, once voting is safe or necessary. Returns the notarizations that count, and
@@ -307,15 +331,16 @@ impl Synchronizer {
         amnesia: bool,
         now: Duration,
     ) -> Option<impl Iterator<Item = (u8, Vec<u8>)> + use<>> {
-        let rejoin = self.rejoin.take_if(|rejoin| {
+        let mut rejoin = self.rejoin.take_if(|rejoin| {
             !amnesia && (rejoin.is_final || rejoin.may_trust_log(host, chain, now))
         })?;
         tracing::info!(height = chain.tip().height, trusting_the_log = !rejoin.is_final, "voting");
-        let notarizations = rejoin.leads.into_notarizations();
+        let notarizations = mem::take(&mut rejoin.leads).into_notarizations();
         let written = notarizations.map(|it| write_notarization(chain.tip(), &it));
         // They come in our own name, since an engine that was only held up may have muted any peer.
         let first = Vec::from_iter(written.map(|bytes| (host.me.index, bytes)));
-        let overheard = (0..).zip(rejoin.overheard);
+        let overheard = (0..).zip(mem::take(&mut rejoin.overheard));
+        self.heeding = Some(rejoin).filter(|it| !it.is_final);
         let rest = overheard.flat_map(|(peer, its)| its.into_iter().map(move |it| (peer, it)));
         Some(first.into_iter().chain(rest))
     }

@@ -1,4 +1,4 @@
-//! The certified headers that clients show.
+//! The certified headers that witnesses show.
 //!
 //! A client that has been told of a commit has proof of a final block, which a shard on old disks may
 //! have forgotten. A header counts only if it is a finalization of this shard, under its present keys
@@ -7,6 +7,7 @@
 //! | The header is | The replica |
 //! |---|---|
 //! | On its final chain, or [too old to tell](crate::chain::Chain::contradicts) | Does nothing, and checks no signature |
+//! | Of a term whose keys it lacks | [Asks for the amendments](ask_for_amendments) |
 //! | Beyond its tip | Fetches the block. Until it has that, it [does not begin to vote](super::witnesses), and if it votes it stops after [`PATIENCE`] |
 //! | In conflict with its final chain, now or once the tip gets there | Has found a [fork](crate::node) |
 //!
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use rand::CryptoRng;
 use tallyport_net::Rights;
-use tallyport_protocol::{Certified, Digest, Header, QUORUM};
+use tallyport_protocol::{Certified, Digest, Enactment, Header, QUORUM, term, wire::ToClient};
 
 use super::{Synchronizer, witnesses::PATIENCE};
 use crate::{chain::Chain, host::Host};
@@ -30,16 +31,19 @@ pub(super) struct Shown {
     next: Option<Certified>,
 }
 
-/// What a header that a client has shown comes to.
+/// What a header that a witness has shown comes to.
+#[derive(Clone, Copy)]
 pub(crate) enum Showing {
     /// It says nothing new.
     Known,
+    /// It lies between the tip and a block that is sought, so nothing can be said of it yet.
+    Unchecked,
     /// It does not count.
     Void,
     /// Its block is beyond the tip. This is its view, if it has a vote that the log has lost.
     Ahead(Option<u64>),
     /// It is true, and the final chain contradicts it.
-    Rival(Box<Certified>),
+    Rival,
 }
 
 /// Whether a header is of the shard as it is now. One from before a resume may still verify, and be of
@@ -50,16 +54,27 @@ pub(crate) fn is_current(Host { network, me, .. }: &Host, header: &Header) -> bo
     header.shard == me.shard && resumed.all(|view| view < header.view)
 }
 
+/// What a client is told if its header is of a term that this replica has not heard of. It is an enactment
+/// without amendments, which names the replica's epoch, and to which the client replies with the later ones.
+pub(crate) fn ask_for_amendments(host: &Host, header: &Header) -> Option<ToClient> {
+    (term::epoch_of_view(header.view) > host.network.epoch()).then(|| {
+        let (network, none) =
+            (host.network.proved(), Enactment { amendments: Vec::new(), proof: None });
+        ToClient::Amended(network.enactment(network.epoch()).unwrap_or(none).into())
+    })
+}
+
 impl Synchronizer {
+    /// Takes a header from this client, or from a witness that cannot show ever later ones.
     pub fn on_shown(
         &mut self,
         host: &Host,
         chain: &Chain,
-        client: &Rights,
-        certified: Box<Certified>,
+        client: Option<&Rights>,
+        certified: &Certified,
         rng: &mut impl CryptoRng,
     ) -> Showing {
-        let (Certified { header, certificate }, now) = (&*certified, host.clock.elapsed());
+        let (Certified { header, certificate }, now) = (certified, host.clock.elapsed());
         let Shown { sought, next } = &self.shown;
         let highest = next.as_ref().or(sought.as_ref().map(|(it, _)| it)).map(|it| it.header.view);
         // Retired keys can sign anything, and must not stop the shard with it.
@@ -69,21 +84,22 @@ impl Synchronizer {
         if !is_current(host, header) {
             return Showing::Void;
         } else if !is_rival && !is_ahead {
-            return Showing::Known;
+            let is_reached = header.view <= chain.tip().view;
+            return if is_reached { Showing::Known } else { Showing::Unchecked };
         }
         host.clock.worked(0, QUORUM);
         if certified.verify_in_term(&host.network, host.me.shard, rng).is_err() {
             return Showing::Void;
         } else if is_rival {
-            return Showing::Rival(certified);
+            return Showing::Rival;
         }
         if let Some(witnesses) = self.witnesses() {
-            witnesses.heard_client(client, header.view, now);
+            witnesses.heard_header(client, header.view, now);
         }
         let lost_vote = self.lost_vote(host, header.view, certificate);
         match self.shown.sought {
-            Some(_) => self.shown.next = Some(*certified),
-            None => self.shown.sought = Some((*certified, now)),
+            Some(_) => self.shown.next = Some(certified.clone()),
+            None => self.shown.sought = Some((certified.clone(), now)),
         }
         Showing::Ahead(lost_vote)
     }
@@ -117,12 +133,7 @@ impl Synchronizer {
         None
     }
 
-    /// Whether this replica has yet to vote, and must first get a block that a client has shown.
-    pub fn awaits_shown(&mut self, chain: &Chain) -> bool {
-        self.witnesses().is_some_and(|witnesses| witnesses.is_behind_a_client(chain))
-    }
-
-    /// The height of a block that a client has shown, and that this replica has sought in vain for [`PATIENCE`].
+    /// The height of a block that a witness has shown, and that this replica has sought in vain for [`PATIENCE`].
     pub fn lacked_height(&self, now: Duration) -> Option<u64> {
         let (sought, since) = self.shown.sought.as_ref()?;
         (*since + PATIENCE <= now).then_some(sought.header.height)

@@ -12,7 +12,7 @@ use tallyport_protocol::{
 
 use crate::{
     Error, OpeningFile,
-    chain::{Proved, Unproved, prove},
+    chain::{Proved, Reach, Unproved, prove},
     storage::recovery::BLOCK,
 };
 
@@ -76,6 +76,22 @@ impl OldChain {
 
     pub fn certified(&self) -> Option<Certified> {
         Some(Certified { header: self.tip().clone(), certificate: self.certificate.clone()? })
+    }
+
+    /// The first segment that the final state has not cut.
+    pub fn open_segment(&self) -> u64 {
+        self.ledger.books.catalog.open_segment()
+    }
+
+    /// How far another shard has got with this one at least. The blocks beyond the tip count unless it has resumed.
+    pub fn seen_of(&self, network: &Network, shard: ShardId) -> Reach {
+        let counts = self.ledger.books.streams[shard.index()].counts;
+        let has_resumed = network.last_resume(shard).is_some()
+            || network.manifest().resumes.iter().any(|it| it.shard == shard);
+        let logged = self.blocks.values().flat_map(|block| &block.inputs.deliveries);
+        let views = logged.filter(|it| it.source == shard && !has_resumed).map(|it| it.view);
+        let view = views.fold(counts.seen_view, u64::max);
+        Reach { sent: counts.received, received: counts.acknowledged, view }
     }
 
     /// The state after the tip, in the present format.

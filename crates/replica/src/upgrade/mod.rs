@@ -18,6 +18,7 @@
 //! | This one | The loop that runs before the node |
 //! | `disk` | Format 1's files, and the marks |
 //! | `chain` | Format 1's blocks and state |
+//! | `hearing` | The store, other shards and clients, as witnesses |
 //! | `voting` | Rejoining, and voting for repeats |
 //! | `handover` | The proof that format 1 is over, and what format 2 begins from |
 //! | `download` | Fetching a peer's handover |
@@ -29,6 +30,7 @@ mod chain;
 pub(crate) mod disk;
 mod download;
 mod handover;
+mod hearing;
 pub mod messages;
 mod voting;
 
@@ -39,7 +41,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use tallyport_archive::{Archive, Store, history::History};
 use tallyport_net::{Event, Events, Links, Peer};
-use tallyport_protocol::{Certified, FAULTS, REPLICAS, decode};
+use tallyport_protocol::{Certificate, Certified, FAULTS, REPLICAS, Vote, decode};
 use tallyport_store::Disk;
 
 pub(crate) use self::{
@@ -49,6 +51,7 @@ pub(crate) use self::{
 use self::{
     download::Download,
     handover::Handover,
+    hearing::Hearing,
     messages::{Ending, Message, Offer, Standing},
     voting::Voting,
 };
@@ -56,7 +59,7 @@ use crate::{
     Error, MarkerStore, OpeningFile, Signer,
     consensus::engine::Journal,
     host::{Host, chores::yield_now},
-    messages::{PeerMessage, Post},
+    messages::{Envelope, PeerMessage, Post},
     storage::{
         marker::Marker,
         recovery::{self, AMNESIA, Identity},
@@ -112,6 +115,8 @@ pub(crate) async fn end_format_1(host: &Host, loan: Loan<'_, impl Links>) -> Res
     tracing::info!(height = chain.tip().height, amnesia, "ending format 1");
     let mut upgrade = Upgrade {
         voting: Voting::new(host, &post, signer, journal, votes),
+        hearing: Hearing::new(archive),
+        lost_vote: None,
         latest: chain.certified(),
         ending: None,
         answers: Default::default(),
@@ -126,6 +131,7 @@ pub(crate) async fn end_format_1(host: &Host, loan: Loan<'_, impl Links>) -> Res
     };
     upgrade.learn(disk::read_ending(disk).await);
     let handover = writer.run_beside(upgrade.run(events, links)).await??;
+    upgrade.hearing.dismiss(links, Duration::MAX);
     let Upgrade { history, latest, ending, .. } = upgrade;
     let height = ending.as_ref().map(|it| it.last.height);
     history.flush().await?;
@@ -142,6 +148,9 @@ struct Upgrade<'a> {
     chain: OldChain,
     history: History,
     voting: Voting,
+    hearing: Hearing,
+    /// The view of a vote that the log has lost, until the disk has the mark of that.
+    lost_vote: Option<u64>,
     /// The latest block of format 1 that is known to have a certificate. It need not be here.
     latest: Option<Certified>,
     ending: Option<Ending>,
@@ -162,6 +171,7 @@ impl Upgrade<'_> {
         let (clock, mut next_report) = (&self.host.clock, self.host.clock.elapsed() + REPORT_PAUSE);
         loop {
             self.tick().await?;
+            self.hearing.dismiss(links, clock.elapsed());
             let own = self.sound_ending().and_then(|it| Handover::encode(it, &self.chain));
             let gone_on = self.offers.iter().filter(|it| **it == Some(Offer::GoneOn)).count();
             if own.is_some() || gone_on > FAULTS {
@@ -177,12 +187,14 @@ impl Upgrade<'_> {
                     biased;
                     () = &mut tick => break,
                     call = self.voting.next_call() => {
-                        let proved = self.voting.on_call(call, &self.chain, clock.elapsed());
+                        let (seen_view, now) = (self.hearing.witnesses.seen_view(), clock.elapsed());
+                        let proved = self.voting.on_call(call, &self.chain, seen_view, now);
                         self.learn(proved);
                     }
+                    looked = self.hearing.next_look() => self.on_look(looked),
                     event = events.recv() => {
                         let event = event.ok_or(Error::Stopped("network"))?;
-                        if let Some(handover) = self.on_event(event, links) {
+                        if let Some(handover) = self.on_event(event) {
                             return Ok(Some(handover));
                         }
                         yield_now().await;
@@ -197,23 +209,31 @@ impl Upgrade<'_> {
             let Some(Standing { latest, ending, your_vote, offer }) = answer.map(|it| *it) else {
                 continue;
             };
-            if let Some(view) = self.voting.find_lost_vote(self.host, your_vote, &mut self.rng) {
-                tracing::warn!(
-                    view,
-                    "the log was rolled back; not voting until the shard has moved on"
-                );
-                self.disk.replace(AMNESIA, Bytes::new()).await?;
-            }
+            self.on_own_vote(your_vote);
             self.learn((latest, ending));
             self.offers[peer] = Some(offer);
         }
+        if let Some(view) = self.lost_vote.take() {
+            tracing::warn!(
+                view,
+                "the log was rolled back; not voting until the shard has moved on"
+            );
+            self.disk.replace(AMNESIA, Bytes::new()).await?;
+        }
         self.post.to_shard(&Message::WantStanding.into());
-        let (heard, now) = (self.offers.iter().flatten().count(), self.host.clock.elapsed());
-        self.voting.tick(heard, self.latest.as_ref(), &self.chain, now);
+        let now = self.host.clock.elapsed();
+        let has_waited = self.ask_witnesses(now);
+        self.voting.tick(has_waited, self.latest.as_ref(), &self.chain, now);
         if self.sound_ending().is_some() {
             self.post.deliver(self.download.tick(&self.offers, now));
         }
         Ok(())
+    }
+
+    /// Takes what someone says that this replica has signed.
+    fn on_own_vote(&mut self, shown: Option<(Vote, Certificate)>) {
+        self.lost_vote =
+            self.voting.find_lost_vote(self.host, shown, &mut self.rng).or(self.lost_vote);
     }
 
     /// Keeps whichever of these is true, and new.
@@ -260,14 +280,25 @@ impl Upgrade<'_> {
     }
 
     /// Returns a peer's handover, once that is whole and true.
-    fn on_event(&mut self, event: Event, links: &impl Links) -> Option<Bytes> {
+    fn on_event(&mut self, event: Event) -> Option<Bytes> {
         let me = self.host.me;
         match event {
-            // It dials again, and then the node hears all that it has to show.
-            Event::Joined(client, _) => links.disconnect(Peer::Client(client)),
-            Event::Frame(Peer::Replica(sender), frame)
-                if sender.shard == me.shard && sender != me && !sender.is_guest() =>
-            {
+            Event::Joined(client, _) => self.hearing.joined(client, self.host.clock.elapsed()),
+            Event::Frame(Peer::Client(client), frame) => self.on_client(client, &frame),
+            Event::Frame(Peer::Replica(sender), frame) if sender.shard != me.shard => {
+                match decode(&frame) {
+                    Ok(PeerMessage::Seen(seen)) => {
+                        self.hearing.witnesses.heard_outsider(sender, seen)
+                    }
+                    Ok(PeerMessage::WantReach) => {
+                        let seen =
+                            PeerMessage::Seen(self.chain.seen_of(&self.host.network, sender.shard));
+                        self.post.deliver([Envelope::to_outsider(sender, seen)]);
+                    }
+                    _ => {}
+                }
+            }
+            Event::Frame(Peer::Replica(sender), frame) if sender != me && !sender.is_guest() => {
                 if let Ok(PeerMessage::Upgrade(message)) = decode(&frame) {
                     return self.on_peer(sender.index, message);
                 }
@@ -282,6 +313,7 @@ impl Upgrade<'_> {
         match message {
             Message::Engine(channel, bytes) => self.voting.receive(peer, channel, bytes),
             Message::WantStanding => {
+                self.hearing.witnesses.heard_start(peer);
                 let (latest, ending) = (self.latest.clone(), self.ending.clone());
                 let your_vote = self.voting.latest_vote_of(peer);
                 let standing = Standing { latest, ending, your_vote, offer: Offer::Nothing };

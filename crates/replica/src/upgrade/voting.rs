@@ -3,7 +3,7 @@
 //! No block can carry a nonce any more, so a replica votes only if it [trusts its log](crate::sync).
 //! A repeat needs no execution, so the replica needs no block for that, only certificates:
 //!
-//! - It has heard four peers, and the others have had time. It votes above the latest final block that any has shown.
+//! - It has heard four peers, and the others and [the witnesses](super::hearing) have had time. It votes above the latest final block that any has shown.
 //! - No peer has shown a certificate with a vote of its own that its log has lost.
 //!
 //! It takes any notarized block as certified, since three correct replicas have that block on disk.
@@ -15,7 +15,7 @@ use std::{
 };
 
 use rand::CryptoRng;
-use tallyport_protocol::{Certificate, Certified, QUORUM, REPLICAS, Vote};
+use tallyport_protocol::{Certificate, Certified, REPLICAS, Vote};
 
 use super::{
     OldChain,
@@ -30,9 +30,6 @@ use crate::{
     host::Host,
     messages::{Channel, PeerMessage, Post},
 };
-
-/// How long the last two peers have to answer, once four have.
-const PATIENCE: Duration = Duration::from_millis(1_500);
 
 /// The first views last so many leader timeouts.
 const FIRST_TIMEOUTS: u32 = 2;
@@ -53,8 +50,7 @@ pub(super) struct Voting {
 }
 
 enum Stage {
-    /// With the time since which four peers have been heard.
-    Rejoining(Box<Setup>, Option<Duration>),
+    Rejoining(Box<Setup>),
     Voting(Box<Engine>),
     /// Format 1 is over, or this replica may not vote in it.
     Out,
@@ -81,9 +77,7 @@ impl Voting {
             journal,
         };
         Self {
-            stage: signer
-                .map(setup)
-                .map_or(Stage::Out, |setup| Stage::Rejoining(setup.into(), None)),
+            stage: signer.map(setup).map_or(Stage::Out, |setup| Stage::Rejoining(setup.into())),
             post: post.clone(),
             own_index: me.index,
             votes,
@@ -126,17 +120,15 @@ impl Voting {
     /// Starts the engine once that is safe, and gives up on a view whose time is over.
     pub fn tick(
         &mut self,
-        heard: usize,
+        has_waited: bool,
         latest: Option<&Certified>,
         chain: &OldChain,
         now: Duration,
     ) {
         match &mut self.stage {
-            Stage::Rejoining(setup, since) if heard >= QUORUM - 1 => {
-                let has_waited =
-                    heard == REPLICAS - 1 || *since.get_or_insert(now) + PATIENCE <= now;
+            Stage::Rejoining(setup) if has_waited => {
                 // The log need not have the votes from before a block that it calls final.
-                if has_waited && self.votes.final_view <= latest.map_or(0, |it| it.header.view) {
+                if self.votes.final_view <= latest.map_or(0, |it| it.header.view) {
                     let genesis = Floor::Genesis { view: 0, block: chain.tip().digest() };
                     let floor = latest.map_or(genesis, |it| Floor::Final(it.clone().into()));
                     let engine = Engine::start(Setup::clone(setup), floor).into();
@@ -174,14 +166,18 @@ impl Voting {
 
     /// Answers the engine. Returns what a finalization proves, if its block is here. Three correct
     /// replicas have each notarized block, so every quorum has one that can tell a repeat.
+    /// That one also refuses a repeat of a block before `seen_view`, which another shard knows to be final.
     pub fn on_call(
         &mut self,
         call: Call,
         chain: &OldChain,
+        seen_view: u64,
         now: Duration,
     ) -> (Option<Certified>, Option<Ending>) {
         let Stage::Voting(engine) = &mut self.stage else { return (None, None) };
         match call {
+            Call::Propose { parent, .. } | Call::Verify { parent, .. }
+                if chain.header(parent).is_some_and(|it| it.view < seen_view) => {}
             Call::Propose { view, parent } => engine.notarize(view, parent),
             Call::Verify { view, parent, block } if block == parent => engine.notarize(view, block),
             Call::Certify { view, .. } => engine.certify(view),

@@ -1,12 +1,14 @@
 //! A process that has lost no vote goes on at once, and no other does.
 
 use std::{
+    mem,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::MemoryStore;
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::Outcome::Committed;
 use tallyport_replica::Limits;
 use tallyport_store::{Disk, MemoryDisk};
@@ -17,10 +19,12 @@ use crate::{shard::Shard, wires::vote_in};
 const VICTIM: u8 = 5;
 const SLOT: usize = VICTIM as usize;
 
-/// Starts it where no peer can help it to rejoin, and kills its process again.
+/// Starts it where no peer can help it to rejoin and no store knows of a later block, and kills its process again.
 async fn votes_unaided(shard: &mut Shard) -> bool {
     shard.wires.state().cut_off = vec![VICTIM];
+    let store = mem::replace(&mut shard.store, Arc::new(MemoryStore::default()));
     shard.start(VICTIM);
+    shard.store = store;
     sleep(Duration::from_millis(700)).await;
     let is_voting = shard.status(VICTIM).await.voting;
     shard.kill_process(VICTIM);
@@ -169,4 +173,35 @@ async fn a_process_has_the_blocks_that_it_missed_within_two_round_trips_of_its_s
         sleep(Duration::from_millis(40)).await;
         assert!(shard.status(VICTIM).await.tip.unwrap().header.height >= height, "without {dead}");
     }
+}
+
+/// The machine has been shut down, so there is no marker. The shard needs this replica, which would trust an intact log.
+async fn rot_the_last_vote(loses_the_seal: bool) {
+    let mut shard = Shard::new(0).await;
+    let (disk, _) = at_each_vote(&mut shard).await.pop().unwrap();
+    [0, 3].into_iter().for_each(|index| shard.kill(index));
+    if loses_the_seal {
+        disk.remove("log.end").await.unwrap();
+    }
+    let segment = disk.read("log-0000000000").await.unwrap().unwrap();
+    assert!(
+        disk.corrupt("log-0000000000", segment.iter().rposition(|&it| it != 0).unwrap() as u64)
+    );
+    shard.disks[SLOT] = Arc::new(disk);
+    shard.markers[SLOT].write(&[]).unwrap();
+    shard.start(VICTIM);
+    sleep(Duration::from_secs(8)).await;
+    assert!(!shard.status(VICTIM).await.voting);
+    assert!(shard.disks[SLOT].read("amnesia").await.unwrap().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_whose_last_vote_has_rotted_gives_amnesia() {
+    rot_the_last_vote(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[known_issue(L36)]
+async fn even_if_a_power_cut_has_taken_the_seal() {
+    rot_the_last_vote(true).await;
 }

@@ -247,13 +247,14 @@ async fn a_shard_is_heard_out_while_its_silent_replicas_could_still_object() {
 async fn one_of_its_liars_that_objects_and_one_that_is_silent_cost_no_time() {
     let (mut shard, _) = one_of_two().await;
     kill_the_rest(&mut shard);
-    start_five(&mut shard, Vec::new());
+    shard.store = Arc::new(MemoryStore::default());
+    ALL.for_each(|index| shard.start(index));
     let lie = PeerMessage::Seen(Reach { sent: u64::MAX, received: u64::MAX, view: u64::MAX });
-    let (from, five) = (Peer::Replica(PARTICIPANT.replica(0)), ROLLED_BACK.chain(BEHIND));
-    five.clone().for_each(|to| shard.wires.deliver(to, Event::Frame(from, encode(&lie).into())));
+    let from = Peer::Replica(PARTICIPANT.replica(0));
+    ALL.for_each(|to| shard.wires.deliver(to, Event::Frame(from, encode(&lie).into())));
     testify(&shard, 2..7, Reach::default());
     sleep(MS * 1_200).await;
-    for index in five {
+    for index in ALL {
         assert!(shard.status(index).await.voting);
     }
 }
@@ -284,7 +285,7 @@ async fn two_liars_of_another_shard_and_a_store_that_hangs_keep_no_intact_replic
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_store_that_is_down_or_forges_costs_no_time() {
+async fn a_store_that_is_down_or_forges_costs_five_only_the_wait_and_one_replica_no_time() {
     let (mut shard, _, store) = stopped_after_a_commit().await;
     // These are the bytes of the head's height and view.
     for (_, head) in store.objects().iter_mut().filter(|it| it.0.ends_with("head")) {
@@ -294,8 +295,11 @@ async fn a_store_that_is_down_or_forges_costs_no_time() {
     for store in [Arc::new(store) as Arc<dyn Store>, Arc::new(Down)] {
         shard.store = store;
         five.clone().for_each(|index| shard.start(index));
-        sleep(MS * 1_000).await;
+        sleep(MS * 2_000).await;
         for index in five.clone() {
+            assert!(shard.status(index).await.voting);
+            shard.restart(index).await;
+            sleep(MS * 1_000).await;
             assert!(shard.status(index).await.voting);
         }
         assert_eq!(shard.pay().await, Some(Committed));

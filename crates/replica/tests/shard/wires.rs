@@ -67,6 +67,10 @@ pub struct State {
     pub seen: Vec<Reach>,
     /// Which replica has told which of another shard's of an epoch, or of a fence.
     pub told: Vec<(u8, ReplicaId)>,
+    /// The epochs that replicas have named to the client as their own.
+    pub named_epochs: Vec<u32>,
+    /// How many of the client's headers have been acknowledged.
+    pub witnessed: usize,
     pub statuses: [Option<Status>; REPLICAS],
     pub decisions: Vec<Decision>,
     /// Each replica's latest answer to a question about a lapse.
@@ -235,6 +239,10 @@ impl Links for End {
             Peer::Client(_) => match ToClient::from_frame(&frame).unwrap() {
                 ToClient::Status(_, status) => {
                     wires.state().statuses[usize::from(*index)] = Some(*status);
+                }
+                ToClient::Witnessed => wires.state().witnessed += 1,
+                ToClient::Amended(it) if it.amendments.is_empty() => {
+                    wires.state().named_epochs.push(it.epoch())
                 }
                 ToClient::Lapsed(_, answer) => {
                     wires.state().lapses[usize::from(*index)] = Some(answer)

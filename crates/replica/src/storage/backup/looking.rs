@@ -2,14 +2,19 @@
 //!
 //! There are three places to look, and each look stands alone, so that one which hangs or finds
 //! junk hides nothing that another finds. No request or decision is decoded, since nothing has proved it.
+//!
+//! A header of a term that the replica has not heard of is checked by the store's amendments. Without those the look has failed.
 
 use borsh::BorshDeserializeBounded;
 use bytes::Bytes;
 use rand::CryptoRng;
 use tallyport_archive::{Archive, ArchiveError, StoreFailure};
-use tallyport_protocol::{Certified, Header, decode_first, wire::MAX_SNAPSHOT_BYTES};
+use tallyport_protocol::{
+    Certified, Enactment, Header, MAX_AMENDED_BYTES, decode, decode_first, term,
+    wire::MAX_SNAPSHOT_BYTES,
+};
 
-use super::{Head, MAX_HEAD_BYTES, Object};
+use super::{Head, MAX_HEAD_BYTES, Object, term_name};
 
 /// How many segments are tried for being there. That finds the last of 2^30.
 const MAX_PROBES: usize = 512;
@@ -28,8 +33,16 @@ pub(crate) enum Look {
     Segments,
 }
 
-/// A verified certificate, if a look found any.
-pub(crate) type Found = Result<Option<Certified>, StoreFailure>;
+/// A verified certificate, with any amendments that it takes to verify it.
+pub(crate) struct Trace {
+    pub certified: Certified,
+    pub amendments: Option<Enactment>,
+}
+
+/// What a look has found, if anything.
+pub(crate) type Found = Result<Option<Trace>, StoreFailure>;
+
+type Unchecked = Result<Option<Certified>, StoreFailure>;
 
 impl Look {
     pub const ALL: [Self; 3] = [Self::Head, Self::BeyondHead, Self::Segments];
@@ -43,24 +56,40 @@ impl Look {
         mut rng: impl CryptoRng,
     ) -> Found {
         let found = match self {
-            Self::Head => head(&archive, &mut rng).await?,
+            Self::Head => head(&archive).await?,
             Self::BeyondHead => beyond_head(&archive, height, &mut rng).await?,
             Self::Segments => last_segment(&archive, open_segment).await?,
         };
-        Ok(found
-            .filter(|it| it.verify_in_term(archive.network(), archive.shard(), &mut rng).is_ok()))
+        check(&archive, found, &mut rng).await
     }
 }
 
-async fn head(archive: &Archive, rng: &mut impl CryptoRng) -> Found {
-    let bytes = Object::Head.get(archive).await?;
-    Ok(bytes.and_then(|bytes| Head::load(&bytes, archive, rng)).map(|head| head.latest))
+async fn check(archive: &Archive, found: Option<Certified>, rng: &mut impl CryptoRng) -> Found {
+    let Some(certified) = found else { return Ok(None) };
+    let epoch = term::epoch_of_view(certified.header.view);
+    let (mut network, mut amendments) = (archive.network().clone(), None);
+    if epoch > network.epoch() {
+        let most_bytes = MAX_AMENDED_BYTES as u64 + MAX_HEAD_BYTES;
+        let bytes = archive.store().get(&term_name(archive, epoch), most_bytes).await?;
+        amendments = bytes.and_then(|bytes| decode::<Enactment>(&bytes).ok());
+        let amended = amendments.as_ref().and_then(|it| network.enacted(it, rng).ok());
+        let lack = || StoreFailure::Failed(format!("it lacks the amendments of term {epoch}"));
+        network = amended.ok_or_else(lack)?.into();
+    }
+    let is_true = certified.verify_in_term(&network, archive.shard(), rng).is_ok();
+    Ok(is_true.then_some(Trace { certified, amendments }))
 }
 
-async fn beyond_head(archive: &Archive, height: u64, rng: &mut impl CryptoRng) -> Found {
+async fn head(archive: &Archive) -> Unchecked {
+    let bytes = Object::Head.get(archive).await?;
+    Ok(bytes.and_then(|bytes| decode::<Head>(&bytes).ok()).map(|head| head.latest))
+}
+
+async fn beyond_head(archive: &Archive, height: u64, rng: &mut impl CryptoRng) -> Unchecked {
     let objects = Object::list(archive).await?;
-    let head = head(archive, rng).await.unwrap_or_default();
-    let known = head.map_or(height, |it| it.header.height.max(height));
+    let head = check(archive, head(archive).await.unwrap_or_default(), rng).await;
+    let known =
+        head.unwrap_or_default().map_or(height, |it| it.certified.header.height.max(height));
     let later = objects.into_iter().filter(|object| object.last_height() > Some(known));
     Ok(match later.max_by_key(|object| object.last_height()) {
         Some(object @ Object::Snapshot { .. }) => {
@@ -73,7 +102,7 @@ async fn beyond_head(archive: &Archive, height: u64, rng: &mut impl CryptoRng) -
 }
 
 /// The last of a shipment's [blocks](super::Shipped).
-async fn last_shipped(archive: &Archive, name: String) -> Found {
+async fn last_shipped(archive: &Archive, name: String) -> Unchecked {
     let mut reader = Reader { archive, name, offset: 0, window: Bytes::new(), is_last: false };
     let mut last = None;
     for _ in 0..reader.next::<u32>().await?.unwrap_or(0) {
@@ -120,7 +149,7 @@ impl Reader<'_> {
 }
 
 /// Listing would take as long as the archive is old, so this goes on from `open` in growing strides.
-async fn last_segment(archive: &Archive, open: u64) -> Found {
+async fn last_segment(archive: &Archive, open: u64) -> Unchecked {
     let (mut last, mut next, mut stride) = (None, open, 1_u64);
     for _ in 0..MAX_PROBES {
         let number = next.saturating_add(stride - 1);

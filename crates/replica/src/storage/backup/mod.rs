@@ -5,6 +5,7 @@
 //! | `snapshot-MARK-HEIGHT` | A certified header and the state after it, like the `snapshot` file |
 //! | `blocks-FIRST-MARK-LAST` | A *shipment*: consecutive blocks, of which the last has a certificate |
 //! | `head` | How far the shipments reach, so that replicas which share a store keep one copy |
+//! | `term-EPOCH` | The amendments that name the keys of the term which began then, with their proof |
 //! | `format-2` | Nothing. It is the [mark](format::MARK) of the latest format among them. Each header names its own |
 //!
 //! [`shipping`] writes them, a few seconds behind the shard. [`rebuilding`] reads them, believes
@@ -36,7 +37,7 @@ pub use self::{
     rebuilding::{Backup, Findings, Rebuilt},
 };
 pub(crate) use self::{
-    looking::{Found, Look},
+    looking::{Found, Look, Trace},
     shipping::{Shipper, Step},
 };
 
@@ -146,6 +147,10 @@ impl Object {
     async fn put(self, archive: &Archive, bytes: Bytes) -> Result<(), StoreFailure> {
         archive.store().put(&self.name(archive), bytes).await
     }
+}
+
+fn term_name(archive: &Archive, epoch: u32) -> String {
+    archive.name(&format!("{FOLDER}/term-{epoch:06}"))
 }
 
 async fn mark_format(archive: &Archive, format: u32) -> Result<(), StoreFailure> {

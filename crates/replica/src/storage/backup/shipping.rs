@@ -12,13 +12,15 @@
 //! A turn also adds one if the backup has a gap. Now and then a replica lists the store to find out,
 //! and then [reads what is listed](super::scrubbing). What is spoiled counts as a gap.
 //!
+//! As soon as a new term has a block, its amendments go to the store, so that an older disk can check that term's headers.
+//!
 //! Each write has a name of its own. A replica deletes only what a snapshot that it has read back
 //! makes needless, and a snapshot of its own that read back wrong, on which no head can rest.
 //!
 //! Nothing waits for a turn, and a replica has one turn at a time, so a slow store costs the memory
 //! of one snapshot and one stretch of log.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use bytes::Bytes;
 use futures::{
@@ -27,12 +29,13 @@ use futures::{
 };
 use rand::CryptoRng;
 use tallyport_archive::{Archive, Store, StoreFailure};
-use tallyport_protocol::{Certified, REPLICAS, decode, encode, encode_large};
+use tallyport_protocol::{Certified, REPLICAS, decode, encode, encode_large, term};
 use tallyport_store::Log;
 
 use super::{
     Base, Head, Mark, Object, Shipped, mark_format,
     scrubbing::{Scrub, checksum},
+    term_name,
 };
 use crate::{
     chain::{Chain, Logged},
@@ -69,6 +72,9 @@ pub(crate) struct Shipper {
     writer: Option<u32>,
     /// To which height the latest turn meant to take the backup. It never falls.
     last_aim: Option<u64>,
+    /// The term whose amendments were last written, and whether that failed.
+    noted_term: u32,
+    has_note_failed: bool,
 }
 
 /// A part of a turn that has ended.
@@ -85,6 +91,8 @@ pub(crate) enum Step {
     Reached(u64),
     /// Another replica has saved a later snapshot meanwhile, and deleted this turn's.
     Overtaken,
+    /// A term's amendments have been written, which is no part of a turn.
+    Noted(Option<StoreFailure>),
     Failed(StoreFailure),
 }
 
@@ -94,6 +102,7 @@ impl Step {
         match self {
             Self::Looked { failures, .. } => failures,
             Self::Failed(failure) => std::slice::from_ref(failure),
+            Self::Noted(failure) => failure.as_slice(),
             Self::Reached(_) | Self::Overtaken => &[],
         }
     }
@@ -115,6 +124,8 @@ impl Shipper {
             scrub: Scrub::default(),
             writer: None,
             last_aim: None,
+            noted_term: 0,
+            has_note_failed: false,
         }
     }
 
@@ -127,11 +138,25 @@ impl Shipper {
         self.reached
     }
 
+    /// Begins to write the amendments that a header of this view needs, if that is due.
+    pub fn note_term(&mut self, view: u64) -> Option<Work> {
+        let (epoch, network) = (term::epoch_of_view(view), self.archive.live_network().proved());
+        let is_due = self.noted_term < epoch && epoch <= network.epoch();
+        let amendments = encode(&is_due.then(|| network.enactment(0))??);
+        self.noted_term = epoch;
+        let write = self.archive.store().put(&term_name(&self.archive, epoch), amendments.into());
+        Some(write.map(|written| Step::Noted(written.err())).boxed())
+    }
+
     /// Begins a turn, if one is due.
     pub fn tick(&mut self, now: Duration) -> Option<Work> {
         self.due.take_if(|due| *due <= now)?;
         self.turns += 1;
         let lists = self.turns.is_multiple_of(TURNS_PER_LIST);
+        // They are written again now and then, since the store may have lost them.
+        if mem::take(&mut self.has_note_failed) || lists {
+            self.noted_term = 0;
+        }
         // A look that fails leaves the scrub where it was.
         let look = look(self.archive.clone(), lists, self.scrub.clone());
         Some(look.unwrap_or_else(Step::Failed).boxed())
@@ -171,6 +196,10 @@ impl Shipper {
             }
             Step::Reached(height) => {
                 (self.reached, self.is_failing, self.unsound) = (height, false, None);
+            }
+            Step::Noted(failure) => {
+                self.has_note_failed = failure.is_some();
+                return None;
             }
             Step::Overtaken => {}
             Step::Failed(_) if self.is_failing => {}

@@ -8,12 +8,14 @@ use std::{
 };
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tallyport_net::TokioClock;
-use tallyport_protocol::{BlockDecisions, Certified, Outcome, Vote, VoteKind, leaders, term};
+use tallyport_net::{Event, Peer, TokioClock};
+use tallyport_protocol::{
+    BlockDecisions, Certified, Outcome, Vote, VoteKind, encode, leaders, term, wire::ToReplica,
+};
 use tallyport_replica::{
     Limits,
     messages::{
-        Channel, PeerMessage, read_vote,
+        Channel, PeerMessage, Reach, read_vote,
         upgrade::{Ending, Message, Offer, Standing},
         write_vote,
     },
@@ -24,7 +26,9 @@ use tokio::time::{sleep, timeout};
 
 use self::stopped::{Disks, Stopped};
 use crate::{
+    old_disks::testify,
     shard::{ALL, Shard},
+    streams::PARTICIPANT,
     wires::{SHARD, Wires},
 };
 
@@ -392,4 +396,57 @@ async fn a_shard_that_was_started_and_never_made_a_block_goes_on_too() {
     assert_eq!(shard.pay().await, Some(Outcome::Committed));
     let newcomer = shard.gauges(6).await;
     assert!(newcomer.voting && newcomer.final_view > term::first_view(0));
+}
+
+/// Five are upgraded from disks that lack a receipt's block. The two that have it are late.
+async fn with_old_disks(stopped: &Stopped) -> (Shard, Certified) {
+    let mut disks = stopped.as_killed();
+    for index in 0..5 {
+        disks[usize::from(index)] = stopped.one_before(index, 20).await;
+    }
+    (upgraded(stopped, disks).await, stopped.deciding_blocks().pop().unwrap())
+}
+
+async fn assert_format_1_stays(shard: &Shard) {
+    sleep(PAUSE).await;
+    assert!((0..5).all(|index| !has(shard, index, "ending")), "it has ended without a final block");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_keeps_old_disks_from_ending_format_1() {
+    let stopped = Stopped::unpack().await;
+    let (mut shard, _) = with_old_disks(&stopped).await;
+    shard.store = stopped.store.clone();
+    (0..5).for_each(|index| shard.start(index));
+    assert_format_1_stays(&shard).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_a_gateway() {
+    let stopped = Stopped::unpack().await;
+    let (mut shard, receipt) = with_old_disks(&stopped).await;
+    (0..5).for_each(|index| shard.start(index));
+    sleep(MOMENT * 400).await;
+    shard.ask_all(&ToReplica::Witness(receipt.clone().into()));
+    assert_format_1_stays(&shard).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_another_shard() {
+    let stopped = Stopped::unpack().await;
+    let (mut shard, receipt) = with_old_disks(&stopped).await;
+    testify(&shard, 0..3, Reach { view: receipt.header.view, ..Reach::default() });
+    (0..5).for_each(|index| shard.start(index));
+    assert_format_1_stays(&shard).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_is_still_in_format_1_is_a_witness_for_another() {
+    let stopped = Stopped::unpack().await;
+    let mut shard = upgraded(&stopped, stopped.as_killed()).await;
+    shard.start(0);
+    let (from, question) = (Peer::Replica(PARTICIPANT.replica(0)), encode(&PeerMessage::WantReach));
+    shard.wires.deliver(0, Event::Frame(from, question.into()));
+    sleep(MOMENT * 100).await;
+    assert!(matches!(shard.wires.state().seen[..], [Reach { sent: 1.., view: 1.., .. }]));
 }

@@ -1,0 +1,29 @@
+# L10 and L12: what the proof did not cover
+
+**Status.** Open where no witness is heard within 1.5 s. Both proofs hold there: [L10's](bug-l10-witnesses.md#what-no-rule-can-tell) and [L12's](bug-l12-void-after-a-resume.md#what-no-rule-can-prevent).
+
+**Problem.** The proof says that five replicas must go on within 10 s if nothing that they can hear tells old disks from intact ones. The product took more from that than it says.
+
+| The product | The proof | Now |
+|---|---|---|
+| Gave gateways and the last two peers only 0.5 s | Allows any wait that leaves time for a transfer | If three or more start together, the wait is 1.5 s unless all six peers, the store and every shard have answered |
+| Did not wait for a store that had failed | Says nothing of a store that works a second later | It counts as silent in that wait |
+| Never asked again once it voted | Covers the first vote, and not going on for ever | It asks each second until it has every answer. A late header stops it or proves the fork, and a shard's lasting objection makes it rejoin |
+| Took a header that it could not check for none | Assumes that no witness is heard | [L23](bug-l23-witnesses-bring-their-amendments.md), [L24](bug-l24-a-grant-without-its-rekey.md) |
+| Asked nobody at a quick restart, or in the upgrade | The same | [L26](bug-l26-a-quick-restart-heeds-witnesses.md), [L35](bug-l35-the-upgrade-asks-its-witnesses.md) |
+
+With three old disks, two signers are always down. So that case always gets the whole wait, and gateways get it too.
+
+**Why not wait until the store and every shard have answered.** A shard with five correct replicas must decide its own transfers within 10 s, whatever else is down. That rule would break the promise after one power cut and one outage elsewhere, to guard against five faults.
+It would not end the bug either: a commit inside the shard, from the last 7 s, has left no trace at those witnesses. It was not built.
+
+**Failed attempt: 4 s.** That wait was built first, on the guess that 6 s were enough for the rest. The simulator then broke the 10 s within two faults: in 1 of 24 seeds with amendments, and 1 of 8 between distant sites.
+In one more, a transfer was aborted as unavailable although its shards had quorums. So the promise has no 4 s to spare, and the proof covers that wait. No value between 1.5 s and 4 s was tried.
+
+**Tests.** In `witnesses::`, `five_that_start_together_give_a_gateway_the_whole_wait`, `a_store_that_answers_after_they_have_voted_proves_the_fork`, `another_shard_that_objects_after_they_have_voted_stops_them` and `and_images_from_the_moment_of_a_resume`.
+`admitted::three_old_disks_do_not_undo_a_commit` is still the case without a witness.
+
+**Cost.** Three or more replicas that start together while a peer or their store is down vote after 1.6 s. It was 0.6 s. Two liars can bring that wait on one correct replica that has rebooted, by saying that they have started too.
+Two tests showed on five such replicas that another shard's liar, or a failing store, costs no time. They now show it on seven, and on one, with the same limits.
+
+**What is left.** A late shard's counts name no block, so a fork that has since sent it as many batches goes unnoticed by that witness. A store that answers late may find the fork's own head written over the lost one.
