@@ -523,8 +523,8 @@ def test_readers_are_told_what_a_resume_has_undone_and_miss_nothing_new(
         bank.make_entries(5)
         bank.await_delivery(10**13 + 8)
         entries = list(bank.client.statement())
+        events = [it.data for it in booked(receiver.calls, secret) if it.type.startswith("entry.")]
         assert_readers_are_told(bank, undone[-1], entries)
-    events = [it.data for it in booked(receiver.calls, secret) if it.type.startswith("entry.")]
     assert events == [*entries[:3], *undone, Undone(3, 10**13), *entries[3:]]
 
 

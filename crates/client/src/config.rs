@@ -20,7 +20,7 @@ pub struct Config {
     pub window: usize,
     /// What an earlier client had seen: its [`Client::heights`](crate::Client::heights).
     pub heights: Heights,
-    /// The [latest headers](crate::Client::latest) that an earlier client had. Those that do not verify are ignored.
+    /// The [latest headers](crate::Client::latest) that an earlier client had. Those that are false are ignored.
     pub headers: Vec<Certified>,
     /// Where those two are kept for the next client. Every answer waits for it.
     pub keeper: Option<Arc<dyn Keeper>>,

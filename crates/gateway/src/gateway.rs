@@ -17,7 +17,7 @@ use tallyport_protocol::{CooperativeId, LiveNetwork, SecretKey, ShardId};
 use tokio::time::sleep;
 
 use crate::{
-    Error, Tenant, Tokens,
+    Error, Neighbours, Tenant, Tokens,
     api::{BatchPlaces, Readiness, Register},
     dispatcher::{Dispatcher, MAX_OPEN, Parts},
     floor::Floor,
@@ -44,6 +44,8 @@ pub struct Settings {
     pub key: SecretKey,
     /// What it keeps.
     pub limits: Limits,
+    /// Those that share its port.
+    pub neighbours: Neighbours,
 }
 
 /// How much a gateway keeps.
@@ -76,6 +78,7 @@ pub struct Gateway {
     pub(crate) readiness: Readiness,
     pub(crate) batch_places: BatchPlaces,
     pub(crate) tokens: Tokens,
+    pub(crate) neighbours: Neighbours,
     /// Why it cannot count on its disk, while it cannot.
     pub(crate) disk_fault: Mutex<Option<String>>,
     request_store: Arc<DiskRequestStore>,
@@ -93,7 +96,7 @@ impl Gateway {
     /// Opens or creates its folder, and takes up the requests that were left unsettled. If the disk
     /// is full, that waits until it has room. The current thread becomes its own.
     pub async fn open(settings: Settings) -> Result<Self, Error> {
-        let Settings { folder, network, cooperative, key, limits } = settings;
+        let Settings { folder, network, cooperative, key, limits, neighbours } = settings;
         let shard = network.shard_of(cooperative);
         let shard = shard.ok_or(tallyport_client::Error::NoSuchCooperative(cooperative))?;
         let created = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
@@ -133,6 +136,7 @@ impl Gateway {
             request_store: request_store.clone(),
             metrics: metrics.clone(),
         })?;
+        neighbours.add(dispatcher.client.clone());
         let (readiness, work) = (Readiness::default(), Mutex::new(Some(work.boxed())));
         let gateway = Self {
             knowledge: dispatcher.client.remembered().into(),
@@ -146,6 +150,7 @@ impl Gateway {
             readiness,
             batch_places: BatchPlaces::default(),
             tokens,
+            neighbours,
             disk_fault: Mutex::default(),
             request_store,
             work,

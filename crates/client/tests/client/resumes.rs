@@ -5,10 +5,12 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::SeqCst},
 };
 
-use tallyport_client::Error;
+use tallyport_client::{Config, Error};
+use tallyport_protocol::{Header, Stamp, term};
 
 use crate::{
     epochs::resume,
+    shards::Shards,
     stage::{HOME, Stage, pass, still_waits},
 };
 
@@ -51,4 +53,18 @@ async fn a_transfer_whose_commit_is_undone_is_no_longer_in_flight() {
     resume(&stage, HOME).await;
     assert_eq!(stage.client.in_flight_to(&request.request), None);
     assert!(matches!(call.await.unwrap(), Err(Error::Unknown { .. })));
+}
+
+/// An earlier client could not save the amendments, so this one hears of the resume again.
+#[tokio::test(start_paused = true)]
+async fn a_header_from_after_a_resume_that_the_manifest_lacks_is_kept() {
+    let shards = Shards::new(16);
+    let header = shards.block(HOME, 9, &[]).finality.certified.header;
+    let kept =
+        shards.certify(Header { stamp: Stamp::new(3), view: term::first_view(3) + 9, ..header });
+    let heights = [(HOME, 9)].into_iter().collect();
+    let stage =
+        Stage::on(shards, Config { heights, headers: vec![kept.clone()], ..Config::default() }, 0);
+    resume(&stage, HOME).await;
+    assert_eq!((stage.client.height(HOME), stage.client.latest(HOME)), (9, Some(kept)));
 }

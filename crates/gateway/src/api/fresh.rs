@@ -22,6 +22,13 @@ pub struct Seen(
     pub Option<u64>,
 );
 
+impl Seen {
+    /// That block, or any higher one that was shown to a cooperative behind the same port.
+    pub fn or_shown_by(&self, gateway: &Gateway) -> u64 {
+        self.0.unwrap_or(0).max(gateway.neighbours.height(gateway.shard))
+    }
+}
+
 impl FromRequestParts<Arc<Gateway>> for Seen {
     type Rejection = Problem;
 
@@ -42,8 +49,8 @@ impl FromRequestParts<Arc<Gateway>> for Fresh {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Answer<Self> {
-        let Seen(seen) = Seen::from_request_parts(parts, gateway).await?;
-        gateway.dispatcher.catch_up(seen.unwrap_or(0)).await?;
+        let seen = Seen::from_request_parts(parts, gateway).await?;
+        gateway.dispatcher.catch_up(seen.or_shown_by(gateway)).await?;
         Ok(Self)
     }
 }

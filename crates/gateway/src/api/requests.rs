@@ -206,8 +206,9 @@ async fn look_up(
 /// An own request, or else the problem that says whose it is.
 async fn find(gateway: &Gateway, name: Name, wait: Duration, Seen(seen): Seen) -> Answer<Found> {
     // An alias is looked for in the entries, which must be as new as the caller has seen too.
-    if let Some(seen) = seen.filter(|&seen| seen > gateway.dispatcher.seen()) {
-        gateway.dispatcher.catch_up(seen).await?;
+    let height = Seen(seen).or_shown_by(gateway);
+    if height > gateway.dispatcher.seen() {
+        gateway.dispatcher.catch_up(height).await?;
     }
     let id = name.own_id(gateway).await?;
     match gateway.dispatcher.find(id, wait, seen).await {

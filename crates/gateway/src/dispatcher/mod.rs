@@ -97,7 +97,7 @@ const COMPLETION_PATIENCE: Duration = Duration::from_secs(3);
 /// How often such a caller looks whether home has committed the request, which is then in flight.
 const FLIGHT_PAUSE: Duration = Duration::from_millis(100);
 
-/// How long a key is looked up, before it is refused for want of room.
+/// How long a key is looked up, before it is refused for want of room, or its sender is told that it is pending.
 const REPEAT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How often a key that the clocks forbid is judged again, while the ledger is asked about it.
@@ -327,7 +327,7 @@ impl Dispatcher {
         let Some(case) = case.ok_or(client::Error::Unavailable(self.shard))?? else {
             return Ok(None);
         };
-        self.look(&case, wait, seen).await.map(Some)
+        self.look(&case, wait, seen, COMPLETION_PATIENCE).await.map(Some)
     }
 
     /// The certificate of an id that home has never decided, and never will.
@@ -611,15 +611,20 @@ impl Dispatcher {
         case: &Case,
         wait: Duration,
         seen: Option<u64>,
+        patience: Duration,
     ) -> Result<Arc<Record>, Refusal> {
         self.confirm_collecting(case, seen.unwrap_or(0)).await?;
         self.within(wait, case.record.once(|record| !record.is_pending())).await;
         let record = case.record.get();
         // Another gateway may have had the outcome first. "Pending" stays true if the ledger cannot say
         // in that time, and the request's own pursuit has been asking it throughout the wait.
-        if let Some(seen) = seen.filter(|_| record.is_pending() && wait < COMPLETION_PATIENCE) {
+        if let Some(seen) = seen.filter(|_| record.is_pending()) {
+            let has_paid = self.paid_keys().has(record.id());
+            let left = if has_paid { COMPLETION_PATIENCE } else { patience }.saturating_sub(wait);
             let search = Box::pin(self.client.find_as_of(record.request.key, seen));
-            if let Some(Ok(Some(found))) = self.within(COMPLETION_PATIENCE - wait, search).await {
+            if !left.is_zero()
+                && let Some(Ok(Some(found))) = self.within(left, search).await
+            {
                 return Ok(Record::decided(record.key.clone(), found).into());
             }
         }
@@ -646,7 +651,8 @@ impl Dispatcher {
         wait: Duration,
         seen: Option<u64>,
     ) -> Result<Arc<Record>, Refusal> {
-        let record = self.look(case, wait, seen).await?;
+        // Its caller may allow only a little more than `wait`, and needs its 202 in an outage above all.
+        let record = self.look(case, wait, seen, REPEAT_PATIENCE).await?;
         if !record.is_open() {
             return Ok(record);
         }

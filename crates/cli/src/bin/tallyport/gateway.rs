@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde_json::json;
 use tallyport::{durable, folder::NetworkFolder};
 use tallyport_gateway::{
-    Error, Gateway, Limits, Scope, Settings, Tenant, Tenants, Tls, Tokens, serve,
+    Error, Gateway, Limits, Neighbours, Scope, Settings, Tenant, Tenants, Tls, Tokens, serve,
 };
 use tallyport_protocol::CooperativeId;
 use tokio::{
@@ -181,7 +181,9 @@ impl Server {
         listen: impl FnOnce() -> Result<TcpListener>,
         tls: Option<Tls>,
     ) -> Result<Self> {
+        let neighbours = Neighbours::default();
         let opened = try_join_all(settings.into_iter().map(async |settings| {
+            let settings = Settings { neighbours: neighbours.clone(), ..settings };
             let (thread, cooperative) = (Thread::start()?, settings.cooperative);
             let url_file = settings.folder.join("url");
             anyhow::Ok((
@@ -268,6 +270,7 @@ fn settings(
         network: folder.live_network().clone(),
         cooperative: id,
         key,
+        neighbours: Neighbours::default(),
         limits: Limits {
             cached_entries,
             disk_bytes: u64::from(gib) << 30,

@@ -1,6 +1,9 @@
 //! Whoever has told of a commit, by any route, has its block on disk.
 
-use std::fs;
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use serde_json::Value;
 use tallyport_protocol::{Certified, decode, decode_first};
@@ -11,7 +14,7 @@ use super::{
     keys::{new_folder, new_gateway, uuid},
     second_opinions::{having_seen, seen_in},
 };
-use crate::harness::{ONE_SHARD, Scratch};
+use crate::harness::{ONE_SHARD, Scratch, eventually};
 
 /// The height of the highest header that the gateway with this folder has on file.
 pub fn kept_by_gateway(scratch: &Scratch, dir: &str) -> Option<u64> {
@@ -78,10 +81,20 @@ fn a_repeat_that_has_seen_the_commit_is_not_called_pending_by_another_gateway() 
         ("/v1/reservations", reservation),
         ("/v1/accounts/1:5/freeze", Value::Null),
     ] {
-        let key = uuid(0);
-        let paid = first.post(route, &key, &body);
-        let repeat =
-            having_seen(&second, seen_in(&paid)).post(&format!("{route}?wait=0"), &key, &body);
-        assert_eq!(repeat.is(200), paid.is(200));
+        // A gateway that the network keeps waiting for a second may say "pending" after all.
+        eventually("a repeat is answered within a second", || {
+            let key = uuid(0);
+            let (paid, began) = (first.post(route, &key, &body), Instant::now());
+            let repeat =
+                having_seen(&second, seen_in(&paid)).post(&format!("{route}?wait=0"), &key, &body);
+            let is_prompt =
+                [200, 402].contains(&paid.status) && began.elapsed() < Duration::from_secs(1);
+            assert!(
+                !is_prompt || repeat.is(paid.status) == paid.is(paid.status),
+                "{}",
+                repeat.text()
+            );
+            is_prompt
+        });
     }
 }

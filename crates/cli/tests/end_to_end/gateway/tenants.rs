@@ -45,6 +45,41 @@ fn a_token_acts_for_its_own_cooperative_and_sees_nothing_of_another() {
     }
 }
 
+#[test]
+fn a_payee_reads_what_the_same_process_has_confirmed_to_its_payer() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let mut gateway = Process::start(&scratch, "--as 1,3");
+    let [payer, payee] = [1, 3].map(|number| Caller::spending(&scratch, number));
+    let (mut paid, mut read) = (0, 0);
+    for round in 1..=120 {
+        // Each start picks other replicas to ask.
+        if round % 20 == 0 {
+            gateway.restart();
+        }
+        // One process makes both calls, so that no replica has time to catch up between them.
+        let (mut curl, body) = (payer.curl("/v1/transfers"), payment("1:1", "3:1", 1).to_string());
+        curl.args([
+            "--header",
+            &format!("Idempotency-Key: {}", uuid(0)),
+            "--data",
+            &body,
+            "--next",
+        ]);
+        let said = curl.args(payee.curl("/v1/accounts/3:1").get_args()).output().unwrap().stdout;
+        let said = String::from_utf8(said).unwrap();
+        paid += u64::from(said.contains(r#""status":"committed""#));
+        if let Some((_, rest)) = said.split_once(r#""balance":"#) {
+            read += 1;
+            assert!(
+                rest.split(',').next().unwrap().parse::<u64>().unwrap() >= OPENING + paid,
+                "{said}"
+            );
+        }
+    }
+    assert!(paid > 60 && read > 60, "{paid} payments and {read} reads were answered");
+}
+
 #[tokio::test]
 async fn one_connection_carries_the_calls_of_several_cooperatives() {
     let scratch = Scratch::new();

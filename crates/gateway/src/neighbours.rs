@@ -1,0 +1,22 @@
+//! The cooperatives behind one port. Their callers take them for one gateway, so none reads what is older than another has shown.
+
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use tallyport_client::Client;
+use tallyport_protocol::ShardId;
+
+/// The gateways that were each given a clone of it.
+#[derive(Clone, Default)]
+pub struct Neighbours(Arc<RwLock<Vec<Client>>>);
+
+impl Neighbours {
+    pub(crate) fn add(&self, client: Client) {
+        self.0.write().push(client);
+    }
+
+    /// The highest block of a shard that any of them has seen.
+    pub(crate) fn height(&self, shard: ShardId) -> u64 {
+        self.0.read().iter().map(|client| client.height(shard)).max().unwrap_or(0)
+    }
+}
