@@ -11,3 +11,5 @@
 **Tests.** In `names`, these failed before: `a_replica_listens_on_every_address_of_its_name` and `a_silent_first_address_does_not_hide_the_second`.
 
 **Cost.** A replica does not start if its port is taken on any of its name's local addresses.
+
+**An independent test,** by a language model, gave each name a link-local address too. No replica started: [H49](bug-h49-a-link-local-address.md).

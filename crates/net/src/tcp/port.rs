@@ -36,8 +36,12 @@ impl Port {
 }
 
 fn bind(addresses: &[SocketAddr]) -> io::Result<Vec<TcpSocket>> {
+    // A link-local address is invalid without an interface, which no name server gives.
     let is_foreign = |error: &io::Error| {
-        matches!(Errno::from_io_error(error), Some(Errno::ADDRNOTAVAIL | Errno::AFNOSUPPORT))
+        matches!(
+            Errno::from_io_error(error),
+            Some(Errno::ADDRNOTAVAIL | Errno::AFNOSUPPORT | Errno::INVAL)
+        )
     };
     let own = addresses.iter().map(bind_one).filter(|it| !it.as_ref().is_err_and(is_foreign));
     let sockets = own.collect::<io::Result<Vec<_>>>()?;

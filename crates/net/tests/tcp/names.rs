@@ -126,6 +126,16 @@ fn a_name_keeps_its_last_good_address_and_follows_a_new_one() {
 }
 
 #[test]
+fn an_address_that_cannot_be_bound_does_not_stop_a_replica_that_has_another() {
+    with_names("files", 1, async {
+        fs::write("hosts", "127.0.0.1 local.test\nfe80::1 local.test\n").unwrap();
+        let fixture = with_a_at(&Fixture::new(), "local.test");
+        let _a = fixture.replica(A).await;
+        tcp::probe(&fixture.network, A).await.unwrap();
+    });
+}
+
+#[test]
 fn a_replica_listens_on_every_address_of_its_name() {
     with_names("files", 1, async {
         let fixture = Fixture::new();
