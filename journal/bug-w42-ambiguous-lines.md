@@ -13,3 +13,5 @@
 **Tests.** `a_comma_that_may_split_an_amount_is_doubted_before_any_column` and `a_columns_name_means_the_same_however_its_words_are_joined` failed before.
 
 **Cost.** A further column whose name merely contains the letters of `amount` or `balance` must be renamed.
+
+**An independent test,** by a language model, tried 33 payrolls, and 64 ways to save one file of balances. None of the 64 was misread. The payrolls showed [W80](bug-w80-a-split-amount-with-more-decimals.md).

@@ -154,7 +154,7 @@ fn role(name: &str, layout: &Layout) -> Option<Role> {
     let is_among = |names: &[&str]| names.iter().any(|it| letters(it) == name);
     if let Some(checked) = layout.checked.iter().find(|checked| is_among(checked.names)) {
         Some(Role::Checked(checked))
-    } else if name == "ccy" || name.contains("currency") {
+    } else if name.contains("ccy") || name.contains("currency") {
         layout.amount.and(Some(Role::Currency))
     } else {
         layout.amount.and(is_among(&KINDS).then_some(Role::Kind))

@@ -313,7 +313,13 @@ fn without_a_named_currency_all_amounts_are_marked_alike() {
 
 #[test]
 fn a_comma_that_may_split_an_amount_is_doubted_before_any_column() {
-    for (column, cells) in [("held", "2,000"), ("held", "2,000.00"), ("name", "1250,5000")] {
+    for (column, cells) in [
+        ("held", "2,000"),
+        ("held", "2,000.00"),
+        ("name", "1250,5000"),
+        ("name", "1,250.755"),
+        ("name", "1,250.00 CR"),
+    ] {
         let read = open(format!("account,balance,{column}\n0:1,{cells},\n"), &major(None));
         assert!(read.as_ref().is_err_and(|it| it.contains("one amount with a comma")), "{read:?}");
     }
@@ -325,6 +331,7 @@ fn a_columns_name_means_the_same_however_its_words_are_joined() {
         (["New", "Balance"], ["x", "x"]),
         (["Account", "Status"], ["open", "frozen"]),
         (["Currency", "Code"], ["EUR", "HUF"]),
+        (["Ccy", "Code"], ["EUR", "HUF"]),
         (["Dr", "Cr"], ["Cr", "Dr"]),
     ] {
         for name in [words.join(" "), words.concat(), words.concat().to_uppercase()] {

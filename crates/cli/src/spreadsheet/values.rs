@@ -74,10 +74,15 @@ pub fn amount(text: &str, units: Units) -> Result<(Amount, &str), Fault> {
 
 /// Whether two cells are one amount if the comma between them is no separator.
 pub fn is_one_amount(first: &str, second: &str) -> bool {
-    let joined = || format!("{first},{second}");
+    let joined = |rest: &str| format!("{first},{rest}");
+    // Thousands are thousands whatever follows the point, though the whole might be refused.
+    let whole = second.split_once('.').map_or(second, |(whole, _)| whole);
     second.starts_with(|letter: char| letter.is_ascii_digit())
-        && (amount(&joined(), Units::Major).is_ok()
-            || Number::parse(currency::split(&joined()).0).is_some_and(|it| it.may_be_thousands))
+        && (amount(&joined(second), Units::Major).is_ok()
+            || [second, whole].into_iter().any(|rest| {
+                Number::parse(currency::split(&joined(rest)).0)
+                    .is_some_and(|it| it.may_be_thousands)
+            }))
 }
 
 /// The digits of a number such as `1.25E+03`, and the power of ten that the last of them counts.
