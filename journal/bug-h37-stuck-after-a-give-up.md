@@ -19,4 +19,6 @@ The lists matter only while some shard shows no fence. A fenced shard also heeds
 
 **Cost.** A folder has one more file, `client/fences`. A member who still runs 0.2.0 cannot sign a proposal that follows a shard's return.
 
-**What is left,** by reading. Until an amendment passes, the shards keep their lists. So a second give-up under the same number cannot leave out a different shard, and the next round's proposal must not be raced against its own give-up.
+**What was left,** by reading. Until an amendment passes, the shards keep their lists. So a second give-up under the same number cannot leave out a different shard, and the next round's proposal must not be raced against its own give-up.
+
+**An independent test,** by a language model, showed both on real processes, and a third way to be stuck. They are [H48](bug-h48-stuck-after-two-give-ups.md) and [L43](bug-l43-a-plain-give-up-split-the-network.md).

@@ -38,3 +38,5 @@ No rule prevents that while two promises hold: a dead shard stops no amendment, 
 The other is given the fence and then the halt, and must execute them, for the same reason. Each sees just what it would if the other were lost.
 
 One of the two promises could be narrowed. If an amendment and a fence each needed a certified yes from most shards, they would always meet in one. That is a second phase for every amendment, in a new format, and a network of two shards could no longer halt either.
+
+**An independent test,** by a language model, paused three or all seven replicas of a shard that had been sent the proposal, gave it up without them, and woke them. In four runs it applied nowhere. A rolling restart from 0.2.0 under load, with a machine going back, a give-up and a change of seat, broke no promise. It found [L43](bug-l43-a-plain-give-up-split-the-network.md).

@@ -14,3 +14,5 @@ The replicas cannot refuse it too: what an amendment does is fixed within a form
 **Test.** `each_change_of_a_proposal_builds_on_those_before_it` failed before.
 
 **Cost.** A half-signed proposal of 0.2.0 with two such changes must be given up and made again.
+
+**An independent test,** by a language model, built one proposal from fifteen commands, among them limits, new keys and a suspension for cooperatives that it admitted. It found no change that was lost.

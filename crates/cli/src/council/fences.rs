@@ -5,6 +5,7 @@
 use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use anyhow::{Context, Result};
+use itertools::Itertools;
 use tallyport_protocol::{
     Amendment, CertifiedBooks, Fence, Fenced, Network, ShardId, decode, encode,
 };
@@ -65,17 +66,45 @@ impl<'a> Fences<'a> {
         self.running().filter(lacks).collect()
     }
 
-    /// Whether every other shard has given this round up, and left out just these.
+    /// Whether every other shard has given this round up, and heeds none of these.
     pub fn leave_out(&self, round: u32, without: &[ShardId]) -> bool {
-        let plain = Amendment::after(self.network, round, Vec::new()).fence();
-        let fence = Fence { without: without.to_vec(), ..plain };
         let mut others = self.running().filter(|shard| !without.contains(shard));
-        others.all(|shard| self.shown.get(&shard).is_some_and(|it| fence.is_shown_by(&it.1)))
+        others.all(|shard| {
+            self.shown.get(&shard).is_some_and(|(fenced, books)| {
+                fenced.round >= round
+                    && (without.is_empty() || left_out(books, without, self.network).is_some())
+            })
+        })
+    }
+
+    /// The shards, not halted, that some fence leaves out. A shard keeps its list through all later rounds.
+    pub fn unheeded(&self) -> Vec<ShardId> {
+        let lists = self.shown.values().filter_map(|(_, books)| left_out(books, &[], self.network));
+        lists.flatten().unique().filter(|&shard| !self.network.is_halted(shard)).collect()
     }
 
     fn running(&self) -> impl Iterator<Item = ShardId> {
         self.network.shards().filter(|&shard| !self.network.is_halted(shard))
     }
+}
+
+/// The shards that a header's fence leaves out, if `known` are among them. A header has only the digest of
+/// that list, so it is found by trying the shortest first.
+pub fn left_out(
+    books: &CertifiedBooks,
+    known: &[ShardId],
+    network: &Network,
+) -> Option<Vec<ShardId>> {
+    /// Enough for any three more shards of forty.
+    const MAX_LISTS: usize = 1 << 14;
+
+    let plain = Amendment::after(network, 0, Vec::new()).fence();
+    if !Fenced::shown_by(books, plain.number)?.leaves_out() {
+        return known.is_empty().then(Vec::new);
+    }
+    let more = network.shards().filter(|it| !known.contains(it)).powerset().take(MAX_LISTS);
+    let mut fences = more.map(|more| Fence { without: [known, &more].concat(), ..plain });
+    Some(fences.find(|it| it.is_shown_by(books))?.without)
 }
 
 fn file(folder: &NetworkFolder) -> PathBuf {

@@ -17,7 +17,7 @@ mod proposal;
 mod signing;
 
 pub use self::{
-    fences::Fences,
+    fences::{Fences, left_out},
     next_key::NextKey,
     proposal::{GivenUp, Proposal, Proposed},
     signing::Signer,

@@ -136,6 +136,10 @@ impl Proposal {
         let Some(round) = round.checked_sub(1) else { return Ok(()) };
         let (_, (without, headers)) = self.evidence()?;
         let fences = Fences::among(headers, network);
+        // A fence that some shard has already skips nothing.
+        if matches!(self.proposed, Proposed::Fence(_)) && fences.each().any(|it| it.round > round) {
+            return Ok(());
+        }
         for shard in fences.unproved(round) {
             ensure!(
                 without.contains(&shard) && fences.leave_out(round, &without),

@@ -1,11 +1,12 @@
 //! A council that gives a proposal up, around the outage of a shard.
 
 use serde_json::json;
+use tallyport::local::LocalNetwork;
 use tallyport_protocol::{Network, ShardId};
 
 use crate::{
     amendments::{all_vote_in_epoch, party},
-    harness::{ONE_SHARD, Scratch, TWO_SHARDS},
+    harness::{BINARY, ONE_SHARD, Scratch, TWO_SHARDS, eventually},
 };
 
 fn stop(scratch: &Scratch, shard: u16) {
@@ -44,6 +45,68 @@ fn the_council_goes_on_when_a_shard_that_it_left_out_is_back() {
     replicas.stop();
 }
 
+/// Gives so many rounds up while shard 1 is down, and once more when it is back.
+fn give_up_around_an_outage(scratch: &Scratch, replicas: &LocalNetwork, rounds: usize) {
+    ShardId(1).replicas().for_each(|id| replicas.kill(id).unwrap());
+    (0..rounds).for_each(|_| _ = scratch.json("amend give-up --without 1", 0));
+    ShardId(1).replicas().for_each(|id| replicas.restart(id).unwrap());
+    all_vote_in_epoch(scratch, 0);
+    for step in ["give-up --propose", "sign", "submit"] {
+        scratch.json(&format!("amend {step} again"), 0);
+    }
+}
+
+#[test]
+fn the_council_goes_on_when_a_shard_that_missed_two_give_ups_is_back() {
+    let scratch = Scratch::new();
+    let (_dev, replicas) = (scratch.dev(TWO_SHARDS), scratch.replicas());
+    give_up_around_an_outage(&scratch, &replicas, 2);
+    assert_eq!(scratch.json("amend suspend 0", 0)["round"], 2);
+    replicas.stop();
+}
+
+#[test]
+fn a_later_give_up_can_leave_another_shard_out() {
+    let scratch = Scratch::new();
+    scratch.create_shards(3, |_| {});
+    let (_dev, replicas) = (scratch.dev("--no-gateways"), scratch.replicas());
+    give_up_around_an_outage(&scratch, &replicas, 1);
+    stop(&scratch, 2);
+    scratch.json("amend give-up --without 2", 0);
+    assert_eq!(scratch.json("amend halt 2", 0)["round"], 2);
+    replicas.stop();
+}
+
+#[test]
+fn a_shard_that_was_once_left_out_is_followed_if_it_beats_a_later_give_up() {
+    let scratch = Scratch::new();
+    // A gateway, a console or a shared manifest would tell shard 0 of the amendment.
+    let replicas = LocalNetwork::start(BINARY.as_ref(), &scratch.create_shards(2, |_| {})).unwrap();
+    all_vote_in_epoch(&scratch, 0);
+    give_up_around_an_outage(&scratch, &replicas, 1);
+    party(&scratch, "unaware", 0);
+    party(&scratch, "submitter", 1);
+    for (motion, file) in [("suspend 3", "proposal"), ("give-up", "fence")] {
+        scratch.json(&format!("amend {motion} --propose {file}"), 0);
+        scratch.json(&format!("amend sign {file}"), 0);
+    }
+    ShardId(0).replicas().for_each(|id| replicas.kill(id).unwrap());
+    eventually("shard 1 is amended", || {
+        scratch.run("amend --dir submitter --timeout 3 submit proposal");
+        scratch.run("status --dir submitter --json").json()["shards"][1]["epoch"] == 1
+    });
+    ShardId(1).replicas().for_each(|id| replicas.kill(id).unwrap());
+    ShardId(0).replicas().for_each(|id| replicas.restart(id).unwrap());
+    eventually("shard 0 is back", || {
+        scratch.run("status --dir unaware --json").json()["shards"][0]["serving"] == true
+    });
+
+    scratch.run("amend --dir unaware --timeout 3 submit fence").exits(3);
+    ShardId(1).replicas().for_each(|id| replicas.restart(id).unwrap());
+    all_vote_in_epoch(&scratch, 1);
+    replicas.stop();
+}
+
 #[test]
 fn an_outage_after_a_give_up_stops_no_amendment() {
     let scratch = Scratch::new();
@@ -71,7 +134,7 @@ fn submit_while_every_fenced_shard_is_down(check: impl FnOnce(&Scratch)) {
     stop(&scratch, 0);
     let start = |shard: u16| {
         ShardId(shard).replicas().for_each(|id| replicas.restart(id).unwrap());
-        crate::harness::eventually("the shard is back", || {
+        eventually("the shard is back", || {
             scratch.run("status --json").json()["shards"][usize::from(shard)]["voting"] == 7
         });
     };
@@ -105,7 +168,7 @@ fn status_shows_a_halted_shard_that_runs_and_no_newcomer_is_put_there() {
     stop(&scratch, 0);
     scratch.json("amend halt 0", 0);
     ShardId(0).replicas().for_each(|id| replicas.restart(id).unwrap());
-    crate::harness::eventually("it makes blocks", || {
+    eventually("it makes blocks", || {
         scratch.run("status --json").json()["shards"][0]["clock_ahead_ms"].is_i64()
     });
 

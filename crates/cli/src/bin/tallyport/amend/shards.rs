@@ -1,6 +1,6 @@
 //! Asking the shards how far they are with the council's motions, and waiting for them.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::{
@@ -9,7 +9,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use serde_json::json;
-use tallyport::council::{Fences, GivenUp, Proposal, Proposed};
+use tallyport::council::{Fences, GivenUp, Proposal, Proposed, left_out};
 use tallyport_client::Client;
 use tallyport_protocol::{
     CertifiedBooks, Change, Fence, Fenced, Network, QUORUM, ReplicaId, ShardId, Step, term,
@@ -45,7 +45,7 @@ impl Round {
         Self::ask_without(session, Vec::new()).await
     }
 
-    /// The same, but a round also counts as given up if the fence leaves out just these shards.
+    /// The same, but a round also counts as given up if the fence leaves out these shards.
     pub async fn ask_without(session: &Session, mut without: Vec<ShardId>) -> Result<Self> {
         let is_heard = session.folder.follow();
         settle(session)?;
@@ -53,9 +53,7 @@ impl Round {
         let key = keys.find(|it| is_heard && it.check(session.network()).is_ok());
         let (is_heard, mut tips) = (key.is_some(), Vec::new());
         if let Some(key) = key {
-            let (client, network) = (session.connect(key)?, session.network());
-            let running = network.shards().filter(|&it| !network.is_halted(it));
-            tips.extend(join_all(running.map(|it| tip(&client, it))).await.into_iter().flatten());
+            tips = running_tips(&session.connect(key)?, session.network()).await;
         } else {
             warn("no replica answered, so the folder may lack the latest amendments");
         }
@@ -117,6 +115,12 @@ async fn tip(client: &Client, shard: ShardId) -> Option<CertifiedBooks> {
     tips.into_iter().max_by_key(|it| it.certified.header.height)
 }
 
+/// Those of the shards that answer, and are not halted.
+async fn running_tips(client: &Client, network: &Network) -> Vec<CertifiedBooks> {
+    let running = network.shards().filter(|&it| !network.is_halted(it));
+    join_all(running.map(|it| tip(client, it))).await.into_iter().flatten().collect()
+}
+
 /// A shard that would get a new seat before its last has taken effect. After three such, too many of those who
 /// signed its tip would be retired, and replicas that are behind would not believe it.
 async fn still_changing(
@@ -174,11 +178,10 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
     let fence = if let Step::Fence(signed) = &step { Some(&signed.motion) } else { None };
     // A shard that is not left out must also stop heeding those that are. For the others any fence of the round will do.
     let is_fenced = |tip: &CertifiedBooks, it: &Fence| {
-        if it.without.is_empty() || it.without.contains(&tip.certified.header.shard) {
-            Fenced::shown_by(tip, it.number).is_some_and(|shown| shown.round >= it.round)
-        } else {
-            it.is_shown_by(tip)
-        }
+        Fenced::shown_by(tip, it.number).is_some_and(|shown| shown.round >= it.round)
+            && (it.without.is_empty()
+                || it.without.contains(&tip.certified.header.shard)
+                || left_out(tip, &it.without, &before).is_some())
     };
     let shows_it = |tip: &CertifiedBooks| {
         tip.certified.header.epoch() > before.epoch() || fence.is_some_and(|it| is_fenced(tip, it))
@@ -198,15 +201,20 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
         }
         sleep(PAUSE).await;
     };
-    // A shard that is left out may have come back. Once the others no longer heed it, it must not execute the old proposal.
-    for &shard in fence.iter().flat_map(|it| &it.without).filter(|&&it| !before.is_halted(it)) {
-        if client.pulse(shard).await.is_ok()
-            && timeout(session.timeout, insist(shard)).await.is_err()
-        {
-            let doubt = format!(
-                "shard {shard} is back, but has not shown the give-up, so no other shard was given it"
-            );
-            return Ok(Answer::error(Verdict::Unknown, doubt));
+    // A shard that others do not heed must not execute the old proposal once they are fenced. So it comes first,
+    // unless this fence leaves it out and it has not come back.
+    if let Some(Fence { without, .. }) = fence {
+        let earlier = keep_fences(session, running_tips(&client, &before).await).unheeded();
+        let unheeded = BTreeSet::from_iter(without.iter().copied().chain(earlier));
+        for shard in unheeded.into_iter().filter(|&it| !before.is_halted(it)) {
+            if (!without.contains(&shard) || client.pulse(shard).await.is_ok())
+                && timeout(session.timeout, insist(shard)).await.is_err()
+            {
+                let doubt = format!(
+                    "shard {shard} has been left out of a give-up, so it must show this one before the others are given it, and has not"
+                );
+                return Ok(Answer::error(Verdict::Unknown, doubt));
+            }
         }
     }
     let is_lost = |shard| {
