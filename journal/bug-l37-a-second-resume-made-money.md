@@ -13,3 +13,5 @@ Holding it against the other shard's running state would not do, since that soon
 **Test.** `no_shard_resumes_with_a_credit_whose_debit_another_shards_resume_has_undone`, on real processes, failed before.
 
 **Cost.** The second shard must go on from before the payment, and so loses what it decided afterwards. Replicas cannot enforce the rule, since an amendment names only a block's digest. [The audit](bug-w76-the-audit-passed-made-money.md) now shows a breach.
+
+**An independent test,** by a language model, let the second shard run while it was halted. That still made money: [L42](bug-l42-a-halted-shard-ran-on.md).

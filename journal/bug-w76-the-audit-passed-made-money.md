@@ -14,3 +14,5 @@
 **Test.** `the_audit_finds_a_payment_that_only_one_of_its_shards_still_has` failed before, with 6,030 of 6,000.
 
 **Cost.** None. A shard that has gone back is not caught until it has passed the view that it lost. After a resume that is its first block.
+
+**An independent test,** by a language model, ran 120 audits under load during a rolling restart from 0.2.0, and 69 among 67 faults. Each run had a change of seat. None raised a false alarm, and two ended as unknown. The audit did report [L42](bug-l42-a-halted-shard-ran-on.md).

@@ -15,7 +15,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tallyport_protocol::{AccountId, Amount, Network, RequestKey, ShardId, Side};
+use tallyport_protocol::{AccountId, Amount, Network, RequestKey, ShardId, Side, term};
 
 use crate::{
     Ledger,
@@ -113,8 +113,16 @@ impl Ledger {
     pub fn rests_on_undone(&self, network: &Network) -> Option<ShardId> {
         network.shards().find(|&shard| {
             let seen_view = self.books.streams[shard.index()].seen_view();
-            network.check_kept(shard, self.header.epoch(), seen_view).is_err()
+            network.check_kept(shard, term::epoch_of_view(seen_view), seen_view).is_err()
         })
+    }
+
+    /// Whether this shard has acted on blocks that `other`, a later state of another shard, does not follow from.
+    /// A halted shard can run on, and hide an [undone view](Self::rests_on_undone) behind a later one.
+    pub fn is_disowned_by(&self, other: &Self) -> bool {
+        let ours = &self.books.streams[other.header.shard.index()];
+        let theirs = &other.books.streams[self.header.shard.index()];
+        ours.seen_view() <= other.header.view && !ours.follows(theirs)
     }
 
     /// Adds up every account, and checks each hold against the undecided transfers and the reservations.

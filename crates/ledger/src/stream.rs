@@ -251,6 +251,15 @@ impl Stream {
         End { sent: self.unacknowledged().end, acknowledged, received, seen_view, paid, collected }
     }
 
+    /// Whether the other end bears this one out, even by the total of the last batch taken, if it still has that.
+    pub fn follows(&self, other: &Self) -> bool {
+        let mut totals = [other.counts.landed].into_iter().chain(other.batches().map(|it| it.paid));
+        let unacknowledged = self.counts.received.checked_sub(other.counts.acknowledged);
+        let paid = unacknowledged.and_then(|count| totals.nth(count as usize));
+        self.end().is_borne_out_by(&other.end())
+            && paid.is_none_or(|it| it == self.counts.collected)
+    }
+
     /// What our commits have paid the other shard, and it has not acknowledged.
     pub fn in_flight(&self) -> i128 {
         self.counts.paid - self.counts.landed

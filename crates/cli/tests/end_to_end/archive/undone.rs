@@ -1,5 +1,6 @@
 //! Blocks that a resume has undone, and that a store still has.
 
+use tallyport::local::LocalNetwork;
 use tallyport_protocol::ShardId;
 
 use super::past::{Past, days_ago};
@@ -16,8 +17,8 @@ fn await_backup(scratch: &Scratch, shard: usize) {
     });
 }
 
-#[test]
-fn no_shard_resumes_with_a_credit_whose_debit_another_shards_resume_has_undone() {
+/// Shard 1 pays shard 2, and both are halted. Shard 1 is then resumed from before that payment. Shard 2 is down, and has its disks.
+fn with_a_debit_undone(check: impl FnOnce(&Scratch, &LocalNetwork)) {
     let scratch = Scratch::new();
     scratch.create_shards(3, |_| {});
     let (_dev, replicas) = (scratch.dev("--no-gateways"), scratch.replicas());
@@ -29,7 +30,11 @@ fn no_shard_resumes_with_a_credit_whose_debit_another_shards_resume_has_undone()
         .into_iter()
         .flat_map(|it| ShardId(it).replicas())
         .for_each(|id| replicas.kill(id).unwrap());
-    scratch.shell("cd tallyport-dev; rm -r replicas/[12]-*/data archive/*/1; cp -r ../behind/*/1 archive/*/").exits(0);
+    scratch
+        .shell(
+            "cd tallyport-dev; rm -r replicas/1-*/data archive/*/1; cp -r ../behind/*/1 archive/*/",
+        )
+        .exits(0);
     scratch.json("amend halt 1 2", 0);
     let both = scratch.json("archive rebuild --shard 1 --shard 2 --archive behind --out first", 0);
     let last = &both["shards"][0]["height"];
@@ -39,10 +44,31 @@ fn no_shard_resumes_with_a_credit_whose_debit_another_shards_resume_has_undone()
     eventually("shard 1 is back", || {
         scratch.run("status --json").json()["shards"][1]["serving"] == true
     });
-
-    scratch.run("archive rebuild --shard 2 --out second").exits(1).says("would make money");
-    scratch.json("archive rebuild --shard 2 --archive behind --out second", 0);
+    check(&scratch, &replicas);
     replicas.stop();
+}
+
+#[test]
+fn no_shard_resumes_with_a_credit_whose_debit_another_shards_resume_has_undone() {
+    with_a_debit_undone(|scratch, _| {
+        scratch.shell("rm -r tallyport-dev/replicas/2-*/data").exits(0);
+        scratch.run("archive rebuild --shard 2 --out second").exits(1).says("would make money");
+        scratch.json("archive rebuild --shard 2 --archive behind --out second", 0);
+    });
+}
+
+#[test]
+fn nor_does_a_halted_shard_that_has_run_on_past_that_resume() {
+    with_a_debit_undone(|scratch, replicas| {
+        ShardId(2).replicas().for_each(|id| replicas.restart(id).unwrap());
+        eventually("it follows the amendments", || {
+            scratch.run("status --json").json()["shards"][2]["epoch"] == 2
+        });
+        scratch.json("transfer --from 2:1=1.00 --to 2:2=1.00", 0);
+        await_backup(scratch, 2);
+        ShardId(2).replicas().for_each(|id| replicas.kill(id).unwrap());
+        scratch.run("archive rebuild --shard 2 --out second").exits(1).says("would make money");
+    });
 }
 
 #[test]

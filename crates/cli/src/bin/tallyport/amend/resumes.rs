@@ -12,7 +12,7 @@ use super::shards;
 use crate::{
     answer::warn,
     archive::{
-        Running, contradiction,
+        Running, contradiction, disowned,
         resume::{FreshKey, read_backup},
         undone,
     },
@@ -57,9 +57,15 @@ impl Args {
     pub async fn check_backups(&self, session: &Session) -> Result<()> {
         let read = |file: &PathBuf| Ok(read_backup(&session.folder, file)?.1);
         let backups = self.files.iter().map(read).collect::<Result<Vec<_>>>()?;
-        let check = |other: &Ledger| match backups.iter().find_map(|it| contradiction(it, other)) {
-            Some(trace) => bail!("a backup is too old: run `archive rebuild` again. {trace}"),
-            None => Ok(()),
+        let check = |other: &Ledger| {
+            for backup in &backups {
+                if let Some(trace) = contradiction(backup, other) {
+                    bail!("a backup is too old: run `archive rebuild` again. {trace}");
+                } else if let Some(trace) = disowned(backup, other) {
+                    bail!("a backup goes too far. {trace}");
+                }
+            }
+            Ok(())
         };
         backups.iter().try_for_each(check)?;
         let network = session.network();

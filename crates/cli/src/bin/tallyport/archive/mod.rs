@@ -19,7 +19,7 @@ use jiff::Timestamp;
 use tallyport_archive::StoreFailure;
 
 pub use self::{
-    rebuild::{contradiction, undone},
+    rebuild::{contradiction, disowned, undone},
     source::{Running, existing_shards},
 };
 use crate::{

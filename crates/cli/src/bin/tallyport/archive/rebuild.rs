@@ -23,6 +23,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
+use itertools::Itertools;
 use serde_json::{Value, json};
 use tallyport::durable;
 use tallyport_archive::{Archive, ArchiveError, StoreFailure};
@@ -169,12 +170,16 @@ pub async fn run(args: Args) -> Result<Answer> {
             }
         };
         match other {
-            Some(other) => traces.extend(ledgers.iter().filter_map(|it| contradiction(it, other))),
+            Some(other) => traces.extend(
+                ledgers
+                    .iter()
+                    .filter_map(|it| contradiction(it, other).or_else(|| disowned(it, other))),
+            ),
             None => silent = Some(shard),
         }
     }
     if !traces.is_empty() {
-        return Ok(refusal(&traces));
+        return Ok(refusal(&Vec::from_iter(traces.into_iter().unique())));
     }
     if let Some(shard) = unaware {
         let why = format!(
@@ -278,12 +283,20 @@ async fn missing_segments(archives: &[Archive], rebuilt: &Rebuilt) -> Result<u64
 
 /// What a rebuilt shard has taken that another's resume has undone, in words.
 pub fn undone(rebuilt: &Ledger, network: &Network) -> Option<String> {
-    let (&Header { shard, height, .. }, source) =
-        (rebuilt.header(), rebuilt.rests_on_undone(network)?);
-    Some(format!(
+    Some(went_too_far(rebuilt, rebuilt.rests_on_undone(network)?))
+}
+
+/// The same, as the other shard's state shows it.
+pub fn disowned(rebuilt: &Ledger, other: &Ledger) -> Option<String> {
+    rebuilt.is_disowned_by(other).then(|| went_too_far(rebuilt, other.header().shard))
+}
+
+fn went_too_far(rebuilt: &Ledger, source: ShardId) -> String {
+    let &Header { shard, height, .. } = rebuilt.header();
+    format!(
         "By block {height}, shard {shard} had acted on blocks that the resume of shard {source} has undone, \
          so going on from there would make money or lose it. Rebuild it from the stores that were used for that resume."
-    ))
+    )
 }
 
 /// What another shard has taken that a rebuilt one does not account for, in words.
