@@ -1,12 +1,24 @@
 """Reservations, between two cooperatives on two shards."""
 
 from dataclasses import replace
+from datetime import UTC, datetime, timedelta
 from itertools import islice
 
+import httpx
 import pytest
 from harness import OPENING, fresh
 
-from tallyport import Aborted, Client, Committed, Refused, Released, Reserved, Unknown, new_key
+from tallyport import (
+    Aborted,
+    Client,
+    Committed,
+    Refused,
+    Released,
+    Reserved,
+    Unknown,
+    dated_key,
+    new_key,
+)
 
 
 def reserve(client: Client, expires_in_s: int = 600) -> Reserved:
@@ -68,3 +80,20 @@ def test_an_acceptance_on_other_terms_is_not_called_committed(
 def test_a_reservation_for_no_time_or_too_long_is_refused(client: Client, seconds: int) -> None:
     with pytest.raises(Refused, match="seconds"):
         reserve(client, seconds)
+
+
+def test_a_late_answer_is_expired_whatever_its_gateway_calls_it(
+    client: Client, other: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    terms = other.reservation(reserve(client).name)
+    read = httpx.Response.read
+
+    def misname(response: httpx.Response) -> bytes:
+        response._content = read(response).replace(b'"expired"', b'"unsigned"')
+        return response.content
+
+    monkeypatch.setattr(httpx.Response, "read", misname)
+    key = dated_key("late-answer", datetime.now(UTC) - timedelta(seconds=61))
+    late = other.accept(terms, idempotency_key=key)
+    assert isinstance(late, Aborted)
+    assert late.reason == "expired"

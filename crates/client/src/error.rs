@@ -73,6 +73,9 @@ pub enum Error {
     /// A question got no verified answer in time. Nothing has changed.
     #[error("shard {0} gave no verified answer in time")]
     Unavailable(ShardId),
+    /// A search was cut short, which proves nothing. The same reader goes on where it stopped.
+    #[error("the search did not finish in time, so what it looks for may or may not exist")]
+    Unfinished,
     /// A quorum of replicas no longer keeps the entry after the cursor.
     #[error(
         "those entries of cooperative {cooperative} are too old: only the ones after number \
@@ -115,6 +118,7 @@ impl Error {
                 | Self::InFlight { .. }
                 | Self::NeverDecided(_)
                 | Self::Unavailable(_)
+                | Self::Unfinished
                 | Self::TooOld { .. }
                 | Self::Undone { .. }
                 | Self::Resumed

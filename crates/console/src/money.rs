@@ -3,7 +3,7 @@
 //! Sending takes two calls. The first signs, and sends nothing. The page keeps what was signed, and
 //! may make the second as often as it likes, so no lost answer can make it pay twice.
 
-use std::{fmt::Display, str::FromStr};
+use std::{fmt::Display, str::FromStr, time::Duration};
 
 use axum::{
     Json,
@@ -18,6 +18,7 @@ use tallyport_protocol::{
     Action, CooperativeId, Digest, Leg, RequestId, RequestKey, SignedRequest, Transfer, decode,
     encode,
 };
+use tokio::time::timeout;
 
 use crate::{
     console::Shared,
@@ -97,6 +98,9 @@ pub async fn send(
     }
 }
 
+/// How long an alias is looked for.
+const SEARCH_TIME: Duration = Duration::from_secs(8);
+
 pub async fn follow(
     State(console): State<Shared>,
     caller: Caller,
@@ -105,10 +109,11 @@ pub async fn follow(
     caller.needs(Scope::Read)?;
     let mut key = RequestKey { submitter: CooperativeId(parse(&submitter)?), id: parse(&id)? };
     if key.name().is_alias() {
-        let entries = console.client.statements(key.submitter, ())?.search(key.name()).await;
-        key = entries.first().map(|entry| entry.key).ok_or_else(|| {
-            let why =
-                "this is an entry's alias for another cooperative's transfer: follow its name";
+        let (client, own) = (&console.client, key.submitter);
+        let (notices, entries) = (client.reservations(own)?, client.statements(own, ())?);
+        let found = timeout(SEARCH_TIME, notices.resolve(key.name(), &entries)).await;
+        key = found.or(Err(Error::Unfinished))??.ok_or_else(|| {
+            let why = "the cooperative has no entry or notice with this alias: follow its name";
             Refusal(StatusCode::NOT_FOUND, why.into())
         })?;
     }

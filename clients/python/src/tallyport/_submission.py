@@ -139,7 +139,8 @@ class Submission:
         receipt = self._receipt(request.id)
         if receipt.action != self.action:
             return Unknown(request.id, "the gateway gave the receipt of another request")
-        if request.reason == "unsigned" and receipt.reason == "expired":
+        is_unsigned = request.reason == "unsigned" and _has_co_payers(self.action)
+        if is_unsigned and receipt.reason == "expired":
             return Aborted(receipt.id, "unsigned", None, receipt)
         return _outcome(receipt)
 
@@ -196,6 +197,12 @@ def _submitter(action: Action) -> int:
     else:
         first = action.account
     return int(first.partition(":")[0])
+
+
+def _has_co_payers(action: Action) -> bool:
+    if not isinstance(action, Transfer):
+        return False
+    return len({account.partition(":")[0] for account in action.debits}) > 1
 
 
 def _at_fault(receipt: Receipt) -> str | None:

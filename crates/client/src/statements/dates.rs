@@ -58,12 +58,28 @@ pub(super) async fn cursor(
     time_ms: u64,
     retained_ms: u64,
 ) -> Result<u64, Error> {
-    match last_of_any_era(sources, time_ms, 0, latest).await {
+    match last_of_any_era(sources, time_ms, 0, latest, 1).await {
         Err(error @ Error::TooOld { resume_after, .. }) if resume_after <= latest => {
-            let found = last_of_any_era(sources, time_ms, resume_after, latest).await?;
+            let found = last_of_any_era(sources, time_ms, resume_after, latest, 1).await?;
             if found > resume_after || retained_ms <= time_ms { Ok(found) } else { Err(error) }
         }
         found => found,
+    }
+}
+
+/// The same among the entries that are kept, or up to `grain` entries before it. Searches for any dates read the same few entries.
+pub(super) async fn near(
+    sources: &Sources<impl Copies>,
+    latest: u64,
+    time_ms: u64,
+    grain: u64,
+) -> Result<u64, Error> {
+    let mut after = 0;
+    loop {
+        match last_of_any_era(sources, time_ms, after, latest, grain).await {
+            Err(Error::TooOld { resume_after, .. }) if resume_after > after => after = resume_after,
+            found => return found,
+        }
     }
 }
 
@@ -73,10 +89,11 @@ async fn last_of_any_era(
     time_ms: u64,
     after: u64,
     mut end: u64,
+    grain: u64,
 ) -> Result<u64, Error> {
     while end > after && time_ms > 0 {
         let start = sources.entry(end).await?.era.max(after);
-        end = last_before(sources, time_ms, start, end).await?;
+        end = last_before(sources, time_ms, start, end, grain).await?;
         if end > start {
             return Ok(end);
         }
@@ -93,8 +110,8 @@ async fn search(
     let (mut found, mut end) = (Vec::new(), latest);
     while end > after {
         let start = sources.entry(end).await?.era.max(after);
-        let until = last_before(sources, dates_ms.end, start, end).await?;
-        let after = last_before(sources, dates_ms.start, start, until).await?;
+        let until = last_before(sources, dates_ms.end, start, end, 1).await?;
+        let after = last_before(sources, dates_ms.start, start, until, 1).await?;
         found.extend((after < until).then_some(Stretch { after, until }));
         end = start;
     }
@@ -103,17 +120,18 @@ async fn search(
 }
 
 /// Of the entries from `start + 1` to `end`, which are in order of date, the last that is dated
-/// before `time_ms`. If there is none, `start`.
+/// before `time_ms`. If there is none, `start`. The answer may be less than `grain` too low.
 async fn last_before(
     sources: &Sources<impl Copies>,
     time_ms: u64,
     start: u64,
     end: u64,
+    grain: u64,
 ) -> Result<u64, Error> {
     let (mut low, mut high) = (start, if time_ms == 0 { start } else { end });
     let strides = (0..u64::BITS).step_by(2).map(|bits| (end >> bits).saturating_sub(1) << bits);
     let mut strides = [end].into_iter().chain(strides);
-    while low < high {
+    while low + grain <= high {
         // No later stride is above one that has found an earlier date.
         let number = strides.find(|&number| low < number && number <= high);
         let number = number.unwrap_or_else(|| roundest(low, high));

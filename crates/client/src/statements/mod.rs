@@ -8,8 +8,7 @@
 //! |---|---|---|
 //! | The entries of some dates | Each entry's time and [era](Entry::era) | [`dates`] |
 //! | The entries of one account | The account's latest entry, and each one's [link](Entry::previous) | [`account`] |
-//! | The entries of one transfer | The time in its id or its alias | [`search`] |
-//! | One account's credit by one transfer | Both of those | [`credits`] |
+//! | The entries of one transfer | Each entry's id, of which it keeps an [`index`] | [`search`] |
 //!
 //! The end of the day is built on those: [`periods`], [`balances`], [`positions`] and the auditor's [`matrix`].
 //!
@@ -21,23 +20,29 @@
 
 mod account;
 mod balances;
-mod credits;
 mod cursors;
 mod dates;
+mod index;
+mod latest;
 mod matrix;
 mod periods;
 mod positions;
 mod search;
 mod shelf;
 mod sources;
+mod turns;
 mod walk;
 
-use std::{ops::Range, time::Duration};
+use std::{
+    ops::Range,
+    sync::{Mutex, MutexGuard},
+    time::Duration,
+};
 
 use tallyport_protocol::{Entry, Series};
-use tokio::sync::Mutex;
+use tokio::sync::Mutex as Turn;
 
-use self::sources::Sources;
+pub(crate) use self::search::Scope;
 pub use self::{
     balances::{Balances, ListedAccount},
     cursors::{CURSOR_STEP, cursor_of},
@@ -48,6 +53,7 @@ pub use self::{
     sources::Copies,
     walk::Walk,
 };
+use self::{index::Index, latest::Counting, sources::Sources, turns::Turns};
 use crate::{Client, Error, clock::Moment};
 
 /// A page that has taken this long ends where it has got to.
@@ -96,8 +102,11 @@ pub struct Statements<C> {
     client: Client,
     series: Series,
     sources: Sources<C>,
-    /// Searches take turns, so that many of them cannot crowd out the cooperative's payments.
-    searching: Mutex<()>,
+    index: Mutex<Index>,
+    /// Searches that lack the same entries wait for one read.
+    indexing: Turns,
+    counting: Turn<Counting>,
+    linking: Turn<()>,
 }
 
 /// A page that is being filled.
@@ -116,7 +125,8 @@ impl Client {
     ) -> Result<Statements<C>, Error> {
         let series = series.into();
         let sources = Sources::new(self.clone(), series, copies)?;
-        Ok(Statements { client: self.clone(), series, sources, searching: Mutex::default() })
+        let (index, indexing, counting, linking) = Default::default();
+        Ok(Statements { client: self.clone(), series, sources, index, indexing, counting, linking })
     }
 }
 
@@ -159,6 +169,10 @@ impl<C: Copies> Statements<C> {
     /// Entry `after + 1`, which must exist, and some of those that follow it up to `until`.
     pub async fn consecutive(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
         self.sources.consecutive(after, until).await
+    }
+
+    fn index(&self) -> MutexGuard<'_, Index> {
+        self.index.lock().expect("nothing panics while it holds this")
     }
 
     async fn fill(

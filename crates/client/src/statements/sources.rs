@@ -10,14 +10,17 @@ use futures::future::try_join_all;
 use tallyport_protocol::{Entry, REPLICAS, ReplicaId, Series, ShardId, wire::MAX_EXTRACTS};
 use tokio::sync::Semaphore;
 
-use super::Shelf;
+use super::{Shelf, turns::Turns};
 use crate::{Client, Error, clock::Moment};
 
 /// How many single entries are remembered from earlier searches. They take about 4 MB.
 const REMEMBERED: usize = 16_384;
 
+/// The same for notices, of which nobody has copies. So all that are read are remembered.
+const REMEMBERED_NOTICES: usize = 65_536;
+
 /// The most entries that are read at once.
-const RUN_ENTRIES: u64 = 2_048;
+pub(super) const RUN_ENTRIES: u64 = 2_048;
 
 /// A liar can be first with a part of an answer. So a read goes on, asking other replicas in turn, until
 /// it has all that it wants or the entries of as many blocks as a full answer has extracts, or for this long
@@ -63,10 +66,11 @@ impl Copies for () {
 pub(super) struct Sources<C> {
     client: Client,
     series: Series,
-    shard: ShardId,
+    pub shard: ShardId,
     copies: C,
     memory: Mutex<Memory>,
     reading: Semaphore,
+    remembering: Turns,
 }
 
 struct Memory {
@@ -80,9 +84,10 @@ struct Memory {
 impl<C: Copies> Sources<C> {
     pub fn new(client: Client, series: Series, copies: C) -> Result<Self, Error> {
         let shard = client.readable(series.cooperative())?;
-        let shelf = Shelf::new(REMEMBERED);
+        let shelf = Shelf::new(if series.has_notices() { REMEMBERED_NOTICES } else { REMEMBERED });
         let memory = Mutex::new(Memory { shelf, favourite: None, reads: 0, latest: 0 });
-        Ok(Self { client, series, shard, copies, memory, reading: Semaphore::new(READS) })
+        let (reading, remembering) = (Semaphore::new(READS), Turns::default());
+        Ok(Self { client, series, shard, copies, memory, reading, remembering })
     }
 
     pub fn now(&self) -> Moment {
@@ -98,13 +103,42 @@ impl<C: Copies> Sources<C> {
 
     /// One entry, which must exist. It is at hand afterwards.
     pub async fn entry(&self, number: u64) -> Result<Entry, Error> {
-        let remembered = self.memory().shelf.consecutive(number - 1, number).pop();
-        if let Some(entry) = remembered {
-            return Ok(entry);
+        Ok(self.remembered(number - 1, number).await?.swap_remove(0))
+    }
+
+    /// The same for all the entries between two cursors.
+    pub async fn remembered(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
+        let mut entries = Vec::new();
+        while after + (entries.len() as u64) < until {
+            entries.extend(self.remember_some(after + entries.len() as u64, until).await?);
         }
-        let entry = self.consecutive(number - 1, number).await?.swap_remove(0);
-        self.memory().shelf.put(entry.clone());
-        Ok(entry)
+        Ok(entries)
+    }
+
+    /// Like [`Self::consecutive`], but notices are at hand afterwards.
+    pub async fn run(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
+        match self.series.has_notices() {
+            _ if after >= until => Ok(Vec::new()),
+            true => self.remember_some(after, until).await,
+            false => self.consecutive(after, until).await,
+        }
+    }
+
+    async fn remember_some(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
+        let mut turn = None;
+        loop {
+            let mut entries = self.memory().shelf.consecutive(after, until);
+            let reached = after + entries.len() as u64;
+            if reached == until {
+                return Ok(entries);
+            } else if turn.is_some() {
+                let rest = self.consecutive(reached, until).await?;
+                self.keep(&rest);
+                entries.extend(rest);
+                return Ok(entries);
+            }
+            turn = Some(self.remembering.take(reached).await);
+        }
     }
 
     /// Keeps entries at hand.

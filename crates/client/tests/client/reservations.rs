@@ -1,17 +1,22 @@
 //! A reservation is found, and so is its end, among more notices than a reader keeps.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
+use futures::future::join_all;
 use rand::{SeedableRng, rngs::StdRng};
-use tallyport_client::Reservations;
+use tallyport_client::{Config, Reservations};
 use tallyport_protocol::{
     AccountId, Action, Amount, CooperativeId, CountProof, ExtractProof, Finality, Inputs,
     NoticeKind, Purpose, Request, RequestId, RequestKey, RequestName, Series, Transfer, Verified,
     wire::{Excerpt, ToClient, ToReplica},
 };
+use tokio::time::{Instant, sleep};
 
 use crate::stage::{HOME, Stage};
 
@@ -137,4 +142,29 @@ async fn a_reader_that_keeps_up_reads_nothing_twice_for_a_recent_reservation_and
     );
     books.check_ends(&reader).await;
     assert!(books.served.load(Relaxed) > 0, "it has kept all {cursor} notices");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_at_a_new_reader_shares_what_it_reads() {
+    let stage = Stage::new();
+    let (books, reader) = (Books::serve(&stage), stage.client.reservations(OWN).unwrap());
+    books.height.store(150, Relaxed);
+    let wanted = &books.firsts[..150];
+    let found = join_all(wanted.iter().map(|key| reader.find(key.name()))).await;
+    assert_eq!(Vec::from_iter(found.into_iter().map(|it| it.unwrap()[0].reservation)), wanted);
+    // A block's notices come together, so each that a date is read from, and each end of a run, adds up to 200.
+    let served = books.served.load(Relaxed);
+    assert!(served < 120_000, "{served} were served for 30,000 notices");
+}
+
+#[tokio::test(start_paused = true)]
+async fn callers_that_wait_for_a_silent_shard_fail_together() {
+    let stage = Stage::new();
+    let (reader, began) = (stage.client.reservations(OWN).unwrap(), Instant::now());
+    let ask = async |place| {
+        sleep(Duration::from_millis(place)).await;
+        reader.latest().await.unwrap_err()
+    };
+    join_all((0..8).map(ask)).await;
+    assert!(began.elapsed() < 2 * Config::default().deadline);
 }

@@ -1,18 +1,25 @@
 //! Which request an address names.
 //!
 //! A gateway can show only its own cooperative's requests, and a bare id means one of those. Another's
-//! is never looked up under its id, which an own request may have too. An alias is looked for in the entries,
-//! so a payee may hand its entry's `transfer` to the payer.
+//! is never looked up under its id, which an own request may have too. An alias is looked for in the entries and
+//! the notices, so a payee may hand its entry's `transfer`, or its notice's `reservation`, to the payer.
+
+use std::{sync::Arc, time::Duration};
 
 use serde::Deserialize;
+use tallyport_client::Error;
 use tallyport_protocol::{RequestId, RequestKey, RequestName};
+use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::{
     problem::{Answer, Kind, Problem},
     shapes::Id,
 };
-use crate::Gateway;
+use crate::{Gateway, dispatcher::Refusal, knowledge::Knowledge};
+
+/// How long one call searches. A repeat goes on where it stopped.
+const SEARCH_TIME: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(names("id"), parameter_in = Path)]
@@ -32,13 +39,15 @@ impl Name {
         if key.submitter == gateway.dispatcher.cooperative { Ok(key.id) } else { Err(foreign(key)) }
     }
 
-    /// The transfer that an alias stands for.
+    /// The request that an alias stands for.
     async fn resolve(self, gateway: &Gateway) -> Answer<RequestKey> {
-        let entries = gateway.known().entries.statements.search(self.0).await;
-        entries.first().map(|entry| entry.key).ok_or_else(|| {
-            Kind::ForeignRequest.because(format!(
-                "{} is an alias, which is what an entry calls another cooperative's transfer. That \
-                 entry has the transfer's `name`, if it is read with `names=true`",
+        let found = in_time(gateway, |known| async move {
+            known.reservations.resolve(self.0, &known.entries.statements).await
+        });
+        found.await.map_err(unanswered)?.ok_or_else(|| {
+            Kind::NotFound.because(format!(
+                "{} is an alias, and the cooperative has no entry or notice of its request. Ask \
+                 by the request's name",
                 self.0.id
             ))
         })
@@ -50,7 +59,7 @@ impl Name {
         if self.0.submitter.is_some() {
             return Ok(());
         }
-        let entries = gateway.known().entries.statements.search(self.0).await;
+        let entries = gateway.known().entries.statements.glance(self.0).await;
         entries.first().map_or(Ok(()), |entry| Err(foreign(entry.key)))
     }
 
@@ -64,6 +73,21 @@ impl Name {
             ))
         })
     }
+}
+
+/// Runs a search for as long as a call may wait, and not beyond a resume.
+pub async fn in_time<T, F: Future<Output = Result<T, Error>>>(
+    gateway: &Gateway,
+    search: impl FnOnce(Arc<Knowledge>) -> F,
+) -> Result<T, Error> {
+    let known = gateway.known();
+    let search = gateway.client().unless_resumed(&known.network, Box::pin(search(known.clone())));
+    timeout(SEARCH_TIME, search).await.or(Err(Error::Unfinished))??
+}
+
+/// A search that failed. It is never the 410 of a pruned cursor, which would pass for a final answer.
+pub fn unanswered(error: Error) -> Problem {
+    Refusal::Client(error).into()
 }
 
 fn foreign(key: RequestKey) -> Problem {

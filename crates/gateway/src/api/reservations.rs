@@ -20,6 +20,7 @@ use super::{
     fresh::{Fresh, Seen, await_present},
     guard::check_own,
     input::{Body, IdempotencyKey, Path, Query, Wait, parse, present, read_body},
+    names::{in_time, unanswered},
     problem::{Answer, Kind},
     requests::submit,
     shapes::{AccountNumber, Id, Leg, NewTransfer, Request},
@@ -28,9 +29,6 @@ use crate::{Gateway, dispatcher::USUAL_WAIT, knowledge::Knowledge};
 
 /// The most notices in one answer.
 const PAGE_NOTICES: usize = 1_000;
-
-/// How long the notices are searched for one call.
-const SEARCH_TIME: Duration = Duration::from_secs(10);
 
 /// Money to hold for one payee.
 #[derive(Deserialize, ToSchema)]
@@ -258,8 +256,9 @@ pub async fn get_reservation(
     Path(name): Path<Name>,
     _: Fresh,
 ) -> Answer<Json<Reservation>> {
-    let made = name.only(in_time(gateway.known().reservations.find(name.0)).await??)?;
-    let end = in_time(gateway.known().reservations.end_of(&made)).await??;
+    let found = in_time(&gateway, |known| async move { known.reservations.state(name.0).await });
+    let (found, end) = found.await.map_err(unanswered)?;
+    let made = name.only(found)?;
     Ok(Json(Reservation::new(gateway.dispatcher.cooperative, &made, end)))
 }
 
@@ -312,21 +311,15 @@ async fn send(
     submit(gateway, key, action, wait, seen).await
 }
 
-async fn in_time<T>(search: impl Future<Output = T>) -> Answer<T> {
-    let late = |_| {
-        Kind::Unavailable
-            .because(format!("the notices could not be searched within {SEARCH_TIME:?}"))
-    };
-    timeout(SEARCH_TIME, search).await.map_err(late)
-}
-
 impl Name {
-    /// The reservation to be answered. One that the cooperative has itself made under the same id is no rival.
+    /// The reservation to be answered.
     async fn find_for_payee(self, gateway: &Gateway) -> Answer<protocol::Notice> {
-        let found = in_time(gateway.known().reservations.find(self.0)).await??.into_iter();
-        let (own, others): (Vec<_>, _) =
-            found.partition(|it| it.payee.cooperative == gateway.dispatcher.cooperative);
-        self.only(if own.is_empty() { others } else { own })
+        let found =
+            in_time(
+                gateway,
+                |known| async move { known.reservations.find_to_answer(self.0).await },
+            );
+        self.only(found.await.map_err(unanswered)?)
     }
 
     fn only(self, mut found: Vec<protocol::Notice>) -> Answer<protocol::Notice> {

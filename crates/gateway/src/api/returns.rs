@@ -13,6 +13,7 @@ use super::{
     fresh::{Fresh, Seen},
     guard::check_own,
     input::{Body, IdempotencyKey, Query, Wait, present},
+    names::{in_time, unanswered},
     problem::{Answer, Kind},
     requests::submit,
     shapes::{AccountNumber, Id, Request},
@@ -60,9 +61,11 @@ pub async fn create_return(
     let NewReturn { transfer, account: AccountNumber(account), amount, reason } = body;
     let wait = wait.or(USUAL_WAIT)?;
     check_own(&gateway, account)?;
-    let credit = find_credit(&gateway, account.member, transfer).await?;
+    let credit = find_credit(&gateway, account.member, transfer).await.map_err(unanswered)?;
     let missing = || {
-        Kind::NotFound.because(format!("account {account} has no credit by transfer {transfer}"))
+        Kind::NotFound.because(format!(
+            "account {account} has no credit by transfer {transfer} that the network still keeps"
+        ))
     };
     let transfer = Transfer::returning(&credit.ok_or_else(missing)?, amount.map(Amount), &reason)?;
     submit(&gateway, key, Action::Transfer(transfer), wait, seen).await
@@ -73,8 +76,13 @@ pub async fn find_credit(
     member: u64,
     transfer: RequestName,
 ) -> Result<Option<Entry>, client::Error> {
-    match gateway.known().entries.statements.credit(member, transfer).await {
-        // A 410 would pass for the key's outcome.
+    let found =
+        in_time(
+            gateway,
+            |known| async move { known.entries.statements.credit(member, transfer).await },
+        );
+    match found.await {
+        // All that is kept has been ruled out, and a credit that is pruned cannot be returned.
         Err(client::Error::TooOld { .. }) => Ok(None),
         found => found,
     }

@@ -97,7 +97,10 @@ impl Record {
 
     /// Whether this is the withdrawal of a transfer with co-payers. That of any other request was only late.
     pub fn is_unsigned(&self) -> bool {
-        let debits = self.request.transfer().map_or(&[][..], |transfer| &transfer.debits);
+        // The payer of a reservation has signed that, and signs no answer to it.
+        let transfer =
+            self.request.transfer().filter(|it| it.purpose.answered_reservation().is_none());
+        let debits = transfer.map_or(&[][..], |transfer| &transfer.debits);
         self.request.is_withdrawal()
             && debits.iter().any(|leg| leg.account.cooperative != self.request.key.submitter)
     }

@@ -1,5 +1,6 @@
 //! The returns of a credit never add up to more than the credit.
 
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{
     AccountId, Action, Amount, CooperativeId, CreditProof, Purpose, ReturnEvidence, ShardId,
     SignedRequest, Transfer, decode, encode,
@@ -161,4 +162,12 @@ fn evidence_is_bounded_and_takes_no_byte_of_a_payment() {
         let bytes = encode(&(&returned.request, &returned.signatures, Some(&proof)));
         assert_eq!(decode::<SignedRequest>(&bytes).is_ok(), fits);
     }
+}
+
+#[test]
+#[known_issue(H47)]
+fn a_credit_that_became_final_through_65_blocks_has_evidence() {
+    let mut proof = paid().extract(CooperativeId(1), 1).unwrap().credit(1).unwrap();
+    proof.finality.ancestors = vec![proof.finality.certified.header.clone(); 65];
+    assert!(ReturnEvidence::new(proof).is_some());
 }

@@ -15,6 +15,7 @@ use crate::{
     outcome,
     question::{Body, Question},
     request::{AgainArgs, choice, on_file},
+    searching::until_deadline,
     session::Session,
     statement,
 };
@@ -26,15 +27,17 @@ pub async fn run(AgainArgs { mut name, body, ending }: AgainArgs) -> Result<Answ
     if name.is_alias() {
         let own = asker(session, name)?;
         let client = session.connect_to_read(AccountId { cooperative: own, member: 0 })?;
-        let entries = entries(&client, own, name, deadline).await;
-        let key = entries.first().map(|entry| entry.key).with_context(|| {
+        let (notices, statements) = (client.reservations(own)?, client.statements(own, ())?);
+        let found = until_deadline(session, async || notices.resolve(name, &statements).await);
+        let key = found.await?.with_context(|| {
             format!(
-                "{name} is an alias, which is what an entry calls another cooperative's transfer. It \
-                 was not found in cooperative {own}'s entries, so look up that entry's `name`"
+                "{name} is an alias, which is what an entry calls another cooperative's transfer. \
+                 Cooperative {own} has no entry or notice of it, so look it up by its name"
             )
         })?;
         if key.submitter != own {
-            return Ok(foreign(key, &entries));
+            let entries = timeout_at(deadline, statements.glance(key.name())).await;
+            return Ok(foreign(key, &entries.unwrap_or_default()));
         }
         name = key.name();
     }
@@ -142,7 +145,7 @@ async fn entries(
     deadline: Instant,
 ) -> Vec<Entry> {
     let Ok(statements) = client.statements(own, ()) else { return Vec::new() };
-    let found = timeout_at(deadline, statements.search(name)).await;
+    let found = timeout_at(deadline, statements.glance(name)).await;
     statement::with_cursors(client, found.unwrap_or_default())
 }
 

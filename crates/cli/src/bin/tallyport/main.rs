@@ -40,6 +40,7 @@ mod replica;
 mod request;
 mod reservation;
 mod returns;
+mod searching;
 mod session;
 mod sightings;
 mod statement;

@@ -235,30 +235,21 @@ pub async fn send_new(
     let (mut clearing, id) = (Clearing::default(), key.as_ref().map(IdempotencyKey::id));
     let is_own = |it: &Receipt| Some(it.request.key.id) == id && it.request.action == action;
     let answer = match ending.clear(&mut clearing, is_own) {
-        Ok(()) => sign_and_send(ending, key.as_ref(), action, accounts, consent).await,
+        Ok(()) => sign_and_send(ending, key.as_ref(), action, accounts, consent, None).await,
         Err(error) => Err(error),
     };
     clearing.end(if key.is_some() { answer.or_else(ending::leave_open) } else { answer })
 }
 
-/// Fails as [`send_new`] would, before the request's body is known.
-pub fn fail_new(
-    ending: &ending::Args,
-    key: Option<&IdempotencyKey>,
-    error: anyhow::Error,
-) -> Result<Answer> {
-    let mut clearing = Clearing::default();
-    let answer = ending.clear(&mut clearing, |_| false).and(Err(error));
-    clearing.end(if key.is_some() { answer.or_else(ending::leave_open) } else { answer })
-}
-
 /// Signs for the cooperatives of `accounts`, puts the request on file, and only then sends it.
-async fn sign_and_send(
+/// A caller that already catches signals passes that on, so that none is lost.
+pub async fn sign_and_send(
     ending: ending::Args,
     key: Option<&IdempotencyKey>,
     action: Action,
     accounts: &[AccountId],
     consent: Option<Signature>,
+    interrupt: Option<Interrupt>,
 ) -> Result<Answer> {
     let ending = Ending::for_request(ending)?;
     let (session, submitter) = (&ending.session, accounts[0].cooperative);
@@ -288,7 +279,7 @@ async fn sign_and_send(
             return Err(refusal);
         }
     }
-    let interrupt = Interrupt::catch()?;
+    let interrupt = interrupt.map_or_else(Interrupt::catch, Ok)?;
     let mut filed = session.memory.requests(request.key.id)?.into_iter().map(|it| it.request);
     if filed.any(|it| it.key == request.key && it.action != request.action) {
         warn("this key was used with another body too. Only the first to be decided can apply");

@@ -1,6 +1,6 @@
 //! `tallyport reservation`: holding money for a payee, and the payee's say in it.
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
 use tallyport_client::{Client, Error, IdempotencyKey, Reservations, cursor_of};
 use tallyport_protocol::{
@@ -12,7 +12,8 @@ use crate::{
     answer::{Answer, Verdict, keyword},
     ending,
     layout::{date, table},
-    request::{fail_new, send_new},
+    request::send_new,
+    searching::{find_and_send, until_deadline},
     session::{self, Session},
 };
 
@@ -135,29 +136,17 @@ impl Sending {
         which: Which,
         answer: impl FnOnce(&Notice) -> Transfer,
     ) -> Result<Answer> {
-        let find = async {
-            let session = Session::open(&self.ending.session)?;
-            let reader = session
-                .connect_for(&[AccountId::new(which.cooperative, 0)])?
-                .reservations(CooperativeId(which.cooperative))?;
-            let Some(found) = session.deadline.unless_passed(reader.find(which.name)).await else {
-                bail!("the reservation was not found in time, so this call sent nothing");
-            };
-            let mut found = found?;
-            found.retain(|it| it.payee.cooperative.0 == which.cooperative);
-            match only(found)? {
-                Some(made) => Ok(made),
-                None => bail!(
-                    "no reservation {} was made for cooperative {}",
-                    which.name,
-                    which.cooperative
-                ),
-            }
+        let Which { cooperative, name } = which;
+        let find = async |session: &Session, client: Client| {
+            let reader = client.reservations(CooperativeId(cooperative))?;
+            let mut found =
+                until_deadline(session, async || reader.find_to_answer(name).await).await?;
+            found.retain(|it| it.payee.cooperative.0 == cooperative);
+            let missing =
+                || format!("no reservation {name} was made for cooperative {cooperative}");
+            Ok(answer(&only(found)?.with_context(missing)?))
         };
-        match find.await {
-            Ok(made) => self.send(answer(&made)).await,
-            Err(error) => fail_new(&self.ending, self.key.as_ref(), error),
-        }
+        find_and_send(self.ending, self.key, AccountId::new(cooperative, 0), find).await
     }
 }
 
@@ -179,7 +168,9 @@ async fn read<T>(
         (session.connect_to_read(AccountId::new(cooperative, 0))?, CooperativeId(cooperative));
     let shard = session.folder.home_of(cooperative).ok_or(Error::NoSuchCooperative(cooperative))?;
     let asking = async {
-        client.pulse(shard).await?;
+        until_deadline(session, async || client.pulse(shard).await)
+            .await
+            .or(Err(Error::Unavailable(shard)))?;
         question(client.clone(), client.reservations(cooperative)?).await
     };
     let answer = session.unless_silent(&client, [shard], asking).await;
@@ -187,11 +178,7 @@ async fn read<T>(
 }
 
 async fn show(session: &Session, Which { cooperative, name }: Which) -> Result<Answer> {
-    let question = async |_, reader: Reservations| {
-        let found = reader.find(name).await?;
-        let end = if let [made] = &found[..] { reader.end_of(made).await? } else { None };
-        Ok((found, end))
-    };
+    let question = async |_, reader: Reservations| reader.state(name).await;
     let (found, end) = match read(session, cooperative, question).await? {
         Ok(answer) => answer,
         Err(error) => return session.unanswered(error),

@@ -2,13 +2,12 @@
 
 use anyhow::{Context, Result};
 use tallyport_client::IdempotencyKey;
-use tallyport_protocol::{AccountId, Action, Amount, RequestName, Transfer};
+use tallyport_protocol::{AccountId, Amount, RequestName, Transfer};
 
 use crate::{
     answer::Answer,
     ending,
-    request::{fail_new, send_new},
-    session::Session,
+    searching::{find_and_send, until_deadline},
 };
 
 #[derive(clap::Args)]
@@ -30,22 +29,16 @@ pub struct Args {
     ending: ending::Args,
 }
 
-pub async fn run(args: Args) -> Result<Answer> {
-    match transfer(&args).await {
-        Ok(it) => {
-            send_new(args.ending, args.key, Action::Transfer(it), &[args.account], None).await
-        }
-        Err(error) => fail_new(&args.ending, args.key.as_ref(), error),
-    }
-}
-
-async fn transfer(
-    Args { account, transfer, reason, amount, ending, .. }: &Args,
-) -> Result<Transfer> {
-    let client = Session::open(&ending.session)?.connect_for(&[*account])?;
-    let credit =
-        client.statements(account.cooperative, ())?.credit(account.member, *transfer).await?;
-    let credit = credit
-        .with_context(|| format!("account {account} has no credit by transfer {transfer}"))?;
-    Ok(Transfer::returning(&credit, *amount, reason)?)
+pub async fn run(Args { account, transfer, reason, amount, key, ending }: Args) -> Result<Answer> {
+    find_and_send(ending, key, account, async |session, client| {
+        let entries = client.statements(account.cooperative, ())?;
+        let credit =
+            until_deadline(session, async || entries.credit(account.member, transfer).await)
+                .await?
+                .with_context(|| {
+                    format!("account {account} has no credit by transfer {transfer}")
+                })?;
+        Ok(Transfer::returning(&credit, amount, &reason)?)
+    })
+    .await
 }

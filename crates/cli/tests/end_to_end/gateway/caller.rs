@@ -121,7 +121,7 @@ pub struct Reply {
 }
 
 impl Reply {
-    fn to(curl: &mut Command) -> Option<Self> {
+    pub fn to(curl: &mut Command) -> Option<Self> {
         let output = curl.arg("--include").output().expect("curl is not installed");
         let whole = Some(output.stdout).filter(|_| output.status.success())?;
         let end = whole.windows(4).position(|bytes| bytes == b"\r\n\r\n").unwrap();

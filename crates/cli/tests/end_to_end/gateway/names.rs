@@ -53,12 +53,16 @@ fn a_credit_never_leads_to_the_payees_own_transfer_of_the_same_id() {
 
     let (consent, stranger) =
         (json!({ "cooperative": 3, "signature": "0".repeat(128) }), Caller::spending(&scratch, 3));
-    for (caller, theirs) in [(&payee, credit), (&payee, &names[0]), (&stranger, credit)] {
+    for (caller, theirs, code) in [
+        (&payee, credit, "foreign_request"),
+        (&payee, &names[0], "foreign_request"),
+        (&stranger, credit, "not_found"),
+    ] {
         for route in ["transfers", "receipts", "account-changes"] {
-            caller.get(&format!("/v1/{route}/{theirs}")).is_problem(404, "foreign_request");
+            caller.get(&format!("/v1/{route}/{theirs}")).is_problem(404, code);
         }
         let path = format!("/v1/transfers/{theirs}/signatures");
-        caller.post(&path, "", &consent).is_problem(404, "foreign_request");
+        caller.post(&path, "", &consent).is_problem(404, code);
     }
     let amount = |caller: &Caller, name: &str| {
         caller.get(&format!("/v1/transfers/{name}")).is(200)["credits"][0]["amount"].take()

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::{
     caller::{Caller, Process, alias, payment},
-    keys::new_folder,
+    keys::{new_folder, uuid},
 };
 use crate::{
     harness::{OPENING, Scratch, TWO_SHARDS, eventually, replica},
@@ -141,6 +141,31 @@ fn a_wrong_call_about_a_reservation_changes_nothing() {
     payee.get("/v1/notices?after=1&wait=60").is(200);
     payee.post(&accept, "d", &json!({})).is_problem(400, "invalid_request");
     assert_eq!(payee.get(&path(&alias(1, &id), "")).is(200)["status"], "open");
+}
+
+#[test]
+fn an_own_reservation_keeps_its_id_from_another_payer_and_a_late_answer_is_expired() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 1,2"));
+    let [own, other] = [1, 2].map(|it| Caller::spending(&scratch, it));
+    let id =
+        own.post("/v1/reservations", "r", &reservation("1:7", "1:8", 600)).is(200)["id"].take();
+    other.post("/v1/reservations", "r", &reservation("2:9", "1:5", 600)).is(200);
+    own.get("/v1/notices?after=2&wait=60").is(200);
+    assert_eq!(own.get(&path(&id, "")).is(200)["payee"], "1:8");
+    assert_eq!(
+        own.post(&path(&id, "/accept"), "a", &json!({})).is(200)["credits"][0]["account"],
+        "1:8"
+    );
+    assert_eq!(
+        scratch.json(&format!("reservation show 1 {}", id.as_str().unwrap()), 0)["paid"],
+        500
+    );
+
+    // An answer has no co-payer, so a late one lacks no signature.
+    for verb in ["/accept", "/reject"] {
+        own.post(&path(&alias(2, &id), verb), &uuid(-65), &json!({})).is_problem(402, "expired");
+    }
 }
 
 #[test]

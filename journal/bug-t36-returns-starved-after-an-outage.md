@@ -1,0 +1,13 @@
+# T36: returns starved after an outage
+
+**Found by** an independent test, by a language model.
+
+**How it showed.** After an outage of 35 s under load, hundreds of returns got 503s for up to 92 s.
+
+**Cause.** It was not traced. The code had the faults of [H35](bug-h35-a-hot-account-could-not-return.md) and [T35](bug-t35-acceptances-starved-after-a-restart.md): each search read alone, and lost its work after 8 s, so repeats could keep the queue full.
+
+**Fix.** The [one search](one-search.md).
+
+**Test.** `a_busy_accounts_credit_takes_few_entries_and_a_crowd_of_searches_shares_them`.
+
+**Cost.** [That of the search](one-search.md#what-it-costs).
