@@ -36,5 +36,14 @@ The header on disk matters only if those five fail together and the gateway rest
 
 ## Cost
 
-A gateway syncs at most once for each block of its shard, and an answer waits for one sync or two. Under four callers with batches of 200, its file changed 28, 36 and 24 times in 47, 55 and 42 blocks.
-The machine was too busy in those runs for their times to mean anything.
+A gateway syncs at most once for each block of its shard, and an answer waits for one sync or two. One caller made 100 transfers in turn, and then four sent batches of 200 for 8 s.
+Two shards and the gateway ran on four cores of a busy machine, in the tests' build. The two versions ran in turn. Writes were counted by watching `data/height` change.
+
+| | Median of a transfer, ms | Transfers a second | Writes / blocks |
+|---|---|---|---|
+| 0.2.0, never synced | 60, 74, 61 | 5,775, 4,150, 5,800 | 121/230, 95/152, 135/233 |
+| Synced | 55, 63, 60 | 5,975, 4,800, 6,800 | 173/229, 129/187, 200/270 |
+| 0.2.0, with the machine far busier | 126, 99, 323 | 1,550, 1,850, 825 | 33/66, 32/72, 13/35 |
+| Synced, likewise | 180, 158, 271 | 1,025, 1,350, 1,075 | 28/47, 36/55, 24/42 |
+
+So it is about 0.7 syncs a block. In the first pair of rows their time is below the noise. In the second, two runs of three lost about 55 ms, and nearly a third of their rate.
