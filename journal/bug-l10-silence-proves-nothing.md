@@ -1,6 +1,6 @@
 # L10 and L12: what the proof did not cover
 
-**Status.** Open where no witness is heard within 1.5 s. Both proofs hold there: [L10's](bug-l10-witnesses.md#what-no-rule-can-tell) and [L12's](bug-l12-void-after-a-resume.md#what-no-rule-can-prevent).
+**Status.** Open where no witness is heard within 1.5 s. [Not all of that](#preventable-and-not-built) is covered by the two proofs, [L10's](bug-l10-witnesses.md#what-no-rule-can-tell) and [L12's](bug-l12-void-after-a-resume.md#what-no-rule-can-prevent).
 
 **Problem.** The proof says that five replicas must go on within 10 s if nothing that they can hear tells old disks from intact ones. The product took more from that than it says.
 
@@ -18,7 +18,7 @@ With three old disks, two signers are always down. So that case always gets the 
 It would not end the bug either: a commit inside the shard, from the last 7 s, has left no trace at those witnesses. It was not built.
 
 **Failed attempt: 4 s.** That wait was built first, on the guess that 6 s were enough for the rest. The simulator then broke the 10 s within two faults: in 1 of 24 seeds with amendments, and 1 of 8 between distant sites.
-In one more, a transfer was aborted as unavailable although its shards had quorums. So the promise has no 4 s to spare, and the proof covers that wait. No value between 1.5 s and 4 s was tried.
+In one more, a transfer was aborted as unavailable although its shards had quorums. That measures this design's margin, and does not prove that 1.5 s is the most. No value between 1.5 s and 4 s was tried.
 
 **Tests.** In `witnesses::`, `five_that_start_together_give_a_gateway_the_whole_wait`, `a_store_that_answers_after_they_have_voted_proves_the_fork`, `another_shard_that_objects_after_they_have_voted_stops_them` and `and_images_from_the_moment_of_a_resume`.
 `admitted::three_old_disks_do_not_undo_a_commit` is still the case without a witness.
@@ -27,3 +27,15 @@ In one more, a transfer was aborted as unavailable although its shards had quoru
 Two tests showed on five such replicas that another shard's liar, or a failing store, costs no time. They now show it on seven, and on one, with the same limits.
 
 **What is left.** A late shard's counts name no block, so a fork that has since sent it as many batches goes unnoticed by that witness. A store that answers late may find the fork's own head written over the lost one.
+
+## Preventable, and not built
+
+An independent review of the proof, by a language model, found it sound. It shows that two promises conflict if all that five machines hold goes back, memory too. Keeping the 10 s there is a choice. By reading, the review found that it does not cover these cases:
+
+| Case | A rule that would help | Its cost |
+|---|---|---|
+| A disk is put back without a reboot | A marker that is beyond the log gives amnesia | Three such disks stop the shard |
+| The lost blocks are too young for the store | Write the tip's header there at an orderly stop, and before each answer while two peers are absent | A write to the store for each such block |
+| A kept slice makes money on a shard that can be reached | That shard bars the earlier branch before the five vote | A new format |
+| A witness returns after the logs have moved on | Compare its header with the archive | One read |
+| An image is put back, with a reboot | A counter outside the image | Hardware, or a second sync for each vote |
