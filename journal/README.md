@@ -208,6 +208,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [Nothing outlives a resume](nothing-outlives-a-resume.md) | In force |
 | [The ledger keeps a register of `TxId`s, in withdrawals](the-register-of-transactions.md) | In force |
 | [What the operator's tools cannot keep](what-the-tools-cannot-keep.md) | In force |
+| [One search, which ends as found, proved absent or unfinished](one-search.md) | In force |
 
 ### Commands and operations
 
@@ -466,6 +467,36 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W74. A lookup aborted a transfer](bug-w74-a-lookup-aborted-a-transfer.md) | Fixed |
 | [W75. A webhook that was cut off reported no lag](bug-w75-a-cut-off-webhook-had-no-lag.md) | Fixed |
 | [W76. The audit called made money balanced](bug-w76-the-audit-passed-made-money.md) | Fixed |
+| [Bugs of 0.2.0 that have had no attempt yet](open-after-0.2.0.md) | Open |
+| [H35. A hot account's credits could never be returned](bug-h35-a-hot-account-could-not-return.md) | Fixed |
+| [H46. A shard that was lost for good blocked every later rebuild](bug-h46-a-lost-shard-blocks-rebuilds.md) | Fixed |
+| [H47. A credit whose proof is too long cannot be returned](bug-h47-a-proof-too-long-to-return.md) | Open |
+| [H48. After two give-ups, the council could pass nothing](bug-h48-stuck-after-two-give-ups.md) | Fixed |
+| [H49. A link-local address in its name stopped a replica from starting](bug-h49-a-link-local-address.md) | Fixed |
+| [L10 and L12: what the proof did not cover](bug-l10-silence-proves-nothing.md) | Open |
+| [L23. After a change of seat, old disks ignored their witnesses](bug-l23-witnesses-bring-their-amendments.md) | Fixed |
+| [L24. After a rekey, old disks turned the gateway away](bug-l24-a-grant-without-its-rekey.md) | Fixed |
+| [L26. A quick restart asked no witness](bug-l26-a-quick-restart-heeds-witnesses.md) | Fixed |
+| [L35. Old disks ended format 1 too early](bug-l35-the-upgrade-asks-its-witnesses.md) | Fixed |
+| [L36. Damage to the log's last write passed for a torn write](bug-l36-a-seal-for-the-last-write.md) | Open |
+| [L39. A resume dropped history that every disk had](bug-l39-a-resume-drops-the-open-segment.md) | Fixed |
+| [L40. `rebuild` misses later blocks that running replicas know of](bug-l40-rebuild-misses-a-witness.md) | Fixed |
+| [L41. A gateway dropped its own header if its manifest lacked that term](bug-l41-a-header-of-a-later-term.md) | Fixed |
+| [L42. A halted shard that ran on was resumed with an undone credit](bug-l42-a-halted-shard-ran-on.md) | Fixed |
+| [L43. A give-up that left nobody out split the network](bug-l43-a-plain-give-up-split-the-network.md) | Fixed |
+| [N29. Proofs of double votes vanished at a restart](bug-n29-proofs-outlast-a-restart.md) | Fixed |
+| [T35. Acceptances starved after a restart](bug-t35-acceptances-starved-after-a-restart.md) | Fixed |
+| [T36. Returns starved after an outage](bug-t36-returns-starved-after-an-outage.md) | Fixed |
+| [T39. Reads of notices hung in an outage](bug-t39-reads-of-notices-hung.md) | Fixed |
+| [U10. The package lacked a dependency that S3 needs](bug-u10-no-ca-certificates.md) | Fixed |
+| [W55. A slow clock hid a reservation](bug-w55-a-slow-clock-hid-a-reservation.md) | Fixed |
+| [W61. An own reservation was called another's, or lost its id](bug-w61-an-own-reservation-was-anothers.md) | Fixed |
+| [W62. A late acceptance was `unsigned`, and a stalled shard was bad input](bug-w62-wrong-reasons.md) | Fixed |
+| [W73. A command that was killed in its search left an earlier receipt](bug-w73-a-search-left-an-earlier-receipt.md) | Fixed |
+| [W77. `archive verify` passed a spoiled copy of indexes](bug-w77-a-spoiled-copy-of-indexes.md) | Fixed |
+| [W78. A stale read at a gateway of several cooperatives](bug-w78-stale-read-at-a-gateway-of-several.md) | Fixed |
+| [W79. Own transfers were called foreign in a crowd](bug-w79-own-transfers-were-foreign-in-a-crowd.md) | Fixed |
+| [W80. `1,250.755` paid 1.00](bug-w80-a-split-amount-with-more-decimals.md) | Fixed |
 
 ### Other systems
 

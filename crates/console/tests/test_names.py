@@ -2,7 +2,8 @@
 
 import json
 
-from conftest import Network, ask, bearer, form
+import pytest
+from conftest import Network, announcement, ask, bearer, form, running
 from playwright.sync_api import Page, expect
 
 
@@ -36,3 +37,14 @@ def test_a_name_leads_to_its_own_submitters_transfer(network: Network, page: Pag
         page.get_by_role("button", name="Follow").click()
         expect(page.locator("#path")).to_contain_text(f"{theirs['id']} of cooperative 1")
         expect(page.locator("#path")).to_contain_text("7.00")
+
+
+@pytest.mark.xfail(reason="known issue U8")
+def test_a_payees_console_looks_up_its_own_credit(network: Network) -> None:
+    paid = network.run("transfer", "--dir", network.folder, "--from", "1:9=1", "--to", "2:9=1")
+    flags = ("--dir", network.folder, "--as", 2, "--listen", "127.0.0.1:0")
+    with running("console", *flags) as console:
+        url = announcement(console)["url"]
+        token = bearer((network.folder / "console/2/read.token").read_text().strip())
+        status, said = ask(url, f"/api/transfers/1/{paid['id']}", **token)
+    assert status == 200, said

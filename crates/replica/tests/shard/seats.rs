@@ -8,6 +8,7 @@ use std::{
 };
 
 use rand::{SeedableRng, rngs::StdRng};
+use tallyport_archive::{MemoryStore, Store};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     Amendment, Block, Certificate, Certified, Change, Header, Inputs, Network, SecretKey, Verified,
@@ -347,4 +348,37 @@ async fn history_of_a_term_that_a_damaged_disk_has_forgotten_is_not_taken_for_an
     it.shard.start(5);
     sleep(10 * SECOND).await;
     assert!(!it.shard.has_stopped(5) && it.shard.status(5).await.voting);
+}
+
+/// Replicas 3 and 4 miss a change of seat. Two liars and the retired key then go on with them from before it.
+#[test]
+#[tallyport_known_issue::known_issue(H42)]
+fn replicas_that_two_liars_and_a_retired_key_have_misled_catch_up() {
+    async fn play() {
+        let mut it = Changing::with_nominees(&[6]).await;
+        [3, 4].into_iter().for_each(|index| it.shard.kill(index));
+        let mut aside = [0, 1, 6]
+            .map(|at| (at, Arc::new(it.shard.disks[at].copy()), it.shard.keys[at].clone()));
+        let mut store: Arc<dyn Store> = Arc::new(MemoryStore::default());
+        it.seat(6).await;
+        it.start_nominee(6).await;
+        it.shard.must_pay(10 * SECOND).await;
+        for (running, cut_off) in [(vec![0, 1, 6], vec![2, 5]), (vec![0, 1, 3, 4, 6], vec![])] {
+            let shard = &mut it.shard;
+            running.into_iter().for_each(|index| shard.kill(index));
+            for (at, disk, key) in &mut aside {
+                std::mem::swap(disk, &mut shard.disks[*at]);
+                std::mem::swap(key, &mut shard.keys[*at]);
+            }
+            std::mem::swap(&mut store, &mut shard.store);
+            shard.wires.state().cut_off = cut_off;
+            [0, 1, 3, 4, 6].into_iter().for_each(|index| shard.start(index));
+            sleep(20 * SECOND).await;
+        }
+        it.shard.must_pay(10 * SECOND).await;
+        [0, 1].into_iter().for_each(|index| it.shard.kill(index));
+        assert!(it.shard.pay().await.is_some(), "five correct replicas decide nothing");
+    }
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().start_paused(true).build().unwrap().block_on(play());
 }

@@ -44,6 +44,21 @@ fn a_request_that_lapses_after_its_202_is_withdrawn_in_time() {
     assert_eq!(scratch.balance("1:1").0, before + 10);
 }
 
+/// The payee's shard is silent only to make home lack room, as overload does.
+#[test]
+#[tallyport_known_issue::known_issue(T42)]
+fn a_transfer_that_cannot_start_ends_in_a_certified_abort() {
+    let scratch = patient_network();
+    let _dev = scratch.dev("");
+    let (caller, replicas) = (Caller::spending(&scratch, 2), scratch.replicas());
+    ShardId(1).replicas().for_each(|id| replicas.pause(id).unwrap());
+    scratch.json("transfer --from 2:1=0.01 --to 1:2=0.01 --timeout 3", 3);
+
+    let answer = caller.pay(&uuid(0), "2:1", "1:1", 1);
+    ShardId(1).replicas().for_each(|id| replicas.resume(id).unwrap());
+    proved(&scratch, &caller, &answer.is(402)["request"], 1);
+}
+
 #[test]
 fn a_lookup_does_not_turn_a_lapse_into_an_abort() {
     let scratch = patient_network();
