@@ -19,8 +19,7 @@ const SLOW_SHARD: ShardId = ShardId(0);
 /// Something that cooperative 2 asks about what exists.
 enum Question {
     Get(String),
-    /// With its key, so that each repeat is the same request.
-    Post(String, String, Value),
+    Post(String, Value),
     Iso20022(String),
     /// With some words of its true answer, and that answer's exit code.
     Command(String, &'static str, i32),
@@ -51,7 +50,7 @@ fn committed(at: &Caller, submitter: u32, path: &str, body: &Value) -> [String; 
 
 fn questions(scratch: &Scratch, other: &Caller, own: &Caller) -> Vec<Question> {
     use Question::{Command, Get, Iso20022, Post};
-    let (key, mut all) = (|| uuid(-25), Vec::new());
+    let mut all = Vec::new();
     let credit = || committed(other, 1, "/v1/transfers", &payment("1:7", "2:9", 700));
     let reserved = || committed(other, 1, "/v1/reservations", &reservation("1:7", "2:9"));
 
@@ -60,16 +59,16 @@ fn questions(scratch: &Scratch, other: &Caller, own: &Caller) -> Vec<Question> {
         all.push(Command(format!("reservation show 2 {name}"), "Open", 0));
     }
     for (verb, form) in [("accept", 0), ("accept", 1), ("reject", 2)] {
-        all.push(Post(format!("/v1/reservations/{}/{verb}", reserved()[form]), key(), json!({})));
+        all.push(Post(format!("/v1/reservations/{}/{verb}", reserved()[form]), json!({})));
         let name = &reserved()[form];
-        all.push(Command(format!("reservation {verb} 2 {name} --key {}", key()), "", 0));
+        all.push(Command(format!("reservation {verb} 2 {name} --key KEY"), "", 0));
     }
     let [_, name, theirs] = credit();
     all.push(Command(format!("lookup {theirs} --as 2"), "It has committed", 3));
     for name in [&name, &theirs] {
         let body = json!({ "transfer": name, "account": "2:9", "amount": 1, "reason": "AC04" });
-        all.push(Post("/v1/returns".into(), key(), body));
-        let flags = format!("--amount 0.01 --reason AC04 --key {}", key());
+        all.push(Post("/v1/returns".into(), body));
+        let flags = "--amount 0.01 --reason AC04 --key KEY";
         all.push(Command(format!("return 2:9 {name} {flags}"), "Committed", 0));
     }
     all.push(Iso20022(pacs_004(&theirs, scratch.run("iso20022 iban 2:9").stdout.trim())));
@@ -106,16 +105,16 @@ fn pacs_004(transfer: &str, iban: &str) -> String {
 
 impl Question {
     /// Whether it got its answer. Anything else but "unknown" is a denial.
-    fn is_answered(&self, scratch: &Scratch, own: &Caller) -> Result<bool, String> {
+    fn is_answered(&self, scratch: &Scratch, own: &Caller, key: &str) -> Result<bool, String> {
         let (asked, reply) = match self {
             Self::Get(path) => (path, own.get(path)),
-            Self::Post(path, key, body) => (path, own.post(path, key, body)),
+            Self::Post(path, body) => (path, own.post(path, key, body)),
             Self::Iso20022(xml) => {
                 let flags = ["--header", "Content-Type: application/xml", "--data", xml];
                 (xml, Reply::to(own.curl("/v1/iso20022").args(flags)).unwrap())
             }
             Self::Command(arguments, words, code) => {
-                let ran = Ran::of(scratch.command_with_clock(arguments, SLOW));
+                let ran = Ran::of(scratch.command_with_clock(&arguments.replace("KEY", key), SLOW));
                 let is_answered = ran.code == Some(*code) && ran.stdout.contains(words);
                 let said = format!("{}{}", ran.stdout, ran.stderr);
                 let is_unknown = ran.code == Some(3) && !said.contains("cooperative's transfer");
@@ -144,12 +143,14 @@ fn nothing_is_denied_with_clocks_25_s_apart_after_a_restart_or_while_the_shard_i
     let mut gateway = Process::start_with_clock(&scratch, "--as 2", SLOW);
     let own = Caller::spending(&scratch, 2);
     let questions = questions(&scratch, &Caller::spending(&scratch, 1), &own);
+    // Each keeps one key, so that its repeats are the same request.
+    let questions = Vec::from_iter(questions.into_iter().map(|it| (it, uuid(-25))));
 
     let ask_all = |when: &str, must_answer: bool| {
-        let ask = |question: &Question| {
+        let ask = |(question, key): &(Question, String)| {
             let mut last = Ok(false);
             eventually("it is answered", || {
-                last = question.is_answered(&scratch, &own);
+                last = question.is_answered(&scratch, &own, key);
                 last != Ok(false) || !must_answer
             });
             last.err()
