@@ -8,6 +8,7 @@
 
 **Fix.** The [one search](one-search.md).
 
-**Test.** `a_busy_accounts_credit_takes_few_entries_and_a_crowd_of_searches_shares_them`.
+**Test.** `a_busy_accounts_credit_takes_few_entries_and_a_crowd_of_searches_shares_them`, in which the old search was served 19,216 entries for one credit, and the new one is served under 600.
+The load that showed the bug passes with the fix. But it was rerun on three cores, where the old code passes too, so that proves nothing.
 
 **Cost.** [That of the search](one-search.md#what-it-costs).

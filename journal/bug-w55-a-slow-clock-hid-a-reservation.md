@@ -8,6 +8,6 @@
 
 **Fix.** In the [one search](one-search.md), a date decides only what is read first.
 
-**Test.** `nothing_is_denied_with_clocks_25_s_apart_after_a_restart_or_while_the_shard_is_paused`, and `a_credit_is_found_by_name_and_by_alias_whatever_the_clocks_have_done`.
+**Test.** `nothing_is_denied_with_clocks_25_s_apart_after_a_restart_or_while_the_shard_is_paused`.
 
 **Cost.** [That of the search](one-search.md#what-it-costs).
