@@ -60,3 +60,9 @@ One run each, on two shards and four busy cores. The new command was a test buil
 | 5,000 | 1.2 s | 8.4 s | 6.6 s | 31.9 s |
 
 A correction at first looked for declines at every one of those cooperatives too. That took 6.8 s with 400 keys, and timed out with 5,000. It now looks only at its payers', since no other decline could stand against it.
+
+## The independent test
+
+An independent test, by a language model, ran weekly and monthly payrolls on two machines, with short funds, corrections, a Ctrl-C, a kill and payers of two cooperatives, and kept its own books.
+They were right wherever one employer had the name and every machine had every key. It then read the code, and broke the two rules that say what a run need not see:
+[W81 and W82](bug-w81-not-anothers.md) and [W83](bug-w83-one-key-of-two.md). So "this cannot pay twice", above, was a wrong guess: a person can change accounts.

@@ -14,3 +14,5 @@ Home takes none for a key whose time it has already forgotten. Then only the mac
 **The test.** `gateway::credits::no_lookup_of_a_paid_payrolls_id_or_key…`. It does not cover the console, or a forgotten key.
 
 **The cost.** One more withdrawal for each paying cooperative of a payroll with a key.
+
+An independent test, by a language model, looked a payroll's key up at both payers and at a third cooperative, and got exit 3 each time. The `lookup` of 0.2.0 takes the placeholder for the key's own abort, and exits 1.

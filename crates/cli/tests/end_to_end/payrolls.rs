@@ -545,6 +545,7 @@ fn one_bad_line_refuses_the_whole_file() {
         ("0:1,1:1,18446744073709551615\n0:1,1:1,1\n", AS_ONE, "add up to more"),
         (&crowd, AS_ONE, "at most 1000 legs"),
         ("0:1,1:1,5\n", &under(AS_ONE, "--name ../up"), "name"),
+        ("0:1,1:1,5\n", &under(AS_ONE, &format!("--name {}", "n".repeat(256))), "255 bytes"),
         ("0:1,1:1,5\n", &format!("{AS_ONE} --to 1:1=5"), "cannot be used with"),
         ("0:1,1:1,5\n", "transfer --from 0:1=5 --to 1:1=5 --line-by-line", "cannot be used with"),
     ] {

@@ -46,7 +46,7 @@ impl Name {
         Self(u64::from_be_bytes(*hash.0.first_chunk().expect("a hash is longer")) & NAME_MASK)
     }
 
-    /// The id of one of its [notes](super::declines). It is a UUIDv7, and so of no era.
+    /// The id of one of its [notes](super::notes). It is a UUIDv7, and so of no era.
     pub fn note(self, time_ms: u64, number: u16) -> RequestId {
         let [time_ms, name, number] = [time_ms, self.0, number.into()].map(u128::from);
         RequestId(((time_ms << 80) | (7 << 76) | VARIANT | (name << 16) | number).to_be_bytes())

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::{
-    attempts::Attempt,
+    attempts::{Attempt, Place},
     claims, declines,
     shards::Shards,
     stop::{Refusal, Stop},
@@ -35,6 +35,10 @@ pub async fn admit<S: Shards>(trail: &Trail<'_, S>) -> Result<bool, Stop> {
     }
 
     let declines = declines::read(trail).await?;
+    let declined = declines.iter().map(|it| &it.request);
+    trail
+        .paid
+        .check_strangers(declined.filter_map(|it| Place::of(it.key.id).zip(it.transfer())))?;
     // All plans of one transfer have the same claim.
     let kept = declines.iter().map(|it| &it.request).filter(|it| match &plan.transfers[..] {
         [only] => plan.is_correction || it.transfer() == Some(only),

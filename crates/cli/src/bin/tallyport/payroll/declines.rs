@@ -1,38 +1,28 @@
 //! Notes of declines, by which a decline stands on every machine.
 //!
 //! A decline makes no entry, and its id has a minute that no other machine knows. So before a run
-//! reports one, it has the ledger keep that id in a **note**. A note is a withdrawal, as a claim is, and
-//! its legs are the ids. Its own id has only the name, the end of the present [period](PERIOD_MS), and a
-//! count from 0. Home takes a withdrawal ahead of its date, and would not take one whose date is long past.
-//!
-//! So a few lookups find all the notes of a name, and those lead to the declines' receipts.
+//! reports one, it has the ledger keep that id in a [note](super::notes), which leads to the receipt.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    time::Duration,
+};
 
-use anyhow::Context;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tallyport_protocol::{
-    AccountId, Action, Amount, CooperativeId, Leg, Outcome, Reason, Receipt, Request, RequestId,
-    RequestKey, Transfer,
+    AccountId, Amount, CooperativeId, Leg, Outcome, Reason, Receipt, RequestId, RequestKey,
+    Transfer,
 };
 
 use super::{
     attempts::{Name, Place},
+    notes::Notes,
     plan::{Due, submitter},
     record::WAVE,
     shards::{LOOKUPS, Shards},
     stop::Stop,
     trail::Trail,
 };
-
-/// A longer period has home remember each note for longer. A shorter one takes more lookups.
-const PERIOD_MS: u64 = 30 * 86_400_000;
-
-/// The period in which 2026 began. No program made a note before.
-const FIRST_PERIOD: u64 = 681;
-
-/// The most ids in a note.
-const MAX_IDS: usize = 256;
 
 /// Whether a receipt is of an abort that says something against the payment itself.
 pub fn is_decline(receipt: &Receipt) -> bool {
@@ -75,11 +65,15 @@ fn beside_payments<S: Shards>(trail: &Trail<S>) -> Vec<RequestKey> {
     keys
 }
 
-/// The notes that the ledger needs, so that it has each of these declines or one of the same transfer.
-pub async fn missing<S: Shards>(
+/// Sees to it that the ledger has a note of each of these declines, or of one of the same transfer.
+pub async fn note<S: Shards>(
     trail: &Trail<'_, S>,
     declines: &[&Receipt],
-) -> Result<Vec<Transfer>, Stop> {
+    patience: Duration,
+) -> Result<(), Stop> {
+    if declines.is_empty() {
+        return Ok(());
+    }
     let keys = noted(trail).await?;
     let own = BTreeSet::from_iter(declines.iter().map(|it| it.request.key));
     let others = fetch(trail.shards, keys.difference(&own)).await?;
@@ -91,35 +85,16 @@ pub async fn missing<S: Shards>(
     for request in unnoted.into_iter().filter(|it| covered.insert(&it.action)) {
         ids.entry(request.key.submitter).or_default().push(request.key.id);
     }
-    let notes = ids.iter().flat_map(|(&by, ids)| ids.chunks(MAX_IDS).map(move |ids| body(by, ids)));
-    Ok(notes.collect())
-}
-
-/// The request that would make a body the note with this count.
-pub fn note<S: Shards>(trail: &Trail<S>, count: u16, body: &Transfer) -> Request {
-    let id = trail.name.note((trail.shards.now_ms() / PERIOD_MS + 1) * PERIOD_MS, count);
-    Request::new(submitter(body), id, 0, Action::Transfer(body.clone())).withdrawal()
+    for (at, ids) in ids {
+        Notes::Declines.keep(trail, at, &ids, leg, patience).await?;
+    }
+    Ok(())
 }
 
 async fn noted<S: Shards>(trail: &Trail<'_, S>) -> Result<BTreeSet<RequestKey>, Stop> {
-    let present = trail.shards.now_ms() / PERIOD_MS;
-    let first = FIRST_PERIOD.min(present).max(trail.since_ms.unwrap_or(0) / PERIOD_MS);
-    let submitters = BTreeSet::from_iter(trail.plan.transfers.iter().map(submitter));
-    // Another machine's clock may be in the next period.
-    let series = (first..=present + 1).flat_map(|it| submitters.iter().map(move |&by| (it, by)));
-    let lists = try_join_all(series.map(async |(period, submitter)| {
-        let mut keys = Vec::new();
-        for count in 0..=u16::MAX {
-            let id = trail.name.note((period + 1) * PERIOD_MS, count);
-            let Some(note) = trail.shards.find(RequestKey { submitter, id }).await? else { break };
-            let legs = &note.request.transfer().context("a note is no transfer")?.credits;
-            keys.extend(
-                legs.iter().map(|leg| RequestKey { submitter, id: id_in(trail.name, leg) }),
-            );
-        }
-        Ok::<_, Stop>(keys)
-    }));
-    Ok(lists.await?.into_iter().flatten().collect())
+    let submitters = trail.plan.transfers.iter().map(submitter).collect();
+    let legs = Notes::Declines.read(trail, &submitters).await?.into_iter();
+    Ok(legs.map(|(submitter, leg)| RequestKey { submitter, id: id_in(trail.name, &leg) }).collect())
 }
 
 async fn fetch(
@@ -131,24 +106,11 @@ async fn fetch(
     Ok(receipts.into_iter().flatten().filter(is_decline).collect())
 }
 
-/// Each credit's amount is an id's time. Its account has a number of its own, and the id's version,
-/// era and transfer.
-fn body(submitter: CooperativeId, ids: &[RequestId]) -> Transfer {
-    let leg = |(number, id): (u32, &RequestId)| {
-        let member = u32::from_be_bytes([id.0[6], id.0[7], id.0[14], id.0[15]]).into();
-        let account = AccountId { cooperative: CooperativeId(number), member };
-        Leg { account, amount: Amount(id.time_ms()) }
-    };
-    let credits = Vec::from_iter((0..).zip(ids).map(leg));
-    let amount = Amount(credits.iter().map(|leg| leg.amount.0).sum());
-    let debit = Leg { account: AccountId { cooperative: submitter, member: 0 }, amount };
-    let reference = "payroll declines".to_owned();
-    Transfer {
-        debits: vec![debit].into(),
-        credits: credits.into(),
-        reference,
-        ..Default::default()
-    }
+/// Its amount is the id's time. Its account has a number of its own, and the id's version, era and transfer.
+fn leg((number, id): (u32, &RequestId)) -> Leg {
+    let member = u32::from_be_bytes([id.0[6], id.0[7], id.0[14], id.0[15]]).into();
+    let account = AccountId { cooperative: CooperativeId(number), member };
+    Leg { account, amount: Amount(id.time_ms()) }
 }
 
 fn id_in(name: Name, leg: &Leg) -> RequestId {

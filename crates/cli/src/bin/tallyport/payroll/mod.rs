@@ -13,12 +13,14 @@ mod claims;
 mod dating;
 mod declines;
 mod dry_run;
+mod notes;
 mod paid;
 mod paying;
 mod plan;
 mod receipts;
 mod record;
 mod report;
+mod roll;
 mod shards;
 mod sheet;
 mod stop;
@@ -108,7 +110,10 @@ pub async fn run(
          If it has ever been run without either, its name is that file's, as in --name july.csv. Any \
          other would pay it again",
     )?;
-    ensure!(PathBuf::from(&name).file_name() == Some(&name), "a payroll's name is like a file's");
+    ensure!(
+        PathBuf::from(&name).file_name() == Some(&name) && name.len() <= 255,
+        "a payroll's name is like a file's, with no / and at most 255 bytes"
+    );
     ensure!(
         reading.flags.expect_total.is_some()
             || reading.flags.expect_count.is_some()
@@ -179,8 +184,9 @@ async fn pay(
     }
     let Some(begun) = begun else {
         let late = anyhow!(
-            "the ledger did not show within {:?} what is paid. That takes the shard of every \
-             cooperative whose key is here, unless --as names the only one that has paid for it",
+            "the ledger did not show within {:?} what is paid. That takes the shard and the present \
+             key of every cooperative that has a key here, unless --as names the only one that has \
+             paid for it",
             session.timeout
         );
         return Err(Stop::Failure(late));

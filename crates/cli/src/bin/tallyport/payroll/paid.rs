@@ -14,7 +14,7 @@ use tallyport_protocol::{Entry, Request, RequestKey, Transfer};
 
 use super::{
     attempts::Place,
-    plan::{Due, Plan},
+    plan::{Due, Plan, submitter},
     shards::{LOOKUPS, Shards},
     stop::{Refusal, Stop},
 };
@@ -43,12 +43,14 @@ pub struct Paid<'a> {
     others: Vec<Made>,
     /// By number in the plan, which of the `others` has paid a transfer.
     moved: BTreeMap<usize, usize>,
+    /// The payments that have none of the plan's payers or payees.
+    strangers: Vec<Made>,
 }
 
 impl<'a> Paid<'a> {
     pub fn new(plan: &'a Plan) -> Self {
-        let (seen, unread, in_place, others, moved) = Default::default();
-        Self { plan, seen, unread, in_place, others, moved }
+        let (seen, unread, in_place, others, moved, strangers) = Default::default();
+        Self { plan, seen, unread, in_place, others, moved, strangers }
     }
 
     /// What has paid the plan's transfer with this number.
@@ -70,9 +72,11 @@ impl<'a> Paid<'a> {
             let batch = self.unread[rest..].iter();
             let found = try_join_all(batch.map(|(at, it)| self.find(shards, *at, it))).await?;
             self.unread.truncate(rest);
-            for made in found.into_iter().filter(|it| !self.plan.is_anothers(&it.transfer)) {
+            for made in found {
                 let number = usize::from(made.place.transfer);
-                if self.plan.transfers.get(number) == Some(&made.transfer)
+                if self.plan.is_anothers(&made.transfer) {
+                    self.strangers.push(made);
+                } else if self.plan.transfers.get(number) == Some(&made.transfer)
                     && !self.in_place.contains_key(&number)
                 {
                     self.in_place.insert(number, made);
@@ -85,7 +89,30 @@ impl<'a> Paid<'a> {
         if self.moved.len() < self.others.len() {
             self.moved = self.match_others().map_err(Stop::Refusal)?;
         }
-        Ok(())
+        let own = self.in_place.values().chain(&self.others);
+        self.check_strangers(own.map(|it| (it.place, &it.transfer)))
+    }
+
+    /// Refuses if a stranger is of the same payroll as one of these attempts, and so no other employer's.
+    /// It is if they have a payer in common, or were two lines under one claim.
+    pub fn check_strangers<'b>(
+        &self,
+        own: impl Iterator<Item = (Place, &'b Transfer)>,
+    ) -> Result<(), Stop> {
+        if self.strangers.is_empty() {
+            return Ok(());
+        }
+        let claim = |at: Place, transfer: &Transfer| (submitter(transfer), at.attempt.minute);
+        let (mut payers, mut lines) = (BTreeSet::new(), BTreeMap::new());
+        for (place, transfer) in own {
+            payers.extend(transfer.debits.iter().map(|leg| leg.account));
+            lines.insert(claim(place, transfer), place.transfer);
+        }
+        let kin = self.strangers.iter().find(|Made { place, transfer }| {
+            transfer.debits.iter().any(|leg| payers.contains(&leg.account))
+                || lines.get(&claim(*place, transfer)).is_some_and(|&it| it != place.transfer)
+        });
+        kin.map_or(Ok(()), |it| Err(Stop::Refusal(Refusal::lacks(self.plan, it.request()))))
     }
 
     /// Gives each the first free line that is just like it. Only then do the rest get the first that is the same payment.
@@ -106,7 +133,7 @@ impl<'a> Paid<'a> {
             let made @ Made { transfer, .. } = &self.others[other];
             let same = lines.entry(Due::of(transfer)).or_insert(plan.numbers_of(transfer).iter());
             let free = same.find(|it| !self.in_place.contains_key(it) && !moved.contains_key(*it));
-            moved.insert(*free.ok_or_else(|| Refusal::Lacks(made.request().key))?, other);
+            moved.insert(*free.ok_or_else(|| Refusal::lacks(plan, made.request()))?, other);
         }
         if changed.is_empty() || plan.is_correction { Ok(moved) } else { Err(Refusal::OtherFile) }
     }

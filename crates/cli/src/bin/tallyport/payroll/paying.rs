@@ -9,27 +9,26 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use indicatif::ProgressBar;
 use tallyport_client::Error;
 use tallyport_protocol::{
     Outcome, Reason, Receipt, Request, RequestKey, ShardProof, SignedRequest, Transfer,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::{
     attempts::{Attempt, MINUTE_MS, Place},
     changes,
     claims::{self, Claims, Step},
     declines::{self, is_passing},
-    plan::{Plan, submitter},
+    plan::Plan,
     record::{Payment, Progress, Record},
-    shards::Shards,
+    roll::Roll,
+    shards::{Shards, settle},
     stop::{Obstacle, Refusal, Stop},
     trail::Trail,
 };
-use crate::ending::Doubt;
 
 /// How often one call sends a transfer whose aborts are nobody's fault.
 const TRIES: usize = 3;
@@ -51,6 +50,7 @@ pub struct Payer<'a, S> {
     awaits_notes: bool,
     /// Whether the ledger has shown for good that the plan [may go on](changes) under its name.
     is_admitted: bool,
+    roll: Roll,
     /// The attempts that it has sent without knowing them to have paid.
     sent: BTreeSet<RequestKey>,
     pub record: Record,
@@ -83,8 +83,8 @@ impl<'a, S: Shards> Payer<'a, S> {
         if !is_new && !record.payments.iter().all(Payment::is_paid) {
             trail.catch_up().await?;
         }
-        let (claims, sent) = Default::default();
-        Ok(Self { shards, patience, trail, claims, awaits_notes: false, is_admitted, sent, record })
+        let (claims, awaits_notes, roll, sent) = Default::default();
+        Ok(Self { shards, patience, trail, claims, awaits_notes, is_admitted, roll, sent, record })
     }
 
     /// For each transfer, whether it is known to be paid, and not by this run.
@@ -147,30 +147,13 @@ impl<'a, S: Shards> Payer<'a, S> {
                 self.send_wave(&wave, bar).await?;
             }
         }
-        self.note_declines().await
-    }
-
-    /// Sees to it that every other machine will find the declines that this run reports.
-    async fn note_declines(&self) -> Result<(), Stop> {
-        let own =
-            Vec::from_iter(self.record.payments.iter().filter_map(|it| it.progress.decline()));
-        if own.is_empty() {
-            return Ok(());
+        let payments = &self.record.payments;
+        // No fence holds against a cooperative that this run cannot read.
+        if payments.iter().any(Payment::is_aborted) {
+            self.roll.call(&self.trail, self.patience).await?;
         }
-        // Each cooperative's notes are counted without gaps.
-        let mut counts = BTreeMap::new();
-        for body in declines::missing(&self.trail, &own).await? {
-            for count in counts.entry(submitter(&body)).or_insert(0..=u16::MAX) {
-                let note = self.shards.sign(declines::note(&self.trail, count, &body))?;
-                let first = settle(self.shards, &note, self.patience).await?;
-                if first.context("the ledger takes no note of its declines")?.request
-                    == note.request
-                {
-                    break;
-                }
-            }
-        }
-        Ok(())
+        let own = Vec::from_iter(payments.iter().filter_map(|it| it.progress.decline()));
+        declines::note(&self.trail, &own, self.patience).await
     }
 
     /// Another run may have tried again what this one saw aborted, and a liar may be keeping that back.
@@ -240,6 +223,9 @@ impl<'a, S: Shards> Payer<'a, S> {
                     Err(stop) => step = Err(stop),
                 }
             }
+            if matches!(step, Ok(Step::Send)) && is_paying {
+                step = self.roll.call(&self.trail, self.patience).await.and(step);
+            }
             match &step {
                 Ok(Step::Send) => {
                     let unpaid = wave.clone().filter(|&it| self.trail.paid(it).is_none());
@@ -298,6 +284,7 @@ impl<'a, S: Shards> Payer<'a, S> {
     /// Has claims decided, unless the era of the wave's attempts ends first.
     async fn claim(&mut self, wave: &Range<usize>, claims: &[Request]) -> Result<(), Stop> {
         self.record.save(wave)?;
+        self.roll.is_current = false;
         let (shards, patience) = (self.shards, self.patience);
         let deciding = try_join_all(
             claims
@@ -378,20 +365,6 @@ fn attempts_in_doubt(payments: &[Payment]) -> Vec<(Attempt, Transfer)> {
     payments.iter().filter_map(in_doubt).map(|(attempt, it)| (attempt, it.clone())).collect()
 }
 
-/// The receipt of a request's id, or `None` if it was never decided and never will be.
-async fn settle(
-    shards: &impl Shards,
-    signed: &SignedRequest,
-    patience: Duration,
-) -> Result<Option<Receipt>, Stop> {
-    match timeout(patience, shards.settle(signed)).await {
-        Ok(Ok(receipt)) => Ok(Some(receipt)),
-        Ok(Err(Error::NeverDecided(_))) => Ok(None),
-        Ok(Err(error)) => Err(Stop::Doubt(Doubt::of(error)?)),
-        Err(_) => Err(Stop::Doubt(Doubt::Timeout)),
-    }
-}
-
 /// Resolves once the era of one of these attempts has ended. If the date stepped back, home will not
 /// answer such an attempt until its date comes again, so it must be replaced.
 async fn await_new_era<S: Shards>(trail: &mut Trail<'_, S>, attempts: &[(Attempt, Transfer)]) {
@@ -445,7 +418,7 @@ fn progress_of(
         _ if receipt.request.transfer().is_some_and(|it| !plan.numbers_of(it).is_empty()) => {
             Ok(Progress::Unsent(link))
         }
-        _ => Err(Stop::Refusal(Refusal::Lacks(sent.request.key))),
+        _ => Err(Stop::Refusal(Refusal::lacks(plan, receipt.request))),
     }
 }
 

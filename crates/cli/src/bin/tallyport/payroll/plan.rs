@@ -59,7 +59,7 @@ impl Plan {
         self.numbers.get(&Due::of(transfer)).map_or(&[], Vec::as_slice)
     }
 
-    /// Whether a transfer of its name is another employer's: it has none of the plan's payers or payees.
+    /// Whether a transfer of its name may be another employer's: it has none of the plan's payers or payees.
     pub fn is_anothers(&self, Transfer { debits, credits, .. }: &Transfer) -> bool {
         !debits.iter().any(|leg| self.payers.contains(&leg.account))
             && !credits.iter().any(|leg| self.payees.contains(&leg.account))

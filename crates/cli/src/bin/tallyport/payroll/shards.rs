@@ -6,9 +6,10 @@ use tallyport_client::{Client, Error, Page, Selection, Statement, health::survey
 use tallyport_protocol::{
     Action, CooperativeId, Network, Receipt, Request, RequestKey, ShardId, SignedRequest, Transfer,
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use crate::deadline::Deadline;
+use super::stop::Stop;
+use crate::{deadline::Deadline, ending::Doubt};
 
 const PAGE_ENTRIES: usize = 16_384;
 
@@ -71,6 +72,20 @@ pub trait Shards {
 
     /// Sends a request, and returns the receipt of its id. That is another body's, if one was first.
     async fn settle(&self, signed: &SignedRequest) -> Result<Receipt, Error>;
+}
+
+/// The receipt of a request's id, or `None` if it was never decided and never will be.
+pub async fn settle(
+    shards: &impl Shards,
+    signed: &SignedRequest,
+    patience: Duration,
+) -> Result<Option<Receipt>, Stop> {
+    match timeout(patience, shards.settle(signed)).await {
+        Ok(Ok(receipt)) => Ok(Some(receipt)),
+        Ok(Err(Error::NeverDecided(_))) => Ok(None),
+        Ok(Err(error)) => Err(Stop::Doubt(Doubt::of(error)?)),
+        Err(_) => Err(Stop::Doubt(Doubt::Timeout)),
+    }
 }
 
 /// The real shards. A run on a stalled one would wait in vain several times over, so it has a deadline

@@ -2,13 +2,17 @@
 
 use std::fmt;
 
-use tallyport_protocol::{CooperativeId, RequestKey};
+use tallyport_protocol::{CooperativeId, Request};
 
+use super::plan::Plan;
 use crate::{ending::Doubt, layout::date};
 
 /// The only advice that names a way to pay again.
 pub const DUE_AGAIN: &str = "A new --name pays every line, those that were paid before too. It is \
     only for another occasion, such as next week or month, or for another employer.";
+
+const SHARED_NAME: &str = "If that was another employer's payroll of the same name, take out every \
+    line that your statement shows paid, and give the rest a name of its own.\n";
 
 pub enum Stop {
     Refusal(Refusal),
@@ -27,12 +31,12 @@ impl<E: Into<anyhow::Error>> From<E> for Stop {
 /// Why the same command can never go on.
 pub enum Refusal {
     /// The payroll's name has made a payment that its plan lacks, by this request.
-    Lacks(RequestKey),
+    Lacks { request: Box<Request>, may_be_anothers: bool },
     /// The name was used with another file, and nobody has said that this one corrects it.
     OtherFile,
     /// It is said to be a correction, and the name has neither paid nor been declined.
     NothingToCorrect,
-    /// The name has paid through this cooperative, for which the run has no key.
+    /// The name may have paid through this cooperative, for which the run has no key.
     Unreadable(CooperativeId),
     /// Another file is in doubt on this machine, or this one does not suit the network. The text says which.
     Other(String),
@@ -49,18 +53,37 @@ pub enum Obstacle {
     OldBlock(CooperativeId),
 }
 
+impl Refusal {
+    pub fn lacks(plan: &Plan, request: Request) -> Self {
+        let mut debits = request.transfer().into_iter().flat_map(|it| &it.debits);
+        let may_be_anothers = !debits.any(|leg| plan.payers.contains(&leg.account));
+        Self::Lacks { request: request.into(), may_be_anothers }
+    }
+}
+
 impl fmt::Display for Refusal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Lacks(key) => write!(
-                f,
-                "the file was edited, or the flags changed, since this payroll paid request {} \
-                 around {}, and it no longer has that payment.\nTo correct the payroll, keep the \
-                 first flags and every line that was paid, change only the others, and add \
-                 --correction. Then only what is unpaid is paid.\n{DUE_AGAIN}",
-                key.name(),
-                date(key.id.time_ms()),
-            ),
+            Self::Lacks { request, may_be_anothers } => {
+                let (key, legs) = (request.key, request.transfer());
+                let what = match legs.map(|it| (&it.debits[..], &it.credits[..])) {
+                    Some(([from], [to])) => {
+                        format!(" of {} from {} to {}", to.amount, from.account, to.account)
+                    }
+                    Some(([from, ..], _)) => format!(" from {}", from.account),
+                    _ => String::new(),
+                };
+                write!(
+                    f,
+                    "the file was edited, or the flags changed, since this payroll paid request {} \
+                     around {}, and it no longer has that payment{what}.\nTo correct the payroll, \
+                     keep the first flags and every line that was paid, change only the others, and \
+                     add --correction. Then only what is unpaid is paid.\n{}{DUE_AGAIN}",
+                    key.name(),
+                    date(key.id.time_ms()),
+                    if *may_be_anothers { SHARED_NAME } else { "" },
+                )
+            }
             Self::OtherFile => write!(
                 f,
                 "this name has been used, and the ledger does not show that it was with this very \
@@ -74,8 +97,9 @@ impl fmt::Display for Refusal {
             ),
             Self::Unreadable(payer) => write!(
                 f,
-                "this name has paid through cooperative {payer}, and without its key this run cannot \
-                 tell what.\nRun it in a folder that has that key too, and without --as.\n{DUE_AGAIN}"
+                "this name has paid through cooperative {payer}, or was about to, and without its key \
+                 this run cannot tell what.\nRun it in a folder that has that key too, and without \
+                 --as.\n{SHARED_NAME}{DUE_AGAIN}"
             ),
             Self::Other(text) => f.write_str(text),
         }

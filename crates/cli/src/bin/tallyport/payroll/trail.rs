@@ -35,7 +35,7 @@ pub struct Trail<'a, S> {
     cursors: BTreeMap<CooperativeId, u64>,
     /// What is open at each, as of a block that its cursor has reached.
     pub open: BTreeMap<CooperativeId, Open>,
-    paid: Paid<'a>,
+    pub paid: Paid<'a>,
     /// The shards that are known to have been read as of a block from after this run began.
     present: BTreeSet<ShardId>,
     /// The height of each shard when this run first read it.

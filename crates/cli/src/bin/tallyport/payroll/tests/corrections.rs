@@ -1,6 +1,6 @@
 //! A corrected file pays only what is unpaid, and next month's pays everyone.
 
-use tallyport_protocol::{Amount, Era};
+use tallyport_protocol::{AccountChange, Amount, Era};
 
 use super::{Office, Payment, correction, plan, world::World};
 use crate::payroll::attempts::{Attempt, MINUTE_MS, Name, Place};
@@ -53,6 +53,60 @@ async fn another_file_under_a_used_name_pays_only_as_a_correction() {
         world.during(story).await;
         assert_eq!([same, late].map(|it| world.credits(it.1).len()), [1, 1]);
     }
+}
+
+fn line(from: &str, to: &str) -> Payment {
+    (from.parse().unwrap(), to.parse().unwrap(), Amount(10))
+}
+
+/// What ties the changed line to the payroll is a paid line's payer, a declined one's, or a claim.
+#[tokio::test(start_paused = true)]
+async fn a_paid_line_is_not_paid_again_with_another_payer_and_payee() {
+    let (paid, changed) = (line("0:1", "2:1"), line("0:2", "2:3"));
+    for (other, kept) in [("0:1", "2:2"), ("0:1", "2:99"), ("0:2", "2:2")] {
+        let world = World::calm();
+        let office = Office::new(&world);
+        let story = async {
+            office.run(&plan("may", &[paid, line(other, kept)], true), 0).await;
+            office.run(&correction(&plan("may", &[changed, line("0:2", kept)], true)), 1).await
+        };
+        assert!(!world.during(story).await);
+        assert_eq!([paid, changed].map(|it| world.credits(it.1).len()), [1, 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_employers_equal_payment_does_not_count_as_ones_own() {
+    let world = World::calm();
+    let office = Office::new(&world);
+    let own = [line("0:2", "2:2"), line("0:2", "2:3")];
+    let story = async {
+        assert!(office.run(&plan("may", &[line("0:1", "2:1"), line("0:1", "2:3")], true), 0).await);
+        assert!(office.run(&plan("may", &own[..1], true), 1).await);
+        assert!(!office.run(&correction(&plan("may", &own, true)), 1).await);
+    };
+    world.during(story).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payroll_that_two_cooperatives_have_paid_goes_on_only_with_the_keys_of_both() {
+    let (world, payees) = (World::calm(), ["2:1", "2:2"]);
+    let [first, moved] = ["0:1", "1:1"].map(|it| plan("may", &payees.map(|to| line(it, to)), true));
+    let (moved, payees) = (correction(&moved), payees.map(|it| it.parse().unwrap()));
+    let (branch, bureau) =
+        (Office::new(&world), Office { has_all_keys: true, ..Office::new(&world) });
+    let story = async {
+        world.change(payees[1], AccountChange::Freeze);
+        assert!(branch.reports_a_decline(&first, 0).await);
+        world.change(payees[1], AccountChange::Unfreeze);
+        assert!(bureau.run(&moved, 0).await);
+        assert!(!branch.run(&moved, 1).await);
+        assert!(!branch.reports_a_decline(&first, 0).await);
+        assert!(!branch.run(&first, 0).await);
+        assert!(bureau.run(&moved, 1).await);
+    };
+    world.during(story).await;
+    assert_eq!(payees.map(|it| world.credits(it).len()), [1, 1]);
 }
 
 /// Neither finds the name used when it begins.
