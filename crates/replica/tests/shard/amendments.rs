@@ -287,6 +287,22 @@ async fn a_shard_that_is_back_hears_of_the_fence_that_left_it_out_before_it_amen
     }
 }
 
+/// Four leaders go on proposing it, as those of 0.2.0 do.
+#[tokio::test(start_paused = true)]
+#[tallyport_known_issue::known_issue(H54)]
+async fn a_half_upgraded_shard_that_is_given_a_fenced_proposal_goes_on() {
+    let (mut shard, first, fence) = given_up_without(SHARD).await;
+    let news = encode(&PeerMessage::Fenced(shard.header_after(OTHER, [fence]).into()));
+    shard.wires.deliver(3, Event::Frame(Peer::Replica(OTHER.replica(3)), news.into()));
+    sleep(SECOND).await;
+    shard.wires.state().liars = vec![3, 4, 5, 6];
+    shard.wires.state().padding.amendment = Some(last_step(&first).into());
+    for _ in 0..10 {
+        sleep(10 * SECOND).await;
+        shard.must_pay(10 * SECOND).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_fence_that_leaves_a_shard_out_is_told_to_it_even_after_a_restart() {
     let (mut shard, _, fence) = given_up_without(OTHER).await;
