@@ -497,6 +497,9 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W78. A stale read at a gateway of several cooperatives](bug-w78-stale-read-at-a-gateway-of-several.md) | Fixed |
 | [W79. Own transfers were called foreign in a crowd](bug-w79-own-transfers-were-foreign-in-a-crowd.md) | Fixed |
 | [W80. `1,250.755` paid 1.00](bug-w80-a-split-amount-with-more-decimals.md) | Fixed |
+| [H54. A half-upgraded shard stalls on a proposal that was given up](bug-h54-a-half-upgraded-shard-stalls.md) | Open |
+| [W81, W82 and U11: whose payment it is](bug-w81-not-anothers.md) | Fixed |
+| [W83. A machine with one key of two paid a payroll again](bug-w83-one-key-of-two.md) | Fixed |
 
 ### Other systems
 
