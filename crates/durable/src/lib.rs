@@ -56,7 +56,12 @@ impl Draft {
         self.name(path, |from, to| fs::rename(from, to))
     }
 
-    /// The same, but if the name is taken it fails with `AlreadyExists`, and stays a draft.
+    /// Only the rename, for a caller that holds a lock. It has [synced](Self::sync) the draft, and [syncs](sync_folder_of) the folder.
+    pub fn rename(self, path: &Path) -> io::Result<()> {
+        Ok(self.file.persist(path).map(drop)?)
+    }
+
+    /// Like [`Self::replace`], but if the name is taken it fails with `AlreadyExists`, and stays a draft.
     pub fn create(&mut self, path: &Path) -> io::Result<()> {
         self.name(path, rename_to_new)
     }
@@ -93,7 +98,8 @@ pub fn create_if_missing(path: &Path, bytes: &[u8]) -> io::Result<()> {
     }
 }
 
-fn draft_of(path: &Path, bytes: &[u8]) -> io::Result<Draft> {
+/// A draft beside `path`, with these contents.
+pub fn draft_of(path: &Path, bytes: &[u8]) -> io::Result<Draft> {
     let mut draft = Draft::new(folder_of(path))?;
     draft.write_all(bytes).map(|()| draft)
 }

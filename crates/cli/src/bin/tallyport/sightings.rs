@@ -6,6 +6,7 @@
 //! The amendments go first, to `network.toml`.
 
 use std::{
+    io,
     path::PathBuf,
     sync::{Arc, Once},
 };
@@ -25,6 +26,8 @@ use crate::{
 
 const HEIGHTS: &str = "heights.json";
 const HEADERS: &str = "headers";
+
+const UNLOCKED_TRIES: usize = 3;
 
 #[derive(Debug)]
 pub struct Sightings {
@@ -74,17 +77,45 @@ impl Sightings {
         if !self.path(HEIGHTS).exists() {
             durable::create_folder(&folder).with_context(failure)?;
         }
-        let _lock = Memory::new(folder).lock().with_context(failure)?;
-        let ((heights, headers), network) = (self.read()?, self.folder.network());
-        let mut all = Seen::restored(network, heights.clone(), headers.clone());
-        all.merge(&Seen::restored(network, seen.heights, seen.headers.into_values()));
-        if all.heights != heights {
-            self.replace(HEIGHTS, &serde_json::to_vec(&all.heights)?)?;
+        // A call may be paused at any moment, so it syncs under the folder's lock only if others keep overtaking it.
+        let lock = || Memory::new(folder.clone()).lock();
+        for _ in 0..UNLOCKED_TRIES {
+            if self.try_to_add(&seen, lock).with_context(failure)? {
+                return Ok(());
+            }
         }
-        if !all.headers.values().eq(&headers) {
-            self.replace(HEADERS, &encode(&Vec::from_iter(all.headers.into_values())))?;
-        }
+        let _lock = lock().with_context(failure)?;
+        while !self.try_to_add(&seen, || Ok(())).with_context(failure)? {}
         Ok(())
+    }
+
+    /// Returns false if another call has changed the files before `lock` was had.
+    fn try_to_add<L>(&self, seen: &Seen, lock: impl Fn() -> io::Result<L>) -> Result<bool> {
+        let (before, network) = (self.read()?, self.folder.network());
+        let mut all = Seen::restored(network, before.0.clone(), before.1.clone());
+        all.merge(&Seen::restored(network, seen.heights.clone(), seen.headers.values().cloned()));
+        let headers = Vec::from_iter(all.headers.into_values());
+        let mut drafts = Vec::new();
+        for (name, is_new, bytes) in [
+            (HEIGHTS, all.heights != before.0, serde_json::to_vec(&all.heights)?),
+            (HEADERS, headers != before.1, encode(&headers)),
+        ] {
+            if is_new {
+                let draft = durable::draft_of(&self.path(name), &bytes)?;
+                draft.sync()?;
+                drafts.push((draft, self.path(name)));
+            }
+        }
+        if !drafts.is_empty() {
+            let _lock = lock()?;
+            if self.read()? != before {
+                return Ok(false);
+            }
+            drafts.into_iter().try_for_each(|(draft, path)| draft.rename(&path))?;
+        }
+        // Even with nothing new, since whoever wrote it may not have got this far.
+        durable::sync_folder_of(&self.path(HEIGHTS))?;
+        Ok(true)
     }
 
     fn write(&self, seen: Seen) -> Result<()> {
@@ -97,11 +128,6 @@ impl Sightings {
             self.add(seen).context("a later call may accept a balance older than this answer")?;
         }
         amended
-    }
-
-    fn replace(&self, name: &str, bytes: &[u8]) -> Result<()> {
-        let path = self.path(name);
-        durable::replace(&path, bytes).with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn path(&self, name: &str) -> PathBuf {

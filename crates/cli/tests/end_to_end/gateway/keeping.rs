@@ -98,3 +98,29 @@ fn a_repeat_that_has_seen_the_commit_is_not_called_pending_by_another_gateway() 
         });
     }
 }
+
+/// A command that is paused while it holds the lock stops every other.
+#[test]
+fn a_command_writes_its_drafts_before_it_takes_the_folders_lock_and_loses_no_others_height() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let folder = scratch.path("tallyport-dev/client");
+    scratch.json("balance 1:1", 0);
+    fs::write(folder.join("heights.json"), "{}").unwrap();
+    let lock = fs::File::open(&folder).unwrap();
+    lock.lock().unwrap();
+    let heights = folder.join("heights.json");
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let is_draft = |it: fs::DirEntry| it.file_name().to_string_lossy().starts_with(".tmp");
+            eventually("there is a draft", || {
+                fs::read_dir(&folder).unwrap().flatten().any(is_draft)
+            });
+            fs::write(&heights, r#"{"7": 5}"#).unwrap();
+            lock.unlock().unwrap();
+        });
+        let height = scratch.json("balance 1:1", 0)["height"].as_u64();
+        let kept: Value = serde_json::from_slice(&fs::read(&heights).unwrap()).unwrap();
+        assert!(kept["0"].as_u64() >= height && kept["7"] == 5, "{kept}");
+    });
+}
