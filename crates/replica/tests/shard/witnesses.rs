@@ -1,7 +1,8 @@
 //! Each witness against old disks that have missed each kind of amendment, and witnesses that are slow, or come too late.
 
-use std::{mem, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, ops::Range, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::MemoryStore;
 use tallyport_net::{Event, Peer};
@@ -292,11 +293,34 @@ async fn a_store_that_answers_after_they_have_voted_proves_the_fork() {
     assert_eq!(scene.shard.pay().await, Some(Committed));
     scene.shard.store = Arc::new(Hanging(scene.store.clone(), told));
     scene.go_back(Witness::Store).await;
+    // Each has a store of its own. In a shared one, the first to be answered may write over the lost head.
+    let mut lost = scene.store.objects().clone();
+    let restart = async |shard: &mut Shard, objects: &BTreeMap<String, Bytes>| {
+        FIVE.for_each(|index| shard.kill(index));
+        for index in FIVE {
+            let own = MemoryStore::default();
+            own.objects().extend(objects.clone());
+            shard.store = Arc::new(Hanging(own, is_up.subscribe()));
+            shard.disks[usize::from(index)].remove("fork").await.unwrap();
+            shard.start(index);
+        }
+    };
+    restart(&mut scene.shard, &lost).await;
     sleep(SECOND * 30).await;
     assert!(scene.shard.status(0).await.voting);
     is_up.send(true).unwrap();
     sleep(SECOND).await;
-    assert!(scene.shard.status(0).await.fork.is_some());
+    for index in FIVE {
+        assert!(scene.shard.status(index).await.fork.is_some());
+    }
+
+    // The runbook's way on works only with its step for the stores.
+    for moves_the_backup in [false, true] {
+        lost.retain(|name, _| !(moves_the_backup && name.contains("/backup/")));
+        restart(&mut scene.shard, &lost).await;
+        sleep(SECOND * 3).await;
+        assert_eq!(scene.shard.status(0).await.voting, moves_the_backup);
+    }
 }
 
 #[tokio::test(start_paused = true)]
