@@ -34,8 +34,10 @@ An independent review of the proof, by a language model, found it sound. It show
 
 | Case | A rule that would help | Its cost |
 |---|---|---|
-| A disk is put back without a reboot | A marker that is beyond the log gives amnesia | Three such disks stop the shard |
 | The lost blocks are too young for the store | Write the tip's header there at an orderly stop, and before each answer while two peers are absent | A write to the store for each such block |
 | A kept slice makes money on a shard that can be reached | That shard bars the earlier branch before the five vote | A new format |
 | A witness returns after the logs have moved on | Compare its header with the archive | One read |
 | An image is put back, with a reboot | A counter outside the image | Hardware, or a second sync for each vote |
+
+Its sixth case, a disk that is put back without a reboot, showed on real processes and is fixed as [L44](bug-l44-the-marker-knew.md).
+Waiting for all seven whenever three start together would also stop three old disks. That does break the 10 s, after a power cut with one dead machine, so the proof covers it.

@@ -23,12 +23,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use tallyport_replica::LINEAGE;
 
 use crate::{durable, folder::FolderLock};
 
 pub(super) const MARK: &str = "data/original";
 const NEXT_MARK: &str = "data/original.new";
-const LINEAGE: &str = "lineage";
 
 /// How often the marks of running replicas are renewed.
 const PERIOD: Duration = Duration::from_secs(1);

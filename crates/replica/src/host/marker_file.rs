@@ -8,6 +8,9 @@
 //! | The boot id, and the namespace of the clocks | A reboot |
 //! | Which `pid` file the folder has, and when that last changed | Any start that did not take the marker over, as by an older program or another user |
 //! | Which folder the data is in | A copy |
+//!
+//! A void marker can still show that a log has been rolled back. For that it is followed by its *place*, which is the
+//! folder's path if that has a [`LINEAGE`]. A folder of `dev` begins with none, and may be put back whole.
 
 use std::{
     fs::{self, DirBuilder, File},
@@ -28,6 +31,12 @@ use crate::{MarkerStore, storage::marker::LIFETIME};
 const NAME: Domain = Domain::new("tallyport marker's name");
 const CONTENTS: Domain = Domain::new("tallyport marker");
 
+/// The file beside a deployed replica's data that names the data it last ran with.
+pub const LINEAGE: &str = "lineage";
+
+/// How long a marker with a place is kept. Restoring a disk can take days.
+const KEPT: Duration = Duration::from_secs(7 * 24 * 3_600);
+
 /// What `statfs` calls a file system that is in memory.
 const TMPFS: u64 = 0x0102_1994;
 
@@ -39,6 +48,7 @@ pub(super) struct MarkerFile {
     /// Its shared lock says that the file is in use.
     file: File,
     seal: Digest,
+    place: Option<Digest>,
 }
 
 impl MarkerFile {
@@ -56,13 +66,18 @@ impl MarkerFile {
             let file = options.read(true).write(true).create(true).mode(0o600).open(&path)?;
             file.try_lock_shared()?;
             _ = remove_leftovers(&markers);
-            Ok(Self { path, file, seal: seal(folder).unwrap_or_default() })
+            let lineage = folder.join(LINEAGE).canonicalize().ok();
+            let place = lineage.map(|it| NAME.hash(&it.as_os_str().as_encoded_bytes()));
+            Ok(Self { path, file, seal: seal(folder).unwrap_or_default(), place })
         });
         let found = opened.as_ref().ok().and_then(Self::read);
         announce()?;
         let resealed = opened.and_then(|opened| {
             let marker = Self { seal: seal(folder)?, ..opened };
-            let mut page = found.map(|bytes| marker.sealed(&bytes)).unwrap_or_default();
+            let void =
+                || Some(encode(&(Digest::default(), marker.read_for_any_disk()?, marker.place)));
+            let mut page =
+                found.map(|bytes| marker.sealed(&bytes)).or_else(void).unwrap_or_default();
             page.resize(FILE_BYTES, 0);
             marker.file.write_all_at(&page, 0).map(|()| marker)
         });
@@ -71,8 +86,17 @@ impl MarkerFile {
     }
 
     fn sealed(&self, bytes: &[u8]) -> Vec<u8> {
-        encode(&(CONTENTS.hash(&(self.seal, bytes)), bytes))
+        encode(&(CONTENTS.hash(&(self.seal, bytes)), bytes, self.place))
     }
+}
+
+/// A marker's checksum, its contents and any place.
+fn parse(file: &File) -> Option<(Digest, Vec<u8>, Option<Digest>)> {
+    let mut page = [0; FILE_BYTES];
+    file.read_exact_at(&mut page, 0).ok()?;
+    let rest = &mut &page[..];
+    let (checksum, bytes) = decode_first(rest).ok()?;
+    Some((checksum, bytes, decode_first(rest).unwrap_or(None)))
 }
 
 impl MarkerStore for MarkerFile {
@@ -81,10 +105,13 @@ impl MarkerStore for MarkerFile {
     }
 
     fn read(&self) -> Option<Vec<u8>> {
-        let mut page = [0; FILE_BYTES];
-        self.file.read_exact_at(&mut page, 0).ok()?;
-        let (checksum, bytes): (Digest, Vec<u8>) = decode_first(&mut &page[..]).ok()?;
+        let (checksum, bytes, _) = parse(&self.file)?;
         (CONTENTS.hash(&(self.seal, &bytes)) == checksum).then_some(bytes)
+    }
+
+    fn read_for_any_disk(&self) -> Option<Vec<u8>> {
+        let (_, bytes, place) = parse(&self.file)?;
+        (place? == self.place?).then_some(bytes)
     }
 
     fn write(&self, bytes: &[u8]) -> io::Result<()> {
@@ -126,11 +153,54 @@ fn seal(folder: &Path) -> io::Result<Digest> {
 fn remove_leftovers(markers: &Path) -> io::Result<()> {
     for entry in fs::read_dir(markers)?.flatten() {
         let written = entry.metadata().and_then(|it| it.modified());
-        if written.is_ok_and(|it| it.elapsed().is_ok_and(|age| age > LIFETIME))
-            && File::open(entry.path()).is_ok_and(|file| file.try_lock().is_ok())
+        let age = written.ok().and_then(|it| it.elapsed().ok()).unwrap_or_default();
+        if age > LIFETIME
+            && let Ok(file) = File::open(entry.path())
+            && (age > KEPT || !matches!(parse(&file), Some((.., Some(_)))))
+            && file.try_lock().is_ok()
         {
             _ = fs::remove_file(entry.path());
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::StdRng};
+    use tallyport_protocol::{Amount, Manifest, Opening, Rules, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn a_deployed_replicas_marker_outlasts_a_change_of_disk_but_no_longer_vouches() {
+        let rng = &mut StdRng::seed_from_u64(std::process::id().into());
+        let opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1) };
+        let (manifest, _) = Manifest::generate(1, 1, opening, Rules::new(1, 1), 20_000, rng);
+        let network = Network::new(manifest).unwrap();
+        let (key, other) = (SecretKey::generate(rng).public(), SecretKey::generate(rng).public());
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name| folder.path().join(name);
+        let open = |key| {
+            let announce = || fs::write(path("pid"), "1");
+            MarkerFile::open(folder.path(), &network, key, announce).unwrap().unwrap()
+        };
+        fs::create_dir(path("data")).unwrap();
+        for (aside, kept) in [("of dev", None), ("deployed", Some(b"votes".to_vec()))] {
+            let marker = open(&key);
+            marker.write(b"votes").unwrap();
+            let written = marker.file.metadata().unwrap().modified().unwrap();
+            marker.file.set_modified(written - LIFETIME * 2).unwrap();
+            drop(marker);
+            fs::rename(path("data"), path(aside)).unwrap();
+            fs::create_dir(path("data")).unwrap();
+            open(&other);
+            for _ in 0..2 {
+                let marker = open(&key);
+                assert_eq!((marker.read(), &marker.read_for_any_disk()), (None, &kept));
+            }
+            fs::write(path(LINEAGE), "").unwrap();
+        }
+        fs::remove_file(open(&key).path).unwrap();
+    }
 }

@@ -11,7 +11,7 @@
 
 pub(crate) mod chores;
 pub(crate) mod inspection;
-mod marker_file;
+pub(crate) mod marker_file;
 pub mod messages;
 #[expect(clippy::disallowed_methods, reason = "only a real process has a monitor")]
 mod monitor;

@@ -108,6 +108,11 @@ pub trait MarkerStore: Send + Sync + 'static {
     /// What was last written, whole, unless that is lost.
     fn read(&self) -> Option<Vec<u8>>;
 
+    /// The same, even if the disk has been exchanged since, where that is to be held against the disk.
+    fn read_for_any_disk(&self) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Replaces that with at most 4,000 bytes, or else loses it. Fails only if it could do neither.
     fn write(&self, bytes: &[u8]) -> io::Result<()>;
 }

@@ -9,21 +9,27 @@
 //!   its journal. So a log that goes on beyond the marker has only votes there that never left, and a torn tail is harmless.
 //! - **It names the tip at which voting began.** The replica may have cast votes up to there that no log has.
 //! - **It expires**, since it knows nothing of what the key has done on another machine.
+//! - **It speaks against a shorter log at any age.** That log has been rolled back, which gives amnesia.
 //!
 //! It also carries the [times at which views ended](ViewNotes), without which the next process would refuse every lease.
 
 use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyport_net::Clock;
-use tallyport_protocol::{decode, with_encoding};
-use tallyport_store::{Fingerprint, Log};
+use tallyport_protocol::{decode, encode, with_encoding};
+use tallyport_store::{Disk, Fingerprint, Log, StoreError};
 
+use super::recovery::AMNESIA;
 use crate::{MarkerStore, chain::Chain, pacemaker::ViewNotes};
 
 /// A replica that has been away for longer gains little by a quick start.
 pub(crate) const LIFETIME: Duration = Duration::from_secs(30);
+
+/// The file that names the longer log for which this disk has been given amnesia.
+const ROLLED_BACK: &str = "rolled-back";
 
 /// What a marker says.
 #[derive(BorshSerialize, BorshDeserializeBounded)]
@@ -54,6 +60,26 @@ impl Mark {
     pub fn is_reached_by(&self, chain: &Chain) -> bool {
         !chain.is_behind() && self.floor <= chain.tip().view
     }
+}
+
+/// Marks amnesia if the log is shorter than the one that last voted on this machine, and returns whether it has.
+/// A disk gets that only once for each marker, so that its operator can still lift it.
+pub(crate) async fn mark_if_rolled_back(
+    store: Option<&dyn MarkerStore>,
+    disk: &dyn Disk,
+    log: &Log,
+) -> Result<bool, StoreError> {
+    let mark = store.and_then(|it| decode::<Mark>(&it.read_for_any_disk()?).ok());
+    let Some(mark) = mark.filter(|it| log.falls_short_of(&it.log)) else { return Ok(false) };
+    let longer = Bytes::from(encode(&mark.log));
+    if disk.read(ROLLED_BACK).await?.as_ref() == Some(&longer) {
+        return Ok(false);
+    }
+    tracing::warn!(
+        "this machine has voted with a longer log; not voting until the shard has moved on"
+    );
+    disk.replace(AMNESIA, Bytes::new()).await?;
+    disk.replace(ROLLED_BACK, longer).await.map(|()| true)
 }
 
 /// What renews the marker.
@@ -88,17 +114,21 @@ impl Marker {
         self.renew();
     }
 
-    /// Voids the marker until [`Self::begin`], so that no restart can end a wait.
+    /// Has the marker name a floor that no log reaches until [`Self::begin`], so that no restart can end a wait.
     pub fn withdraw(&self) {
         let mut state = self.state.lock();
         state.floor = None;
-        self.store.iter().for_each(|store| store.write(&[]).expect("the marker must not stand"));
+        self.write(u64::MAX, &state.notes);
     }
 
     /// Has the marker name all of the log that is durable.
     pub fn renew(&self) {
         let State { floor, notes } = &*self.state.lock();
-        let (Some(store), &Some(floor)) = (&self.store, floor) else { return };
+        floor.iter().for_each(|&floor| self.write(floor, notes));
+    }
+
+    fn write(&self, floor: u64, notes: &ViewNotes) {
+        let Some(store) = &self.store else { return };
         let uptime_us = store.uptime().as_micros() as u64;
         let (elapsed_us, log) = (self.clock.elapsed().as_micros() as u64, self.log.fingerprint());
         let mark = Mark { uptime_us, elapsed_us, floor, log, notes: notes.clone() };

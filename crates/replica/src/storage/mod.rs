@@ -123,6 +123,8 @@ impl Storage {
             is_snapshot_unread,
             aftercare,
         } = recovery::recover(replayed, limits, &disk, &history).await?;
+        let amnesia =
+            marker::mark_if_rolled_back(marker.as_deref(), &*disk, &log).await? || amnesia;
         let mark = mark.filter(|mark| !amnesia && mark.is_reached_by(&chain));
         let marker = Marker::new(marker, clock.clone(), log.clone());
         let journal = Journal::new(log.clone(), marker.clone(), entries);

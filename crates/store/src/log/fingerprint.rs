@@ -20,7 +20,7 @@ const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserializeBounded)]
 pub struct Fingerprint {
     /// The number of the first sector that it leaves out.
-    end: u64,
+    pub(super) end: u64,
     /// Oldest first. The last is of the segment that has the last sector.
     sums: VecDeque<u64>,
 }

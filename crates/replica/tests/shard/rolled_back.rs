@@ -1,0 +1,77 @@
+//! A disk that is put back without a reboot is found out by its machine's marker.
+
+use std::{io, ops::Range, sync::Arc, time::Duration};
+
+use tallyport_archive::MemoryStore;
+use tallyport_protocol::Outcome::Committed;
+use tallyport_replica::MarkerStore;
+use tallyport_store::{Disk, MemoryDisk};
+use tokio::time::sleep;
+
+use crate::shard::Shard;
+
+const OLD: Range<u8> = 0..3;
+
+/// The marker of a deployed replica.
+struct Deployed(Arc<dyn MarkerStore>);
+
+impl MarkerStore for Deployed {
+    fn uptime(&self) -> Duration {
+        self.0.uptime()
+    }
+
+    fn read(&self) -> Option<Vec<u8>> {
+        self.0.read()
+    }
+
+    fn read_for_any_disk(&self) -> Option<Vec<u8>> {
+        self.0.read()
+    }
+
+    fn write(&self, bytes: &[u8]) -> io::Result<()> {
+        self.0.write(bytes)
+    }
+}
+
+/// A shard that has been down for a minute, and three disks from before a commit that no witness and neither 3 nor 4 knows of.
+async fn stopped_after_a_commit() -> (Shard, Vec<MemoryDisk>) {
+    let mut shard = Shard::new(0).await;
+    for index in OLD {
+        shard.kill_process(index);
+        let marker = &mut shard.markers[usize::from(index)];
+        *marker = Arc::new(Deployed(marker.clone()));
+        shard.start(index);
+    }
+    [3, 4].into_iter().for_each(|index| shard.kill(index));
+    let old = Vec::from_iter(OLD.map(|index| shard.disks[usize::from(index)].copy()));
+    assert_eq!(shard.pay().await, Some(Committed));
+    OLD.chain(5..7).for_each(|index| shard.kill_process(index));
+    shard.store = Arc::new(MemoryStore::default());
+    sleep(Duration::from_secs(60)).await;
+    (shard, old)
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_old_disks_do_not_vote_however_often_they_are_put_back_until_an_operator_says_so() {
+    let (mut shard, old) = stopped_after_a_commit().await;
+    for _ in 0..2 {
+        shard.disks.iter_mut().zip(&old).for_each(|(disk, old)| *disk = Arc::new(old.copy()));
+        (0..5).for_each(|index| shard.start(index));
+        sleep(Duration::from_secs(5)).await;
+        for index in OLD {
+            assert!(!shard.status(index).await.voting);
+        }
+        (0..5).for_each(|index| shard.kill_process(index));
+    }
+    shard.disks[0].remove("amnesia").await.unwrap();
+    (0..5).for_each(|index| shard.start(index));
+    sleep(Duration::from_secs(5)).await;
+    assert!(shard.status(0).await.voting && !shard.status(1).await.voting);
+}
+
+#[tokio::test(start_paused = true)]
+async fn intact_disks_go_on() {
+    let (mut shard, _) = stopped_after_a_commit().await;
+    (0..5).for_each(|index| shard.start(index));
+    assert_eq!(shard.pay().await, Some(Committed));
+}
