@@ -9,6 +9,7 @@ In a second run, a transfer committed a second after the four were upgraded. Wit
 
 **The way out.** Finish the upgrade. The fix of L27 stays, since without it the same steps split the network.
 
-**No fix has been tried.** A replica that has proof of the fence could give such a view up at once, as it does for an overdue block. It must still execute the block if five old replicas certify it.
+**An attempt.** A replica that had proof of the fence gave such a view up at once, as it does for an overdue block. In one run on real processes, all was then paid in time.
+But the test below did not end in three minutes. Lost views may follow each other with no simulated time between them. That was not traced, so the change was not kept.
 
 **Test.** `a_half_upgraded_shard_that_is_given_a_fenced_proposal_goes_on` is marked. Its four leaders propose as 0.2.0's do, but give the block no vote.

@@ -2,6 +2,7 @@
 
 use serde_json::json;
 use tallyport::local::LocalNetwork;
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Network, ShardId};
 
 use crate::{
@@ -154,7 +155,7 @@ fn status_is_up_only_while_all_shards_are_in_one_epoch() {
 }
 
 #[test]
-#[tallyport_known_issue::known_issue(L27)]
+#[known_issue(L27)]
 fn a_proposal_that_was_given_up_applies_nowhere_though_nobody_can_tell_of_that() {
     submit_while_every_fenced_shard_is_down(|scratch| {
         assert_eq!(scratch.run("status --json").json()["shards"][1]["epoch"], 0);
