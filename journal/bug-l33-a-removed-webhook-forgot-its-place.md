@@ -15,3 +15,5 @@ We thought of a flag `removed` inside `webhook.toml`. A gateway of 0.2.0 would r
 **Test.** `test_a_webhook_that_is_removed_and_set_again_keeps_its_place`, in `clients/python/tests/test_webhooks.py`.
 
 **Cost.** The URL stays in the gateway's folder after `remove`, as the secret does. A webhook that 0.2.0 removed needs `--after-entry` and `--after-notice` once.
+
+An independent test, by a language model, read the change and ran the first case again. It found nothing.

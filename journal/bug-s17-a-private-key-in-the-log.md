@@ -22,3 +22,5 @@
 **Tests.** `crates/cli/tests/end_to_end/secrets.rs`.
 
 **Cost.** An error in a manifest no longer shows its line's text.
+
+An independent test, by a language model, read the change and ran the first case again. It found nothing.

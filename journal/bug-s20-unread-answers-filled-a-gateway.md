@@ -21,3 +21,5 @@ A connection on which one slice, or one write, has waited for a minute is wound 
 **Tests.** `unread_answers_have_a_bound_in_bytes_that_holds_up_no_payment`, `a_full_backlog_drops_only_long_answers_to_questions`, and in simulated time `a_slow_caller_gets_all_of_an_answer_and_one_that_stops_reading_is_cut_off`.
 
 **Cost.** A reader of the feed that stops for 90 s, with its buffers full, must connect again. Each answer takes up to three more small allocations, which were not measured.
+
+An independent test, by a language model, read a long answer over HTTP/1.1 at 4, 8 and 32 KiB a second. The first two were cut off: [T44](bug-t44-a-steady-reader-was-cut-off.md).

@@ -11,3 +11,5 @@
 **Test.** `bodies_that_come_after_their_refusals_do_not_end_the_connection`.
 
 **Cost.** One short task for each such refusal.
+
+An independent test, by a language model, read the change and ran the first case again. It found nothing.

@@ -19,3 +19,5 @@ The payer's credit was `RCDT/RRTN`, because the family followed the entry's side
 We searched for ISO's own list, and did not find it. Of the public code that we found, most gives `ICDT/RRTN` to the credit by which an issued transfer comes back, and one sample gives it to a debit.
 
 `test_a_payment_a_rejection_a_return_and_a_statement` shows both.
+
+An independent test, by a language model, read the change and ran the first case again. It found nothing.

@@ -33,3 +33,6 @@ The search for what 0.2.0 paid costs more. A debtor with about 5,700 of 460,000 
 and goes on only while a caller waits. A transaction whose key expires meanwhile is rejected as `AB01`.
 
 Beside a gateway of 0.2.0, an unchanged resend there paid nothing more, and nor did a sound copy of what the new gateway had rejected.
+
+An independent test, by a language model, sent 3,172 sound and faulty copies of 410 payments to two gateways, one of which was killed and wiped every few seconds. None paid twice, and every status was true.
+It found [W84](bug-w84-a-question-got-a-returns-status.md), [W85](bug-w85-what-0-2-0-had-paid-was-rejected.md), [T43](bug-t43-like-debits-kept-a-payment-pending.md), [T45](bug-t45-a-restart-stopped-iso-payments.md) and [T46](bug-t46-iso-payments-wait-for-history.md). It did not try a resume.

@@ -22,3 +22,5 @@ Processing instructions and a declaration of US-ASCII, which are sound and were 
 **Tests.** `only_well_formed_xml_is_read`, and `test_no_mutation_that_expat_refuses_is_taken`.
 
 **Cost.** One more crate, and a second pass over each message.
+
+An independent test, by a language model, sent files that were 87,000 elements deep, or had thousands of CDATA sections or namespaces. Each was answered in under a second. It found [U12](bug-u12-repeated-namespaces-were-refused.md).

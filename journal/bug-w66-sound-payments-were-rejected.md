@@ -11,3 +11,5 @@
 **Tests.** `test_what_the_schema_allows_is_not_blamed`, and `dates_and_times_are_those_of_xml_schema`.
 
 **Cost.** A `CreDtTm` that the schema forbids now gets a 400.
+
+An independent test, by a language model, read the change and ran the first case again. It found nothing.

@@ -41,4 +41,4 @@ A transaction that is dated over 60 s ahead is not filed, and is `PDNG`. Otherwi
 
 - After the shard's date has stepped back, gateways read one day ahead. Pages that are dated further ahead are found only when their date has come again.
 - A successor network has none of its predecessor's pages.
-- A gateway keeps its copy only in memory, so each start reads the log again. A file of closed minutes would spare that, and was not built.
+- A gateway that has no [copy on disk](bug-t45-a-restart-stopped-iso-payments.md) reads the whole log before it pays: [T46](bug-t46-iso-payments-wait-for-history.md).

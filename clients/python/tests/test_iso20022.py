@@ -30,7 +30,7 @@ from iso_messages import (
 )
 from stdnum import iban as outside_iban
 
-from tallyport import Client, Committed, Refused, iban
+from tallyport import Aborted, Client, Committed, Refused, iban
 
 
 @pytest.fixture
@@ -216,14 +216,44 @@ def test_copies_that_race_at_two_gateways_pay_once(
     assert OPENING - client.account(payer).balance == paid >= 30
 
 
-def test_an_id_is_kept_for_five_days_even_if_the_date_steps_back(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def preload_faketime(monkeypatch: pytest.MonkeyPatch) -> None:
     # It fails if a killed process with the same id has left its semaphore behind.
     ask = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
     answers = (subprocess.run(ask, capture_output=True, check=False).stdout for _ in range(100))
     monkeypatch.setenv("LD_PRELOAD", next(filter(None, answers)).decode().strip())
     monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+
+
+def test_a_restarted_gateway_has_the_closed_minutes_from_its_disk(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    preload_faketime(monkeypatch)
+    flags = f"--shards 1 --cooperatives 2 --currency EUR --port {free_ports(7)}"
+    one, written = payment("1:7", "0:9", "1"), []
+
+    def times_of_pages() -> list[int]:
+        files = [it.stat() for it in tmp_path.glob("*/gateways/1/data/register/*")]
+        return [it.st_mtime_ns for it in files if it.st_size > 64]
+
+    for hours in range(3):
+        monkeypatch.setenv("FAKETIME", f"{hours:+}h")
+        with (
+            Dev(tmp_path, f"--gateways 1 {'' if hours else flags}") as dev,
+            dev.client(1) as client,
+        ):
+            copy = one | {"AccptncDtTm": in_minutes(60 * hours)}
+            assert statuses(client, pacs008(copy)) == ["ACSC"]
+            assert client.account("1:7").balance == OPENING - 100
+            if hours:
+                eventually("the page's minute is on disk", lambda: bool(times_of_pages()))
+                written.append(times_of_pages())
+    assert written[0] == written[1]
+
+
+def test_an_id_is_kept_for_five_days_even_if_the_date_steps_back(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    preload_faketime(monkeypatch)
     flags = f"--shards 1 --cooperatives 2 --currency EUR --port {free_ports(7)}"
     monkeypatch.setenv("FAKETIME", "-3h")
     with Dev(tmp_path, flags):
@@ -236,20 +266,76 @@ def test_an_id_is_kept_for_five_days_even_if_the_date_steps_back(
             assert client.account("1:7").balance == OPENING - 100 * payments
 
 
+def send_unfiled(client: Client, one: Fields, payer: str, payee: str, amount: int = 100) -> None:
+    """0.2.0 made the same request of a payment as a JSON call with its key does."""
+    key, legs = f"{one['AccptncDtTm']}/{one['PmtId']['TxId']}", ({payer: amount}, {payee: amount})
+
+    def is_decided() -> bool:
+        outcome = client.transfer(*legs, end_to_end="E-1", idempotency_key=key)
+        return isinstance(outcome, Committed | Aborted)
+
+    eventually("it is decided", is_decided)
+
+
+def test_what_paid_before_the_register_is_not_said_to_be_unpaid(client: Client) -> None:
+    payer, payee = fresh(1), fresh(3)
+    paid = payment(payer, payee, "1")
+    send_unfiled(client, paid, payer, payee)
+    bic = {"CdtrAgt": {"FinInstnId": {"BICFI": "AAAADEFF"}}}
+    assert statuses(client, pacs008(restamped(paid) | bic)) == ["RJCT AM05"]
+
+    first = payment(payer, payee, "10000")
+    send_unfiled(client, first, payer, payee, OPENING)
+    send_unfiled(client, payment(payer, payee, "1"), fresh(1), payer)
+    send_unfiled(client, restamped(first), payer, payee, OPENING)
+    assert client.account(payer).balance == 0
+    for message in [pacs028(first), pacs008(restamped(first))]:
+        assert statuses(client, message) == ["ACSC"]
+
+
+def after_like_debits(client: Client, count: int) -> bytes:
+    """A payment whose time has nanoseconds, from an account that has made as many like it."""
+    payer, payee = fresh(1), fresh(3)
+
+    def pay(_: int) -> None:
+        send_unfiled(client, payment(payer, payee, "1"), payer, payee)
+
+    with ThreadPoolExecutor(32) as threads:
+        list(threads.map(pay, range(count)))
+    time = in_minutes(0)[:19] + ".000000001Z"
+    return pacs008(payment(payer, payee, "1") | {"AccptncDtTm": time})
+
+
+def test_a_time_in_nanoseconds_pays_after_like_debits(client: Client) -> None:
+    assert statuses(client, after_like_debits(client, 24)) == ["ACSC"]
+
+
+@pytest.mark.xfail(reason="known issue T46")
+def test_a_payment_does_not_wait_for_its_debtors_history(client: Client) -> None:
+    assert first_status(client, after_like_debits(client, 1_000)) == "ACSC"
+
+
+def test_a_question_about_a_payment_never_gets_a_returns_status(client: Client) -> None:
+    payer, payee = fresh(1), fresh(1)
+    [paid] = send(client, pacs008(payment(payer, payee, "1"))).tx_inf_and_sts
+    for expected in ["ACSC", "RJCT AM09"]:
+        [back] = send(client, pacs004(payee, paid.clr_sys_ref, "1")).tx_inf_and_sts
+        unsent = restamped(payment(payer, payee, "1"), TxId=back.orgnl_tx_id)
+        question, exact = pacs028(unsent), pacs028(unsent, AccptncDtTm=str(back.accptnc_dt_tm))
+        group = re.compile(b"<ns0:OrgnlGrpInf>.*</ns0:OrgnlGrpInf>", re.DOTALL)
+        assert first_status(client, question) == "PDNG"
+        assert first_status(client, group.sub(b"", question)) == "PDNG"
+        assert statuses(client, question.replace(b">pacs.008", b">pacs.004")) == [expected]
+        assert statuses(client, group.sub(b"", exact)) == [expected]
+
+
 @pytest.mark.parametrize("precision", ["seconds", "microseconds"])
 def test_what_paid_before_the_register_is_not_paid_again(client: Client, precision: str) -> None:
-    """0.2.0 made the same request of a payment as a JSON call with its key does."""
     payer, payee = fresh(1), fresh(3)
     time = datetime.now(UTC).isoformat(timespec=precision)
     first, alike = (payment(payer, payee, "1") for _ in range(2))
     first["AccptncDtTm"] = alike["AccptncDtTm"] = time
-    key = f"{time}/{first['PmtId']['TxId']}"
-
-    def has_paid() -> bool:
-        legs = {payer: 100}, {payee: 100}
-        return isinstance(client.transfer(*legs, end_to_end="E-1", idempotency_key=key), Committed)
-
-    eventually("it has paid", has_paid)
+    send_unfiled(client, first, payer, payee)
     for copy in [restamped(first), first, alike]:
         assert statuses(client, pacs008(copy)) == ["ACSC"]
     assert client.account(payer).balance == OPENING - 200

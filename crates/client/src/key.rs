@@ -18,7 +18,7 @@
 use std::{fmt, str::FromStr};
 
 use jiff::Timestamp;
-use tallyport_protocol::{Action, CooperativeId, Domain, Request, RequestId};
+use tallyport_protocol::{Action, CooperativeId, Digest, Domain, Request, RequestId};
 use uuid::{Builder, Uuid, Variant, fmt::Hyphenated};
 
 const NAME: Domain = Domain::new("tallyport idempotency key");
@@ -63,6 +63,13 @@ impl IdempotencyKey {
     /// The id of its request. That id is itself a key for the same request.
     pub fn id(&self) -> RequestId {
         self.id
+    }
+
+    /// Whether an id is that of `TIME/name`, for a time that is one of these nanoseconds after the id's millisecond.
+    pub fn is_named(id: RequestId, name: &str, nanoseconds: impl Iterator<Item = usize>) -> bool {
+        let time_ns = u128::from(id.time_ms()) * 1_000_000;
+        let hashes = NAME.hash_each(nanoseconds.map(|more| (time_ns + more as u128, name)));
+        hashes.iter().any(|hash| dated(id.time_ms(), hash).into_bytes() == id.0)
     }
 
     /// The one request that this key makes of `action`.
@@ -124,7 +131,10 @@ fn dated_name(text: &str) -> Option<Uuid> {
         _ => time.parse(),
     };
     let time_ns = u128::try_from(time.ok()?.as_nanosecond()).ok()?;
-    let hash = NAME.hash(&(time_ns, name));
-    let time_ms = (time_ns / 1_000_000) as u64;
-    Some(Builder::from_unix_timestamp_millis(time_ms, hash.0.first_chunk()?).into_uuid())
+    Some(dated((time_ns / 1_000_000) as u64, &NAME.hash(&(time_ns, name))))
+}
+
+fn dated(time_ms: u64, hash: &Digest) -> Uuid {
+    let bits = hash.0.first_chunk().expect("a hash is longer");
+    Builder::from_unix_timestamp_millis(time_ms, bits).into_uuid()
 }

@@ -140,7 +140,7 @@ impl Gateway {
         let (readiness, work) = (Readiness::default(), Mutex::new(Some(work.boxed())));
         let gateway = Self {
             knowledge: dispatcher.client.remembered().into(),
-            register: Register::new(&dispatcher),
+            register: Register::new(&dispatcher, &data.join("register")),
             webhook: Webhook::new(&folder, dispatcher.client.clone(), cooperative),
             threads: Threads::new(Some(dispatcher.clone())),
             dispatcher,

@@ -228,6 +228,10 @@ impl Visit {
 
     async fn open(self: &Arc<Self>, stream: TcpStream) -> io::Result<()> {
         stream.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        {
+            _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(unsent::KERNEL_BYTES);
+        }
         let socket = Socket::new(stream, self.mover.clone());
         match &self.server.tls {
             Some(Tls(tls)) => {

@@ -38,6 +38,10 @@ const BACKLOG_BYTES: usize = 128 << 20;
 /// An answer of one slice is short, and the bounds on calls bound all of those.
 const SLICE_BYTES: usize = 16 << 10;
 
+/// How much the kernel holds unsent. It would take megabytes, and hide a slow caller's progress until a third was read.
+#[cfg(target_os = "linux")]
+pub const KERNEL_BYTES: u32 = 64 << 10;
+
 const TICK: Duration = Duration::from_secs(15);
 
 /// After a slice has waited for this many whole ticks, its connection takes no further call.

@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{
     messages::{Carried, Order, Return, Transaction},
-    pages::Filing,
+    pages::{Filing, Name},
     reasons::*,
     report::{Status, Verdict},
     values::{Read, end_to_end},
@@ -43,7 +43,7 @@ pub struct Call<'a> {
 impl Call<'_> {
     /// Answers a payment or a return.
     pub async fn judge(&self, transaction: &Transaction) -> Result<Verdict, Refusal> {
-        let Transaction { carried, names, key, order, fault, .. } = transaction;
+        let Transaction { carried, names, key, order, legs, fault, .. } = transaction;
         self.catch_up().await?;
         let transfer = match order {
             Ok(Order::Pay(transfer)) => Ok(transfer.clone()),
@@ -59,7 +59,8 @@ impl Call<'_> {
         if let Some(fault) = fault.filter(|_| names.is_empty()) {
             return Ok(Status::Rejected.because(fault.clone()));
         }
-        let (filings, is_first) = self.patiently(self.file(transaction, transfer)).await?;
+        let filing = self.file(transaction, names, transfer.or(legs.as_ref()));
+        let (filings, is_first) = self.patiently(filing).await?;
         // What a key has paid stays paid, even once its name stands for another.
         if let Some(own) = own.filter(|&own| own != filings[0].id)
             && let Some(paid) = self.look_up(own).await?.filter(|it| it.status != Status::Rejected)
@@ -109,27 +110,37 @@ impl Call<'_> {
             // It may have been sent without being filed. Its rejection is final only once it is.
             Some(Verdict { transfer: Some(transfer), .. }) => {
                 let name = names[usize::from(transfer.purpose.as_return().is_some())];
-                self.conclude(self.patiently(register.file(&[name], own)).await?[0].id, false)
-                    .await?
+                let (filings, _) =
+                    self.patiently(self.file(question, &[name], Some(&transfer))).await?;
+                self.report(filings[0]).await?
             }
-            _ => match self.patiently(register.find(names)).await?[..] {
-                [Filing { id, is_borrowed: false }] => self.conclude(id, false).await?,
-                [Filing { id, .. }] => of_copy(self.conclude(id, false).await?, None),
-                [payment, back] if [payment.id, back.id].contains(&own) => {
-                    self.conclude(own, false).await?
+            // A `TxId` and an `RtrId` may be alike. If a question does not say which it has, only its very key does.
+            _ => {
+                let kind = carried.asks_of_return().map(usize::from);
+                let names = kind.map_or(&names[..], |it| &names[it..=it]);
+                let filings = self.patiently(register.find(names)).await?;
+                match filings.into_iter().find(|it| kind.is_some() || it.id == own) {
+                    Some(filing) => self.report(filing).await?,
+                    None => undecided(),
                 }
-                _ => undecided(),
-            },
+            }
         };
         let check = |transfer: &Transfer| check_end_to_end(carried, &transfer.end_to_end).err();
         let fault = verdict.transfer.as_ref().and_then(check);
         Ok(fault.map_or(verdict, |fault| Status::Pending.because(fault)))
     }
 
+    /// What a question is told of a filed name.
+    async fn report(&self, Filing { id, is_borrowed }: Filing) -> Result<Verdict, Refusal> {
+        let verdict = self.conclude(id, false).await?;
+        Ok(if is_borrowed { of_copy(verdict, None) } else { verdict })
+    }
+
     /// The filing of each of a transaction's names, and whether this call has made them.
     async fn file(
         &self,
-        Transaction { carried, names, key, .. }: &Transaction,
+        Transaction { carried, key, .. }: &Transaction,
+        names: &[Name],
         transfer: Option<&Transfer>,
     ) -> Result<(Vec<Filing>, bool), Refusal> {
         let register = &self.gateway.register;

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use jiff::{Timestamp, civil::Date, tz::Offset};
-use tallyport_client::{IdempotencyKey, KeyError};
+use tallyport_client::IdempotencyKey;
 use tallyport_protocol::{
     AccountId, Amount, CooperativeId, Malformed, Purpose, RequestName, ReturnReason, Transfer,
 };
@@ -36,6 +36,8 @@ pub struct Transaction {
     pub names: Vec<Name>,
     pub key: Read<IdempotencyKey>,
     pub order: Read<Order>,
+    /// A payment's accounts, amount and end-to-end id, whatever else is wrong with its order.
+    pub legs: Option<Transfer>,
     /// What else is wrong with it, or with its message.
     pub fault: Option<Fault>,
     /// Its amount as a bare [`number`], whatever its currency and its decimals.
@@ -76,6 +78,18 @@ pub struct Return {
 pub struct Reader<'a> {
     pub cooperative: CooperativeId,
     pub currency: &'a str,
+}
+
+impl Carried {
+    /// Whether a question is about a return or a payment, if it says so.
+    pub fn asks_of_return(&self) -> Option<bool> {
+        let name = self.group.as_ref().and_then(|it| it.peek("OrgnlMsgNmId")?.get(..8));
+        match name {
+            Some("pacs.004") => Some(true),
+            Some("pacs.008") => Some(false),
+            _ => None,
+        }
+    }
 }
 
 impl Message {
@@ -168,6 +182,7 @@ impl Reader<'_> {
             (names(name, it, id), amount.and_then(|path| number(it.peek(path)?)));
         let key = key(it, time, id, &mut carried);
         let money = amount.map(|path| it.need(path, |it, path| it.money(path, self.currency)));
+        let legs = money.clone().and_then(|money| self.legs(it.clone(), money).ok());
         let order = match money {
             Some(money) if name == PAYMENTS => self.payment(it, money, &mut carried),
             Some(money) => self.payment_return(it, money, &mut carried),
@@ -186,7 +201,7 @@ impl Reader<'_> {
             it.finish()
         };
         let fault = check_rest().err();
-        Transaction { carried, names, key, order, fault, amount: written }
+        Transaction { carried, names, key, order, legs, fault, amount: written }
     }
 
     fn payment(self, it: &mut Element, amount: Read<Amount>, carried: &mut Carried) -> Read<Order> {
@@ -209,6 +224,14 @@ impl Reader<'_> {
         };
         transfer.check()?;
         Ok(Order::Pay(transfer))
+    }
+
+    fn legs(self, mut it: Element, amount: Read<Amount>) -> Read<Transfer> {
+        let end_to_end = it.id("PmtId/EndToEndId")?.filter(|it| it != NOT_PROVIDED);
+        let payer = self.own(it.account("DbtrAcct", DEBTOR_ACCOUNT)?)?;
+        let payee = it.account("CdtrAcct", CREDITOR_ACCOUNT)?;
+        let bare = Transfer::between(payer, payee, amount?, Purpose::Payment);
+        Ok(Transfer { end_to_end: end_to_end.unwrap_or_default(), ..bare })
     }
 
     fn payment_return(
@@ -254,11 +277,7 @@ fn key(it: &mut Element, time: &str, id: &str, carried: &mut Carried) -> Read<Id
     let name = it.need(id, Element::id);
     (carried.time, carried.id) = (time.clone().ok(), name.clone().ok());
     let unprintable = |_| INVALID_CONTENT.because(format!("{id} must be ASCII, without spaces"));
-    key_of(time?, &name?).map_err(unprintable)
-}
-
-pub fn key_of(time: Timestamp, id: &str) -> Result<IdempotencyKey, KeyError> {
-    format!("{time}/{id}").parse()
+    format!("{}/{}", time?, name?).parse().map_err(unprintable)
 }
 
 /// They are read however they are spelled, since a faulty copy must still be known for one.

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `messages.rs` | Which elements are supported, and a transaction's key and names |
 //! | `judging.rs` | Which status a transaction gets |
-//! | `register.rs`, `pages.rs`, `unfiled.rs` | Which request a name stands for |
+//! | `register.rs`, `pages.rs`, `minutes.rs`, `unfiled.rs` | Which request a name stands for |
 //! | `report.rs` | pacs.002 |
 //! | `statement.rs` | camt.053 |
 //! | `reasons.rs` | The reason codes |
@@ -13,6 +13,7 @@
 mod iban;
 mod judging;
 mod messages;
+mod minutes;
 mod pages;
 mod reasons;
 mod register;

@@ -7,25 +7,28 @@
 //!   earlier minutes, and a few lookups find all that they will ever have.
 //! - **One filing.** A gateway writes only the page after the last, having read all before it. If another was
 //!   first, home answers with that one's page.
-//! - **Nothing to lose.** What a gateway has in memory is a copy. It reads the log at its first message of ISO 20022,
-//!   and again if the shard's date steps back or the shard resumes.
+//! - **Nothing to lose.** What a gateway has, in memory and [on disk](super::minutes), is a copy. It follows the log from
+//!   its first message of ISO 20022 on, and reads all again if the shard's date steps back or the shard resumes.
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    mem,
+    path::Path,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use tallyport_client::{Client, Decided, Error};
 use tallyport_protocol::{CooperativeId, Digest, Era, RequestId, RequestKey, ShardId};
 use tokio::{
     sync::{mpsc, oneshot},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use super::{
+    minutes::{Minutes, Sheet},
     pages::{Filing, MAX_LINES, MINUTE_MS, Name, Page, Place},
     unfiled::Unfiled,
 };
@@ -42,11 +45,15 @@ const MAX_NAMES: usize = 1 << 24;
 /// How many minutes are looked up at once.
 const LOOKUPS: usize = 128;
 
+/// How many pages of a minute are, once it has shown as many.
+const PAGE_LOOKUPS: u32 = 16;
+
 /// The pause after the shard has failed to answer.
 const PAUSE: Duration = Duration::from_millis(200);
 
 pub struct Register {
     ledger: Ledger,
+    folder: Arc<Path>,
     questions: OnceLock<mpsc::Sender<Question>>,
     pub(super) unfiled: Unfiled,
     early_ids: EarlyIds,
@@ -63,11 +70,15 @@ struct Question {
 }
 
 impl Register {
-    pub fn new(dispatcher: &Dispatcher) -> Self {
+    pub fn new(dispatcher: &Dispatcher, folder: &Path) -> Self {
         let Dispatcher { cooperative, shard, ref client, .. } = *dispatcher;
         let (questions, unfiled, early_ids) = Default::default();
         let ledger = Ledger { client: client.clone(), cooperative, shard };
-        Self { ledger, questions, unfiled, early_ids }
+        let register = Self { ledger, folder: folder.into(), questions, unfiled, early_ids };
+        if folder.exists() {
+            register.clerk();
+        }
+        register
     }
 
     /// The filings of those of these names that have one.
@@ -90,15 +101,20 @@ impl Register {
         self.early_ids.lock().as_ref().is_some_and(|ids| ids.contains(&id))
     }
 
-    async fn ask(&self, names: &[Name], id: Option<RequestId>) -> Result<Vec<Filing>, Refusal> {
-        let questions = self.questions.get_or_init(|| {
+    /// The way to the clerk, which starts if it has not.
+    fn clerk(&self) -> &mpsc::Sender<Question> {
+        self.questions.get_or_init(|| {
             let (sender, questions) = mpsc::channel(MAX_LINES);
             let (ledger, early_ids) = (self.ledger.clone(), self.early_ids.clone());
-            tokio::spawn(Clerk { ledger, early_ids, copy: Transcript::default() }.run(questions));
+            let (folder, copy) = (self.folder.clone(), Transcript::default());
+            tokio::spawn(Clerk { ledger, folder, early_ids, copy }.run(questions));
             sender
-        });
+        })
+    }
+
+    async fn ask(&self, names: &[Name], id: Option<RequestId>) -> Result<Vec<Filing>, Refusal> {
         let (reply, answer) = oneshot::channel();
-        _ = questions.send(Question { names: names.into(), id, reply }).await;
+        _ = self.clerk().send(Question { names: names.into(), id, reply }).await;
         answer.await.map_err(|_| Error::Unavailable(self.ledger.shard))?
     }
 }
@@ -106,6 +122,7 @@ impl Register {
 /// The one task that reads and writes. A long first reading outlasts its callers.
 struct Clerk {
     ledger: Ledger,
+    folder: Arc<Path>,
     early_ids: EarlyIds,
     copy: Transcript,
 }
@@ -117,6 +134,8 @@ struct Transcript {
     under: Option<(Era, Option<Digest>)>,
     /// Every page before this one has been read.
     next: Place,
+    /// Those of its minute.
+    sheets: Vec<Sheet>,
     first_minute: Option<u64>,
     /// Each with the height of its page.
     names: BTreeMap<Name, (Filing, u64)>,
@@ -126,7 +145,15 @@ struct Transcript {
 impl Clerk {
     async fn run(mut self, mut questions: mpsc::Receiver<Question>) {
         let mut open = Vec::new();
-        while questions.recv_many(&mut open, MAX_LINES / 2).await > 0 {
+        let mut idle = Duration::ZERO;
+        loop {
+            match timeout(idle, questions.recv_many(&mut open, MAX_LINES / 2)).await {
+                Ok(0) => return,
+                Ok(_) => {}
+                // Other gateways go on writing, and the next caller must not wait for all of that.
+                Err(_) => _ = self.catch_up().await,
+            }
+            idle = Duration::from_millis(MINUTE_MS);
             while !open.is_empty() {
                 if let Err(error) = self.attend(&mut open).await {
                     tracing::debug!(%error, "the register of ISO 20022 is held up");
@@ -162,7 +189,7 @@ impl Clerk {
             let first_minute = first_minute.unwrap_or(next.minute);
             let page = Page { first_minute, lines: Vec::from_iter(lines) };
             let first = self.ledger.write(*next, &page).await?;
-            self.take_in(self.copy.next.minute, &first);
+            self.take_in(self.copy.next.minute, first);
             self.copy.next.number += 1;
         }
         Ok(())
@@ -174,12 +201,13 @@ impl Clerk {
         let resume = client.network().last_resume(*shard);
         let block = client.statement(*cooperative, u64::MAX).await?;
         let (present, under) = (block.time_ms / MINUTE_MS, Some((block.era, resume)));
+        let kept = Minutes::new(self.folder.clone(), &(client.network().id(), cooperative, under));
         if self.copy.under != under {
             self.copy = Transcript::default();
             *self.early_ids.lock() = Some(BTreeSet::new());
             // The date has stepped back, so some pages may be dated ahead.
             if block.era != Era::default() {
-                self.read(Place::first_of(present + 1), present + DAY_MINUTES).await?;
+                self.read(Place::first_of(present + 1), present + DAY_MINUTES, None).await?;
             }
             (self.copy.under, self.copy.next) = (under, Place::default());
         }
@@ -187,48 +215,79 @@ impl Clerk {
         while let Some(minute) = self.copy.by_minute.first_entry().filter(|it| *it.key() < oldest) {
             minute.remove().iter().for_each(|name| _ = self.copy.names.remove(name));
         }
-        self.read(self.copy.next.max(Place::first_of(oldest)), present).await?;
+        self.read(self.copy.next.max(Place::first_of(oldest)), present, Some(kept)).await?;
+        // The gateway may have learnt of a resume only by asking.
+        if self.ledger.client.network().last_resume(self.ledger.shard) != resume {
+            return Err(Error::Unavailable(self.ledger.shard));
+        }
         if self.copy.first_minute.is_some_and(|first| first < oldest) {
             *self.early_ids.lock() = None;
         }
         Ok(())
     }
 
-    async fn read(&mut self, from: Place, last_minute: u64) -> Result<(), Error> {
+    /// With `kept`, every minute before the last is closed.
+    async fn read(&mut self, from: Place, last: u64, kept: Option<Minutes>) -> Result<(), Error> {
         let ledger = self.ledger.clone();
-        let starts = (from.minute..=last_minute).map(move |it| from.max(Place::first_of(it)));
-        let mut minutes =
-            stream::iter(starts).map(move |it| ledger.clone().read(it)).buffered(LOOKUPS);
-        while let Some((pages, end)) = minutes.next().await.transpose()? {
-            pages.iter().for_each(|page| self.take_in(end.minute, page));
+        let read = move |minute| {
+            let (ledger, kept) = (ledger.clone(), kept.clone().filter(|_| minute < last));
+            async move {
+                let start = from.max(Place::first_of(minute));
+                if let Some(kept) = &kept
+                    && let Some(sheets) = kept.get(minute).await
+                {
+                    return Ok((minute, sheets, Place::first_of(minute + 1), None));
+                }
+                ledger.read(start).await.map(|(sheets, end)| (minute, sheets, end, kept))
+            }
+        };
+        let mut minutes = stream::iter(from.minute..=last).map(read).buffered(LOOKUPS);
+        while let Some((minute, sheets, end, to_keep)) = minutes.next().await.transpose()? {
+            if from <= Place::first_of(minute) {
+                self.copy.sheets.clear();
+            }
+            self.take_in(minute, sheets);
             self.copy.next = end;
+            if let Some(kept) = to_keep {
+                kept.put(minute, mem::take(&mut self.copy.sheets));
+                self.copy.next = Place::first_of(minute + 1);
+            }
         }
         Ok(())
     }
 
-    fn take_in(&mut self, minute: u64, decided: &Decided) {
-        let (receipt, copy) = (decided.receipt(), &mut self.copy);
-        let block = receipt.proofs[0].finality.header();
-        let page = Page::of(&receipt.request).filter(|_| block.time_ms / MINUTE_MS == minute);
-        let Some(Page { first_minute, lines }) = page else { return };
-        copy.first_minute = Some(first_minute.min(copy.first_minute.unwrap_or(u64::MAX)));
-        if let Some(ids) = &mut *self.early_ids.lock() {
-            ids.extend(lines.iter().map(|(_, filing)| filing.id));
-        }
-        for (name, filing) in lines {
-            match copy.names.entry(name) {
-                Entry::Vacant(vacant) => {
-                    vacant.insert((filing, block.height));
-                    copy.by_minute.entry(minute).or_default().push(name);
-                }
-                // A page that was on its way while the date stepped back can repeat a name.
-                Entry::Occupied(mut later) if block.height < later.get().1 => {
-                    later.insert((filing, block.height));
-                }
-                Entry::Occupied(_) => {}
+    fn take_in(&mut self, minute: u64, sheets: impl IntoIterator<Item = Sheet>) {
+        let copy = &mut self.copy;
+        for sheet in sheets {
+            let Sheet { height, page: Page { first_minute, ref lines } } = sheet;
+            copy.first_minute = Some(first_minute.min(copy.first_minute.unwrap_or(u64::MAX)));
+            if let Some(ids) = &mut *self.early_ids.lock() {
+                ids.extend(lines.iter().map(|(_, filing)| filing.id));
             }
+            for &(name, filing) in lines {
+                match copy.names.entry(name) {
+                    Entry::Vacant(vacant) => {
+                        vacant.insert((filing, height));
+                        copy.by_minute.entry(minute).or_default().push(name);
+                    }
+                    // A page that was on its way while the date stepped back can repeat a name.
+                    Entry::Occupied(mut later) if height < later.get().1 => {
+                        later.insert((filing, height));
+                    }
+                    Entry::Occupied(_) => {}
+                }
+            }
+            copy.sheets.push(sheet);
         }
     }
+}
+
+/// The page that has a place, if it counts.
+fn sheet(place: Place, decided: &Decided) -> Option<Sheet> {
+    let receipt = decided.receipt();
+    let block = receipt.proofs[0].finality.header();
+    let page = Page::of(&receipt.request).filter(|_| block.time_ms / MINUTE_MS == place.minute)?;
+    Some(Sheet { height: block.height, page })
 }
 
 #[derive(Clone)]
@@ -240,24 +299,30 @@ struct Ledger {
 
 impl Ledger {
     /// One minute's pages from a place on, and the first place that a quorum says has none.
-    async fn read(self, mut place: Place) -> Result<(Vec<Decided>, Place), Error> {
-        let mut pages = Vec::new();
+    async fn read(self, mut place: Place) -> Result<(Vec<Sheet>, Place), Error> {
+        let (first, mut sheets) = (place, Vec::new());
+        let key =
+            |number| RequestKey { submitter: self.cooperative, id: Place { number, ..first }.id() };
         loop {
-            let key = RequestKey { submitter: self.cooperative, id: place.id() };
-            match self.client.find(key).await {
-                Ok(Some(page)) => pages.push(page),
-                // The period ends at the network's opening, and at its retention.
-                Ok(None) | Err(Error::NeverDecided(_) | Error::Unknown { too_old: true, .. }) => {
-                    return Ok((pages, place));
+            let count = (place.number - first.number).clamp(1, PAGE_LOOKUPS);
+            let lookups = (place.number..place.number + count).map(|it| self.client.find(key(it)));
+            for found in join_all(lookups).await {
+                match found {
+                    Ok(Some(page)) => sheets.extend(sheet(place, &page)),
+                    // The period ends at the network's opening, and at its retention.
+                    Ok(None)
+                    | Err(Error::NeverDecided(_) | Error::Unknown { too_old: true, .. }) => {
+                        return Ok((sheets, place));
+                    }
+                    Err(error) => return Err(error),
                 }
-                Err(error) => return Err(error),
+                place.number += 1;
             }
-            place.number += 1;
         }
     }
 
     /// Returns the page that has the place, which is another gateway's if that was first.
-    async fn write(&self, place: Place, page: &Page) -> Result<Decided, Error> {
-        self.client.decide(page.request(self.cooperative, place).into()).await
+    async fn write(&self, place: Place, page: &Page) -> Result<Option<Sheet>, Error> {
+        Ok(sheet(place, &self.client.decide(page.request(self.cooperative, place).into()).await?))
     }
 }

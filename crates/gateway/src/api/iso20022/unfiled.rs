@@ -13,15 +13,18 @@ use std::{
 
 use jiff::Timestamp;
 use parking_lot::Mutex;
-use tallyport_client::{Error, Selection};
+use tallyport_client::{Error, IdempotencyKey, Selection};
 use tallyport_protocol::{AccountId, Amount, Digest, RequestId, Side, Transfer};
 use tokio::task::yield_now;
 
-use super::{messages::key_of, pages::MINUTE_MS, register::KEPT_MINUTES};
+use super::{pages::MINUTE_MS, register::KEPT_MINUTES};
 use crate::Gateway;
 
 /// Once this many accounts and debits have been noted, all are dropped.
 const MAX_NOTED: usize = 1 << 21;
+
+/// How many times are tried before other work has its turn.
+const HASHES: usize = 4_096;
 
 /// The debits that have been read, by member.
 #[derive(Default)]
@@ -55,15 +58,12 @@ impl Unfiled {
         let debits = self.like_debits(gateway, transfer, date_ms).await?;
         for (age, id) in debits.into_iter().rev().enumerate() {
             let step_ns = shown_ns.unwrap_or(1).min(if age < 8 { 1_000 } else { usize::MAX });
-            for (count, more_ns) in (0..1_000_000).step_by(step_ns).enumerate() {
-                let time =
-                    Timestamp::from_nanosecond(i128::from(id.time_ms()) * 1_000_000 + more_ns);
-                if time.is_ok_and(|time| key_of(time, name).is_ok_and(|key| key.id() == id)) {
+            for first_ns in (0..1_000_000).step_by(step_ns * HASHES) {
+                let nanoseconds = (first_ns..1_000_000).step_by(step_ns).take(HASHES);
+                if IdempotencyKey::is_named(id, name, nanoseconds) {
                     return Ok(Some(id));
                 }
-                if count % 1_000 == 0 {
-                    yield_now().await;
-                }
+                yield_now().await;
             }
         }
         Ok(None)

@@ -17,7 +17,7 @@ const MAX_DEPTH: usize = 16;
 const MAX_ATTRIBUTES: u32 = 8;
 
 /// The namespaces in scope, summed over the elements that declare any.
-const MAX_BINDINGS: u32 = 4_096;
+const MAX_BINDINGS: u32 = 16_384;
 
 /// A message's namespace is this and its name, such as `pacs.008.001.08`.
 const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:";
@@ -250,6 +250,8 @@ mod tests {
             assert!(file(head, "", "").is_err(), "{head}");
         }
         assert!(file("", "", "<?xml version='1.0'?>").is_err());
+        let redeclared = "<A xmlns:p='p' xmlns:q='q'/>".repeat(5_000);
+        assert!(file("", &redeclared, "").is_ok());
         let ascii = "<?xml version='1.0' encoding='us-ascii'?><?xml-stylesheet href='a'?>";
         assert_eq!(file(ascii, "<A>a<!-- b -->&#233;</A>", "").unwrap().1.peek("A"), Some("aé"));
         assert!(file(ascii, "<A>é</A>", "").is_err());
