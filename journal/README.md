@@ -500,6 +500,16 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H54. A half-upgraded shard stalls on a proposal that was given up](bug-h54-a-half-upgraded-shard-stalls.md) | Open |
 | [W81, W82 and U11: whose payment it is](bug-w81-not-anothers.md) | Fixed |
 | [W83. A machine with one key of two paid a payroll again](bug-w83-one-key-of-two.md) | Fixed |
+| [H50. After a fork, the runbook's steps no longer started the shard](bug-h50-a-store-kept-a-fork-alive.md) | Fixed |
+| [H51. A paused payroll blocked every command in its folder](bug-h51-a-paused-command-blocked-its-folder.md) | Fixed |
+| [L44. Three old disks undid a commit, although their markers knew better](bug-l44-the-marker-knew.md) | Fixed |
+| [T43. After 40 like debits, a payment whose time had nanoseconds stayed `PDNG`](bug-t43-like-debits-kept-a-payment-pending.md) | Fixed |
+| [T44. A caller that read slowly but steadily was cut off](bug-t44-a-steady-reader-was-cut-off.md) | Fixed |
+| [T45. A gateway's restart stopped its payments of ISO 20022](bug-t45-a-restart-stopped-iso-payments.md) | Fixed |
+| [T46. A payment of ISO 20022 can wait for history to be read](bug-t46-iso-payments-wait-for-history.md) | Open |
+| [U12. A full message that repeated its namespaces was refused](bug-u12-repeated-namespaces-were-refused.md) | Fixed |
+| [W84. A pacs.028 about a payment got the status of a return](bug-w84-a-question-got-a-returns-status.md) | Fixed |
+| [W85. What a gateway of 0.2.0 had paid was said to be unpaid](bug-w85-what-0-2-0-had-paid-was-rejected.md) | Fixed |
 
 ### Other systems
 
