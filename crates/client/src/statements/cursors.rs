@@ -45,14 +45,14 @@ impl<C: Copies> Statements<C> {
         let kept = self.kept_by_resume(resumes, number).await?;
         if resumes > self.resume_heights().len() {
             Ok(cursor)
-        } else if resumes < self.resume_heights().len() && kept < number {
-            Err(Error::Undone { resume_after: self.cursor(kept).await? })
+        } else if resumes < self.resume_heights().len() && kept % CURSOR_STEP < number {
+            Err(Error::Undone { resume_after: kept })
         } else {
             Ok(number)
         }
     }
 
-    /// How many of the first `most` entries are from before the shard's resume with this place, from 0.
+    /// The cursor of the last of the first `most` entries that is from before the shard's resume with this place, from 0.
     ///
     /// It searches backwards, so that it reads no more of the past than it must. What has been pruned counts as kept.
     pub async fn kept_by_resume(&self, place: usize, most: u64) -> Result<u64, Error> {
@@ -67,7 +67,8 @@ impl<C: Copies> Statements<C> {
                 _ => kept = after + 1,
             }
         }
-        Ok(kept)
+        // Even if it is pruned, it must be below all that the resume has undone.
+        Ok(self.cursor(kept).await?.min(place as u64 * CURSOR_STEP + kept))
     }
 
     /// That of an entry's block, unless it has been pruned.

@@ -27,7 +27,7 @@ fn first_epoch(stage: &Stage, round: u32) -> (Box<Enactment>, Box<BalanceProof>)
     (enactment, balance.into())
 }
 
-fn key(seed: u8) -> SecretKey {
+pub fn key(seed: u8) -> SecretKey {
     SecretKey::generate(&mut StdRng::seed_from_u64(u64::from(seed) + 70))
 }
 
@@ -76,12 +76,18 @@ pub async fn retire(stage: &Stage, count: u8) {
 
 /// Another shard tells the client that `lost` has been halted, and resumed from its genesis.
 pub async fn resume(stage: &Stage, lost: ShardId) {
+    let backup = Ledger::genesis(stage.shards.network.clone(), lost, None).unwrap();
+    resume_from(stage, backup.header()).await;
+}
+
+/// The same, from this block.
+pub async fn resume_from(stage: &Stage, backup: &Header) {
+    let lost = backup.shard;
     let (other, network) = (if lost == HOME { ABROAD } else { HOME }, &stage.shards.network);
-    let [mut ledger, backup] =
-        [other, lost].map(|it| Ledger::genesis(network.clone(), it, None).unwrap());
+    let mut ledger = Ledger::genesis(network.clone(), other, None).unwrap();
     let mut enactment = execute(stage, &mut ledger, founding(stage, 0));
     let keys = std::array::from_fn(|index| key(index as u8).public());
-    for change in [Change::Halt { shard: lost }, Change::resume(backup.header(), keys)] {
+    for change in [Change::Halt { shard: lost }, Change::resume(backup, keys)] {
         let motion = Amendment::after(ledger.network(), 0, vec![change]);
         let signed = Signed::by(motion, ledger.network(), &[key(7)]).unwrap();
         enactment = execute(stage, &mut ledger, signed);

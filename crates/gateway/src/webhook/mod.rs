@@ -236,9 +236,9 @@ impl Webhook {
             network.resumes(shard).enumerate().skip(cursor.resumes(network, shard))
         {
             let kept = statements.kept_by_resume(place, u64::MAX).await?;
-            let undone = statements.cursor(kept).await?..(place as u64 + 1) * CURSOR_STEP;
+            let undone = kept..(place as u64 + 1) * CURSOR_STEP;
             self.deliver(stream, receiver, &Message::undone(network, stream, series, undone)).await;
-            cursor.move_to(kept.min(cursor.delivered() % CURSOR_STEP), *epoch);
+            cursor.move_to((kept % CURSOR_STEP).min(cursor.delivered() % CURSOR_STEP), *epoch);
         }
         let is_known = cursor.resumes(network, shard) <= network.resumes(shard).count();
         Ok(if is_known { cursor.delivered() % CURSOR_STEP } else { cursor.delivered() })
