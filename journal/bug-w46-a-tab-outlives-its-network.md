@@ -11,3 +11,5 @@
 **Tests.** In a real browser, `test_a_tab_that_outlives_its_network_forgets_no_transfer` failed before. `test_nothing_is_signed_for_a_page_of_another_network` has the click.
 
 **Cost.** None.
+
+An independent test, by a language model, deleted a real network under an open tab. The page dropped its balance, and a later tab found the unsettled transfer.

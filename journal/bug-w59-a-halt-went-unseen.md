@@ -13,3 +13,5 @@
 **Cost.** A network with a shard that is lost for good never gets exit 0 from `status`, as before while that shard was down.
 
 **What is left.** Transfers within such a shard still commit, and a resume from an earlier `rebuild` would undo them.
+
+An independent test, by a language model, repeated the halt for `status` and in Chromium. Both showed it, and `status` exited 0 again after a resume.

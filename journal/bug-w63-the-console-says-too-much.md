@@ -10,4 +10,6 @@
 
 **Tests.** `test_a_transfer_is_not_called_in_flight_once_it_has_settled` failed before. `test_a_reservation_and_its_rejection_do_not_look_like_payments` has the new words.
 
-**Cost.** One lookup every 5 s, for each unsettled transfer of an open tab.
+**Cost.** One lookup every 5 s, for each unsettled transfer that an open tab has sent.
+
+An independent test, by a language model, found that the lookup left [an old balance and an old reason](bug-w87-a-notice-beside-an-old-balance.md) on the page.

@@ -19,7 +19,7 @@ export function takeTokenFromLink() {
   history.replaceState(null, "", location.pathname);
 }
 
-/** A GET, or a POST if there is a body. Throws an error that is fit to show. */
+/** A GET, or a POST if there is a body. Throws an error that is fit to show, with the `status` of any answer. */
 export async function call(path, body, timeoutMs = TIMEOUT_MS) {
   const headers = { "Content-Type": "application/json" };
   if (token.get()) headers.Authorization = `Bearer ${token.get()}`;
@@ -31,5 +31,5 @@ export async function call(path, body, timeoutMs = TIMEOUT_MS) {
   if (response.status === 204) return null;
   if (response.ok) return response.json();
   const refusal = await response.json().catch(() => ({ error: response.statusText }));
-  throw new Error(refusal.error);
+  throw Object.assign(new Error(refusal.error), { status: response.status });
 }

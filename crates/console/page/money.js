@@ -15,6 +15,11 @@ import { followed, network, openRecords, unsettled } from "./records.js";
 /** The latest answer about each unsettled transfer that this tab has sent, by its id. */
 const news = new Map();
 
+/** The outcomes that lookups have found for those. No later sending takes one back. */
+const ended = new Map();
+
+const NO_CERTIFICATE = "no certificate arrived in time";
+
 /** The pause between lookups of an unsettled transfer. */
 const WATCH_MS = 5_000;
 
@@ -104,7 +109,7 @@ async function send(transfer) {
   const verdict = await call("send", { submitter, id, request }).catch((error) => ({ outcome: "unknown", why: error.message }));
   if (["unknown", "in_flight"].includes(verdict.outcome)) {
     if (!news.has(id)) watch(transfer);
-    news.set(transfer.id, { why: "no certificate arrived in time", ...verdict });
+    news.set(transfer.id, { why: NO_CERTIFICATE, ...verdict });
     fill(byId("outcome"));
   } else {
     unsettled.forget(transfer);
@@ -118,12 +123,19 @@ async function send(transfer) {
 /** Keeps a transfer's notice true. The notice stays until the user has acted on it. */
 async function watch(transfer) {
   const { submitter, id } = transfer;
-  while (!news.get(id)?.path) {
+  while (!ended.has(id)) {
     await new Promise((resume) => setTimeout(resume, WATCH_MS));
     if (!unsettled.has(transfer)) return;
-    await call(`transfers/${submitter}/${id}`).then((path) => news.set(id, { path }), () => {});
+    const earlier = news.get(id).why;
+    try {
+      ended.set(id, await call(`transfers/${submitter}/${id}`));
+    } catch ({ status, message }) {
+      if (status === 410) ended.set(id, { outcome: "never_decided" });
+      else news.get(id).why = status === 503 ? NO_CERTIFICATE : message;
+    }
+    if (ended.has(id) || news.get(id).why !== earlier) drawUnsettled();
   }
-  drawUnsettled();
+  if (byId("balance").hasChildNodes()) readBalance();
 }
 
 function drawUnsettled() {
@@ -134,7 +146,7 @@ function drawUnsettled() {
 
 function notice(transfer) {
   const { submitter, id, form, isPutOff } = transfer;
-  const { path, shards, why = "no answer has been seen" } = news.get(id) ?? {};
+  const { shards, why = "no answer has been seen" } = news.get(id) ?? {};
   const [headline, cause, fate] = shards
     ? ["In flight", `no certificate has come from shard ${shards.join(" or ")}`, "is decided at home, and will apply everywhere"]
     : ["Outcome unknown", why, "may have applied, or may yet"];
@@ -152,8 +164,8 @@ function notice(transfer) {
   const lookUp = action("Look it up", () => followAnother(transfer));
   const putOff = action("Follow it later", setAside(() => unsettled.keep({ ...transfer, isPutOff: true })));
   const dismiss = action("Dismiss", setAside(() => unsettled.forget(transfer)));
-  if (path) {
-    return html("div", html("p", outcome(path), ": transfer ", html("code", id), form && [", ", describe(form)], "."),
+  if (ended.has(id)) {
+    return html("div", html("p", outcome(ended.get(id)), ": transfer ", html("code", id), form && [", ", describe(form)], "."),
       html("div.row", lookUp("button.primary"), dismiss("button")));
   }
   const [first, second, advice] = form

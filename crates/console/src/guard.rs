@@ -45,6 +45,7 @@ impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
         let status = match error {
             Error::NoKey(_) | Error::NotAuditor => StatusCode::FORBIDDEN,
+            Error::NeverDecided(_) => StatusCode::GONE,
             _ if error.is_bad_input() => StatusCode::BAD_REQUEST,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from playwright.sync_api import Browser, Page, expect, sync_playwright
+from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
 
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", Path(__file__).parents[3] / "target"))
 BINARY = TARGET / "debug/tallyport"
@@ -66,6 +66,15 @@ def send(page: Page, payer: str, payee: str, amount: str, reference: str = "") -
         page.get_by_label(f"{side} amount").fill(amount)
     page.get_by_placeholder("Reference").fill(reference)
     page.get_by_role("button", name="Send", exact=True).click()
+
+
+def lose_the_answer(route: Route) -> None:
+    """The transfer commits. The page's own lookup never comes, however slow the test is."""
+    assert route.fetch().json() == {"outcome": "committed"}
+    route.request.frame.evaluate(
+        "() => { const set = setTimeout; setTimeout = (act, ms) => ms < 5000 && set(act, ms); }"
+    )
+    route.abort()
 
 
 @dataclass

@@ -17,10 +17,11 @@ from conftest import (
     ask,
     bearer,
     form,
+    lose_the_answer,
     running,
     send,
 )
-from playwright.sync_api import Locator, Page, Route, expect
+from playwright.sync_api import Locator, Page, expect
 
 
 def test_a_transfer_is_sent_and_its_path_is_that_of_its_receipt(
@@ -117,10 +118,6 @@ def test_a_pledge_is_drawn_from_its_preview(network: Network, page: Page) -> Non
 
 
 def test_a_lost_answer_is_unknown_and_sending_again_pays_once(network: Network, page: Page) -> None:
-    def lose_the_answer(route: Route) -> None:
-        assert route.fetch().json() == {"outcome": "committed"}
-        route.abort()
-
     page.goto(f"{network.url}/#token={network.token('spend')}")
     page.route("**/api/send", lose_the_answer, times=1)
     send(page, "0:1", "1:1", "5.00")
@@ -136,10 +133,6 @@ def test_a_lost_answer_is_unknown_and_sending_again_pays_once(network: Network, 
 def test_a_second_click_on_a_form_that_has_paid_pays_nothing(
     network: Network, page: Page, member: int, is_answer_lost: bool
 ) -> None:
-    def lose_the_answer(route: Route) -> None:
-        route.fetch()
-        route.abort()
-
     page.goto(f"{network.url}/#token={network.token('spend')}")
     if is_answer_lost:
         page.route("**/api/send", lose_the_answer, times=1)

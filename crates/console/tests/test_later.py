@@ -1,7 +1,7 @@
 """What the page says once the network has changed under it."""
 
 import pytest
-from conftest import OPENING, Network, ask, bearer, form, running, send
+from conftest import OPENING, Network, ask, bearer, form, lose_the_answer, running, send
 from playwright.sync_api import Page, Route, expect
 
 
@@ -15,10 +15,6 @@ def test_a_tab_that_outlives_its_network_forgets_no_transfer(network: Network, p
         answer = route.fetch().json()
         answer["picture"]["network"] = "0" * 64
         route.fulfill(json=answer)
-
-    def lose_the_answer(route: Route) -> None:
-        route.fetch()
-        route.abort()
 
     page.route("**/api/network", as_another_network, times=1)
     page.goto(f"{network.url}/#token={network.token('spend')}")
@@ -52,6 +48,40 @@ def test_a_transfer_is_not_called_in_flight_once_it_has_settled(
     send(page, "0:3", "1:3", "1.00")
     expect(page.locator("#unsettled")).to_contain_text("Committed", timeout=60_000)
     assert "In flight" not in page.locator("#unsettled").inner_text()
+
+
+def test_a_balance_follows_a_transfer_that_settles_later(network: Network, page: Page) -> None:
+    page.goto(f"{network.url}/#token={network.token('spend')}")
+    page.route("**/api/send", lambda route: route.abort())
+    with page.expect_request("**/api/send") as sending:
+        send(page, "0:4", "1:4", "1.00")
+    expect(page.locator("#unsettled")).to_contain_text("Outcome unknown")
+    page.get_by_label("Account", exact=True).fill("1:4")
+    page.get_by_role("button", name="Read", exact=True).click()
+    expect(page.locator("#balance")).to_contain_text("10,000.00")
+
+    ask(
+        network.url,
+        "/api/send",
+        sending.value.post_data_json,
+        **bearer(network.token("spend")),
+    )
+    expect(page.locator("#unsettled")).to_contain_text("Committed")
+    assert "10,000.00" not in page.inner_text("#balance")
+    expect(page.locator("#balance")).to_contain_text("10,001.00")
+
+
+def test_a_notice_says_when_its_transfer_is_too_late(network: Network, page: Page) -> None:
+    page.goto(f"{network.url}/#token={network.token('spend')}")
+    page.route("**/api/send", lambda route: route.abort())
+    send(page, "0:5", "1:5", "1.00")
+    expect(page.locator("#unsettled")).to_contain_text("Outcome unknown")
+    expect(page.locator("#unsettled")).not_to_contain_text("does not answer")
+    # A real home says this only after a minute, and many other requests.
+    page.route("**/api/transfers/**", lambda route: route.fulfill(status=410, json={"error": ""}))
+    expect(page.locator("#unsettled")).to_contain_text("Too late")
+    page.get_by_role("button", name="Dismiss").click()
+    expect(page.get_by_role("button", name="Send", exact=True)).to_be_enabled()
 
 
 def test_a_halted_shard_that_runs_is_not_called_serving(network: Network, page: Page) -> None:

@@ -4,8 +4,8 @@ import json
 import re
 
 import pytest
-from conftest import OPENING, Network, ask, bearer, form, send
-from playwright.sync_api import Locator, Page, Route, expect
+from conftest import OPENING, Network, ask, bearer, form, lose_the_answer, send
+from playwright.sync_api import Locator, Page, expect
 
 ID = r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
 
@@ -40,11 +40,6 @@ def id_in(panel: Locator) -> str:
     found = re.search(ID, panel.inner_text())
     assert found
     return found[0]
-
-
-def lose_the_answer(route: Route) -> None:
-    route.fetch()
-    route.abort()
 
 
 def test_a_tick_stands_only_beside_what_was_certified(page: Page) -> None:
