@@ -510,6 +510,9 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [U12. A full message that repeated its namespaces was refused](bug-u12-repeated-namespaces-were-refused.md) | Fixed |
 | [W84. A pacs.028 about a payment got the status of a return](bug-w84-a-question-got-a-returns-status.md) | Fixed |
 | [W85. What a gateway of 0.2.0 had paid was said to be unpaid](bug-w85-what-0-2-0-had-paid-was-rejected.md) | Fixed |
+| [W86. `entry.undone` made a receiver lose real credits](bug-w86-undone-named-real-credits.md) | Fixed |
+| [W87. The console said "Committed" beside a balance without the transfer](bug-w87-a-notice-beside-an-old-balance.md) | Fixed |
+| [W88. A pruned entry hid what a resume had undone](bug-w88-a-pruned-entry-hid-the-undone.md) | Fixed |
 
 ### Other systems
 

@@ -11,3 +11,5 @@
 **Test.** `a_lookup_does_not_turn_a_lapse_into_an_abort`.
 
 **Cost.** A request that only a `GET` has shown as pending is not on disk. Its sender has had no answer, and so repeats it.
+
+An independent test, by a language model, read the change and repeated the overload. All 60 transfers committed.

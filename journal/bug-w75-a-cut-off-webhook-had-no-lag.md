@@ -11,3 +11,5 @@
 **Test.** `a_webhook_reports_a_stalled_shard_for_as_long_as_it_is_stalled`.
 
 **Cost.** None.
+
+An independent test, by a language model, repeated the cut. The lag began after about 20 s, and never fell back.

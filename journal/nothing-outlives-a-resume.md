@@ -32,3 +32,8 @@ A cursor that comes with no entry, such as `next`, costs a read of its entry onc
 
 `Tallyport-Seen` got no such stamp, since an entry's `height` is documented to do as well. A height that a resume may have undone is answered after a pulse, which covers all that is left.
 So after a resume, a gateway with no file of its own can no longer tell such a height from one that old disks have lost.
+
+## An independent test
+
+A language model ran eight gateways through two resumes in a row. They kept running, were down through one or both, were new, or were 0.2.0's and upgraded before, during or after the first. All gave the same answers to 48 reads, and Python's feed and notices were told of both.
+It found [W86](bug-w86-undone-named-real-credits.md) and [W88](bug-w88-a-pruned-entry-hid-the-undone.md). It also guessed that a liar's old count of entries could make kept ones look undone. The client refuses that count, since a resume retires the keys that signed it.

@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import islice
 from pathlib import Path
@@ -226,6 +227,42 @@ def test_the_example_does_what_the_document_shows(dev: Dev, port: int, tmp_path:
         subprocess.check_call([BINARY, "webhook", "remove", "--as", "2"], cwd=dev.folder)
         with dev.client(2) as client:
             eventually("it is removed", lambda: has_no_webhook(client))
+
+
+def test_the_example_reverses_what_is_undone_and_loses_nothing_else(
+    bank: Bank, receiver: Receiver, port: int, tmp_path: Path
+) -> None:
+    """A gateway of 0.2.0 posts an entry from after a resume under a cursor that was undone."""
+    secret = bank.aim(receiver.url)
+    bank.make_entries(2)
+    bank.await_delivery(2)
+    bodies = (json.loads(call.body) for call in receiver.calls)
+    first = next(it for it in bodies if it["type"] == "entry.created")
+
+    def is_taken(id: str, type: str, data: object) -> bool:
+        body, now = json.dumps(first | {"id": id, "type": type, "data": data}), datetime.now(UTC)
+        headers = {
+            "webhook-id": id,
+            "webhook-timestamp": str(int(now.timestamp())),
+            "webhook-signature": Webhook(secret).sign(id, now, body),
+        }
+        with suppress(httpx.TransportError):
+            url = f"http://127.0.0.1:{port}/"
+            return httpx.post(url, content=body, headers=headers, trust_env=False).is_success
+        return False
+
+    def entry(id: str, cursor: int, amount: int) -> tuple[str, str, object]:
+        return id, "entry.created", first["data"] | {"cursor": cursor, "amount": amount}
+
+    document = (ROOT / "docs/webhooks.md").read_text().replace("9002", str(port))
+    [program] = re.findall("```python\n(.*?)```", document, re.DOTALL)
+    with running(bank.dev, program.replace("gateways/2", "gateways/3"), tmp_path / "printed"):
+        early = [entry("kept", 1, 100), entry("lost", 2, 500), entry("new", 2, 7)]
+        news = ("news", "entry.undone", {"after": 1, "before": 10**13})
+        for event in [*early, news, *early, entry("new", 10**13 + 2, 7), news]:
+            eventually("it is taken", partial(is_taken, *event))
+    lines = (tmp_path / "printed").read_text().splitlines()
+    assert [int(line.split()[2]) for line in lines] == [100, 500, 7, -500, -7, 7]
 
 
 def has_no_webhook(client: Client) -> bool:

@@ -28,7 +28,10 @@ class Headers(Protocol):
 
 @dataclass(frozen=True)
 class Undone:
-    """A resume of the shard has undone any event of this stream between these two cursors."""
+    """A resume of the shard has undone any event of this stream between these two cursors.
+
+    Reverse those, and forget their ids. All that stands comes again, with a higher cursor.
+    """
 
     after: int
     before: int
