@@ -9,6 +9,7 @@ use std::{
 
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::{MemoryStore, Store};
+use tallyport_known_issue::known_issue;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     Amendment, Block, Certificate, Certified, Change, Header, Inputs, Network, SecretKey, Verified,
@@ -352,7 +353,7 @@ async fn history_of_a_term_that_a_damaged_disk_has_forgotten_is_not_taken_for_an
 
 /// Replicas 3 and 4 miss a change of seat. Two liars and the retired key then go on with them from before it.
 #[test]
-#[tallyport_known_issue::known_issue(H42)]
+#[known_issue(H42)]
 fn replicas_that_two_liars_and_a_retired_key_have_misled_catch_up() {
     async fn play() {
         let mut it = Changing::with_nominees(&[6]).await;

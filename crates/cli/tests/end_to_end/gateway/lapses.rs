@@ -6,6 +6,7 @@ use std::{
 };
 
 use tallyport_client::unix_ms;
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{PROMISE, ShardId};
 
 use super::{
@@ -46,7 +47,7 @@ fn a_request_that_lapses_after_its_202_is_withdrawn_in_time() {
 
 /// The payee's shard is silent only to make home lack room, as overload does.
 #[test]
-#[tallyport_known_issue::known_issue(T42)]
+#[known_issue(T42)]
 fn a_transfer_that_cannot_start_ends_in_a_certified_abort() {
     let scratch = patient_network();
     let _dev = scratch.dev("");
