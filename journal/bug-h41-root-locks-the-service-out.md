@@ -17,3 +17,5 @@ A folder in which everything is root's stays root's. A container that is given a
 **Cost.** The owner must be able to read the files that root names, and to write the outputs. If it cannot, the command exits 2.
 
 **Test.** `privacy::root_leaves_only_the_owners_files_in_a_services_folder`.
+
+An independent test, by a language model, found that the exception for containers was [too narrow](bug-h52-roots-service-cannot-upgrade.md) where a user had made the keys.

@@ -27,7 +27,7 @@ use tallyport_replica::LINEAGE;
 
 use crate::{durable, folder::FolderLock};
 
-pub(super) const MARK: &str = "data/original";
+pub(crate) const MARK: &str = "data/original";
 const NEXT_MARK: &str = "data/original.new";
 
 /// How often the marks of running replicas are renewed.

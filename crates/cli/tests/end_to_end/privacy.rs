@@ -64,6 +64,12 @@ fn root_leaves_only_the_owners_files_in_a_services_folder() {
     // Root could write in this store, and the service could not.
     run("tallyport deploy archive --dir $AT/dir $AT/store").exits(2);
 
+    // The owner could not read what a supervisor has written that root runs.
+    run(&format!("chown -R 0:0 $AT/dir/replicas/*/data && {join} && test -O $AT/dir/network.toml"))
+        .exits(0);
+    let replica = "tallyport replica --exit-with-stdin $AT/dir/replicas/0-0 </dev/null 2>&1";
+    assert!(!run(replica).stdout.contains("Running as user"));
+
     // A container's root keeps a folder in which it has written everything.
     run(&format!("chown -R 0:0 $AT/dir/* && {join}")).exits(0);
 }
