@@ -96,6 +96,11 @@ fn check_keys(backup: &Path) -> Result<()> {
     Ok(())
 }
 
+fn is_key(file: &Path) -> io::Result<bool> {
+    // One that may not be read is no destroyed one.
+    Ok(file.try_exists()? && File::open(file).map(|_| read_secret(file, "a replica").is_ok())?)
+}
+
 fn names_in(folder: &Path) -> Result<Vec<PathBuf>> {
     let list = || {
         fs::read_dir(folder)?.map(|it| Ok(it?.file_name().into())).collect::<io::Result<Vec<_>>>()
@@ -139,7 +144,7 @@ impl Copier<'_> {
         // A replaced replica's key is destroyed in every backup. Its folder would pass for a replica.
         if path.parent() == Some(REPLICA_FOLDERS.as_ref())
             && from.is_dir()
-            && !from.join("key").try_exists()?
+            && !is_key(&from.join("key"))?
         {
             return Ok(false);
         }

@@ -20,6 +20,9 @@ use crate::{
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
+/// How often it looks, without a word, for a replica whose key is gone.
+const ABSENT_PAUSE: Duration = Duration::from_secs(1);
+
 /// A file in a replica's folder, which says that its next end is wanted.
 const PLANNED: &str = "restarting";
 
@@ -75,9 +78,6 @@ impl Supervisor {
         loop {
             if let Some(exit) = self.local.next_exit() {
                 let (replica, folder) = (exit.replica, self.local.folder());
-                if self.is_gone(replica) {
-                    continue;
-                }
                 let is_planned =
                     fs::remove_file(folder.replica_path(replica).join(PLANNED)).is_ok();
                 // One that was killed has no last words.
@@ -98,7 +98,9 @@ impl Supervisor {
                 Some((now, replica)) = is_due => {
                     self.due.remove(&replica);
                     self.starts.entry(replica).and_modify(|(started, _)| *started = now);
-                    if !self.is_gone(replica) && let Err(cause) = self.restart(replica) {
+                    if self.is_gone(replica) {
+                        self.due.insert(replica, Instant::now() + ABSENT_PAUSE);
+                    } else if let Err(cause) = self.restart(replica) {
                         return self.schedule(replica, cause);
                     }
                 }
@@ -106,12 +108,9 @@ impl Supervisor {
         }
     }
 
-    /// Whether a replica's folder has been destroyed, or moved to another machine.
+    /// Whether a replica has been destroyed or moved, or its disk is away. Those look alike.
     fn is_gone(&self, replica: ReplicaId) -> bool {
-        let path = self.local.folder().replica_path(replica);
-        // A disk that is away takes the folder above with it, or leaves a link.
-        path.symlink_metadata().is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
-            && path.parent().is_some_and(Path::exists)
+        matches!(self.local.folder().replica_path(replica).join("key").try_exists(), Ok(false))
     }
 
     /// The folder may have changed since the first start, so it is checked again. So may the binary, which judges the format itself.

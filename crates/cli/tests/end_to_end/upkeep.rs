@@ -190,6 +190,14 @@ fn a_replica_that_is_destroyed_stays_so_and_the_machines_other_is_still_restored
         &format!("cp -a $HOST backup && rm backup/replicas/{destroyed}/key && {restore}"),
     );
 
+    let shred = format!(
+        "cp $HOST/replicas/{destroyed}/key backup/replicas/{destroyed} && shred backup/replicas/{destroyed}/key"
+    );
+    deployment
+        .on(&host, &format!("{shred} && tallyport deploy restore --dir shredded --from backup"))
+        .exits(0);
+    assert_eq!(deployment.replicas("shredded").folder().held(), [other]);
+
     deployment.start(&host);
     eventually("both run", || replicas.pids().len() == 2);
     let pid = replicas.pid(destroyed).unwrap();
@@ -201,4 +209,8 @@ fn a_replica_that_is_destroyed_stays_so_and_the_machines_other_is_still_restored
     assert_eq!(replicas.folder().held(), [other]);
     restored.exits(0).says(&format!("backup/replicas/{destroyed}\n"));
     assert_eq!(deployment.replicas("new").folder().held(), [other]);
+
+    // It may have been on a disk that was only away.
+    deployment.on(&host, &format!("mv away $HOST/replicas/{destroyed}")).exits(0);
+    eventually("it runs once it is back", || replicas.pid(destroyed).is_some());
 }
