@@ -7,3 +7,7 @@
 **Fix.** A nominee is restarted without a roll call. Data is checked wherever it has a mark.
 
 **Test.** `seats::the_runbook_replaces_a_replica_that_was_caught_lying`.
+
+An independent test, by a language model, saw the test fail with either half of the fix taken out.
+The fix stopped the outside check's `resume`: a resume marks the data, and the check then put copies of the folders back, which the replicas rightly refused. It now tries its second resume on the copies, and puts the originals back.
+Its old disks lose their marks, so that a later replica still starts on one, as it would on an image of the disk.

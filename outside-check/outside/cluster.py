@@ -380,6 +380,8 @@ class Cluster:
                     shutil.rmtree(data, ignore_errors=True)
                 if disk == "old":
                     subprocess.run(["cp", "-a", node.old_disk, node.data], check=True)
+                    # It stands for an image of the disk, which no mark tells from the original.
+                    (node.data / "original").unlink(missing_ok=True)
             if node.process:
                 return
             words = [self.binaries / "tallyport", *node.words]

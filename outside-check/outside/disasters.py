@@ -146,8 +146,10 @@ def lose_seven_disks(nemesis):
 
 @contextlib.contextmanager
 def folders_put_back(replicas):
+    """The work is done on copies, since a replica refuses to start on one."""
     for replica in replicas:
-        shutil.copytree(replica.folder, replica.image)
+        replica.folder.rename(replica.image)
+        shutil.copytree(replica.image, replica.folder)
     yield
     for replica in replicas:
         shutil.rmtree(replica.folder)
