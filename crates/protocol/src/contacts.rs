@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use crate::{Network, PublicKey, REPLICAS, Replica, ReplicaId, term};
+use crate::{Network, PublicKey, REPLICAS, Replica, ReplicaId, ShardId, term};
 
 /// The indices in a replica's own shard: the holders', and then the guests'.
 pub const CONTACTS: usize = 2 * REPLICAS;
@@ -45,6 +45,12 @@ impl Contacts {
     /// A client's.
     pub fn of_client(network: Arc<Network>) -> Self {
         Self { network, own: None, reaches_others: true }
+    }
+
+    /// A client's, to whom each seat of this shard means its nominee.
+    pub fn of_nominees(network: Arc<Network>, shard: ShardId) -> Self {
+        let nominees = shard.replicas().map(|seat| network.nominee(seat).cloned()).collect();
+        Self { network, own: Some((shard.replica(0), nominees)), reaches_others: false }
     }
 
     /// Those of the replica with this seat and key, which knows that its shard has reached `view`.

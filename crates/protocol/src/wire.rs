@@ -102,6 +102,8 @@ pub enum ToReplica {
         /// The oldest block that the client will accept.
         min_height: u64,
     },
+    /// Asks for the latest block that the replica has been [shown](Self::Witness), and lacks. If there is none, it says nothing.
+    Shown,
 }
 
 impl ToReplica {
@@ -176,6 +178,8 @@ pub enum ToClient {
     Rekeys(RekeyNews),
     /// The answer to a [question for a list of accounts](ToReplica::List).
     Listing(Serial, Box<ListingProof>),
+    /// The answer to the [question for a block that the replica lacks](ToReplica::Shown).
+    Shown(Box<Certified>),
 }
 
 impl ToClient {

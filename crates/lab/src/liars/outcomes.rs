@@ -70,6 +70,7 @@ impl Liar {
             | ToReplica::Status(_)
             | ToReplica::Lead(_)
             | ToReplica::Witness(_)
+            | ToReplica::Shown
             | ToReplica::Epoch(_)
             | ToReplica::Rekeys(_)
             | ToReplica::List { .. }

@@ -68,6 +68,11 @@ impl Node {
             ToReplica::Status(serial) => {
                 self.post.to_client(client, &ToClient::Status(serial, self.status(rights)));
             }
+            ToReplica::Shown => {
+                if let Some(shown) = self.sync.latest_shown() {
+                    self.post.to_client(client, &ToClient::Shown(shown.clone().into()));
+                }
+            }
             ToReplica::Lead(serial) => self.service.await_own_block(client, serial),
             ToReplica::IsUnused(serial, key)
                 if is_voting

@@ -75,8 +75,7 @@ impl Synchronizer {
         rng: &mut impl CryptoRng,
     ) -> Showing {
         let (Certified { header, certificate }, now) = (certified, host.clock.elapsed());
-        let Shown { sought, next } = &self.shown;
-        let highest = next.as_ref().or(sought.as_ref().map(|(it, _)| it)).map(|it| it.header.view);
+        let highest = self.latest_shown().map(|it| it.header.view);
         // Retired keys can sign anything, and must not stop the shard with it.
         let is_rival = !certified.is_in_doubt(&host.network) && chain.contradicts(header);
         let is_ahead = header.view > highest.unwrap_or(0).max(chain.tip().view)
@@ -131,6 +130,12 @@ impl Synchronizer {
             break;
         }
         None
+    }
+
+    /// The latest header that a witness has shown, and whose block is not here.
+    pub fn latest_shown(&self) -> Option<&Certified> {
+        let Shown { sought, next } = &self.shown;
+        next.as_ref().or(sought.as_ref().map(|(it, _)| it))
     }
 
     /// The height of a block that a witness has shown, and that this replica has sought in vain for [`PATIENCE`].

@@ -137,8 +137,13 @@ impl Session {
 
     /// A client with the auditor's key.
     pub fn connect_as_auditor(&self) -> Result<Client> {
+        self.connect(self.auditor_credentials()?)
+    }
+
+    /// The auditor's key alone.
+    pub fn auditor_credentials(&self) -> Result<Credentials> {
         ensure!(self.only.is_none(), "this needs the auditor's key, which --as rules out");
-        self.connect(self.folder.auditor_credentials()?)
+        self.folder.auditor_credentials()
     }
 
     /// A client with these keys. It gives no answer before all that it has seen is on file.

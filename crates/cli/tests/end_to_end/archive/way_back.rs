@@ -11,7 +11,7 @@ use std::{
 };
 
 use serde_json::Value;
-use tallyport::{folder::NetworkFolder, local::LocalNetwork};
+use tallyport::{folder::NetworkFolder, local::LocalNetwork, ports::Ports};
 use tallyport_client::{Client, Config, health};
 use tallyport_known_issue::known_issue;
 use tallyport_protocol::ShardId;
@@ -25,7 +25,7 @@ use super::{
 use crate::{
     amendments::MANUAL,
     deployment::Deployment,
-    gateway::caller::Caller,
+    gateway::caller::{Caller, payment},
     harness::{BINARY, OPENING, Ran, Scratch, Turn, eventually},
 };
 
@@ -713,4 +713,47 @@ fn a_shard_that_is_lost_for_good_does_not_keep_another_from_being_rebuilt() {
     let rebuild = "archive rebuild --shard 0 --shard 1 --archive store --out rebuilt --timeout 100";
     assert_eq!(scratch.json(rebuild, 0)["not_rebuilt"][0], 1);
     assert!(scratch.path("rebuilt/0.backup").exists());
+}
+
+#[test]
+fn a_block_that_only_a_nominee_or_a_gateway_knows_of_refuses_the_way_back() {
+    let scratch = Scratch::new();
+    let folder = scratch.create();
+    let _dev = scratch.dev("--gateways 0");
+    let port = Ports::reserve(1).unwrap();
+    let nominate = format!(
+        "mkdir new && cp tallyport-dev/network.toml new && tallyport amend --dir new new-replica 0-3 &&
+        tallyport deploy archive --dir new $PWD/its-store &&
+        tallyport amend nominate 0-3 --key $(cat new/replicas/0-3/key.pub) --address 127.0.0.1:{} &&
+        cp tallyport-dev/network.toml new",
+        port.first()
+    );
+    scratch.shell(&nominate).exits(0);
+    let new = NetworkFolder::open(&scratch.path("new")).unwrap();
+    let nominee = LocalNetwork::start_held(BINARY.as_ref(), &new).unwrap();
+    wait_for_backup(&folder, height(&scratch).unwrap());
+    copy_archive(&scratch, "behind");
+    let rebuild = |flags: &str| {
+        scratch.run(&format!(
+            "archive rebuild --shard 0 --archive behind --out rebuilt --json {flags}"
+        ))
+    };
+    let caller = Caller::spending(&scratch, 0);
+    eventually("it pays", || {
+        caller.post("/v1/transfers", "rent", &payment("0:1", "1:1", 5)).status == 200
+    });
+    let has_it = "tallyport archive export --archive its-store --out rows --json";
+    eventually("the nominee has the payment", || scratch.shell(has_it).json()["entries"] == 2);
+
+    lose_every_disk(&scratch, &folder);
+    eventually("the nominee is heard", || rebuild("").code == Some(1));
+    refused(rebuild("--accept-loss"), "a nominee has block");
+    nominee.stop();
+    let replicas = scratch.replicas();
+    // Their own store would give them later blocks.
+    scratch.shell("rm -r tallyport-dev/archive/*").exits(0);
+    LOST.replicas().for_each(|id| replicas.restart(id).unwrap());
+    eventually("the gateway is heard", || rebuild("").code == Some(1));
+    refused(rebuild(""), "has shown its replicas block");
+    rebuild("--accept-loss").exits(0).says("has shown its replicas block");
 }

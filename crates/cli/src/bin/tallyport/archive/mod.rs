@@ -13,6 +13,7 @@ mod source;
 mod table;
 mod verify;
 mod walk;
+mod witnesses;
 
 use anyhow::Result;
 use jiff::Timestamp;

@@ -6,7 +6,8 @@
 //! | Where | The trace |
 //! |---|---|
 //! | The stores | A backup beyond a gap, a later segment, or a spoiled object that may have been either |
-//! | The shard's replicas | One that still runs, and has a later block |
+//! | The shard's replicas and nominees | One that still runs, and has a later block |
+//! | Gateways | One has shown a later block's certificate to a replica that runs |
 //! | Receipts | One that a later block certifies |
 //! | Every other shard | It took a batch or an acknowledgement from a later block |
 //!
@@ -27,7 +28,7 @@ use itertools::Itertools;
 use serde_json::{Value, json};
 use tallyport::durable;
 use tallyport_archive::{Archive, ArchiveError, StoreFailure};
-use tallyport_client::{PULSE_PATIENCE, health::survey_shard};
+use tallyport_client::PULSE_PATIENCE;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{Header, Network, Receipt, ShardId, format};
 use tallyport_replica::backup::{Findings, Rebuilt};
@@ -36,6 +37,7 @@ use super::{
     date,
     source::{Running, existing_shards, named, open_store},
     walk::{self, Pruned},
+    witnesses,
 };
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
@@ -56,6 +58,9 @@ pub struct Args {
     /// The latest receipts that its cooperatives hold
     #[arg(long, value_name = "FILE", num_args = 1..)]
     receipt: Vec<PathBuf>,
+    /// Go on although a replica has been shown a later block, which it lacks. That block's commits will be reversed
+    #[arg(long)]
+    accept_loss: bool,
     /// The folder for SHARD.backup, which its operators resume from
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
@@ -72,7 +77,7 @@ struct Lost {
 pub async fn run(args: Args) -> Result<Answer> {
     let session = Session::open(&args.session)?;
     session.folder.follow();
-    let client = session.connect_as_auditor()?;
+    let credentials = session.auditor_credentials()?;
     let shards = existing_shards(&session, &args.shard)?;
     let locations = args.archive.iter().map(|location| Some(location.as_str()));
     let locations = locations.chain(args.archive.is_empty().then_some(None));
@@ -101,7 +106,7 @@ pub async fn run(args: Args) -> Result<Answer> {
     let receipts = args.receipt.iter().map(|path| read_receipt(network, path));
     let receipts = receipts.collect::<Result<Vec<_>>>()?;
 
-    let (mut lost, mut traces) = (Vec::new(), Vec::new());
+    let (mut lost, mut traces, mut accepted) = (Vec::new(), Vec::new(), Vec::new());
     for &shard in shards.iter().filter(|it| !vanished.contains(it)) {
         let archive = |store: &_| Archive::new(Clone::clone(store), network.clone(), shard);
         let archives = Vec::from_iter(stores.iter().map(archive));
@@ -116,10 +121,22 @@ pub async fn run(args: Args) -> Result<Answer> {
         let headers = proofs.map(|proof| &proof.finality.certified.header);
         let old =
             network.manifest().resumes.iter().filter(|it| it.shard == shard).map(|it| it.height);
+        let (holders, nominees) = witnesses::ask(network.latest(), &credentials, shard).await;
+        if let Some(later) = holders.shown.max(nominees.shown).filter(|&it| it > height) {
+            let trace = format!(
+                "Shard {shard} is rebuilt to block {height}, but a gateway or another witness has shown its replicas block {later}."
+            );
+            if args.accept_loss {
+                accepted.push(trace);
+            } else {
+                traces.push(format!("{trace} If no store or disk has it, give --accept-loss."));
+            }
+        }
         let witnesses = [
             ("a backup", findings.latest.map(|header| header.height)),
             ("a segment", last_in_segments(&archives, &rebuilt.ledger, &mut spoiled).await?),
-            ("a replica that still runs", survey_shard(&client, shard).await.height()),
+            ("a replica that still runs", holders.held),
+            ("a nominee", nominees.held),
             ("a receipt", headers.filter(|it| it.shard == shard).map(|it| it.height).max()),
             ("an earlier resume", network.resumes(shard).map(|(_, it)| it.height).chain(old).max()),
         ];
@@ -193,7 +210,8 @@ pub async fn run(args: Args) -> Result<Answer> {
         let advice = "If it is lost too, name it with --shard, and give any stores that it has.";
         return Ok(Answer::error(Verdict::Unknown, why).paragraph(advice));
     }
-    let answer = publish(network, &lost, &args.out)?.field("not_rebuilt", json!(vanished));
+    let answer =
+        publish(network, &lost, &accepted, &args.out)?.field("not_rebuilt", json!(vanished));
     if vanished.is_empty() {
         return Ok(answer);
     }
@@ -315,7 +333,7 @@ fn refusal(reasons: &[String]) -> Answer {
         .paragraph("Look for another operator's store, or for any replica's disk.")
 }
 
-fn publish(network: &Network, lost: &[Lost], out: &Path) -> Result<Answer> {
+fn publish(network: &Network, lost: &[Lost], accepted: &[String], out: &Path) -> Result<Answer> {
     let backup_of = |shard| out.join(format!("{shard}.backup"));
     if out.is_dir() {
         let mut shards = lost.iter().map(|it| it.rebuilt.ledger.header().shard);
@@ -323,8 +341,11 @@ fn publish(network: &Network, lost: &[Lost], out: &Path) -> Result<Answer> {
     }
     durable::create_folder(out).with_context(|| format!("cannot create {}", out.display()))?;
     let word = keyword(Verdict::Success, "Rebuilt");
-    let headline =
-        format!("{word}  No trace of a later block was found, which is no proof of none.");
+    let headline = if accepted.is_empty() {
+        format!("{word}  No trace of a later block was found, which is no proof of none.")
+    } else {
+        format!("{word}  Later blocks are lost. {}", accepted.join(" "))
+    };
     let (mut answer, mut shards) = (Answer::new(Verdict::Success, headline, json!({})), Vec::new());
     for Lost { rebuilt: Rebuilt { ledger, backup, .. }, missing_segments } in lost {
         let &Header { shard, height, time_ms, .. } = ledger.header();
@@ -362,5 +383,5 @@ fn publish(network: &Network, lost: &[Lost], out: &Path) -> Result<Answer> {
             "last_entries": Value::from_iter(entries), "missing_segments": missing_segments,
         }));
     }
-    Ok(answer.field("rebuilt", true).field("shards", shards))
+    Ok(answer.field("rebuilt", true).field("accepted_losses", accepted).field("shards", shards))
 }
