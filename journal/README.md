@@ -480,7 +480,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [L35. Old disks ended format 1 too early](bug-l35-the-upgrade-asks-its-witnesses.md) | Fixed |
 | [L36. Damage to the log's last write passed for a torn write](bug-l36-a-seal-for-the-last-write.md) | Open |
 | [L39. A resume dropped history that every disk had](bug-l39-a-resume-drops-the-open-segment.md) | Fixed |
-| [L40. `rebuild` misses later blocks that running replicas know of](bug-l40-rebuild-misses-a-witness.md) | Fixed |
+| [L40. `rebuild` missed later blocks that running replicas knew of](bug-l40-rebuild-misses-a-witness.md) | Fixed |
 | [L41. A gateway dropped its own header if its manifest lacked that term](bug-l41-a-header-of-a-later-term.md) | Fixed |
 | [L42. A halted shard that ran on was resumed with an undone credit](bug-l42-a-halted-shard-ran-on.md) | Fixed |
 | [L43. A give-up that left nobody out split the network](bug-l43-a-plain-give-up-split-the-network.md) | Fixed |
@@ -513,6 +513,9 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W86. `entry.undone` made a receiver lose real credits](bug-w86-undone-named-real-credits.md) | Fixed |
 | [W87. The console said "Committed" beside a balance without the transfer](bug-w87-a-notice-beside-an-old-balance.md) | Fixed |
 | [W88. A pruned entry hid what a resume had undone](bug-w88-a-pruned-entry-hid-the-undone.md) | Fixed |
+| [H52. What root had run in a user's folder did not start after the upgrade](bug-h52-roots-service-cannot-upgrade.md) | Fixed |
+| [H53. The supervisor forgot a replica whose disk was away for a moment](bug-h53-the-supervisor-forgets-a-replica.md) | Fixed |
+| [U13. `deploy restore` brought back a replica whose key was shredded](bug-u13-restore-takes-a-shredded-key.md) | Fixed |
 
 ### Other systems
 

@@ -7,3 +7,5 @@
 **Fix.** It [brings back every file](bug-l29-restore-drops-a-key.md). A nominee whose manifest lacks its key now asks too, once at each start.
 
 **Test.** The end of `way_back::the_parties_of_a_deployment_follow_the_runbook`.
+
+An independent test, by a language model, saw the test fail when a restore left out only `resume.pub`.

@@ -18,3 +18,5 @@ A link to a neighbour stays a link, since a seat's name may be one. Other links 
 **Tests.** `upkeep::a_restore_brings_back_every_file_or_names_it_and_one_that_fails_leaves_nothing` and `upkeep::what_came_after_genesis_outlives_a_restore_and_a_join`.
 
 **Cost.** A party's own files are copied too, and one that cannot be read stops the restore.
+
+An independent test, by a language model, restored folders of a running network of 0.2.0, and ran both versions in them. It also tried a folder that was not empty, one inside the backup, and a backup with a cut manifest. Nothing was lost, or left unnamed.

@@ -12,3 +12,5 @@ Reading `covers` showed two more ways to lose rows, which were not run: a resume
 **Tests.** `earlier::balances_that_it_does_not_repeat_are_kept` and `earlier::a_table_that_no_export_wrote_is_refused_and_one_that_was_edited_is_kept`.
 
 **Cost.** Exports into one folder pile up earlier balances. Each table is read once more, to hash it. An export of 0.2.0 has no hashes, so it is set aside.
+
+An independent test, by a language model, let this version and 0.2.0 export over and after each other's exports, and a narrower export over a wider one. It found nothing.

@@ -10,3 +10,5 @@ The lock is on the file itself, because `dev` holds the folder's for as long as 
 **Test.** `upkeep::what_came_after_genesis_outlives_a_restore_and_a_join`. The race has none.
 
 **Limits.** A program of 0.2.0 takes no such lock. A manifest that is copied in by hand replaces what was there.
+
+An independent test, by a language model, saw the test fail with the old write put back. It also joined folders of a running network of 0.2.0 to an older and a newer manifest, and found nothing.

@@ -7,3 +7,5 @@
 **Fix.** It [brings back every file](bug-l29-restore-drops-a-key.md).
 
 **Test.** `upkeep::what_came_after_genesis_outlives_a_restore_and_a_join`.
+
+An independent test, by a language model, saw the test fail when a restore left out only `key.signed`.
