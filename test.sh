@@ -76,6 +76,8 @@ install_clients() {
 lint_python() {
   (cd clients/python && ruff format --check && ruff check && mypy src)
   (cd outside-check && ruff format --check && ruff check)
+  ruff format --check journal/scripts
+  ruff check journal/scripts
   ruff format --check --line-length 100 crates clients/generated planted-bugs/run
   ruff check --line-length 100 crates clients/generated planted-bugs/run
 }

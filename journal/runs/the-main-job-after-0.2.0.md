@@ -1,0 +1,17 @@
+# What the fixes after 0.2.0 cost the main job
+
+**Finding.** No transfer failed, and no answer was wrong, in any of 18 runs. The replicas' CPU is unchanged. **The healthy p99 rose by 62 to 102 ms, and that under `amnesia` by 142 to 294 ms.**
+
+**Status.** A record of runs of `d76f339e`, in turn with 0.2.0, which is `390b6090`. Some fixes came later.
+
+Each is `scripts/measure NAME --seed SEED --faults FAULTS`, on a plain release build and an otherwise idle machine of 32 cores: 40 shards at 50,000 transfers a second for 20 s, from a cold start. The host took at most 0.1 cores.
+A cell has seeds 9901, 9902 and 9903. The load went through pooled clients, so these runs do not show what [a gateway's syncs](../no-answer-before-its-header.md) cost.
+
+| Faults | Version | Median, ms | p99, ms | Longest, ms | Replicas' µs a transfer |
+|---|---|---|---|---|---|
+| None | 0.2.0 | 70 / 68 / 69 | 196 / 218 / 224 | 411 / 422 / 468 | 376 / 354 / 355 |
+| | Fixed | 70 / 70 / 67 | 258 / 320 / 306 | 558 / 605 / 614 | 376 / 356 / 346 |
+| `colluders-and-restarts` | 0.2.0 | 142 / 113 / 117 | 1,154 / 584 / 1,467 | 4,869 / 1,535 / 4,404 | 455 / 435 / 435 |
+| | Fixed | 134 / 139 / 130 | 734 / 750 / 667 | 2,323 / 1,699 / 1,823 | 441 / 435 / 435 |
+| `amnesia` | 0.2.0 | 152 / 141 / 140 | 895 / 750 / 785 | 1,839 / 1,728 / 1,544 | 427 / 403 / 401 |
+| | Fixed | 174 / 167 / 155 | 1,037 / 1,044 / 1,052 | 2,188 / 2,390 / 2,098 | 418 / 409 / 407 |

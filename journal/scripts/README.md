@@ -1,0 +1,18 @@
+# Scripts that showed bugs
+
+Independent tests, by a language model, wrote these. Each shows one bug on real processes. They are kept as evidence, and as a start for further tests. `./test.sh` does not run them, since each fix has a test of its own.
+
+A script exits 1 if its fault shows, 0 if the product is right, and 2 if it could not try. `core/record/run.sh SEED` is a load program with faults and a checker.
+
+| Variable | Meaning |
+|---|---|
+| `TALLYPORT_BIN` | The folder of the binaries |
+| `CONTROL=1` | Leaves the trigger out |
+| `OLD_BIN` | The folder of 0.2.0's binaries, for scripts about the upgrade |
+| `DOCS`, `RUNBOOK` | `docs/` and its runbook, for scripts that follow them |
+
+They need root, jq, curl, nft, faketime, and a `python3` with the client, aiohttp, requests, lxml, pyarrow and `httpx[http2]`. They use fixed ports, and some change the firewall, so give each a network of its own:
+
+```sh
+unshare --net --pid --mount --fork --mount-proc --kill-child sh -c 'ip link set lo up && bash "$0"' SCRIPT
+```
