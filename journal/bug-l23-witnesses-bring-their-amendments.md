@@ -29,3 +29,7 @@ Also `a_header_that_cannot_be_checked_is_not_acknowledged_…`, and the client's
 **Cost.** One object in the store for each change of seat, written again each minute. No message and no stored encoding has changed.
 
 **What is left.** A gateway of 0.2.0 brings no amendments, and a store has the object only once this release has run on it. A client cannot bring over 1 MiB of amendments, which is one frame.
+
+**An independent test, by a language model,** put old disks back on real processes after an admission, `replace-key`, two rekeys, two changes of seat, an address, a timing, rules and a resume. A gateway or a store stopped them each time.
+In 88 random restarts, reboots and outages, half of them beside 0.2.0, no transfer took over 2.6 s. It found [L44](bug-l44-the-marker-knew.md) and [H50](bug-h50-a-store-kept-a-fork-alive.md).
+It also ran the 21 new tests of L10, L23, L24, L26, L35, L36 and N29 on the code from before those fixes, and 19 failed. One of the others is L36's known issue, and `and_images_from_the_moment_of_a_resume` guards what already held.

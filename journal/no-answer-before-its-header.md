@@ -47,3 +47,8 @@ Two shards and the gateway ran on four cores of a busy machine, in the tests' bu
 | Synced, likewise | 180, 158, 271 | 1,025, 1,350, 1,075 | 28/47, 36/55, 24/42 |
 
 So it is about 0.7 syncs a block. In the first pair of rows their time is below the noise. In the second, two runs of three lost about 55 ms, and nearly a third of their rate.
+
+## An independent test
+
+A language model reran the scripts of these bugs, and checked 63,000 requests under 176 faults. It found no stale read and no lost commit, but did find [H51](bug-h51-a-paused-command-blocked-its-folder.md).
+A gateway's disk that is slow now costs more than one that hangs. With syncs of 4 s a transfer took 8 s, and a list of accounts 28 s, where `390b6090` took 0.1 s and 0.2 s. That was not changed.

@@ -117,7 +117,7 @@ fn a_command_writes_its_drafts_before_it_takes_the_folders_lock_and_loses_no_oth
                 fs::read_dir(&folder).unwrap().flatten().any(is_draft)
             });
             fs::write(&heights, r#"{"7": 5}"#).unwrap();
-            lock.unlock().unwrap();
+            drop(lock);
         });
         let height = scratch.json("balance 1:1", 0)["height"].as_u64();
         let kept: Value = serde_json::from_slice(&fs::read(&heights).unwrap()).unwrap();
