@@ -516,6 +516,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H52. What root had run in a user's folder did not start after the upgrade](bug-h52-roots-service-cannot-upgrade.md) | Fixed |
 | [H53. The supervisor forgot a replica whose disk was away for a moment](bug-h53-the-supervisor-forgets-a-replica.md) | Fixed |
 | [U13. `deploy restore` brought back a replica whose key was shredded](bug-u13-restore-takes-a-shredded-key.md) | Fixed |
+| [T47. An acceptance by a bare id read every later notice](bug-t47-a-bare-id-read-every-later-notice.md) | Fixed |
 
 ### Other systems
 

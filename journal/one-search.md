@@ -26,7 +26,7 @@ A search has no budget and no result for "gave up". Its caller drops it, and mak
 
 - **A quiet account.** After a second, a search for a credit also follows the account's links. Otherwise a mistyped return would read a whole cooperative's history, where the old search read only the account's.
 - **Whose id is this?** When an id is no own request's, the answer is true already. A glance of 2 s only adds that another cooperative has used it.
-- **Rivals for a bare id.** Once one payer's reservation is found, others are looked for only from a minute before the id's date. A rival can also come a moment later, so no search could rule one out.
+- **Rivals for a bare id.** Once one payer's reservation is found, others are looked for only from a minute before the id's date, and for an answer [only until 70 s after it](bug-t47-a-bare-id-read-every-later-notice.md). A rival can also come a moment later, so no search could rule one out.
 
 ## Wrong guesses
 
@@ -40,3 +40,8 @@ A search has no budget and no result for "gave up". Its caller drops it, and mak
 - A command keeps nothing between runs.
 - A stalled shard proves no absence, so a 404 needs a pulse.
 - Up to 18 MB for each series that is searched.
+
+## An independent test
+
+An independent test, by a language model, compared this with 0.2.0 on a cooperative of 270,000 entries, 50 ms from replicas of 0.2.0. It tried the gateway, the command and pacs.004,
+with keys 50 s old, credits among 900 legs and mistyped aliases, and the new console with aliases. It got no false no, and found [T47](bug-t47-a-bare-id-read-every-later-notice.md). It did not try pruned history.

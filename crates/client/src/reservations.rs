@@ -74,12 +74,14 @@ impl Reservations {
     ///
     /// A bare id means the cooperative's own. Without one, it means each other payer's that is found on the way.
     pub async fn find(&self, name: RequestName) -> Result<Vec<Notice>, Error> {
-        self.find_preferring(name, |_| true).await
+        self.find_preferring(name, Scope::SinceItsDate, |_| true).await
     }
 
     /// The same, but a reservation that the cooperative can answer comes before any that it cannot.
     pub async fn find_to_answer(&self, name: RequestName) -> Result<Vec<Notice>, Error> {
-        self.find_preferring(name, |it| it.payee.cooperative == self.own).await
+        // An own one that it can answer needs no other shard, so its notice is never late.
+        self.find_preferring(name, Scope::AroundItsDate, |it| it.payee.cooperative == self.own)
+            .await
     }
 
     /// The notice of a reservation's end, unless it is open as of a block no older than any that the client has seen.
@@ -120,6 +122,7 @@ impl Reservations {
     async fn find_preferring(
         &self,
         name: RequestName,
+        rivals: Scope,
         suits: impl Fn(&Notice) -> bool,
     ) -> Result<Vec<Notice>, Error> {
         let is_bare = name.submitter.is_none() && !name.is_alias();
@@ -132,7 +135,7 @@ impl Reservations {
         let mut found = Vec::new();
         if is_bare {
             let is_best = |it: &Notice| is_named(it) && rank(it) == (true, true);
-            found = self.search(name, Scope::SinceItsDate, is_best).await?;
+            found = self.search(name, rivals, is_best).await?;
         }
         if !found.iter().any(will_do) {
             found = self.search(name, Scope::All, will_do).await?;

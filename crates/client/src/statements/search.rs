@@ -10,7 +10,9 @@
 
 use std::{ops::Range, time::Duration};
 
-use tallyport_protocol::{Entry, MAX_LIFETIME_MS, RequestId, RequestKey, RequestName, Side};
+use tallyport_protocol::{
+    Entry, MAX_LIFETIME_MS, PROMISE, RequestId, RequestKey, RequestName, Side,
+};
 
 use super::{
     Copies, Statements, dates,
@@ -40,6 +42,8 @@ pub(crate) enum Scope {
     After(u64),
     /// The same, from about a minute before the id's date. So to find none is no proof of absence.
     SinceItsDate,
+    /// The same, up to about the last date at which a request with the id is due to be decided.
+    AroundItsDate,
 }
 
 /// The cursors between which a search reads, and the one from which it goes outward.
@@ -144,7 +148,8 @@ impl<C: Copies> Statements<C> {
                 bearings = Some(Bearings { floor, likeliest, latest: self.latest().await? });
             } else if let Some(gap) = gap_after(floor) {
                 self.read(gap).await?;
-            } else if pruned <= floor || scope == Scope::SinceItsDate {
+            } else if pruned <= floor || matches!(scope, Scope::SinceItsDate | Scope::AroundItsDate)
+            {
                 return Ok(found);
             } else {
                 let pruned_before_ms = match pulse {
@@ -167,7 +172,14 @@ impl<C: Copies> Statements<C> {
         let floor = match scope {
             Scope::All => 0,
             Scope::After(floor) => return Ok(Bearings { floor, likeliest: floor, latest }),
-            Scope::SinceItsDate => near(id.time_ms().saturating_sub(MAX_LIFETIME_MS)).await?,
+            Scope::SinceItsDate | Scope::AroundItsDate => {
+                near(id.time_ms().saturating_sub(MAX_LIFETIME_MS)).await?
+            }
+        };
+        let due_ms = id.time_ms() + MAX_LIFETIME_MS + PROMISE.as_millis() as u64;
+        let latest = match scope {
+            Scope::AroundItsDate => latest.min(near(due_ms).await? + CELL_ENTRIES),
+            _ => latest,
         };
         Ok(Bearings { floor, likeliest: near(id.time_ms()).await?, latest })
     }

@@ -30,6 +30,8 @@ struct Books {
     extracts: Vec<ExtractProof>,
     /// The first of each block, which lasts for 30 s if the block is odd, and otherwise for a day.
     firsts: Vec<RequestKey>,
+    /// The one that another cooperative has made, in the second block.
+    foreign: Option<RequestKey>,
     /// How many blocks have been made so far.
     height: AtomicUsize,
     /// How many notices have been served.
@@ -44,17 +46,19 @@ impl Books {
             let (date_ms, mut inputs) = (1_700_000_000_000 + 1_000 * height, Inputs::default());
             for place in 0..50 {
                 let seconds = if place > 0 { 1 } else { [86_400, 30][height as usize % 2] };
-                let [payer, payee] =
-                    [1 + (height + place) % 9, 0].map(|member| AccountId::new(0, member));
+                let by = if (height, place) == (2, 1) { 3 } else { 0 };
+                let (payer, payee) =
+                    (AccountId::new(by, 1 + (height + place) % 9), AccountId::new(0, 0));
                 let transfer =
                     Transfer::between(payer, payee, Amount(1), Purpose::Reserve { seconds });
                 let request = Request::new(
-                    OWN,
+                    payer.cooperative,
                     RequestId::new(date_ms, rng),
                     1_000,
                     Action::Transfer(transfer),
                 );
                 books.firsts.extend((place == 0).then_some(request.key));
+                books.foreign = books.foreign.or((by != 0).then_some(request.key));
                 inputs.frames.extend(stage.shards.starting(&ledger, request.into()).frames);
             }
             let made = ledger.finalize(ledger.settled().execute(
@@ -65,7 +69,12 @@ impl Books {
             let certified = stage.shards.certify(ledger.header().clone());
             books.counts.push(ledger.prove_entry_count(OWN, &certified.certificate).unwrap());
             let finality = Finality { ancestors: Vec::new(), certified };
-            let firsts = made.entries.extracts.iter().map(|it| it.first);
+            let firsts = made
+                .entries
+                .extracts
+                .iter()
+                .filter(|it| it.series == Series::notices(OWN))
+                .map(|it| it.first);
             books.extracts.extend(firsts.map(|it| {
                 made.entries.prove(Series::notices(OWN), it, &made.list, &finality).unwrap()
             }));
@@ -155,6 +164,18 @@ async fn a_crowd_at_a_new_reader_shares_what_it_reads() {
     // A block's notices come together, so each that a date is read from, and each end of a run, adds up to 200.
     let served = books.served.load(Relaxed);
     assert!(served < 120_000, "{served} were served for 30,000 notices");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_by_the_payers_bare_id_does_not_read_every_later_notice() {
+    let stage = Stage::new();
+    let (books, reader) = (Books::serve(&stage), stage.client.reservations(OWN).unwrap());
+    books.height.store(BLOCKS, Relaxed);
+    let key = books.foreign.unwrap();
+    let found = reader.find_to_answer(RequestName { submitter: None, id: key.id }).await.unwrap();
+    assert_eq!(Vec::from_iter(found.iter().map(|it| it.reservation)), [key]);
+    let served = books.served.load(Relaxed);
+    assert!(served < 30_000, "{served} were served, and the next 70 s have 14,000 notices");
 }
 
 #[tokio::test(start_paused = true)]
