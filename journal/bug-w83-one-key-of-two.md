@@ -19,3 +19,6 @@ An id in the claim's minute needs no such room. It was not built, since the orig
 
 **The cost.** After each claim, one lookup for each paying cooperative and each 30 days since 2026 or the key, all at once. A payroll with lines of several cooperatives makes one more withdrawal at each,
 and from then on needs all their keys. So does another employer's of that name there. Older commands never look at these ids.
+
+An independent test, by a language model, then tried a joint payroll of one transfer, `--as`, and a move to a third cooperative. Each was refused if the run could see a paid line.
+One that could see none paid again, which is N8.

@@ -44,4 +44,5 @@ A search has no budget and no result for "gave up". Its caller drops it, and mak
 ## An independent test
 
 An independent test, by a language model, compared this with 0.2.0 on a cooperative of 270,000 entries, 50 ms from replicas of 0.2.0. It tried the gateway, the command and pacs.004,
-with keys 50 s old, credits among 900 legs and mistyped aliases, and the new console with aliases. It got no false no, and found [T47](bug-t47-a-bare-id-read-every-later-notice.md). It did not try pruned history.
+with keys 50 s old, credits among 900 legs and mistyped aliases, and the new console with aliases. It also made 256 returns and 256 acceptances just after their payers had an answer, with two replicas paused in turn.
+It got no false no, and found [T47](bug-t47-a-bare-id-read-every-later-notice.md). It did not try pruned history.
