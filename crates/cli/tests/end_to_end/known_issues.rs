@@ -79,7 +79,7 @@ fn a_gateway_of_several_starts_after_one_of_them_has_replaced_its_key_elsewhere(
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
     [1, 3].into_iter().for_each(|it| party(&scratch, "provider", it));
     scratch.json("amend rekey 3", 0);
-    scratch.json("amend --dir provider show", 0);
+    scratch.shell("cp tallyport-dev/network.toml provider").exits(0);
     let _gateway = Process::start(&scratch, "--dir provider --as 1,3");
     Caller::with(&scratch, "provider", 1, "spend.token").pay("rent", "1:1", "2:1", 1).is(200);
 }
