@@ -32,6 +32,7 @@ In simulated time, `a_shard_that_is_back_hears_of_the_fence_that_left_it_out_bef
 ## What is left
 
 The shard comes back while it can hear no fenced shard, and is given the old proposal from a folder that has not seen the fence, or by a lying leader. It then executes it, and the network is split until that shard is halted and resumed.
+By reading, the same follows if it had executed the proposal just before its outage, and told nobody.
 The marked test is `a_proposal_that_was_given_up_applies_nowhere_though_nobody_can_tell_of_that`.
 
 No rule prevents that while two promises hold: a dead shard stops no amendment, and a lost shard stops no give-up. Take two shards with no link between them. One is given the proposal, and must execute it, since the other looks dead.

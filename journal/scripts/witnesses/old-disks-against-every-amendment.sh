@@ -37,7 +37,7 @@ for step in CHANGE.replace("replace-key", "replace").replace("seat-old", "seatol
     if step == "address": amend("address 0-3 --address 127.0.2.33:18000" if "--address" in run("amend address --help").text else "address 0-3 127.0.2.33:18000")
     if step == "timing": amend("timing --round-trip-ms 200")
     if step == "rules": amend("rules --block-weight 5000")
-    if step == "auditor": shutil.copytree("c3/cooperatives", "aud/cooperatives"); amend(f"auditor --key {fresh('k')}")
+    if step == "auditor": shutil.copytree("c3/cooperatives", "aud/cooperatives", dirs_exist_ok=True); amend(f"auditor --key {fresh('k')}")
     if step == "suspend": amend("suspend 2"); amend("reinstate 2")
 sleep(3)
 status, paid = payer.call("/v1/transfers", legs(f"{C}:7", "1:9", 700), key("rent"))
