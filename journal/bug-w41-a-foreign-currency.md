@@ -14,3 +14,5 @@ So each sign now lists the codes that it can stand for, and `$` passes on a netw
 **Cost.** A column of currencies that says `Euro` or `978` is refused, with the way on. Opening balances that match a manifest's digest are still taken, whatever their marks.
 
 **What no reader can tell.** A network that has named no currency takes a file that is wholly in any one. Nor does `$` say whose dollar it is.
+
+**What is left.** A currency under a name that the reader does not know, such as `Währung` or `Curr.`, or in a title, is still passed over. An unknown column gets only the usual warning.

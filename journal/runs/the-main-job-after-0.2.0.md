@@ -15,3 +15,14 @@ A cell has seeds 9901, 9902 and 9903. The load went through pooled clients, so t
 | | Fixed | 134 / 139 / 130 | 734 / 750 / 667 | 2,323 / 1,699 / 1,823 | 441 / 435 / 435 |
 | `amnesia` | 0.2.0 | 152 / 141 / 140 | 895 / 750 / 785 | 1,839 / 1,728 / 1,544 | 427 / 403 / 401 |
 | | Fixed | 174 / 167 / 155 | 1,037 / 1,044 / 1,052 | 2,188 / 2,390 / 2,098 | 418 / 409 / 407 |
+
+## Which fix costs that is not known
+
+Two more sets of healthy runs, each on a machine of its own, put one commit in turn with its parent. None failed a transfer or had a violation.
+
+| Change | p99 before, ms | p99 after, ms |
+|---|---|---|
+| [The log's seal](../bug-l36-a-seal-for-the-last-write.md), `aa92b50f` | 217 / 209 / 232 | 190 / 191 / 208 |
+| [Witnesses at every start](../bug-l26-a-quick-restart-heeds-witnesses.md), `aa0abebf` | 248 / 233 / 241 | 223 / 423 / 197 |
+
+We had guessed the seal, which adds a write to every sync. That was wrong. The second set shows neither way, and its runs differ by more than the rise that is to be explained.
