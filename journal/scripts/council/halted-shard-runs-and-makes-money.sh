@@ -21,7 +21,7 @@ must "$T" transfer --dir net --from 1:7=500.00 --to 2:9=500.00; sleep 2
 stop; for d in store/?/*/?.away; do rm ${d%.away}; mv $d ${d%.away}; done
 rm -rf m?/replicas/1-*/data; for n in 1 2 3 4 5 6 7; do mkdir disk$n; mv m$n/replicas/2-*/{data,lineage} disk$n; done; all_up
 must "$T" amend --dir net halt 1 2 --timeout 40
-"$T" archive rebuild --dir net --shard 1 --shard 2 $stores --out first --json >first.json || cannot "$(cat first.json)"
+"$T" archive rebuild --dir net --shard 1 --shard 2 $stores --out first --json $("$T" archive rebuild --help | grep -om1 -- --accept-loss) >first.json || cannot "$(cat first.json)"
 resume_from 1 first || cannot "$(cat resume.out)"
 if [[ ! $CONTROL ]]; then
   stop; for n in 1 2 3 4 5 6 7; do r=$(echo m$n/replicas/2-*); rm -rf $r/data; mv disk$n/* $r; done; all_up; sleep 5

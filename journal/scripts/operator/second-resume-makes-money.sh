@@ -20,11 +20,11 @@ must "$T" transfer --dir net --from 1:7=500.00 --to 2:9=500.00; sleep 9
 stop; for d in store/?/*/?.away; do rm ${d%.away}; mv $d ${d%.away}; done
 rm -rf m?/replicas/[12]-*/data; for n in 1 2 3 4 5 6 7; do up $n; done; sleep 2
 must "$T" amend --dir net halt 1 2 --timeout 40
-"$T" archive rebuild --dir net --shard 1 --shard 2 $(stores 1 2 3 4 5 6) --out first --json >first.json || cannot "$(cat first.json)"
+"$T" archive rebuild --dir net --shard 1 --shard 2 $(stores 1 2 3 4 5 6) --out first --json $("$T" archive rebuild --help | grep -om1 -- --accept-loss) >first.json || cannot "$(cat first.json)"
 resume_from 1 first || cannot "$(cat resume.out)"
 from=first
 if [[ ! $CONTROL ]]; then
-  "$T" archive rebuild --dir net --shard 2 $(stores 1 2 3 4 5 6 7) --timeout 40 --out second --json >second.json; code=$?
+  "$T" archive rebuild --dir net --shard 2 $(stores 1 2 3 4 5 6 7) --timeout 40 --out second --json $("$T" archive rebuild --help | grep -om1 -- --accept-loss) >second.json; code=$?
   [[ $code == 1 ]] && right "rebuild refuses: $(cat second.json)"
   [[ $code == 0 ]] || cannot "$(cat second.json)"
   from=second

@@ -3,6 +3,7 @@
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use tallyport_archive::MemoryStore;
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::Outcome::Committed;
 use tallyport_replica::MarkerStore;
 use tallyport_store::{Disk, MemoryDisk};
@@ -74,4 +75,29 @@ async fn intact_disks_go_on() {
     let (mut shard, _) = stopped_after_a_commit().await;
     (0..5).for_each(|index| shard.start(index));
     assert_eq!(shard.pay().await, Some(Committed));
+}
+
+/// A new disk's log begins again, so the image of an earlier disk can be the longer.
+#[tokio::test(start_paused = true)]
+#[known_issue(L45)]
+async fn images_of_disks_that_have_since_been_replaced_do_not_vote() {
+    let mut shard = Shard::new(0).await;
+    sleep(Duration::from_secs(120)).await;
+    shard.kill(4);
+    let old = Vec::from_iter(shard.disks[..4].iter().map(|disk| Arc::new(disk.copy())));
+    for index in 0..4 {
+        let slot = usize::from(index);
+        shard.kill_process(index);
+        shard.markers[slot] = Arc::new(Deployed(shard.markers[slot].clone()));
+        shard.disks[slot] = Arc::default();
+        shard.start(index);
+        sleep(Duration::from_secs(5)).await;
+    }
+    assert_eq!(shard.pay().await, Some(Committed));
+    (0..4).chain(5..7).for_each(|index| shard.kill_process(index));
+    shard.store = Arc::new(MemoryStore::default());
+    shard.disks.iter_mut().zip(old).for_each(|(disk, old)| *disk = old);
+
+    (0..5).for_each(|index| shard.start(index));
+    assert_eq!(shard.pay().await, None, "they have gone on without the commit");
 }
