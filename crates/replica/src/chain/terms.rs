@@ -7,10 +7,11 @@
 //! Only the upgrade applies such blocks at once, since it converts the state. They then wait here, *unproved*.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use rand::CryptoRng;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    BlockDecisions, Certificate, Certified, Digest, Finality, Header, ShardId, Vote, VoteKind,
-    catalog::Filing, term,
+    BlockDecisions, Certificate, Certified, Digest, Finality, Header, Network, ShardId,
+    SignatureBatch, Vote, VoteKind, catalog::Filing, term,
 };
 use tallyport_store::Log;
 
@@ -31,6 +32,17 @@ impl Finalization {
     pub(crate) fn vote(&self, shard: ShardId) -> Vote {
         let kind = VoteKind::Finalize { parent_view: self.parent_view, block: self.block };
         Vote { shard, zero: 0, view: self.view, kind }
+    }
+
+    /// Whether a quorum of this shard has signed it, by the keys of its term.
+    pub(crate) fn is_signed(
+        &self,
+        network: &Network,
+        shard: ShardId,
+        rng: &mut impl CryptoRng,
+    ) -> bool {
+        let mut batch = SignatureBatch::default();
+        self.certificate.check(network, &self.vote(shard), &mut batch).is_ok() && batch.verify(rng)
     }
 }
 

@@ -449,7 +449,7 @@ impl Context<'_> {
         let parent_ms = self.chain.on_branch(block.header.parent, |it| it.header().time_ms)?;
         if !self.pacemaker.accepts_date(&*self.host.clock, parent_ms, block.header.time_ms)
             || self.chain.awaits_finality(block)
-            || block.inputs.amendment.as_ref().is_some_and(|it| self.mempool.steps.could_split(it))
+            || block.inputs.amendment.as_ref().is_some_and(|it| self.mempool.steps.must_wait(it))
         {
             return None;
         }

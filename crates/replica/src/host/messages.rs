@@ -1,4 +1,4 @@
-//! What replicas say to each other. Only slices, previews, relayed proofs and what is said of [`Reach`] may come from another shard.
+//! What replicas say to each other. Only slices, previews, relayed proofs and what is said of amendments, terms and [`Reach`] may come from another shard.
 
 use std::{sync::Arc, time::Duration};
 
@@ -158,6 +158,8 @@ pub enum PeerMessage {
     WantHorizon,
     /// The sender's segments below this one have been pruned.
     Horizon(u64),
+    /// Asks another shard for its `Final`, if that is of the term which began in this epoch, or of a later one.
+    WantTerm(u32),
 }
 
 /// Which of a shard's proofs a relay wants.

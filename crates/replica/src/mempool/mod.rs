@@ -11,6 +11,7 @@
 //! | `inbox` | Slices of other shards' streams |
 //! | `previews` | Copies of requests that will debit another shard, or this one |
 //! | `steps` | The council's amendments and fences |
+//! | `seating` | When a change of seat may follow the last |
 //! | `leftovers` | Handing on what a slow view has passed by |
 
 mod elsewhere;
@@ -18,6 +19,7 @@ mod inbox;
 mod leftovers;
 mod previews;
 mod queues;
+mod seating;
 mod serving;
 mod steps;
 mod submissions;

@@ -9,10 +9,11 @@ use rand::CryptoRng;
 use tallyport_ledger::Branch;
 use tallyport_protocol::{Amendment, Fence, LiveNetwork, Motion, Rekey, Rekeys, Signed, Step};
 
-use super::elsewhere::Elsewhere;
+use super::{elsewhere::Elsewhere, seating::Seating};
 
 pub(crate) struct Steps {
     pub elsewhere: Elsewhere,
+    pub seating: Seating,
     known: LiveNetwork,
     /// The latest of those submitted, by number and then by round. Their signatures are true and enough.
     amendment: Option<Arc<Signed<Amendment>>>,
@@ -31,6 +32,7 @@ impl Steps {
     pub fn new(known: LiveNetwork) -> Self {
         Self {
             elsewhere: Elsewhere::default(),
+            seating: Seating::default(),
             known,
             amendment: None,
             fence: None,
@@ -111,15 +113,16 @@ impl Steps {
         let signed = self.amendment.clone()?;
         (signed.motion.check_turn(network).is_ok() && !signed.motion.is_barred_by(fence))
             .then_some(Step::Amendment { signed, executed_by: None })
-            .filter(|step| !self.could_split(step))
+            .filter(|step| !self.must_wait(step))
     }
 
-    /// Whether this shard would be the first to execute it, and the others might not follow. It then gets no vote.
-    pub fn could_split(&self, step: &Step) -> bool {
+    /// Whether this shard would be the first to execute it, and the others might not follow, or it changes a seat
+    /// [too soon](super::seating). It then gets no vote.
+    pub fn must_wait(&self, step: &Step) -> bool {
         let Step::Amendment { signed, executed_by: None } = step else { return false };
-        self.known.shards().len() > 1
-            && self.known.epoch() < signed.motion.number
-            && !self.elsewhere.allows(&signed.motion)
+        let could_split = self.known.shards().len() > 1 && !self.elsewhere.allows(&signed.motion);
+        self.known.epoch() < signed.motion.number
+            && (could_split || !self.seating.allows(&self.known, &signed.motion))
     }
 
     /// Whether a child of `parent` would have a step, or be the first block of an epoch.

@@ -194,6 +194,8 @@ impl Node {
         self.sync.expire_exports(now);
         self.mempool.tick(now);
         self.mempool.steps.elsewhere.tick(self.chain.tip().height, now);
+        let settled = self.chain.ledger().settled();
+        self.post.deliver(self.mempool.steps.seating.tick(&self.host, settled, now));
         self.remind_of_epoch(now);
         self.remind_of_fence(now);
         let (host, is_past) = (&self.host, self.sync.is_past_lost_votes());

@@ -50,6 +50,8 @@ impl Node {
                     .deliver(self.relay.subscribe(&self.host, past, is_voting, sender, wanted));
             }
             PeerMessage::WantReach => self.on_want_reach(sender),
+            PeerMessage::WantTerm(epoch) => self.on_want_term(sender, epoch),
+            PeerMessage::Final(finalization) => self.on_term_of(sender.shard, &finalization),
             PeerMessage::Seen(seen) => self.sync.on_seen(sender, seen),
             PeerMessage::Proofs(blocks) => {
                 self.relay.take_proofs(sender, blocks, self.host.clock.elapsed(), &mut self.rng);
@@ -105,7 +107,7 @@ impl Node {
             Final(finalization) => self.on_finalization(*finalization),
             Step(step) => _ = mempool.steps.take(&step, rng),
             Subscribe(_) | Proofs(_) | WantReach | Seen(_) | Epoch(_) | Amended(_) | Fenced(_)
-            | Rekeys(_) => {}
+            | Rekeys(_) | WantTerm(_) => {}
 
             Rejoin(nonce) => {
                 mempool.take_nonce(peer, nonce);

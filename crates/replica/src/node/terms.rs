@@ -11,13 +11,13 @@
 
 use std::{mem, time::Duration};
 
-use tallyport_protocol::{Contacts, REPLICAS, ReplicaId, SignatureBatch, term};
+use tallyport_protocol::{Contacts, REPLICAS, ReplicaId, ShardId, term};
 
 use super::Node;
 use crate::{
     chain::{Chain, Finalization},
     host::Host,
-    messages::PeerMessage,
+    messages::{Envelope, PeerMessage},
 };
 
 const REMINDER: Duration = Duration::from_secs(1);
@@ -152,16 +152,29 @@ impl Node {
     }
 
     pub(super) fn on_finalization(&mut self, finalization: Finalization) {
-        let (Finalization { view, certificate, .. }, mut batch) =
-            (&finalization, SignatureBatch::default());
-        let vote = finalization.vote(self.host.me.shard);
+        let Finalization { view, certificate, .. } = &finalization;
         if *view > self.chain.latest_final_view()
             && !self.host.is_forgeable(*view, certificate)
-            && certificate.check(&self.host.network, &vote, &mut batch).is_ok()
-            && batch.verify(&mut self.rng)
+            && finalization.is_signed(&self.host.network, self.host.me.shard, &mut self.rng)
         {
             self.on_lost_vote(self.sync.lost_vote(&self.host, *view, certificate));
             self.chain.add_finalization(finalization);
+        }
+    }
+
+    pub(super) fn on_want_term(&self, outsider: ReplicaId, epoch: u32) {
+        let tip = self.chain.certified().filter(|it| term::epoch_of_view(it.header.view) >= epoch);
+        let answer = tip.map(|it| PeerMessage::Final(Box::new(it.into())));
+        self.post.deliver(answer.map(|it| Envelope::to_outsider(outsider, it)));
+    }
+
+    /// Takes another shard's answer to that.
+    pub(super) fn on_term_of(&mut self, shard: ShardId, finalization: &Finalization) {
+        let seating = &mut self.mempool.steps.seating;
+        if seating.is_news(shard, finalization.view)
+            && finalization.is_signed(&self.host.network, shard, &mut self.rng)
+        {
+            seating.note_final(shard, finalization.view);
         }
     }
 

@@ -26,7 +26,7 @@ use crate::{
     wires::SHARD,
 };
 
-const OTHER: ShardId = ShardId(1);
+pub const OTHER: ShardId = ShardId(1);
 const SECOND: Duration = Duration::from_secs(1);
 
 fn member() -> SecretKey {

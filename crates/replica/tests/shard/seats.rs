@@ -11,11 +11,12 @@ use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::{MemoryStore, Store};
 use tallyport_known_issue::known_issue;
 use tallyport_ledger::Ledger;
+use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
-    Amendment, Block, Certificate, Certified, Change, Header, Inputs, Network, SecretKey, Verified,
-    VoteKind,
+    Amendment, Block, Certificate, Certified, Change, Header, Inputs, Network, SecretKey, ShardId,
+    Verified, VoteKind,
     catalog::SEGMENT_AGE_MS,
-    term,
+    encode, term,
     wire::{Chunk, ToReplica},
 };
 use tallyport_replica::{
@@ -26,7 +27,7 @@ use tallyport_store::Disk;
 use tokio::time::sleep;
 
 use crate::{
-    amendments::last_step,
+    amendments::{OTHER, last_step},
     shard::{ALL, Shard},
     streams::transfer,
     wires::{SHARD, vote_in},
@@ -36,6 +37,10 @@ const SECOND: Duration = Duration::from_secs(1);
 
 fn new_key(index: u8) -> SecretKey {
     SecretKey::generate(&mut StdRng::seed_from_u64(100 + u64::from(index)))
+}
+
+fn seating(shard: ShardId, index: u8) -> Vec<Change> {
+    vec![Change::Seat { seat: shard.replica(index), key: new_key(index).public() }]
 }
 
 /// A shard with a council, and its network so far.
@@ -50,12 +55,16 @@ impl Changing {
     }
 
     async fn nominate(shard: Shard, seats: &[u8]) -> Self {
+        Self::nominate_in(SHARD, shard, seats).await
+    }
+
+    async fn nominate_in(theirs: ShardId, shard: Shard, seats: &[u8]) -> Self {
         let network = shard.next(&shard.wires.network, 100);
         shard.offer(last_step(&network)).await;
         let nominate = |&index: &u8| {
             let (address, site) = (format!("new-{index}:1"), "local".to_owned());
             Change::Nominate {
-                seat: SHARD.replica(index),
+                seat: theirs.replica(index),
                 key: new_key(index).public(),
                 address,
                 site,
@@ -66,10 +75,14 @@ impl Changing {
         changing
     }
 
-    async fn amend(&mut self, changes: Vec<Change>) {
+    fn pass(&mut self, changes: Vec<Change>) {
         let signed = self.shard.passed(&self.network, Amendment::after(&self.network, 0, changes));
         self.network = self.network.amended(signed.into()).unwrap();
         assert_eq!(self.network.amendment_flaw(), None);
+    }
+
+    async fn amend(&mut self, changes: Vec<Change>) {
+        self.pass(changes);
         self.shard.offer(last_step(&self.network)).await;
     }
 
@@ -83,8 +96,17 @@ impl Changing {
     }
 
     async fn seat(&mut self, index: u8) {
-        self.amend(vec![Change::Seat { seat: SHARD.replica(index), key: new_key(index).public() }])
-            .await;
+        self.amend(seating(SHARD, index)).await;
+    }
+
+    /// Whether the shard has executed the last amendment that it was offered.
+    async fn is_amended(&self) -> bool {
+        self.shard.status(0).await.tip.unwrap().header.epoch() == self.network.epoch()
+    }
+
+    fn hear_from_other_shard(&self, message: &PeerMessage) {
+        let frame = || Event::Frame(Peer::Replica(OTHER.replica(0)), encode(message).into());
+        ALL.for_each(|to| self.shard.wires.deliver(to, frame()));
     }
 
     /// Also returns a header from before.
@@ -349,6 +371,60 @@ async fn history_of_a_term_that_a_damaged_disk_has_forgotten_is_not_taken_for_an
     it.shard.start(5);
     sleep(10 * SECOND).await;
     assert!(!it.shard.has_stopped(5) && it.shard.status(5).await.voting);
+}
+
+/// The real shard plays both parts. First it is offered three changes of a stalled shard's seats. Then it is that
+/// shard, and hears of as many as it has executed, while it needs two replicas that are behind.
+#[tokio::test(start_paused = true)]
+async fn a_stalled_shard_goes_on_though_the_council_has_passed_three_changes_of_its_seats() {
+    let (seats, mut executed) = ([4, 5, 6], Vec::new());
+    let mut running = Changing::nominate_in(OTHER, Shard::one_of_two().await, &seats).await;
+    for index in seats {
+        running.amend(seating(OTHER, index)).await;
+        executed.extend(running.is_amended().await.then_some(index));
+    }
+    assert_eq!(executed.first(), Some(&4));
+
+    let mut it = Changing::nominate(Shard::one_of_two().await, &seats).await;
+    it.shard.wires.state().cut_off = vec![0, 1];
+    it.shard.must_pay(10 * SECOND).await;
+    [2, 3].into_iter().for_each(|index| it.shard.kill(index));
+    executed.iter().for_each(|&index| it.pass(seating(SHARD, index)));
+    it.hear_from_other_shard(&PeerMessage::Amended(it.shard.enacted_by(OTHER, &it.network).into()));
+    sleep(SECOND).await;
+    it.shard.wires.state().cut_off.clear();
+    for index in executed {
+        sleep(5 * SECOND).await;
+        it.start_nominee(index).await;
+    }
+    it.shard.must_pay(10 * SECOND).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_change_of_seat_waits_for_a_final_block_of_the_first_ones_term() {
+    let mut it = Changing::nominate_in(OTHER, Shard::one_of_two().await, &[5, 6]).await;
+    it.amend(seating(OTHER, 6)).await;
+    let first_view = term::first_view(it.network.epoch());
+    it.amend(seating(OTHER, 5)).await;
+    let tip = it.shard.status(0).await.tip.unwrap().header;
+    let shown = |view, signers: ShardId| {
+        let header = Header { shard: OTHER, view, ..tip.clone() };
+        let digest = header.finalize_vote().digest(&it.network);
+        let keys = &it.shard.wires.keyring.replicas[signers.index() * ALL.len()..];
+        let signatures = std::array::from_fn(|at| keys[at].sign(&digest));
+        let certificate = Certificate { signers: 0b1_1111, signatures };
+        PeerMessage::Final(Box::new(Certified { header, certificate }.into()))
+    };
+    // A leader that lies proposes it all the same.
+    it.shard.wires.state().padding.amendment = Some(last_step(&it.network).into());
+    it.shard.wires.state().liars = vec![6];
+    for (view, signers, counts) in
+        [(9, OTHER, false), (first_view + 1, SHARD, false), (first_view + 1, OTHER, true)]
+    {
+        it.hear_from_other_shard(&shown(view, signers));
+        sleep(5 * SECOND).await;
+        assert_eq!(it.is_amended().await, counts, "view {view}, signed by shard {signers}");
+    }
 }
 
 /// Replicas 3 and 4 miss a change of seat. Two liars and the retired key then go on with them from before it.
