@@ -105,6 +105,10 @@ pub struct Holdings {
     pub first_recorded: Option<u64>,
     /// The segments below this have been pruned, and are beyond the retention.
     pub horizon: u64,
+    /// The newest segment that awaits a [review](super::review).
+    pub in_doubt: Option<u64>,
+    /// What the disk says of that.
+    pub saved_doubt: Option<u64>,
     repairs: u64,
     pub failures: u64,
     pub last_failure: Option<crate::StoreFailure>,
@@ -156,6 +160,37 @@ impl Holdings {
             self.held.owe();
         }
         self.loose.extend(recent.map(|recent| (number, recent)));
+        blocks.into_iter().for_each(|block| self.loose.entry(number).or_default().insert(block));
+    }
+
+    /// The newest segment below `end` of which anything is here, or is believed to be in the store.
+    pub fn newest_below(&self, end: u64) -> Option<u64> {
+        let last =
+            |set: &RangeSet<u64>| Some(set.iter().rfind(|run| run.start < end)?.end.min(end) - 1);
+        let loose = self.loose.range(..end).next_back().map(|(&number, _)| number);
+        loose.max(last(&self.filed)).max(last(&self.archived))
+    }
+
+    /// Whether the segments before this one are true if it is. A true copy in the store may be a peer's.
+    pub fn vouches_for_earlier(&self, number: u64) -> bool {
+        self.loose.contains_key(&number)
+            || self.files.range(..=number).next_back().is_none_or(|(&last, _)| last == number)
+    }
+
+    /// Puts these blocks in the place of all that there is of a segment, but for those that are to stay.
+    pub fn replace(
+        &mut self,
+        number: u64,
+        mut blocks: Vec<Arc<Block>>,
+        stays: impl Fn(&Block) -> bool,
+    ) {
+        for old in self.recent.remove(&number).into_iter().chain(self.loose.remove(&number)) {
+            blocks.extend(old.blocks().filter(|it| stays(it)).cloned());
+        }
+        self.discard_any(number);
+        self.doubt(number..number + 1);
+        self.hint = self.hint.min(number);
+        self.held.owe();
         blocks.into_iter().for_each(|block| self.loose.entry(number).or_default().insert(block));
     }
 

@@ -14,6 +14,7 @@
 //! | [`upload`] | Putting files in the store, and dropping them once they are verified there |
 //! | [`clearing`] | Doing only that, on a disk that is full |
 //! | [`refill`], [`pieces`] | Getting what is nowhere from peers |
+//! | [`review`] | Replacing what retired keys have made up |
 //! | [`scrub`], [`roll_call`] | Reading the whole archive, slowly, and listing it, to find what it has lost |
 //! | [`sources`], [`walk`] | Finding a segment by the catalog, and reading it from the nearest place |
 //! | [`roster`], [`bookmarks`] | Not reading or proving one segment again and again |
@@ -39,6 +40,7 @@ mod lookup;
 mod loose;
 mod pieces;
 mod refill;
+mod review;
 mod roll_call;
 mod roster;
 mod scrub;

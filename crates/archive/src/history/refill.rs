@@ -99,12 +99,19 @@ pub enum Offer {
 pub type Wants = mpsc::UnboundedReceiver<(u8, Want)>;
 
 /// The refill's memory of its peers.
-struct Asking {
+pub(super) struct Asking {
     /// The last one that helped, or was asked.
     peer: u8,
     patience: Duration,
     /// How many entries the segment has whose blocks are being asked for.
-    most_entries: u64,
+    pub most_entries: u64,
+}
+
+impl Asking {
+    /// Has another peer asked first.
+    pub fn pass_over(&mut self) {
+        self.peer = (self.peer + 1) % REPLICAS as u8;
+    }
 }
 
 impl History {
@@ -145,6 +152,7 @@ impl History {
             let catalog = self.holdings().catalog.clone();
             let open = catalog.summaries().next_back().expect("one segment is open");
             if open_tried.replace(open.last_segment()) != Some(open.last_segment()) {
+                self.review(&mut asking).await;
                 failures += u64::from(self.fetch_blocks(open, &mut asking).await.is_none());
             }
             let missing = self.holdings().newest_missing(&tried);
@@ -298,7 +306,7 @@ impl History {
 
     /// A segment's summary, and the indexes that it must carry. What the disk lacks comes from peers,
     /// or from the store if there is no `asking`.
-    async fn describe(
+    pub(super) async fn describe(
         &self,
         number: u64,
         mut asking: Option<&mut Asking>,
@@ -352,6 +360,16 @@ impl History {
             next = blocks.last().map_or(gap.end, |last| last.numbers().end);
             fetched.extend(blocks.into_iter().map(Block::new));
         };
+        if result.is_some() && !fetched.is_empty() {
+            let mut whole = self.holdings().in_memory(number).cloned().unwrap_or_default();
+            fetched.iter().for_each(|block| whole.insert(block.clone()));
+            if self.are_forged(summary, &Vec::from_iter(whole.blocks().cloned())) {
+                // The fault may be with blocks that were fetched earlier.
+                self.holdings().in_doubt.get_or_insert(number);
+                asking.pass_over();
+                return None;
+            }
+        }
         self.holdings().add_fetched(number, fetched, result.is_some());
         self.0.writing.notify_one();
         result
@@ -361,7 +379,7 @@ impl History {
     ///
     /// Long proofs that only liars may have sent are the last resort. The other peers must have had time
     /// to go to their stores, and no correct one may be known to have the segment there.
-    async fn ask_for_blocks(
+    pub(super) async fn ask_for_blocks(
         &self,
         number: u64,
         gap: &Range<u64>,
@@ -434,7 +452,7 @@ impl History {
                     return Some(taken);
                 }
             }
-            asking.peer = (asking.peer + 1) % REPLICAS as u8;
+            asking.pass_over();
         }
         None
     }

@@ -5,6 +5,7 @@
 //! | `history-NUMBER` | A whole segment, as the store has it | From the next sync |
 //! | `history-loose` | The last sync's [`Inventory`], with the blocks of segments that are not whole | At once |
 //! | `history-loose-NUMBER` | The same, once so many of those could not be read | At once |
+//! | `history-in-doubt` | The number of the newest segment that awaits a [review](super::review), if any does | From the next sync |
 //!
 //! An inventory that cannot be read is never written over, since the error may pass. The next gets a
 //! new name, and the old one is [tried again](History::salvage) whenever some history is missing.
@@ -29,6 +30,7 @@ use crate::Segment;
 
 const PREFIX: &str = "history-";
 const LOOSE: &str = "history-loose";
+const IN_DOUBT: &str = "history-in-doubt";
 
 /// Each sync writes the whole open segment. So those that a long refill owes, or that a liar asks
 /// for, are at least this far apart.
@@ -95,6 +97,10 @@ pub async fn recover(disk: &dyn Disk, clock: &dyn Clock) -> Result<Holdings, Sto
         })
     });
     holdings.resume(inventory, bytes.map_or(0, |bytes| bytes.len() as u64));
+    let doubt = read_replaceable(disk, clock, IN_DOUBT).await?;
+    holdings.in_doubt =
+        doubt.and_then(|it| checksum::decode(&it).or(holdings.newest_below(u64::MAX)));
+    holdings.saved_doubt = holdings.in_doubt;
     Ok(holdings)
 }
 
@@ -250,6 +256,7 @@ impl History {
             disk.sync(&name).await?;
             synced.push(file);
         }
+        let in_doubt = self.holdings().in_doubt;
         let (inventory, debts) = self.holdings().take_inventory(&synced);
         if synced.len() < unsynced.len() {
             self.holdings().held.owe();
@@ -259,6 +266,15 @@ impl History {
         let name = inventory_name(self.holdings().inventory_number);
         disk.replace(&name, bytes.into()).await?;
         self.holdings().synced(&inventory, debts, length);
+        let saved_doubt = mem::replace(&mut self.holdings().saved_doubt, in_doubt);
+        match in_doubt {
+            _ if in_doubt == saved_doubt => {}
+            Some(number) => disk.replace(IN_DOUBT, checksum::encode(&number).into()).await?,
+            None => {
+                self.remove_files().await?;
+                disk.remove(IN_DOUBT).await?;
+            }
+        }
         Ok(())
     }
 

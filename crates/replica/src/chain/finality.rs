@@ -7,7 +7,7 @@ use std::{mem, sync::Arc};
 
 use tallyport_ledger::{Decisions, Ledger};
 use tallyport_protocol::{
-    Block, Certificate, Certified, Digest, Finality, Header, catalog::Filing,
+    Block, Certificate, Certified, Digest, Finality, Header, catalog::Filing, term,
 };
 use tallyport_store::{Log, Position};
 
@@ -150,9 +150,10 @@ impl Chain {
         self.landmark = Some((block, certificate));
     }
 
-    /// Jumps ahead to a verified snapshot.
+    /// Jumps to a verified snapshot. It is higher than the tip, unless that [yields](Self::yields_to) to it.
     pub fn install(&mut self, ledger: Ledger, certificate: Certificate) {
-        assert!(ledger.header().height > self.tip().height, "a snapshot would undo final blocks");
+        let rank = |it: &Header| (term::start_of(it.view), it.height);
+        assert!(rank(ledger.header()) > rank(self.tip()), "a snapshot would undo final blocks");
         self.ledger = ledger;
         self.logged.clear();
         self.unproved.clear();

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use tallyport_protocol::{Block, Certificate, Certified, Finality, Fork, Header, decode};
+use tallyport_protocol::{Block, Certificate, Certified, Finality, Fork, Header, Network, decode};
 use tallyport_store::Log;
 
 use super::{Chain, Gap, Logged};
@@ -17,6 +17,13 @@ impl Chain {
     pub fn contradicts(&self, header: &Header) -> bool {
         let own = self.logged_from(header.height).next();
         self.tip().conflicts_with(header) || own.is_some_and(|own| own.digest != header.digest())
+    }
+
+    /// Whether a retired key has signed this header, and it cannot be on the final chain.
+    pub fn has_given_up(&self, network: &Network, certified: &Certified) -> bool {
+        let (header, tip) = (&certified.header, self.tip());
+        certified.is_in_doubt(network)
+            && (self.contradicts(header) || (header.view < tip.view && header.height > tip.height))
     }
 
     /// Returns the work of making the proof against a verified header that the chain

@@ -154,6 +154,24 @@ impl Chain {
         self.tip().view >= term::start_of(view)
     }
 
+    /// Whether a final block of this view counts for more than the tip, should the two conflict. That takes a later
+    /// term, and a tip that a retired key has signed: beside two liars, that key can have gone on with replicas that missed its end.
+    pub fn yields_to(&self, network: &Network, view: u64) -> bool {
+        self.tip().view < term::start_of(view)
+            && view > self.first_view.max(term::start_of(view))
+            && self.is_in_doubt(network)
+    }
+
+    /// Whether such a block is known.
+    pub fn is_superseded(&self, network: &Network) -> bool {
+        self.yields_to(network, self.latest_final_view())
+    }
+
+    /// Whether a retired key has signed the tip.
+    pub fn is_in_doubt(&self, network: &Network) -> bool {
+        self.certified().is_some_and(|tip| tip.is_in_doubt(network))
+    }
+
     /// What shows a peer how far this chain is final, and so which term it is in.
     pub fn latest_finalization(&self) -> Option<Finalization> {
         self.repeat.clone().or_else(|| self.certified().map(Finalization::from))

@@ -22,6 +22,7 @@ impl Node {
         self.follow_tip();
         self.check_tip_for_lost_vote();
         self.heed_epoch(now);
+        self.set_fork_aside_if_superseded();
         if self.next_tick <= now {
             self.next_tick = now + TICK;
             self.tick(now);
@@ -214,8 +215,10 @@ impl Node {
         let height = self.chain.tip().height;
         let missing = loop {
             if let Some(fork) = self.chain.forked() {
+                let rival = fork.0[1].certified.header.digest();
                 self.on_fork(Some(fork.into()));
-                break None;
+                // Asking for it brings a state to take the tip's place.
+                break self.chain.is_superseded(&self.host.network).then_some(rival);
             }
             match self.chain.finalize(Some(self.storage.log())) {
                 Ok(blocks) if blocks.is_empty() => break None,

@@ -3,6 +3,9 @@
 //! A block that it lacks stops it until it has that block. A fork stops it for good, since more than f
 //! replicas have then failed, and whatever the shard decided next could spend money twice. The replica
 //! keeps the proof in its `fork` file, and gives it to whoever asks for its status.
+//!
+//! But a tip that is [superseded](crate::chain::Chain::is_superseded) proves no such failure. The proof then moves
+//! to `fork-superseded`, and the replica fetches the later term's state. It keeps its log, and so loses no vote.
 
 use std::{mem, sync::Arc, time::Duration};
 
@@ -15,12 +18,17 @@ use super::{Done, Node};
 use crate::{host::Host, sync::is_current};
 
 const FORK: &str = "fork";
+const SUPERSEDED: &str = "fork-superseded";
 
 pub(super) struct Halt {
     disk: Arc<dyn Disk>,
     pub fork: Option<Box<Fork>>,
     /// Whether the log is being read for a proof.
     is_proving: bool,
+    /// Whether the proof's file is being written or moved.
+    is_writing: bool,
+    /// The view of the tip whose fork has been set aside.
+    set_aside: Option<u64>,
     /// Whether a block that a witness has shown is overdue.
     pub lacks_block: bool,
 }
@@ -37,12 +45,18 @@ impl Halt {
                     || holds(host, fork, rng)
             });
         fork.iter().for_each(raise_alarm);
-        Self { disk, fork: fork.map(Box::new), is_proving: false, lacks_block: false }
+        let (is_proving, is_writing, set_aside, lacks_block) = Default::default();
+        Self { disk, fork: fork.map(Box::new), is_proving, is_writing, set_aside, lacks_block }
+    }
+
+    /// Whether a fork is proved, or is about to be.
+    pub fn is_for_a_fork(&self) -> bool {
+        self.fork.is_some() || self.is_proving
     }
 
     /// Whether the replica must not vote for any block.
     pub fn is_on(&self) -> bool {
-        self.fork.is_some() || self.is_proving || self.lacks_block
+        self.is_for_a_fork() || self.lacks_block
     }
 }
 
@@ -86,12 +100,42 @@ impl Node {
     /// Takes the proof of a fork, if one could be made.
     pub(super) fn on_fork(&mut self, fork: Option<Box<Fork>>) {
         self.halt.is_proving = false;
-        if let Some(fork) = fork.filter(|_| self.halt.fork.is_none()) {
+        if let Some(fork) = fork.filter(|_| self.halt.fork.is_none() && !self.is_fork_set_aside()) {
             raise_alarm(&fork);
             let (disk, bytes) = (self.halt.disk.clone(), fork.to_file().into());
             let keep = async move { disk.replace(FORK, bytes).await };
             self.chores.start(keep.map(|kept| Ok(kept.map(|()| Done::ForkKept)?)));
-            self.halt.fork = Some(fork);
+            (self.halt.fork, self.halt.is_writing) = (Some(fork), true);
         }
+    }
+
+    pub(super) fn set_fork_aside_if_superseded(&mut self) {
+        if let Some(fork) = self.halt.fork.as_ref().filter(|_| !self.halt.is_writing)
+            && self.chain.is_superseded(&self.host.network)
+        {
+            tracing::warn!(
+                height = self.chain.tip().height,
+                "a retired key has signed this replica's side of the fork; following the later term"
+            );
+            let (disk, bytes) = (self.halt.disk.clone(), fork.to_file().into());
+            self.chores.start(async move {
+                disk.replace(SUPERSEDED, bytes).await?;
+                disk.remove(FORK).await?;
+                Ok(Done::ForkKept)
+            });
+            (self.halt.set_aside, self.halt.is_writing) = (Some(self.chain.tip().view), true);
+        }
+    }
+
+    /// A halt ends only once no restart would bring it back.
+    pub(super) fn on_fork_kept(&mut self) {
+        self.halt.is_writing = false;
+        if self.is_fork_set_aside() {
+            self.halt.fork = None;
+        }
+    }
+
+    fn is_fork_set_aside(&self) -> bool {
+        self.halt.set_aside == Some(self.chain.tip().view)
     }
 }

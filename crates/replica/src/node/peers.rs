@@ -11,7 +11,7 @@ use crate::{
     mempool::Arrived,
     messages::{Envelope, PeerMessage, SLICE_BYTES},
     relay,
-    sync::{self, Sequel},
+    sync::{self, FinalBlock, Sequel},
 };
 
 impl Node {
@@ -125,22 +125,11 @@ impl Node {
             WantBlock(digest) => post.deliver(sync::blocks_for(chain, peer, digest)),
             Block(block) => sync.on_block(host, chain, block),
             WantChain(after) => self.on_want_chain(peer, after),
-            // Only a later state, which present keys certify, can take this replica past such blocks.
-            Chain(blocks) if sync::are_forgeable(host, &blocks) => self.on_pruned(peer),
-            Chain(blocks) => {
-                let counts = |it: &Fork| !it.0[1].certified.is_in_doubt(&host.network);
-                if let Some(fork) =
-                    chain.forked_by(&blocks).filter(|it| counts(it) && forks::holds(host, it, rng))
-                {
-                    return self.on_fork(Some(fork.into()));
-                }
-                let lost_vote = sync.on_chain(host, chain, peer, blocks, rng);
-                self.on_lost_vote(lost_vote);
-            }
+            Chain(blocks) => self.on_chain(peer, blocks),
             WantCustody(wanted) => self.on_want_custody(peer, wanted),
             Custody(custody) => sync.heard_custody(chain, peer, custody),
             Landmark(block, certificate) => sync.heard_landmark(host, (block, certificate), rng),
-            Pruned => self.on_pruned(peer),
+            Pruned => self.ask_for_state(peer, self.chain.tip().height + 1),
             WantChunk(request) => self.export(Asker::Peer(sender), request),
             Chunk(chunk) => self.on_chunk(peer, chunk),
 
@@ -203,11 +192,47 @@ impl Node {
         }
     }
 
+    fn on_chain(&mut self, peer: u8, blocks: Vec<FinalBlock>) {
+        let Self { host, chain, sync, rng, .. } = self;
+        let (next, is_superseded) = (chain.tip().height + 1, chain.is_superseded(&host.network));
+        if sync::are_forgeable(host, &blocks) {
+            // Only a later state, which present keys certify, can take this replica past such blocks.
+            return self.ask_for_state(peer, next);
+        }
+        let counts = |it: &Fork| !it.0[1].certified.is_in_doubt(&host.network);
+        match chain.forked_by(&blocks) {
+            Some(fork) if counts(&fork) && forks::holds(host, &fork, rng) => {
+                self.on_fork(Some(fork.into()))
+            }
+            Some(_) if is_superseded => {}
+            _ => {
+                let is_empty = blocks.is_empty();
+                let lost_vote = sync.on_chain(host, chain, peer, blocks, rng);
+                if is_empty && is_superseded {
+                    // The later term's block may be no higher than the tip.
+                    self.ask_for_state(peer, 0);
+                }
+                return self.on_lost_vote(lost_vote);
+            }
+        }
+        if is_superseded {
+            self.ask_for_state(peer, next);
+        }
+    }
+
     fn on_chunk(&mut self, peer: u8, chunk: Option<Box<Chunk>>) {
+        let was_in_doubt = self.chain.is_in_doubt(&self.host.network);
+        // A halt can end only while the tip is the one that it was for.
+        if was_in_doubt && self.halt.is_for_a_fork() {
+            return;
+        }
         match self.sync.on_chunk(&self.host, &mut self.chain, peer, chunk, &mut self.rng) {
             Sequel::Nothing => {}
             Sequel::Ask(next) => self.post.to_peers([peer], &PeerMessage::WantChunk(next)),
             Sequel::Jumped => {
+                if was_in_doubt {
+                    self.storage.history().doubt();
+                }
                 self.follow_tip();
                 self.storage.jumped(&self.chain);
             }
@@ -243,9 +268,9 @@ impl Node {
         );
     }
 
-    fn on_pruned(&mut self, peer: u8) {
+    fn ask_for_state(&mut self, peer: u8, min_height: u64) {
         let Self { host, post, chain, sync, .. } = self;
         post.deliver(sync.ask_for_custody(chain, peer));
-        post.deliver(sync.on_pruned(chain, peer, host.clock.elapsed()));
+        post.deliver(sync.on_pruned(min_height, peer, host.clock.elapsed()));
     }
 }

@@ -46,7 +46,7 @@ const MAX_PILED: usize = 64;
 const MAX_WANTED: usize = 4;
 
 /// A block, and its certificate if it has one of its own.
-type FinalBlock = (Arc<Block>, Option<Certificate>);
+pub(crate) type FinalBlock = (Arc<Block>, Option<Certificate>);
 
 #[derive(Default)]
 pub(super) struct Fetcher {

@@ -1,4 +1,4 @@
-//! Fetching a snapshot, when peers' logs do not reach back far enough.
+//! Fetching a snapshot, when peers' logs do not reach back far enough, or do not go on from a tip that is [superseded](Chain::is_superseded).
 //!
 //! A snapshot can only be checked when it is whole, so a liar could send one that is slow or has no
 //! end, or one that is true and old. Each try therefore has a budget of time, bytes and memory. However it
@@ -178,11 +178,10 @@ impl Synchronizer {
     }
 
     /// Begins a try with a peer whose log does not reach back far enough, if it is that one's turn.
-    pub fn on_pruned(&mut self, chain: &Chain, peer: u8, now: Duration) -> Option<Envelope> {
+    pub fn on_pruned(&mut self, min_height: u64, peer: u8, now: Duration) -> Option<Envelope> {
         if !self.downloads.may_try(peer, now) || !self.is_fetching() {
             return None;
         }
-        let min_height = chain.tip().height + 1;
         let (start, deadline) = (
             ChunkRequest::Start { min_height },
             now + FIRST_TIME_BUDGET * (1 << self.downloads.doublings),
@@ -245,6 +244,8 @@ impl Synchronizer {
             self.downloads.end_turn(peer);
             return Some(Sequel::Nothing);
         }
+        let is_ahead = header.height > chain.tip().height && header.view > chain.tip().view;
+        (is_ahead || chain.yields_to(&host.network, header.view)).then_some(())?;
         let at_risk = chain.logged_decisions().min(header.decided);
         let guarantors = self.downloads.vouched.iter().filter(|&&until| at_risk <= until).count();
         let is_passed = chain.logged_height() <= self.downloads.passed;
@@ -264,7 +265,6 @@ impl Synchronizer {
             download.asked = (next, host.clock.elapsed());
             return Some(Sequel::Ask(next));
         }
-        (header.height > chain.tip().height).then_some(())?;
         let room_bytes = usual_room(download.bytes.len()) << self.downloads.doublings;
         let ledger = Ledger::restore_within(
             host.network.latest().clone(),

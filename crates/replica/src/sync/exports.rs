@@ -12,7 +12,7 @@ use futures::{
 };
 use tallyport_net::Peer;
 use tallyport_protocol::{
-    Certified,
+    Certified, term,
     wire::{CHUNK_BYTES, Chunk, ChunkRequest},
 };
 
@@ -116,6 +116,7 @@ impl Exports {
         // A peer repeats its question while the answer is on its way, and goes on from the first.
         if let Some((held, _)) = self.0.get(&asker).filter(|_| !is_auditor(&asker))
             && held.certified.header.height >= min_height
+            && held.certified.header.view >= term::start_of(chain.tip().view)
         {
             return Some(held.clone());
         }

@@ -35,8 +35,7 @@ use self::{
 };
 
 pub(crate) use self::{
-    blocks::are_forgeable,
-    blocks::blocks_for,
+    blocks::{FinalBlock, are_forgeable, blocks_for},
     download::Sequel,
     exports::Exported,
     refill::{ask_for_history, next_want},

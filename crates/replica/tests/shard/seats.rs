@@ -8,19 +8,18 @@ use std::{
 };
 
 use rand::{SeedableRng, rngs::StdRng};
-use tallyport_archive::{MemoryStore, Store};
-use tallyport_known_issue::known_issue;
+use tallyport_archive::{Archive, MemoryStore, Store};
 use tallyport_ledger::Ledger;
-use tallyport_net::{Event, Peer};
+use tallyport_net::{ClientId, Event, Peer};
 use tallyport_protocol::{
-    Amendment, Block, Certificate, Certified, Change, Header, Inputs, Network, SecretKey, ShardId,
-    Verified, VoteKind,
+    Amendment, Block, Certificate, Certified, Change, Header, Inputs, Network, RequestKey,
+    SecretKey, ShardId, Verified, VoteKind,
     catalog::SEGMENT_AGE_MS,
     encode, term,
     wire::{Chunk, ToReplica},
 };
 use tallyport_replica::{
-    format,
+    Limits, format,
     messages::{Channel, PeerMessage, write_vote},
 };
 use tallyport_store::Disk;
@@ -429,7 +428,6 @@ async fn a_second_change_of_seat_waits_for_a_final_block_of_the_first_ones_term(
 
 /// Replicas 3 and 4 miss a change of seat. Two liars and the retired key then go on with them from before it.
 #[test]
-#[known_issue(H42)]
 fn replicas_that_two_liars_and_a_retired_key_have_misled_catch_up() {
     async fn play() {
         let mut it = Changing::with_nominees(&[6]).await;
@@ -458,4 +456,95 @@ fn replicas_that_two_liars_and_a_retired_key_have_misled_catch_up() {
     }
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_all().start_paused(true).build().unwrap().block_on(play());
+}
+
+/// The same, with so many payments on the true chain and on the false one, each in a segment of its own. Nobody
+/// restarts the two, and the liars never come back. With `prunes`, no log reaches back to where the chains part.
+async fn mislead(true_payments: usize, false_payments: usize, prunes: bool) {
+    async fn pay(shard: &mut Shard, times: usize) -> Vec<RequestKey> {
+        shard.wires.state().decisions.clear();
+        shard.redial();
+        for _ in 0..times {
+            sleep(Duration::from_millis(SEGMENT_AGE_MS + 1_000)).await;
+            shard.must_pay(10 * SECOND).await;
+        }
+        Vec::from_iter(decided(shard))
+    }
+    fn decided(shard: &Shard) -> BTreeSet<RequestKey> {
+        shard.wires.state().decisions.drain(..).map(|it| it.key).collect()
+    }
+    let small = Limits {
+        snapshot_interval_bytes: 4 << 10,
+        log_segment_bytes: 16 << 10,
+        ..Limits::default()
+    };
+    let limits = if prunes { small } else { Limits::default() };
+    let shard = Shard::with(0, limits, Arc::new(MemoryStore::default())).await;
+    let mut it = Changing::nominate(shard, &[6]).await;
+    let mut paid = pay(&mut it.shard, 1).await;
+    [3, 4].into_iter().for_each(|index| it.shard.kill(index));
+    let mut aside =
+        [0, 1, 6].map(|at| (at, Arc::new(it.shard.disks[at].copy()), it.shard.keys[at].clone()));
+    let mut change_sides = |shard: &mut Shard| {
+        for (at, disk, key) in &mut aside {
+            shard.kill(*at as u8);
+            std::mem::swap(disk, &mut shard.disks[*at]);
+            std::mem::swap(key, &mut shard.keys[*at]);
+        }
+    };
+    it.seat(6).await;
+    it.start_nominee(6).await;
+    let shard = &mut it.shard;
+    paid.extend(pay(shard, true_payments).await);
+
+    change_sides(shard);
+    shard.wires.state().cut_off = vec![2, 5];
+    let true_store = std::mem::replace(&mut shard.store, Arc::new(MemoryStore::default()));
+    [0, 1, 3, 4, 6].into_iter().for_each(|index| shard.start(index));
+    let unpaid = pay(shard, false_payments).await;
+
+    change_sides(shard);
+    shard.wires.state().cut_off.clear();
+    let their_store = std::mem::replace(&mut shard.store, true_store);
+    shard.start(6);
+    paid.extend(pay(shard, 1).await);
+
+    // Once as they are and once after a restart, the two alone know each true payment, and no other.
+    shard.store = their_store;
+    for _ in 0..2 {
+        sleep(10 * SECOND).await;
+        for index in [3, 4] {
+            let question = encode(&ToReplica::Lookup([&paid[..], &unpaid].concat()));
+            decided(shard);
+            shard.wires.deliver(index, Event::Frame(Peer::Client(ClientId(0)), question.into()));
+            sleep(SECOND).await;
+            assert_eq!(decided(shard), BTreeSet::from_iter(paid.clone()), "replica {index}");
+            assert!(shard.status(index).await.fork.is_none());
+        }
+        for index in [3, 4] {
+            shard.restart(index).await;
+        }
+    }
+    let archive = Archive::new(shard.store.clone(), Arc::new(it.network), SHARD);
+    for number in 0..paid.len() as u64 - 1 {
+        let blocks =
+            archive.get(number).await.unwrap().blocks(archive.network(), |_, _| true).unwrap();
+        let mut keys = blocks.iter().flat_map(|it| &it.decisions).map(|it| it.key);
+        assert!(keys.all(|it| paid.contains(&it)), "segment {number}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn misled_replicas_give_up_a_longer_chain_and_its_history() {
+    mislead(1, 4, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn misled_replicas_give_up_a_shorter_chain_and_its_history() {
+    mislead(3, 2, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn misled_replicas_give_up_false_history_though_no_log_shows_them_the_fork() {
+    mislead(4, 2, true).await;
 }

@@ -175,6 +175,8 @@ impl Shipper {
             Step::Looked { head, has_gap, scrub, .. } => {
                 self.scrub = scrub;
                 let head = head.and_then(|bytes| Head::load(&bytes, &self.archive, rng));
+                let head =
+                    head.filter(|it| !chain.has_given_up(self.archive.network(), &it.latest));
                 self.reached = head.as_ref().map_or(0, |head| head.latest.header.height);
                 let base = head.as_ref().map(|head| head.base.snapshot());
                 self.unsound = base.filter(|_| has_gap || base == self.unsound);
