@@ -447,6 +447,10 @@ impl Context<'_> {
     fn validate(&mut self, digest: Digest) -> Option<bool> {
         let block = self.chain.candidate(&digest)?;
         let parent_ms = self.chain.on_branch(block.header.parent, |it| it.header().time_ms)?;
+        // The block is checked by the amendments that the shard has executed, and it may have been down for later ones.
+        if block.inputs.deliveries.iter().any(|it| it.is_outdated(&self.host.network)) {
+            return Some(false);
+        }
         if !self.pacemaker.accepts_date(&*self.host.clock, parent_ms, block.header.time_ms)
             || self.chain.awaits_finality(block)
             || block.inputs.amendment.as_ref().is_some_and(|it| self.mempool.steps.must_wait(it))

@@ -154,6 +154,7 @@ impl Mempool {
         }
         // What other shards have started cannot lapse, so it goes first.
         let slices = inbox.select(parent, room, view).into_iter();
+        let slices = slices.filter(|it| !it.delivery.is_outdated(&host.network));
         (plan.inputs.deliveries, plan.proofs) =
             slices.map(|it| (it.delivery, it.proof.into())).unzip();
         let left = room.saturating_sub(plan.inputs.delivery_weight());

@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use rand::RngExt;
 use tallyport_protocol::{
-    AmendmentError, CertifiedBooks, Enactment, Fence, Fenced, ReplicaId, Step,
+    AmendmentError, CertifiedBooks, Change, Enactment, Fence, Fenced, ReplicaId, Step,
 };
 
 use super::{Done, Node};
@@ -169,8 +169,24 @@ impl Node {
         if let Step::Amendment { signed, executed_by: Some(mut enactment) } = *step {
             enactment.amendments.insert(0, signed);
             _ = self.learn(&enactment);
-        } else if self.mempool.steps.take(&step, &mut self.rng) {
-            self.post.to_shard(&PeerMessage::Step(step));
+        } else {
+            self.on_step(step, false);
+        }
+    }
+
+    /// A change of seat also goes to the other shards, since a stream stands still while only one of its ends has executed that.
+    pub(super) fn on_step(&mut self, step: Box<Step>, is_from_peer: bool) {
+        if !self.mempool.steps.take(&step, &mut self.rng) {
+            return;
+        }
+        let changes_seat = matches!(&*step, Step::Amendment { signed, .. }
+            if signed.motion.changes.iter().any(|it| matches!(it, Change::Seat { .. })));
+        let (me, message) = (self.host.me, PeerMessage::Step(step));
+        let others = self.host.network.shards().filter(|&it| changes_seat && it != me.shard);
+        self.post
+            .deliver(others.map(|it| Envelope::to_outsider(it.replica(me.index), message.clone())));
+        if !is_from_peer {
+            self.post.to_shard(&message);
         }
     }
 }

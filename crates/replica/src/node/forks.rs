@@ -13,6 +13,7 @@ use futures::{FutureExt, TryFutureExt};
 use rand::CryptoRng;
 use tallyport_protocol::{Certified, Digest, Fork, term};
 use tallyport_store::Disk;
+use tokio::sync::Mutex;
 
 use super::{Done, Node};
 use crate::{host::Host, sync::is_current};
@@ -25,8 +26,8 @@ pub(super) struct Halt {
     pub fork: Option<Box<Fork>>,
     /// Whether the log is being read for a proof.
     is_proving: bool,
-    /// Whether the proof's file is being written or moved.
-    is_writing: bool,
+    /// Held while the proof's file is being written or moved.
+    file: Arc<Mutex<()>>,
     /// The view of the tip whose fork has been set aside.
     set_aside: Option<u64>,
     /// Whether a block that a witness has shown is overdue.
@@ -45,8 +46,8 @@ impl Halt {
                     || holds(host, fork, rng)
             });
         fork.iter().for_each(raise_alarm);
-        let (is_proving, is_writing, set_aside, lacks_block) = Default::default();
-        Self { disk, fork: fork.map(Box::new), is_proving, is_writing, set_aside, lacks_block }
+        let (is_proving, file, set_aside, lacks_block) = Default::default();
+        Self { disk, fork: fork.map(Box::new), is_proving, file, set_aside, lacks_block }
     }
 
     /// Whether a fork is proved, or is about to be.
@@ -103,35 +104,32 @@ impl Node {
         if let Some(fork) = fork.filter(|_| self.halt.fork.is_none() && !self.is_fork_set_aside()) {
             raise_alarm(&fork);
             let (disk, bytes) = (self.halt.disk.clone(), fork.to_file().into());
-            let keep = async move { disk.replace(FORK, bytes).await };
+            let turn = self.halt.file.clone().try_lock_owned().expect("there is no proof yet");
+            let keep = async move { disk.replace(FORK, bytes).await.map(|()| drop(turn)) };
             self.chores.start(keep.map(|kept| Ok(kept.map(|()| Done::ForkKept)?)));
-            (self.halt.fork, self.halt.is_writing) = (Some(fork), true);
+            self.halt.fork = Some(fork);
         }
     }
 
+    /// The halt ends only once no restart would bring it back.
     pub(super) fn set_fork_aside_if_superseded(&mut self) {
-        if let Some(fork) = self.halt.fork.as_ref().filter(|_| !self.halt.is_writing)
-            && self.chain.is_superseded(&self.host.network)
-        {
+        let Some(fork) = &self.halt.fork else { return };
+        let Ok(turn) = self.halt.file.clone().try_lock_owned() else { return };
+        if self.is_fork_set_aside() {
+            self.halt.fork = None;
+        } else if self.chain.is_superseded(&self.host.network) {
             tracing::warn!(
                 height = self.chain.tip().height,
                 "a retired key has signed this replica's side of the fork; following the later term"
             );
             let (disk, bytes) = (self.halt.disk.clone(), fork.to_file().into());
             self.chores.start(async move {
+                let _turn = turn;
                 disk.replace(SUPERSEDED, bytes).await?;
                 disk.remove(FORK).await?;
                 Ok(Done::ForkKept)
             });
-            (self.halt.set_aside, self.halt.is_writing) = (Some(self.chain.tip().view), true);
-        }
-    }
-
-    /// A halt ends only once no restart would bring it back.
-    pub(super) fn on_fork_kept(&mut self) {
-        self.halt.is_writing = false;
-        if self.is_fork_set_aside() {
-            self.halt.fork = None;
+            self.halt.set_aside = Some(self.chain.tip().view);
         }
     }
 

@@ -52,6 +52,7 @@ impl Node {
             PeerMessage::WantReach => self.on_want_reach(sender),
             PeerMessage::WantTerm(epoch) => self.on_want_term(sender, epoch),
             PeerMessage::Final(finalization) => self.on_term_of(sender.shard, &finalization),
+            PeerMessage::Step(step) => self.on_step(step, false),
             PeerMessage::Seen(seen) => self.sync.on_seen(sender, seen),
             PeerMessage::Proofs(blocks) => {
                 self.relay.take_proofs(sender, blocks, self.host.clock.elapsed(), &mut self.rng);
@@ -105,7 +106,7 @@ impl Node {
             Slice(slice) => self.on_slice(sender, slice, frame_bytes),
             Tags(view, tags) => self.relay.keep_tags(peer, view, tags),
             Final(finalization) => self.on_finalization(*finalization),
-            Step(step) => _ = mempool.steps.take(&step, rng),
+            Step(step) => self.on_step(step, true),
             Subscribe(_) | Proofs(_) | WantReach | Seen(_) | Epoch(_) | Amended(_) | Fenced(_)
             | Rekeys(_) | WantTerm(_) => {}
 
@@ -151,7 +152,7 @@ impl Node {
     /// A proof that we have verified may be of a block that a resume has since undone. The final state has none of
     /// those, or the resume would have been refused. We know of the resume, since it names the sender's key.
     fn on_want_reach(&mut self, sender: ReplicaId) {
-        let (Self { host, post, chain, relay, .. }, shard) = (self, sender.shard);
+        let (Self { host, post, chain, relay, .. }, shard) = (&*self, sender.shard);
         let is_kept =
             |&view: &u64| host.network.check_kept(shard, term::epoch_of_view(view), view).is_ok();
         let views = [relay.heard_view(shard), chain.logged_view_of(shard)];
@@ -160,6 +161,10 @@ impl Node {
             sender,
             PeerMessage::Seen(chain.seen_of(shard, view)),
         )]);
+        // It has just started, and must not take slices under our retired keys.
+        if host.network.term_epoch(host.me.shard) > 0 {
+            self.tell_epoch(sender);
+        }
     }
 
     fn on_frames(&mut self, peer: u8, frames: Vec<Frame>) {

@@ -28,7 +28,7 @@ use tokio::time::sleep;
 use crate::{
     amendments::{OTHER, last_step},
     shard::{ALL, Shard},
-    streams::transfer,
+    streams::{Participant, transfer},
     wires::{SHARD, vote_in},
 };
 
@@ -426,6 +426,52 @@ async fn a_second_change_of_seat_waits_for_a_final_block_of_the_first_ones_term(
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn streams_get_several_blocks_between_two_changes_of_seat() {
+    let mut it = Changing::nominate(Shard::new(100).await, &[5, 6]).await;
+    let (plans, seen) = mpsc::channel();
+    it.shard.wires.tap(move |_, _, _, message| {
+        if let PeerMessage::Plan(plan) = message
+            && plan.inputs.amendment.is_some()
+            && term::start_of(plan.view) > 0
+        {
+            _ = plans.send(plan.view - term::start_of(plan.view));
+        }
+        true
+    });
+    it.seat(6).await;
+    it.seat(5).await;
+    sleep(5 * SECOND).await;
+    let views = seen.try_recv().expect("the second change is proposed");
+    assert!(views > 8, "it came after {views} views");
+}
+
+/// Two of the leaders hear nothing of the change, and no block executes it.
+#[tokio::test(start_paused = true)]
+async fn a_shard_takes_no_slice_under_keys_that_it_has_only_heard_to_be_retired() {
+    for is_retired in [false, true] {
+        let mut it = Changing::nominate_in(OTHER, Shard::one_of_two().await, &[6]).await;
+        it.shard.wires.tap(|_, _, to, message| match message {
+            PeerMessage::Amended(_) => to > 1,
+            PeerMessage::Plan(plan) => plan.inputs.amendment.is_none(),
+            _ => true,
+        });
+        it.pass(seating(OTHER, 6));
+        let news = PeerMessage::Amended(it.shard.enacted_by(OTHER, &it.network).into());
+        (2..7)
+            .filter(|_| is_retired)
+            .for_each(|to| it.shard.wires.say(0, to, &news, Duration::ZERO));
+        sleep(SECOND).await;
+        Participant::new(&it.shard.wires).step_until_it_has_sent();
+        sleep(10 * SECOND).await;
+        it.shard.wires.untap();
+        it.shard.must_pay(10 * SECOND).await;
+        it.hear_from_other_shard(&PeerMessage::WantReach);
+        sleep(SECOND).await;
+        assert_eq!(it.shard.wires.state().seen[0].sent == 0, is_retired);
+    }
+}
+
 /// Replicas 3 and 4 miss a change of seat. Two liars and the retired key then go on with them from before it.
 #[test]
 fn replicas_that_two_liars_and_a_retired_key_have_misled_catch_up() {
@@ -498,15 +544,14 @@ async fn mislead(true_payments: usize, false_payments: usize, prunes: bool) {
     paid.extend(pay(shard, true_payments).await);
 
     change_sides(shard);
-    shard.wires.state().cut_off = vec![2, 5];
+    [2, 5].into_iter().for_each(|index| shard.kill(index));
     let true_store = std::mem::replace(&mut shard.store, Arc::new(MemoryStore::default()));
     [0, 1, 3, 4, 6].into_iter().for_each(|index| shard.start(index));
     let unpaid = pay(shard, false_payments).await;
 
     change_sides(shard);
-    shard.wires.state().cut_off.clear();
     let their_store = std::mem::replace(&mut shard.store, true_store);
-    shard.start(6);
+    [2, 5, 6].into_iter().for_each(|index| shard.start(index));
     paid.extend(pay(shard, 1).await);
 
     // Once as they are and once after a restart, the two alone know each true payment, and no other.
