@@ -351,7 +351,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H22. A power cut during a long write kept a gateway from ever starting again](bug-h22-torn-journal.md) | Fixed |
 | [H23. A replica died of a disk that had room again](bug-h23-room-again.md) | Fixed |
 | [H24. Slow clocks can hold a shard's date back after an outage](bug-h24-slow-clocks.md) | Open |
-| [H31. Replicas that have missed two changes of seat may never catch up](bug-h31-left-behind-two-terms.md) | Open |
+| [H31. Replicas that have missed two changes of seat may never catch up](bug-h31-left-behind-two-terms.md) | Fixed |
 | [H27. Alerts did not fire when they should](bug-h27-silent-alerts.md) | Fixed |
 | [S1. Whoever coordinated a deployment could take six of a shard's keys](bug-s1-coordinator-takes-a-shard.md) | Fixed |
 | [S2. `join` skipped the plan if the manifest was already in the folder](bug-s2-join-skips-the-plan.md) | Fixed |
@@ -400,7 +400,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T30. With syncs of 100 ms and failing leaders, transfers take over 10 s](bug-t30-slow-disks-under-churn.md) | Open |
 | [T31. A request that waits for room can take over 10 s](bug-t31-late-lapses.md) | Open |
 | [H30. A half-signed proposal blocks the resume of every shard](bug-h30-half-signed-when-all-is-lost.md) | Open |
-| [T32. Changes of seat in quick succession stop a shard's streams](bug-t32-seats-in-a-row.md) | Open |
+| [T32. Changes of seat in quick succession stop a shard's streams](bug-t32-seats-in-a-row.md) | Fixed |
 | [T33. Gateways and replicas that share too little CPU take over 10 s](bug-t33-too-many-gateways.md) | Open |
 | [T34. After a resume, a gateway shunned all seven replicas for ten seconds](bug-t34-shunned-after-a-resume.md) | Fixed |
 | [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
@@ -518,6 +518,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [U13. `deploy restore` brought back a replica whose key was shredded](bug-u13-restore-takes-a-shredded-key.md) | Fixed |
 | [T47. An acceptance by a bare id read every later notice](bug-t47-a-bare-id-read-every-later-notice.md) | Fixed |
 | [L45. An old disk with a longer log passes its marker](bug-l45-a-longer-old-log.md) | Open |
+| [H42. Two liars and a retired key stranded the replicas that had missed a change of seat](bug-h42-misled-by-a-retired-key.md) | Fixed |
 
 ### Other systems
 
@@ -539,6 +540,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [The promises, checked from outside, commit by commit](runs/the-outside-check.md) | Record |
 | [Sweeps of the simulator on format 2, with lapses and amendments](runs/sweeps-of-format-2.md) | Record |
 | [Five thousand seeds with amendments](runs/five-thousand-seeds.md) | Record |
+| [Seeds with changes of seat, once replicas space them](runs/seeds-with-spaced-seats.md) | Record |
 | [Sweeps with the new engine, changes of seat, returns and reservations](runs/sweeps-with-seats.md) | Record |
 | [What the fixes cost, in turn with `a315713`](runs/what-the-fixes-cost.md) | Record |
 | [A machine for each replica](runs/a-machine-for-each-replica.md) | Record |

@@ -1,7 +1,7 @@
 # T32. Changes of seat in quick succession stop a shard's streams
 
-**This is open.** It costs time, and loses nothing. `tallyport-lab sim --ground distant --amendments` failed in 3 of 60 seeds at `d69b6198`: 954024, 954038 and 954045.
-Each changes two or more seats of one shard, about 2 s apart. The marked test is `seats_that_change_in_a_row_among_distant_sites_delay_no_transfer_past_ten_seconds`, in [simulator.rs](../crates/lab/tests/simulator.rs).
+**Found by** the simulator. It cost time, and lost nothing. `tallyport-lab sim --ground distant --amendments` failed in 3 of 60 seeds at `d69b6198`: 954024, 954038 and 954045.
+Each changes two or more seats of one shard, about 2 s apart. Their test is `seats_that_change_in_a_row_among_distant_sites_delay_no_transfer_past_ten_seconds`, in [simulator.rs](../crates/lab/tests/simulator.rs).
 
 ## The cause
 
@@ -17,9 +17,22 @@ Seed 954038 replaces all of shard 0. These are its simulated seconds at `375b2c5
 
 Shard 1 proposed its first delivery from shard 0 at 20.7 s. In seed 954024 two changes stopped a shard's streams for 6 s, just after a power cut of the whole network. Seed 954045 was not traced that far.
 
-## What could be tried
+At `390b6090` the same seed showed the same: shard 1 was up to two terms ahead of shard 0, which needed about 1.6 s for each.
 
-Neither was built.
+## The fix
 
-- Refuse a slice only when three of its signers are retired, as a client does. One or two changes would then stop no stream. It loosens a rule that guards money, and tags need the same rule, so it needs the model check first.
-- Have `amend submit` hold a `Seat` back until the shard's last one is 10 s old.
+[A change of seat waits](../crates/replica/src/mempool/seating.rs) until its shard has a final block in its latest term, as for [H31](bug-h31-left-behind-two-terms.md), and for eight block intervals after any shard's change. That is 3.4 s at a round trip of 200 ms.
+It cannot be much longer, since an amendment must itself take effect within 10 s.
+
+With that alone, 4 of 400 distant seeds still failed. Each had a single change, soon after an outage, and in each one shard had executed it 1.8 s or more before another.
+The simulator's council tells one replica at a time, and the other shards heard of a change only two blocks after the first had proposed it. So replicas now pass a submitted change of seat to every shard. [The sweep](runs/seeds-with-spaced-seats.md) has the results.
+
+| Option, not built | Against |
+|---|---|
+| Refuse a slice only when three of its signers are retired | One retired key and two liars can certify [a block that the shard never had](bug-h42-misled-by-a-retired-key.md), which would then move money |
+| Take an earlier term's slice if none of its signers is retired | Safe, but most certificates have the leaving key, and two liars can see that all do |
+| Have `amend submit` wait 10 s | It binds no other way of submitting |
+
+**Test.** Also `streams_get_several_blocks_between_two_changes_of_seat`.
+
+**Cost.** Replacing a whole distant shard takes longer by six such waits. Each change of seat costs every replica one message to each other shard.

@@ -9,7 +9,6 @@
 | W65 | A balance that `is_final` changes when the shard's date steps back across its cut-off. A wrong date also ends reservations early | Periods and deadlines go by blocks' dates, which follow the clocks |
 | W68 | `DecisionsSlow` fires for keys that are dated a few seconds back. A console's restart clears `MoneyNotConserved` until its next audit | The wait is counted from the id's time. The audit's finding is only in memory |
 | H36 | A replica that `amend address` has moved listens at its old address | It binds by its folder's manifest, which nothing amends |
-| H42 | Two liars and a retired key give lagging replicas a block that the shard gave up. Those never follow again | A replica that has not heard of a change of seat goes on in the old term |
 | H45 | A gateway of several does not start once one of its cooperatives has replaced its key elsewhere | It stops at the first key that is no longer listed |
 | U6 | `amend issue` calls a new agent's key wrong, and `archive export` knows no admitted cooperative | Both judge by the folder's manifest before they learn amendments |
 | U8 | A payee's console cannot look up its own credit. Returns and acceptances look like ordinary transfers, and errors are shown raw | The lookup needs the submitter's key |

@@ -64,9 +64,9 @@ The first two pairs used an older lab, which got no final balances, so only the 
 ## What is left open
 
 - A replica that is offered a snapshot relies on three peers having logged a block. One of those may have been retired since.
-- A replica that lags needs the leaving key's certificates, so it takes those with one or two retired signers. Two liars can so give it a block that was given up. It then follows no further, and needs an empty disk.
+- A replica that lags needs the leaving key's certificates, so it takes those with one or two retired signers. Two liars can so give it a block that was given up. It [gives that up in turn](bug-h42-misled-by-a-retired-key.md) once it sees a later term.
 - The engine of a replica that was paused while three seats changed still counts their keys, until it learns that its term is over.
-- A shard goes by the amendments that it has executed. If it was down while another's seats changed, its first block may take a slice under the retired keys.
+- A shard that has not heard of another's change of seat may take a slice under the retired keys.
 - Retired keys can forge the credit that a return names. The return still pays only its signer's own money.
 - A program that has not heard of a retirement trusts the old keys. If the network began without a council, five retired keys of every shard can even show it another first council.
 - The history refutes no certificate of absence or lapse.

@@ -1,8 +1,8 @@
 # Which of the admitted limits of security can be lifted
 
-**Finding.** Of the limits that [SECURITY.md](../SECURITY.md#known-limits) admits, those about faulty majorities and retired keys follow from what is trusted. Two could be narrowed, and have not been.
+**Finding.** Of the limits that [SECURITY.md](../SECURITY.md#known-limits) admits, those about faulty majorities and retired keys follow from what is trusted. Two could be narrowed, and have been.
 
-**Status.** A record. All of it is reasoning: nothing here was built or run.
+**Status.** A record. All but the last section is reasoning, of which nothing was built or run.
 
 ## No rule can work
 
@@ -25,10 +25,8 @@
 | Tokens have no rate limit | A token is its cooperative's own, and can use only that cooperative's share of the replicas. A limit would be a new setting, with no default that suits both a small member and a large one |
 | One flooder's ids take over 256 MiB of a replica | That is bounded by `id_limit`, which is part of a running network's id. A new network can plan a lower one |
 
-## It can be narrowed
+## It has been narrowed
 
-Both belong with [H31](bug-h31-left-behind-two-terms.md), whose fix must decide anew which retired signers a replica believes.
-
-- **A shard that was down may take a slice under retired keys,** since it goes by the amendments that it has executed. Its voters could also go by those that they have heard of.
-  But every change of seat would then waste a view on any shard whose leader hears of it last, unless leaders wait too. And a shard that has heard nothing is the program that has missed a retirement.
-- **A lagging replica takes a block that one retired key and two liars certify.** That is H42.
+- **A shard that was down could take a slice under retired keys,** since it went by the amendments that it had executed. Its leaders and voters now go by those that they have heard of, and a shard that answers a starting replica's question names its epoch.
+  `a_shard_takes_no_slice_under_keys_that_it_has_only_heard_to_be_retired` shows the first. It can cost a view, if a leader hears of a change last. A shard that has heard nothing is the program that has missed a retirement.
+- **A lagging replica takes a block that one retired key and two liars certify.** It now [recovers from that](bug-h42-misled-by-a-retired-key.md).

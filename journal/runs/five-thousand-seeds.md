@@ -1,6 +1,6 @@
 # Five thousand seeds with amendments
 
-Of 5,280 new seeds, 12 failed. None showed a lost transfer, a double payment, a fork or a wrong answer. **Four showed a halt that is a known issue.**
+Of 5,280 new seeds, 12 failed. None showed a lost transfer, a double payment, a fork or a wrong answer. **Four showed a halt,** which [has been fixed since](seeds-with-spaced-seats.md).
 
 Each row is `tallyport-lab sim --amendments FLAGS --seed FIRST --seeds COUNT`. A seed replays only at its own commit.
 
@@ -38,7 +38,7 @@ Each row is `tallyport-lab sim --amendments FLAGS --seed FIRST --seeds COUNT`. A
 
 ## The failures
 
-Each was matched to its issue by its trace. No fix has confirmed that.
+Each was matched to its issue by its trace.
 
 | Seeds | What the trace shows | Issue |
 |---|---|---|
@@ -48,5 +48,5 @@ Each was matched to its issue by its trace. No fix has confirmed that.
 
 ## Does the command's guard prevent T32?
 
-`tallyport amend` holds a change of seat back until the shard has a block in its latest term, and the simulator's council does not. A temporary build, whose runs are not counted above, gave the council that rule.
+`tallyport amend` then held a change of seat back until the shard has a block in its latest term, and the simulator's council did not. A temporary build, whose runs are not counted above, gave the council that rule.
 Seeds 1030000 to 1030099 then all passed, where 7 had failed. But 4 of the next 300 failed with late transfers: 1030262, 1030301, 1030319 and 1030339. So the guard makes such waits rarer, and does not end them.

@@ -12,7 +12,7 @@ use serde_json::json;
 use tallyport::council::{Fences, GivenUp, Proposal, Proposed, left_out};
 use tallyport_client::Client;
 use tallyport_protocol::{
-    CertifiedBooks, Change, Fence, Fenced, Network, QUORUM, ReplicaId, ShardId, Step, term,
+    CertifiedBooks, Fence, Fenced, Network, QUORUM, ReplicaId, ShardId, Step, term,
 };
 use tokio::time::{sleep, timeout};
 
@@ -121,32 +121,6 @@ async fn running_tips(client: &Client, network: &Network) -> Vec<CertifiedBooks>
     join_all(running.map(|it| tip(client, it))).await.into_iter().flatten().collect()
 }
 
-/// A shard that would get a new seat before its last has taken effect. After three such, too many of those who
-/// signed its tip would be retired, and replicas that are behind would not believe it.
-async fn still_changing(
-    session: &Session,
-    client: &Client,
-    proposal: &Proposal,
-    network: &Network,
-) -> Option<ShardId> {
-    let Proposed::Amendment(signed) = &proposal.proposed else { return None };
-    for change in &signed.motion.changes {
-        let Change::Seat { seat: ReplicaId { shard, .. }, .. } = *change else { continue };
-        let term = network.term_epoch(shard);
-        let has_begun = async {
-            while term > 0
-                && tip(client, shard).await.is_none_or(|it| it.certified.header.epoch() < term)
-            {
-                sleep(PAUSE).await;
-            }
-        };
-        if timeout(session.timeout, has_begun).await.is_err() {
-            return Some(shard);
-        }
-    }
-    None
-}
-
 /// Hands a complete proposal to every shard, and waits until each shows it. `files` have its signatures.
 pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -> Result<Answer> {
     let (before, step) = (session.folder.network().clone(), proposal.step());
@@ -169,12 +143,6 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
         "submitting needs a cooperative's key or the auditor's, and one that the amendment does not replace",
     )?;
     let client = session.connect(key)?;
-    if let Some(shard) = still_changing(session, &client, proposal, &before).await {
-        let doubt = format!(
-            "shard {shard} has shown no block since its last change of seat, so another was not submitted now"
-        );
-        return Ok(Answer::error(Verdict::Unknown, doubt));
-    }
     let fence = if let Step::Fence(signed) = &step { Some(&signed.motion) } else { None };
     // A shard that is not left out must also stop heeding those that are. For the others any fence of the round will do.
     let is_fenced = |tip: &CertifiedBooks, it: &Fence| {
