@@ -517,7 +517,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H53. The supervisor forgot a replica whose disk was away for a moment](bug-h53-the-supervisor-forgets-a-replica.md) | Fixed |
 | [U13. `deploy restore` brought back a replica whose key was shredded](bug-u13-restore-takes-a-shredded-key.md) | Fixed |
 | [T47. An acceptance by a bare id read every later notice](bug-t47-a-bare-id-read-every-later-notice.md) | Fixed |
-| [L45. An old disk with a longer log passes its marker](bug-l45-a-longer-old-log.md) | Open |
+| [L45. An old disk with a longer log passes its marker](bug-l45-a-longer-old-log.md) | Fixed |
 | [H42. Two liars and a retired key stranded the replicas that had missed a change of seat](bug-h42-misled-by-a-retired-key.md) | Fixed |
 
 ### Other systems

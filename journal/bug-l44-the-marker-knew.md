@@ -14,7 +14,7 @@
 | How does the runbook's way out still work? | The disk notes, in `rolled-back`, which marker it has answered for | Erasing the marker. A second try with the same image would then pass |
 | Which folders? | Those with a `lineage`, at the same path | All. A folder of `dev` that is put back whole would never start again |
 
-None of the rejected ones was built.
+None of the rejected ones was built. The first choice was wrong, and became [L45](bug-l45-a-longer-old-log.md).
 
 **Tests.** The shard's `rolled_back::`, and `a_deployed_replicas_marker_outlasts_a_change_of_disk_but_no_longer_vouches`. The simulator's markers do not speak against a disk, so it still tries the harder case.
 

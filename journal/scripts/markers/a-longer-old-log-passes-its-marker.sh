@@ -15,7 +15,7 @@ kill(*PROCESSES); put_back(OLD)
 for it in OLD: shutil.rmtree(store := machine(it) + "/archive"); open(store, "w")  # The stores are down.
 for it in OLD: open(f"{it}.log", "w")
 sleep(1); start(*OLD, BEHIND); sleep(4)
-print("amnesia by marker:", logged("longer log", OLD))
+print("amnesia by marker:", logged("that the log lacks", OLD))
 for _ in range(100):
     later = run("transfer --dir c3 --from 3:1=0.01 --to 3:2=0.01 --timeout 5 --json")
     if later.returncode: right("the shard stays stopped")

@@ -180,6 +180,7 @@ impl Storage {
         let before = latest.min(self.log.end().back(stretch_bytes));
         if is_self_contained && before.bytes_since(oldest) > stretch_bytes / PRUNINGS {
             chain.forget_logged(before);
+            self.marker.outlast(before);
             self.log.prune(before);
             self.checkpoints.oldest = before;
         }

@@ -4,12 +4,13 @@
 //! names the contents of the log. A process that finds those contents in its own log has every vote that has left
 //! this machine, and goes on as if it had only been paused. Any other [rejoins](crate::sync).
 //!
-//! - **Only a replica that may vote writes it**, or one with an old disk could earn it by starting twice.
+//! - **Only a vote makes it name another log**, or a replica with an old disk could earn it by starting twice.
 //! - **It is renewed between a vote's sync and its leaving**, and before the engine starts and repeats the votes in
 //!   its journal. So a log that goes on beyond the marker has only votes there that never left, and a torn tail is harmless.
 //! - **It names the tip at which voting began.** The replica may have cast votes up to there that no log has.
 //! - **It expires**, since it knows nothing of what the key has done on another machine.
-//! - **It speaks against a shorter log at any age.** That log has been rolled back, which gives amnesia.
+//! - **It speaks at any age against a log that lacks what it names.** That log has lost votes, which gives amnesia.
+//!   So it [follows](Marker::outlast) its own log when that is pruned.
 //!
 //! It also carries the [times at which views ended](ViewNotes), without which the next process would refuse every lease.
 
@@ -20,7 +21,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyport_net::Clock;
 use tallyport_protocol::{decode, encode, with_encoding};
-use tallyport_store::{Disk, Fingerprint, Log, StoreError};
+use tallyport_store::{Disk, Fingerprint, Log, Position, StoreError};
 
 use super::recovery::AMNESIA;
 use crate::{MarkerStore, chain::Chain, pacemaker::ViewNotes};
@@ -28,7 +29,7 @@ use crate::{MarkerStore, chain::Chain, pacemaker::ViewNotes};
 /// A replica that has been away for longer gains little by a quick start.
 pub(crate) const LIFETIME: Duration = Duration::from_secs(30);
 
-/// The file that names the longer log for which this disk has been given amnesia.
+/// The file that names the log for which this disk has been given amnesia.
 const ROLLED_BACK: &str = "rolled-back";
 
 /// What a marker says.
@@ -62,24 +63,13 @@ impl Mark {
     }
 }
 
-/// Marks amnesia if the log is shorter than the one that last voted on this machine, and returns whether it has.
-/// A disk gets that only once for each marker, so that its operator can still lift it.
-pub(crate) async fn mark_if_rolled_back(
-    store: Option<&dyn MarkerStore>,
-    disk: &dyn Disk,
-    log: &Log,
-) -> Result<bool, StoreError> {
-    let mark = store.and_then(|it| decode::<Mark>(&it.read_for_any_disk()?).ok());
-    let Some(mark) = mark.filter(|it| log.falls_short_of(&it.log)) else { return Ok(false) };
-    let longer = Bytes::from(encode(&mark.log));
-    if disk.read(ROLLED_BACK).await?.as_ref() == Some(&longer) {
-        return Ok(false);
-    }
-    tracing::warn!(
-        "this machine has voted with a longer log; not voting until the shard has moved on"
-    );
-    disk.replace(AMNESIA, Bytes::new()).await?;
-    disk.replace(ROLLED_BACK, longer).await.map(|()| true)
+/// What the last log to vote on this machine held, for a replay to look for.
+pub(crate) fn sought(store: Option<&dyn MarkerStore>) -> Option<Fingerprint> {
+    named(store.and_then(|it| it.read().or_else(|| it.read_for_any_disk())))
+}
+
+fn named(marker: Option<Vec<u8>>) -> Option<Fingerprint> {
+    Some(decode::<Mark>(&marker?).ok()?.log).filter(|it| !it.is_empty())
 }
 
 /// What renews the marker.
@@ -93,14 +83,40 @@ pub(crate) struct Marker {
 
 #[derive(Default)]
 struct State {
+    /// What the marker names of this log. `None` if it names another.
+    named: Option<Fingerprint>,
     /// `None` until this replica may vote.
     floor: Option<u64>,
     notes: ViewNotes,
 }
 
 impl Marker {
-    pub fn new(store: Option<Arc<dyn MarkerStore>>, clock: Arc<dyn Clock>, log: Log) -> Self {
-        Self { store, clock, log, state: Arc::default() }
+    /// `named` is what was [`sought`], if the log has that.
+    pub fn new(
+        store: Option<Arc<dyn MarkerStore>>,
+        clock: Arc<dyn Clock>,
+        log: Log,
+        named: Option<Fingerprint>,
+    ) -> Self {
+        Self { store, clock, log, state: Arc::new(Mutex::new(State { named, ..State::default() })) }
+    }
+
+    /// Marks amnesia if another log has last voted on this machine, and returns whether it has.
+    /// A disk gets that only once for each marker, so that its operator can still lift it.
+    pub async fn mark_if_rolled_back(&self, disk: &dyn Disk) -> Result<bool, StoreError> {
+        let other = named(self.store.as_ref().and_then(|it| it.read_for_any_disk()));
+        let Some(other) = other.filter(|_| self.state.lock().named.is_none()) else {
+            return Ok(false);
+        };
+        let other = Bytes::from(encode(&other));
+        if disk.read(ROLLED_BACK).await?.as_ref() == Some(&other) {
+            return Ok(false);
+        }
+        tracing::warn!(
+            "this machine has cast votes that the log lacks; not voting until the shard has moved on"
+        );
+        disk.replace(AMNESIA, Bytes::new()).await?;
+        disk.replace(ROLLED_BACK, other).await.map(|()| true)
     }
 
     /// Takes the notes that go into it from now on.
@@ -116,22 +132,30 @@ impl Marker {
 
     /// Has the marker name a floor that no log reaches until [`Self::begin`], so that no restart can end a wait.
     pub fn withdraw(&self) {
-        let mut state = self.state.lock();
-        state.floor = None;
-        self.write(u64::MAX, &state.notes);
+        self.state.lock().floor = None;
+        self.write();
     }
 
-    /// Has the marker name all of the log that is durable.
+    /// Has the marker name all of the log that is durable. It is for a replica that votes.
     pub fn renew(&self) {
-        let State { floor, notes } = &*self.state.lock();
-        floor.iter().for_each(|&floor| self.write(floor, notes));
+        self.state.lock().named = Some(self.log.fingerprint());
+        self.write();
     }
 
-    fn write(&self, floor: u64, notes: &ViewNotes) {
-        let Some(store) = &self.store else { return };
+    /// Keeps what the marker names of this log from being pruned away.
+    pub fn outlast(&self, pruned: Position) {
+        if self.state.lock().named.as_ref().is_some_and(|it| it.ends_before(pruned)) {
+            self.renew();
+        }
+    }
+
+    fn write(&self) {
+        let State { named, floor, notes } = &*self.state.lock();
+        let Some((store, log)) = self.store.as_ref().zip(named.clone()) else { return };
         let uptime_us = store.uptime().as_micros() as u64;
-        let (elapsed_us, log) = (self.clock.elapsed().as_micros() as u64, self.log.fingerprint());
-        let mark = Mark { uptime_us, elapsed_us, floor, log, notes: notes.clone() };
+        let elapsed_us = self.clock.elapsed().as_micros() as u64;
+        let (floor, notes) = (floor.unwrap_or(u64::MAX), notes.clone());
+        let mark = Mark { uptime_us, elapsed_us, floor, log, notes };
         let written = with_encoding(&mark, |bytes| store.write(bytes));
         written.expect("no vote may leave while an older marker stands");
     }
@@ -160,7 +184,7 @@ mod tests {
         let (store, first_clock) =
             (MemoryMarker::new(TokioClock::default()), TokioClock::default());
         let write = |pacemaker: &Pacemaker, clock: TokioClock| {
-            let marker = Marker::new(Some(store.clone()), Arc::new(clock), log.clone());
+            let marker = Marker::new(Some(store.clone()), Arc::new(clock), log.clone(), None);
             marker.carry(pacemaker.view_notes(clock.elapsed()));
             marker.begin(0);
         };

@@ -96,17 +96,18 @@ impl Storage {
         let archive = Archive::new(store, network.clone(), me.shard);
         let (history, wants) =
             recovery::open_history(&archive, *me, limits, &disk, clock, rng).await?;
-        let sought = mark.as_ref().map(|mark| mark.log.clone());
+        let sought = marker::sought(marker.as_deref());
         let replayed = recovery::replay(
             network.latest(),
             *me,
             opening,
             limits,
-            (&disk, sought),
+            (&disk, sought.clone()),
             &history,
             rng,
         )
         .await?;
+        let found = sought.filter(|_| replayed.has_found());
         let mark = mark.filter(|_| replayed.has_found());
         if !is_named {
             identity.claim(&disk, &history).await?;
@@ -123,10 +124,10 @@ impl Storage {
             is_snapshot_unread,
             aftercare,
         } = recovery::recover(replayed, limits, &disk, &history).await?;
-        let amnesia =
-            marker::mark_if_rolled_back(marker.as_deref(), &*disk, &log).await? || amnesia;
+        let is_intact = checkpoint.is_some();
+        let marker = Marker::new(marker, clock.clone(), log.clone(), found.filter(|_| is_intact));
+        let amnesia = marker.mark_if_rolled_back(&*disk).await? || amnesia;
         let mark = mark.filter(|mark| !amnesia && mark.is_reached_by(&chain));
-        let marker = Marker::new(marker, clock.clone(), log.clone());
         let journal = Journal::new(log.clone(), marker.clone(), entries);
         Record::Owner(identity).append_to(&log);
         let replayed_bytes = checkpoint.map(|start| log.end().bytes_since(start));

@@ -20,7 +20,7 @@ use tallyport_net::Clock;
 use tallyport_protocol::{
     Certificate, Certified, Network, REPLICAS, ReplicaId, Vote, decode, decode_within, encode,
 };
-use tallyport_store::{Disk, Log, Replay};
+use tallyport_store::{Disk, Fingerprint, Log, Replay};
 
 use super::{OldChain, handover::Ending};
 use crate::{
@@ -177,7 +177,7 @@ pub(crate) async fn replay(
     me: ReplicaId,
     opening: Option<&OpeningFile>,
     limits: &Limits,
-    disk: &Arc<dyn Disk>,
+    (disk, sought): (&Arc<dyn Disk>, Option<Fingerprint>),
     history: &History,
     rng: &mut impl CryptoRng,
 ) -> Result<Replayed, Error> {
@@ -191,6 +191,7 @@ pub(crate) async fn replay(
     let (mut entries, mut votes) = (Entries::default(), LoggedVotes::default());
     let owners = [Identity::of_format_1(network, me), Identity::of(network, me)];
     let mut rest = Log::open(disk.clone(), log_config(limits)).await?;
+    rest.as_mut().zip(sought).into_iter().for_each(|(log, sought)| log.look_for(sought));
     while let Some(log) = &mut rest
         && let Some((_, bytes)) = log.next().await?
     {

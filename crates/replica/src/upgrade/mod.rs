@@ -42,7 +42,7 @@ use rand_chacha::ChaCha20Rng;
 use tallyport_archive::{Archive, Store, history::History};
 use tallyport_net::{Event, Events, Links, Peer};
 use tallyport_protocol::{Certificate, Certified, FAULTS, REPLICAS, Vote, decode};
-use tallyport_store::Disk;
+use tallyport_store::{Disk, Replay};
 
 pub(crate) use self::{
     aftercare::Aftercare,
@@ -61,7 +61,7 @@ use crate::{
     host::{Host, chores::yield_now},
     messages::{Envelope, PeerMessage, Post},
     storage::{
-        marker::Marker,
+        marker::{self, Marker},
         recovery::{self, AMNESIA, Identity},
     },
 };
@@ -99,14 +99,26 @@ pub(crate) async fn end_format_1(host: &Host, loan: Loan<'_, impl Links>) -> Res
     let is_named = identity.check(disk, &**clock).await?;
     let archive = Archive::new(store.clone(), network.clone(), me.shard);
     let (history, _) = recovery::open_history(&archive, *me, limits, disk, clock, &mut rng).await?;
-    let disk::Replayed { chain, entries, votes, rest } =
-        disk::replay(network.latest(), *me, opening, limits, disk, &history, &mut rng).await?;
+    let sought = marker::sought(marker.as_deref());
+    let disk::Replayed { chain, entries, votes, rest } = disk::replay(
+        network.latest(),
+        *me,
+        opening,
+        limits,
+        (disk, sought.clone()),
+        &history,
+        &mut rng,
+    )
+    .await?;
     if !is_named {
         identity.claim(disk, &history).await?;
     }
+    let found = sought.filter(|_| rest.as_ref().is_some_and(Replay::has_found));
     let (log, writer, is_intact) = recovery::reopen_log(rest, limits, disk, &history).await?;
     let entries = if is_intact { entries } else { Default::default() };
-    let marker = Marker::new(marker.clone(), clock.clone(), log.clone());
+    let marker =
+        Marker::new(marker.clone(), clock.clone(), log.clone(), found.filter(|_| is_intact));
+    marker.mark_if_rolled_back(&**disk).await?;
     marker.withdraw();
 
     let amnesia = disk.read(AMNESIA).await?.is_some();

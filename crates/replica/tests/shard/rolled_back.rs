@@ -3,9 +3,8 @@
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use tallyport_archive::MemoryStore;
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::Outcome::Committed;
-use tallyport_replica::MarkerStore;
+use tallyport_replica::{Limits, MarkerStore, messages::PeerMessage};
 use tallyport_store::{Disk, MemoryDisk};
 use tokio::time::sleep;
 
@@ -14,7 +13,7 @@ use crate::shard::Shard;
 const OLD: Range<u8> = 0..3;
 
 /// The marker of a deployed replica.
-struct Deployed(Arc<dyn MarkerStore>);
+pub struct Deployed(pub Arc<dyn MarkerStore>);
 
 impl MarkerStore for Deployed {
     fn uptime(&self) -> Duration {
@@ -79,7 +78,6 @@ async fn intact_disks_go_on() {
 
 /// A new disk's log begins again, so the image of an earlier disk can be the longer.
 #[tokio::test(start_paused = true)]
-#[known_issue(L45)]
 async fn images_of_disks_that_have_since_been_replaced_do_not_vote() {
     let mut shard = Shard::new(0).await;
     sleep(Duration::from_secs(120)).await;
@@ -100,4 +98,55 @@ async fn images_of_disks_that_have_since_been_replaced_do_not_vote() {
 
     (0..5).for_each(|index| shard.start(index));
     assert_eq!(shard.pay().await, None, "they have gone on without the commit");
+}
+
+/// Restarts replica 0 with a deployed replica's marker and this disk, or its own, and keeps it from rejoining.
+/// Returns whether that gives it amnesia.
+async fn gets_amnesia(shard: &mut Shard, disk: Option<MemoryDisk>) -> bool {
+    shard.kill_process(0);
+    shard.markers[0] = Arc::new(Deployed(shard.markers[0].clone()));
+    disk.into_iter().for_each(|disk| shard.disks[0] = Arc::new(disk));
+    shard.wires.tap(|_, _, _, message| match message {
+        PeerMessage::Chain(blocks) => !blocks.is_empty(),
+        _ => !matches!(message, PeerMessage::Rejoin(_)),
+    });
+    shard.start(0);
+    sleep(Duration::from_secs(1)).await;
+    shard.disks[0].read("amnesia").await.unwrap().is_some()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_image_is_good_until_an_earlier_one_has_voted() {
+    for has_voted in [false, true] {
+        let mut shard = Shard::new(0).await;
+        let earlier = shard.disks[0].copy();
+        sleep(Duration::from_secs(120)).await;
+        shard.kill_process(0);
+        let later = shard.disks[0].copy();
+        shard.start(0);
+        assert!(gets_amnesia(&mut shard, Some(earlier)).await);
+        if has_voted {
+            shard.wires.untap();
+            sleep(Duration::from_secs(5)).await;
+            assert!(shard.status(0).await.voting);
+        }
+        assert_eq!(gets_amnesia(&mut shard, Some(later)).await, has_voted);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_was_pruned_past_its_last_vote_is_not_taken_for_another() {
+    let limits = Limits {
+        snapshot_interval_bytes: 32 << 10,
+        log_segment_bytes: 16 << 10,
+        ..Limits::default()
+    };
+    let mut shard = Shard::with(0, limits, Arc::new(MemoryStore::default())).await;
+    shard.kill_process(0);
+    sleep(Duration::from_secs(31)).await;
+    shard.start(0);
+    assert!(!gets_amnesia(&mut shard, None).await);
+    sleep(Duration::from_secs(300)).await;
+    assert!(!shard.status(0).await.voting);
+    assert!(!gets_amnesia(&mut shard, None).await);
 }

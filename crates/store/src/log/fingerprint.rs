@@ -7,7 +7,7 @@ use std::{collections::VecDeque, iter::zip};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use super::layout::Layout;
+use super::{Position, layout::Layout};
 use crate::SECTOR_BYTES;
 
 /// How many of the newest segments are named.
@@ -20,12 +20,22 @@ const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserializeBounded)]
 pub struct Fingerprint {
     /// The number of the first sector that it leaves out.
-    pub(super) end: u64,
+    end: u64,
     /// Oldest first. The last is of the segment that has the last sector.
     sums: VecDeque<u64>,
 }
 
 impl Fingerprint {
+    /// Whether it names no sector. No replay finds such a one.
+    pub fn is_empty(&self) -> bool {
+        self.end == 0
+    }
+
+    /// Whether all that it names lies before the sector of this position.
+    pub fn ends_before(&self, position: Position) -> bool {
+        self.end <= position.sector()
+    }
+
     /// Takes in stamped sectors, which follow the last, and of which the first has this number.
     pub(super) fn extend(&mut self, layout: &Layout, first: u64, sectors: &[u8]) {
         for (number, sector) in zip(first.., sectors.chunks(SECTOR_BYTES)) {

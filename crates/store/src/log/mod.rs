@@ -279,11 +279,6 @@ impl Log {
         self.state().fingerprint.clone()
     }
 
-    /// Whether less is durable than the fingerprint names.
-    pub fn falls_short_of(&self, earlier: &Fingerprint) -> bool {
-        self.state().durable < earlier.end
-    }
-
     /// How much is held in memory because it is not yet durable.
     pub fn backlog_bytes(&self) -> u64 {
         let state = self.state();

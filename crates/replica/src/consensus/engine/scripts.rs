@@ -78,7 +78,7 @@ impl Stage {
             clock: clock.clone(),
             post: Post::new(ME, outbox.clone()),
             wrap: PeerMessage::Engine,
-            journal: Journal::new(log.clone(), Marker::new(None, clock, log), entries),
+            journal: Journal::new(log.clone(), Marker::new(None, clock, log, None), entries),
         };
         let engine = Engine::start(setup, Floor::Genesis { view: 0, block: Digest::ZERO });
         Self { engine, keyring, disk, outbox, shown: Vec::new() }

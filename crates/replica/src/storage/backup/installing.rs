@@ -84,7 +84,8 @@ impl Installer {
         let (history, _) = recovery::open_history(archive, me, limits, disk, clock, rng).await?;
         let (logged_view, mut own) = if is_due {
             let replayed =
-                old::replay(network, me, opening.as_ref(), limits, disk, &history, rng).await?;
+                old::replay(network, me, opening.as_ref(), limits, (disk, None), &history, rng)
+                    .await?;
             (replayed.logged_view(), AnyChain::Old(replayed.chain.into()))
         } else {
             let replayed =

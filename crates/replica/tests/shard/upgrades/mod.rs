@@ -27,6 +27,7 @@ use tokio::time::{sleep, timeout};
 use self::stopped::{Disks, Stopped};
 use crate::{
     old_disks::testify,
+    rolled_back::Deployed,
     shard::{ALL, Shard},
     streams::PARTICIPANT,
     wires::{SHARD, Wires},
@@ -428,6 +429,20 @@ async fn so_does_a_gateway() {
     (0..5).for_each(|index| shard.start(index));
     sleep(MOMENT * 400).await;
     shard.ask_all(&ToReplica::Witness(receipt.clone().into()));
+    assert_format_1_stays(&shard).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_do_markers_of_votes_that_were_cast_since() {
+    let stopped = Stopped::unpack().await;
+    let (mut first, _) = with_a_receipt(&stopped).await;
+    ALL.for_each(|index| first.start(index));
+    sleep(PAUSE).await;
+    ALL.for_each(|index| first.kill_process(index));
+
+    let (mut shard, _) = with_a_receipt(&stopped).await;
+    shard.markers = first.markers.clone().map(|marker| Arc::new(Deployed(marker)) as _);
+    ALL.for_each(|index| shard.start(index));
     assert_format_1_stays(&shard).await;
 }
 
