@@ -1,6 +1,6 @@
 # L10 and L12: what the proof did not cover
 
-**Status.** Open where no witness is heard within 1.5 s. [Not all of that](#preventable-and-not-built) is covered by the two proofs, [L10's](bug-l10-witnesses.md#what-no-rule-can-tell) and [L12's](bug-l12-void-after-a-resume.md#what-no-rule-can-prevent).
+**Status.** Open where no witness is heard within 1.5 s. [Not all of that](#what-the-proof-leaves-out) is covered by the two proofs, [L10's](bug-l10-witnesses.md#what-no-rule-can-tell) and [L12's](bug-l12-void-after-a-resume.md#what-no-rule-can-prevent).
 
 **Problem.** The proof says that five replicas must go on within 10 s if nothing that they can hear tells old disks from intact ones. The product took more from that than it says.
 
@@ -26,18 +26,22 @@ In one more, a transfer was aborted as unavailable although its shards had quoru
 **Cost.** Three or more replicas that start together while a peer or their store is down vote after 1.6 s. It was 0.6 s. Two liars can bring that wait on one correct replica that has rebooted, by saying that they have started too.
 Two tests showed on five such replicas that another shard's liar, or a failing store, costs no time. They now show it on seven, and on one, with the same limits.
 
-**What is left.** A late shard's counts name no block, so a fork that has since sent it as many batches goes unnoticed by that witness. A store that answers late may find the fork's own head written over the lost one.
+**What is left.** A late shard's counts name no block, so a fork that has since sent it as many batches goes unnoticed by that witness.
 
-## Preventable, and not built
+## What the proof leaves out
 
 An independent review of the proof, by a language model, found it sound. It shows that two promises conflict if all that five machines hold goes back, memory too. Keeping the 10 s there is a choice. By reading, the review found that it does not cover these cases:
 
-| Case | A rule that would help | Its cost |
+| Case | A rule that helps | State |
 |---|---|---|
-| The lost blocks are too young for the store | Write the tip's header there at an orderly stop, and before each answer while two peers are absent | A write to the store for each such block |
-| A kept slice makes money on a shard that can be reached | That shard bars the earlier branch before the five vote | A new format |
-| A witness returns after the logs have moved on | Compare its header with the archive | One read |
-| An image is put back, with a reboot | A counter outside the image | Hardware, or a second sync for each vote |
+| The lost blocks are too young for the store, and the replicas were told to stop | A [last turn of the backup](../crates/replica/src/node/backups.rs), after the last vote and answer | Built. A stop takes up to 2 s longer |
+| A store turns up with the lost head after the fork | Each turn holds the head against the chain, proves the fork, and leaves the head | Built. The fork used to write over it |
+| The lost blocks are too young for the store, and all five signers crash | Write the header to the store before each answer while two peers are absent | Not built. With a store that is down the answer must leave anyway, or the 10 s break. With one that works, each block of a weakened shard would wait for an upload |
+| A kept slice makes money on a shard that can be reached | That shard bars the earlier branch before the five vote | Not built. It changes what a block executes to, so it takes a new format |
+| A witness returns after the logs have moved on | Compare its header with the archive | Not built. It would only show the loss. The archive has no empty blocks, and a header does not count its own decisions, so the two headers often make no proof of a fork |
+| An image is put back, with a reboot | A counter outside the image | Not built. It takes hardware, or a second disk and a second sync for each vote |
 
-Its sixth case, a disk that is put back without a reboot, showed on real processes and is fixed as [L44](bug-l44-the-marker-knew.md).
+The tests of the first two are `the_store_knows_of_a_commit_that_came_just_before_an_orderly_stop` and `a_lost_head_that_turns_up_later_proves_the_fork_and_is_not_written_over`. Each failed without its rule.
+
+The review's last case, a disk that is put back without a reboot, showed on real processes and is fixed as [L44](bug-l44-the-marker-knew.md).
 Waiting for all seven whenever three start together would also stop three old disks. That does break the 10 s, after a power cut with one dead machine, so the proof covers it.

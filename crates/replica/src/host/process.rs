@@ -44,6 +44,9 @@ const MONITOR_HOST: &str = "127.0.0.2";
 /// By this long after its start a replica has loaded its accounts.
 const LOADING: Duration = Duration::from_secs(2);
 
+/// How long a replica that is told to stop may take to bring its store up to date.
+const LAST_BACKUP: Duration = Duration::from_secs(2);
+
 /// The history's threads get a third of the loop's share of a core. All seven replicas lay out a
 /// segment at once, just as the next block is due. Any less, and a full machine would starve lookups.
 const HISTORY_NICENESS: i32 = 5;
@@ -194,7 +197,7 @@ impl Folder {
     }
 
     /// Runs until SIGINT or SIGTERM, with whatever `adapt` makes of the usual parts. It is called
-    /// inside the runtime. Stopping is no different from crashing: there is nothing to save.
+    /// inside the runtime. A stop waits at most 2 s for the store, and saves nothing else.
     pub fn run<L: Links>(
         self,
         adapt: impl FnOnce(Parts<TcpLinks>) -> Parts<L>,
@@ -223,9 +226,9 @@ impl Folder {
                 tokio::spawn(end_huge_pages());
                 tokio::spawn(dial_ahead(network.clone(), id, links.clone()));
                 let (asker, probes) = Probes::open();
-                let is_making_room = probes.is_making_room();
+                let (is_making_room, stop) = (probes.is_making_room(), probes.stopper());
                 tokio::spawn(Monitor { me: id, asker, is_making_room }.run(monitor));
-                let replica = tokio::spawn(serve(adapt(Parts {
+                let mut replica = tokio::spawn(serve(adapt(Parts {
                     network,
                     id,
                     opening,
@@ -244,10 +247,14 @@ impl Folder {
                     seed: rand::random(),
                 })));
                 tokio::select! {
-                    stopped = replica => Err(stopped.unwrap_or(Error::Broken)),
-                    _ = interrupt.recv() => Ok(()),
-                    _ = terminate.recv() => Ok(()),
+                    stopped = &mut replica => return Err(stopped.unwrap_or(Error::Broken)),
+                    _ = interrupt.recv() => stop(),
+                    _ = terminate.recv() => stop(),
                 }
+                if tokio::time::timeout(LAST_BACKUP, replica).await.is_err() {
+                    tracing::warn!("stopping without a last backup");
+                }
+                Ok(())
             });
         // A store that hangs must not keep the process from ending.
         background.shutdown_background();

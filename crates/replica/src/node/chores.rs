@@ -1,7 +1,7 @@
 //! Which part each ended chore is for.
 
 use bytes::Bytes;
-use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use futures::{FutureExt, TryFutureExt};
 use tallyport_archive::history::{Custody, Offer, Want, Wants};
 use tallyport_net::{ClientId, Peer};
 use tallyport_protocol::{
@@ -69,11 +69,7 @@ impl Node {
             Done::Forked(fork) => self.on_fork(fork),
             Done::ForkKept => {}
             Done::Accused(proofs) => self.accusations.saved(proofs),
-            Done::Backup(step) => {
-                let now = self.host.clock.elapsed();
-                let work = self.storage.back_up_further(step, &self.chain, now, &mut self.rng);
-                self.back_up(work);
-            }
+            Done::Backup(step) => self.on_backup(step),
             Done::Looked(look, found) => self.on_look(look, *found),
             Done::Exported(asker, request) => self.export(asker, request),
             Done::BlockSent(client) => self.service.lookup_done(client),
@@ -123,12 +119,6 @@ impl Node {
     pub(super) fn await_want(&mut self, wants: Wants) {
         let next = sync::next_want(wants);
         self.chores.start(next.map_ok(|(peer, want, wants)| Done::Wanted(peer, want, wants)));
-    }
-
-    pub(super) fn back_up(&mut self, work: Option<BoxFuture<'static, Step>>) {
-        if let Some(work) = work {
-            self.chores.start_in_background(work.map(|step| Ok(Done::Backup(step))));
-        }
     }
 
     /// Takes the news, if there is any, that the log has lost our vote in some view.

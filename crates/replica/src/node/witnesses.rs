@@ -87,7 +87,7 @@ impl Node {
         }
     }
 
-    fn show(&mut self, client: Option<&Rights>, certified: &Certified) -> Showing {
+    pub(super) fn show(&mut self, client: Option<&Rights>, certified: &Certified) -> Showing {
         let showing = self.sync.on_shown(&self.host, &self.chain, client, certified, &mut self.rng);
         match showing {
             Showing::Ahead(lost_vote) => self.on_lost_vote(lost_vote),

@@ -271,6 +271,11 @@ impl Storage {
         self.shipper.note_term(chain.tip().view).or_else(|| self.shipper.tick(now))
     }
 
+    /// Whether a turn of the backup is under way.
+    pub fn is_backing_up(&self) -> bool {
+        self.shipper.is_in_turn()
+    }
+
     /// Goes on with the backup, or ends it.
     pub fn back_up_further(
         &mut self,

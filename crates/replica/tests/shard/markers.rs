@@ -33,7 +33,7 @@ async fn votes_unaided(shard: &mut Shard) -> bool {
 }
 
 /// A shard whose logs have been pruned.
-async fn shard_with_short_logs() -> Shard {
+pub async fn shard_with_short_logs() -> Shard {
     let (snapshot_interval_bytes, log_segment_bytes) = (64 << 10, 32 << 10);
     let limits = Limits { snapshot_interval_bytes, log_segment_bytes, ..Limits::default() };
     let mut shard = Shard::with(0, limits, Arc::new(MemoryStore::default())).await;

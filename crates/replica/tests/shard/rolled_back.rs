@@ -4,11 +4,11 @@ use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use tallyport_archive::MemoryStore;
 use tallyport_protocol::Outcome::Committed;
-use tallyport_replica::{Limits, MarkerStore, messages::PeerMessage};
+use tallyport_replica::{MarkerStore, messages::PeerMessage};
 use tallyport_store::{Disk, MemoryDisk};
 use tokio::time::sleep;
 
-use crate::shard::Shard;
+use crate::{markers::shard_with_short_logs, shard::Shard};
 
 const OLD: Range<u8> = 0..3;
 
@@ -115,10 +115,11 @@ async fn gets_amnesia(shard: &mut Shard, disk: Option<MemoryDisk>) -> bool {
     shard.disks[0].read("amnesia").await.unwrap().is_some()
 }
 
+/// The earlier one catches up by a snapshot, so its log stays the shorter.
 #[tokio::test(start_paused = true)]
 async fn a_later_image_is_good_until_an_earlier_one_has_voted() {
     for has_voted in [false, true] {
-        let mut shard = Shard::new(0).await;
+        let mut shard = shard_with_short_logs().await;
         let earlier = shard.disks[0].copy();
         sleep(Duration::from_secs(120)).await;
         shard.kill_process(0);
@@ -136,12 +137,7 @@ async fn a_later_image_is_good_until_an_earlier_one_has_voted() {
 
 #[tokio::test(start_paused = true)]
 async fn a_log_that_was_pruned_past_its_last_vote_is_not_taken_for_another() {
-    let limits = Limits {
-        snapshot_interval_bytes: 32 << 10,
-        log_segment_bytes: 16 << 10,
-        ..Limits::default()
-    };
-    let mut shard = Shard::with(0, limits, Arc::new(MemoryStore::default())).await;
+    let mut shard = shard_with_short_logs().await;
     shard.kill_process(0);
     sleep(Duration::from_secs(31)).await;
     shard.start(0);

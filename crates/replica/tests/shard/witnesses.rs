@@ -323,6 +323,46 @@ async fn a_store_that_answers_after_they_have_voted_proves_the_fork() {
     }
 }
 
+/// The store is a folder whose disk was not mounted when they started, so it had answered with nothing.
+#[tokio::test(start_paused = true)]
+async fn a_lost_head_that_turns_up_later_proves_the_fork_and_is_not_written_over() {
+    let (mut scene, mount_point) = (Scene::new().await, MemoryStore::default());
+    assert_eq!(scene.shard.pay().await, Some(Committed));
+    scene.shard.store = Arc::new(mount_point.clone());
+    scene.go_back(Witness::Store).await;
+    sleep(SECOND * 30).await;
+    assert!(scene.shard.status(0).await.voting);
+    let lost = scene.store.objects().clone();
+    mount_point.objects().clone_from(&lost);
+    sleep(SECOND * 15).await;
+    let (name, head) = lost.iter().find(|(name, _)| name.ends_with("/head")).unwrap();
+    assert!(mount_point.objects()[name] == head, "the lost head is gone");
+    for index in FIVE {
+        assert!(scene.shard.status(index).await.fork.is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_store_knows_of_a_commit_that_came_just_before_an_orderly_stop() {
+    let Scene { mut shard, images, .. } = Scene::new().await;
+    sleep(SECOND * 2).await;
+    let store = MemoryStore::default();
+    shard.store = Arc::new(store.clone());
+    let signers = || ROLLED_BACK.chain(5..7);
+    signers().for_each(|index| shard.kill_process(index));
+    signers().for_each(|index| shard.start(index));
+    assert_eq!(shard.pay().await, Some(Committed));
+    // No turn of the backup has come since the images were made.
+    store.objects().clear();
+    signers().for_each(|index| shard.tell_to_stop(index));
+    sleep(MS * 110).await;
+    signers().for_each(|index| shard.kill(index));
+
+    shard.disks.iter_mut().zip(images).for_each(|(disk, image)| *disk = Arc::new(image));
+    FIVE.for_each(|index| shard.start(index));
+    assert_eq!(shard.pay().await, None, "they have gone on without the commit");
+}
+
 #[tokio::test(start_paused = true)]
 async fn another_shard_that_objects_after_they_have_voted_stops_them() {
     let mut shard = Shard::one_of_two().await;

@@ -97,6 +97,12 @@ pub(crate) enum Step {
 }
 
 impl Step {
+    /// The last block of a head that it has read, unverified.
+    pub fn head(&self) -> Option<Certified> {
+        let Self::Looked { head: Some(head), .. } = self else { return None };
+        decode::<Head>(head).ok().map(|head| head.latest)
+    }
+
     /// What the store failed to do in it.
     pub fn failures(&self) -> &[StoreFailure] {
         match self {
@@ -146,6 +152,10 @@ impl Shipper {
         self.noted_term = epoch;
         let write = self.archive.store().put(&term_name(&self.archive, epoch), amendments.into());
         Some(write.map(|written| Step::Noted(written.err())).boxed())
+    }
+
+    pub fn is_in_turn(&self) -> bool {
+        self.due.is_none()
     }
 
     /// Begins a turn, if one is due.
