@@ -519,6 +519,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T47. An acceptance by a bare id read every later notice](bug-t47-a-bare-id-read-every-later-notice.md) | Fixed |
 | [L45. An old disk with a longer log passes its marker](bug-l45-a-longer-old-log.md) | Fixed |
 | [H42. Two liars and a retired key stranded the replicas that had missed a change of seat](bug-h42-misled-by-a-retired-key.md) | Fixed |
+| [N17. A payer is shown debited while the payee's shard is down](bug-n17-in-flight.md) | Open |
 
 ### Other systems
 

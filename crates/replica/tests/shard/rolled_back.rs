@@ -101,7 +101,7 @@ async fn images_of_disks_that_have_since_been_replaced_do_not_vote() {
 }
 
 /// Restarts replica 0 with a deployed replica's marker and this disk, or its own, and keeps it from rejoining.
-/// Returns whether that gives it amnesia.
+/// Returns whether the marker has given it amnesia.
 async fn gets_amnesia(shard: &mut Shard, disk: Option<MemoryDisk>) -> bool {
     shard.kill_process(0);
     shard.markers[0] = Arc::new(Deployed(shard.markers[0].clone()));
@@ -112,7 +112,7 @@ async fn gets_amnesia(shard: &mut Shard, disk: Option<MemoryDisk>) -> bool {
     });
     shard.start(0);
     sleep(Duration::from_secs(1)).await;
-    shard.disks[0].read("amnesia").await.unwrap().is_some()
+    shard.disks[0].read("rolled-back").await.unwrap().is_some()
 }
 
 /// The earlier one catches up by a snapshot, so its log stays the shorter.

@@ -2,6 +2,7 @@
 
 use serde_json::json;
 use tallyport_client::unix_ms;
+use tallyport_known_issue::known_issue;
 
 use super::{
     caller::{Caller, Process, payment},
@@ -79,4 +80,18 @@ fn a_repeat_of_a_transfer_in_flight_needs_no_room() {
     });
     out.iter().for_each(|&id| replicas.resume(id).unwrap());
     assert_eq!(full.get(&format!("/v1/transfers/{key}?wait=60")).is(200)["status"], "committed");
+}
+
+#[test]
+#[known_issue(N17)]
+fn no_payer_is_shown_debited_while_the_payees_shard_is_down() {
+    let scratch = Scratch::new();
+    scratch.create_shards(2, |rules| rules.standing_vote_ms = 600_000);
+    let _dev = scratch.dev("");
+    scratch.json("transfer --from 0:3=1.00 --to 1:3=1.00", 0);
+    scratch.json("transfer --from 1:3=1.00 --to 0:3=1.00", 0);
+    let replicas = scratch.replicas();
+    ["1-0", "1-3", "1-4"].into_iter().for_each(|id| replicas.kill(replica(id)).unwrap());
+    scratch.json("transfer --from 0:1=3.00 --to 1:1=3.00 --timeout 4", 3);
+    assert_eq!(scratch.balance("0:1").0, OPENING);
 }
