@@ -125,6 +125,12 @@ impl Steps {
             && (could_split || !self.seating.allows(&self.known, &signed.motion))
     }
 
+    /// Whether that is proved, so that no waiting will get it a vote.
+    pub fn is_fenced_elsewhere(&self, step: &Step) -> bool {
+        let Step::Amendment { signed, .. } = step else { return false };
+        self.could_split(step) && self.elsewhere.fence.is_some_and(|it| it.bars(&signed.motion))
+    }
+
     /// Whether a child of `parent` would have a step, or be the first block of an epoch.
     pub fn has_work(&self, parent: Branch<'_>) -> bool {
         parent.next_network().epoch() > parent.header().epoch() || self.next(parent).is_some()

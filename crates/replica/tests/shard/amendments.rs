@@ -10,7 +10,6 @@ use std::{
 
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::{Archive, MemoryStore};
-use tallyport_known_issue::known_issue;
 use tallyport_ledger::Ledger;
 use tallyport_net::{ClientId, Event, Peer};
 use tallyport_protocol::{
@@ -290,14 +289,12 @@ async fn a_shard_that_is_back_hears_of_the_fence_that_left_it_out_before_it_amen
 
 /// Four leaders go on proposing it, as those of 0.2.0 do.
 #[tokio::test(start_paused = true)]
-#[known_issue(H54)]
 async fn a_half_upgraded_shard_that_is_given_a_fenced_proposal_goes_on() {
     let (mut shard, first, fence) = given_up_without(SHARD).await;
     let news = encode(&PeerMessage::Fenced(shard.header_after(OTHER, [fence]).into()));
     shard.wires.deliver(3, Event::Frame(Peer::Replica(OTHER.replica(3)), news.into()));
     sleep(SECOND).await;
-    shard.wires.state().liars = vec![3, 4, 5, 6];
-    shard.wires.state().padding.amendment = Some(last_step(&first).into());
+    shard.wires.state().insisting = Some((vec![3, 4, 5, 6], last_step(&first)));
     for _ in 0..10 {
         sleep(10 * SECOND).await;
         shard.must_pay(10 * SECOND).await;

@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use tallyport_net::{Clock, Event, Links, Peer, TokioClock};
 use tallyport_protocol::{
     Decision, Digest, Frame, Inputs, Keyring, LapseAnswer, Network, REPLICAS, ReplicaId, ShardId,
-    Signature, SignedRequest, Slice, Vote, VoteKind, decode, encode, leaders,
+    Signature, SignedRequest, Slice, Step, Vote, VoteKind, decode, encode, leaders,
     wire::{Status, ToClient},
 };
 use tallyport_replica::{
@@ -50,6 +50,8 @@ pub struct State {
     pub misdating: (Vec<u8>, i64),
     /// What the liars fill their blocks with. It decides nothing.
     pub padding: Inputs,
+    /// These leaders are correct, but put this step in each of their blocks.
+    pub insisting: Option<(Vec<u8>, Step)>,
     /// What each leg of a block costs. A replica's monotonic clock leaps by that, so its loop runs late.
     pub leg_time: Duration,
     /// The same, for each signature that a replica says that it has checked.
@@ -295,6 +297,11 @@ impl Proposer for End {
     }
 
     fn amend(&mut self, plan: &mut Plan) {
+        if let Some((leaders, step)) = &self.wires.state().insisting
+            && leaders.contains(&self.index)
+        {
+            plan.inputs.amendment = Some(step.clone().into());
+        }
         if self.wires.lies(self.index) {
             (plan.inputs, plan.proofs) = (self.wires.state().padding.clone(), Vec::new());
         }
