@@ -42,7 +42,7 @@ These were compared by reasoning, and only the chosen ones were built.
 | When every shard is lost | Against |
 |---|---|
 | The resumed shard's first header proves the amendment | Its replicas cannot start until a proved manifest lists their keys. And a given-up amendment would prove itself |
-| **Its signatures put it in force, and no member signs both it and its round's fence** | Any two thresholds share a correct member, so it is safe. But a council that splits over it is stuck, since no shard can fence |
+| **Its signatures put it in force, and no member signs both it and its round's fence** | Any two thresholds share a correct member, so it is safe. But a council that splits over it was stuck, since no shard can fence. [The fresh keys now do](bug-h30-half-signed-when-all-is-lost.md) |
 
 ## Where it leaves the specification
 
@@ -66,9 +66,8 @@ The manifest's old `[[resumes]]` are still read, since votes are signed under th
 
 - Five images of disks that have resumed can still undo commits if no witness is heard. That is L10, and [no rule prevents it](bug-l12-void-after-a-resume.md#what-no-rule-can-prevent). The shard's gateways now stay up, so more witnesses are there.
 - A member cannot check offline that the backup accounts for all that was taken.
-- A program that has followed an amendment on the lost shard's word, which is then given up without that shard, follows no further. It needs the true manifest and a restart, and a store that has kept that amendment needs it removed.
+- A program that has followed an abandoned amendment [is put right](bug-h57-an-abandoned-amendment.md), unless that amendment replaced the council.
 - A fenced shard ignores a left-out shard's proof. If the shards that did execute the amendment hold only that proof, the fenced one waits for the next amendment.
-- If every shard is lost while a proposal is half signed, those members [cannot sign the resume](bug-h30-half-signed-when-all-is-lost.md).
 - Only a resume ends a halt. A halted shard that still runs goes on deciding, and what it sends waits.
 - Clients believe a decision from before the resume only from three present replicas, since all its signers are retired.
 - `client/heights.json` has no epochs, so a command that saw a lost block waits until the shard has passed its height.

@@ -66,7 +66,7 @@ impl Archive {
         };
         let enactment = bytes.and_then(|bytes| decode::<Enactment>(&bytes).ok());
         let network = enactment.and_then(|it| self.network().first().enacted(&it, rng).ok());
-        Ok(network.filter(|network| network.epoch() == epoch))
+        Ok(network.filter(|it| it.epoch() == epoch && !self.network().overrules(it)))
     }
 
     async fn listed_epochs(&self) -> Result<BTreeSet<u32>, StoreFailure> {

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use rand::seq::IteratorRandom;
 use tallyport_net::tcp::Port;
-use tallyport_protocol::{Network, Replica};
+use tallyport_protocol::{Network, ReplicaId};
 
 /// Ports are reserved in blocks of this many.
 const BLOCK_PORTS: u16 = 32;
@@ -73,14 +73,13 @@ fn first_outgoing() -> Option<u16> {
 
 /// Checks that every replica could listen on its address.
 pub fn check(network: &Network) -> Result<()> {
-    check_some(&network.manifest().replicas)
+    check_some(network.manifest().replicas.iter().map(|it| (it.id, it.address.clone())))
 }
 
 /// Checks that these replicas could.
-pub(crate) fn check_some<'a>(replicas: impl IntoIterator<Item = &'a Replica>) -> Result<()> {
-    for replica in replicas {
-        let (id, address) = (replica.id, &replica.address);
-        match Port::check(address) {
+pub(crate) fn check_some(replicas: impl IntoIterator<Item = (ReplicaId, String)>) -> Result<()> {
+    for (id, address) in replicas {
+        match Port::check(&address) {
             Err(error) if error.kind() == ErrorKind::AddrInUse => {
                 bail!("the port of replica {id}, {address}, is in use")
             }

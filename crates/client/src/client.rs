@@ -68,14 +68,17 @@ impl Client {
     ) -> Result<Self, Error> {
         let network = network.into();
         credentials.check(&network)?;
-        let links = tcp::client(network.latest().clone(), &credentials);
-        Ok(Self::spawn(network, credentials, config, links))
+        Ok(Self::connect_unlisted(network, credentials, config))
     }
 
-    /// Like [`Self::connect`], with keys that only a later amendment may list.
-    pub fn connect_unlisted(network: LiveNetwork, credentials: Credentials) -> Self {
+    /// Like [`Self::connect`], with keys that the network does not list: it may list them later, or they may be [replaced](Self::replace_keys).
+    pub fn connect_unlisted(
+        network: LiveNetwork,
+        credentials: Credentials,
+        config: Config,
+    ) -> Self {
         let links = tcp::client(network.latest().clone(), &credentials);
-        Self::spawn(network, credentials, Config::default(), links)
+        Self::spawn(network, credentials, config, links)
     }
 
     /// Like [`Self::connect`], for whoever holds a replica's key. It can ask for the

@@ -120,6 +120,8 @@ impl Gateway {
         let (floor, seen) = Floor::open(&data, network.clone(), shard)?;
         let tokens = Tokens::open(&folder)?;
 
+        // With a key that has been replaced it waits for the new one, as it would have if it had kept running.
+        let was_listed = network.has_signed_with(cooperative, &key.public());
         let cooperatives = [(cooperative, key)].into();
         let credentials = Credentials { cooperatives, auditor: None };
         let config = Config {
@@ -131,7 +133,10 @@ impl Gateway {
         let (dispatcher, work) = Dispatcher::open(Parts {
             cooperative,
             unsettled,
-            client: Client::connect(network, credentials, config)?,
+            client: match was_listed {
+                true => Client::connect_unlisted(network, credentials, config),
+                false => Client::connect(network, credentials, config)?,
+            },
             clock: Box::new(TokioClock::default()),
             request_store: request_store.clone(),
             metrics: metrics.clone(),

@@ -2,7 +2,10 @@
 
 use std::{
     ops::Deref,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use rand::CryptoRng;
@@ -21,6 +24,7 @@ struct Adopted {
     /// Oldest first. None is ever dropped, so a reader needs no lock.
     networks: boxcar::Vec<Arc<Network>>,
     writer: Mutex<()>,
+    is_disputed: AtomicBool,
 }
 
 impl LiveNetwork {
@@ -71,9 +75,19 @@ impl LiveNetwork {
         rng: &mut impl CryptoRng,
     ) -> Result<(), AmendmentError> {
         if self.is_behind(enactment.epoch(), true) {
-            self.adopt(&Arc::new(self.enacted(enactment, rng)?));
+            let enacted = self.enacted(enactment, rng);
+            if matches!(enacted, Err(AmendmentError::OtherPredecessor)) {
+                self.0.is_disputed.store(true, Ordering::Relaxed);
+            }
+            self.adopt(&Arc::new(enacted?));
         }
         Ok(())
+    }
+
+    /// Whether anyone has claimed, since the last call, that another amendment is in force than its last.
+    /// That proves nothing, but is a reason to ask whether it has been [overruled](Network::overrules).
+    pub fn take_dispute(&self) -> bool {
+        self.0.is_disputed.swap(false, Ordering::Relaxed)
     }
 
     fn is_behind(&self, epoch: u32, is_proved: bool) -> bool {
@@ -84,7 +98,8 @@ impl LiveNetwork {
 
 impl From<Arc<Network>> for LiveNetwork {
     fn from(network: Arc<Network>) -> Self {
-        Self(Arc::new(Adopted { networks: boxcar::vec![network], writer: Mutex::new(()) }))
+        let (writer, is_disputed) = Default::default();
+        Self(Arc::new(Adopted { networks: boxcar::vec![network], writer, is_disputed }))
     }
 }
 

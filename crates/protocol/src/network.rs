@@ -309,6 +309,20 @@ impl Network {
         self.at(earlier.epoch()).is_ok_and(|it| it.amendment_digest() == earlier.amendment_digest())
     }
 
+    /// Whether `other` has an amendment that the council has abandoned, as it may one that only lost shards executed.
+    /// A later round overrules an earlier one, and a resume of every shard any other amendment. Only the council
+    /// that `other` still has can do that, since a retired one's keys may be in anyone's hands.
+    pub fn overrules(&self, other: &Self) -> bool {
+        let rank = |it: &Self, epoch: u32| {
+            let then = it.at(epoch).ok()?;
+            Some((then.has_just_resumed_all(), then.amendment()?.motion.round))
+        };
+        other.epochs().find(|it| self.continues(it)).is_some_and(|common| {
+            let [ours, theirs] = [self, other].map(|it| rank(it, common.epoch() + 1));
+            theirs.is_some() && ours > theirs && common.bylaws().council == other.bylaws().council
+        })
+    }
+
     /// The network as it was in each epoch, newest first.
     pub fn epochs(&self) -> impl Iterator<Item = &Self> {
         successors(Some(self), |network| network.previous.as_deref())
@@ -386,7 +400,14 @@ impl Network {
         self.rekey_of(id).map(|it| (it.number, &it.key)).or_else(listed)
     }
 
-    /// What has given it that key, unless the directory lists it.
+    /// Whether this is a cooperative's signing key, or has been.
+    pub fn has_signed_with(&self, id: CooperativeId, key: &PublicKey) -> bool {
+        let listed = self.epochs().filter_map(|it| Some(it.cooperative(id)?.key));
+        let own = self.rekeys.iter().filter(|it| it.cooperative == id).map(|it| it.key);
+        listed.chain(own).any(|it| it == *key)
+    }
+
+    /// What has given it its present key, unless the directory lists it.
     pub fn rekey_of(&self, id: CooperativeId) -> Option<&Rekey> {
         self.rekeys.present(self, id)
     }

@@ -6,11 +6,11 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use tallyport_protocol::{
     Amendment, AmendmentError, CertifiedBooks, Change, Digest, Enactment, Endorsement, Fence,
-    LiveNetwork, Motion, Network, ShardId, Signed, Step, decode, encode,
+    Motion, Network, PublicKey, ShardId, Signed, Step, decode, encode,
 };
 
 use super::Fences;
-use crate::durable;
+use crate::{durable, folder::NetworkFolder};
 
 /// A motion on its way to enough signatures.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,13 +45,13 @@ impl Proposal {
         Self { evidence: encode(&(network.enactment(0), fences)), proposed }
     }
 
-    /// Reads its file, and moves `network` on to the epoch that the file proves.
-    pub fn read(path: &Path, network: &LiveNetwork) -> Result<Self> {
+    /// Reads its file, and moves the folder's network on to the epoch that the file proves.
+    pub fn read(path: &Path, folder: &NetworkFolder) -> Result<Self> {
         let read = || {
             let proposal: Self = toml::from_str(&fs::read_to_string(path)?)
                 .map_err(|error| anyhow!("it is not a proposal: {}", error.message()))?;
             if let (Some(enactment), _) = proposal.evidence()? {
-                network.learn(&enactment, &mut rand::rng())?;
+                folder.learn_from_genesis(&enactment)?;
             }
             anyhow::Ok(proposal)
         };
@@ -87,6 +87,14 @@ impl Proposal {
             Proposed::Amendment(signed) => signed.add(endorsement),
             Proposed::Fence(signed) => signed.add(endorsement),
         }
+    }
+
+    /// Its fresh keys, if it resumes every shard.
+    pub fn keys_for_every_shard(&self, network: &Network) -> Option<Vec<PublicKey>> {
+        let Proposed::Amendment(signed) = &self.proposed else { return None };
+        let keys = |change: &_| if let Change::Resume(it) = change { Some(it.keys) } else { None };
+        let keys = Vec::from_iter(signed.motion.changes.iter().filter_map(keys));
+        (keys.len() == network.shards().len()).then(|| keys.concat())
     }
 
     /// What a shard is given.
@@ -125,7 +133,9 @@ impl Proposal {
             }
             Proposed::Fence(signed) => (signed.motion.round, signed.motion.without.clone()),
         };
-        self.check_round_is_open(round, &spared, network)?;
+        if self.keys_for_every_shard(network).is_none() {
+            self.check_round_is_open(round, &spared, network)?;
+        }
         Ok(lack)
     }
 
@@ -162,10 +172,8 @@ impl Proposal {
 fn check_key_is_new(network: &Network, change: &Change) -> Result<()> {
     let &Change::Keys { cooperative, key, .. } = change else { return Ok(()) };
     let could_rekey = network.membership(cooperative).is_some_and(|it| it.recovery.is_some());
-    let listed = network.epochs().filter_map(|it| Some(it.cooperative(cooperative)?.key));
-    let own = network.rekeys().iter().filter(|it| it.cooperative == cooperative).map(|it| it.key);
     ensure!(
-        !could_rekey || listed.chain(own).all(|it| it != key),
+        !could_rekey || !network.has_signed_with(cooperative, &key),
         "cooperative {cooperative} has had that signing key, which may be stolen: make a new one with `tallyport amend keygen`"
     );
     Ok(())

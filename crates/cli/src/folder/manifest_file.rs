@@ -1,4 +1,4 @@
-//! The one way in which a folder's `network.toml` is changed, so that its epoch never goes back.
+//! The one way in which a folder's `network.toml` is changed, so that it loses no amendment that is in force.
 
 use std::{
     fs::{self, File},
@@ -41,6 +41,11 @@ pub(crate) fn merged(network: &Network, other: Option<&Network>) -> Result<Netwo
     let Some(other) = other.filter(|it| it.id() == network.id()) else {
         return Ok(network.clone());
     };
+    if other.overrules(network) {
+        return Ok(network.at_genesis().caught_up_with(other)?);
+    } else if network.overrules(other) {
+        return Ok(network.clone());
+    }
     ensure!(
         network.continues(other) || other.continues(network),
         "the two manifests have different amendments under one number. Ask the council which is in \

@@ -26,6 +26,7 @@ mod following;
 mod genesis;
 mod lock;
 pub(crate) mod manifest_file;
+pub mod news;
 mod size;
 mod succession;
 
@@ -204,9 +205,16 @@ impl NetworkFolder {
         only.map_or(all.clone(), |id| all.join(id.to_string()))
     }
 
-    /// The auditor's key, and those of the cooperatives that have theirs here.
+    /// The auditor's key, and those of the cooperatives that have theirs here, unless they are [replaced](Self::replaced_key).
     pub fn credentials_at_hand(&self) -> Result<Credentials> {
-        self.with_auditor(self.cooperatives_at_hand())
+        self.with_auditor(self.cooperatives_at_hand().filter(|&id| self.replaced_key(id).is_none()))
+    }
+
+    /// A cooperative's key here, if the manifest shows that a later one has taken its place.
+    pub fn replaced_key(&self, id: CooperativeId) -> Option<SecretKey> {
+        let key = read_secret(&cooperative_key(&self.path, id), "a cooperative").ok()?;
+        let (public, (_, present)) = (key.public(), self.network.signing_key(id)?);
+        (public != *present && self.network.has_signed_with(id, &public)).then_some(key)
     }
 
     /// A cooperative whose key is here, if the auditor's is not.
@@ -265,24 +273,30 @@ impl NetworkFolder {
 
     /// The settlement agent's present key.
     pub fn agent_key(&self) -> Result<SecretKey> {
-        let listed = self.network.bylaws().agent;
-        let listed = listed
-            .context("the manifest names no settlement agent: see `tallyport amend agent`")?;
-        read_key(&self.path.join(AGENT_KEY), listed, "the settlement agent")
+        self.judge(|| {
+            let listed = self.network.bylaws().agent;
+            let listed = listed
+                .context("the manifest names no settlement agent: see `tallyport amend agent`")?;
+            read_key(&self.path.join(AGENT_KEY), listed, "the settlement agent")
+        })
     }
 
     /// A cooperative's recovery key, from this file or else from its place here.
     pub fn recovery_key(&self, id: CooperativeId, file: Option<&Path>) -> Result<SecretKey> {
-        let member =
-            self.network.membership(id).with_context(|| format!("there is no cooperative {id}"))?;
-        let listed = member.recovery.with_context(|| {
-            format!("cooperative {id} has no recovery key: see `tallyport amend replace-key`")
-        })?;
-        read_key(
-            file.unwrap_or(&recovery_key(&self.path, id)),
-            listed,
-            &format!("the recovery of cooperative {id}"),
-        )
+        self.judge(|| {
+            let member = self
+                .network
+                .membership(id)
+                .with_context(|| format!("there is no cooperative {id}"))?;
+            let listed = member.recovery.with_context(|| {
+                format!("cooperative {id} has no recovery key: see `tallyport amend replace-key`")
+            })?;
+            read_key(
+                file.unwrap_or(&recovery_key(&self.path, id)),
+                listed,
+                &format!("the recovery of cooperative {id}"),
+            )
+        })
     }
 
     fn with_auditor(
@@ -298,7 +312,7 @@ impl NetworkFolder {
         let check =
             || credentials.check(&self.network).err().filter(|it| *it != CredentialsError::Empty);
         if check().is_some() {
-            self.follow_with(&credentials);
+            self.follow_with(Some(&credentials))?;
         }
         Err(match check() {
             None => return Ok(credentials),
@@ -315,10 +329,7 @@ impl NetworkFolder {
     fn read_keys(&self, rights: &Rights) -> Result<Credentials> {
         let cooperatives = rights.cooperatives.iter().map(|&id| {
             let path = cooperative_key(&self.path, id);
-            ensure!(
-                path.exists() || self.network.cooperative(id).is_some(),
-                "there is no cooperative {id}"
-            );
+            ensure!(path.exists() || self.home_of(id).is_some(), "there is no cooperative {id}");
             Ok((id, read_secret(&path, &format!("cooperative {id}"))?))
         });
         let cooperatives = cooperatives.collect::<Result<_>>()?;

@@ -30,6 +30,7 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, getpriority_process, setpriority_process};
 use scheduler::Policy;
 use tallyport_protocol::{PublicKey, ReplicaId};
+use tallyport_replica::Whereabouts;
 
 pub use self::{exit::Exit, readiness::Progress};
 use self::{process::Process, rotation::Rotation};
@@ -118,7 +119,11 @@ impl LocalNetwork {
         if let Some((id, pid)) = self.pids().first_key_value() {
             bail!("replica {id} of {} is still running, as pid {pid}", folder.path().display());
         }
-        ports::check_some(replicas.iter().filter_map(|&id| folder.entry_of_held(id)))?;
+        let place = |&id: &ReplicaId| {
+            let (path, key) = (folder.replica_path(id), folder.entry_of_held(id)?.key);
+            Some((id, Whereabouts::read(&path, folder.network(), key).address))
+        };
+        folder.judge(|| ports::check_some(replicas.iter().filter_map(place)))?;
         let _rotation = Rotation::start(replicas.iter().map(|&id| folder.log_path(id)).collect());
         self.ownership = Some(Ownership { _lock: lock, _rotation, lifeline: io::pipe()? });
         replicas.iter().try_for_each(|&id| self.spawn(id))

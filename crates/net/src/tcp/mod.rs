@@ -45,6 +45,7 @@ mod vetting;
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tallyport_protocol::{Contacts, Network, PublicKey, ReplicaId, SecretKey};
 use tokio::{sync::mpsc, task::JoinSet};
 
@@ -90,9 +91,20 @@ pub async fn listen(
 ) -> Result<(TcpLinks, Events), ListenError> {
     let public = key.public();
     let entry = network.last_entry_of(&public).ok_or(ListenError::UnknownKey(public))?;
-    let socket = Port::open(&entry.address)
+    listen_at(&entry.address, network.clone(), key).await
+}
+
+/// The same at an address that a later amendment has given it.
+pub async fn listen_at(
+    address: &str,
+    network: Arc<Network>,
+    key: SecretKey,
+) -> Result<(TcpLinks, Events), ListenError> {
+    let public = key.public();
+    let entry = network.last_entry_of(&public).ok_or(ListenError::UnknownKey(public))?;
+    let socket = Port::open(address)
         .await
-        .map_err(|cause| ListenError::Bind { address: entry.address.clone(), cause })?;
+        .map_err(|cause| ListenError::Bind { address: address.to_owned(), cause })?;
     let role = Role::Replica(entry.id);
 
     let (endpoint, mut tasks, pump, events) = Endpoint::new(network, key, role);
@@ -160,7 +172,10 @@ struct Endpoint {
     clients: Clients,
     vetting: Vetting,
     coalescer: Coalescer,
+    follower: Mutex<Option<Follower>>,
 }
+
+type Follower = Box<dyn FnMut(&Network) + Send>;
 
 impl Endpoint {
     fn new(
@@ -185,7 +200,8 @@ impl Endpoint {
             .collect();
         let clients = Clients::new(inbox.setbacks.clone());
         let vetting = Vetting::new(inbox.setbacks.clone());
-        let endpoint = Self { identity, inbox, replicas, clients, vetting, coalescer };
+        let endpoint =
+            Self { identity, inbox, replicas, clients, vetting, coalescer, follower: None.into() };
         (Arc::new(endpoint), tasks, pump, events)
     }
 
@@ -215,6 +231,11 @@ impl TcpLinks {
             drop(tasks);
         });
         Self { endpoint, _in_use: in_use }
+    }
+
+    /// Has `follower` see each network that the links [follow](Links::follow), before they do.
+    pub fn on_follow(&self, follower: impl FnMut(&Network) + Send + 'static) {
+        *self.endpoint.follower.lock() = Some(Box::new(follower));
     }
 
     /// What it presents, if it is a client's.
@@ -255,7 +276,8 @@ impl Links for TcpLinks {
     }
 
     fn follow(&self, contacts: &Contacts) {
-        let Endpoint { identity, replicas, clients, .. } = &*self.endpoint;
+        let Endpoint { identity, replicas, clients, follower, .. } = &*self.endpoint;
+        follower.lock().iter_mut().for_each(|it| it(contacts.network()));
         identity.network.adopt(contacts.network());
         identity.network.adopt_rekeys(contacts.network());
         clients.unseat_replaced(&identity.network);

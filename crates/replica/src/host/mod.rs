@@ -5,6 +5,7 @@
 //! | `parts` | What a replica is given: links, a disk, a clock, randomness and keys |
 //! | `process` | The real ones, for a replica that runs as a process |
 //! | `marker_file` | Where a process keeps its marker |
+//! | `whereabouts` | Where a process listens |
 //! | `chores` | Work that goes on beside the loop |
 //! | `messages` | What replicas say to each other |
 //! | `inspection`, `monitor` | What a replica says about itself, and the HTTP port on which it does |
@@ -18,6 +19,7 @@ mod monitor;
 pub(crate) mod parts;
 #[expect(clippy::disallowed_methods, reason = "this plugs the real world in")]
 pub(crate) mod process;
+pub(crate) mod whereabouts;
 
 use std::sync::Arc;
 

@@ -17,9 +17,7 @@ use tallyport_net::{
     Links, TokioClock,
     tcp::{self, Coalescer, TcpLinks},
 };
-use tallyport_protocol::{
-    Network, Opening, OpeningBalances, Replica, ReplicaId, SecretKey, TagKeys,
-};
+use tallyport_protocol::{Network, Opening, OpeningBalances, ReplicaId, SecretKey, TagKeys};
 use tallyport_store::{Disk, FileDisk};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -27,7 +25,7 @@ use crate::{
     Error, Honest, Limits, OpeningFile, Parts, Probes,
     backup::{Installer, Purpose},
     format,
-    host::{marker_file::MarkerFile, monitor::Monitor},
+    host::{marker_file::MarkerFile, monitor::Monitor, whereabouts::Whereabouts},
     serve,
     upgrade::disk::needs_upgrade,
 };
@@ -98,11 +96,6 @@ pub fn provision(folder: &Path, key: &SecretKey) -> Result<(), Error> {
     std::thread::scope(|it| it.spawn(formatting).join()).expect("formatting does not panic")
 }
 
-/// Runs the replica that `folder` describes until SIGINT or SIGTERM.
-pub fn run(folder: &Path) -> Result<(), Error> {
-    Folder::open(folder)?.run(|parts| parts)
-}
-
 /// Whether the replica in `folder` has been replaced, and its shard needs it no more.
 pub fn is_retired(folder: &Path) -> bool {
     folder.join(RETIRED).exists()
@@ -131,7 +124,9 @@ pub struct Folder {
     opening: Option<OpeningFile>,
     /// Where its object store is, as [`open_store`] takes that.
     pub archive: String,
-    monitor: String,
+    /// Where it listens.
+    pub whereabouts: Whereabouts,
+    monitor: Option<String>,
     limits: Limits,
 }
 
@@ -162,12 +157,20 @@ impl Folder {
             }
             Opening::Generated { .. } => None,
         };
-        let monitor = settings
-            .monitor
-            .unwrap_or_else(|| monitor_beside(network.last_entry_of(&key.public())));
+        let whereabouts = Whereabouts::read(path, &network, key.public());
         let archive = Location::of(&settings.archive).seen_from(path);
-        let (network, limits) = (Arc::new(network), settings.limits);
-        Ok(Self { path: path.to_owned(), network, id, key, opening, archive, monitor, limits })
+        let (network, limits, monitor) = (Arc::new(network), settings.limits, settings.monitor);
+        Ok(Self {
+            path: path.to_owned(),
+            network,
+            id,
+            key,
+            opening,
+            archive,
+            whereabouts,
+            monitor,
+            limits,
+        })
     }
 
     /// Takes the disk of a replica that is not running, to put a backup on it.
@@ -203,7 +206,8 @@ impl Folder {
         adapt: impl FnOnce(Parts<TcpLinks>) -> Parts<L>,
     ) -> Result<(), Error> {
         let store = self.store()?;
-        let Self { path, network, id, key, opening, monitor, limits, .. } = self;
+        let Self { path, network, id, key, opening, mut whereabouts, monitor, limits, .. } = self;
+        let monitor = monitor.unwrap_or_else(|| monitor_beside(&whereabouts.address));
         if is_retired(&path) {
             return Err(Error::Retired(id));
         }
@@ -218,7 +222,9 @@ impl Folder {
             .block_on(async {
                 let mut interrupt = signal(SignalKind::interrupt())?;
                 let mut terminate = signal(SignalKind::terminate())?;
-                let (links, events) = tcp::listen(network.clone(), key.clone()).await?;
+                let (links, events) =
+                    tcp::listen_at(&whereabouts.address, network.clone(), key.clone()).await?;
+                links.on_follow(move |network| whereabouts.follow(network));
                 let announce = || fs::write(path.join("pid"), format!("{}\n", std::process::id()));
                 let marker = MarkerFile::open(&path, &network, &key.public(), announce)?;
                 _ = coalescer.set(links.coalescer());
@@ -278,11 +284,10 @@ impl Outdated {
 
 /// Where a replica serves its metrics unless its `replica.toml` says otherwise.
 pub fn default_monitor(network: &Network, id: ReplicaId) -> String {
-    monitor_beside(network.replica(id))
+    monitor_beside(network.replica(id).map_or("", |replica| &replica.address))
 }
 
-fn monitor_beside(replica: Option<&Replica>) -> String {
-    let address = replica.map_or("", |replica| &replica.address);
+fn monitor_beside(address: &str) -> String {
     format!("{MONITOR_HOST}:{}", address.rsplit(':').next().unwrap_or_default())
 }
 

@@ -18,6 +18,7 @@ use crate::{
     answer::{Answer, Format, Verdict, keyword, warn},
     interrupt::Interrupt,
     logging,
+    restart::start_again,
     session::DEFAULT_DIR,
     sightings::Sightings,
     web::{self, listen},
@@ -96,7 +97,7 @@ impl Running {
     ) -> Result<Self> {
         let (url, tokens) = (web::url(&listener, tls.as_ref())?, settings.folder.clone());
         let console = Console::open(settings)?;
-        folder.keep_current(console.client().clone(), warn)?;
+        folder.keep_current(console.client().clone(), warn, start_again)?;
         let spend_token = console.tokens().first(Scope::Spend).unwrap_or_default().to_owned();
         tokio::spawn(console.serve(listener, tls));
         Ok(Self { url, tokens, spend_token })
@@ -113,7 +114,13 @@ impl Running {
 fn settings(folder: &NetworkFolder, only: Option<CooperativeId>) -> Result<Settings> {
     let credentials = match only {
         Some(cooperative) => folder.credentials_of([cooperative])?,
-        None => folder.credentials_at_hand()?,
+        None => {
+            for id in folder.cooperatives_at_hand().filter(|&it| folder.replaced_key(it).is_some())
+            {
+                warn(format!("the key of cooperative {id} has been replaced, so it is left out"));
+            }
+            folder.credentials_at_hand()?
+        }
     };
     Ok(Settings {
         folder: folder.console_path(only),

@@ -17,7 +17,7 @@ use tallyport::{durable, folder::NetworkFolder};
 use tallyport_gateway::{
     Error, Gateway, Limits, Neighbours, Scope, Settings, Tenant, Tenants, Tls, Tokens, serve,
 };
-use tallyport_protocol::CooperativeId;
+use tallyport_protocol::{CooperativeId, SecretKey};
 use tokio::{
     net::TcpListener,
     runtime::{self, Handle},
@@ -29,6 +29,7 @@ use crate::{
     answer::{Answer, Format, Verdict, keyword, warn},
     interrupt::Interrupt,
     logging,
+    restart::start_again,
     session::DEFAULT_DIR,
     web::{self, listen},
 };
@@ -84,10 +85,10 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     let folder = NetworkFolder::open(&args.dir)?;
     let ids = Vec::from_iter(args.cooperatives.into_iter().map(CooperativeId));
     ensure!(BTreeSet::from_iter(&ids).len() == ids.len(), "--as names a cooperative twice");
-    let settings = ids
-        .iter()
-        .map(|&id| settings(&folder, id, args.cached_entries, args.max_disk_gib, args.max_pending));
-    let settings = settings.collect::<Result<_>>()?;
+    let keys = keys(&folder, &ids)?.into_iter();
+    let settings = keys
+        .map(|key| settings(&folder, key, args.cached_entries, args.max_disk_gib, args.max_pending))
+        .collect();
     let address = args.listen.unwrap_or(usual_address(ids[0]));
     let tls = args.encryption.for_address(address)?;
 
@@ -127,8 +128,9 @@ impl Gateways {
         let exists = |&number: &u32| folder.network().cooperative(CooperativeId(number)).is_some();
         let usual = DEV_GATEWAYS.into_iter().filter(exists).filter(|_| !args.no_gateways);
         let (mut threads, mut doors) = (Vec::new(), Vec::new());
-        for id in args.gateways.clone().unwrap_or(usual.collect()).into_iter().map(CooperativeId) {
-            let settings = settings(folder, id, CACHED_ENTRIES, DISK_GIB, PENDING)?;
+        let numbers = args.gateways.clone().unwrap_or(usual.collect());
+        for (id, key) in keys(folder, &Vec::from_iter(numbers.into_iter().map(CooperativeId)))? {
+            let settings = settings(folder, (id, key), CACHED_ENTRIES, DISK_GIB, PENDING);
             let any = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
             let address = if is_usual { usual_address(id) } else { any };
             let listen = || listen(address).or_else(|_| listen(any));
@@ -247,7 +249,7 @@ impl Thread {
         let idle_hook = self.idle_hook.clone();
         let open = async move {
             let gateway = Gateway::open(settings).await?;
-            folder.keep_current(gateway.client().clone(), warn)?;
+            folder.keep_current(gateway.client().clone(), warn, start_again)?;
             idle_hook.get_or_init(|| Box::new(gateway.idle_hook()));
             let tokens = gateway.tokens().clone();
             let (tenant, work) = gateway.start();
@@ -257,15 +259,33 @@ impl Thread {
     }
 }
 
+/// Each cooperative's key. One that has been replaced elsewhere holds no other cooperative up.
+fn keys(folder: &NetworkFolder, ids: &[CooperativeId]) -> Result<Vec<(CooperativeId, SecretKey)>> {
+    let is_any_present = ids.iter().any(|&id| folder.replaced_key(id).is_none());
+    let mut keys = Vec::new();
+    for &id in ids {
+        match folder.replaced_key(id).filter(|_| is_any_present) {
+            Some(key) => {
+                warn(format!(
+                    "the key of cooperative {id} has been replaced, so it is not served until {} has the new cooperatives/{id}.key",
+                    folder.path().display()
+                ));
+                keys.push((id, key));
+            }
+            None => keys.extend(folder.credentials_of([id])?.cooperatives),
+        }
+    }
+    Ok(keys)
+}
+
 fn settings(
     folder: &NetworkFolder,
-    id: CooperativeId,
+    (id, key): (CooperativeId, SecretKey),
     cached_entries: u64,
     gib: u32,
     pending: u32,
-) -> Result<Settings> {
-    let key = folder.credentials_of([id])?.cooperatives.remove(&id).expect("it was asked for");
-    Ok(Settings {
+) -> Settings {
+    Settings {
         folder: folder.gateway_path(id),
         network: folder.live_network().clone(),
         cooperative: id,
@@ -276,7 +296,7 @@ fn settings(
             disk_bytes: u64::from(gib) << 30,
             pending_requests: pending as usize,
         },
-    })
+    }
 }
 
 fn usual_address(id: CooperativeId) -> SocketAddr {

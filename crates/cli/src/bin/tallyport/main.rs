@@ -39,6 +39,7 @@ mod question;
 mod replica;
 mod request;
 mod reservation;
+mod restart;
 mod returns;
 mod searching;
 mod session;

@@ -3,12 +3,14 @@
 use std::{env, io, os::unix::process::CommandExt, path::PathBuf, process, thread};
 
 use anyhow::Result;
-use tallyport::deploy::party;
-use tallyport_replica::Error;
+use tallyport::{deploy::party, folder::news};
+use tallyport_protocol::LiveNetwork;
+use tallyport_replica::{Error, Folder};
 
 use crate::{
     answer::{Answer, Verdict},
     logging,
+    restart::this_process,
 };
 
 /// For how many milliseconds the allocator keeps freed memory. At its usual second, whatever a replica
@@ -41,7 +43,13 @@ pub fn run(args: &Args) -> Result<Answer> {
     // A process that holds standard input is a supervisor, and has seen to this.
     let renewal = if args.exit_with_stdin { None } else { party::admit_replica(&args.folder)? };
     crate::archive::resume::await_amendment(&args.folder)?;
-    let ended = tallyport_replica::run(&args.folder);
+    let ended = Folder::open(&args.folder).and_then(|mut folder| {
+        // It may have been moved while it was down.
+        let network = LiveNetwork::from(folder.network.clone());
+        news::ask_peers(&network, folder.id.shard);
+        folder.whereabouts.follow(&network);
+        folder.run(|parts| parts)
+    });
     drop(renewal);
     if matches!(ended, Err(Error::HasRoomAgain(_))) {
         // Only this ends every thread, and with them any write that could land after the next replay.
@@ -68,11 +76,4 @@ fn keep_freed_memory() {
     if env::var_os(name).is_none() {
         _ = this_process().map(|mut it| it.env(name, delay_ms).exec());
     }
-}
-
-/// The command that this process was started with.
-fn this_process() -> io::Result<process::Command> {
-    let mut command = process::Command::new(env::current_exe()?);
-    command.args(env::args_os().skip(1));
-    Ok(command)
 }

@@ -43,6 +43,11 @@ pub struct Closing(pub Arc<Sightings>);
 impl Drop for Closing {
     fn drop(&mut self) {
         *self.0.is_closed.lock() = true;
+        let folder = &self.0.folder;
+        // Its advice to run the command again is not for one that may have paid.
+        if folder.live_network().take_dispute() && folder.follow().is_err() {
+            warn("this call went by an amendment that the council has abandoned");
+        }
     }
 }
 

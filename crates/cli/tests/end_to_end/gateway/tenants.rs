@@ -15,7 +15,10 @@ use super::{
     http2::Connection,
     keys::uuid,
 };
-use crate::harness::{ONE_SHARD, OPENING, Scratch, TWO_SHARDS, eventually};
+use crate::{
+    amendments::party,
+    harness::{ONE_SHARD, OPENING, Scratch, TWO_SHARDS, eventually},
+};
 
 #[test]
 fn a_token_acts_for_its_own_cooperative_and_sees_nothing_of_another() {
@@ -187,4 +190,28 @@ fn status_of(connection: &mut TcpStream, start: &str, caller: &Caller) -> u16 {
     let head = BufReader::new(connection).lines().map(Result::unwrap);
     let head = Vec::from_iter(head.take_while(|line| !line.is_empty()));
     head[0].split(' ').nth(1).unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_gateway_of_several_starts_after_one_of_them_has_replaced_its_key_elsewhere() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    [1, 3].into_iter().for_each(|it| party(&scratch, "provider", it));
+    scratch.json("amend rekey 3", 0);
+    scratch.shell("cp tallyport-dev/network.toml provider").exits(0);
+    let _gateway = Process::start(&scratch, "--dir provider --as 1,3");
+    Caller::with(&scratch, "provider", 1, "spend.token").pay("rent", "1:1", "2:1", 1).is(200);
+}
+
+#[test]
+fn a_cooperative_that_started_with_a_replaced_key_is_served_once_the_new_one_is_there() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    [1, 3].into_iter().for_each(|it| party(&scratch, "provider", it));
+    scratch.json("amend rekey 3", 0);
+    scratch.shell("cp tallyport-dev/network.toml provider").exits(0);
+    scratch.run("gateway --dir provider --as 3").exits(2).says("wrong key");
+    let _gateway = Process::start(&scratch, "--dir provider --as 1,3");
+    scratch.shell("cp tallyport-dev/cooperatives/3.key provider/cooperatives").exits(0);
+    Caller::with(&scratch, "provider", 3, "spend.token").pay("rent", "3:1", "2:1", 1).is(200);
 }

@@ -244,7 +244,7 @@ async fn enact(session: &Session, mut proposal: Proposal) -> Result<Answer> {
 }
 
 fn read_checked(session: &Session, file: &Path) -> Result<Proposal> {
-    let proposal = Proposal::read(file, session.folder.live_network())?;
+    let proposal = Proposal::read(file, &session.folder)?;
     proposal.check(session.network()).with_context(|| file.display().to_string())?;
     Ok(proposal)
 }
@@ -254,7 +254,7 @@ fn show(session: &Session, file: &Path) -> Result<Answer> {
 }
 
 fn list(session: &Session) -> Result<Answer> {
-    if !session.folder.follow() {
+    if !session.folder.follow()? {
         warn("no replica answered, so there may be later amendments");
     }
     settle(session)?;
@@ -279,7 +279,7 @@ fn sign(session: &Session, file: &Path, key: Option<&Path>) -> Result<Answer> {
 }
 
 async fn submit(session: &Session, files: &[PathBuf], readiness: &Readiness) -> Result<Answer> {
-    let read = |file: &PathBuf| Proposal::read(file, session.folder.live_network());
+    let read = |file: &PathBuf| Proposal::read(file, &session.folder);
     let mut proposal = read(&files[0])?;
     for file in &files[1..] {
         let copy = read(file)?;

@@ -47,7 +47,7 @@ impl Round {
 
     /// The same, but a round also counts as given up if the fence leaves out these shards.
     pub async fn ask_without(session: &Session, mut without: Vec<ShardId>) -> Result<Self> {
-        let is_heard = session.folder.follow();
+        let is_heard = session.folder.follow()?;
         settle(session)?;
         let mut keys = session.folder.each_key_at_hand();
         let key = keys.find(|it| is_heard && it.check(session.network()).is_ok());
@@ -122,12 +122,18 @@ async fn running_tips(client: &Client, network: &Network) -> Vec<CertifiedBooks>
 }
 
 /// Hands a complete proposal to every shard, and waits until each shows it. `files` have its signatures.
+/// An amendment that is in force already is only waited for.
 pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -> Result<Answer> {
-    let (before, step) = (session.folder.network().clone(), proposal.step());
-    let after: Arc<Network> = match &proposal.proposed {
-        Proposed::Amendment(signed) => before.amended(signed.clone().into())?.into(),
-        Proposed::Fence(_) => before.clone(),
+    let (latest, step) = (session.folder.network().clone(), proposal.step());
+    let (before, after): (&Network, Arc<Network>) = match &proposal.proposed {
+        Proposed::Amendment(signed) => {
+            let before = latest.at(signed.motion.number - 1)?;
+            let after = latest.at(signed.motion.number).cloned();
+            (before, after.or_else(|_| before.amended(signed.clone().into()))?.into())
+        }
+        Proposed::Fence(_) => (&latest, latest.clone()),
     };
+    let is_in_force = latest.epoch() > before.epoch();
     if after.epoch() > before.epoch() && after.has_just_resumed_all() {
         session.folder.live_network().adopt(&after);
         session.folder.save_amendments()?;
@@ -139,7 +145,9 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
         )));
     }
     let mut keys = session.folder.each_key_at_hand();
-    let key = keys.find(|it| it.check(&before).and(it.check(&after)).is_ok()).context(
+    let key =
+        keys.find(|it| it.check(&latest).is_ok() && (is_in_force || it.check(&after).is_ok()));
+    let key = key.context(
         "submitting needs a cooperative's key or the auditor's, and one that the amendment does not replace",
     )?;
     let client = session.connect(key)?;
@@ -149,15 +157,15 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
         Fenced::shown_by(tip, it.number).is_some_and(|shown| shown.round >= it.round)
             && (it.without.is_empty()
                 || it.without.contains(&tip.certified.header.shard)
-                || left_out(tip, &it.without, &before).is_some())
+                || left_out(tip, &it.without, before).is_some())
     };
     let shows_it = |tip: &CertifiedBooks| {
         tip.certified.header.epoch() > before.epoch() || fence.is_some_and(|it| is_fenced(tip, it))
     };
     // The only shard that has executed an earlier amendment may be lost.
     let missed = |tip: CertifiedBooks| {
-        let next = before.at(tip.certified.header.epoch() + 1).ok()?;
-        let executed_by = Some(before.enactment(next.epoch())?.into());
+        let next = latest.at(tip.certified.header.epoch() + 1).ok()?;
+        let executed_by = Some(latest.enactment(next.epoch())?.into());
         Some(Step::Amendment { signed: next.amendment()?.clone(), executed_by })
     };
     let insist = async |shard| loop {
@@ -172,7 +180,7 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
     // A shard that others do not heed must not execute the old proposal once they are fenced. So it comes first,
     // unless this fence leaves it out and it has not come back.
     if let Some(Fence { without, .. }) = fence {
-        let earlier = keep_fences(session, running_tips(&client, &before).await).unheeded();
+        let earlier = keep_fences(session, running_tips(&client, before).await).unheeded();
         let unheeded = BTreeSet::from_iter(without.iter().copied().chain(earlier));
         for shard in unheeded.into_iter().filter(|&it| !before.is_halted(it)) {
             if (!without.contains(&shard) || client.pulse(shard).await.is_ok())
@@ -186,7 +194,7 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
         }
     }
     let is_lost = |shard| {
-        before.is_halted(shard)
+        latest.is_halted(shard)
             || after.is_halted(shard)
             || fence.is_some_and(|it| it.without.contains(&shard))
     };

@@ -5,7 +5,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result};
 use serde_json::json;
 use tallyport_client::IdempotencyKey;
 use tallyport_protocol::{Action, Leg, Request, Signature, Transfer};
@@ -84,9 +84,9 @@ pub fn consent(
         let mut agents = session.network().epochs().filter_map(|it| it.bylaws().agent);
         agents.any(|agent| agent.signed(&digest, &given))
     };
-    ensure!(
-        is_true() || (session.folder.follow() && is_true()),
-        "the consent is not the settlement agent's for this command, so this call sent nothing"
-    );
-    Ok(given)
+    session.folder.judge(|| {
+        is_true().then_some(given).context(
+            "the consent is not the settlement agent's for this command, so this call sent nothing",
+        )
+    })
 }

@@ -78,6 +78,7 @@ pub async fn run(args: Args) -> Result<Answer> {
     );
     let only = args.cooperative.map(CooperativeId);
     if let Some(id) = only {
+        source.follow().await?;
         let home = source.session.folder.home_of(id);
         let home = home.with_context(|| format!("there is no cooperative {id}"))?;
         source.archives.retain(|archive| archive.shard() == home);

@@ -21,9 +21,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanCount;
 use serde::Serialize;
 use serde_json::json;
+use tallyport::folder::news;
 use tallyport_archive::{Archive, ArchiveError, StoreFailure};
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{ShardId, catalog::Summary};
+use tallyport_protocol::{QUORUM, ShardId, catalog::Summary};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -131,7 +132,9 @@ async fn hear_every_shard(Source { session, .. }: &Source) -> Result<(), Answer>
             sleep(ASKING_PAUSE).await;
         }
         asked_in = epoch;
-        let ask = async |shard| (shard, session.folder.hear_all_news_of(shard).await);
+        let ask = async |shard| {
+            (shard, news::ask_shard(session.network(), shard, &[]).await.answers >= QUORUM)
+        };
         let mut answers =
             pin!(stream::iter(unheard).map(ask).buffer_unordered(SHARDS_ASKED_AT_ONCE));
         while let Some((shard, is_heard)) = answers.next().await {

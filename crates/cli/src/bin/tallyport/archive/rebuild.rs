@@ -76,8 +76,7 @@ struct Lost {
 
 pub async fn run(args: Args) -> Result<Answer> {
     let session = Session::open(&args.session)?;
-    session.folder.follow();
-    let credentials = session.auditor_credentials()?;
+    session.folder.follow()?;
     let shards = existing_shards(&session, &args.shard)?;
     let locations = args.archive.iter().map(|location| Some(location.as_str()));
     let locations = locations.chain(args.archive.is_empty().then_some(None));
@@ -97,6 +96,7 @@ pub async fn run(args: Args) -> Result<Answer> {
         }
     }
     session.folder.save_amendments().unwrap_or_else(warn);
+    let credentials = session.auditor_credentials()?;
     let network = session.network();
     // A halted shard that is lost for good holds no other back. Any later resume of it is held against this one.
     vanished.retain(|&it| network.is_halted(it));

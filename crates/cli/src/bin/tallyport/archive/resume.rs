@@ -134,8 +134,7 @@ pub fn await_amendment(replica: &Path) -> Result<()> {
         } else if let Some(fresh) = fresh.filter(|_| attempt == 0) {
             warn(format!("replica {} waits for the amendment that resumes its shard", fresh.seat));
         }
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(folder.hear_news());
+        folder.follow().map(drop).unwrap_or_else(warn);
         folder.save_amendments()?;
         thread::sleep(NEWS_PAUSE);
     }
@@ -177,7 +176,7 @@ pub async fn seed(SeedArgs { replica, dir, archive }: SeedArgs) -> Result<Answer
 
 pub async fn run(Args { file, dir, accept_loss_after }: Args) -> Result<Answer> {
     let (folder, name) = (NetworkFolder::open(&dir)?, file.display());
-    folder.hear_news().await;
+    folder.follow()?;
     folder.save_amendments()?;
     let (backup, ledger) = read_backup(&folder, &file)?;
     let &Header { shard, height, .. } = ledger.header();

@@ -28,7 +28,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<Answer> {
     let folder = NetworkFolder::open(&args.dir)?;
-    folder.hear_news().await;
+    folder.follow()?;
     let network = folder.network();
     let replicas = &network.manifest().replicas;
     let probes = stream::iter(replicas).map(|replica| best_round_trip(network, replica));

@@ -52,7 +52,7 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
         "no `tallyport supervise` is running in {}, so nothing would start the replicas again",
         args.dir.display()
     );
-    folder.hear_news().await;
+    folder.follow()?;
     let (local, held) = (LocalNetwork::attach(&env::current_exe()?, &folder), folder.held());
     for &replica in &held {
         let nominee = folder.network().nominee(replica);
