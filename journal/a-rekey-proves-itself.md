@@ -29,5 +29,5 @@ A live network keeps every version of itself, so that readers need no lock. With
 ## What is left
 
 - Each rekey is news for every program, so a recovery key may sign 16. Only the council gives more.
-- An owner that signs two keys under one number locks itself out of some replicas, until it signs a third.
+- An owner that signs two keys under one number locks itself out of some replicas, until it [runs the command again](bug-h58-two-rekeys-under-one-number.md).
 - The cooperative's other gateways need a copy of the new key, and fail until they have it.

@@ -3,7 +3,7 @@
 //! A command that is run again finds the same keys there, and so signs the same amendment.
 
 use std::{
-    fs,
+    fs, io,
     path::{Path, PathBuf},
 };
 
@@ -27,17 +27,16 @@ pub fn key(folder: &NetworkFolder, name: &str) -> Result<PublicKey> {
     let file = path(folder).join(format!("{}-{name}.key", folder.network().epoch() + 1));
     durable::create_folder(&folder.council_path())
         .with_context(|| format!("cannot write {}", file.display()))?;
-    make_if_missing(&file)?;
+    if !file.exists() {
+        make_key(&file, durable::create_if_missing)?;
+    }
     Ok(read_secret(&file, "the newcomer")?.public())
 }
 
-pub(super) fn make_if_missing(file: &Path) -> Result<()> {
-    if file.exists() {
-        return Ok(());
-    }
+pub(super) fn make_key(file: &Path, write: fn(&Path, &[u8]) -> io::Result<()>) -> Result<()> {
     let text = format!("{}\n", SecretKey::generate(&mut rand::rng()).reveal());
     (durable::create_folder(durable::folder_of(file)))
-        .and_then(|()| durable::create_if_missing(file, text.as_bytes()))
+        .and_then(|()| write(file, text.as_bytes()))
         .with_context(|| format!("cannot write {}", file.display()))
 }
 

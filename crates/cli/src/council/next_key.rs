@@ -5,8 +5,11 @@ use std::path::PathBuf;
 use anyhow::Result;
 use tallyport_protocol::{CooperativeId, SecretKey};
 
-use super::incoming::{make_if_missing, move_key};
-use crate::folder::{NetworkFolder, cooperative_key, read_secret};
+use super::incoming::{make_key, move_key};
+use crate::{
+    durable,
+    folder::{NetworkFolder, cooperative_key, read_secret},
+};
 
 /// The key in `cooperatives/N.next.key`.
 pub struct NextKey {
@@ -24,9 +27,12 @@ impl NextKey {
         Ok(Self { secret: read_secret(&path, &format!("cooperative {id}"))?, path, place })
     }
 
-    /// Makes it first if there is none.
-    pub fn read_or_make(folder: &NetworkFolder, id: CooperativeId) -> Result<Self> {
-        make_if_missing(&path(folder, id))?;
+    /// Makes it, unless the one that is there is the latest that the manifest names. Any other may have been stolen since it was left.
+    pub fn begun_or_new(folder: &NetworkFolder, id: CooperativeId) -> Result<Self> {
+        let (path, present) = (path(folder, id), folder.network().signing_key(id).map(|it| *it.1));
+        if !path.exists() || Some(Self::read(folder, id)?.secret.public()) != present {
+            make_key(&path, durable::replace)?;
+        }
         Self::read(folder, id)
     }
 

@@ -3,12 +3,18 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, future::ready, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{join_all, ready},
+    stream::FuturesUnordered,
+};
 use serde_json::json;
-use tallyport::council::NextKey;
+use tallyport::{council::NextKey, folder::news};
 use tallyport_client::{Client, Credentials};
 use tallyport_net::unix_ms;
-use tallyport_protocol::{CooperativeId, FAULTS, PublicKey, Rekey, ShardId, decode, encode};
+use tallyport_protocol::{
+    CooperativeId, FAULTS, PublicKey, QUORUM, Rekey, ShardId, decode, encode,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -49,19 +55,27 @@ pub async fn run(session: &Session, args: Args) -> Result<Answer> {
         let consent = hex::encode(encode(&sign(key)?));
         return Ok(Answer::new(Verdict::Success, consent.clone(), json!({ "consent": consent })));
     }
-    folder.follow();
+    folder.follow()?;
     let home = folder.home_of(id).with_context(|| format!("there is no cooperative {id}"))?;
     let next = match args.consent {
         Some(_) => NextKey::read(folder, id)?,
-        None => NextKey::read_or_make(folder, id)?,
+        None => NextKey::begun_or_new(folder, id)?,
     };
     let key = next.secret.public();
-    // A command that is run again goes on with what it has signed.
+    // A client shows its cooperative's rekey to each replica that it dials.
+    let connect = || {
+        let cooperatives = [(id, next.secret.clone())].into();
+        session.connect(Credentials { cooperatives, auditor: None })
+    };
+    // A command that is run again goes on with what it has signed, unless another rekey has beaten that.
     let begun = session.network().rekey_of(id).filter(|it| it.key == key).cloned();
     let rekey = match (begun, &args.consent) {
-        (Some(rekey), _) => rekey,
+        (Some(begun), Some(given)) if given.number <= begun.number => begun,
+        (Some(begun), None) if !is_beaten(&connect()?, session, home, &begun).await => begun,
+        (Some(_), None) => sign(key)
+            .context("another change of key came first, so the recovery key must consent again")?,
         (None, None) => sign(key)?,
-        (None, Some(rekey)) => {
+        (_, Some(rekey)) => {
             ensure!(
                 (rekey.cooperative, rekey.key) == (id, key),
                 "the consent is for cooperative {} and the key {}, which is not that in {}",
@@ -76,9 +90,7 @@ pub async fn run(session: &Session, args: Args) -> Result<Answer> {
     session.network().learn_rekeys(std::slice::from_ref(&rekey)).context(REFUSED)?;
     folder.save_amendments()?;
 
-    // A client shows its cooperative's rekey to each replica that it dials.
-    let cooperatives = [(id, next.secret.clone())].into();
-    let client = session.connect(Credentials { cooperatives, auditor: None })?;
+    let client = connect()?;
     if timeout(session.timeout, in_force(&client, home, &rekey)).await.is_err() {
         let doubt = format!(
             "shard {home} has not shown the new key, which may still take effect. It never will if this manifest lacks a later change of the cooperative's keys"
@@ -96,6 +108,17 @@ pub async fn run(session: &Session, args: Args) -> Result<Answer> {
 }
 
 const REFUSED: &str = "the change of key is refused";
+
+/// Whether a quorum of the shard runs, and no correct replica need be among those that take this rekey and have no rival of it.
+async fn is_beaten(client: &Client, session: &Session, home: ShardId, rekey: &Rekey) -> bool {
+    if news::ask_shard(session.network(), home, &[]).await.answers < QUORUM {
+        return false;
+    }
+    let place = |it: &Rekey| (it.cooperative, it.listed, it.number);
+    let is_rival = |it: &Rekey| it != rekey && place(it) == place(rekey);
+    let statuses = join_all(home.replicas().map(|it| client.status(it))).await;
+    statuses.iter().flatten().filter(|it| !it.rekeys.iter().any(is_rival)).count() <= FAULTS
+}
 
 /// Waits until a correct replica must be among those whose final state has this key.
 async fn in_force(client: &Client, home: ShardId, rekey: &Rekey) {

@@ -1,0 +1,44 @@
+//! A cooperative that replaces its own key more than once.
+
+use std::fs;
+
+use tallyport::folder::NetworkFolder;
+use tallyport_client::unix_ms;
+use tallyport_protocol::{CooperativeId, Rekey, encode};
+
+use crate::{
+    amendments::party,
+    harness::{ONE_SHARD, Scratch},
+};
+
+#[test]
+fn a_rekey_that_lost_to_another_under_its_number_is_signed_again() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let (folder, id) =
+        (NetworkFolder::open(&scratch.path("tallyport-dev")).unwrap(), CooperativeId(1));
+    let (recovery, now_ms) = (folder.recovery_key(id, None).unwrap(), unix_ms());
+    let [first, second] = ["first", "second"].map(|dir| {
+        party(&scratch, dir, 1);
+        let made = scratch.json(&format!("amend keygen {dir}/cooperatives/1.next.key"), 0);
+        let key = made["key"].as_str().unwrap().parse().unwrap();
+        let rekey = Rekey::sign(folder.network(), id, key, now_ms, &recovery).unwrap();
+        format!("amend --dir {dir} rekey 1 --consent {}", hex::encode(encode(&rekey)))
+    });
+    scratch.json(&first, 0);
+    scratch.json(&format!("{second} --timeout 1"), 3);
+
+    scratch.json("amend --dir second rekey 1 --recovery-key tallyport-dev/recovery/1.key", 0);
+    scratch.json("transfer --dir second --from 1:1=1.00 --to 2:1=1.00", 0);
+}
+
+#[test]
+fn a_rekey_does_not_take_up_a_key_that_an_earlier_one_left() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    scratch.json("amend keygen tallyport-dev/cooperatives/1.next.key", 0);
+    let read = |name| fs::read(scratch.path("tallyport-dev/cooperatives").join(name)).unwrap();
+    let stolen = read("1.next.key");
+    scratch.json("amend rekey 1", 0);
+    assert!(read("1.key") != stolen, "a thief who copied the folder has the new key");
+}
