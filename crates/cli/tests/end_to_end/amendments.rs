@@ -250,7 +250,7 @@ fn a_split_council_gives_its_round_up_and_no_false_proposal_changes_anything() {
         sign(file, member).exits(0);
     }
     scratch.run("amend submit c copy").exits(0).says("in epoch 1");
-    scratch.run("amend submit c copy").exits(2).says("in force already");
+    scratch.run("amend submit c copy").exits(0).says("in epoch 1");
     scratch.run("amend submit a").exits(2).says("number 1 has been used");
     assert_eq!(scratch.json("amend show", 0)["suspended"], json!([1, 3]));
     scratch.run("amend reinstate 1 --propose d").exits(0);

@@ -119,6 +119,8 @@ fn an_outage_after_a_give_up_stops_no_amendment() {
     let unproved = scratch.run("amend --dir unaware suspend 0 --propose file");
     unproved.exits(2).says("no proof of that from shard 1");
     assert_eq!(scratch.json("amend --timeout 4 suspend 0", 3)["lagging_shards"], json!([1]));
+    let again = scratch.json("amend --timeout 4 submit tallyport-dev/council/proposal.toml", 3);
+    assert_eq!((&again["epoch"], &again["lagging_shards"]), (&json!(1), &json!([1])));
     let reason = scratch.abort_reason("transfer --from 0:1=1.00 --to 2:1=1.00");
     assert_eq!(reason, "cooperative_suspended");
 }

@@ -13,7 +13,6 @@ use std::{
 use serde_json::Value;
 use tallyport::{folder::NetworkFolder, local::LocalNetwork, ports::Ports};
 use tallyport_client::{Client, Config, health};
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::ShardId;
 use tokio::runtime::Runtime;
 
@@ -545,31 +544,39 @@ fn lost_while_half_signed() -> Scratch {
 }
 
 #[test]
-#[known_issue(H30)]
 fn a_half_signed_proposal_does_not_block_a_resume_of_every_shard() {
     amend(&lost_while_half_signed(), "resume");
 }
 
 #[test]
-fn members_who_set_a_half_signed_proposal_aside_can_resume_every_shard() {
+fn nor_does_a_give_up_that_no_shard_is_left_to_execute() {
     let scratch = lost_while_half_signed();
-    scratch.shell("rm half.toml tallyport-dev/council/*.signed/*-1-0").exits(0);
+    scratch.json("amend --propose fence give-up", 0);
+    scratch.json("amend sign fence", 0);
     amend(&scratch, "resume");
     assert_eq!(seated(&scratch), 7);
 }
 
 /// Such a resume proves itself, so no shard's fence could stop it.
 #[test]
-fn no_member_signs_both_a_resume_of_every_shard_and_the_fence_of_its_round() {
-    for (first, second) in [("resume", "fence"), ("fence", "resume")] {
-        let scratch = rebuilt_alone();
+fn only_a_resume_with_other_keys_replaces_a_resume_of_every_shard() {
+    let scratch = rebuilt_alone();
+    let prepare = || {
         scratch.shell("rm -r tallyport-dev/replicas/*/data").exits(0);
-        scratch.json(RESUME, 0);
-        scratch.json("amend --propose resume resume rebuilt/0.backup", 0);
-        scratch.json("amend --propose fence give-up", 0);
-        scratch.json(&format!("amend sign {first}"), 0);
-        scratch.run(&format!("amend sign {second}")).exits(2).says("every shard");
+        fresh_keys(scratch.run(&format!("{RESUME} --json")))
+    };
+    let first = prepare();
+    scratch.json("amend --propose first resume rebuilt/0.backup", 0);
+    scratch.json("amend sign first", 0);
+    scratch.json("amend sign first", 0);
+    prepare();
+    let sharing = format!("resume rebuilt/0.backup --key {}", first[0]);
+    for (file, motion) in [("fence", "give-up"), ("other", "suspend 0"), ("sharing", &sharing)] {
+        scratch.json(&format!("amend --propose {file} {motion}"), 0);
+        scratch.run(&format!("amend sign {file}")).exits(2).says("resume of every shard");
     }
+    amend(&scratch, "resume");
+    assert_eq!(seated(&scratch), 7);
 }
 
 /// The shard may have certified anything in between, and no store need have heard of it. Hard links stand in

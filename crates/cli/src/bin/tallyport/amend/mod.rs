@@ -167,7 +167,10 @@ async fn propose_change(session: &Session, wish: &Wish, file: &Path) -> Result<A
 
 fn draft(session: &Session, round: Round, changes: Vec<Change>) -> Result<Proposal> {
     let network = session.network();
-    if let Some(shard) = round.unfinished.first() {
+    let signed = Signed::by_nobody(Amendment::after(network, round.number, changes));
+    let proposal = Proposal::new(Proposed::Amendment(signed), network, round.fences);
+    if let (Some(shard), None) = (round.unfinished.first(), proposal.keys_for_every_shard(network))
+    {
         bail!(
             "round {} is known to be given up on only some shards: this folder has no proof of that from shard {shard}. \
              If the give-up was finished, propose from the folder that submitted it. Otherwise finish it, with \
@@ -175,8 +178,6 @@ fn draft(session: &Session, round: Round, changes: Vec<Change>) -> Result<Propos
             round.number
         );
     }
-    let signed = Signed::by_nobody(Amendment::after(network, round.number, changes));
-    let proposal = Proposal::new(Proposed::Amendment(signed), network, round.fences);
     proposal.check(network).context("the amendment is refused")?;
     Ok(proposal)
 }
@@ -236,11 +237,23 @@ fn signers_enough(session: &Session) -> Result<Vec<Signer>> {
 }
 
 async fn enact(session: &Session, mut proposal: Proposal) -> Result<Answer> {
-    signers_enough(session)?.iter().try_for_each(|signer| signer.sign(&mut proposal))?;
+    sign_with(session, &signers_enough(session)?, &mut proposal)?;
     let file = session.folder.council_path().join("proposal.toml");
     durable::create_folder(&session.folder.council_path())?;
     proposal.write(&file)?;
     shards::submit(session, &proposal, &[file]).await
+}
+
+fn sign_with(session: &Session, signers: &[Signer], proposal: &mut Proposal) -> Result<()> {
+    for signer in signers {
+        if let Some(rival) = signer.sign(proposal, session.network())? {
+            warn(format!(
+                "this resume overrules the amendment with the digest {rival}, which signer {} has signed under the same number",
+                signer.place
+            ));
+        }
+    }
+    Ok(())
 }
 
 fn read_checked(session: &Session, file: &Path) -> Result<Proposal> {
@@ -272,7 +285,7 @@ fn sign(session: &Session, file: &Path, key: Option<&Path>) -> Result<Answer> {
         !signers.is_empty(),
         "{dir} holds none of the keys that sign amendments: name one with --key"
     );
-    signers.iter().try_for_each(|signer| signer.sign(&mut proposal))?;
+    sign_with(session, &signers, &mut proposal)?;
     proposal.write(file)?;
     session.folder.save_amendments().unwrap_or_else(warn);
     words::of_proposal("Signed", &proposal, session.network())
@@ -295,9 +308,10 @@ async fn submit(session: &Session, files: &[PathBuf], readiness: &Readiness) -> 
             .at(motion.number)
             .is_ok_and(|it| it.amendment_digest() == proposal.digest())
         {
-            return Err(refusal(format!("it is in force already, as amendment {}", motion.number)));
+            return shards::submit(session, &proposal, files).await;
         } else if motion.number == session.network().epoch() + 1
             && motion.round < round.number.saturating_add(round.could_split.into())
+            && proposal.keys_for_every_shard(session.network()).is_none()
         {
             return Err(refusal(format!("its round, {}, has been given up", motion.round)));
         }
