@@ -125,10 +125,10 @@ impl Steps {
             && (could_split || !self.seating.allows(&self.known, &signed.motion))
     }
 
-    /// Whether that is proved, so that no waiting will get it a vote.
+    /// Whether another shard has proved that it has given the amendment up, so that no waiting will get it a vote.
     pub fn is_fenced_elsewhere(&self, step: &Step) -> bool {
         let Step::Amendment { signed, .. } = step else { return false };
-        self.could_split(step) && self.elsewhere.fence.is_some_and(|it| it.bars(&signed.motion))
+        self.must_wait(step) && self.elsewhere.fence.is_some_and(|it| it.bars(&signed.motion))
     }
 
     /// Whether a child of `parent` would have a step, or be the first block of an epoch.
