@@ -228,6 +228,8 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [The console believes no replica](the-console.md) | In force |
 | [A payroll is known by what its payer calls it](a-payroll-is-known-by-its-name.md) | In force |
 | [One way to replace a file](one-way-to-replace-a-file.md) | In force |
+| [Leads about the council](leads-about-the-council.md) | In force |
+| [A folder follows amendments in one way](one-way-to-follow.md) | In force |
 
 ### Testing and measuring
 
@@ -399,7 +401,6 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T27. With two replicas down, one slow disk breaks the 10 s](bug-t27-one-slow-disk.md) | Fixed |
 | [T30. With syncs of 100 ms and failing leaders, transfers take over 10 s](bug-t30-slow-disks-under-churn.md) | Open |
 | [T31. A request that waits for room can take over 10 s](bug-t31-late-lapses.md) | Open |
-| [H30. A half-signed proposal blocks the resume of every shard](bug-h30-half-signed-when-all-is-lost.md) | Open |
 | [T32. Changes of seat in quick succession stop a shard's streams](bug-t32-seats-in-a-row.md) | Fixed |
 | [T33. Gateways and replicas that share too little CPU take over 10 s](bug-t33-too-many-gateways.md) | Open |
 | [T34. After a resume, a gateway shunned all seven replicas for ten seconds](bug-t34-shunned-after-a-resume.md) | Fixed |
@@ -497,7 +498,6 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W78. A stale read at a gateway of several cooperatives](bug-w78-stale-read-at-a-gateway-of-several.md) | Fixed |
 | [W79. Own transfers were called foreign in a crowd](bug-w79-own-transfers-were-foreign-in-a-crowd.md) | Fixed |
 | [W80. `1,250.755` paid 1.00](bug-w80-a-split-amount-with-more-decimals.md) | Fixed |
-| [H54. A half-upgraded shard stalls on a proposal that was given up](bug-h54-a-half-upgraded-shard-stalls.md) | Open |
 | [W81, W82 and U11: whose payment it is](bug-w81-not-anothers.md) | Fixed |
 | [W83. A machine with one key of two paid a payroll again](bug-w83-one-key-of-two.md) | Fixed |
 | [H50. After a fork, the runbook's steps no longer started the shard](bug-h50-a-store-kept-a-fork-alive.md) | Fixed |
@@ -520,6 +520,15 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [L45. An old disk with a longer log passes its marker](bug-l45-a-longer-old-log.md) | Fixed |
 | [H42. Two liars and a retired key stranded the replicas that had missed a change of seat](bug-h42-misled-by-a-retired-key.md) | Fixed |
 | [N17. A payer is shown debited while the payee's shard is down](bug-n17-in-flight.md) | Open |
+| [H30. A half-signed proposal blocked the resume of every shard](bug-h30-half-signed-when-all-is-lost.md) | Fixed |
+| [H36. A replica that was moved listened at its old address](bug-h36-a-moved-replica.md) | Fixed |
+| [H45. One replaced key kept a gateway of several from starting](bug-h45-one-replaced-key-stops-a-gateway.md) | Fixed |
+| [H54. A half-upgraded shard stalled on a proposal that was given up](bug-h54-a-half-upgraded-shard-stalls.md) | Fixed |
+| [H57. A program that followed an abandoned amendment followed no further](bug-h57-an-abandoned-amendment.md) | Fixed |
+| [H58. Two rekeys under one number locked their owner out](bug-h58-two-rekeys-under-one-number.md) | Fixed |
+| [S21. A rekey took up a leftover key](bug-s21-a-leftover-next-key.md) | Fixed |
+| [U6. Two commands did not follow amendments](bug-u6-commands-that-did-not-follow.md) | Fixed |
+| [W91. A repeated `amend submit` exited 2](bug-w91-a-repeated-submit.md) | Fixed |
 
 ### Other systems
 

@@ -27,7 +27,7 @@ The rival may have been complete, and executed just before the loss. A folder th
 
 We had rejected the chosen rule before, because "a member cannot see that the shards are lost". That overlooked the keys.
 
-**Tests.** `a_half_signed_proposal_does_not_block_a_resume_of_every_shard`, `nor_does_a_give_up_that_no_shard_is_left_to_execute` and `only_a_resume_with_other_keys_replaces_a_resume_of_every_shard` failed before.
+**Tests.** `a_half_signed_proposal_does_not_block_a_resume_of_every_shard`, `nor_does_a_give_up_that_no_shard_is_left_to_execute` and `only_a_resume_with_other_keys_replaces_a_resume_of_every_shard` failed before, the last already at the words of a refusal.
 They replace the test of the way out by hand, and one which demanded that a signed give-up block the resume.
 
 **Cost.** None in formats. A member who runs 0.2.0 still refuses.

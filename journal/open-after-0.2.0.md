@@ -8,13 +8,8 @@
 |---|---|---|
 | W65 | A balance that `is_final` changes when the shard's date steps back across its cut-off. A wrong date also ends reservations early | Periods and deadlines go by blocks' dates, which follow the clocks |
 | W68 | `DecisionsSlow` fires for keys that are dated a few seconds back. A console's restart clears `MoneyNotConserved` until its next audit | The wait is counted from the id's time. The audit's finding is only in memory |
-| H36 | A replica that `amend address` has moved listens at its old address | It binds by its folder's manifest, which nothing amends |
-| H45 | A gateway of several does not start once one of its cooperatives has replaced its key elsewhere | It stops at the first key that is no longer listed |
-| U6 | `amend issue` calls a new agent's key wrong, and `archive export` knows no admitted cooperative | Both judge by the folder's manifest before they learn amendments |
 | U8 | A payee's console cannot look up its own credit. Returns and acceptances look like ordinary transfers, and errors are shown raw | The lookup needs the submitter's key |
 | T38 | Reports on a stalled shard take 5 s whatever their `--timeout` | The pulse has a fixed patience |
 | T42 | A transfer that cannot start ends as a lapse, which is no commit and no abort | Only a request that had a 202 is withdrawn |
 | T40 | Just after an outage, [requests lapse](runs/the-outside-check.md) although there is room | Untraced, and no script repeats it |
 | T41 | [A surge to 120,000 a second](runs/the-main-job-in-format-2.md) waited 10.9 s | Untraced. It takes a whole machine |
-
-U6 also put a newcomer on a halted shard. That is fixed, and `status_shows_a_halted_shard_that_runs_and_no_newcomer_is_put_there` has it.
