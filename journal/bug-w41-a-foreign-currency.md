@@ -15,4 +15,8 @@ So each sign now lists the codes that it can stand for, and `$` passes on a netw
 
 **What no reader can tell.** A network that has named no currency takes a file that is wholly in any one. Nor does `$` say whose dollar it is.
 
-**What is left.** A currency under a name that the reader does not know, such as `Währung` or `Curr.`, or in a title, is still passed over. An unknown column gets only the usual warning.
+**What the first fix missed.** A currency under a name that the reader did not know, such as `Währung`, or in a title, was passed over. So were `CdtDbtInd` and `IsPaid`.
+A list of names in more languages would never be whole, so a further column now gets its role from its cells: only currencies, or only debits and credits. A name may also begin with `is`.
+`a_currency_or_a_direction_counts_under_any_name_and_in_a_title` has the cases. A column whose cells are all codes by chance, such as one payee called `BOB`, now refuses the file.
+
+**What is left.** A currency that is spelt out, or a status in another language, gets only the warning that names each column which is not read.

@@ -47,6 +47,23 @@ fn is_currency(text: &str) -> bool {
         || (text.len() == 3 && !text.contains(' ') && CODES.contains(&text.to_ascii_uppercase()))
 }
 
+/// Whether text is a currency even with no amount beside it, as `HUF` and `£` are, and `Top` and `R` are not.
+pub fn stands_alone(text: &str) -> bool {
+    let is_code = text.len() == 3 && text.bytes().all(|it| it.is_ascii_uppercase());
+    let is_word = text.bytes().all(|it| it.is_ascii_alphabetic() || it == b'.');
+    (is_code || !is_word) && is_currency(text)
+}
+
+/// The currencies that a cell of a title names. Among other words in capitals, as in `ALL STAFF`, a code needs brackets.
+pub fn named_in(title: &str) -> impl Iterator<Item = &str> {
+    let is_prose = title.contains(char::is_lowercase);
+    title.split([' ', ',', ':']).filter_map(move |part| {
+        let word = part.trim_matches(['(', ')', '.']);
+        let is_bare = part.bytes().all(|it| it.is_ascii_uppercase()) && part != title;
+        (stands_alone(word) && (is_prose || !is_bare)).then_some(word)
+    })
+}
+
 /// Whether a sign or a code can stand for the currency that has `code`.
 pub fn can_mean(text: &str, code: &str) -> bool {
     text.eq_ignore_ascii_case(code)

@@ -7,6 +7,7 @@ use anyhow::{Result, bail, ensure};
 use super::{
     Checked, Fault, Layout, SAVE_AS_CSV,
     cells::{self, Broken, Cell, Line},
+    currency,
     faults::{Faults, SPELT_OUT, shown},
 };
 
@@ -19,6 +20,9 @@ const MAX_ROLES: usize = 64;
 /// The names of columns that say what kind of money a line is.
 const KINDS: [&str; 8] =
     ["sign", "direction", "debit credit", "credit debit", "dr cr", "cr dr", "d c", "c d"];
+
+/// What such a column says of a debit, and of a credit.
+const DIRECTIONS: [[&str; 3]; 2] = [["debit", "dbit", "dr"], ["credit", "crdt", "cr"]];
 
 /// What a column is for.
 #[derive(Clone, Copy)]
@@ -50,12 +54,15 @@ impl Heading {
         let mut nearest: Option<(u64, Vec<&str>)> = None;
         while let Some(line) = lines.next().filter(|it| it.number <= MAX_TITLE_LINES as u64) {
             for separator in told.into_iter().chain([',', ';', '\t']) {
-                let Some(heading) = Self::at(line, lines.clone(), separator, layout) else {
+                let Some(mut heading) = Self::at(line, lines.clone(), separator, layout) else {
                     continue;
                 };
                 let lacks = layout.required.iter().filter(|name| heading.place(name).is_none());
                 let lacks = Vec::from_iter(lacks.copied());
                 if lacks.is_empty() {
+                    if layout.amount.is_some() {
+                        heading.judge_by_cells(lines);
+                    }
                     ensure!(
                         heading.roles.len() <= MAX_ROLES,
                         "line {}: more than {MAX_ROLES} of its columns would have to be checked. \
@@ -100,6 +107,34 @@ impl Heading {
             (0..).zip(&names).filter_map(|(at, name)| Some((at, role(name, layout)?))).collect();
         let lines = (line.number, last.number);
         Some(Self { lines, separator, names, roles })
+    }
+
+    /// Gives a further column a role, whatever its name, if it has only currencies, or only debits and credits.
+    fn judge_by_cells<'a>(&mut self, lines: impl Iterator<Item = Line<'a>>) {
+        let further = (0..self.names.len()).filter(|place| !self.roles.contains_key(place));
+        // Whether each has had a currency, a debit and a credit.
+        let mut seen = BTreeMap::from_iter(further.map(|place| (place, [false; 3])));
+        let below = lines.filter(|line| line.number > self.lines.1);
+        let mut rows = below.filter_map(|line| cells::split(line.text, self.separator).ok());
+        while !seen.is_empty()
+            && let Some(cells) = rows.next()
+        {
+            for (place, cell) in cells.iter().enumerate().filter(|it| !it.1.text.is_empty()) {
+                let Some(had) = seen.get_mut(&place) else { continue };
+                let is =
+                    |words: &[&str; 3]| words.iter().any(|it| cell.text.eq_ignore_ascii_case(it));
+                match DIRECTIONS.iter().position(is) {
+                    Some(direction) => had[1 + direction] = true,
+                    None if currency::stands_alone(&cell.text) => had[0] = true,
+                    None => _ = seen.remove(&place),
+                }
+            }
+        }
+        self.roles.extend(seen.into_iter().filter_map(|(place, had)| match had {
+            [true, false, false] => Some((place, Role::Currency)),
+            [false, true, true] => Some((place, Role::Kind)),
+            _ => None,
+        }));
     }
 
     /// Which cell of a row has a column that is read.
@@ -151,7 +186,9 @@ fn role(name: &str, layout: &Layout) -> Option<Role> {
         return Some(Role::Read(own));
     }
     let name = letters(name);
-    let is_among = |names: &[&str]| names.iter().any(|it| letters(it) == name);
+    let is_among = |names: &[&str]| {
+        names.iter().map(|it| letters(it)).any(|it| it == name || format!("is{it}") == name)
+    };
     if let Some(checked) = layout.checked.iter().find(|checked| is_among(checked.names)) {
         Some(Role::Checked(checked))
     } else if name.contains("ccy") || name.contains("currency") {

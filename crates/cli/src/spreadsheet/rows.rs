@@ -231,7 +231,11 @@ pub fn read(
         let joined;
         let mut cells = cells::split(line.text, separator);
         if number <= heading.lines.1 {
-            if cells.is_ok_and(|cells| is_row(&cells, heading, layout)) {
+            let cells = cells.unwrap_or_default();
+            if number < heading.lines.0 {
+                check_title(number, &cells, reading);
+            }
+            if is_row(&cells, heading, layout) {
                 let cause = format!(
                     "it looks like one of the {}, but is not below the heading",
                     layout.rows
@@ -273,6 +277,18 @@ pub fn read(
         }
     }
     Ok(())
+}
+
+fn check_title(number: u64, cells: &[Cell], reading: &mut Reading) {
+    let mut named = cells.iter().flat_map(|cell| currency::named_in(&cell.text));
+    if let Some(code) = &reading.flags.currency
+        && let Some(other) = named.find(|it| !currency::can_mean(it, code))
+    {
+        let cause = format!("in the title is not the network's currency, {code}");
+        let way_on =
+            "Nothing is converted. If the amounts are in the network's currency, remove the title.";
+        reading.suspicions.add(number, Fault::of(other, &cause, way_on));
+    }
 }
 
 fn is_row(cells: &[Cell], heading: &Heading, layout: &Layout) -> bool {

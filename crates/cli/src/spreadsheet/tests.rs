@@ -306,6 +306,30 @@ fn only_the_networks_currency_is_read() {
 }
 
 #[test]
+fn a_currency_or_a_direction_counts_under_any_name_and_in_a_title() {
+    for (title, name, cells, is_read) in [
+        ("", "Währung", ["HUF", "HUF"], false),
+        ("", "Curr.", ["€", "£"], false),
+        ("", "Devise", ["EUR", ""], true),
+        ("", "Team", ["TOP", "Sales"], true),
+        ("", "Grade", ["R", "Q"], true),
+        ("", "CdtDbtInd", ["CRDT", "DBIT"], false),
+        ("", "Title", ["Dr", ""], true),
+        ("", "IsFrozen", ["no", "yes"], false),
+        ("All amounts in HUF.", "", ["", ""], false),
+        ("BALANCES (USD)", "", ["", ""], false),
+        ("Currency:,GBP", "", ["", ""], false),
+        ("Balances in €", "", ["", ""], true),
+        ("ALL MEMBERS", "", ["", ""], true),
+    ] {
+        let [first, second] = cells;
+        let text = format!("{title}\naccount,balance,{name}\n0:1,5,{first}\n0:2,5,{second}\n");
+        let read = open(&text, &major(Some("EUR")));
+        assert_eq!(read.is_ok(), is_read, "{text}: {read:?}");
+    }
+}
+
+#[test]
 fn without_a_named_currency_all_amounts_are_marked_alike() {
     let message = open("account,balance\n0:1,5\n0:2,8000.00 HUF\n", &major(None)).unwrap_err();
     assert!(message.contains("line 3: \"HUF\" under"), "{message}");
