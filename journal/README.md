@@ -209,6 +209,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [The ledger keeps a register of `TxId`s, in withdrawals](the-register-of-transactions.md) | In force |
 | [What the operator's tools cannot keep](what-the-tools-cannot-keep.md) | In force |
 | [One search, which ends as found, proved absent or unfinished](one-search.md) | In force |
+| [Answers and halts that stay as they are](answers-and-halts-that-stay.md) | In force |
 
 ### Commands and operations
 
