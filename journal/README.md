@@ -442,7 +442,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W41. Amounts in a foreign currency were paid one for one](bug-w41-a-foreign-currency.md) | Fixed |
 | [W42. Ambiguous lines were paid](bug-w42-ambiguous-lines.md) | Fixed |
 | [W43. A successor network paid a key again](bug-w43-a-successor-pays-again.md) | Fixed |
-| [W44. A pacs.008 that was resent with a new time paid again](bug-w44-a-resend-with-a-new-time-paid-again.md) | Fixed |
+| [W44. A pacs.008 that was resent with a new time paid again](bug-w44-a-resend-with-a-new-time-paid-again.md) | Open in part |
 | [W45. XML that was not well formed paid](bug-w45-malformed-xml-paid.md) | Fixed |
 | [W46. A console's tab that outlived its network paid twice](bug-w46-a-tab-outlives-its-network.md) | Fixed |
 | [W47. A proposal undid one of its own changes](bug-w47-a-proposal-undid-itself.md) | Fixed |

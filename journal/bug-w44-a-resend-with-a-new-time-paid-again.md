@@ -11,7 +11,7 @@ An `RJCT` for a fault also said nothing of a sound copy, which could still pay.
 
 0.2.0 filed nothing. So for the register's first five days, a new name is also looked for among the debtor's debits that have the same payee, amount and end-to-end id.
 Each one's id is a hash of a time and a `TxId`, and shows the time's milliseconds. The rest is found by trying: 1,000 hashes for microseconds.
-What 0.2.0 paid is not found by its `UETR`, which it never stored, or from a copy whose time and legs have both changed.
+What 0.2.0 paid is not found by its `UETR`, which it never stored, or from a copy whose time and legs have both changed. `test_what_paid_before_the_register_is_known_by_its_uetr` is marked for that.
 
 **A wrong guess.** That search first went back six days, for safety. The test of the period then found an id still refused after 121 hours, but only at a gateway that had seen no page. Both now use one period.
 

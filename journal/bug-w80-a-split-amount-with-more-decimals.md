@@ -10,4 +10,4 @@
 
 **Tests.** The tests of W42 have these cases, and failed before.
 
-**Cost.** None. A currency under a name that the reader does not know, such as `Währung`, is still not read, and a warning names that column. Nor is one in a title, or in a column with no name.
+**Cost.** None.

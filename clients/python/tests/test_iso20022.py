@@ -341,6 +341,15 @@ def test_what_paid_before_the_register_is_not_paid_again(client: Client, precisi
     assert client.account(payer).balance == OPENING - 200
 
 
+@pytest.mark.xfail(reason="known issue W44")
+def test_what_paid_before_the_register_is_known_by_its_uetr(client: Client) -> None:
+    payer, payee = fresh(1), fresh(3)
+    first = payment(payer, payee, "1")
+    send_unfiled(client, first, payer, payee)
+    statuses(client, pacs008(restamped(first, TxId=uuid4().hex)))
+    assert client.account(payer).balance == OPENING - 100
+
+
 def test_what_the_schema_allows_is_not_blamed(client: Client) -> None:
     sound, foreign, fine = (payment(fresh(1), "3:1", it) for it in ["1", "2", "3.005"])
     foreign["IntrBkSttlmAmt"]["Ccy"] = "USD"
