@@ -12,7 +12,7 @@ The folder's manifest is then replaced. A command says so, and works the next ti
 
 Moving a running program's network back lost, by reasoning: its parts rely on cooperatives and resumes only being added.
 
-**Test.** `programs_that_followed_a_lost_shards_abandoned_amendment_follow_the_council` has `amend show`, a member, a plain command and a running gateway. It failed before. No test has the store, the join, or a resume as the winner.
+**Test.** `programs_that_followed_a_lost_shards_abandoned_amendment_follow_the_council` has `amend show`, a member, a plain command and a running gateway. It failed before. `only_the_present_council_overrules_an_amendment_by_a_later_round_or_a_resume_of_all` has the rule itself. No test has the store or the join.
 
 **Cost.** Each question without a key gets one more amendment.
 

@@ -7,7 +7,9 @@ use std::{
 };
 
 use tallyport::{folder::read_manifest, ports::Ports};
-use tallyport_protocol::ShardId;
+use tallyport_protocol::{
+    Amendment, Change, CooperativeId, Council, Network, Resume, SecretKey, ShardId, Signed,
+};
 
 use crate::{
     amendments::party,
@@ -130,4 +132,35 @@ fn programs_that_followed_a_lost_shards_abandoned_amendment_follow_the_council()
         paid.is_some_and(|it| it.status == 200)
     });
     replicas.stop();
+}
+
+#[test]
+fn only_the_present_council_overrules_an_amendment_by_a_later_round_or_a_resume_of_all() {
+    let scratch = Scratch::new();
+    let folder = scratch.create();
+    let genesis = folder.network();
+    let member = |it| fs::read_to_string(folder.council_path().join(format!("{it}.key"))).unwrap();
+    let members = [0, 1, 2].map(|it| member(it).parse::<SecretKey>().unwrap());
+    let passed = |round, change| -> Network {
+        let signed = Signed::by(Amendment::after(genesis, round, vec![change]), genesis, &members);
+        let network = genesis.amended(signed.unwrap().into()).unwrap();
+        assert_eq!(network.amendment_flaw(), None);
+        network
+    };
+    let key = |_| SecretKey::generate(&mut rand::rng()).public();
+    let [first, second] =
+        [0, 1].map(|it| passed(it, Change::Suspend { cooperative: CooperativeId(1) }));
+    let (keys, block) = (std::array::from_fn(key), genesis.id());
+    let resume = Resume { shard: ShardId(0), height: 1, view: 1, block, keys };
+    let resumed = passed(0, Change::Resume(resume.into()));
+    let ascending = [&first, &second, &resumed];
+    for (rank, one) in ascending.iter().enumerate() {
+        assert!(!one.overrules(genesis) && !genesis.overrules(one));
+        for (other_rank, other) in ascending.iter().enumerate() {
+            assert_eq!(one.overrules(other), rank > other_rank);
+        }
+    }
+    let replaced =
+        passed(0, Change::Council(Council { threshold: 3, keys: (0..4).map(key).collect() }));
+    assert!(!second.overrules(&replaced) && !resumed.overrules(&replaced));
 }
