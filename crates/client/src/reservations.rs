@@ -9,7 +9,7 @@
 use std::{collections::BTreeMap, pin::pin};
 
 use futures::{
-    StreamExt,
+    StreamExt, TryFutureExt,
     stream::{once, select},
 };
 use tallyport_protocol::{
@@ -108,15 +108,19 @@ impl Reservations {
         let paid = async { Ok(entries.of_transfer(alias).await?.first().map(|it| it.key)) };
         let made =
             async { Ok::<_, Error>(self.find(alias).await?.first().map(|it| it.reservation)) };
-        let (mut searches, mut none) = (pin!(select(once(paid), once(made))), Ok(None));
-        while let Some(ended) = searches.next().await {
-            match ended {
-                Ok(None) => {}
-                Ok(found) => return Ok(found),
-                failed => none = failed,
-            }
-        }
-        none
+        either(paid, made).await
+    }
+
+    /// A transfer's entries, or the notices of a reservation's making. If there are none, it had made none before this call.
+    pub async fn traces_of(
+        &self,
+        name: RequestName,
+        entries: &Statements<impl Copies>,
+    ) -> Result<Vec<Entry>, Error> {
+        let any = |found: Vec<_>| Some(found).filter(|it| !it.is_empty());
+        let paid = entries.of_transfer(name).map_ok(any);
+        let noticed = self.notices.of_transfer(name).map_ok(any);
+        Ok(either(paid, noticed).await?.unwrap_or_default())
     }
 
     async fn find_preferring(
@@ -156,4 +160,20 @@ impl Reservations {
         let found = self.notices.search(name.id, scope, is_wanted).await?;
         Ok(found.into_iter().filter_map(Notice::of).collect())
     }
+}
+
+/// What the first of two searches finds. It is `None` only if both have ended so.
+async fn either<T>(
+    one: impl Future<Output = Result<Option<T>, Error>>,
+    other: impl Future<Output = Result<Option<T>, Error>>,
+) -> Result<Option<T>, Error> {
+    let (mut searches, mut none) = (pin!(select(once(one), once(other))), Ok(None));
+    while let Some(ended) = searches.next().await {
+        match ended {
+            Ok(None) => {}
+            Ok(found) => return Ok(found),
+            failed => none = failed,
+        }
+    }
+    none
 }

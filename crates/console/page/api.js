@@ -19,7 +19,7 @@ export function takeTokenFromLink() {
   history.replaceState(null, "", location.pathname);
 }
 
-/** A GET, or a POST if there is a body. Throws an error that is fit to show, with the `status` of any answer. */
+/** A GET, or a POST if there is a body. Throws an error that is fit to show, with the `status` of any refusal. */
 export async function call(path, body, timeoutMs = TIMEOUT_MS) {
   const headers = { "Content-Type": "application/json" };
   if (token.get()) headers.Authorization = `Bearer ${token.get()}`;
@@ -29,7 +29,9 @@ export async function call(path, body, timeoutMs = TIMEOUT_MS) {
     throw new Error("the console does not answer");
   });
   if (response.status === 204) return null;
-  if (response.ok) return response.json();
-  const refusal = await response.json().catch(() => ({ error: response.statusText }));
-  throw Object.assign(new Error(refusal.error), { status: response.status });
+  const answer = await response.json().catch(() => null);
+  if (response.ok && answer) return answer;
+  // Only the console's own refusals have a status that means something.
+  if (typeof answer?.error !== "string") throw new Error(`no answer of the console's came through (HTTP ${response.status})`);
+  throw Object.assign(new Error(answer.error), { status: response.status });
 }

@@ -8,10 +8,10 @@ const GAP_MS = 6_000;
 
 export function drawRates({ trend, time_ms }) {
   const now = trend.at(-1)?.time_ms === time_ms ? trend.at(-1) : {};
-  const rate = now.per_s > 0 && now.per_s < 10 ? now.per_s.toFixed(1) : number(now.per_s);
-  redraw(byId("rate"), rate);
+  const rate = (perS) => (perS > 0 && perS < 10 ? perS.toFixed(1) : number(perS));
+  redraw(byId("rate"), rate(now.per_s));
   redraw(byId("latency"), duration(now.p50_ms), html("small", "p50"), duration(now.p99_ms), html("small", "p99"));
-  redraw(byId("rate-trend"), chart(trend, time_ms, ["per_s"], number));
+  redraw(byId("rate-trend"), chart(trend, time_ms, ["per_s"], rate));
   redraw(byId("latency-trend"), chart(trend, time_ms, ["p99_ms", "p50_ms"], duration));
 }
 

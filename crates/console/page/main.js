@@ -67,6 +67,7 @@ function drawAccess(access) {
   redraw(byId("access"), describe(access));
   byId("forget").hidden = !token.get();
   byId("locked").hidden = Boolean(access);
+  byId("wrong-token").hidden = Boolean(access) || !token.get();
   byId("unlocked").hidden = !access;
   byId("sending").hidden = !(access?.spends && access.cooperatives.length);
   byId("run-audit").hidden = !access?.auditor;

@@ -9,7 +9,7 @@
 
 import { call } from "./api.js";
 import { byId, fill, html, money, number } from "./dom.js";
-import { describe, outcome, showPath } from "./path.js";
+import { describe, outcome, showPath, showShare } from "./path.js";
 import { followed, network, openRecords, unsettled } from "./records.js";
 
 /** The latest answer about each unsettled transfer that this tab has sent, by its id. */
@@ -32,7 +32,7 @@ export function startForms(id) {
     byId(button).addEventListener("click", () => addLeg(side, word).querySelector("input").focus());
   }
   connect("send", "outcome", signAndSend);
-  connect("follow", "path", ({ submitter, request }) => followAnother(named(submitter.value, request.value)));
+  connect("follow", "path", followTyped);
   connect("read", "balance", readBalance);
   addEventListener("storage", drawUnsettled);
   drawUnsettled();
@@ -131,7 +131,7 @@ async function watch(transfer) {
       ended.set(id, await call(`transfers/${submitter}/${id}`));
     } catch ({ status, message }) {
       if (status === 410) ended.set(id, { outcome: "never_decided" });
-      else news.get(id).why = status === 503 ? NO_CERTIFICATE : message;
+      else news.get(id).why = [404, 503].includes(status) ? NO_CERTIFICATE : message;
     }
     if (ended.has(id) || news.get(id).why !== earlier) drawUnsettled();
   }
@@ -188,9 +188,10 @@ function pointAt({ submitter, id }) {
 }
 
 /** A name, COOP.ID, says itself whose transfer it is. */
-function named(cooperative, text) {
-  const [submitter, id] = [cooperative, ...text.split(".")].slice(-2).map((part) => part.trim());
-  return { submitter, id };
+function followTyped(fields) {
+  const [submitter, id] = [fields.submitter.value, ...fields.request.value.split(".")].slice(-2).map((part) => part.trim());
+  if (submitter && id) followAnother({ submitter, id });
+  else fill(byId("path"), trouble("give a cooperative and an id, or a name of the form COOP.ID"));
 }
 
 function followAnother(transfer) {
@@ -207,7 +208,7 @@ function follow(transfer) {
       drawUnsettled();
       if (byId("balance").hasChildNodes()) readBalance();
     }
-    return showPath(path);
+    return path.own_legs ? showShare(path) : showPath(path);
   });
   answerIn("path", "Reading the blocks…", drawn);
 }

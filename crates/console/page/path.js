@@ -10,6 +10,23 @@ const [WIDTH, LEFT, RIGHT, LANE, RADIUS] = [880, 120, 40, 62, 11];
 /** A reservation's receipt says nothing of how it ended. */
 const UNPAID = { reserved: "Reserved: any acceptance is a transfer of its own", released: "Released: nothing was paid" };
 
+/** What a request is called, unless it is a plain payment or its legs say it. */
+const KINDS = {
+  return: "a return of",
+  reserve: "a reservation",
+  accept: "an acceptance of reservation",
+  reject: "a rejection of reservation",
+  expire: "the expiry of reservation",
+  open: "the opening of account",
+  freeze: "a freeze of account",
+  unfreeze: "the end of the freeze of account",
+  close: "the closing of account",
+};
+
+const called = ({ name, of, account } = {}) => KINDS[name] && [KINDS[name], of && [" ", html("code", of)], account && ` ${account}`];
+
+const quoted = (reference) => reference && [" · ", html("q", html("bdi", reference))];
+
 export function outcome({ outcome, state, reason, account }) {
   if (outcome === "committed") return html("b.good", "Committed");
   if (outcome === "unpaid") return html("b.warn", UNPAID[state]);
@@ -37,15 +54,30 @@ export function showPath(path) {
   ];
 }
 
-export function describe({ debits, credits, reference }) {
+/** Another cooperative's transfer, by this console's own entries or notices. */
+export function showShare(share) {
+  const { submitter, id, kind, reference, own_legs } = share;
+  const row = ({ account, is_credit, amount, other, height }) => {
+    const sides = [account, other ?? "not named"];
+    return [...(is_credit ? sides.reverse() : sides), money(amount), number(height)];
+  };
+  return [
+    html("p", outcome(share), called(kind) && [" · ", called(kind)], quoted(reference)),
+    html("p.note", "Transfer ", html("code", id), ` of cooperative ${submitter}.`),
+    table("Your part of it", ["From", "To", "Amount", "Block"], own_legs.map(row)),
+    html("p.note", `Any other legs, its path and its receipt are for cooperative ${submitter} and the auditor to see.`),
+  ];
+}
+
+export function describe({ kind, debits, credits, reference }) {
   const side = (legs) => {
     const named = legs.slice(0, NAMED_LEGS).map(([account, amount]) => `${account} (${money(amount)})`);
     return list(legs.length > NAMED_LEGS ? [...named, `${legs.length - NAMED_LEGS} more`] : named);
   };
-  if (debits.length + credits.length === 0) return "a change to an account";
+  if (debits.length + credits.length === 0) return called(kind);
   const from = debits.length === 0 ? "issued" : `from ${side(debits)}`;
   const to = credits.length === 0 ? "out of the network" : `to ${side(credits)}`;
-  return [`${from} ${to}`, reference && [" · ", html("q", html("bdi", reference))]];
+  return [called(kind) && [called(kind), ", "], `${from} ${to}`, quoted(reference)];
 }
 
 function download(hex, id) {

@@ -49,7 +49,13 @@ impl From<Error> for Refusal {
             _ if error.is_bad_input() => StatusCode::BAD_REQUEST,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
-        Self(status, error.to_string())
+        let problem = match error {
+            Error::NoKey(cooperative) => {
+                format!("this console was started without the key of cooperative {cooperative}")
+            }
+            error => error.to_string(),
+        };
+        Self(status, problem)
     }
 }
 

@@ -22,5 +22,6 @@ mod path;
 mod picture;
 mod rates;
 mod sample;
+mod share;
 
 pub use console::{Console, Settings};

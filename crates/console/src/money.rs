@@ -9,10 +9,11 @@ use axum::{
     Json,
     extract::{Path, State},
     http::StatusCode,
+    response::{IntoResponse, Response},
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tallyport_client::{Balance, Error};
+use tallyport_client::{Balance, Client, Error};
 use tallyport_gateway::Scope;
 use tallyport_protocol::{
     Action, CooperativeId, Digest, Leg, RequestId, RequestKey, SignedRequest, Transfer, decode,
@@ -24,6 +25,7 @@ use crate::{
     console::Shared,
     guard::{Caller, Refusal, Spending},
     path::{self, Verdict},
+    share,
 };
 
 type Answer<T> = Result<Json<T>, Refusal>;
@@ -98,31 +100,66 @@ pub async fn send(
     }
 }
 
-/// How long an alias is looked for.
+/// How long the entries are searched for an alias, and then for another cooperative's transfer.
 const SEARCH_TIME: Duration = Duration::from_secs(8);
 
+/// A transfer's [path](path::Path), or its [share](share::Share) if the console cannot read its submitter's requests.
 pub async fn follow(
     State(console): State<Shared>,
     caller: Caller,
     Path((submitter, id)): Path<(String, String)>,
-) -> Answer<path::Path> {
+) -> Result<Response, Refusal> {
     caller.needs(Scope::Read)?;
-    let mut key = RequestKey { submitter: CooperativeId(parse(&submitter)?), id: parse(&id)? };
+    let number = submitter.trim().parse();
+    let number = number.or(Err("a cooperative is given by its number, such as 2"));
+    let submitter = CooperativeId(number.map_err(Refusal::bad_input)?);
+    let (client, mut key) = (&console.client, RequestKey { submitter, id: parse(&id)? });
+    client.network().shard_of(submitter).ok_or(Error::NoSuchCooperative(submitter))?;
+    let reads = |cooperative| console.is_auditor || console.cooperatives.contains(&cooperative);
     if key.name().is_alias() {
-        let (client, own) = (&console.client, key.submitter);
-        let (notices, entries) = (client.reservations(own)?, client.statements(own, ())?);
-        let found = timeout(SEARCH_TIME, notices.resolve(key.name(), &entries)).await;
-        key = found.or(Err(Error::Unfinished))??.ok_or_else(|| {
-            let why = "the cooperative has no entry or notice with this alias: follow its name";
-            Refusal(StatusCode::NOT_FOUND, why.into())
+        let among = if reads(submitter) { &[submitter] } else { &console.cooperatives[..] };
+        key = in_time(resolve(client, among, key)).await?.ok_or_else(|| {
+            not_found("the cooperative has no entry or notice with this alias: follow its name")
         })?;
     }
-    let found = console.client.lookup(key).await?;
+    if !reads(key.submitter) {
+        let share = in_time(share::find(client, &console.cooperatives, key)).await?;
+        return share.map(|it| Json(it).into_response()).ok_or_else(|| {
+            not_found("no transfer of this name has moved or reserved your money so far")
+        });
+    }
+    let found = client.find(key).await?.ok_or_else(|| {
+        not_found("the cooperative has no decided request with this id so far: check both")
+    })?;
     if found.request().is_placeholder() {
         let why = "this is a payroll's key, or another cooperative's id: follow a transfer's name";
-        return Err(Refusal(StatusCode::NOT_FOUND, why.into()));
+        return Err(not_found(why));
     }
-    Ok(Json(path::trace(&console.client, found).await?))
+    Ok(Json(path::trace(client, found).await?).into_response())
+}
+
+async fn resolve(
+    client: &Client,
+    among: &[CooperativeId],
+    alias: RequestKey,
+) -> Result<Option<RequestKey>, Error> {
+    for &submitter in among {
+        let (notices, entries) =
+            (client.reservations(submitter)?, client.statements(submitter, ())?);
+        let found = notices.resolve(RequestKey { submitter, ..alias }.name(), &entries).await?;
+        if found.is_some() {
+            return Ok(found);
+        }
+    }
+    Ok(None)
+}
+
+async fn in_time<T>(search: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    timeout(SEARCH_TIME, search).await.or(Err(Error::Unfinished))?
+}
+
+fn not_found(why: &str) -> Refusal {
+    Refusal(StatusCode::NOT_FOUND, why.into())
 }
 
 fn legs(typed: &[(String, String)]) -> Result<Vec<Leg>, Refusal> {

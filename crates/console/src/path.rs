@@ -14,9 +14,9 @@ use futures::future::join_all;
 use serde::Serialize;
 use tallyport_client::{Client, Decided, Error};
 use tallyport_protocol::{
-    AccountId, Block, CooperativeId, Decision, Digest, Header, Leg, Message, Network, Outcome,
-    Reason, Receipt, Refusal, Request, RequestId, RequestKey, ShardId, ShardProof, SignedRequest,
-    Ticket, leaders,
+    AccountChange, AccountId, Action, Block, CooperativeId, Decision, Digest, Header, Leg, Message,
+    Network, Outcome, Purpose, Reason, Receipt, Refusal, Request, RequestId, RequestKey,
+    RequestName, ShardId, ShardProof, SignedRequest, Ticket, leaders,
 };
 
 /// How far back a walk goes. It covers the vote deadline at the quickest beat.
@@ -60,11 +60,22 @@ pub enum Verdict {
 
 #[derive(Serialize)]
 struct Body {
+    kind: Kind,
     debits: Vec<(AccountId, String)>,
     credits: Vec<(AccountId, String)>,
     reference: String,
     #[serde(with = "hex")]
     receipt: Vec<u8>,
+}
+
+/// What a request is for.
+#[derive(Serialize)]
+pub struct Kind {
+    name: &'static str,
+    /// The transfer that it returns, or the reservation that it ends.
+    of: Option<RequestName>,
+    /// The account that it changes.
+    account: Option<AccountId>,
 }
 
 /// A final block, and what it did for the transfer.
@@ -260,6 +271,31 @@ fn refuser(
     messages(deciding).any(|(from, message)| from == blamed && is_no(message)).then_some(blamed)
 }
 
+impl Kind {
+    fn new(action: &Action) -> Self {
+        let (account, change) = match *action {
+            Action::Transfer(ref transfer) => return Self::of_transfer(transfer.purpose),
+            Action::Account(account, change) => (Some(account), change),
+        };
+        let name = match change {
+            AccountChange::Open => "open",
+            AccountChange::Freeze => "freeze",
+            AccountChange::Unfreeze => "unfreeze",
+            AccountChange::Close => "close",
+        };
+        Self { name, of: None, account }
+    }
+
+    pub fn of_transfer(purpose: Purpose) -> Self {
+        let of = match purpose {
+            Purpose::Return(it) => Some(it.of),
+            Purpose::Expire { of } => Some(of),
+            _ => purpose.answered_reservation(),
+        };
+        Self { name: purpose.name(), of: of.map(RequestKey::name), account: None }
+    }
+}
+
 impl Body {
     fn new(receipt: &Receipt) -> Self {
         let transfer = receipt.request.transfer();
@@ -267,6 +303,7 @@ impl Body {
             Vec::from_iter(legs.iter().map(|leg| (leg.account, leg.amount.to_string())))
         };
         Self {
+            kind: Kind::new(&receipt.request.action),
             debits: transfer.map(|transfer| shown(&transfer.debits)).unwrap_or_default(),
             credits: transfer.map(|transfer| shown(&transfer.credits)).unwrap_or_default(),
             reference: transfer.map(|transfer| transfer.reference.clone()).unwrap_or_default(),
@@ -276,10 +313,14 @@ impl Body {
 }
 
 impl Verdict {
+    pub fn of_commit(purpose: Purpose) -> Self {
+        let state = purpose.commit_name();
+        if purpose.moves_money() { Self::Committed } else { Self::Unpaid { state } }
+    }
+
     pub fn new(outcome: Outcome, request: &Request) -> Self {
         match outcome {
-            Outcome::Committed if request.purpose().moves_money() => Self::Committed,
-            Outcome::Committed => Self::Unpaid { state: request.purpose().commit_name() },
+            Outcome::Committed => Self::of_commit(request.purpose()),
             Outcome::Aborted { reason, leg } => {
                 let account = request.account_of(leg).filter(|_| reason != Reason::Expired);
                 Self::Aborted { reason, account }

@@ -2,7 +2,6 @@
 
 import json
 
-import pytest
 from conftest import Network, announcement, ask, bearer, form, running
 from playwright.sync_api import Page, expect
 
@@ -39,7 +38,6 @@ def test_a_name_leads_to_its_own_submitters_transfer(network: Network, page: Pag
         expect(page.locator("#path")).to_contain_text("7.00")
 
 
-@pytest.mark.xfail(reason="known issue U8")
 def test_a_payees_console_looks_up_its_own_credit(network: Network) -> None:
     paid = network.run("transfer", "--dir", network.folder, "--from", "1:9=1", "--to", "2:9=1")
     flags = ("--dir", network.folder, "--as", 2, "--listen", "127.0.0.1:0")

@@ -1,0 +1,78 @@
+"""What following shows of each kind of request, to its submitter and to its payee."""
+
+from collections.abc import Iterator
+
+import pytest
+from conftest import Network, announcement, running
+from playwright.sync_api import Locator, Page, expect
+
+
+@pytest.fixture(scope="module")
+def payees_link(network: Network) -> Iterator[str]:
+    """That of a console with only cooperative 2's key."""
+    flags = ("--dir", network.folder, "--as", 2, "--listen", "127.0.0.1:0")
+    with running("console", *flags) as console:
+        url = announcement(console)["url"]
+        yield f"{url}/#token={(network.folder / 'console/2/read.token').read_text().strip()}"
+
+
+def follow(page: Page, name: str, cooperative: str = "") -> Locator:
+    page.get_by_label("Submitting cooperative").fill(cooperative)
+    page.get_by_label("Transfer id").fill(name)
+    page.get_by_role("button", name="Follow").click()
+    return page.locator("#path")
+
+
+def test_a_payee_sees_its_own_legs_by_each_name(
+    network: Network, payees_link: str, page: Page
+) -> None:
+    where = ("--dir", network.folder)
+    legs = ("--from", "1:1=12", "--to", "2:1=5", "--to", "0:41=7", "--reference", "<b>rent")
+    paid = network.run("transfer", *where, *legs)
+    alias = network.run("statement", *where, "2:1")["entries"][0]["transfer"]
+    page.goto(payees_link)
+    for name, cooperative in ((paid["id"], "1"), (paid["name"], ""), (alias, "2"), (alias, "1")):
+        shown = follow(page, name, cooperative)
+        expect(shown).to_contain_text(f"Committed · <b>rentTransfer {paid['id']} of cooperative 1")
+        assert shown.locator("td").all_text_contents()[:-1] == ["1:1", "2:1", "5.00"]
+
+    others = network.run("transfer", *where, "--from", "1:1=1", "--to", "0:1=1")
+    expect(follow(page, others["name"])).to_contain_text("has moved or reserved your money so far")
+
+
+def test_each_kind_is_named(network: Network, payees_link: str, page: Page) -> None:
+    where = ("--dir", network.folder)
+    paid = network.run("transfer", *where, "--from", "2:2=3", "--to", "1:2=3")["name"]
+    back = network.run("return", *where, "1:2", paid, "--amount", "1", "--reason", "late")["name"]
+    terms = ("--from", "2:3", "--to", "1:3", "--amount", "5.00", "--seconds", "600")
+    made = network.run("reservation", "make", *where, *terms)["name"]
+    taken = network.run("reservation", "accept", *where, 1, made)["name"]
+    terms = ("--from", "1:3", "--to", "2:3", *terms[4:])
+    offered = network.run("reservation", "make", *where, *terms)["name"]
+    frozen = network.run("account", "freeze", *where, "2:4")["name"]
+    for link in (f"{network.url}/#token={network.token('read')}", payees_link):
+        page.goto(link)
+        for name, words in {
+            back: f"Committed · a return of {paid}",
+            taken: f"Committed · an acceptance of reservation {made}",
+            offered: "Reserved: any acceptance is a transfer of its own · a reservation",
+            frozen: "Committed · a freeze of account 2:4",
+        }.items():
+            expect(follow(page, name, "0")).to_contain_text(words)
+
+
+def test_a_mistake_is_explained(network: Network, page: Page) -> None:
+    page.goto(f"{network.url}/#token=mistaken")
+    expect(page.locator("#locked").get_by_role("alert")).to_contain_text("not this console's")
+    page.get_by_placeholder("Token").fill(network.token("read"))
+    page.get_by_role("button", name="Use token").click()
+    unused = network.run("key")["key"]
+    for name, cooperative, words in (
+        (unused, "one", "A cooperative is given by its number"),
+        (unused, "", "Give a cooperative and an id"),
+        (unused, "9", "There is no cooperative 9."),
+        (unused, "1", "no decided request with this id so far"),
+    ):
+        expect(follow(page, name, cooperative)).to_contain_text(words)
+    page.route("**/api/transfers/**", lambda route: route.fulfill(status=200, body="<html>"))
+    expect(follow(page, unused, "1")).to_contain_text("No answer of the console's came through")
