@@ -210,6 +210,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [What the operator's tools cannot keep](what-the-tools-cannot-keep.md) | In force |
 | [One search, which ends as found, proved absent or unfinished](one-search.md) | In force |
 | [Answers and halts that stay as they are](answers-and-halts-that-stay.md) | In force |
+| [A period ends with the first block beyond it, and replicas keep the proofs](a-period-ends-once.md) | In force |
 
 ### Commands and operations
 
@@ -530,6 +531,10 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [S21. A rekey took up a leftover key](bug-s21-a-leftover-next-key.md) | Fixed |
 | [U6. Two commands did not follow amendments](bug-u6-commands-that-did-not-follow.md) | Fixed |
 | [W91. A repeated `amend submit` exited 2](bug-w91-a-repeated-submit.md) | Fixed |
+| [N26. A date that is ahead ends reservations and return windows early](bug-n26-a-wrong-date-ends-reservations.md) | Open |
+| [U8. A payee's console could not look up its own credit](bug-u8-a-payees-console.md) | Fixed |
+| [W65. A figure that was called final changed when the date stepped back](bug-w65-a-final-figure-changed.md) | Fixed |
+| [W68. `DecisionsSlow` counted a key's age, and a restart ended `MoneyNotConserved`](bug-w68-a-keys-age-was-a-wait.md) | Fixed |
 
 ### Other systems
 

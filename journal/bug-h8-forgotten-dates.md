@@ -1,6 +1,6 @@
 # H8: clocks that were put right kept a cooperative from paying
 
-**Status.** Open. This bug is narrowed, and what is left of it has no fix in bounded memory.
+**Status.** Open. This bug is narrowed, and what is left of it [has no fix in format 2](#a-second-look-at-no-fix).
 
 **How it showed.** A shard and a cooperative shared a date that was an hour ahead. Once the clocks were right, and that date truly came, every new id was "forgotten", and got no certified outcome.
 
@@ -29,3 +29,14 @@ With hardly any accounts, the snapshot grew from 2.6 MB to 23.6 MB. Encoding it,
 A network at full load takes 37 minutes to get there, so no shorter run shows this cost.
 
 **A test that had become weaker.** With traces, `drafts_forget_each_others_ids_as_final_blocks_do` made no span, and so no longer had an id that is remembered inside one. It now runs with room for no traces, a few and all.
+
+## A second look at "no fix"
+
+This was reasoning, and nothing was built. The count of bits holds, but the argument has two premises that are choices of format 2.
+
+- **That home must answer from its state.** History is unbounded, and the certified catalog commits to every decision. A request could bring proof that the segments of its date lack its id, as a return brings proof of its credit. No vote would wait for a store.
+- **That "never" leaves no record.** Replicas sign it for any unused id in a span, also of a date that has yet to come. So such a proof is not enough: its id may have been promised never to pay.
+  Replicas cannot just hold back for dates that are ahead, since they say it while the wrong date still seems right.
+
+So a fix needs "never" to be a recorded decision, and a new kind of evidence in blocks. Each changes what a block executes to, which takes format 3. Within format 2 the span is under every header, and no replica can admit the id.
+Nor can a client avoid the span: an id dated before it expires after 60 s, and one dated after it waits.

@@ -24,3 +24,7 @@ More bits for the era would have to come out of the hash of the name, and that w
 **Cost.** A snapshot has 16 more bytes, and the digest of the books changes, so earlier data cannot be read. No outcome changes before a shard's 4,096th step back.
 From then on no payroll can debit that shard until about two minutes after the furthest date that it has ever had, however wrong that date was. Transfers with ordinary ids go on.
 A run that is patient enough ends with its lines aborted, within about three minutes. One with a shorter timeout ends with no outcome, as it waits for the claim of its next minute. Either can be run again later.
+
+**Can that cost be avoided?** Not in format 2, by reasoning. The closed dates are under every header, so no replica can admit such an id.
+A payroll cannot date its ids beyond them, since those would wait, nor use ordinary ids, since an attempt that a liar has kept could then pay twice. Replicas could refuse the 4,096th step back, but the shard would then keep a wrong date, and stop all transfers.
+Format 3 could put the whole era in the request's body. Each step takes a quorum's votes, so at one a day the first wrap comes after eleven years.

@@ -28,3 +28,10 @@ spell, which only keeps history longer. The catalog's indexes have the dates, so
 
 We took out, in turn, the operator's clock, the rule on leaps and the margin of one leap. Each time a test failed
 (`crates/cli/tests/end_to_end/archive/prune.rs`).
+
+## Creeping clocks
+
+No rule can keep history from clocks that creep. If all run at twice the true rate for five years, the store, the latest block and the operator's clock are those of a slower shard after ten true years.
+The command reads nothing else, so it must delete in both cases or in neither. The same goes for clocks that began late and were slewed to the truth. Only a time source outside the network could tell.
+
+A smaller leap would narrow the case and not end it. At two days, no long weekend of an idle shard would count as time. This was reasoning, and nothing was built.

@@ -1,9 +1,16 @@
 //! The conservation audit. It downloads every account, so only one runs at a time.
+//!
+//! A violation is kept in a file until an audit balances, so that no restart ends its alert.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tallyport_client::{Client, Error, unix_ms};
 use tallyport_ledger::audit::money;
 use tokio::time::sleep;
@@ -17,6 +24,7 @@ const LONGEST_RETRY: Duration = Duration::from_secs(300);
 pub struct Auditor {
     client: Client,
     report: Arc<Mutex<Report>>,
+    violation_file: PathBuf,
 }
 
 #[derive(Clone, Default, Serialize)]
@@ -28,7 +36,7 @@ pub struct Report {
     pub obstacle: Option<String>,
 }
 
-#[derive(Clone, Serialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Finding {
     pub time_ms: u64,
     pub balanced: bool,
@@ -36,7 +44,7 @@ pub struct Finding {
     details: Option<Details>,
 }
 
-#[derive(Clone, Serialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(untagged)]
 enum Details {
     Sums { total: String, accounts: u64, balances: String, held: String, in_flight: String },
@@ -44,8 +52,16 @@ enum Details {
 }
 
 impl Auditor {
-    pub fn new(client: Client) -> Self {
-        Self { client, report: Arc::default() }
+    pub fn open(client: Client, folder: &Path) -> Result<Self, tallyport_gateway::Error> {
+        let path = folder.join("violation.json");
+        let read = fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+        let latest = match read {
+            Ok(finding) => Some(finding),
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => None,
+            Err(cause) => return Err(tallyport_gateway::Error::File { path, cause }),
+        };
+        let report = Arc::new(Mutex::new(Report { latest, ..Report::default() }));
+        Ok(Self { client, report, violation_file: path })
     }
 
     pub fn report(&self, with_details: bool) -> Report {
@@ -86,13 +102,29 @@ impl Auditor {
             Err(Error::Audit(found)) => Ok(Details::Violation { violation: found.to_string() }),
             Err(obstacle) => Err(obstacle.to_string()),
         };
-        let mut report = self.report.lock();
-        (report.checking, report.obstacle) = (None, details.as_ref().err().cloned());
-        if let Ok(details) = details {
+        let finding = details.map(|details| {
             let balanced = matches!(details, Details::Sums { .. });
-            let time_ms = unix_ms();
-            report.latest = Some(Finding { time_ms, balanced, details: Some(details) });
-        }
+            Finding { time_ms: unix_ms(), balanced, details: Some(details) }
+        });
+        let obstacle = match &finding {
+            Ok(finding) => {
+                self.keep(finding).err().map(|it| format!("its finding was not saved: {it}"))
+            }
+            Err(obstacle) => Some(obstacle.clone()),
+        };
+        let mut report = self.report.lock();
+        *report =
+            Report { checking: None, latest: finding.ok().or(report.latest.take()), obstacle };
         report.obstacle.is_none()
+    }
+
+    fn keep(&self, finding: &Finding) -> io::Result<()> {
+        if !finding.balanced {
+            tallyport_durable::replace(&self.violation_file, &serde_json::to_vec(finding)?)
+        } else if self.violation_file.exists() {
+            fs::remove_file(&self.violation_file)
+        } else {
+            Ok(())
+        }
     }
 }

@@ -12,7 +12,7 @@ pub type Shared = Arc<Console>;
 
 /// What a console starts with.
 pub struct Settings {
-    /// Where it keeps its tokens.
+    /// Where it keeps its tokens, and any violation that an audit has found.
     pub folder: PathBuf,
     /// The network.
     pub network: LiveNetwork,
@@ -52,7 +52,7 @@ impl Console {
         let client = Client::connect(network, credentials, config)?;
         Ok(Self {
             observer: Observer::new(client.clone()),
-            auditor: Auditor::new(client.clone()),
+            auditor: Auditor::open(client.clone(), &folder)?,
             tokens: Tokens::open(&folder)?,
             client,
             cooperatives,

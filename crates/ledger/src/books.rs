@@ -65,7 +65,7 @@ pub(crate) struct Books {
     /// How often block time has stepped back.
     pub era: Era,
     /// The latest date from which block time has stepped back.
-    furthest_ms: u64,
+    pub furthest_ms: u64,
     /// A bound id that is dated before this may be from before the count of eras last started again.
     pub ambiguous_until_ms: u64,
     /// What the transfers above hold for bound ids, by slot. It is noted once in each block, so that

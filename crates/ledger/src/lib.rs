@@ -205,6 +205,11 @@ impl Ledger {
         &self.header
     }
 
+    /// Whether any block so far is dated before its parent.
+    pub fn has_stepped_back(&self) -> bool {
+        self.books.furthest_ms > 0
+    }
+
     /// The network as of that block's epoch.
     pub fn network(&self) -> &Arc<Network> {
         &self.network

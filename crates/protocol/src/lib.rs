@@ -38,6 +38,7 @@ mod header;
 mod history;
 mod ids;
 mod index;
+mod jumps;
 mod keys;
 mod lapse;
 pub mod leaders;
@@ -116,6 +117,7 @@ pub use ids::{
     AccountId, CooperativeId, Era, ParseError, ReplicaId, RequestId, RequestKey, ShardId,
 };
 pub use index::IndexPage;
+pub use jumps::{Jump, Jumps};
 pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch, signatures_checked};
 pub use lapse::{Lapse, LapseAnswer, LapseQuestion, Places};
 pub use listing::ListingProof;

@@ -8,10 +8,10 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     AccountId, BalanceProof, Block, BookRoots, Certified, CertifiedBooks, CooperativeId,
-    CountProof, DecisionGroup, DecisionProof, DecodeError, Enactment, Equivocation, ExtractProof,
-    Finality, Fork, Frame, Item, LapseAnswer, LapseQuestion, ListingProof, Network, Program,
-    ProofError, REPLICAS, Rekey, RekeyNews, RequestKey, Series, Signature, SignedRequest, Step,
-    StreamHead, Work, decode, decode_within, merkle::Tree, with_encoding,
+    CountProof, DecisionGroup, DecisionProof, DecodeError, Digest, Enactment, Equivocation,
+    ExtractProof, Finality, Fork, Frame, Item, Jump, LapseAnswer, LapseQuestion, ListingProof,
+    Network, Program, ProofError, REPLICAS, Rekey, RekeyNews, RequestKey, Series, Signature,
+    SignedRequest, Step, StreamHead, Work, decode, decode_within, merkle::Tree, with_encoding,
 };
 
 /// The most requests or keys in one message.
@@ -104,6 +104,8 @@ pub enum ToReplica {
     },
     /// Asks for the latest block that the replica has been [shown](Self::Witness), and lacks. If there is none, it says nothing.
     Shown,
+    /// Asks for the shard's [jumps](crate::Jumps), given the digest of those that the client has.
+    Jumps(Serial, Digest),
 }
 
 impl ToReplica {
@@ -180,6 +182,8 @@ pub enum ToClient {
     Listing(Serial, Box<ListingProof>),
     /// The answer to the [question for a block that the replica lacks](ToReplica::Shown).
     Shown(Box<Certified>),
+    /// The replica's height, and all the jumps that it knows of, or none if the [asker](ToReplica::Jumps) has the same.
+    Jumps(Serial, u64, Vec<Jump>),
 }
 
 impl ToClient {

@@ -2,14 +2,12 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::Decision;
-
 /// Counts over the final blocks that a replica has followed since it caught up.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Work {
     /// The requests that they decided as their home, so that shards' counts add up.
     pub requests: u64,
-    /// Their decisions, by the time from the making of the id to the block's being final here: one
+    /// An estimate of those, by the time from their sending to the block's being final here: one
     /// count for each of [`Self::WAIT_BOUNDS_MS`], and one for longer waits.
     pub waits: [u64; Self::WAIT_BOUNDS_MS.len() + 1],
     /// The sum of those times.
@@ -23,13 +21,9 @@ impl Work {
         6_000, 10_000,
     ];
 
-    /// Counts a block in constant time: one decision, which `height` picks, stands for all of them.
-    pub fn count(&mut self, height: u64, requests: usize, decisions: &[Decision], now_ms: u64) {
-        self.requests += requests as u64;
-        let weight = decisions.len() as u64;
-        let Some(pick) = height.checked_rem(weight) else { return };
-        let wait_ms = now_ms.saturating_sub(decisions[pick as usize].key.id.time_ms());
-        self.waits[Self::WAIT_BOUNDS_MS.partition_point(|&bound| bound < wait_ms)] += weight;
-        self.waited_ms = self.waited_ms.saturating_add(wait_ms.saturating_mul(weight));
+    /// Counts so many decisions, each of which was waited for so long.
+    pub fn count_waits(&mut self, count: u64, wait_ms: u64) {
+        self.waits[Self::WAIT_BOUNDS_MS.partition_point(|&bound| bound < wait_ms)] += count;
+        self.waited_ms = self.waited_ms.saturating_add(wait_ms.saturating_mul(count));
     }
 }

@@ -7,14 +7,17 @@ use std::{
 };
 
 use serde_json::Value;
-use tallyport_client::{Client, Config};
+use tallyport_client::{Client, Config, unix_ms};
 use tallyport_net::{Credentials, Event, Links, Peer, tcp};
 use tallyport_protocol::{
     CooperativeId, ShardId, decode, encode,
     wire::{ToClient, ToReplica},
 };
 
-use crate::harness::{ONE_SHARD, Scratch, eventually, replica};
+use crate::{
+    gateway::caller::Caller,
+    harness::{ONE_SHARD, Scratch, eventually, replica},
+};
 
 /// The whole answer to a `GET`, or nothing if there was none.
 pub fn get(address: &str, path: &str) -> String {
@@ -105,4 +108,15 @@ async fn a_pulse_is_newer_than_all_that_another_client_has_seen() {
     let pulse = client.pulse(ShardId(0)).await.unwrap();
     assert!(pulse.height > paid["heights"]["0"].as_u64().unwrap());
     assert_eq!(pulse.ahead_ms / 1_000, 0);
+}
+
+#[test]
+fn a_wait_is_not_counted_from_its_keys_time() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let key = format!("{}/rent", unix_ms() - 20_000);
+    Caller::spending(&scratch, 1).pay(&key, "1:1", "2:1", 1).is(200);
+    let metrics = || get(&format!("127.0.0.2:{}", scratch.port()), "/metrics");
+    eventually("it is counted", || metrics().contains("le=\"+Inf\"} 1\n"));
+    assert!(metrics().contains("le=\"10\"} 1\n"), "its wait is counted as over 10 s");
 }

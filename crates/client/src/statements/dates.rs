@@ -14,6 +14,7 @@ use tallyport_protocol::Entry;
 
 use super::{
     Selection,
+    calendar::Calendar,
     sources::{Copies, Sources},
 };
 use crate::Error;
@@ -22,6 +23,26 @@ use crate::Error;
 pub(super) struct Stretch {
     pub after: u64,
     pub until: u64,
+}
+
+/// A time that parts earlier entries from later ones.
+#[derive(Clone, Copy)]
+struct Cut<'a> {
+    time_ms: u64,
+    /// With one, entries go by the dates at which they are booked, and otherwise by their own.
+    calendar: Option<&'a Calendar>,
+}
+
+impl From<u64> for Cut<'_> {
+    fn from(time_ms: u64) -> Self {
+        Self { time_ms, calendar: None }
+    }
+}
+
+impl Cut<'_> {
+    fn is_after(self, entry: &Entry) -> bool {
+        self.calendar.map_or(entry.time_ms, |it| it.booked_ms(entry)) < self.time_ms
+    }
 }
 
 /// The stretches between `after` and `latest` whose entries have these dates, in order. No entry that is dated
@@ -51,16 +72,18 @@ pub(super) async fn stretches(
     }
 }
 
-/// The last entry up to `latest` that is dated before `time_ms`, or 0. `retained_ms` is as for [`stretches`].
+/// The last entry up to `latest` that is booked before `time_ms`, or 0. `retained_ms` is as for [`stretches`].
 pub(super) async fn cursor(
     sources: &Sources<impl Copies>,
+    calendar: &Calendar,
     latest: u64,
     time_ms: u64,
     retained_ms: u64,
 ) -> Result<u64, Error> {
-    match last_of_any_era(sources, time_ms, 0, latest, 1).await {
+    let cut = Cut { time_ms, calendar: Some(calendar) };
+    match last_of_any_era(sources, cut, 0, latest, 1).await {
         Err(error @ Error::TooOld { resume_after, .. }) if resume_after <= latest => {
-            let found = last_of_any_era(sources, time_ms, resume_after, latest, 1).await?;
+            let found = last_of_any_era(sources, cut, resume_after, latest, 1).await?;
             if found > resume_after || retained_ms <= time_ms { Ok(found) } else { Err(error) }
         }
         found => found,
@@ -76,7 +99,7 @@ pub(super) async fn near(
 ) -> Result<u64, Error> {
     let mut after = 0;
     loop {
-        match last_of_any_era(sources, time_ms, after, latest, grain).await {
+        match last_of_any_era(sources, time_ms.into(), after, latest, grain).await {
             Err(Error::TooOld { resume_after, .. }) if resume_after > after => after = resume_after,
             found => return found,
         }
@@ -86,14 +109,14 @@ pub(super) async fn near(
 /// Like [`last_before`], for entries in any order of date.
 async fn last_of_any_era(
     sources: &Sources<impl Copies>,
-    time_ms: u64,
+    cut: Cut<'_>,
     after: u64,
     mut end: u64,
     grain: u64,
 ) -> Result<u64, Error> {
-    while end > after && time_ms > 0 {
+    while end > after && cut.time_ms > 0 {
         let start = sources.entry(end).await?.era.max(after);
-        end = last_before(sources, time_ms, start, end, grain).await?;
+        end = last_before(sources, cut, start, end, grain).await?;
         if end > start {
             return Ok(end);
         }
@@ -110,8 +133,8 @@ async fn search(
     let (mut found, mut end) = (Vec::new(), latest);
     while end > after {
         let start = sources.entry(end).await?.era.max(after);
-        let until = last_before(sources, dates_ms.end, start, end, 1).await?;
-        let after = last_before(sources, dates_ms.start, start, until, 1).await?;
+        let until = last_before(sources, dates_ms.end.into(), start, end, 1).await?;
+        let after = last_before(sources, dates_ms.start.into(), start, until, 1).await?;
         found.extend((after < until).then_some(Stretch { after, until }));
         end = start;
     }
@@ -119,23 +142,23 @@ async fn search(
     Ok(found)
 }
 
-/// Of the entries from `start + 1` to `end`, which are in order of date, the last that is dated
-/// before `time_ms`. If there is none, `start`. The answer may be less than `grain` too low.
+/// Of the entries from `start + 1` to `end`, which are in order of date, the last that is
+/// before the cut. If there is none, `start`. The answer may be less than `grain` too low.
 async fn last_before(
     sources: &Sources<impl Copies>,
-    time_ms: u64,
+    cut: Cut<'_>,
     start: u64,
     end: u64,
     grain: u64,
 ) -> Result<u64, Error> {
-    let (mut low, mut high) = (start, if time_ms == 0 { start } else { end });
+    let (mut low, mut high) = (start, if cut.time_ms == 0 { start } else { end });
     let strides = (0..u64::BITS).step_by(2).map(|bits| (end >> bits).saturating_sub(1) << bits);
     let mut strides = [end].into_iter().chain(strides);
     while low + grain <= high {
         // No later stride is above one that has found an earlier date.
         let number = strides.find(|&number| low < number && number <= high);
         let number = number.unwrap_or_else(|| roundest(low, high));
-        if sources.entry(number).await?.time_ms < time_ms {
+        if cut.is_after(&sources.entry(number).await?) {
             low = number;
         } else {
             high = number - 1;

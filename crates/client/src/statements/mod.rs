@@ -10,7 +10,7 @@
 //! | The entries of one account | The account's latest entry, and each one's [link](Entry::previous) | [`account`] |
 //! | The entries of one transfer | Each entry's id, of which it keeps an [`index`] | [`search`] |
 //!
-//! The end of the day is built on those: [`periods`], [`balances`], [`positions`] and the auditor's [`matrix`].
+//! The end of the day is built on those and on the [`calendar`]: [`periods`], [`balances`], [`positions`] and the auditor's [`matrix`].
 //!
 //! A [`Page`] has every selected entry up to its cursor. What cannot be read ends the page before
 //! it, or is an error. It is never passed over.
@@ -20,6 +20,7 @@
 
 mod account;
 mod balances;
+mod calendar;
 mod cursors;
 mod dates;
 mod index;

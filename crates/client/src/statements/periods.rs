@@ -1,16 +1,20 @@
 //! Periods, and the balances at their ends.
 //!
-//! A date stands for a cursor: that of the cooperative's last entry that is dated before it. A period has the
+//! A date stands for a cursor: that of the cooperative's last entry that is [booked](super::calendar) before it. A period has the
 //! entries between two such cursors, and a balance at a date is the one at its cursor. So consecutive periods have
 //! every entry once, each opens as the last one closed, and every balance is one that the account really had.
 //! All of that holds even where wrong clocks have put entries out of the order of their dates.
 
 use std::ops::Range;
 
-use tallyport_protocol::{AccountId, AccountStatus, Amount, Entry};
+use tallyport_protocol::{AccountId, AccountStatus, Amount, Entry, Era};
 
-use super::{Copies, Page, Selection, Statements, Walk, dates};
-use crate::Error;
+use super::{
+    Copies, Page, Selection, Statements, Walk,
+    calendar::{Calendar, is_credible},
+    dates,
+};
+use crate::{Error, Statement};
 
 /// A cooperative's entries from number `after + 1` to `until`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,7 +23,7 @@ pub struct Period {
     pub after: u64,
     /// The cursor at its end, or the latest if it is not over.
     pub until: u64,
-    /// Whether the shard has certified a block that is dated at its end or later.
+    /// Whether the shard's date has reached its end, so that no later entry can count in it.
     pub is_over: bool,
     /// The block that shows this.
     pub height: u64,
@@ -41,28 +45,48 @@ pub struct PeriodStatement {
 impl<C: Copies> Statements<C> {
     /// The period between two dates. One that is not over has all that the shard had committed before this call.
     pub async fn period(&self, dates_ms: &Range<u64>) -> Result<Period, Error> {
-        let mut count = self.client.statement(self.series, u64::MAX).await?;
-        if count.time_ms < dates_ms.end {
-            self.client.pulse(self.client.readable(self.series.cooperative())?).await?;
-            count = self.client.statement(self.series, u64::MAX).await?;
+        let (mut count, mut calendar, mut closed_ms) = self.present().await?;
+        if closed_ms < dates_ms.end {
+            self.client.pulse(self.sources.shard).await?;
+            (count, calendar, closed_ms) = self.present().await?;
         }
-        let (latest, height, time_ms) = (count.latest, count.height, count.time_ms);
-        self.sources.note_latest(latest);
-        let retained_ms = self.retained_ms(time_ms);
+        let Statement { latest, height, time_ms, .. } = count;
+        let retained_ms = self.retained_ms(closed_ms);
         let mut cursors = [latest; 2];
         for (cursor, date_ms) in cursors.iter_mut().zip([dates_ms.start, dates_ms.end]) {
-            if date_ms <= time_ms {
-                *cursor = dates::cursor(&self.sources, latest, date_ms, retained_ms).await?;
+            if date_ms <= closed_ms {
+                *cursor =
+                    dates::cursor(&self.sources, &calendar, latest, date_ms, retained_ms).await?;
             }
         }
-        let [after, until] = cursors;
-        Ok(Period {
-            after: after.min(until),
-            until,
-            is_over: dates_ms.end <= time_ms,
-            height,
-            time_ms,
-        })
+        let ([after, until], is_over) = (cursors, dates_ms.end <= closed_ms);
+        Ok(Period { after: after.min(until), until, is_over, height, time_ms })
+    }
+
+    /// The count of the entries, the calendar as of its block, and the latest end of a period that is over.
+    async fn present(&self) -> Result<(Statement, Calendar, u64), Error> {
+        let count = self.client.statement(self.series, u64::MAX).await?;
+        self.sources.note_latest(count.latest);
+        let own_ms = self.client.shared.clock.unix_ms();
+        let calendar =
+            if is_credible(count.time_ms, own_ms) && !self.has_stepped_back(&count).await? {
+                Calendar::default()
+            } else {
+                self.client.calendar(self.sources.shard, count.height).await?
+            };
+        let closed_ms = calendar.closed_ms(count.time_ms, own_ms);
+        Ok((count, calendar, closed_ms))
+    }
+
+    /// The count of eras starts again after 4,096, so the latest entry has a say too.
+    async fn has_stepped_back(&self, count: &Statement) -> Result<bool, Error> {
+        if count.era != Era::default() || count.latest == 0 {
+            return Ok(count.era != Era::default());
+        }
+        match self.sources.entry(count.latest).await {
+            Err(Error::TooOld { .. }) => Ok(false),
+            latest => Ok(latest?.era > 0),
+        }
     }
 
     /// Like a [page](Self::page), of a period's entries after a cursor. Its `latest` is the period's end.

@@ -71,6 +71,7 @@ impl Liar {
             | ToReplica::Lead(_)
             | ToReplica::Witness(_)
             | ToReplica::Shown
+            | ToReplica::Jumps(..)
             | ToReplica::Epoch(_)
             | ToReplica::Rekeys(_)
             | ToReplica::List { .. }

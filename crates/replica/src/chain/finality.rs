@@ -7,7 +7,7 @@ use std::{mem, sync::Arc};
 
 use tallyport_ledger::{Decisions, Ledger};
 use tallyport_protocol::{
-    Block, Certificate, Certified, Digest, Finality, Header, catalog::Filing, term,
+    Block, Certificate, Certified, Digest, Finality, Header, Jump, catalog::Filing, term,
 };
 use tallyport_store::{Log, Position};
 
@@ -122,11 +122,14 @@ impl Chain {
                 bytes,
                 certificate: (index == ancestors.len()).then(|| certificate.clone()),
             });
-            let decisions = self.ledger.finalize(draft.expect("it was executed"));
             let finality = || Finality {
                 ancestors: ancestors[index..].to_vec(),
                 certified: certified.clone(),
             };
+            if Jump::is_between(self.ledger.header(), &block.header) {
+                self.jumps.insert(Jump { from: self.ledger.header().clone(), to: finality() });
+            }
+            let decisions = self.ledger.finalize(draft.expect("it was executed"));
             Finalized {
                 block,
                 earlier: mem::take(&mut earlier),

@@ -29,7 +29,8 @@ use std::{
 
 use tallyport_ledger::{Branch, Draft, Ledger};
 use tallyport_protocol::{
-    Block, Certificate, Certified, CertifiedBooks, Digest, Header, Inputs, LiveNetwork, REPLICAS,
+    Block, Certificate, Certified, CertifiedBooks, Digest, Header, Inputs, Jumps, LiveNetwork,
+    REPLICAS,
 };
 
 use self::{candidates::Candidate, pending::PendingProposals, speculation::Speculations};
@@ -76,6 +77,7 @@ pub(crate) struct Chain {
     logged: VecDeque<Logged>,
     landmark: Option<(Arc<Block>, Certificate)>,
     notarization: Option<Notarization>,
+    jumps: Jumps,
 }
 
 /// Why a block cannot be executed.
@@ -107,11 +109,21 @@ impl Chain {
             logged: VecDeque::new(),
             landmark: None,
             notarization: None,
+            jumps: Jumps::default(),
         }
     }
 
     pub fn ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    /// Where the final blocks' dates have jumped, as far as this replica knows.
+    pub fn jumps(&self) -> &Jumps {
+        &self.jumps
+    }
+
+    pub fn jumps_mut(&mut self) -> &mut Jumps {
+        &mut self.jumps
     }
 
     /// The latest final header.

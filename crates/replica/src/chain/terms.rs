@@ -111,8 +111,8 @@ impl Chain {
 
     /// The same final state, without all that rests on the log.
     pub fn without_log(self) -> Self {
-        let Self { ledger, certificate, first_view, unproved, .. } = self;
-        let bare = Self { unproved, ..Self::new(ledger, certificate) };
+        let Self { ledger, certificate, first_view, unproved, jumps, .. } = self;
+        let bare = Self { unproved, jumps, ..Self::new(ledger, certificate) };
         // A term that a repeat has begun rests on the log too.
         if self.repeat.is_some() { bare } else { Self { first_view, ..bare } }
     }

@@ -10,8 +10,8 @@ use tallyport_archive::history::{Custody, Piece, Progress};
 use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
     Block, BlockDecisions, Certificate, CertifiedBooks, Contacts, CooperativeId, DecisionProof,
-    Digest, Enactment, Evidence, Finality, Frame, Header, Nonce, REPLICAS, RekeyNews, ReplicaId,
-    RequestKey, ShardId, SignedRequest, SignedVote, Slice, SliceProof, Step, Tags,
+    Digest, Enactment, Evidence, Finality, Frame, Header, Jump, Nonce, REPLICAS, RekeyNews,
+    ReplicaId, RequestKey, ShardId, SignedRequest, SignedVote, Slice, SliceProof, Step, Tags,
     catalog::Index,
     encode,
     wire::{Chunk, ChunkRequest, ToClient},
@@ -160,6 +160,10 @@ pub enum PeerMessage {
     Horizon(u64),
     /// Asks another shard for its `Final`, if that is of the term which began in this epoch, or of a later one.
     WantTerm(u32),
+    /// The digest of the [jumps](tallyport_protocol::Jumps) that the sender has.
+    HasJumps(Digest),
+    /// All of them, for a peer that may have other ones.
+    Jumps(Vec<Jump>),
 }
 
 /// Which of a shard's proofs a relay wants.

@@ -224,7 +224,7 @@ impl Collector for Vitals {
         let waiting = self.unacknowledged.iter().map(|(to, batches)| (to.to_string(), *batches));
         out.gauges("unacknowledged_batches", "Sent to a shard, and not taken", "to", waiting)?;
         self.encode_usage(out)?;
-        out.waits("wait_seconds", "From an id's time to its decision, sampled once a block", work)
+        out.waits("wait_seconds", "From an own request's sending to its decision, sampled", work)
     }
 }
 

@@ -199,8 +199,11 @@ impl Node {
         self.post.deliver(self.mempool.steps.seating.tick(&self.host, settled, now));
         self.remind_of_epoch(now);
         self.remind_of_fence(now);
+        self.tend_jumps(now);
         let (host, is_past) = (&self.host, self.sync.is_past_lost_votes());
-        if let Some(save) = self.storage.checkpoint_if_due(&mut self.chain, host, is_past) {
+        if self.storage.jump_copies().are_saved(self.chain.jumps())
+            && let Some(save) = self.storage.checkpoint_if_due(&mut self.chain, host, is_past)
+        {
             self.chores.start(save.map_ok(Done::Checkpoint));
         }
         if let Some(save) = self.accusations.save(self.consensus.caught()) {
@@ -249,7 +252,9 @@ impl Node {
                 post.deliver(self.relay.publish(host, decided));
                 self.relay.decided(host, decisions, &mut self.rng);
             }
-            self.inspection.count_work(&finalized, host.clock.unix_ms());
+            let date_ms = self.pacemaker.date_ms(&*host.clock);
+            let elapsed_ms = self.chain.ledger().settled().elapsed_ms(date_ms);
+            self.inspection.count_work(&finalized, elapsed_ms, host.clock.elapsed());
             self.pacemaker.score(&block.header, block.inputs.weight(), host.clock.elapsed());
         }
         self.sync.saw_final(block);

@@ -2,10 +2,13 @@
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
-use tallyport_archive::history::{Custody, Offer, Want, Wants};
+use tallyport_archive::{
+    StoreFailure,
+    history::{Custody, Offer, Want, Wants},
+};
 use tallyport_net::{ClientId, Peer};
 use tallyport_protocol::{
-    Equivocation, Fork, ReplicaId,
+    Digest, Equivocation, Fork, Jump, ReplicaId,
     wire::{ChunkRequest, Serial, ToClient},
 };
 
@@ -31,6 +34,9 @@ pub(super) enum Done {
     Forked(Option<Box<Fork>>),
     ForkKept,
     Accused(Vec<Equivocation>),
+    JumpsSaved(Digest),
+    JumpsFetched(Result<Vec<Jump>, StoreFailure>),
+    JumpsStored,
     Backup(Step),
     Looked(Look, Box<Found>),
     Exported(Asker, ChunkRequest),
@@ -67,7 +73,9 @@ impl Node {
             Done::Amnesia => self.storage.amnesia_marked(),
             Done::FormatMarked(format) => self.storage.format_marked(format),
             Done::Forked(fork) => self.on_fork(fork),
-            Done::ForkKept => {}
+            Done::ForkKept | Done::JumpsStored => {}
+            Done::JumpsSaved(digest) => self.storage.jump_copies().saved(digest),
+            Done::JumpsFetched(found) => self.on_stored_jumps(found),
             Done::Accused(proofs) => self.accusations.saved(proofs),
             Done::Backup(step) => self.on_backup(step),
             Done::Looked(look, found) => self.on_look(look, *found),

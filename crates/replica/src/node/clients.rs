@@ -73,6 +73,7 @@ impl Node {
                     self.post.to_client(client, &ToClient::Shown(shown.clone().into()));
                 }
             }
+            ToReplica::Jumps(serial, its) if is_voting => self.answer_jumps(client, serial, its),
             ToReplica::Lead(serial) => self.service.await_own_block(client, serial),
             ToReplica::IsUnused(serial, key)
                 if is_voting
@@ -98,6 +99,7 @@ impl Node {
             }
             ToReplica::Read { serial, .. }
             | ToReplica::List { serial, .. }
+            | ToReplica::Jumps(serial, _)
             | ToReplica::AskLapse(serial, _)
             | ToReplica::Snapshot(serial, _)
             | ToReplica::Entries(serial, _)
@@ -119,6 +121,7 @@ impl Node {
     fn submit(&mut self, client: ClientId, frames: Vec<Frame>) -> Vec<RequestKey> {
         let Self { host, post, chain, mempool, service, rng, .. } = self;
         let Some(rights) = service.rights(client) else { return Vec::new() };
+        self.inspection.heard(&frames, host.clock.elapsed());
         let schedule = self.pacemaker.schedule(chain, &*host.clock, self.consensus.progress());
         let (settled, sent) = (chain.ledger().settled(), (&rights.cooperatives, frames));
         let Submitted { passed_on, old, wasted } =

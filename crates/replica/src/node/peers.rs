@@ -3,7 +3,10 @@
 use futures::FutureExt;
 use tallyport_archive::history::{Custody, Offer, Reach, Want};
 
-use tallyport_protocol::{Fork, Frame, ReplicaId, SignedRequest, Slice, decode, term, wire::Chunk};
+use tallyport_protocol::{
+    Fork, Frame, ReplicaId, SignedRequest, Slice, decode, term,
+    wire::{Chunk, ChunkRequest},
+};
 
 use super::{Done, Node, chores::Asker, forks};
 use crate::{
@@ -68,6 +71,10 @@ impl Node {
             self.on_started(peer);
             self.show_term_to(sender);
         }
+        // It may be about to go on from a snapshot, which has none.
+        if matches!(message, Rejoin(_) | WantChunk(ChunkRequest::Start { .. })) {
+            self.offer_jumps(peer);
+        }
         let Self { host, post, chain, mempool, pacemaker, sync, storage, rng, .. } = self;
         match message {
             // The engine stays in its view, so that its open questions do not pile up.
@@ -100,6 +107,9 @@ impl Node {
             FastClock(unix_ms, reached_ms) => {
                 pacemaker.heard_clock(peer, unix_ms, reached_ms, &*host.clock)
             }
+
+            HasJumps(digest) => self.on_has_jumps(peer, digest),
+            Jumps(jumps) => self.on_jumps(sender, jumps),
 
             Frames(frames) => self.on_frames(peer, frames),
             Previews(previews) => self.on_previews(sender, previews),

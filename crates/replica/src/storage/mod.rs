@@ -8,6 +8,7 @@
 //! | `checkpoint` | Snapshots, which let the log be pruned |
 //! | `marker` | What the machine's memory keeps, to show that the log has lost no vote |
 //! | `accusations` | The proofs of equivocation |
+//! | `jumps` | The proofs of where the date has jumped |
 //! | `backup` | The copy of the state in the archive |
 
 pub(crate) mod accusations;
@@ -15,6 +16,7 @@ pub mod backup;
 mod checkpoint;
 #[cfg(test)]
 mod formats;
+mod jumps;
 pub(crate) mod marker;
 pub(crate) mod recovery;
 
@@ -34,6 +36,7 @@ pub(crate) use self::checkpoint::Saved;
 use self::{
     backup::{Found, Look, Shipper, Step},
     checkpoint::Checkpoints,
+    jumps::{JUMPS, JumpCopies},
     marker::{Mark, Marker},
     recovery::{AMNESIA, Identity, Record, Recovered},
 };
@@ -54,6 +57,7 @@ pub(crate) struct Storage {
     history: History,
     checkpoints: Checkpoints,
     shipper: Shipper,
+    jump_copies: JumpCopies,
     aftercare: Aftercare,
     /// Whether this replica knows that it may have forgotten votes.
     amnesia: bool,
@@ -115,7 +119,7 @@ impl Storage {
         let format = network.format();
         recovery::mark_format(&disk, format).await?;
         let Recovered {
-            chain,
+            mut chain,
             log,
             writer,
             entries,
@@ -136,6 +140,9 @@ impl Storage {
 
         history.follow(chain.ledger().catalog());
         let checkpoints = Checkpoints::new(checkpoint, limits, rng);
+        let saved = jumps::read(history.read_replaceable(JUMPS).await?);
+        chain.jumps_mut().recall(network, me.shard, saved, rng);
+        let jump_copies = JumpCopies::new(disk.clone(), archive.clone());
         let shipper = Shipper::new(archive, aside.clone(), me.index, clock.elapsed());
         let storage = Self {
             identity,
@@ -146,6 +153,7 @@ impl Storage {
             history,
             checkpoints,
             shipper,
+            jump_copies,
             aftercare,
             amnesia,
             is_marking: false,
@@ -169,6 +177,10 @@ impl Storage {
 
     pub fn history(&self) -> &History {
         &self.history
+    }
+
+    pub fn jump_copies(&mut self) -> &mut JumpCopies {
+        &mut self.jump_copies
     }
 
     pub fn aftercare(&self) -> &Aftercare {

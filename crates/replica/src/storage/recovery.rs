@@ -9,6 +9,7 @@
 //! | `history*` | The newest segments of history | Read from the archive, or refilled from peers |
 //! | `handover`, `ending` | What [the upgrade](mod@crate::upgrade) has left | The state is fetched from peers |
 //! | `equivocations` | The [proofs against peers](super::accusations) | Peers may have them too |
+//! | `jumps` | [Where the date has jumped](super::jumps) | Fetched from peers, or from the store |
 //! | `rolled-back` | Which [marker](super::marker) has given it amnesia | That marker may do so again |
 //! | `amnesia` | Nothing. It says that votes may have been forgotten | |
 

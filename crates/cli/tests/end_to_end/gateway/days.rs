@@ -4,12 +4,13 @@ use std::fs;
 
 use jiff::Timestamp;
 use serde_json::{Value, json};
+use tallyport_client::unix_ms;
 
 use super::{caller::Caller, keys::new_gateway};
 use crate::{
     archive::export::query,
     format_1,
-    harness::{OPENING, PATIENCE, Scratch, TWO_SHARDS, eventually},
+    harness::{ONE_SHARD, OPENING, PATIENCE, Scratch, TWO_SHARDS, eventually},
     quick_start::{matches, steps_of},
 };
 
@@ -259,4 +260,20 @@ fn the_positions_of_format_1_agree_with_duckdb_after_an_upgrade() {
     let [one, two] = [1, 2].map(|it| Caller::reading(&scratch, it));
     let matrix = compare(&scratch, &[(1, &one), (2, &two)], 0, before_ms);
     assert!(matrix["data"].as_array().unwrap().len() > 4, "{matrix}");
+}
+
+#[test]
+fn a_final_balance_does_not_change_when_the_date_steps_back() {
+    let scratch = Scratch::new();
+    scratch.set_clocks("+3600");
+    let _dev = scratch.dev_with_set_clock(&format!("{ONE_SHARD} --no-gateways"));
+    let cut_off = jiff::Timestamp::from_second(unix_ms() as i64 / 1_000 + 1_800).unwrap();
+    let read = || scratch.json(&format!("balance 1:1 --before {cut_off}"), 0);
+    let first = read();
+    assert_eq!(first["is_final"], true);
+
+    scratch.set_clocks("+0");
+    eventually("the date is right", || scratch.run("status").code == Some(0));
+    scratch.json("transfer --from 1:1=1.00 --to 2:1=1.00", 0);
+    assert_eq!(read()["balance"], first["balance"]);
 }

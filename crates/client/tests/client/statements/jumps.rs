@@ -1,0 +1,92 @@
+//! A period that is over keeps its entries, whatever the date does afterwards.
+
+use tallyport_protocol::{Program, Versions, wire::Status};
+
+use super::*;
+
+/// For each of these hours, the first block that does not count before it.
+async fn ends(stage: &Stage, hours: &[u64]) -> Result<Vec<u64>, Error> {
+    let (statements, mut ends) = (stage.client.statements(OWN, ())?, Vec::new());
+    for &hour in hours {
+        let period = statements.period(&(0..hourly(hour))).await?;
+        assert!(period.is_over, "{hour}");
+        ends.push(period.until / 2 + 1);
+    }
+    Ok(ends)
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_clocks_reopen_no_period_and_a_leap_that_was_taken_back_closes_none() {
+    let stage = Stage::new();
+    Books::new(&stage, wandering).serve(&stage);
+    let found = ends(&stage, &[299, 310, 321, 400, 470, 699, 720, 751]).await.unwrap();
+    assert_eq!(found, [299, 300, 321, 400, 470, 699, 750, 751]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_clocks_that_fall_to_1970_after_an_outage_or_after_a_leap() {
+    let stage = Stage::new();
+    let dates = |height| match height {
+        ..100 => hourly(height) - 100 * HOUR_MS,
+        600..610 => hourly(height) + 60 * YEAR_MS,
+        500..510 | 610..620 | 990.. => height,
+        _ => hourly(height),
+    };
+    Books::new(&stage, dates).serve(&stage);
+    let hours = [150, 499, 550, 700, 989];
+    assert_eq!(ends(&stage, &hours).await.unwrap(), hours);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_period_is_over_by_a_leap_that_the_readers_clock_has_not_made() {
+    let stage = Stage::new();
+    let dates = |height| hourly(height) + if height < 900 { 0 } else { 1_000 * YEAR_MS };
+    let (mut books, shards) = (Books::new(&stage, dates), stage.shards.clone());
+    stage.script(move |replica, message| match *message {
+        ToReplica::Lead(serial) => Some(ToClient::Led(serial, books.lead(&shards, replica).into())),
+        _ => books.answer(message),
+    });
+    assert_eq!(ends(&stage, &[899]).await.unwrap(), [899]);
+    let statements = stage.client.statements(OWN, ()).unwrap();
+    assert!(!statements.period(&(0..hourly(950))).await.unwrap().is_over);
+}
+
+#[tokio::test(start_paused = true)]
+async fn liars_can_neither_hide_a_jump_nor_make_one_up() {
+    let stage = Stage::new();
+    let books = Arc::new(Books::new(&stage, wandering));
+    let script = |correct: u8| {
+        let books = books.clone();
+        stage.script(move |replica, message| match (message, replica.index) {
+            (&ToReplica::Jumps(serial, _), 0) => {
+                let mut forged = books.jumps[2].clone();
+                forged.from.time_ms += 100 * HOUR_MS;
+                Some(ToClient::Jumps(serial, BLOCKS, vec![forged]))
+            }
+            (&ToReplica::Jumps(serial, _), 1..5) => Some(ToClient::Jumps(serial, BLOCKS, vec![])),
+            (&ToReplica::Jumps(serial, _), index) if index != correct => {
+                Some(ToClient::Jumps(serial, 1, vec![]))
+            }
+            _ => books.answer(message),
+        });
+    };
+    script(7);
+    assert!(matches!(ends(&stage, &[470]).await, Err(Error::Unavailable(HOME))));
+    script(6);
+    assert_eq!(ends(&stage, &[470, 760]).await.unwrap(), [470, 760]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_upgraded_replica_is_heard_among_six_that_do_not_know_the_question() {
+    let stage = Stage::new();
+    let books = Books::new(&stage, wandering);
+    stage.script(move |replica, message| match *message {
+        ToReplica::Jumps(..) if replica.index < 6 => None,
+        ToReplica::Status(serial) => {
+            let program = Program { wires: Versions { oldest: 7, newest: 7 }, ..Program::own() };
+            Some(ToClient::Status(serial, Status { program, ..Status::default() }.into()))
+        }
+        _ => books.answer(message),
+    });
+    assert_eq!(ends(&stage, &[470]).await.unwrap(), [470]);
+}
