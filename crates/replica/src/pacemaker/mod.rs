@@ -92,6 +92,10 @@ impl Pacemaker {
     /// Notes that a seat has a new holder, which has wasted no turn and knows the age of no view.
     pub fn seated(&mut self, index: u8, now: Duration) {
         self.reputation.forgive(index);
+        if index == self.me.index {
+            // A nominee hears links close, and no vote by which their peers are back.
+            self.timer = Timer::new(self.me, self.network.timing());
+        }
         self.peer_is_rejoining(now);
     }
 

@@ -23,7 +23,7 @@ use tallyport_replica::{
     messages::{Channel, PeerMessage, write_vote},
 };
 use tallyport_store::Disk;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     amendments::{OTHER, last_step},
@@ -444,6 +444,29 @@ async fn streams_get_several_blocks_between_two_changes_of_seat() {
     sleep(5 * SECOND).await;
     let views = seen.try_recv().expect("the second change is proposed");
     assert!(views > 8, "it came after {views} views");
+}
+
+/// The nominee has seen each peer's link close, and gets no votes until its term.
+#[tokio::test(start_paused = true)]
+async fn a_terms_first_block_comes_on_time_and_its_newcomer_waits_for_it() {
+    let mut it = Changing::nominate(Shard::new(200).await, &[6]).await;
+    it.start_nominee(6).await;
+    let (events, seen) = mpsc::channel();
+    it.shard.wires.tap(move |_, from, to, message| {
+        let Some((vote, _)) = vote_in(message) else { return true };
+        _ = events.send((Instant::now(), from, vote));
+        to != 6 || term::start_of(vote.view) > 0
+    });
+    sleep(SECOND).await;
+    (0..6).for_each(|at| it.shard.wires.deliver(6, Event::Left(Peer::Replica(SHARD.replica(at)))));
+    it.seat(6).await;
+    sleep(2 * SECOND).await;
+
+    let (old, new): (Vec<_>, _) = seen.try_iter().partition(|it| term::start_of(it.2.view) == 0);
+    let pause_ms = (new[0].0 - old.last().unwrap().0).as_millis();
+    assert!(pause_ms < it.network.timing().block_interval_ms.into(), "{pause_ms} ms");
+    assert!(new.iter().any(|&(_, from, _)| from == 6));
+    assert_eq!(new.iter().find(|it| it.2.kind == VoteKind::Nullify), None);
 }
 
 /// Two of the leaders hear nothing of the change, and no block executes it.
