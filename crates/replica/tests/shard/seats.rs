@@ -428,7 +428,7 @@ async fn a_second_change_of_seat_waits_for_a_final_block_of_the_first_ones_term(
 
 #[tokio::test(start_paused = true)]
 async fn streams_get_several_blocks_between_two_changes_of_seat() {
-    let mut it = Changing::nominate(Shard::new(100).await, &[5, 6]).await;
+    let mut it = Changing::nominate(Shard::new(200).await, &[5, 6]).await;
     let (plans, seen) = mpsc::channel();
     it.shard.wires.tap(move |_, _, _, message| {
         if let PeerMessage::Plan(plan) = message
