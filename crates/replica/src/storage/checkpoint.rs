@@ -177,6 +177,11 @@ impl Storage {
 
     fn prune_log(&mut self, chain: &mut Chain) {
         let Checkpoints { latest, is_self_contained, oldest, stretch_bytes, .. } = self.checkpoints;
+        // A backup that misses blocks goes on from a snapshot, which has none of their history.
+        let unshipped = chain.logged_after(self.shipper.reached()).and_then(|mut it| it.next());
+        if unshipped.is_some_and(|it| it.position < self.log.end().back(stretch_bytes / 2)) {
+            self.shipper.hurry();
+        }
         let before = latest.min(self.log.end().back(stretch_bytes));
         if is_self_contained && before.bytes_since(oldest) > stretch_bytes / PRUNINGS {
             chain.forget_logged(before);

@@ -3,7 +3,8 @@
 //! Each replica takes a turn every [`ROUND`], and the seven spread their turns over it. In its turn a
 //! replica reads the store's head, ships the final blocks after it from its log, and writes a new
 //! head. So a store of one replica's is at most a round behind, and one that all seven share has one
-//! copy. Two turns that overlap ship some blocks twice, which does no harm.
+//! copy. Two turns that overlap ship some blocks twice, which does no harm. A turn comes
+//! [early](Shipper::hurry) if the log would otherwise drop blocks that have not been shipped.
 //!
 //! A turn adds a snapshot if there is no head, if the log does not reach back to the head, or if
 //! enough has been shipped since the last snapshot. Once it has read that snapshot back, it deletes
@@ -156,6 +157,13 @@ impl Shipper {
 
     pub fn is_in_turn(&self) -> bool {
         self.due.is_none()
+    }
+
+    /// Makes the next turn due at once, unless one is under way or the store is failing.
+    pub fn hurry(&mut self) {
+        if !self.is_failing {
+            self.due = self.due.map(|_| Duration::ZERO);
+        }
     }
 
     /// Begins a turn, if one is due.
