@@ -5,7 +5,7 @@
 //!
 //! Each seat of its own shard may also have a *guest*, whose index is the seat's plus [`REPLICAS`]. That is the
 //! seat's holder in the latest directory if that is another, or else its nominee, or else the replica that
-//! the term has retired. A guest has no vote.
+//! last left the seat, which must be able to find that out. A guest has no vote.
 
 use std::sync::Arc;
 
@@ -57,9 +57,9 @@ impl Contacts {
     pub fn of_replica(network: Arc<Network>, me: ReplicaId, key: &PublicKey, view: u64) -> Self {
         let term = network.at(term::epoch_of_view(view)).unwrap_or(&network);
         let guest = |seat| {
-            let retired = term.epochs().nth(1).and_then(|before| before.replica(seat));
+            let earlier = term.epochs().map(|before| before.replica(seat));
             let mut others =
-                [network.replica(seat), network.nominee(seat), retired].into_iter().flatten();
+                [network.replica(seat), network.nominee(seat)].into_iter().chain(earlier).flatten();
             others.find(|other| term.replica_with_key(&other.key).is_none())
         };
         let seats = || me.shard.replicas();

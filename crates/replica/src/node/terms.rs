@@ -122,6 +122,11 @@ impl Node {
         if network.term_epoch(me.shard) > 0 && is_due {
             self.term.reminded = now;
             self.show_term(me.shard.replicas().chain(self.successors()));
+            // Nobody reminds one that is leaving, and none of the holders that it knows may be left.
+            if network.replica_with_key(&self.host.key).is_none() {
+                let epoch = PeerMessage::Epoch(network.proved().epoch());
+                self.post.to_peers(self.successors().map(|it| it.index), &epoch);
+            }
         }
         // The last holder of a stretch of history may be the next to go, so a nominee must have all of it.
         let is_whole =
