@@ -29,7 +29,7 @@ const WORST: u8 = 4 * WASTE;
 
 /// A leader with a bad score gets its turn in one of this many rotations. That doubles with each turn that it
 /// then wastes, up to the [`WORST`] score, until it has a good one.
-const ROTATIONS: u64 = 32;
+const ROTATIONS: u64 = leaders::MAX_BENCHED_ROTATIONS >> ((WORST - BAD) / WASTE);
 
 /// A shard whose blocks are usually lighter than this counts as idle.
 const BUSY_WEIGHT: u32 = 32;

@@ -1,6 +1,7 @@
 //! `tallyport deploy`: a network on the machines of several operators.
 
 mod archive;
+mod comeback;
 mod keys;
 mod manifest;
 mod probe;

@@ -21,16 +21,15 @@ use futures::{
 use serde_json::json;
 use tallyport::{deploy::Supervisor, folder::NetworkFolder, local::LocalNetwork};
 use tallyport_client::{Client, PULSE_PATIENCE};
-use tallyport_protocol::{FAULTS, ReplicaId};
+use tallyport_protocol::{FAULTS, ReplicaId, ShardId};
 use tokio::time::{sleep, timeout_at};
 
+use super::comeback::{self, ASKING_PAUSE, Sign, USUAL_TIMEOUT};
 use crate::{
     answer::{Answer, Format, Verdict, keyword},
     deadline::parse_timeout,
     layout::count,
 };
-
-const ASKING_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,9 +39,16 @@ pub struct Args {
     /// Go on even if one other replica of a shard is out, which leaves it none to spare
     #[arg(long)]
     degraded: bool,
-    /// How long to wait for each shard to be whole, and then for its replica to lead a block
-    #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = parse_timeout)]
-    timeout: Duration,
+    /// How long to wait for each shard to be whole, and then for its replica to lead a block [default: 120, and
+    /// longer for a replica that votes and waits for its turn]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_timeout)]
+    timeout: Option<Duration>,
+}
+
+impl Args {
+    fn timeout(&self) -> Duration {
+        self.timeout.unwrap_or(USUAL_TIMEOUT)
+    }
 }
 
 pub async fn run(args: Args, format: Format) -> Result<Answer> {
@@ -81,20 +87,24 @@ async fn restart(local: &LocalNetwork, me: ReplicaId, args: &Args) -> Result<Dur
     let client =
         Client::connect_as_operator(folder.network().clone(), me, &folder.replica_key(me)?);
     let spare = usize::from(args.degraded);
-    if let Err(out) = repeat(args.timeout, || roll_call(&client, me, spare)).await {
+    if let Err(out) = repeat(args.timeout(), || can_spare(&client, me, spare)).await {
         bail!("left replica {me} running, because its shard is without {out}");
     }
     let began = Instant::now();
     end(local, me)?;
-    let back = repeat(args.timeout, || client.next_block_of(me, PULSE_PATIENCE)).await;
-    back.map(|_| began.elapsed()).map_err(|_| not_back(folder, me))
+    let look = async || match roll_call(&client, me.shard, vec![me], 0).await.pop() {
+        None => Sign::Leads,
+        Some((_, sign)) => sign,
+    };
+    let is_back = comeback::leads(args.timeout, look).await;
+    is_back.then(|| began.elapsed()).ok_or_else(|| not_back(folder, me))
 }
 
 /// A nominee has no vote, so its shard can do without it. It is back once it listens.
 async fn restart_nominee(local: &LocalNetwork, me: ReplicaId, args: &Args) -> Result<Duration> {
     let began = Instant::now();
     end(local, me)?;
-    let back = repeat(args.timeout, async || local.pid(me).ok_or(())).await;
+    let back = repeat(args.timeout(), async || local.pid(me).ok_or(())).await;
     back.map(|_| began.elapsed()).map_err(|()| not_back(local.folder(), me))
 }
 
@@ -113,28 +123,39 @@ fn not_back(folder: &NetworkFolder, me: ReplicaId) -> anyhow::Error {
 }
 
 /// Checks that at most `spare` of the others are out, or else names those that are.
-async fn roll_call(client: &Client, me: ReplicaId, spare: usize) -> Result<(), String> {
+async fn can_spare(client: &Client, me: ReplicaId, spare: usize) -> Result<(), String> {
+    let others = me.shard.replicas().filter(|&id| id != me).collect();
+    let signs = roll_call(client, me.shard, others, spare).await.into_iter();
+    let out =
+        Vec::from_iter(signs.filter(|it| matches!(it.1, Sign::None)).map(|it| it.0.to_string()));
+    if out.len() <= spare { Ok(()) } else { Err(out.join(" and ")) }
+}
+
+/// Those of `called` that lead no new block, each with whether it votes. It returns none once only `spare` are left.
+async fn roll_call(
+    client: &Client,
+    shard: ShardId,
+    mut called: Vec<ReplicaId>,
+    spare: usize,
+) -> Vec<(ReplicaId, Sign)> {
     let ask = |id| async move { Some((id, client.next_block_of(id, PULSE_PATIENCE).await.ok()?)) };
-    let mut blocks = FuturesUnordered::from_iter(me.shard.replicas().map(ask)).filter_map(ready);
-    let mut out = Vec::from_iter(me.shard.replicas().filter(|&id| id != me));
+    let mut blocks = FuturesUnordered::from_iter(shard.replicas().map(ask)).filter_map(ready);
     let (mut leaders, mut first_view) = (Vec::new(), u64::MAX);
     while let Some((leader, header)) = blocks.next().await {
-        out.retain(|&id| id != leader);
-        if out.len() <= spare {
-            return Ok(());
+        called.retain(|&id| id != leader);
+        if called.len() <= spare {
+            return Vec::new();
         }
         leaders.push(leader);
         first_view = first_view.min(header.view);
     }
     let statuses = join_all(leaders.into_iter().map(|leader| client.status(leader))).await;
-    out.retain(|id| {
+    let sign = |id: ReplicaId| {
         let views = statuses.iter().flatten().map(|it| it.heard_voting_in[usize::from(id.index)]);
-        views.filter(|&view| view >= first_view).count() <= FAULTS
-    });
-    if out.len() <= spare {
-        return Ok(());
-    }
-    Err(Vec::from_iter(out.iter().map(ReplicaId::to_string)).join(" and "))
+        let votes = views.filter(|&view| view >= first_view).count() > FAULTS;
+        (id, if votes { Sign::Votes(first_view) } else { Sign::None })
+    };
+    called.into_iter().map(sign).collect()
 }
 
 /// Repeats a round of asking until it succeeds, or else returns the last whole round's error. The first is always whole.
