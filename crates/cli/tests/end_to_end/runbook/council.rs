@@ -1,6 +1,7 @@
 //! Amendments and give-ups among several parties, as `docs/amendments.md` has them.
 
 use itertools::Itertools;
+use serde_json::json;
 use tallyport::folder::read_manifest;
 use tallyport_protocol::trial;
 
@@ -52,12 +53,13 @@ impl World {
             self.shell.run(&format!("{submit} {PATIENT}"));
         } else {
             // It waits out its timeout for the silent shards. On a busy machine that may be too short for the others.
-            let is_early = |it: &Ran| it.code == Some(3) && it.json()["error"].is_string();
-            let ran = self.shell.repeat_while(PARTIES, &format!("{submit} --timeout 3"), is_early);
-            if !(ran.stdout.clone() + &ran.stderr).contains("in force already") {
-                let named = ran.exits(3).json()["lagging_shards"].take();
-                assert!(lagging.iter().all(|&&it| named.as_array().unwrap().contains(&it.into())));
-            }
+            let names_them = |it: &Ran| it.json()["lagging_shards"] == json!(lagging);
+            let is_early = |it: &Ran| it.code == Some(3) && !names_them(it);
+            let ran = self
+                .shell
+                .repeat_while(PARTIES, &format!("{submit} --timeout 3"), is_early)
+                .exits(3);
+            assert!(names_them(&ran), "{ran:#?}");
         }
         self.follow_up(&motion, number);
     }
