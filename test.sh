@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Checks format and lints, and runs the tests. Installs what it needs.
 #
-#   ./test.sh           everything but the longest model checks
+#   ./test.sh           everything but the longest model checks, and the sweep of the runbook's steps
 #   ./test.sh --long    only those
 #
 # .config/nextest.toml says which Rust tests run together.
@@ -92,10 +92,11 @@ lint_rust() {
 }
 
 nextest() {
-  local for_root=()
+  local for_root=() ignored=default
+  [[ $1 != long ]] || ignored=all
   # Some kernels let only root make a socket's packets vanish.
   ((EUID == 0)) || for_root=(--skip silence::)
-  cargo nextest run --workspace --locked --profile "$1" -- "${for_root[@]}"
+  cargo nextest run --workspace --locked --profile "$1" --run-ignored $ignored -- "${for_root[@]}"
   grep -o 'KNOWN ISSUE.*' "target/nextest/$1/junit.xml" | cut -d '<' -f 1 || true
 }
 

@@ -65,6 +65,7 @@ fn a_seed_names_its_sequence() {
 }
 
 #[test]
+#[ignore = "it takes the whole machine for minutes, so only ./test.sh --long runs it"]
 fn many_sequences_leave_the_network_whole() {
     let (seeds, failed) = (Mutex::new(seeds()), Mutex::new(BTreeSet::new()));
     let next = || seeds.lock().unwrap().next();

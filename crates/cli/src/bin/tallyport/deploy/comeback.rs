@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use tallyport_protocol::{REPLICAS, leaders::MAX_BENCHED_ROTATIONS};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -34,8 +35,8 @@ pub async fn leads(timeout: Option<Duration>, look: impl AsyncFn() -> Sign) -> b
             }
             Sign::Votes(_) | Sign::None => {}
         }
-        sleep(ASKING_PAUSE).await;
-        let Ok(next) = timeout_at(deadline, look()).await else { return false };
+        let next = sleep(ASKING_PAUSE).then(|()| look());
+        let Ok(next) = timeout_at(deadline, next).await else { return false };
         sign = next;
     }
 }
