@@ -12,6 +12,7 @@ Slow clocks were worse: one entry dated 1970 moved the end of every past day.
 
 **Tests.** `gateway::days::a_final_balance_does_not_change_when_the_date_steps_back` was marked. The client's `statements::jumps` has slow clocks, leaps, liars and replicas of 0.2.0.
 The replica's `jumps` has empty disks and a power cut.
+In one run on real processes, replicas of 0.2.0 stepped back an hour. The new command read a period from them in 1.1 s. Once upgraded they found the jump in their logs, and gave the first figure. They then ran 0.2.0 again.
 
 **Cost.** Four new messages in wire 8. A shard whose date has jumped has a file `jumps` on each disk and in each store, of about 1 KB a jump.
 On a shard whose date has ever stepped back, a period needs five replicas' answers, and a second more while it needs one of 0.2.0.
