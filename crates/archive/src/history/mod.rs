@@ -111,6 +111,8 @@ struct Shared {
     store: Arc<Impatient>,
     /// Whether the refill has stopped giving the store a head start.
     is_store_slow: AtomicBool,
+    /// When the ledger last moved.
+    followed: Mutex<Duration>,
     /// Held while a segment of unusual length is read from the store.
     long_read: tokio::sync::Mutex<()>,
     holdings: Mutex<Holdings>,
@@ -137,6 +139,7 @@ impl History {
         let (wants, wanted) = mpsc::unbounded();
         let shared = Shared {
             holdings: Mutex::new(writer::recover(&*setup.disk, &*setup.clock).await?),
+            followed: Mutex::new(setup.clock.elapsed()),
             long_read: tokio::sync::Mutex::default(),
             caches: Mutex::default(),
             bookmarks: Mutex::default(),
@@ -183,6 +186,7 @@ impl History {
     /// Learns how far the ledger has got, and so what is missing. Its blocks must be recorded first.
     pub fn follow(&self, catalog: &Catalog) {
         self.holdings().catalog.clone_from(catalog);
+        *self.0.followed.lock() = self.now();
     }
 
     /// Resolves once all that was recorded before this call is durable, and never if the disk fails.

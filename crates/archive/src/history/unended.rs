@@ -4,19 +4,19 @@
 //! disks, and a stalled shard never ends the segment. A resume would keep their payments, and lose their outcomes and entries.
 //!
 //! So a replica copies its open segment to `unended/INDEX` once that stops growing: at once if it is this run's first,
-//! since the store may be new, and otherwise once it is overdue. The refill reads it when no peer has those blocks.
+//! since the store may be new, and otherwise once the shard stalls. The refill reads it when no peer has those blocks.
 
 use std::{convert::Infallible, ops::Range, time::Duration};
 
-use tallyport_protocol::{BlockDecisions, catalog::SEGMENT_AGE_MS, decode, encode, encode_large};
+use tallyport_protocol::{BlockDecisions, decode, encode, encode_large};
 
 use super::History;
 
 /// The time from one look at the open segment to the next.
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// A shard that makes blocks has ended a segment by then.
-const OVERDUE: Duration = Duration::from_millis(SEGMENT_AGE_MS + 2_000);
+/// A shard without a block for this long has stalled. The copy must be made within the 7 s that its last block takes to reach the backup.
+const STALLED_AFTER: Duration = Duration::from_secs(3);
 
 /// No more is read of a copy than so many times `[rules]` `segment_bytes`, and one long block.
 const MAX_SEGMENT_SIZES: u64 = 8;
@@ -24,17 +24,17 @@ const SPARE_BYTES: u64 = 8 << 20;
 
 impl History {
     pub(super) async fn copy_unended(&self) -> Infallible {
-        let (mut seen, mut since, mut copied) = (0..0, self.now(), 0..0);
+        let (mut seen, mut copied) = (0..0, 0..0);
         loop {
             self.sleep(PAUSE).await;
             let (number, decisions) = self.holdings().open_decisions();
             if seen != decisions {
-                (seen, since) = (decisions, self.now());
+                seen = decisions;
                 continue;
             }
             let is_first = self.holdings().first_recorded.is_none_or(|first| first >= number);
-            let is_due =
-                !seen.is_empty() && seen != copied && (is_first || since + OVERDUE <= self.now());
+            let is_stalled = *self.0.followed.lock() + STALLED_AFTER <= self.now();
+            let is_due = !seen.is_empty() && seen != copied && (is_first || is_stalled);
             // The copy that is there may be all that is left of what is missing.
             if !is_due || self.health().missing_segments > 0 {
                 continue;

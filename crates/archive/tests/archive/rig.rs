@@ -185,13 +185,16 @@ impl Rig {
         Self { history_bytes, ..self }
     }
 
-    /// Starts these replicas, gives them every block, and lets them settle.
+    /// Starts these replicas, gives them every block, and lets them settle while their shard is idle, and not stalled.
     pub async fn run(mut self, replicas: Range<usize>) -> Self {
-        for index in replicas {
+        for index in replicas.clone() {
             self.start(index).await;
             self.record(index, 0..self.books.blocks.len());
         }
-        pass(10).await;
+        for _ in 0..10 {
+            pass(1).await;
+            replicas.clone().for_each(|index| self.record(index, 0..0));
+        }
         self
     }
 
