@@ -12,7 +12,8 @@
 //! other may be on nothing but disks, and is fetched for as long as this disk has space.
 //!
 //! A new store does not say what was pruned before it was made. If no peer has a segment, and more than can be faulty
-//! say that it has been pruned, the replica notes that in its store.
+//! say that it has been pruned, the replica notes that in its store. A store with its oldest segment takes no such note, so
+//! a first segment that is old enough to be pruned is fetched only once all others are here.
 
 use std::{
     collections::BTreeSet,
@@ -158,6 +159,7 @@ impl History {
             let missing = self.holdings().newest_missing(&tried);
             if let Some(number) = missing
                 && failures < most_failures
+                && (number > 0 || unfound.is_empty() || !self.is_old_enough_to_prune())
                 && self.has_room_for(number, &mut archived_below, &mut asking).await
             {
                 tried.insert(number..number + 1);
@@ -239,17 +241,20 @@ impl History {
         claims.into_iter().nth_back(FAULTS).unwrap_or(0)
     }
 
+    /// Whether history began longer ago than some retention that the network has had.
+    fn is_old_enough_to_prune(&self) -> bool {
+        let first_ms = self.holdings().catalog.summaries().next().map(|it| it.dates.earliest_ms);
+        let retention_ms = self.network().shortest_retention_ms(0);
+        first_ms.is_some_and(|it| it.saturating_add(retention_ms) < self.0.setup.clock.unix_ms())
+    }
+
     /// Gives up the newest of these segments that a correct peer has pruned, with all before it. Peers must have had time
     /// to go to their stores. A store that has its oldest segment is one whose operator has chosen to keep more.
     async fn note_pruned(&self, unfound: RangeSet<u64>, asking: &mut Asking) -> Option<()> {
-        let (horizon, first_ms) = {
-            let holdings = self.holdings();
-            (holdings.horizon, holdings.catalog.summaries().next()?.dates.earliest_ms)
-        };
-        let due_ms = first_ms.saturating_add(self.network().shortest_retention_ms(0));
+        let horizon = self.holdings().horizon;
         let may_be_pruned = !unfound.is_empty()
             && asking.patience == SLOW_PATIENCE
-            && due_ms < self.0.setup.clock.unix_ms()
+            && self.is_old_enough_to_prune()
             && matches!(self.get(horizon).await, Err(ArchiveError::Missing(_)));
         may_be_pruned.then_some(())?;
         let pruned = self.believed(Want::Horizon, &[], asking).await;

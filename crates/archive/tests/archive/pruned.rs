@@ -1,6 +1,6 @@
 //! A replica with a new store learns from its peers what has been pruned.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{ops::Range, sync::atomic::Ordering::Relaxed};
 
 use tallyport_archive::history::Offer;
 
@@ -10,8 +10,12 @@ use crate::{
 };
 
 /// Replica 0 is new. Its peers have lost 20 of 40 old segments, and two of them say that all are pruned.
-async fn newcomer_among_peers_that_say(pruned: u64) -> Rig {
+/// One still has those in memory that were `read`.
+async fn newcomer_among_peers_that_say(pruned: u64, read: Range<u64>) -> Rig {
     let mut rig = Rig::new(40).run(1..7).await;
+    for number in read {
+        rig.look_up(6, rig.key_in(number)).await;
+    }
     rig.date_ms.store(START_MS + rig.books.network.rules().retention_ms() + DAY_MS, Relaxed);
     for archive in (1..7).map(|index| rig.archive(index)) {
         archive.set_pruned(pruned).await.unwrap();
@@ -33,7 +37,7 @@ async fn newcomer_among_peers_that_say(pruned: u64) -> Rig {
 
 #[tokio::test(start_paused = true)]
 async fn it_lacks_nothing_once_it_has_all_that_its_peers_have_kept() {
-    let rig = newcomer_among_peers_that_say(20).await;
+    let rig = newcomer_among_peers_that_say(20, 0..0).await;
     assert_eq!(rig.history(0).health().missing_segments, 0);
     assert_eq!(Vec::from_iter(rig.archive(0).list().await.unwrap()), [20..40; 1]);
     assert_eq!(rig.look_up(0, rig.key_in(3)).await.pruned, [rig.key_in(3)]);
@@ -41,6 +45,12 @@ async fn it_lacks_nothing_once_it_has_all_that_its_peers_have_kept() {
 
 #[tokio::test(start_paused = true)]
 async fn two_liars_cannot_pass_a_loss_off_as_a_prune() {
-    let rig = newcomer_among_peers_that_say(0).await;
+    let rig = newcomer_among_peers_that_say(0, 0..0).await;
     assert_eq!(rig.history(0).health().missing_segments, 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_oldest_segment_that_a_peer_still_has_does_not_hide_the_prune() {
+    let rig = newcomer_among_peers_that_say(20, 0..6).await;
+    assert_eq!(rig.history(0).health().missing_segments, 0);
 }
