@@ -535,6 +535,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [U8. A payee's console could not look up its own credit](bug-u8-a-payees-console.md) | Fixed |
 | [W65. A figure that was called final changed when the date stepped back](bug-w65-a-final-figure-changed.md) | Fixed |
 | [W68. `DecisionsSlow` counted a key's age, and a restart ended `MoneyNotConserved`](bug-w68-a-keys-age-was-a-wait.md) | Fixed |
+| [H60. A nominee that got the oldest segment waited for the pruned ones](bug-h60-an-oldest-segment-hides-a-prune.md) | Fixed |
+| [L48. A stalled shard's last history reached its store too late](bug-l48-a-copy-that-came-too-late.md) | Fixed |
 
 ### Other systems
 
