@@ -251,6 +251,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [The earlier bugs, what found each, and its fix](bugs.md) | Record |
 | [Five bugs that the first review of the ledger found](ledger-bugs.md) | Record |
 | [Five bugs that a review of frames found, and the tests that frames loosened](frames-reviewed.md) | Record |
+| [Random sequences of the runbook's steps](sequences-of-the-runbooks-steps.md) | In force |
 
 ### The code
 
@@ -537,6 +538,12 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W68. `DecisionsSlow` counted a key's age, and a restart ended `MoneyNotConserved`](bug-w68-a-keys-age-was-a-wait.md) | Fixed |
 | [H60. A nominee that got the oldest segment waited for the pruned ones](bug-h60-an-oldest-segment-hides-a-prune.md) | Fixed |
 | [L48. A stalled shard's last history reached its store too late](bug-l48-a-copy-that-came-too-late.md) | Fixed |
+| [H56. A correct replica stopped an upgrade](bug-h56-a-benched-replica-stops-the-upgrade.md) | Fixed |
+| [H62. A replaced replica ran for ever](bug-h62-a-replaced-replica-runs-on.md) | Fixed |
+| [H64. Half a give-up blocked the resume of every shard](bug-h64-no-resume-after-half-a-give-up.md) | Fixed |
+| [L46. A very busy shard's backup had only snapshots](bug-l46-a-backup-of-snapshots-alone.md) | Fixed |
+| [U16. A newcomer could not follow a resume of every shard](bug-u16-a-newcomer-after-a-resume.md) | Fixed |
+| [U17. A new auditor could not rebuild](bug-u17-a-new-auditor-cannot-rebuild.md) | Fixed |
 
 ### Other systems
 
