@@ -141,3 +141,18 @@ fn a_longer_retention_does_not_make_an_earlier_prune_a_flaw() {
     scratch.json("archive export --out out --timeout 60", 0);
     assert_eq!(scratch.json("statement 2 --timeout 60", 1)["resume_after"], 2 * kept);
 }
+
+#[test]
+fn a_short_retention_spares_what_reservations_returns_and_the_iso_register_still_need() {
+    let scratch = Scratch::new();
+    let mut past = Past::of(scratch.create_with_rules(|rules| rules.retention_days = 1), 0);
+    // The last two days pass in steps that are no leap even for a retention of one day.
+    let early = (days_ago(40)..days_ago(3)).step_by(DAY_MS as usize / 8);
+    let late = (days_ago(2)..days_ago(0)).step_by(DAY_MS as usize / 120);
+    let times_ms = Vec::from_iter(early.chain(late));
+    past.pay_at(times_ms.iter().copied());
+    past.snapshot();
+    let cut = scratch.json("archive prune --network-ended --yes", 0);
+    let kept = cut["shards"][0]["keep_from"].as_u64().unwrap();
+    assert!(kept > 0 && times_ms[kept as usize] < days_ago(31), "{cut}");
+}

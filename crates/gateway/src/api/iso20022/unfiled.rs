@@ -88,7 +88,14 @@ impl Unfiled {
             let dates_ms = date_ms.saturating_sub(KEPT_MINUTES * MINUTE_MS)..u64::MAX;
             let selection =
                 Selection { member: Some(payer.member), after: debits.cursor, dates_ms };
-            let page = gateway.known().entries.statements.page(&selection, 4_096).await?;
+            let page = match gateway.known().entries.statements.page(&selection, 4_096).await {
+                // However short the retention, a prune leaves far more than five days.
+                Err(Error::TooOld { resume_after, .. }) if resume_after > debits.cursor => {
+                    debits.cursor = resume_after;
+                    continue;
+                }
+                page => page?,
+            };
             for it in page.entries.iter().filter(|it| it.side == Side::Debit) {
                 if !gateway.register.has_early(it.key.id) {
                     let likeness = (it.other, it.amount, it.memo.end_to_end.clone());

@@ -8,6 +8,8 @@
 //!    steps from one date to the next count, so neither a clock that goes wrong nor one that is put
 //!    right makes anything older. A long idle spell looks the same, and does not count either.
 //!
+//! A retention under [`LEAST_DAYS`] counts as that many.
+//!
 //! The council can lengthen the retention, and that is in force once any one shard has executed it. So every
 //! shard is asked for its amendments, before the cuts are found and again before they are made.
 
@@ -24,7 +26,9 @@ use serde_json::json;
 use tallyport::folder::news;
 use tallyport_archive::{Archive, ArchiveError, StoreFailure};
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{QUORUM, ShardId, catalog::Summary};
+use tallyport_protocol::{
+    MAX_RESERVATION_S, QUORUM, RETURN_WINDOW_DAYS, ShardId, catalog::Summary,
+};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -39,6 +43,13 @@ use crate::{
 
 /// A step in time is a leap if this many of it exceed the retention: 36 days, for ten years.
 const LEAPS: u64 = 100;
+
+/// Younger history is still in use. A reservation is answered by its notice, a credit is returned by its proof,
+/// and the register of ISO 20022, which keeps a resend from paying again, is five days of requests.
+const LEAST_DAYS: u32 = 32;
+const _: () = assert!(
+    LEAST_DAYS as usize > RETURN_WINDOW_DAYS + 1 && LEAST_DAYS * 86_400 > MAX_RESERVATION_S
+);
 
 const DELETIONS_AT_ONCE: usize = 16;
 
@@ -145,7 +156,8 @@ async fn hear_every_shard(Source { session, .. }: &Source) -> Result<(), Answer>
 
 impl Cut {
     async fn find(archive: &Archive, ledger: &Ledger, now_ms: u64) -> Result<Self, ArchiveError> {
-        let retention_ms = archive.network().rules().retention_ms();
+        let retention_ms =
+            archive.network().rules().retention_ms().max(u64::from(LEAST_DAYS) * 86_400_000);
         let (leap_ms, pruned) = (retention_ms / LEAPS, archive.pruned().await?);
         let is_too_wide = |Summary { segments, dates, .. }: &Summary| {
             segments.end > pruned && dates.latest_ms - dates.earliest_ms > leap_ms / 2
@@ -190,7 +202,7 @@ impl Cut {
 
 fn answer(cuts: &[Cut], is_made: bool, retention_days: u32) -> Answer {
     let json = json!({ "deleted": is_made, "retention_days": retention_days, "shards": cuts });
-    let retention = count(retention_days as usize, "day");
+    let retention = count(retention_days.max(LEAST_DAYS) as usize, "day");
     let segments = match cuts.iter().map(|cut| cut.segments as usize).sum() {
         0 => {
             let word = keyword(Verdict::Success, "Kept");
