@@ -3,7 +3,8 @@
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from harness import OPENING, eventually, fresh
+from harness import OPENING, Meddler, eventually, fresh
+from httpx import Response
 
 from tallyport import Client, Committed, Position, Refused, new_key
 
@@ -37,3 +38,31 @@ def test_a_closed_day_has_its_own_transfers_and_no_later_one(client: Client) -> 
     assert not client.period_statement(payer, since=since).is_final
     with pytest.raises(Refused, match="later than"):
         client.positions(since=before, before=since)
+
+
+def test_a_statement_ends_although_entries_come_faster_than_its_pages(
+    client: Client, meddler: Meddler
+) -> None:
+    payer, payee, payments = fresh(1), fresh(1), iter(range(40))
+
+    def pay() -> None:
+        if next(payments, None) is not None:
+            paid = client.transfer({payer: 1}, {payee: 1}, idempotency_key=new_key())
+            assert isinstance(paid, Committed)
+
+    def outrun(answer: Response) -> Response:
+        """Cuts a page to one entry, and makes another."""
+        page = answer.json()
+        if len(page.get("data", [])) < 2:
+            return answer
+        pay()
+        first = page["data"][0]
+        cut = {"data": [first], "next": first["cursor"], "has_more": True, "closing_balance": None}
+        return Response(200, json=page | cut)
+
+    pay()
+    pay()
+    meddler.meddle = outrun
+    assert len(list(meddler.client.statement(payee))) == 5
+    day = meddler.client.period_statement(payer)
+    assert (len(day.entries), day.closing_balance, day.is_final) == (15, OPENING - 15, False)

@@ -360,20 +360,33 @@ class Client:
         query = {"limit": 1000, "balances": True} | _dates(since, before)
         pages = list(self._pages(_statement_path(account), query, None, is_report=True))
         opening, closing = pages[0].opening_balance, pages[-1].closing_balance
+        entries = [entry for page in pages for entry in page.data]
+        if pages[-1].has_more and opening is not None:
+            changes = (it.amount if it.side == "credit" else -it.amount for it in entries)
+            closing = opening + sum(changes)
         if opening is None or closing is None:
             raise Unavailable("the gateway's statement lacks a balance")
-        entries = [entry for page in pages for entry in page.data]
         return PeriodStatement(opening, entries, closing, pages[-1].is_final)
 
     def _pages(
         self, path: str, query: dict[str, int], after: int | None, is_report: bool = False
     ) -> Iterator[_wire.Page]:
+        """Entries may come faster than pages. So once new ones show, it fixes its own end."""
+        first: _wire.Page | None = None
+        end: int | None = None
         while True:
             params = _wire.entries(after) | query
-            yield (page := self._ask(_PAGE, "GET", path, params=params, is_report=is_report))
+            page = self._ask(_PAGE, "GET", path, params=params, is_report=is_report)
+            if page.has_more and end is not None and page.next >= end:
+                page.data = [entry for entry in page.data if entry.cursor <= end]
+                yield page
+                return
+            yield page
             if not page.has_more:
                 return
-            after = page.next
+            first, after = first or page, page.next
+            if end is None and page.data and page.data[-1].height > first.height:
+                end = self.progress().latest
 
     def positions(
         self, *, since: date | str | None = None, before: date | str | None = None
