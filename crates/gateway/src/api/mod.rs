@@ -134,6 +134,7 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
     webhook::describe(&mut document);
     allow_further_fields(&mut document);
     let documented = Documented::new(&document, DOCUMENT_ROUTE);
+    offer_token(&mut document);
     let front = Arc::new(Front { gateway: gateway.clone(), documented });
     let document = Bytes::from(document.to_pretty_json().expect("it has only what JSON can carry"));
     let wrong_method =
@@ -165,6 +166,15 @@ fn describe_guard(document: &mut openapi::OpenApi) {
         for statuses in ["4XX", "503"] {
             operation.responses.responses.insert(statuses.to_owned(), problem.clone().into());
         }
+    }
+}
+
+/// Has a generated client send its token where only a gateway of several cooperatives needs one.
+fn offer_token(document: &mut openapi::OpenApi) {
+    for route in ["/readyz", "/metrics"] {
+        let operation = document.paths.paths.get_mut(route).and_then(|it| it.get.as_mut());
+        operation.expect("it is one of the routes").security =
+            Some(vec![SecurityRequirement::new("token", [""; 0]), SecurityRequirement::default()]);
     }
 }
 

@@ -13,7 +13,16 @@
 
 pub mod cache;
 
-use std::{convert::Infallible, ops::Range, path::Path, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    ops::Range,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use prometheus_client::metrics::histogram::Histogram;
 use serde::Serialize;
@@ -55,6 +64,8 @@ pub struct Entries {
     paid_keys: Arc<PaidKeys>,
     /// How many of the latest entries the disk should have.
     kept: u64,
+    /// The network's retention has ended for the entries up to this cursor.
+    pruned: AtomicU64,
     /// The cursors between which the follower has brought every entry, once it has started.
     followed: watch::Sender<Option<Range<u64>>>,
     reports: Arc<Semaphore>,
@@ -100,6 +111,7 @@ impl Entries {
             cache,
             paid_keys,
             kept,
+            pruned: AtomicU64::new(0),
             followed: watch::Sender::new(None),
             reports: Semaphore::new(REPORTS).into(),
         })
@@ -128,7 +140,7 @@ impl Entries {
     /// `None` until the shard has said what its latest entry is.
     pub fn progress(&self) -> Option<Progress> {
         let followed = self.followed.borrow().clone()?;
-        let (latest, wanted) = (followed.end, self.wanted(followed.end));
+        let (latest, wanted) = (followed.end, self.obtainable(followed.end));
         let gaps = self.cache.gaps(wanted.start..followed.start.max(wanted.start));
         let remaining = gaps.iter().map(|gap| gap.end - gap.start).sum();
         let copied = wanted.end - wanted.start - remaining;
@@ -138,6 +150,11 @@ impl Entries {
     /// The cursors between which the disk should have every entry.
     fn wanted(&self, latest: u64) -> Range<u64> {
         latest.saturating_sub(self.kept)..latest
+    }
+
+    /// The part of that which the network still has.
+    fn obtainable(&self, latest: u64) -> Range<u64> {
+        self.pruned.load(Relaxed).clamp(self.wanted(latest).start, latest)..latest
     }
 
     async fn follow(&self) -> Infallible {
@@ -175,20 +192,18 @@ impl Entries {
 
     /// While the disk fails, the gateway goes on with what the cache has.
     async fn copy(&self) -> Infallible {
-        // The network's retention has ended for the entries up to this cursor.
-        let mut gone = 0;
         loop {
             let (latest, until) = (self.reaches(0).await, Instant::now() + COPY_INTERVAL);
             let wanted = self.wanted(latest);
             let round = async {
                 self.cache.mend().await?;
                 self.cache.forget(wanted.start).await?;
-                self.fill(wanted.start.max(gone).min(latest)..latest, until).await
+                self.fill(self.obtainable(latest), until).await
             };
             match round.await {
                 Ok(()) => {}
                 Err(Error::Client(client::Error::TooOld { resume_after, .. })) => {
-                    gone = resume_after;
+                    self.pruned.store(resume_after, Relaxed);
                 }
                 Err(Error::Client(error)) => tracing::debug!(%error, "cannot copy entries for now"),
                 Err(error) => tracing::warn!(%error, "cannot cache entries for now"),

@@ -43,8 +43,10 @@ fn a_token_acts_for_its_own_cooperative_and_sees_nothing_of_another() {
     assert_eq!([&first, &third].map(has_commits), [true, false]);
     let stranger = Caller { token: None, ..first };
     assert_eq!(stranger.get("/healthz").text(), "ok\n");
+    let routes = &third.get("/openapi.json").is(200)["paths"];
     for path in ["/metrics", "/readyz", "/v1/network"] {
         stranger.get(path).is_problem(401, "unauthorized");
+        assert_eq!(routes[path]["get"]["security"][0], json!({ "token": [] }), "{path}");
     }
 }
 
