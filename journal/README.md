@@ -544,6 +544,10 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [L46. A very busy shard's backup had only snapshots](bug-l46-a-backup-of-snapshots-alone.md) | Fixed |
 | [U16. A newcomer could not follow a resume of every shard](bug-u16-a-newcomer-after-a-resume.md) | Fixed |
 | [U17. A new auditor could not rebuild](bug-u17-a-new-auditor-cannot-rebuild.md) | Fixed |
+| [H63. Python's statement of today never ended](bug-h63-a-statement-without-an-end.md) | Fixed |
+| [U14. A gateway never caught up after a prune](bug-u14-never-caught-up.md) | Fixed |
+| [U15. Generated clients could not ask a gateway of several whether it is ready](bug-u15-no-token-for-readiness.md) | Fixed |
+| [W89, H55 and H61: a short retention let a prune delete what was in use](bug-w89-a-prune-deletes-what-is-in-use.md) | Fixed |
 
 ### Other systems
 
