@@ -10,14 +10,14 @@
 
 use std::ops::Range;
 
-use tallyport_protocol::Entry;
+use tallyport_protocol::{Entry, Era};
 
 use super::{
     Selection,
     calendar::Calendar,
     sources::{Copies, Sources},
 };
-use crate::Error;
+use crate::{Error, Statement};
 
 /// The entries from number `after + 1` to `until`.
 pub(super) struct Stretch {
@@ -45,12 +45,12 @@ impl Cut<'_> {
     }
 }
 
-/// The stretches between `after` and `latest` whose entries have these dates, in order. No entry that is dated
+/// The stretches between `after` and a count whose entries have these dates, in order. No entry that is dated
 /// `retained_ms` or later can have been pruned.
 pub(super) async fn stretches(
     sources: &Sources<impl Copies>,
     after: u64,
-    latest: u64,
+    &Statement { latest, era, .. }: &Statement,
     dates_ms: &Range<u64>,
     retained_ms: u64,
 ) -> Result<Vec<Stretch>, Error> {
@@ -61,10 +61,14 @@ pub(super) async fn stretches(
     let hides_nothing = |oldest: Entry| {
         oldest.time_ms < dates_ms.start && (oldest.era <= after || retained_ms <= dates_ms.start)
     };
+    // A quiet cooperative has no such entry. But a date that has never stepped back is later than every prune.
+    let is_retained = era == Era::default() && retained_ms <= dates_ms.start;
     match search(sources, after, latest, dates_ms).await {
         Err(Error::TooOld { resume_after, .. })
-            if (after..latest).contains(&resume_after)
-                && hides_nothing(sources.entry(resume_after + 1).await?) =>
+            if (after..=latest).contains(&resume_after)
+                && (is_retained
+                    || resume_after < latest
+                        && hides_nothing(sources.entry(resume_after + 1).await?)) =>
         {
             search(sources, resume_after, latest, dates_ms).await
         }

@@ -55,7 +55,7 @@ pub use self::{
     walk::Walk,
 };
 use self::{index::Index, latest::Counting, sources::Sources, turns::Turns};
-use crate::{Client, Error, clock::Moment};
+use crate::{Client, Error, Statement, clock::Moment};
 
 /// A page that has taken this long ends where it has got to.
 const PAGE_TIME: Duration = Duration::from_secs(5);
@@ -142,7 +142,7 @@ impl<C: Copies> Statements<C> {
         self.sources.note_latest(latest);
         let page = Page { entries: Vec::new(), next, latest, height };
         let mut draft = Draft { page, limit, deadline: self.sources.now() + PAGE_TIME };
-        match self.fill(&mut draft, selection, count.time_ms).await {
+        match self.fill(&mut draft, selection, &count).await {
             Err(error) if draft.page.next == selection.after => Err(error),
             // The next page meets the error again, if it lasts.
             Ok(()) | Err(_) => Ok(draft.page),
@@ -158,7 +158,7 @@ impl<C: Copies> Statements<C> {
         let count = self.client.statement(self.series, u64::MAX).await?;
         self.sources.note_latest(count.latest);
         let retained_ms = self.retained_ms(count.time_ms);
-        let found = dates::stretches(&self.sources, after, count.latest, dates_ms, retained_ms);
+        let found = dates::stretches(&self.sources, after, &count, dates_ms, retained_ms);
         Ok(found.await?.iter().map(|it| it.after..it.until).collect())
     }
 
@@ -180,13 +180,12 @@ impl<C: Copies> Statements<C> {
         &self,
         draft: &mut Draft,
         selection: &Selection,
-        now_ms: u64,
+        count: &Statement,
     ) -> Result<(), Error> {
         let (after, latest) = (draft.page.next, draft.page.latest);
-        let retained_ms = self.retained_ms(now_ms);
+        let retained_ms = self.retained_ms(count.time_ms);
         let stretches =
-            dates::stretches(&self.sources, after, latest, &selection.dates_ms, retained_ms)
-                .await?;
+            dates::stretches(&self.sources, after, count, &selection.dates_ms, retained_ms).await?;
         let mut trail = match selection.member.filter(|_| !stretches.is_empty()) {
             // The client has seen the block of `latest`, so this balance is no older.
             Some(member) => {
