@@ -548,6 +548,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [U14. A gateway never caught up after a prune](bug-u14-never-caught-up.md) | Fixed |
 | [U15. Generated clients could not ask a gateway of several whether it is ready](bug-u15-no-token-for-readiness.md) | Fixed |
 | [W89, H55 and H61: a short retention let a prune delete what was in use](bug-w89-a-prune-deletes-what-is-in-use.md) | Fixed |
+| [W90. After a prune, a quiet cooperative's last hour was "too old"](bug-w90-a-quiet-cooperative-after-a-prune.md) | Fixed |
 
 ### Other systems
 
