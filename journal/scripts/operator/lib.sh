@@ -81,14 +81,14 @@ aged_network() {
 LD_PRELOAD='$preload' FAKETIME_TIMESTAMP_FILE=$W/clock FAKETIME_NO_CACHE=1 FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1 FAKETIME_DISABLE_SHM=1 exec "$T" "\$@"
 END
   chmod +x tallyport; T=$W/tallyport
-  prepare 1 --retention-days 1; sed -i -E 's/^(history_bytes|snapshot_interval_bytes) = .*/\1 = 262144/' m?/replicas/*/replica.toml; start
+  prepare "${SHARDS:-1}" --retention-days 1; sed -i -E 's/^(history_bytes|snapshot_interval_bytes) = .*/\1 = 262144/' m?/replicas/*/replica.toml; start
   for i in $(seq 118); do
     echo "+$((i * 14))m" >clock.new; mv clock.new clock; sleep 0.1
     for _ in 1 2 3 4 5; do "$T" transfer --dir net --from 1:1=1.00 --to 2:1=1.00 >pay$i.out 2>&1 && continue 2; sleep 0.5; done
     cannot "step $i: $(cat pay$i.out)"
   done
   { echo from,to,amount,reference; seq 40000 | awk '{ printf "0:%d,3:%d,1,%0130d\n", $1 % 20, $1 % 19, $1 }'; } >filler.csv
-  must "$T" transfer --dir net --csv filler.csv --line-by-line --timeout 60
+  must "$T" transfer --dir net --csv filler.csv --name filler --line-by-line --timeout 60
   sleep 12
 }
 prune_all() { local n; for n in 1 2 3 4 5 6 7; do must "$T" archive prune --dir m$n "$@"; done; head -1 last.out; ! grep -q '^Kept' last.out || cannot "nothing is old enough"; }
@@ -105,4 +105,33 @@ replace() {
   nominate; must "$T" amend --dir net seat $SEAT --timeout 60
   for _ in $(seq 60); do [[ -e m1/replicas/$SEAT/retired ]] && { sleep 1; return; }; serving; sleep 1; done
   cannot "the old replica did not retire"
+}
+
+# bucket [BYTES A SECOND]: starts Garage, behind a relay that sends it no more than that over all connections. bucket.toml describes it.
+bucket() {
+  local key=GK$(printf %032d 1) secret=$(printf %064d 2)
+  mkdir garage; cat >garage/garage.toml <<END
+metadata_dir = "$W/garage/meta"
+data_dir = "$W/garage/data"
+db_engine = "sqlite"
+replication_factor = 1
+rpc_bind_addr = "127.0.0.1:$((PORT + 101))"
+rpc_secret = "$secret"
+[s3_api]
+s3_region = "garage"
+api_bind_addr = "127.0.0.1:$((PORT + 100))"
+END
+  GARAGE_DEFAULT_ACCESS_KEY=$key GARAGE_DEFAULT_SECRET_KEY=$secret GARAGE_DEFAULT_BUCKET=history \
+    garage --config garage/garage.toml server --single-node --default-bucket >garage/log 2>&1 & PIDS+=($!)
+  python3 "$HERE/uplink.py" $((PORT + 102)) $((PORT + 100)) "${1:-1000000000}" 2>uplink.log & PIDS+=($!)
+  cat >bucket.toml <<END
+url = "s3://history/one"
+region = "garage"
+endpoint = "http://127.0.0.1:$((PORT + 102))"
+allow_http = true
+access_key_id = "$key"
+secret_access_key = "$secret"
+END
+  for _ in $(seq 100); do curl -s -o /dev/null 127.0.0.1:$((PORT + 102)) && return; sleep 0.3; done
+  cannot "Garage did not start: $(tail -2 garage/log)"
 }

@@ -71,22 +71,40 @@ fn nor_does_a_halted_shard_that_has_run_on_past_that_resume() {
     });
 }
 
-#[test]
-fn balances_are_not_exported_from_a_snapshot_that_a_resume_has_undone() {
+/// Two payments are kept, and exported to `kept`. Two more are exported to `undone`, and are only in the store `late`.
+fn resumed_from_behind() -> Scratch {
     let scratch = Scratch::new();
     let mut past = Past::new(&scratch);
     past.pay_at([days_ago(5)]);
     past.snapshot();
     scratch.json("archive rebuild --shard 0 --out rebuilt", 0);
     scratch.shell("cp -r tallyport-dev/archive behind").exits(0);
+    scratch.json("archive export --out kept", 0);
     past.pay_at([days_ago(4)]);
     past.snapshot();
+    scratch.json("archive export --after kept --out undone", 0);
+    scratch.json("archive export --after undone --out empty", 0);
     scratch
         .shell("cd tallyport-dev; mv archive ../late; mv ../behind archive; rm -r replicas/*/data")
         .exits(0);
     scratch.json("archive resume rebuilt/0.backup --accept-loss-after 2", 0);
     scratch.json("amend resume rebuilt/0.backup", 0);
+    scratch
+}
 
+#[test]
+fn no_export_follows_one_that_a_resume_has_undone() {
+    let scratch = resumed_from_behind();
+    for earlier in ["undone", "empty"] {
+        let ran = scratch.run(&format!("archive export --after {earlier} --out next"));
+        ran.exits(1).says("has undone");
+    }
+    scratch.json("archive export --after kept --out next", 0);
+}
+
+#[test]
+fn balances_are_not_exported_from_a_snapshot_that_a_resume_has_undone() {
+    let scratch = resumed_from_behind();
     scratch.json("archive export --balances-only --archive late --out closing", 0);
     let closing = std::fs::read_to_string(scratch.path("closing/closing.csv")).unwrap();
     assert!(closing.contains(&format!("2:1,{},", OPENING + 2)), "{closing}");

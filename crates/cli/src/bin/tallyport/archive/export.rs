@@ -15,7 +15,7 @@ use serde_json::json;
 use tallyport_archive::{Archive, ArchiveError};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    CooperativeId, ShardId,
+    CooperativeId, Network, ShardId,
     catalog::{Catalog, Summary},
     format::FORMAT,
 };
@@ -30,7 +30,7 @@ use super::{
     walk::{self, Pruned},
 };
 use crate::{
-    answer::{Answer, Verdict, keyword},
+    answer::{Answer, Verdict, keyword, warn},
     layout::{quoted, table},
 };
 
@@ -143,6 +143,8 @@ async fn period(
         whole_from_ms: 0,
         until_ms: args.until.unwrap_or(u64::MAX),
         open_segments: source.archives.iter().map(|archive| (archive.shard(), 0)).collect(),
+        first_segments: Default::default(),
+        last_views: earlier.as_ref().map(|it| it.last_views.clone()).unwrap_or_default(),
         resumes: 0,
         tables: Default::default(),
     };
@@ -153,6 +155,10 @@ async fn period(
         );
         ensure!(earlier.until_ms <= extent.until_ms, "--after ends later than --until");
         extent.check_same(earlier)?;
+        source.follow().await?;
+        if let Some(refusal) = check_resumes(source.session.network(), earlier) {
+            return Ok(Err(refusal));
+        }
     }
     let start_ms = args.from.or(earlier.as_ref().map(|it| it.until_ms));
     let mut closing = args.until.is_none().then(|| Closing::create(out, only)).transpose()?;
@@ -184,8 +190,16 @@ async fn period(
             }
         }
         extent.open_segments.insert(shard, ledger.catalog().open_segment());
+        extent.first_segments.insert(shard, oldest);
         catalogs.push((archive, ledger.catalog().clone(), oldest));
         closing.iter_mut().try_for_each(|closing| closing.add(&ledger))?;
+    }
+    if start_ms.is_none() && args.until.is_some_and(|until_ms| until_ms <= whole_from_ms) {
+        let why = format!(
+            "that period has been pruned: this store is whole only from {}",
+            date(whole_from_ms)
+        );
+        return Ok(Err(Answer::error(Verdict::Negative, why)));
     }
     if earlier.as_ref().is_some_and(|earlier| !extent.reaches(earlier)) {
         return Ok(unknown("the archive does not reach as far as the export of --after, so far"));
@@ -196,9 +210,12 @@ async fn period(
     let bar = ProgressBar::new_spinner().with_style(template);
     for (archive, catalog, oldest) in &catalogs {
         let wanted = Wanted { extent: &extent, earlier: earlier.as_ref(), oldest: *oldest };
-        if let Err(error) = wanted.copy(archive, catalog, &mut tables, &bar).await {
-            return flawed(archive.shard(), error.downcast()?).map(Err);
-        }
+        let view = match wanted.copy(archive, catalog, &mut tables, &bar).await {
+            Ok(view) => view,
+            Err(error) => return flawed(archive.shard(), error.downcast()?).map(Err),
+        };
+        let last_view = extent.last_views.entry(archive.shard()).or_default();
+        *last_view = view.max(*last_view);
     }
     bar.finish_and_clear();
     extent.whole_from_ms = whole_from_ms;
@@ -228,6 +245,25 @@ async fn period(
     files.publish(Some(extent)).map(|()| Ok(answer))
 }
 
+/// Refuses to follow an export with rows that a resume has undone, since later rows have their numbers.
+fn check_resumes(network: &Network, earlier: &Extent) -> Option<Answer> {
+    if let Some(shard) = earlier.undone(network) {
+        let why =
+            format!("the export of --after has blocks that the resume of shard {shard} has undone");
+        let advice = "Take its rows out of your books, and go on from the export before it, or from the start.";
+        return Some(Answer::error(Verdict::Negative, why).paragraph(advice));
+    }
+    for &shard in earlier.open_segments.keys().filter(|it| !earlier.last_views.contains_key(it)) {
+        for (_, resume) in network.resumes(shard) {
+            warn(format!(
+                "shard {shard} has resumed from block {}. If release 0.2.0 exported higher blocks before that, their rows are undone",
+                resume.height
+            ));
+        }
+    }
+    None
+}
+
 fn unknown(why: impl std::fmt::Display) -> Exported {
     Err(Answer::error(Verdict::Unknown, why))
 }
@@ -254,13 +290,14 @@ struct Wanted<'a> {
 
 impl Wanted<'_> {
     /// Block time can step back, so a period's blocks may be anywhere that the catalog says.
+    /// Returns the view of the latest, or 0.
     async fn copy(
         &self,
         archive: &Archive,
         catalog: &Catalog,
         tables: &mut Tables,
         bar: &ProgressBar,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         let period = self.extent.from_ms..self.extent.until_ms;
         let is_new =
             |end, time_ms| !self.earlier.is_some_and(|it| it.has(archive.shard(), end, time_ms));
@@ -276,17 +313,18 @@ impl Wanted<'_> {
                 let stretch = found.map_err(|unindexed| unindexed.cause)?;
                 walk::prove(archive, stretch.summary.segments.start, Some(stretch)).await
             });
-        let mut segments = pin!(segments.buffered(walk::width()));
+        let (mut segments, mut view) = (pin!(segments.buffered(walk::width())), 0);
         while let Some(proved) = segments.next().await {
             let (proved, _) = proved?;
             for block in &proved.blocks {
                 let time_ms = block.finality.header().time_ms;
                 if period.contains(&time_ms) && is_new(proved.summary.segments.end, time_ms) {
                     tables.add(archive.network(), block)?;
+                    view = block.finality.header().view;
                 }
             }
             bar.inc(1);
         }
-        Ok(())
+        Ok(view)
     }
 }

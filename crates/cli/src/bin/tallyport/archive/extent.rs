@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tallyport_protocol::{CooperativeId, Digest, ShardId, format};
+use tallyport_protocol::{CooperativeId, Digest, Network, ShardId, format, term};
 
 pub const FILE: &str = "export.json";
 
@@ -25,6 +25,12 @@ pub struct Extent {
     pub until_ms: u64,
     /// Each shard's first segment that had not ended.
     pub open_segments: BTreeMap<ShardId, u64>,
+    /// Each shard's first segment that was read. A table also has whatever was kept of the time before it is whole.
+    #[serde(default)]
+    pub first_segments: BTreeMap<ShardId, u64>,
+    /// The view of each shard's latest block in this export and those that it follows. Release 0.2.0 did not note it.
+    #[serde(default)]
+    pub last_views: BTreeMap<ShardId, u64>,
     /// How often the network's shards had been resumed. A resume may undo rows that were exported.
     #[serde(default)]
     pub resumes: usize,
@@ -60,13 +66,22 @@ impl Extent {
         Ok(())
     }
 
+    /// A shard whose resume has undone blocks of this export, or of those that it follows.
+    pub fn undone(&self, network: &Network) -> Option<ShardId> {
+        let is_kept = |shard, view| network.check_kept(shard, term::epoch_of_view(view), view);
+        self.last_views.iter().find(|it| is_kept(*it.0, *it.1).is_err()).map(|it| *it.0)
+    }
+
     /// Whether its tables have all that another's have.
     pub fn covers(&self, earlier: &Self) -> bool {
+        let begins_alike = (self.from_ms, self.whole_from_ms)
+            == (earlier.from_ms, earlier.whole_from_ms)
+            && (self.first_segments.iter())
+                .all(|(shard, own)| own <= earlier.first_segments.get(shard).unwrap_or(&0));
         // One that followed another may have rows that are dated before its own period.
         self.check_same(earlier).is_ok()
             && self.resumes == earlier.resumes
-            && (self.whole_from_ms <= earlier.from_ms
-                || (self.from_ms, self.whole_from_ms) == (earlier.from_ms, earlier.whole_from_ms))
+            && (self.whole_from_ms <= earlier.from_ms || begins_alike)
             && self.reaches(earlier)
     }
 

@@ -1,0 +1,11 @@
+# W95. A chain of exports kept payments that a resume had undone
+
+**Found by** an independent test, by a language model. Six stores were down. The seventh was exported, and then lost with the shard's disks. After the resume, `--after` exited 0. The chain had debits of 1.00, 7.00 and 2.00, the last two under one number, for an account that had paid 3.00: 2 of 2 runs of [the script](scripts/operator/export-goes-on-after-undone-rows.sh).
+
+**Cause.** `--after` compared networks and shards, and never asked about resumes.
+
+**Fix.** `export.json` has the view of each shard's latest block in the chain. `--after` exits 1 if a resume has undone that. To refuse after any resume would be simpler, but most undo nothing that was exported.
+
+**Test.** `undone::no_export_follows_one_that_a_resume_has_undone`.
+
+**Cost.** One more field in `export.json`. An export of 0.2.0 lacks it, so one that follows it can only warn of the shard's resumes, with their heights.
