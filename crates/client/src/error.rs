@@ -102,6 +102,11 @@ pub enum Error {
     /// The answer about a period would be beyond a limit.
     #[error("{0}, so ask for a shorter period")]
     TooLarge(String),
+    /// The accounts were in other books at that time, so no figure of this network's is true of it.
+    #[error(
+        "this network took its balances over at {0}, so only the earlier books can tell of a time before then"
+    )]
+    BeforeOpening(jiff::Timestamp),
     /// The shards' certified states do not add up.
     #[error("the audit failed: {0}")]
     Audit(#[from] AuditError),

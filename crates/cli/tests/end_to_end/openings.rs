@@ -101,3 +101,22 @@ fn no_join_takes_another_opening_and_a_deployed_network_doubts_an_older_file() {
         assert_eq!(is_doubted, flag == "--successor");
     }
 }
+
+#[test]
+fn no_figure_is_given_for_a_time_before_the_opening() {
+    for (flag, code_if_across) in [("--successor", 2), ("", 0)] {
+        let scratch = Scratch::new();
+        scratch.shell(FILES).exits(0);
+        let _dev = scratch.dev(&format!("--shards 1 --opening-csv opening.csv {flag}"));
+        for command in ["balance 1:1", "accounts 1", "positions 1", "statement 1:1 --balances"] {
+            scratch.run(&format!("{command} --before 2020-01-01")).exits(2).says("earlier books");
+            scratch.run(command).exits(0);
+        }
+        scratch.run("positions 1 --from 2020-01-01").exits(code_if_across);
+        let opened_ms = scratch.replicas().folder().network().manifest().opened_ms.unwrap();
+        let caller = Caller::reading(&scratch, 1);
+        let balance = |ms| caller.get(&format!("/v1/accounts/1:1/balance?before_ms={ms}"));
+        balance(opened_ms - 1).is_problem(400, "invalid_request");
+        assert_eq!(balance(opened_ms).is(200)["balance"], 1_000);
+    }
+}

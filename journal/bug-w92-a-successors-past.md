@@ -1,0 +1,13 @@
+# W92. A successor network gave final figures for times before its opening
+
+**Found by** an independent test, by a language model. An earlier one had seen it once. An account had 10000.00, paid 500.00, and moved to a new network. Asked about a time before the payment, that said "had 9500.00. This is final", and gave a final net of 0.00 for the payment's period. See [the script](scripts/operator/successor-answers-for-the-past.sh).
+
+**Cause.** Any date before the first entry stood for cursor 0. That is right only for generated balances, which have no past.
+
+**Fix.** `Statements::period`, on which every balance at a date, list of accounts, position and camt.053 rests, refuses a period that ends before `opened_ms`. A successor also refuses one that is asked to begin before then, since its opening balance and its sums would be wrong. Books that were no network had no entries, so there such a period begins at the opening.
+
+A 410 was the other choice. But its `resume_after` is a cursor, which would lead nowhere. So it is a 400, or exit code 2, that names the time.
+
+**Test.** `openings::no_figure_is_given_for_a_time_before_the_opening`.
+
+**Cost.** The day of a move takes two reports, one from each network. A plain statement and an export still list this network's entries for any dates. They state no balance for such a date, and payrolls read by them.
