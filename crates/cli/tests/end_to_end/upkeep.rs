@@ -129,7 +129,7 @@ fn a_restore_brings_back_every_file_or_names_it_and_one_that_fails_leaves_nothin
     on(&format!(
         "cp -a $HOST backup && cd backup && mkdir -p store/{id:.16} notes/2027 && echo kept > notes/2027/data
         mkfifo pipe && ln -s .. notes/up && ln -s nowhere dangling && echo outside > ../far && ln -s ../far link
-        cd replicas && mv 0-0 0-0.1 && ln -s 0-0.1 0-0 && cd 0-0 && cp key old-1.key && echo 1 > pid"
+        cd replicas && mv 0-0 0-0.1 && ln -s 0-0.1 0-0 && cd 0-0 && cp key old-1.key && echo 99999999 > pid"
     ))
     .exits(0);
     let left =
@@ -213,4 +213,16 @@ fn a_replica_that_is_destroyed_stays_so_and_the_machines_other_is_still_restored
     // It may have been on a disk that was only away.
     deployment.on(&host, &format!("mv away $HOST/replicas/{destroyed}")).exits(0);
     eventually("it runs once it is back", || replicas.pid(destroyed).is_some());
+}
+
+#[test]
+fn a_replica_whose_process_is_out_of_sight_is_not_called_restarted() {
+    let deployment = Deployment::before("## Upgrading");
+    let host = &deployment.hosts[0];
+    let replicas = deployment.replicas(host);
+    eventually("its replicas run", || replicas.pids().len() == replicas.folder().held().len());
+    // In another container, the numbers in those files are of other processes, or of none.
+    let hide = "for file in $HOST/replicas/*/pid; do echo 1 > $file; done";
+    let ran = deployment.on(host, &format!("{hide}; tallyport deploy restart --dir $HOST"));
+    ran.exits(1).says("not restarted");
 }

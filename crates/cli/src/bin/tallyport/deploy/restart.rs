@@ -69,6 +69,13 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
                 (restart(&local, replica, &args).await, "voting", "votes")
             };
         let took = match restarted {
+            Ok(_) if local.pid(replica).is_none() => {
+                let why = format!(
+                    "replica {replica} runs, but its process cannot be seen from here, so it was not \
+                     restarted. Run this beside the supervisor: in its container, and as its user and group"
+                );
+                return Ok(Answer::error(Verdict::Negative, why));
+            }
             Ok(took) => took,
             Err(error) => return Ok(Answer::error(Verdict::Negative, error)),
         };
