@@ -12,7 +12,8 @@ use super::{Reply, Store, StoreFailure};
 /// How long one operation may take.
 const PATIENCE: Duration = Duration::from_secs(20);
 
-/// Fails what `store` has not done in time. Lists are left alone.
+/// Fails what `store` has not done in time. Lists are left alone. So are the writes of a store that has a timeout of its own:
+/// no client waits for one, and over a slow line it would never end if it were begun again and again.
 pub struct Impatient {
     store: Arc<dyn Store>,
     clock: Arc<dyn Clock>,
@@ -33,6 +34,10 @@ impl Impatient {
     }
 
     fn limit<T: 'static>(&self, reply: Reply<T>) -> Reply<T> {
+        self.watch(reply, true)
+    }
+
+    fn watch<T: 'static>(&self, reply: Reply<T>, is_limited: bool) -> Reply<T> {
         let (clock, unanswered) = (self.clock.clone(), self.unanswered.clone());
         let limited = async move {
             unanswered.lock().get_or_insert(clock.elapsed());
@@ -42,7 +47,7 @@ impl Impatient {
                     *unanswered.lock() = None;
                     result
                 }
-                () = clock.sleep_until(clock.elapsed() + PATIENCE) => {
+                () = clock.sleep_until(clock.elapsed() + PATIENCE), if is_limited => {
                     Err(StoreFailure::Failed(format!("it did not answer in {PATIENCE:?}")))
                 }
             }
@@ -61,7 +66,7 @@ impl Store for Impatient {
     }
 
     fn put(&self, name: &str, bytes: Bytes) -> Reply<()> {
-        self.limit(self.store.put(name, bytes))
+        self.watch(self.store.put(name, bytes), !self.store.has_timeout())
     }
 
     fn delete(&self, name: &str) -> Reply<()> {
@@ -70,5 +75,33 @@ impl Store for Impatient {
 
     fn list(&self, folder: &str) -> BoxStream<'static, Result<(String, u64), StoreFailure>> {
         self.store.list(folder)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, net::TcpListener};
+
+    use tallyport_net::TokioClock;
+
+    use super::*;
+    use crate::open_store;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_to_a_bucket_has_that_buckets_timeout_and_a_read_has_not() {
+        let (silent, folder) =
+            (TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
+        let (address, file) = (silent.local_addr().unwrap(), folder.path().join("bucket.toml"));
+        let settings = format!(
+            "url = 's3://history'\nendpoint = 'http://{address}'\nallow_http = true\n\
+             access_key_id = 'a'\nsecret_access_key = 'b'\ntimeout = '2m'\nconnect_timeout = '2m'"
+        );
+        fs::write(&file, settings).unwrap();
+        let clock = Arc::new(TokioClock::default());
+        let store = Impatient::new(open_store(file.to_str().unwrap()).unwrap(), clock.clone());
+        store.get("segment", 1).await.unwrap_err();
+        assert_eq!(clock.elapsed().as_secs(), 20);
+        store.put("segment", Bytes::new()).await.unwrap_err();
+        assert_eq!(clock.elapsed().as_secs(), 20 + 120);
     }
 }

@@ -55,4 +55,9 @@ pub trait Store: Send + Sync + 'static {
 
     /// The name and length of every object under a folder, however deep, in any order.
     fn list(&self, folder: &str) -> BoxStream<'static, Result<(String, u64), StoreFailure>>;
+
+    /// Whether it gives a write up by itself, after a time that its operator can set.
+    fn has_timeout(&self) -> bool {
+        false
+    }
 }

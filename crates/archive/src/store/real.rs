@@ -81,6 +81,10 @@ impl Store for RealStore {
         let objects = self.objects.list(Some(&folder.into()));
         objects.map(|it| it.map(|it| (it.location.into(), it.size)).map_err(failure)).boxed()
     }
+
+    fn has_timeout(&self) -> bool {
+        self.folder.is_none()
+    }
 }
 
 /// Removes what killed writes have left in a folder, if it can. `object_store` writes `NAME#1` and then
