@@ -20,9 +20,10 @@ mod streams;
 mod tenants;
 #[cfg(test)]
 mod tests;
+mod tls;
 mod unsent;
 
-use std::{convert::Infallible, io, net, path::Path, pin::pin, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, net, pin::pin, sync::Arc, time::Duration};
 
 use axum::{
     body::Body,
@@ -50,26 +51,18 @@ use tokio::{
     task::yield_now,
     time::{sleep, timeout},
 };
-use tokio_rustls::{
-    TlsAcceptor,
-    rustls::{
-        ServerConfig,
-        crypto::aws_lc_rs,
-        pki_types::{
-            CertificateDer, PrivateKeyDer,
-            pem::{self, PemObject},
-        },
-    },
-};
 
-pub use self::tenants::{Tenant, Tenants};
 use self::{
     ration::Ration,
     streams::{Step, StreamPlaces, Streams},
     unsent::{Outlet, Watch},
 };
+pub use self::{
+    tenants::{Tenant, Tenants},
+    tls::Tls,
+};
 use crate::{
-    Error, Scope,
+    Scope,
     api::{Kind, Problem},
     dispatcher::lane::LaneId,
     moving::{Mover, Socket},
@@ -102,49 +95,6 @@ const DOOR_PATIENCE: Duration = Duration::from_millis(500);
 
 /// These cost less than their connections do, and must not wait behind strangers.
 const HEALTH_CHECKS: [&str; 2] = ["/healthz", "/readyz"];
-
-/// A certificate chain and its key.
-#[derive(Clone)]
-pub struct Tls(TlsAcceptor);
-
-impl Tls {
-    /// Reads them from PEM files.
-    pub fn read(chain: &Path, key: &Path) -> Result<Self, Error> {
-        let certificates = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
-        let certificates = certificates.map_err(|it| unreadable(chain, "certificate", it))?;
-        let secret = PrivateKeyDer::from_pem_file(key);
-        let secret = secret.map_err(|it| unreadable(key, "private key", it))?;
-        let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
-            .with_safe_default_protocol_versions()
-            .and_then(|builder| {
-                builder.with_no_client_auth().with_single_cert(certificates, secret)
-            });
-        let mut config = config.map_err(|e| Error::file(chain, io::Error::other(e)))?;
-        config.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
-        Ok(Self(Arc::new(config).into()))
-    }
-
-    /// Offers callers no choice, so they speak HTTP/1.1.
-    pub fn without_http2(self) -> Self {
-        let mut config = ServerConfig::clone(self.0.config());
-        config.alpn_protocols.clear();
-        Self(Arc::new(config).into())
-    }
-}
-
-/// The parser's own error would quote the file, and either file may have the key.
-fn unreadable(path: &Path, wanted: &str, error: pem::Error) -> Error {
-    let cause = match error {
-        pem::Error::Io(cause) => cause,
-        pem::Error::NoItemsFound => {
-            io::Error::other(format!("it has no unencrypted {wanted} in PEM"))
-        }
-        _ => {
-            io::Error::other("it is not whole PEM: a BEGIN line, lines of base64, and an END line")
-        }
-    };
-    Error::file(path, cause)
-}
 
 /// Serves for ever. Its threads end with the current runtime.
 pub async fn serve(listener: TcpListener, tls: Option<Tls>, tenants: Tenants) -> Infallible {

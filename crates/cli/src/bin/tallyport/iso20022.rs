@@ -67,10 +67,19 @@ pub struct Gateway {
     /// The network's folder, which has the gateway's address and tokens
     #[arg(long, default_value = DEFAULT_DIR, display_order = 90)]
     dir: PathBuf,
+    /// The address of a gateway that serves HTTPS, by a name in its certificate [default: where it listens]
+    #[arg(long, value_name = "https://NAME:PORT", display_order = 91, value_parser = parse_url)]
+    url: Option<String>,
     /// How long to wait for the gateway
     #[arg(long, value_name = "SECONDS", default_value = "30", display_order = 92)]
     #[arg(value_parser = parse_timeout)]
     timeout: Duration,
+}
+
+/// The token must not cross a network in the clear.
+fn parse_url(text: &str) -> Result<String, &'static str> {
+    let url = Some(text.trim_end_matches('/')).filter(|it| it.starts_with("https://"));
+    url.map(str::to_owned).ok_or("expected https://NAME:PORT")
 }
 
 pub async fn run(command: Command) -> Result<Answer> {
@@ -125,7 +134,7 @@ impl Gateway {
             let text = text.with_context(|| format!("cannot read {}, {hint}", path.display()))?;
             anyhow::Ok(text.split_whitespace().next().unwrap_or_default().to_owned())
         };
-        let url = first_line("url")?;
+        let url = self.url.clone().map_or_else(|| first_line("url"), Ok)?;
         let token = first_line(if method.is_safe() { "read.token" } else { "spend.token" })?;
         // A proxy would see the token.
         let mut client = Client::builder().no_proxy().redirect(Policy::none());

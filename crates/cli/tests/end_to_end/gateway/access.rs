@@ -117,6 +117,28 @@ fn beyond_the_loopback_it_needs_https() {
     assert!(plain.try_post("/v1/transfers", "key", &json!({})).is_none());
 }
 
+#[test]
+fn a_certificate_is_renewed_in_place_and_the_command_can_call_by_its_name() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways --currency EUR"));
+    let (_gateway, _) = start_with_tls(&scratch);
+    let url = Caller::reading(&scratch, 1).url;
+    let renewed = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    fs::write(scratch.path("key.pem"), renewed.signing_key.serialize_pem()).unwrap();
+    thread::sleep(Duration::from_secs(3));
+    scratch.shell(&format!("curl -sf --noproxy '*' --cacert cert.pem {url}/healthz")).exits(0);
+
+    fs::write(scratch.path("cert.pem"), renewed.cert.pem()).unwrap();
+    let named = url.replace("127.0.0.1", "localhost");
+    crate::harness::eventually("it serves the new certificate", || {
+        let call = format!("curl -sf --noproxy '*' --cacert cert.pem {named}/healthz");
+        scratch.shell(&call).code == Some(0)
+    });
+    let statement = "SSL_CERT_FILE=cert.pem tallyport iso20022 statement 1:1 --url";
+    scratch.shell(&format!("{statement} {named}")).exits(0).says("OPBD");
+    scratch.shell(&format!("{statement} {}", named.replace("https", "http"))).exits(2);
+}
+
 /// The stranger has recorded a caller's first message, so only the gateway computes anything.
 #[test]
 fn a_stranger_that_begins_handshakes_without_pause_on_250_connections_stops_no_payment() {
