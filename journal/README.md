@@ -231,6 +231,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [A payroll is known by what its payer calls it](a-payroll-is-known-by-its-name.md) | In force |
 | [One way to replace a file](one-way-to-replace-a-file.md) | In force |
 | [Leads about the council](leads-about-the-council.md) | In force |
+| [Leads about operating, and their verdicts](leads-about-operating.md) | In force |
 | [A folder follows amendments in one way](one-way-to-follow.md) | In force |
 
 ### Testing and measuring
@@ -549,6 +550,14 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [U15. Generated clients could not ask a gateway of several whether it is ready](bug-u15-no-token-for-readiness.md) | Fixed |
 | [W89, H55 and H61: a short retention let a prune delete what was in use](bug-w89-a-prune-deletes-what-is-in-use.md) | Fixed |
 | [W90. After a prune, a quiet cooperative's last hour was "too old"](bug-w90-a-quiet-cooperative-after-a-prune.md) | Fixed |
+| [H59. Over a slow line, segments were never archived](bug-h59-a-slow-line-to-a-store.md) | Fixed |
+| [L47. An export deleted the only copy of pruned rows](bug-l47-an-export-after-a-prune.md) | Fixed |
+| [U18. A renewed certificate was not served](bug-u18-a-renewed-certificate.md) | Fixed |
+| [U19. The commands of ISO 20022 could not reach a gateway over HTTPS](bug-u19-iso-commands-and-https.md) | Fixed |
+| [W92. A successor network gave final figures for times before its opening](bug-w92-a-successors-past.md) | Fixed |
+| [W93. A pruned period was exported as empty](bug-w93-an-empty-export.md) | Fixed |
+| [W94. `deploy restart` said "Restarted" with nothing restarted](bug-w94-restarted-with-no-restart.md) | Fixed |
+| [W95. A chain of exports kept payments that a resume had undone](bug-w95-a-chain-across-a-resume.md) | Fixed |
 
 ### Other systems
 

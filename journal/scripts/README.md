@@ -11,7 +11,7 @@ A script exits 1 if its fault shows, 0 if the product is right, and 2 if it coul
 | `OLD_BIN` | The folder of 0.2.0's binaries, for scripts about the upgrade |
 | `DOCS`, `RUNBOOK` | `docs/` and its runbook, for scripts that follow them |
 
-They need root, jq, curl, nft, faketime, and a `python3` with the client, aiohttp, requests, lxml, pyarrow and `httpx[http2]`. They use fixed ports, and some change the firewall, so give each a network of its own:
+They need root, jq, curl, nft, faketime, openssl, Garage, and a `python3` with the client, aiohttp, requests, lxml, pyarrow and `httpx[http2]`. They use fixed ports, and some change the firewall, so give each a network of its own:
 
 ```sh
 unshare --net --pid --mount --fork --mount-proc --kill-child sh -c 'ip link set lo up && bash "$0"' SCRIPT
