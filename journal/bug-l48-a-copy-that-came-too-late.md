@@ -18,3 +18,4 @@ Their rig never moved its ledger while it settled, which now counts as a stall. 
 **Cost.** One write for each replica in a stall of 3 to 12 s, which had none.
 
 **Limits.** A replica that lacks any segment still makes no copy, since the copy in its store may be all that is left of that one.
+`archive rebuild` does not look at the copies, so it still says that no store has that segment, although the resumed replicas then restore it.
