@@ -558,6 +558,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W93. A pruned period was exported as empty](bug-w93-an-empty-export.md) | Fixed |
 | [W94. `deploy restart` said "Restarted" with nothing restarted](bug-w94-restarted-with-no-restart.md) | Fixed |
 | [W95. A chain of exports kept payments that a resume had undone](bug-w95-a-chain-across-a-resume.md) | Fixed |
+| [T48. A change of seat just after an outage takes distant transfers past 10 s](bug-t48-a-seat-just-after-an-outage.md) | Open |
+| [T50. Distant requests lapsed while a cooperative's key was replaced twice](bug-t50-lapses-beside-two-new-keys.md) | Open |
 
 ### Other systems
 

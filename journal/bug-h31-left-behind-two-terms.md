@@ -32,7 +32,7 @@ What a replica believes is as before, so retired keys gain nothing. The same rul
 | Count a key as in force while five holders of each later term say that they have not begun it | It seems safe, but needs fresh answers, and links to holders in between, which nobody has if one seat changes twice. And a shard that is seven terms behind would still keep its streams waiting for over 10 s |
 | Let only the seat's own shard go first | One amendment may change seats of several shards |
 
-**Test.** The marked seed had come to pass by luck. `a_stalled_shard_goes_on_though_the_council_has_passed_three_changes_of_its_seats` is a script, and halted without the fix.
+**Test.** The marked seed had come to pass by luck. `a_stalled_shard_goes_on_though_the_council_has_passed_three_changes_of_its_seats` is a script, and halted without the fix. It passed when the refusal of retired signers was switched off instead, which confirms the cause.
 `a_second_change_of_seat_waits_for_a_final_block_of_the_first_ones_term` adds a lying leader and false certificates.
 
 **Cost.** A second change of a stalled shard's seat waits in the other shards, and holds its number until that shard runs or the council gives the round up. A shard whose replicas are nearly all of 0.2.0 does not keep the rule, and drops `WantTerm` as malformed.

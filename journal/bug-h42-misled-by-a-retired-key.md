@@ -28,6 +28,7 @@ Retired keys gain nothing. The later term's certificate passes the checks that a
 | Drop all local history at the jump | A replica that was only behind may have the last copy of some |
 
 **Test.** `replicas_that_two_liars_and_a_retired_key_have_misled_catch_up`, and three tests whose names begin `misled_replicas_give_up`. Those put payments on both chains, and keep the liars silent.
+[The script](scripts/core/abandoned-block-after-a-seat-change.sh) fails on 0.2.0, and passes now.
 
 **Cost.** A replica that jumps over a change of seat may fetch one segment twice. Two new files can appear in `data`, `fork-superseded` and `history-in-doubt`, which 0.2.0 does not read.
 If more than two replicas fail and a shard truly forks, and one branch then retires a key that signed the other's tip, the replicas of that other give it up. Clients already ignored such a proof.

@@ -25,7 +25,11 @@ At `390b6090` the same seed showed the same: shard 1 was up to two terms ahead o
 It cannot be much longer, since an amendment must itself take effect within 10 s.
 
 With that alone, 4 of 400 distant seeds still failed. Each had a single change, soon after an outage, and in each one shard had executed it 1.8 s or more before another.
-The simulator's council tells one replica at a time, and the other shards heard of a change only two blocks after the first had proposed it. So replicas now pass a submitted change of seat to every shard. [The sweep](runs/seeds-with-spaced-seats.md) has the results.
+The simulator's council tells one replica at a time, and the other shards heard of a change only two blocks after the first had proposed it. So replicas now pass a submitted change of seat to every shard.
+
+New seeds then showed two faults of the pacemaker, both fixed. It took the gap between two terms' views for two failed leaders, and left their slots empty: 0.84 s in each change.
+And a nominee sees links close but hears no votes, so a newcomer took a leader that had ever restarted for gone, and gave up the term's first view at once.
+[The sweep](runs/seeds-with-spaced-seats.md) has the results. What remains is [T48](bug-t48-a-seat-just-after-an-outage.md).
 
 | Option, not built | Against |
 |---|---|
@@ -33,6 +37,6 @@ The simulator's council tells one replica at a time, and the other shards heard 
 | Take an earlier term's slice if none of its signers is retired | Safe, but most certificates have the leaving key, and two liars can see that all do |
 | Have `amend submit` wait 10 s | It binds no other way of submitting |
 
-**Test.** Also `streams_get_several_blocks_between_two_changes_of_seat`.
+**Test.** Also `streams_get_several_blocks_between_two_changes_of_seat` and `a_terms_first_block_comes_on_time_and_its_newcomer_waits_for_it`.
 
 **Cost.** Replacing a whole distant shard takes longer by six such waits. Each change of seat costs every replica one message to each other shard.
