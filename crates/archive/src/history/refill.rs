@@ -166,6 +166,10 @@ impl History {
                 if self.restore(number, &mut asking).await.is_none() {
                     failures += 1;
                     unfound.insert(number..number + 1);
+                    // Otherwise each silent peer would be waited for once more for every pruned segment.
+                    if !unfound.contains(&(number + 1)) {
+                        self.note_pruned(unfound.clone(), &mut asking).await;
+                    }
                 }
             } else {
                 self.note_pruned(mem::take(&mut unfound), &mut asking).await;

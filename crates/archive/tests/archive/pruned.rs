@@ -54,3 +54,20 @@ async fn an_oldest_segment_that_a_peer_still_has_does_not_hide_the_prune() {
     let rig = newcomer_among_peers_that_say(20, 0..6).await;
     assert_eq!(rig.history(0).health().missing_segments, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn it_does_not_wait_for_two_silent_peers_once_for_each_pruned_segment() {
+    let mut rig = Rig::new(40).run(1..5).await;
+    rig.date_ms.store(START_MS + rig.books.network.rules().retention_ms() + DAY_MS, Relaxed);
+    for archive in (1..5).map(|index| rig.archive(index)) {
+        archive.set_pruned(20).await.unwrap();
+        for number in 0..20 {
+            archive.delete(number).await.unwrap();
+        }
+    }
+    pass(60).await;
+    rig.start(0).await;
+    rig.record(0, 0..0);
+    pass(70).await;
+    assert_eq!(rig.history(0).health().missing_segments, 0);
+}
