@@ -1,6 +1,6 @@
 //! What must hold after any sequence. Its own last steps have passed an amendment and replaced a replica.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, thread};
 
 use serde_json::Value;
 
@@ -22,10 +22,7 @@ impl World {
         (0..self.model.homes.len()).for_each(|it| self.check_that_it_pays(it));
         self.check_payments();
         self.audit();
-        self.model
-            .machines_that_run(true)
-            .into_iter()
-            .for_each(|it| _ = self.archive(it, "verify"));
+        self.check_stores();
         assert_eq!(
             self.shell.attempt(PARTIES, "grep -A 2 panicked *.log */logs/* || true").stdout,
             ""
@@ -43,6 +40,14 @@ impl World {
             .shell
             .repeat_while(PARTIES, "tallyport status --dir auditor --json", |it| !is_whole(it));
         assert!(is_whole(&ran), "{ran:#?}");
+    }
+
+    fn check_stores(&self) {
+        thread::scope(|scope| {
+            for machine in self.model.machines_that_run(true) {
+                scope.spawn(move || self.archive(machine, "verify"));
+            }
+        });
     }
 
     pub fn audit(&self) {

@@ -64,3 +64,8 @@ fn a_new_auditor_with_the_first_manifest_rebuilds_every_shard() {
 fn every_shard_is_resumed_after_a_give_up_that_left_one_out() {
     take(2, &[&[Stop(vec![7, 8, 9]), GiveUp, Start(vec![7, 8, 9])], &lose_and_resume(2)]);
 }
+
+#[test]
+fn the_last_machine_takes_a_backup_with_a_change_of_seat_that_its_manifest_lacks() {
+    take(1, &[&replace(2), &lose_and_resume(1)]);
+}

@@ -1,6 +1,6 @@
 //! The operators' shell, which remembers what was typed, and tells it all after a failure.
 
-use std::{cell::RefCell, env, fmt::Display, fs, path::Path, thread, time::Instant};
+use std::{env, fmt::Display, fs, path::Path, sync::Mutex, thread, time::Instant};
 
 use serde_json::Value;
 
@@ -18,17 +18,17 @@ pub const PATIENT: &str = "--timeout 120";
 pub struct Shell {
     pub scratch: Scratch,
     began: Instant,
-    history: RefCell<Vec<String>>,
+    history: Mutex<Vec<String>>,
 }
 
 impl Shell {
     pub fn new() -> Self {
-        Self { scratch: Scratch::new(), began: Instant::now(), history: RefCell::default() }
+        Self { scratch: Scratch::new(), began: Instant::now(), history: Mutex::default() }
     }
 
     pub fn note(&self, line: impl Display) {
         let seconds = self.began.elapsed().as_secs_f32();
-        self.history.borrow_mut().push(format!("{seconds:6.1} {line}"));
+        self.history.lock().unwrap().push(format!("{seconds:6.1} {line}"));
     }
 
     /// Gives a place the new version, which is the [trial](tallyport_protocol::trial) one, or the old. That restarts nothing.
@@ -104,7 +104,7 @@ impl Drop for Shell {
     fn drop(&mut self) {
         let (name, history) = (
             thread::current().name().unwrap_or_default().to_owned(),
-            self.history.borrow().join("\n"),
+            self.history.lock().unwrap().join("\n"),
         );
         if !thread::panicking() {
             return println!("{name} passed:\n{history}");

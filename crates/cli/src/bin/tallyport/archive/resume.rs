@@ -141,6 +141,17 @@ pub fn await_amendment(replica: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Learns the amendments that the stores of a folder's replicas have.
+async fn follow_stores(folder: &NetworkFolder) -> Result<()> {
+    for id in folder.held() {
+        let store = open_location(&tallyport_replica::archive_location(&folder.replica_path(id))?)?;
+        Archive::new(store, folder.live_network().clone(), id.shard)
+            .follow(&mut rand::rng())
+            .await?;
+    }
+    Ok(())
+}
+
 /// Reads a file of `archive rebuild`, and replays it.
 pub fn read_backup(folder: &NetworkFolder, file: &Path) -> Result<(Backup, Ledger)> {
     let name = file.display();
@@ -148,7 +159,15 @@ pub fn read_backup(folder: &NetworkFolder, file: &Path) -> Result<(Backup, Ledge
     format::check_first_line("backup", &bytes).with_context(|| name.to_string())?;
     let backup = Backup::from_file(&bytes).with_context(|| format!("{name} is not a backup"))?;
     let ledger = backup.state(folder.network(), &mut rand::rng());
-    Ok((backup, ledger.with_context(|| format!("{name} proves nothing"))?))
+    Ok((
+        backup,
+        ledger.with_context(|| {
+            format!(
+                "{name} proves nothing by the amendments that {} has",
+                folder.manifest_path().display()
+            )
+        })?,
+    ))
 }
 
 pub async fn seed(SeedArgs { replica, dir, archive }: SeedArgs) -> Result<Answer> {
@@ -177,8 +196,14 @@ pub async fn seed(SeedArgs { replica, dir, archive }: SeedArgs) -> Result<Answer
 pub async fn run(Args { file, dir, accept_loss_after }: Args) -> Result<Answer> {
     let (folder, name) = (NetworkFolder::open(&dir)?, file.display());
     folder.follow()?;
+    let mut read = read_backup(&folder, &file);
+    // No replica may be left to tell of the keys that certified the backup's last blocks.
+    if read.is_err() {
+        follow_stores(&folder).await.unwrap_or_else(warn);
+        read = read_backup(&folder, &file);
+    }
+    let (backup, ledger) = read?;
     folder.save_amendments()?;
-    let (backup, ledger) = read_backup(&folder, &file)?;
     let &Header { shard, height, .. } = ledger.header();
     ensure!(accept_loss_after == height, "{name} ends at block {height}, not {accept_loss_after}");
     let held = Vec::from_iter(shard.replicas().filter(|&id| folder.replica_path(id).exists()));
