@@ -560,6 +560,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W95. A chain of exports kept payments that a resume had undone](bug-w95-a-chain-across-a-resume.md) | Fixed |
 | [T48. A change of seat just after an outage takes distant transfers past 10 s](bug-t48-a-seat-just-after-an-outage.md) | Open |
 | [T50. Distant requests lapsed while a cooperative's key was replaced twice](bug-t50-lapses-beside-two-new-keys.md) | Open |
+| [H68. A sound backup "proved nothing"](bug-h68-a-backup-that-proves-nothing.md) | Fixed |
+| [T49. After a prune, a newcomer waited minutes for peers that were down](bug-t49-a-slow-newcomer-after-a-prune.md) | Fixed |
 
 ### Other systems
 
