@@ -9,6 +9,7 @@
 **Fix.** The [one search](one-search.md).
 
 **Test.** `a_busy_accounts_credit_takes_few_entries_and_a_crowd_of_searches_shares_them`, in which the old search was served 19,216 entries for one credit, and the new one is served under 600.
-The load that showed the bug passes with the fix. But it was rerun on three cores, where the old code passes too, so that proves nothing.
+A first rerun of the load that showed the bug had three cores, where the old code passes too. An independent test, by a language model, then ran each once on ten cores.
+With 0.2.0, 220 returns took over 10 s, and the longest 33.1 s. With the fix none did, and the longest wait was 5.3 s.
 
 **Cost.** [That of the search](one-search.md#what-it-costs).

@@ -10,6 +10,9 @@ BIN = Path(os.environ["TALLYPORT_BIN"]).resolve()
 T, LAB = str(BIN / "tallyport"), str(BIN / "tallyport-lab")
 
 
+OLD = os.environ.get("OLD_BIN") and os.environ["OLD_BIN"] + "/tallyport"
+
+
 def cannot(why):
     print("COULD NOT TRY:", why, flush=True)
     sys.exit(2)
@@ -18,7 +21,7 @@ def cannot(why):
 class Node:
     def __init__(self, name, folder, host, port, gid, shard=None, coop=None):
         self.name, self.folder, self.host, self.port, self.gid = name, Path(folder), host, port, gid
-        self.shard, self.coop = shard, coop
+        self.shard, self.coop, self.program = shard, coop, OLD or T
         self.proc, self.lies, self.bad, self.busy, self.starts = None, None, {"down"}, False, 0
 
 
@@ -47,6 +50,7 @@ class Cluster:
             4,
             "--currency",
             "EUR",
+            *["--retention-days", 1] * ("prunes" in os.environ.get("FAULTS", "")),
         )
         self.must("deploy", "keygen", "--dir", "net", "--cooperative", f"0-{coops - 1}", "--auditor")
         parties = ["net"] + [f"m{n}" for n in range(1, 8)] + [f"k{n}" for n in range(4)]
@@ -74,7 +78,7 @@ class Cluster:
     def add_replica(self, name, folder, host, port, shard):
         text = f'monitor = "{host.replace("127.0.1.", "127.0.2.")}:{port}"\n' + (folder / "replica.toml").read_text()
         if self.small:  # Documented settings, so that a short run meets snapshots and the archive.
-            text = re.sub(r"(snapshot_interval_bytes|history_bytes) = \d+", r"\1 = 4194304", text)
+            text = re.sub(r"(snapshot_interval_bytes|history_bytes) = \d+", r"\1 = " + os.environ.get("SMALL", "4194304"), text)
         (folder / "replica.toml").write_text(text)
         self.replicas.append(node := Node(name, folder, host, port, next(self.gids), shard=shard))
         return node
@@ -92,7 +96,13 @@ class Cluster:
 
     def cli(self, *args, limit=90):
         try:
-            done = subprocess.run([T, *map(str, args)], cwd=self.w, capture_output=True, text=True, timeout=limit)
+            done = subprocess.run(
+                [OLD if OLD and (args[0] == "deploy" or time.time_ns() // 1000 % 3 == 0) else T, *map(str, args)],
+                cwd=self.w,
+                capture_output=True,
+                text=True,
+                timeout=limit,
+            )
         except subprocess.TimeoutExpired:
             return 124, "timed out"
         return done.returncode, done.stdout + done.stderr
@@ -116,11 +126,11 @@ class Cluster:
         if node.proc:
             return
         if node.coop is not None:
-            words = [T, "gateway", "--dir", node.folder, "--as", node.coop, "--listen", f"{node.host}:{node.port}"]
+            words = [node.program, "gateway", "--dir", node.folder, "--as", node.coop, "--listen", f"{node.host}:{node.port}"]
         elif node.lies:
             words = [LAB, "liar", node.folder, *node.lies]
         else:
-            words = [T, "replica", node.folder]
+            words = [node.program, "replica", node.folder]
         with open(self.log(node), "ab") as out:
             at = out.tell()
             node.proc = proc = subprocess.Popen(
@@ -176,6 +186,17 @@ class Cluster:
                 self.start(node)  # As a supervisor would.
 
     closed = False
+
+    def reboot(self, node):
+        """A kill that also takes the marker."""
+        markers = []
+        try:
+            markers = [p for p in map(os.path.realpath, Path(f"/proc/{node.proc.pid}/fd").iterdir()) if p.startswith("/dev/shm/")]
+        except (OSError, AttributeError):
+            pass
+        self.kill(node)
+        for marker in markers:
+            Path(marker).unlink(missing_ok=True)
 
     def kill(self, node):
         with self.lock:
@@ -291,6 +312,7 @@ class Cluster:
             self.kill(node)
 
     council = threading.RLock()
+    on_submit = staticmethod(lambda words: None)
 
     def amend(self, *words):
         with self.council:
@@ -304,6 +326,7 @@ class Cluster:
             code, out = self.cli("amend", "--dir", member, "sign", file)
             if code:
                 break
+        code or self.on_submit(words)
         for _ in range(0 if code else 6):
             code, out = self.cli("amend", "--dir", "net", "submit", file)
             if "in force already" in out:

@@ -1,5 +1,6 @@
 """The faults of a run. Each kind is a thread. At most two replicas of a shard lie or have a lost or old disk."""
 
+import cluster, struct
 import json, os, random, shutil, signal, subprocess, threading, time
 
 LIES = """equivocate invalid-block wrong-roots split-by-tags withhold-block dawdle empty-blocks censor-cooperative censor-stream
@@ -70,7 +71,7 @@ class Faults:
             elif kind == "island":
                 c.cut(n, [o for o in c.replicas if o.shard != n.shard])
             else:
-                c.kill(n)
+                r.choice([c.kill, c.reboot])(n)
         for n in nodes if len(nodes) == 1 else []:
             if kind == "old":
                 c.roll_back(n)
@@ -78,6 +79,8 @@ class Faults:
                 c.image(n)
             if kind == "empty":
                 c.wipe(n)
+            if kind == "tail":
+                self.spoil_tail(r, n)
             if kind == "rot":
                 files = [
                     f
@@ -110,7 +113,12 @@ class Faults:
                 self.hurt(
                     r,
                     [node],
-                    r.choice(["kill", "kill", "pause", "cut", "half-cut", "empty"] + ["rot"] * 20 * ("rot" in self.kinds) + ["old"] * 4 * old),
+                    r.choice(
+                        ["kill", "kill", "pause", "cut", "half-cut", "empty"]
+                        + ["tail"] * 20 * ("tail" in self.kinds)
+                        + ["rot"] * 20 * ("rot" in self.kinds)
+                        + ["old"] * 4 * old
+                    ),
                     r.choice([0.1, 1, 3, 8, 15]),
                 )
 
@@ -329,8 +337,9 @@ class Faults:
                 c.start(n)
                 time.sleep(r.choice([0, 1]))
             self.nap(r.choice([0.5, 3, 10]))
+            stop = r.choice([c.kill, c.reboot, c.reboot])
             for n in nodes:
-                c.kill(n)
+                stop(n)
             for n in old:
                 c.roll_back(n)
             rest = [n for n in nodes if n not in old]
@@ -390,7 +399,7 @@ class Faults:
                 c.mark(n, "disk")
                 c.start(n)
             c.amend("resume", f"{out}/{s}.backup", "--key", *[(n.folder / "resume.pub").read_text().strip() for n in nodes])
-            shutil.rmtree(c.w / "images", ignore_errors=True)
+            [shutil.rmtree(c.w / "images" / n.name, ignore_errors=True) for n in nodes]
             for n in nodes:
                 n.busy = False
 
@@ -410,3 +419,89 @@ class Faults:
             time.sleep(2)
             for n in nodes:
                 c.mark(n, remove="clock")
+
+    def spoil_tail(self, r, n):
+        """Damage to the log's last sectors, and sometimes to the seal."""
+        sectors = []
+        for f in self.c.data(n).glob("log*"):
+            data = f.read_bytes()
+            sectors += [(struct.unpack_from("<Q", data, at + 4)[0], f, at) for at in range(0, len(data) - 4095, 4096) if any(data[at : at + 4])]
+        how, seal = r.choice(["flip", "zero", "zeros"]), r.choice(["kept", "kept", "gone", "junk"])
+        for _, f, at in sorted(sectors)[-r.choice([2, 10, 100]) if how == "zeros" else -1 :]:
+            with open(f, "r+b") as out:
+                out.seek(at + 30 * (how == "flip"))
+                out.write(b"\xa5\x5a" if how == "flip" else bytes(4096))
+        end = self.c.data(n) / "log.end"
+        end.unlink(missing_ok=True) if seal == "gone" else seal == "junk" and end.write_bytes(r.randbytes(r.choice([0, 12, 5000])))
+        self.c.note("rot", node=n.name, how=how, seal=seal, sectors=len(sectors))
+        self.c.mark(n, "disk")
+
+    def upgrade(self, r, _):
+        """With OLD_BIN: one machine at a time goes to the new release, then back, and so on. So does a gateway with each."""
+        c = self.c
+        for program in [cluster.T, cluster.OLD] * 9:
+            for i in range(7):
+                if not self.nap(r.uniform(2, 6)):
+                    return
+                for n in [n for s in range(c.shards) for n in self.of(s)[i : i + 1]] + c.gateways[i : i + 1]:
+                    with c.lock:
+                        n.program = program
+                        if n.busy or n.bad:
+                            continue
+                        n.busy = True
+                    c.note("fault", kind="upgrade" if program == cluster.T else "downgrade", nodes=[n.name])
+                    c.kill(n)
+                    c.start(n)
+                    n.busy = False
+
+    def prunes(self, r, _):
+        """Each operator prunes its store, in turn."""
+        while True:
+            for n in r.sample(range(1, 8), 7):
+                if not self.nap(r.uniform(2, 4)):
+                    return
+                code, out = self.c.cli("archive", "prune", "--dir", f"m{n}", "--yes")
+                self.c.note("fault", kind=f"prune: exit {code} {out.split()[0]}", nodes=[n], out=out)
+
+    def edge(self, r, _):
+        """Two replicas of each shard are down. Seats change, and some of the others restart just as that is submitted."""
+        c, shaking = self.c, []
+
+        def shake(shard):
+            time.sleep(r.uniform(0.02, 0.3) + 0.012 * int(os.environ.get("RTT", 0)) * r.random())
+            live = [n for n in c.replicas if n.shard == shard and n.proc]
+            some = r.sample(live, r.choice([1, 2, 3, len(live)]))
+            c.note("fault", kind="restart at a change of seat", nodes=[n.name for n in some])
+            [n.proc and n.proc.send_signal(signal.SIGSTOP) for n in some]
+            [r.choice([c.kill, c.reboot])(n) for n in some]
+            [c.start(n) for n in some]
+
+        def on_submit(words):
+            if words[0] == "seat":
+                shaking.append(threading.Thread(target=shake, args=(int(words[1][0]),)))
+                shaking[-1].start()
+
+        c.on_submit = on_submit
+        down = {s: r.sample(self.of(s), 2) for s in range(c.shards)}
+        [c.kill(n) for two in down.values() for n in two]
+        for turn in range(999):
+            if not self.nap(11 / c.shards):
+                break
+            s = turn % c.shards
+            node = r.choice([n for n in self.of(s) if n not in down[s]])
+            c.note("fault", kind="seat", nodes=[node.name])
+            c.replace(node)
+            [t.join() for t in shaking]
+        [c.start(n) for two in down.values() for n in two]
+
+    def stores(self, r, _):
+        """Some operators' stores fail for a while, or one comes back empty."""
+        c = self.c
+        while self.nap(r.uniform(2, 6)):
+            some = [c.w / f"store/{n}" for n in r.sample(range(1, 8), r.choice([1, 3, 7]))]
+            c.note("fault", kind="stores", nodes=[it.name for it in some])
+            for it in some:
+                subprocess.run(["mount", "-t", "tmpfs", "-o", r.choice(["ro", "size=64k"]), "none", it], check=True)
+            self.nap(r.choice([3, 10, 25]))
+            for it in some:
+                subprocess.run(["umount", "-l", it], check=True)

@@ -5,6 +5,7 @@ from pathlib import Path
 import requests
 from concurrent.futures import ThreadPoolExecutor
 from cluster import Cluster, cannot
+from past import Past
 from faults import KINDS, Faults
 
 W, seed, env = Path(sys.argv[1]).resolve(), int(sys.argv[2]), os.environ.get
@@ -26,6 +27,7 @@ if env("RTT"):
     import atexit
 
     atexit.register(far.kill)
+past = Past(W) if "prunes" in kinds else None
 c = Cluster(W, plan["shards"], plan["coops"], plan["accounts"], plan["opening"], small=seed % 2 == 1, rtt=int(env("DECLARED", env("RTT", 20))))
 faults, clients = Faults(c, seed, kinds), []
 http = requests.Session()
@@ -60,13 +62,16 @@ def get(g, path):
 def books(g):
     """All that a gateway with an empty disk says of its cooperative."""
     entries, notices, page = [], [], {"has_more": True, "next": 0}
+    if past:
+        entries, notices = map(list, past.books[g["coop"]])
+        page["next"] = len(entries)
     while page["has_more"]:
         page = get(g, f"/v1/statement?after={page['next']}&limit=1000&names=true")
         entries += page["data"]
 
     def more_notices():
         before = len(notices)
-        while data := get(g, f"/v1/notices?after={len(notices)}")["data"]:
+        while data := get(g, f"/v1/notices?after={notices[-1]['cursor'] if notices else 0}")["data"]:
             notices.extend(data)
         return len(notices) > before
 
@@ -82,6 +87,7 @@ def publish(name, value):
 
 try:
     c.up()
+    past and past.age(c, get)
     plan["began"] = time.time()
     plan["until"] = plan["began"] + float(env("SECONDS_OF_LOAD", 100))
     publish("record/plan.json", plan)
@@ -111,6 +117,7 @@ try:
     time.sleep(1)
     publish("over", 0)
     clients[0].wait()
+    past and past.ask_again(c)
     c.cli("amend", "--dir", "net", "show")
     shutil.copy(W / "net/network.toml", W / "record")
     code, out = c.cli("status", "--dir", "net")
