@@ -211,6 +211,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [One search, which ends as found, proved absent or unfinished](one-search.md) | In force |
 | [Answers and halts that stay as they are](answers-and-halts-that-stay.md) | In force |
 | [A period ends with the first block beyond it, and replicas keep the proofs](a-period-ends-once.md) | In force |
+| [A review of tests that were eased, or fail now and then](reviewing-eased-tests.md) | In force |
 
 ### Commands and operations
 

@@ -69,6 +69,15 @@ fn so_they_are_among_such_liars_though_syncs_take_200_ms() {
     assert_in_time_with_syncs_of(200_000, Trouble { faults, strategies, ..Trouble::default() }, 2);
 }
 
+/// About one seed in four shows it, and which ones changes with the code.
+#[test]
+#[known_issue(T8)]
+fn whichever_replicas_those_liars_are() {
+    let (faults, strategies) = (Some(Faults::Colluders), vec![Strategy::Swallow, Strategy::Stall]);
+    let trouble = Trouble { faults, strategies, ..Trouble::default() };
+    (3..=18).for_each(|seed| assert_in_time_with_syncs_of(200_000, trouble.clone(), seed));
+}
+
 #[test]
 #[known_issue(T8)]
 fn and_though_they_take_250_ms() {
