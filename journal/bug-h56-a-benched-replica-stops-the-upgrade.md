@@ -7,7 +7,8 @@
 **Cause.** The command waits for the restarted replica to lead a block. A leader that has lost a turn is put on the bench, and gets one turn in 32 to 128 rotations. In a quiet shard that is 45 to 180 s.
 The command allowed for that in the other six replicas, but not in its own.
 
-**Fix.** Without `--timeout`, the 120 s count from when the replica was last heard to vote, by three that lead. That lasts only until 128 rotations have passed, so one that can never lead still stops the upgrade.
+**Fix.** Without `--timeout`, the 120 s count from when the replica was last heard to vote, by three that lead. That lasts only until it has had three turns, so one that can never lead still stops the upgrade.
+The first fix allowed one turn, and one more seed then failed after 310 s. We think that the replica lost that turn, since three other leaders lost theirs at about the time when it was due.
 
 | Option | Verdict |
 |---|---|

@@ -1,7 +1,7 @@
 //! How long a restarted replica has to lead a block.
 //!
 //! A correct leader that has lost a turn, as after a restore, sits out many more, and that can take minutes.
-//! So unless the operator has set a limit, the time in which it is heard to vote does not count, until its turn is overdue.
+//! So unless the operator has set a limit, the time in which it is heard to vote does not count, until it has had a few [turns](TURNS).
 
 use std::time::Duration;
 
@@ -11,6 +11,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 pub const USUAL_TIMEOUT: Duration = Duration::from_secs(120);
 pub const ASKING_PAUSE: Duration = Duration::from_millis(100);
+
+/// A correct replica can lose any one of them.
+const TURNS: u64 = 3;
 
 /// What its shard shows of the replica.
 pub enum Sign {
@@ -28,7 +31,7 @@ pub async fn leads(timeout: Option<Duration>, look: impl AsyncFn() -> Sign) -> b
         match sign {
             Sign::Leads => return true,
             Sign::Votes(view) if timeout.is_none() => {
-                let wait = MAX_BENCHED_ROTATIONS * REPLICAS as u64;
+                let wait = TURNS * MAX_BENCHED_ROTATIONS * REPLICAS as u64;
                 if view < *overdue.get_or_insert(view.saturating_add(wait)) {
                     deadline = Instant::now() + USUAL_TIMEOUT;
                 }
@@ -60,9 +63,9 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_replica_that_votes_has_until_its_turn_is_overdue() {
-        assert_eq!(wait(None, u64::MAX, 896).await, (true, 896));
-        assert_eq!(wait(None, u64::MAX, u64::MAX).await, (false, 895 + 120));
+    async fn a_replica_that_votes_has_three_turns() {
+        assert_eq!(wait(None, u64::MAX, 3 * 896).await, (true, 3 * 896));
+        assert_eq!(wait(None, u64::MAX, u64::MAX).await, (false, 3 * 896 - 1 + 120));
     }
 
     #[tokio::test(start_paused = true)]
