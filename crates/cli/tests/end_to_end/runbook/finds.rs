@@ -69,3 +69,10 @@ fn every_shard_is_resumed_after_a_give_up_that_left_one_out() {
 fn the_last_machine_takes_a_backup_with_a_change_of_seat_that_its_manifest_lacks() {
     take(1, &[&replace(2), &lose_and_resume(1)]);
 }
+
+#[test]
+fn a_shard_goes_on_though_the_only_one_that_executed_its_resume_is_lost() {
+    let (its_machines, way_back) = (Vec::from_iter(7..14), [Amend(Halt), Rebuild]);
+    let meanwhile = [Stop(its_machines.clone()), Amend(Resume), Lose(vec![0]), Start(its_machines)];
+    take(2, &[&[Lose(vec![1])], &way_back, &meanwhile, &way_back, &[Amend(Resume)]]);
+}

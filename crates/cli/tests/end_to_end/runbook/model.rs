@@ -37,6 +37,8 @@ pub struct ShardModel {
     pub is_halted: bool,
     /// Whether it has missed an amendment, which no shard has been able to give it.
     is_behind: bool,
+    /// Whether that is its own resume.
+    pub awaits_resume: bool,
 }
 
 #[derive(Clone)]
@@ -69,6 +71,7 @@ impl Model {
             disks: Disks::Kept,
             is_halted: false,
             is_behind: false,
+            awaits_resume: false,
         };
         Self {
             layout,
@@ -154,7 +157,7 @@ impl Model {
         self.serves(shard) && !self.shards[shard].is_behind
     }
 
-    fn any_is_current(&self) -> bool {
+    pub fn any_is_current(&self) -> bool {
         (0..self.shards.len()).any(|it| self.is_current(it))
     }
 
@@ -319,6 +322,7 @@ impl Model {
             Motion::Resume => {
                 for shard in self.lost() {
                     (self.shards[shard].disks, self.shards[shard].is_halted) = (Disks::Kept, false);
+                    self.shards[shard].awaits_resume = true;
                     self.nominees.retain(|seat, _| seat.0 != shard);
                 }
             }
@@ -339,6 +343,7 @@ impl Model {
                     it.outgoing.remove(0);
                 }
                 it.is_behind &= !has_quorum(it);
+                it.awaits_resume &= it.is_behind;
             }
         }
         self.shards = shards;

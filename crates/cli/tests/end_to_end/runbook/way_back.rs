@@ -134,6 +134,17 @@ impl World {
         }
     }
 
+    /// What step 6 asks for if no shard that has executed a resume is running.
+    pub fn tell_of_resumes(&self) {
+        let is_untold =
+            |it: Shard| self.next.shards[it].awaits_resume && !self.next.any_is_current();
+        for machine in
+            self.next.shards_where(is_untold).into_iter().flat_map(|it| self.next.voters(it))
+        {
+            self.shell.on(&self.hosts[machine], "cp resumed.toml $DIR/network.toml");
+        }
+    }
+
     /// Step 7, and what comes before it if every shard was lost.
     pub fn after_resume(&mut self) {
         if self.model.is_all_lost() {
@@ -145,7 +156,7 @@ impl World {
             }
         }
         self.fresh_keys.clear();
-        self.shell.run("rm -r rebuilt");
+        self.shell.run("rm -r rebuilt; cp auditor/network.toml resumed.toml");
         if self.next.silent().is_empty() {
             self.audit();
         }

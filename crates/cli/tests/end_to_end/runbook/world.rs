@@ -68,7 +68,10 @@ impl World {
                 let is_crash = matches!(step, Step::Crash(_));
                 all.iter().for_each(|&it| if is_crash { self.crash(it) } else { self.stop(it) });
             }
-            Step::Start(all) => all.iter().for_each(|&it| self.start(it)),
+            Step::Start(all) => {
+                all.iter().for_each(|&it| self.start(it));
+                self.tell_of_resumes();
+            }
             Step::BackUp => self.back_up_everyone(),
             Step::Restore(it) => self.restore_machine(*it),
             Step::Wipe(it) => self.wipe(*it, false),

@@ -132,7 +132,10 @@ pub fn await_amendment(replica: &Path) -> Result<()> {
         if folder.network().last_entry_of(&key).is_some() || (fresh.is_none() && attempt > 0) {
             break;
         } else if let Some(fresh) = fresh.filter(|_| attempt == 0) {
-            warn(format!("replica {} waits for the amendment that resumes its shard", fresh.seat));
+            warn(format!(
+                "replica {} waits for the amendment that resumes its shard. If no running shard has that, copy its submitter's network.toml here",
+                fresh.seat
+            ));
         }
         folder.follow().map(drop).unwrap_or_else(warn);
         folder.save_amendments()?;
