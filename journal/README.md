@@ -563,6 +563,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T50. Distant requests lapsed while a cooperative's key was replaced twice](bug-t50-lapses-beside-two-new-keys.md) | Open |
 | [H68. A sound backup "proved nothing"](bug-h68-a-backup-that-proves-nothing.md) | Fixed |
 | [T49. After a prune, a newcomer waited minutes for peers that were down](bug-t49-a-slow-newcomer-after-a-prune.md) | Fixed |
+| [H70. Nobody was left to tell a shard of its resume](bug-h70-nobody-tells-of-the-resume.md) | Fixed |
 
 ### Other systems
 
