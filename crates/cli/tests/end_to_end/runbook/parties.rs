@@ -5,7 +5,10 @@ use super::{
     step::Cooperative,
     world::World,
 };
-use crate::gateway::caller::{Caller, Process};
+use crate::{
+    gateway::caller::{Caller, Process},
+    harness::Ran,
+};
 
 impl World {
     pub fn open_gateways(&mut self) {
@@ -25,12 +28,13 @@ impl World {
         self.gateways.iter_mut().for_each(Process::restart);
     }
 
-    /// Files of data and of stores come and go while `cp` runs, and no restore wants those.
+    /// `cp` misses a file that is replaced while it runs. It is run again, unless no restore wants that file.
     pub fn back_up(&self, folder: &str) {
-        let copy =
-            format!("mkdir -p backups; rm -rf backups/{folder}; LC_ALL=C cp -a {folder} backups");
-        let ran = self.shell.attempt(PARTIES, &copy);
-        assert!(ran.stderr.lines().all(|it| it.ends_with("No such file or directory")), "{ran:#?}");
+        let copy = format!("mkdir -p backups; rm -rf backups/{folder}; cp -a {folder} backups");
+        let is_needless = |line: &str| line.contains("/data/") || line.contains("/archive/");
+        let is_short = |ran: &Ran| !ran.stderr.lines().all(is_needless);
+        let ran = self.shell.repeat_while(PARTIES, &copy, is_short);
+        assert!(!is_short(&ran), "{ran:#?}");
     }
 
     pub fn back_up_everyone(&self) {
