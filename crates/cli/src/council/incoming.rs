@@ -28,13 +28,17 @@ pub fn key(folder: &NetworkFolder, name: &str) -> Result<PublicKey> {
     durable::create_folder(&folder.council_path())
         .with_context(|| format!("cannot write {}", file.display()))?;
     if !file.exists() {
-        make_key(&file, durable::create_if_missing)?;
+        keep_key(&file, &SecretKey::generate(&mut rand::rng()), durable::create_if_missing)?;
     }
     Ok(read_secret(&file, "the newcomer")?.public())
 }
 
-pub(super) fn make_key(file: &Path, write: fn(&Path, &[u8]) -> io::Result<()>) -> Result<()> {
-    let text = format!("{}\n", SecretKey::generate(&mut rand::rng()).reveal());
+pub(super) fn keep_key(
+    file: &Path,
+    key: &SecretKey,
+    write: fn(&Path, &[u8]) -> io::Result<()>,
+) -> Result<()> {
+    let text = format!("{}\n", key.reveal());
     (durable::create_folder(durable::folder_of(file)))
         .and_then(|()| write(file, text.as_bytes()))
         .with_context(|| format!("cannot write {}", file.display()))

@@ -1,6 +1,6 @@
 //! A cooperative that replaces its own key more than once.
 
-use std::fs;
+use std::{fs, io::Write};
 
 use tallyport::folder::NetworkFolder;
 use tallyport_client::unix_ms;
@@ -41,4 +41,31 @@ fn a_rekey_does_not_take_up_a_key_that_an_earlier_one_left() {
     let stolen = read("1.next.key");
     scratch.json("amend rekey 1", 0);
     assert!(read("1.key") != stolen, "a thief who copied the folder has the new key");
+}
+
+#[test]
+fn a_rekey_that_is_refused_leaves_the_next_key_alone() {
+    let scratch = Scratch::new();
+    scratch.create();
+    party(&scratch, "owner", 1);
+    scratch.json("amend keygen owner/cooperatives/1.next.key", 0);
+    let read = || fs::read(scratch.path("owner/cooperatives/1.next.key")).unwrap();
+    let made = read();
+    scratch.run("amend --dir owner rekey 1").exits(2).says("recovery");
+    assert!(read() == made, "the key is gone");
+}
+
+#[test]
+fn a_rekey_does_not_take_the_key_of_one_that_is_under_way() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    scratch.shell("mkfifo slow").exits(0);
+    let mut first = scratch.command("amend rekey 1 --recovery-key slow").spawn().unwrap();
+    let mut slow = fs::File::options().write(true).open(scratch.path("slow")).unwrap();
+    let second = scratch.run("amend rekey 1");
+    slow.write_all(&fs::read(scratch.path("tallyport-dev/recovery/1.key")).unwrap()).unwrap();
+    drop(slow);
+    assert!(first.wait().unwrap().success());
+    second.exits(2).says("another `amend rekey 1` is running");
+    scratch.json("transfer --from 1:1=1.00 --to 2:1=1.00", 0);
 }

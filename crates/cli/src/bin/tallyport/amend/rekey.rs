@@ -13,7 +13,7 @@ use tallyport::{council::NextKey, folder::news};
 use tallyport_client::{Client, Credentials};
 use tallyport_net::unix_ms;
 use tallyport_protocol::{
-    CooperativeId, FAULTS, PublicKey, QUORUM, Rekey, ShardId, decode, encode,
+    CooperativeId, FAULTS, PublicKey, QUORUM, Rekey, SecretKey, ShardId, decode, encode,
 };
 use tokio::time::{sleep, timeout};
 
@@ -57,9 +57,16 @@ pub async fn run(session: &Session, args: Args) -> Result<Answer> {
     }
     folder.follow()?;
     let home = folder.home_of(id).with_context(|| format!("there is no cooperative {id}"))?;
-    let next = match args.consent {
-        Some(_) => NextKey::read(folder, id)?,
-        None => NextKey::begun_or_new(folder, id)?,
+    let _alone = NextKey::lock(folder, id)?;
+    let (next, consent) = if let Some(given) = args.consent {
+        (NextKey::read(folder, id)?, Some(*given))
+    } else if let Some(begun) = NextKey::begun(folder, id)? {
+        (begun, None)
+    } else {
+        // It is signed first, so that a refusal destroys no key.
+        let secret = SecretKey::generate(&mut rand::rng());
+        let consent = sign(secret.public())?;
+        (NextKey::keep(folder, id, &secret)?, Some(consent))
     };
     let key = next.secret.public();
     // A client shows its cooperative's rekey to each replica that it dials.
@@ -69,7 +76,7 @@ pub async fn run(session: &Session, args: Args) -> Result<Answer> {
     };
     // A command that is run again goes on with what it has signed, unless another rekey has beaten that.
     let begun = session.network().rekey_of(id).filter(|it| it.key == key).cloned();
-    let rekey = match (begun, &args.consent) {
+    let rekey = match (begun, &consent) {
         (Some(begun), Some(given)) if given.number <= begun.number => begun,
         (Some(begun), None) if !is_beaten(&connect()?, session, home, &begun).await => begun,
         (Some(_), None) => sign(key)
