@@ -50,7 +50,7 @@ pub struct Setback {
 }
 
 impl Supervisor {
-    /// Starts them all, or none. Each start runs whatever is at `binary` by then.
+    /// Starts them all, unless none could listen. Each start runs whatever is at `binary` by then.
     pub fn start(binary: &Path, folder: &NetworkFolder) -> Result<Self> {
         let held = folder.held();
         ensure!(!held.is_empty(), "{} holds no replica", folder.path().display());

@@ -101,19 +101,22 @@ impl LocalNetwork {
     ) -> Result<Self> {
         let mut local = Self::attach(binary, folder);
         local.replace_stand_ins(stand_ins);
-        local.own(&Vec::from_iter(folder.replicas()))?;
+        let replicas = Vec::from_iter(folder.replicas());
+        local.own(&replicas, replicas.len())?;
         Ok(local)
     }
 
     /// Starts only the replicas whose folders are here, and at this process's own priority.
+    /// One that cannot listen, as after a move to another machine, holds no other up.
     pub fn start_held(binary: &Path, folder: &NetworkFolder) -> Result<Self> {
         let mut local = Self::attach(binary, folder);
         local.niceness = 0;
-        local.own(&folder.held())?;
+        local.own(&folder.held(), 1)?;
         Ok(local)
     }
 
-    fn own(&mut self, replicas: &[ReplicaId]) -> Result<()> {
+    /// Starts none unless `needed` of them could listen.
+    fn own(&mut self, replicas: &[ReplicaId], needed: usize) -> Result<()> {
         let folder = &self.folder;
         let lock = FolderLock::acquire(folder.path())?;
         if let Some((id, pid)) = self.pids().first_key_value() {
@@ -123,7 +126,11 @@ impl LocalNetwork {
             let (path, key) = (folder.replica_path(id), folder.entry_of_held(id)?.key);
             Some((id, Whereabouts::read(&path, folder.network(), key).address))
         };
-        folder.judge(|| ports::check_some(replicas.iter().filter_map(place)))?;
+        folder.judge(|| {
+            let checks = replicas.iter().map(|id| ports::check_some(place(id)));
+            let (able, unable): (Vec<_>, Vec<_>) = checks.partition(Result::is_ok);
+            if able.len() < needed { unable.into_iter().collect() } else { Ok(()) }
+        })?;
         let _rotation = Rotation::start(replicas.iter().map(|&id| folder.log_path(id)).collect());
         self.ownership = Some(Ownership { _lock: lock, _rotation, lifeline: io::pipe()? });
         replicas.iter().try_for_each(|&id| self.spawn(id))

@@ -60,6 +60,37 @@ fn a_replica_that_was_moved_while_it_was_down_asks_before_it_listens() {
 }
 
 #[test]
+fn a_supervisor_starts_its_other_replicas_when_one_has_moved_away() {
+    let scratch = Scratch::new();
+    let (dev, port) = (scratch.dev(ONE_SHARD), Ports::reserve(1).unwrap());
+    scratch.json(&format!("amend address 0-6 --address 127.0.0.1:{}", port.first()), 0);
+    drop(dev);
+
+    let _other_machine = TcpListener::bind(("127.0.0.1", port.first())).unwrap();
+    let mut command = scratch.command("supervise --dir tallyport-dev");
+    let mut supervisor = command.stdout(Stdio::null()).spawn().unwrap();
+    let mut serves = false;
+    eventually("it serves or ends", || {
+        serves = scratch.run("balance 1:1 --timeout 2").code == Some(0);
+        serves || supervisor.try_wait().unwrap().is_some()
+    });
+    supervisor.kill().and(supervisor.wait()).unwrap();
+    assert!(serves, "it started none");
+}
+
+#[test]
+fn a_proposal_that_is_submitted_again_after_a_later_one_says_so() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    scratch.json("amend suspend 1", 0);
+    scratch.shell("cp tallyport-dev/council/proposal.toml old").exits(0);
+    scratch.json("amend reinstate 1", 0);
+    scratch.run("amend submit old").exits(0).says("in epoch 2").says("may have changed");
+    let again = scratch.json("amend submit old", 0);
+    assert_eq!((again["number"].as_u64(), again["epoch"].as_u64()), (Some(1), Some(2)));
+}
+
+#[test]
 fn an_issue_follows_the_amendment_that_names_its_agent() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(ONE_SHARD);

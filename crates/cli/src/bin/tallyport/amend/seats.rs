@@ -129,7 +129,7 @@ pub async fn replace(session: &Session, mut seats: Vec<ReplicaId>) -> Result<Ans
         .await
         .ok()
         .context("`tallyport dev` has not put the new replica's folder in place")?;
-    Ok(words::of_enacted(Verdict::Success, "Amended", network))
+    Ok(words::of_enacted(Verdict::Success, "Amended", network, network.epoch()))
 }
 
 /// Returns what to say if these changes are not in force on every shard.

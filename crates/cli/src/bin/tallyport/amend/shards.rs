@@ -138,11 +138,13 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
         session.folder.live_network().adopt(&after);
         session.folder.save_amendments()?;
         settle(session)?;
-        let manifest = session.folder.manifest_path();
-        return Ok(words::of_enacted(Verdict::Success, "Amended", &after).paragraph(format!(
-            "No shard is left to tell of it, so copy {} to each machine's folder.",
-            manifest.display()
-        )));
+        let (manifest, epoch) = (session.folder.manifest_path(), session.network().epoch());
+        return Ok(words::of_enacted(Verdict::Success, "Amended", &after, epoch).paragraph(
+            format!(
+                "No shard is left to tell of it, so copy {} to each machine's folder.",
+                manifest.display()
+            ),
+        ));
     }
     let mut keys = session.folder.each_key_at_hand();
     let key =
@@ -209,10 +211,12 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
     let answer = match enacted {
         Some(network) if network.amendment_digest() == proposal.digest() => {
             let verdict = if lagging.is_empty() { Verdict::Success } else { Verdict::Unknown };
-            words::of_enacted(verdict, "Amended", network)
+            words::of_enacted(verdict, "Amended", network, session.network().epoch())
         }
-        Some(network) => words::of_enacted(Verdict::Negative, "Overtaken", network)
-            .paragraph("That amendment came first, so this proposal changes nothing."),
+        Some(network) => {
+            words::of_enacted(Verdict::Negative, "Overtaken", network, session.network().epoch())
+                .paragraph("That amendment came first, so this proposal changes nothing.")
+        }
         None if lagging.is_empty() => {
             let word = keyword(Verdict::Success, "Given up");
             let text = match fence.is_some_and(|it| it.without.is_empty()) {

@@ -172,11 +172,17 @@ fn of_epoch(network: &Network) -> String {
     }
 }
 
-/// What began this network's epoch.
-pub fn of_enacted(verdict: Verdict, word: &str, network: &Network) -> Answer {
+/// What began this network's epoch. The latest is `epoch`.
+pub fn of_enacted(verdict: Verdict, word: &str, network: &Network, epoch: u32) -> Answer {
     let (amendment, before) = beginning(network).expect("it has been amended");
-    let text = format!("{}  The network is in epoch {}.", keyword(verdict, word), network.epoch());
-    let answer = Answer::new(verdict, text, to_json(amendment)).field("epoch", network.epoch());
+    let mut text = format!("{}  The network is in epoch {epoch}.", keyword(verdict, word));
+    if amendment.number < epoch {
+        text += &format!(
+            " What follows was amendment {}, and a later one may have changed it.",
+            amendment.number
+        );
+    }
+    let answer = Answer::new(verdict, text, to_json(amendment)).field("epoch", epoch);
     let mut admitted = before.manifest().cooperatives.len()..network.manifest().cooperatives.len();
     let answer =
         admitted.next().into_iter().fold(answer, |it, first| it.field("cooperative", first));
