@@ -10,7 +10,7 @@ use std::{
 
 use rand::CryptoRng;
 
-use crate::{AmendmentError, Enactment, Network, Rekey, RekeyError};
+use crate::{AmendmentError, Enactment, Motion, Network, Rekey, RekeyError};
 
 /// A handle that dereferences to the latest [`Network`] that any of its clones has been given.
 ///
@@ -80,6 +80,10 @@ impl LiveNetwork {
                 self.0.is_disputed.store(true, Ordering::Relaxed);
             }
             self.adopt(&Arc::new(enacted?));
+        } else if let Some(last) = enactment.amendments.last().map(|it| &it.motion)
+            && self.at(last.number).is_ok_and(|own| own.amendment_digest() != last.digest())
+        {
+            self.0.is_disputed.store(true, Ordering::Relaxed);
         }
         Ok(())
     }

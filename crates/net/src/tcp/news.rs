@@ -43,27 +43,49 @@ pub enum Errand {
 pub async fn run(identity: &Identity, mut errands: mpsc::Receiver<Errand>, allowance: &Allowance) {
     while let Some(errand) = errands.recv().await {
         let mut bytes = 0;
-        if let Ok(Ok(Some(news))) =
-            timeout(OPENING_TIMEOUT, exchange(identity.network.proved(), errand, &mut bytes)).await
-        {
+        let network = identity.network.proved();
+        let errand = async {
+            match errand {
+                Errand::Ask(it) if identity.replica().is_none() => {
+                    ask(network, &it, &mut bytes).await
+                }
+                _ => exchange(network, errand, &mut bytes).await.map(|(_, news)| news),
+            }
+        };
+        if let Ok(Ok(Some(news))) = timeout(OPENING_TIMEOUT, errand).await {
             allowance.report(Event::Amended(news.into())).await;
         }
         sleep(REST + REST_PER_BYTE * bytes).await;
     }
 }
 
-/// Asks a replica for later amendments, which needs no key. The answer has not been checked.
+/// Asks a replica for later amendments, or else for its last, which needs no key. The answer has not been checked.
 pub async fn ask_for_news(network: &Network, replica: &Replica) -> io::Result<Option<Enactment>> {
     // There is no second dial, so a slow name must not use up the time of this one.
     names::resolve(&replica.address).await?;
-    timeout(OPENING_TIMEOUT, exchange(network, Errand::Ask(replica.clone()), &mut 0)).await?
+    timeout(OPENING_TIMEOUT, ask(network, replica, &mut 0)).await?
 }
 
+/// A replica that is not ahead is asked for its last amendment, which may overrule the one under that number here.
+async fn ask(
+    network: &Network,
+    replica: &Replica,
+    bytes: &mut u32,
+) -> io::Result<Option<Enactment>> {
+    let (epoch, news) = exchange(network, Errand::Ask(replica.clone()), bytes).await?;
+    if news.is_some() || epoch == 0 {
+        return Ok(news);
+    }
+    let before = network.at(epoch - 1).map_err(refused)?;
+    Ok(exchange(before, Errand::Ask(replica.clone()), bytes).await?.1)
+}
+
+/// Returns the other end's epoch, and its news if it is ahead.
 async fn exchange(
     network: &Network,
     errand: Errand,
     bytes: &mut u32,
-) -> io::Result<Option<Enactment>> {
+) -> io::Result<(u32, Option<Enactment>)> {
     let mut stream = match errand {
         Errand::Answer(stream) => stream,
         Errand::Ask(replica) => {
@@ -76,14 +98,14 @@ async fn exchange(
     let epoch = stream.read_u32_le().await?;
     if epoch > network.epoch() {
         let mut news = Vec::new();
-        *bytes = stream.take(MAX_BYTES as u64).read_to_end(&mut news).await? as u32;
-        return decode(&news).map(Some).map_err(refused);
+        *bytes += stream.take(MAX_BYTES as u64).read_to_end(&mut news).await? as u32;
+        return decode(&news).map(|it| (epoch, Some(it))).map_err(refused);
     }
     if let Some(news) =
         network.enactment(epoch).filter(|_| epoch < network.epoch()).map(|it| encode(&it))
     {
-        *bytes = news.len() as u32;
+        *bytes += news.len() as u32;
         stream.write_all(&news).await?;
     }
-    Ok(None)
+    Ok((epoch, None))
 }

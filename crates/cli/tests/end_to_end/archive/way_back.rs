@@ -22,9 +22,9 @@ use super::{
     verify::flip_a_bit,
 };
 use crate::{
-    amendments::MANUAL,
+    amendments::{MANUAL, party},
     deployment::Deployment,
-    gateway::caller::{Caller, payment},
+    gateway::caller::{Caller, Process, payment},
     harness::{BINARY, OPENING, Ran, Scratch, Turn, eventually},
 };
 
@@ -531,6 +531,58 @@ fn a_round_that_was_given_up_does_not_block_a_resume_of_every_shard() {
     scratch.json(&format!("archive resume rebuilt/0.backup --accept-loss-after {last}"), 0);
     amend(&scratch, "resume");
     assert_eq!(seated(&scratch), 7);
+}
+
+#[test]
+fn no_resume_takes_the_number_of_an_amendment_that_its_backup_has_executed() {
+    let scratch = Scratch::new();
+    let folder = scratch.create();
+    let dev = scratch.dev("--no-gateways");
+    party(&scratch, "stale", 0);
+    scratch.json("amend suspend 1", 0);
+    scratch.json("transfer --from 0:1=1.00 --to 2:1=1.00", 0);
+    wait_for_backup(&folder, height(&scratch).unwrap());
+    drop(dev);
+    scratch.shell("rm -r tallyport-dev/replicas/*/data").exits(0);
+    let last = &scratch.json("archive rebuild --shard 0 --out rebuilt", 0)["shards"][0]["height"];
+    let keys = fresh_keys(follow(&scratch, "archive resume", &format!("HEIGHT={last}"))).join(" ");
+    let propose = format!("amend --dir stale --propose file resume rebuilt/0.backup --key {keys}");
+    scratch.run(&propose).exits(2).says("has executed amendment 1");
+    scratch.shell("cp tallyport-dev/network.toml stale").exits(0);
+    scratch.run(&propose).exits(0).says("amendment 2");
+}
+
+#[test]
+fn programs_follow_a_resume_that_overrules_amendments_which_no_store_had() {
+    let scratch = rebuilt_alone();
+    party(&scratch, "one", 0);
+    party(&scratch, "two", 0);
+    scratch.shell("rm -r tallyport-dev/replicas/*/data").exits(0);
+    scratch.json(RESUME, 0);
+    amend(&scratch, "resume");
+    scratch.shell("cp -r tallyport-dev/archive tallyport-dev/network.toml .").exits(0);
+    let dev = scratch.dev("--no-gateways");
+    for (change, dir) in [("suspend", "one"), ("reinstate", "two")] {
+        scratch.json(&format!("amend {change} 1"), 0);
+        scratch.json(&format!("amend --dir {dir} show"), 0);
+    }
+    scratch.shell("cp -r one gateway").exits(0);
+    let _gateway = Process::start(&scratch, "--dir gateway --as 0");
+    drop(dev);
+    scratch.shell("rm -r tallyport-dev/replicas/*/data tallyport-dev/archive && mv archive network.toml tallyport-dev").exits(0);
+    scratch.json(RESUME, 0);
+    amend(&scratch, "resume");
+
+    let _dev = scratch.dev("--no-gateways");
+    for dir in ["one", "two"] {
+        let read = format!("balance --dir {dir} --timeout 3 0:1");
+        eventually("a command follows", || scratch.run(&read).code == Some(0));
+    }
+    eventually("the gateway follows", || {
+        let caller = Caller::with(&scratch, "gateway", 0, "spend.token");
+        let paid = caller.try_post("/v1/transfers", "rent", &payment("0:2", "2:1", 1));
+        paid.is_some_and(|it| it.status == 200)
+    });
 }
 
 /// Such a network, whose operators are ready. Two members have signed another proposal.

@@ -57,6 +57,15 @@ impl Args {
     pub async fn check_backups(&self, session: &Session) -> Result<()> {
         let read = |file: &PathBuf| Ok(read_backup(&session.folder, file)?.1);
         let backups = self.files.iter().map(read).collect::<Result<Vec<_>>>()?;
+        // A resume of every shard would take that amendment's number, and no replica could follow it.
+        for executed in backups.iter().map(|it| it.settled().next_network()) {
+            ensure!(
+                session.network().continues(executed),
+                "a backup has executed amendment {}, which {} lacks. Propose from the folder that ran `archive rebuild`",
+                executed.epoch(),
+                session.folder.manifest_path().display()
+            );
+        }
         let check = |other: &Ledger| {
             for backup in &backups {
                 if let Some(trace) = contradiction(backup, other) {
