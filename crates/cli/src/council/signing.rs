@@ -5,7 +5,8 @@
 //!
 //! An amendment that resumes every shard has no shard to fence its rivals. Its fresh keys do that, since an operator
 //! who makes one gives the last one up. So a key may sign it after anything but a resume that shares a fresh key.
-//! It is in force once it is signed, so afterwards the key signs only such resumes under that number.
+//! It is in force once it is signed, so afterwards the key signs only such resumes under that number, each in a
+//! later round, so that programs can tell which one [overrules](Network::overrules) the other.
 
 use std::{
     fs::{self, File},
@@ -77,11 +78,16 @@ impl Signer {
         let fresh = proposal.keys_for_every_shard(network);
         if let Some(keys) = &fresh {
             let keys = Vec::from_iter(keys.iter().map(ToString::to_string));
-            let mut others = resumes.iter().filter(|it| !it.starts_with(&digest));
+            let others = resumes.iter().filter(|(_, it)| !it.starts_with(&digest));
             ensure!(
-                !others.any(|other| keys.iter().any(|key| other.contains(key))),
+                !others.clone().any(|(_, other)| keys.iter().any(|key| other.contains(key))),
                 "{file} has signed another resume of every shard with some of these keys. Submit that \
                  one, or have each operator make a new key with `tallyport archive resume`"
+            );
+            let least = others.map(|&(it, _)| u64::from(it) + 1).max().unwrap_or(0);
+            ensure!(
+                least <= round.into(),
+                "{file} has signed another resume of every shard, so propose this one with --round {least}"
             );
             let line = format!("{digest} {}", keys.join(" "));
             records.add_resume(round, &line).with_context(failure)?;
@@ -129,14 +135,19 @@ impl Records {
         fs::read_to_string(&record)
     }
 
-    /// The resumes of every shard, in all rounds.
-    fn resumes(&self) -> io::Result<Vec<String>> {
+    /// The resumes of every shard, each with its round.
+    fn resumes(&self) -> io::Result<Vec<(u32, String)>> {
         let mut lines = Vec::new();
         for entry in fs::read_dir(&self.folder)? {
             let name = entry?.file_name();
-            if name.to_str().is_some_and(|it| it.starts_with(&self.prefix) && it.ends_with(END)) {
+            let round = name
+                .to_str()
+                .and_then(|it| it.strip_prefix(&self.prefix)?.strip_suffix(END)?.parse().ok());
+            if let Some(round) = round {
                 let text = fs::read_to_string(self.folder.join(name))?;
-                lines.extend(text.lines().filter(|&it| it != GIVEN_UP).map(String::from));
+                lines.extend(
+                    text.lines().filter(|&it| it != GIVEN_UP).map(|it| (round, it.to_owned())),
+                );
             }
         }
         Ok(lines)

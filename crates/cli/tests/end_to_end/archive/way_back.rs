@@ -627,7 +627,12 @@ fn only_a_resume_with_other_keys_replaces_a_resume_of_every_shard() {
         scratch.json(&format!("amend --propose {file} {motion}"), 0);
         scratch.run(&format!("amend sign {file}")).exits(2).says("resume of every shard");
     }
-    amend(&scratch, "resume");
+    party(&scratch, "misled", 0);
+    scratch.json("amend --dir misled submit first", 0);
+    scratch.run("amend resume rebuilt/0.backup").exits(2).says("--round 1");
+    scratch.json("amend resume rebuilt/0.backup --round 1", 0);
+    let open = |dir| NetworkFolder::open(&scratch.path(dir)).unwrap();
+    assert!(open("tallyport-dev").network().overrules(open("misled").network()));
     assert_eq!(seated(&scratch), 7);
 }
 

@@ -148,8 +148,14 @@ fn settle(session: &Session) -> Result<()> {
     incoming::install(&session.folder)
 }
 
-async fn propose_change(session: &Session, wish: &Wish, file: &Path) -> Result<Answer> {
+async fn round_for(session: &Session, wish: &Wish) -> Result<Round> {
     let round = Round::ask_without(session, wish.halted()).await?;
+    let least = if let Wish::Resume(it) = wish { it.round.unwrap_or(0) } else { 0 };
+    Ok(Round { number: round.number.max(least), ..round })
+}
+
+async fn propose_change(session: &Session, wish: &Wish, file: &Path) -> Result<Answer> {
+    let round = round_for(session, wish).await?;
     let mut changes = Vec::new();
     if file.exists() {
         let earlier = read_checked(session, file)?;
@@ -205,7 +211,7 @@ async fn give_up(session: &Session, without: &[u16], file: Option<&Path>) -> Res
 
 /// Does it all, in a folder that holds enough of the signers' keys. A network without a council gets one first.
 async fn enact_wish(session: &Session, wish: &Wish) -> Result<Answer> {
-    let round = Round::ask_without(session, wish.halted()).await?;
+    let round = round_for(session, wish).await?;
     signers_enough(session)?;
     let is_all_lost = matches!(wish, Wish::Resume(it) if it.names_every_shard(&session.folder));
     if !round.is_heard && !is_all_lost {

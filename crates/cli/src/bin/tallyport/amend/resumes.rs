@@ -41,6 +41,9 @@ pub struct Args {
     /// What `archive resume` printed for its replicas, of which five are needed. Those of DIR's own are added
     #[arg(long = "key", value_name = "KEY", num_args = 0..)]
     keys: Vec<FreshKey>,
+    /// A later round than that of a resume of every shard which this one replaces
+    #[arg(long)]
+    pub round: Option<u32>,
 }
 
 impl Args {
