@@ -564,6 +564,12 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H68. A sound backup "proved nothing"](bug-h68-a-backup-that-proves-nothing.md) | Fixed |
 | [T49. After a prune, a newcomer waited minutes for peers that were down](bug-t49-a-slow-newcomer-after-a-prune.md) | Fixed |
 | [H70. Nobody was left to tell a shard of its resume](bug-h70-nobody-tells-of-the-resume.md) | Fixed |
+| [H65. A resume overruled an amendment that its own backup had executed](bug-h65-a-resume-under-a-used-number.md) | Fixed |
+| [H66. A client never heard that a resume had overruled its amendment](bug-h66-an-overruled-client.md) | Fixed |
+| [H67. One moved replica kept a machine's others from starting](bug-h67-one-move-stops-a-machine.md) | Fixed |
+| [H71. Neither of two resumes of every shard overruled the other](bug-h71-two-resumes-of-one-rank.md) | Fixed |
+| [L49. A rekey destroyed a key](bug-l49-a-rekey-destroys-a-key.md) | Fixed |
+| [W96. An old proposal was reported as the present state](bug-w96-an-old-submission.md) | Fixed |
 
 ### Other systems
 

@@ -33,3 +33,5 @@ They replace the test of the way out by hand, and one which demanded that a sign
 **Cost.** None in formats. A member who runs 0.2.0 still refuses.
 
 **What is left.** A resume of every shard is in force by its signatures alone, so nobody can prove that a half-signed one will stay so. If old disks turn up after a third of the members have signed, the council must still resume, from a backup that has those disks' blocks. The runbook asks for that anyway.
+
+An independent test, by a language model, did not split a network or make money, even with two fully signed resumes. It found [H65](bug-h65-a-resume-under-a-used-number.md) and [H71](bug-h71-two-resumes-of-one-rank.md).

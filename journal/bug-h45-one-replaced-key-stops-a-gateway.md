@@ -14,3 +14,5 @@ Leaving the cooperative out of the gateway lost, by reasoning: its callers would
 **Tests.** `a_gateway_of_several_starts_after_one_of_them_has_replaced_its_key_elsewhere` and `a_cooperative_that_started_with_a_replaced_key_is_served_once_the_new_one_is_there` failed before. No test has the console's case.
 
 **Cost.** None.
+
+An independent test, by a language model, ran the gateway's script again, and started a console with a replaced key. Both started.

@@ -13,3 +13,5 @@ In a second run, a transfer committed a second after the four were upgraded. Wit
 In `a_half_upgraded_shard_that_is_given_a_fenced_proposal_goes_on` they now only add the amendment to their blocks. Its limits are the same, and it fails without the fix.
 
 **Cost.** None. By reading, if only two upgraded replicas run beside four old ones, those views still wait for their timeout.
+
+An independent test, by a language model, ran the script again beside replicas of 0.2.0, and all was paid. It read the replaced test, and found it as strict.

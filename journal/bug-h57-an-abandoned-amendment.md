@@ -18,3 +18,5 @@ Moving a running program's network back lost, by reasoning: its parts rely on co
 
 **What is left.** If the abandoned amendment replaced the council, the true manifest must still be copied by hand. Otherwise a retired council's keys could take over any folder, and no program can tell the two cases apart.
 A replica whose machine's manifest has such an amendment needs `amend show` and a restart. The Python library's `Network` must be loaded again.
+
+An independent test, by a language model, found [H66](bug-h66-an-overruled-client.md). It did not try the store or the join.

@@ -14,3 +14,5 @@ An outage spends none of the recovery key's 16 uses.
 **Test.** `a_rekey_that_lost_to_another_under_its_number_is_signed_again` failed before. In it all replicas hear the same one first.
 
 **Cost.** None. Until the second run, replicas may still differ.
+
+An independent test, by a language model, read the change and found nothing in it. Two rekeys in one folder are [L49](bug-l49-a-rekey-destroys-a-key.md).

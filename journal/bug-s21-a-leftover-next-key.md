@@ -11,3 +11,5 @@
 **Test.** `a_rekey_does_not_take_up_a_key_that_an_earlier_one_left` failed before.
 
 **Cost.** None.
+
+An independent test, by a language model, found that a refused rekey replaced the key too. That is [L49](bug-l49-a-rekey-destroys-a-key.md).

@@ -13,3 +13,5 @@
 **Cost.** A key that is really wrong is refused only after the replicas have been asked.
 
 U6 also put a newcomer on a halted shard. `status_shows_a_halted_shard_that_runs_and_no_newcomer_is_put_there` has that fix.
+
+An independent test, by a language model, had a machine's folder without a key follow a network that mostly ran 0.2.0. It found nothing.

@@ -11,3 +11,5 @@
 **Tests.** `an_outage_after_a_give_up_stops_no_amendment` repeats a submission with a shard down, and `a_split_council_gives_its_round_up_and_no_false_proposal_changes_anything` with all up. Both failed before. The second used to demand exit code 2.
 
 **Cost.** None.
+
+An independent test, by a language model, repeated a submission beside replicas of 0.2.0, which exited 0. After a later amendment it found [W96](bug-w96-an-old-submission.md).
