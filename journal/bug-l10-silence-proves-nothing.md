@@ -45,3 +45,6 @@ The tests of the first two are `the_store_knows_of_a_commit_that_came_just_befor
 
 The review's last case, a disk that is put back without a reboot, showed on real processes and is fixed as [L44](bug-l44-the-marker-knew.md).
 Waiting for all seven whenever three start together would also stop three old disks. That does break the 10 s, after a power cut with one dead machine, so the proof covers it.
+
+An independent test, by a language model, tried the two built rules on real processes, and both held. Three images did not go on after their supervisors had been told to stop. A head that turned up proved the fork and outlasted restarts, and a resume then backed up as usual.
+With a store that hung, `deploy restart` worked, and a stop took 2.0 s and gave up its backup. So the first rule helps only if the store takes the blocks within that time, which SECURITY.md had not said.

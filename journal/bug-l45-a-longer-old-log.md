@@ -23,3 +23,6 @@ Only a vote makes the marker name another log. A replica that does not vote move
 In `upgrades::`, `so_do_markers_of_votes_that_were_cast_since`.
 
 **Cost.** A disk that has run on another machine, and comes back within a week to one that has not rebooted, may get amnesia although it lacks nothing. It then votes by its nonce.
+
+An independent test, by a language model, showed that this cost can stop a shard, which is [H72](bug-h72-a-whole-disk-comes-home.md). It also found [L50](bug-l50-an-image-at-another-path.md).
+Twenty starts without a quorum, ended by SIGKILL or SIGTERM, gave three whole disks no amnesia. Nor did a step of all seven back to 0.2.0 and forward again.

@@ -9,8 +9,8 @@
 //! | Which `pid` file the folder has, and when that last changed | Any start that did not take the marker over, as by an older program or another user |
 //! | Which folder the data is in | A copy |
 //!
-//! A void marker can still show that a log has been rolled back. For that it is followed by its *place*, which is the
-//! folder's path if that has a [`LINEAGE`]. A folder of `dev` begins with none, and may be put back whole.
+//! A void marker can still show that a log has been rolled back. For that it is followed by its *owner*, which names the
+//! key if the folder has a [`LINEAGE`]. A folder of `dev` begins with none, and may be put back whole.
 
 use std::{
     fs::{self, DirBuilder, File},
@@ -34,7 +34,7 @@ const CONTENTS: Domain = Domain::new("tallyport marker");
 /// The file beside a deployed replica's data that names the data it last ran with.
 pub const LINEAGE: &str = "lineage";
 
-/// How long a marker with a place is kept. Restoring a disk can take days.
+/// How long a marker with an owner is kept. Restoring a disk can take days.
 const KEPT: Duration = Duration::from_secs(7 * 24 * 3_600);
 
 /// What `statfs` calls a file system that is in memory.
@@ -48,7 +48,7 @@ pub(super) struct MarkerFile {
     /// Its shared lock says that the file is in use.
     file: File,
     seal: Digest,
-    place: Option<Digest>,
+    owner: Option<Digest>,
 }
 
 impl MarkerFile {
@@ -66,16 +66,15 @@ impl MarkerFile {
             let file = options.read(true).write(true).create(true).mode(0o600).open(&path)?;
             file.try_lock_shared()?;
             _ = remove_leftovers(&markers);
-            let lineage = folder.join(LINEAGE).canonicalize().ok();
-            let place = lineage.map(|it| NAME.hash(&it.as_os_str().as_encoded_bytes()));
-            Ok(Self { path, file, seal: seal(folder).unwrap_or_default(), place })
+            let owner = folder.join(LINEAGE).exists().then(|| NAME.hash(key));
+            Ok(Self { path, file, seal: seal(folder).unwrap_or_default(), owner })
         });
         let found = opened.as_ref().ok().and_then(Self::read);
         announce()?;
         let resealed = opened.and_then(|opened| {
             let marker = Self { seal: seal(folder)?, ..opened };
             let void =
-                || Some(encode(&(Digest::default(), marker.read_for_any_disk()?, marker.place)));
+                || Some(encode(&(Digest::default(), marker.read_for_any_disk()?, marker.owner)));
             let mut page =
                 found.map(|bytes| marker.sealed(&bytes)).or_else(void).unwrap_or_default();
             page.resize(FILE_BYTES, 0);
@@ -86,11 +85,11 @@ impl MarkerFile {
     }
 
     fn sealed(&self, bytes: &[u8]) -> Vec<u8> {
-        encode(&(CONTENTS.hash(&(self.seal, bytes)), bytes, self.place))
+        encode(&(CONTENTS.hash(&(self.seal, bytes)), bytes, self.owner))
     }
 }
 
-/// A marker's checksum, its contents and any place.
+/// A marker's checksum, its contents and any owner.
 fn parse(file: &File) -> Option<(Digest, Vec<u8>, Option<Digest>)> {
     let mut page = [0; FILE_BYTES];
     file.read_exact_at(&mut page, 0).ok()?;
@@ -110,8 +109,8 @@ impl MarkerStore for MarkerFile {
     }
 
     fn read_for_any_disk(&self) -> Option<Vec<u8>> {
-        let (_, bytes, place) = parse(&self.file)?;
-        (place? == self.place?).then_some(bytes)
+        let (_, bytes, owner) = parse(&self.file)?;
+        (owner? == self.owner?).then_some(bytes)
     }
 
     fn write(&self, bytes: &[u8]) -> io::Result<()> {
@@ -201,6 +200,11 @@ mod tests {
             }
             fs::write(path(LINEAGE), "").unwrap();
         }
-        fs::remove_file(open(&key).path).unwrap();
+        let elsewhere = tempfile::tempdir().unwrap();
+        fs::rename(folder.path(), elsewhere.path()).unwrap();
+        let marker =
+            MarkerFile::open(elsewhere.path(), &network, &key, || Ok(())).unwrap().unwrap();
+        assert_eq!(marker.read_for_any_disk(), Some(b"votes".to_vec()));
+        fs::remove_file(marker.path).unwrap();
     }
 }

@@ -48,6 +48,11 @@ impl ViewNotes {
         self
     }
 
+    /// The latest view that is known to have ended.
+    pub fn latest(&self) -> u64 {
+        self.ended.back().map(|&(view, _)| view).max(self.unknown).unwrap_or(0)
+    }
+
     /// How many are from more than `age` before `then`.
     fn count_older(&self, age: Duration, then: Duration) -> usize {
         self.ended.partition_point(|&(_, at)| at + micros(age) < micros(then))

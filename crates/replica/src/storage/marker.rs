@@ -10,7 +10,8 @@
 //! - **It names the tip at which voting began.** The replica may have cast votes up to there that no log has.
 //! - **It expires**, since it knows nothing of what the key has done on another machine.
 //! - **It speaks at any age against a log that lacks what it names.** That log has lost votes, which gives amnesia.
-//!   So it [follows](Marker::outlast) its own log when that is pruned.
+//!   So it [follows](Marker::outlast) its own log when that is pruned. It says nothing of a log that was pruned past it
+//!   on another machine, and has a final block after its [last view](last_view).
 //!
 //! It also carries the [times at which views ended](ViewNotes), without which the next process would refuse every lease.
 
@@ -66,6 +67,12 @@ impl Mark {
 /// What the last log to vote on this machine held, for a replay to look for.
 pub(crate) fn sought(store: Option<&dyn MarkerStore>) -> Option<Fingerprint> {
     named(store.and_then(|it| it.read().or_else(|| it.read_for_any_disk())))
+}
+
+/// No vote to finalize a block of a later view has left this machine.
+pub(crate) fn last_view(store: Option<&dyn MarkerStore>) -> Option<u64> {
+    let mark: Mark = decode(&store?.read_for_any_disk()?).ok()?;
+    Some(mark.floor.max(mark.notes.latest()))
 }
 
 fn named(marker: Option<Vec<u8>>) -> Option<Fingerprint> {

@@ -111,6 +111,8 @@ impl Storage {
             rng,
         )
         .await?;
+        let is_outgrown =
+            marker::last_view(marker.as_deref()).is_some_and(|view| replayed.has_outgrown(view));
         let found = sought.filter(|_| replayed.has_found());
         let mark = mark.filter(|_| replayed.has_found());
         if !is_named {
@@ -130,7 +132,7 @@ impl Storage {
         } = recovery::recover(replayed, limits, &disk, &history).await?;
         let is_intact = checkpoint.is_some();
         let marker = Marker::new(marker, clock.clone(), log.clone(), found.filter(|_| is_intact));
-        let amnesia = marker.mark_if_rolled_back(&*disk).await? || amnesia;
+        let amnesia = (!is_outgrown && marker.mark_if_rolled_back(&*disk).await?) || amnesia;
         let mark = mark.filter(|mark| !amnesia && mark.is_reached_by(&chain));
         let journal = Journal::new(log.clone(), marker.clone(), entries);
         Record::Owner(identity).append_to(&log);

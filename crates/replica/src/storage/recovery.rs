@@ -278,6 +278,11 @@ impl Replayed {
         self.rest.as_ref().is_some_and(Replay::has_found)
     }
 
+    /// Whether the log begins beyond them, and leads to a final block after this view.
+    pub fn has_outgrown(&self, view: u64) -> bool {
+        self.rest.as_ref().is_some_and(Replay::begins_beyond_sought) && view < self.chain.tip().view
+    }
+
     /// Lets go of the log.
     pub fn into_chain(self) -> Chain {
         self.chain

@@ -146,3 +146,26 @@ async fn a_log_that_was_pruned_past_its_last_vote_is_not_taken_for_another() {
     assert!(!shard.status(0).await.voting);
     assert!(!gets_amnesia(&mut shard, None).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn nor_is_one_that_was_pruned_on_another_machine() {
+    let mut shard = shard_with_short_logs().await;
+    let at_home = shard.markers[0].clone();
+    shard.kill(0);
+    shard.start(0);
+    sleep(Duration::from_secs(300)).await;
+    shard.markers[0] = at_home;
+    assert!(!gets_amnesia(&mut shard, None).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_disk_gets_amnesia_although_its_log_begins_beyond_the_new_ones_end() {
+    let mut shard = shard_with_short_logs().await;
+    sleep(Duration::from_secs(300)).await;
+    shard.kill_process(0);
+    let replaced = std::mem::take(&mut shard.disks[0]).copy();
+    shard.start(0);
+    sleep(Duration::from_secs(5)).await;
+    assert!(shard.status(0).await.voting);
+    assert!(gets_amnesia(&mut shard, Some(replaced)).await);
+}

@@ -77,6 +77,12 @@ impl Replay {
         self.has_found
     }
 
+    /// Whether the log begins beyond the end of what was looked for, so that it cannot be found.
+    pub fn begins_beyond_sought(&self) -> bool {
+        let start = Position::new(self.layout.sectors().start, 0);
+        self.sought.as_ref().is_some_and(|it| it.ends_before(start))
+    }
+
     /// The next record, until the log ends or is damaged.
     pub async fn next(&mut self) -> Result<Option<(Position, Bytes)>, StoreError> {
         while self.ready.is_empty() {

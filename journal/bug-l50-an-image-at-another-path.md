@@ -1,0 +1,17 @@
+# L50: an image at another path passes its marker
+
+**Found** by an independent test, by a language model, of [L45's fix](bug-l45-a-longer-old-log.md).
+
+**How it shows.** Three machines' images were attached at a new path, with no reboot, and the usual path became a link to it. Two other replicas had been down, and no witness was up. None of the three got amnesia, and a payment of 700 was undone.
+With the images at the old path, all three did. That is [the script](scripts/markers/an-image-at-another-path-passes.sh).
+
+**Cause.** [L44's fix](bug-l44-the-marker-knew.md) held a marker against a folder only at the same resolved path, and otherwise erased it. But votes belong to a key, wherever its folder is.
+
+**Fix.** The path is gone from the [marker](../crates/replica/src/host/marker_file.rs). It speaks against any deployed folder with that key.
+Comparing the path as it was typed would have covered only the link, and not another `--dir`. That was not built.
+
+**Test.** `a_deployed_replicas_marker_outlasts_a_change_of_disk_but_no_longer_vouches` now also moves the folder, and failed before.
+
+**Cost.** A second copy of a deployed network, started on a machine where the first has voted since, gets amnesia until a reboot or for a week.
+
+**What is left.** Each user has markers of its own. So an image that another user starts is as after a reboot, which is L10.
