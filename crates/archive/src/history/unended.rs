@@ -8,9 +8,15 @@
 
 use std::{convert::Infallible, ops::Range, time::Duration};
 
-use tallyport_protocol::{BlockDecisions, decode, encode, encode_large};
+use rand::CryptoRng;
+use tallyport_protocol::{
+    BlockDecisions, REPLICAS, SignatureBatch,
+    catalog::{Filed, Summary},
+    decode, encode_large,
+};
 
 use super::History;
+use crate::{Archive, StoreFailure};
 
 /// The time from one look at the open segment to the next.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -35,18 +41,35 @@ impl History {
             let is_first = self.holdings().first_recorded.is_none_or(|first| first >= number);
             let is_stalled = *self.0.followed.lock() + STALLED_AFTER <= self.now();
             let is_due = !seen.is_empty() && seen != copied && (is_first || is_stalled);
-            // The copy that is there may be all that is left of what is missing.
-            if !is_due || self.health().missing_segments > 0 {
+            let lacks_any = || self.health().missing_segments > 0;
+            if !is_due || (lacks_any() && !self.may_replace_copy().await.unwrap_or(false)) {
                 continue;
             }
             let Some(loose) = self.holdings().loose.get(&number).cloned() else { continue };
             let blocks = Vec::from_iter(loose.blocks().map(|block| &block.contents));
             let bytes = encode_large(&(number, blocks));
-            match self.archive().store().put(&self.unended_name(), bytes.into()).await {
+            match self.archive().store().put(&self.copy().name, bytes.into()).await {
                 Ok(()) => copied = decisions,
                 Err(failure) => self.failed(&failure),
             }
         }
+    }
+
+    /// Whether this replica has all of the open segment, and all that the store's copy has.
+    /// That copy may be all that is left of what is missing.
+    async fn may_replace_copy(&self) -> Result<bool, StoreFailure> {
+        let (open, decisions) = self.holdings().open_decisions();
+        if self.holdings().gap(open, decisions).is_some() {
+            return Ok(false);
+        }
+        let copy = self.copy();
+        let Some(number) = copy.number().await?.filter(|&it| it < open) else { return Ok(true) };
+        let blocks = copy.blocks(number, &(0..u64::MAX)).await?;
+        let is_lacked = |block: &BlockDecisions| {
+            let end = block.finality.header().decided;
+            self.holdings().gap(number, end - 1..end).is_some()
+        };
+        Ok(!blocks.iter().any(is_lacked) || self.find_in_store(number).await)
     }
 
     /// The copy's blocks with these decisions, if it is of this segment. They have not been checked.
@@ -55,17 +78,67 @@ impl History {
         number: u64,
         wanted: &Range<u64>,
     ) -> Option<Vec<BlockDecisions>> {
-        let (store, name, label) = (self.archive().store(), self.unended_name(), encode(&number));
-        store.get_range(&name, 0..label.len() as u64).await.ok()?.filter(|it| *it == label)?;
-        let most_bytes =
-            MAX_SEGMENT_SIZES * u64::from(self.network().rules().segment_bytes) + SPARE_BYTES;
-        let bytes = store.get(&name, most_bytes).await.ok()??;
-        let (_, mut blocks): (u64, Vec<BlockDecisions>) = decode(&bytes).ok()?;
-        blocks.retain(|it| (wanted.start + 1..=wanted.end).contains(&it.finality.header().decided));
-        Some(blocks)
+        self.copy().blocks(number, wanted).await.ok()
     }
 
-    fn unended_name(&self) -> String {
-        self.archive().name(&format!("unended/{}", self.0.setup.index))
+    fn copy(&self) -> Unended<'_> {
+        Unended::of(self.archive(), self.0.setup.index)
+    }
+}
+
+/// Whether some replica's copy in this store proves all the blocks that an open segment had by this summary.
+pub async fn has_unended(
+    archive: &Archive,
+    open: &Summary,
+    rng: &mut impl CryptoRng,
+) -> Result<bool, StoreFailure> {
+    let (network, shard, number) = (archive.network(), archive.shard(), open.last_segment());
+    for index in 0..REPLICAS as u8 {
+        let blocks = Unended::of(archive, index).blocks(number, &open.decisions).await?;
+        let mut batch = SignatureBatch::default();
+        if blocks.iter().all(|it| it.check(network, shard, &mut batch).is_ok()) && batch.verify(rng)
+        {
+            let mut sum = Summary::empty(number, open.decisions.start);
+            blocks.iter().for_each(|it| _ = sum.add(network, shard, Filed::of(it)));
+            if sum == *open {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// One replica's copy in one store.
+struct Unended<'a> {
+    archive: &'a Archive,
+    name: String,
+}
+
+impl<'a> Unended<'a> {
+    fn of(archive: &'a Archive, index: u8) -> Self {
+        Self { archive, name: archive.name(&format!("unended/{index}")) }
+    }
+
+    /// Which segment it is of.
+    async fn number(&self) -> Result<Option<u64>, StoreFailure> {
+        let label = self.archive.store().get_range(&self.name, 0..size_of::<u64>() as u64).await?;
+        Ok(label.and_then(|it| decode(&it).ok()))
+    }
+
+    async fn blocks(
+        &self,
+        number: u64,
+        wanted: &Range<u64>,
+    ) -> Result<Vec<BlockDecisions>, StoreFailure> {
+        if self.number().await? != Some(number) {
+            return Ok(Vec::new());
+        }
+        let segment_bytes = u64::from(self.archive.network().rules().segment_bytes);
+        let read =
+            self.archive.store().get(&self.name, MAX_SEGMENT_SIZES * segment_bytes + SPARE_BYTES);
+        let (_, mut blocks): (u64, Vec<BlockDecisions>) =
+            read.await?.and_then(|it| decode(&it).ok()).unwrap_or_default();
+        blocks.retain(|it| (wanted.start + 1..=wanted.end).contains(&it.finality.header().decided));
+        Ok(blocks)
     }
 }

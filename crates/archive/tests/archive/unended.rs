@@ -1,5 +1,7 @@
 //! A stalled shard's open segment outlives all of its disks.
 
+use std::ops::Range;
+
 use tallyport_store::MemoryDisk;
 
 use crate::rig::{Rig, Watched, pass};
@@ -41,4 +43,37 @@ async fn it_is_copied_within_the_runbooks_seven_seconds_of_a_stall_and_not_while
     rig.record(0, 0..0);
     pass(120).await;
     rig.assert_whole(0).await;
+}
+
+/// Restarts replica 0 on an empty disk, with these blocks, and lets it settle.
+async fn lose_disk(rig: &mut Rig, blocks: Range<usize>) {
+    rig.disks[0] = MemoryDisk::default();
+    rig.start(0).await;
+    rig.record(0, blocks);
+    pass(120).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_is_copied_although_an_older_segment_is_lost_for_good() {
+    let mut rig = Rig::new(2);
+    let kept = rig.books.blocks.partition_point(|(it, _)| it.segment == 0)..rig.books.blocks.len();
+    lose_disk(&mut rig, kept).await;
+    lose_disk(&mut rig, 0..0).await;
+    assert_eq!(rig.look_up(0, rig.key_in(2)).await.found.len(), 1);
+    assert_eq!(rig.history(0).health().missing_segments, 1);
+}
+
+/// Silent peers keep the refill from the copy for longer than the next copy takes to be due.
+#[tokio::test(start_paused = true)]
+async fn a_copy_is_written_over_only_once_it_has_been_restored() {
+    let mut rig = Rig::new(0);
+    let copied = rig.books.blocks.len();
+    lose_disk(&mut rig, 0..copied).await;
+    rig.books.fill(1, 4);
+    rig.books.step(2);
+    let later = copied..rig.books.blocks.len();
+    for blocks in [later, 0..0] {
+        lose_disk(&mut rig, blocks).await;
+        rig.assert_whole(0).await;
+    }
 }
