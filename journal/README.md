@@ -570,6 +570,9 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H71. Neither of two resumes of every shard overruled the other](bug-h71-two-resumes-of-one-rank.md) | Fixed |
 | [L49. A rekey destroyed a key](bug-l49-a-rekey-destroys-a-key.md) | Fixed |
 | [W96. An old proposal was reported as the present state](bug-w96-an-old-submission.md) | Fixed |
+| [H72. Whole disks got amnesia when they came back from elsewhere](bug-h72-a-whole-disk-comes-home.md) | Fixed |
+| [L50. An image at another path passes its marker](bug-l50-an-image-at-another-path.md) | Fixed |
+| [L53. One lost segment kept every later open segment from being copied](bug-l53-one-lost-segment-loses-the-last.md) | Fixed |
 
 ### Other systems
 
