@@ -99,7 +99,7 @@ pub async fn has_unended(
         if blocks.iter().all(|it| it.check(network, shard, &mut batch).is_ok()) && batch.verify(rng)
         {
             let mut sum = Summary::empty(number, open.decisions.start);
-            blocks.iter().for_each(|it| _ = sum.add(network, shard, Filed::of(it)));
+            blocks.iter().for_each(|it| sum.add(network, shard, Filed::of(it)));
             if sum == *open {
                 return Ok(true);
             }
