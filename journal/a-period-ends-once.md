@@ -36,7 +36,7 @@ So errors of up to two days keep the first two. For a larger one the reader's cl
 ## What is left
 
 - A reader that shares a leap of over two days is told `is_final` for dates that are reopened when the leap is taken back. So is any reader, if the clocks fall back over the whole of a long outage soon after it.
-- A shard whose first block was dated far ahead has made no leap, and books everything at that date until it comes. Nothing tells it from a shard whose clocks have since fallen behind.
+- A fall of over two days that lasts for half its size is [taken for a correction](bug-w97-a-first-date-closed-the-future.md), and reopens its dates.
 - Steps back from before the upgrade have no jump, unless a log still has their blocks. Around them periods end as they did.
 - The store's copy is written within a tick, and checked each minute. A shard that loses every disk and that copy has lost its jumps.
 - Beyond 4,096 jumps the smallest is dropped.

@@ -4,16 +4,17 @@
 //! date that its shard has had. That is its own date, unless the date has stepped back and has yet to catch up.
 //!
 //! By that rule alone one block of the year 2090 would end every day until then. So a [leap](Jump::LEAP_MS) that is
-//! taken back has ended no period, and a reader calls none over by a leap that its own clock has not made.
+//! taken back has ended no period, and a reader calls none over by a leap that its own clock has not made. A date can also
+//! be far ahead with no leap to show it, as in a first block. So any fall of that size reopens its dates, if it lasts.
 //!
-//! Both follow from the shard's certified [jumps](tallyport_protocol::Jumps), so every reader finds the same.
+//! All of that follows from the shard's certified [jumps](tallyport_protocol::Jumps), so every reader finds the same.
 
 use std::{ops::Range, time::Duration};
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use tallyport_protocol::{Entry, Jump, QUORUM, ReplicaId, ShardId};
+use tallyport_protocol::{Entry, Header, Jump, QUORUM, ReplicaId, ShardId};
 
-use crate::{Client, Error};
+use crate::{Client, Error, Statement};
 
 /// How far a leap may land beyond a reader's clock. One that is taken back has landed twice as far beyond the truth.
 const CREDIBLE_MS: u64 = Jump::LEAP_MS / 2;
@@ -37,9 +38,21 @@ pub(super) struct Calendar {
 }
 
 impl Calendar {
-    /// Adds the next jump, by its block's height.
-    fn add(&mut self, height: u64, from_ms: u64, to_ms: u64) {
-        let mut furthest_ms = self.floor_ms(height).max(from_ms);
+    /// `date_ms` is the last block's, and `own_ms` the reader's clock.
+    fn new(jumps: &[&Jump], date_ms: u64, own_ms: u64) -> Self {
+        let ends = jumps.iter().skip(1).map(|it| it.from.time_ms).chain([date_ms]);
+        let runs = jumps.iter().zip(ends).map(|(it, end)| it.to.header().time_ms..end);
+        let (runs, mut calendar) = (Vec::from_iter(runs), Self::default());
+        for (place, jump) in jumps.iter().enumerate() {
+            calendar.add(jump, &runs[place..], own_ms);
+        }
+        calendar
+    }
+
+    /// Adds the next jump. `runs` are the dates that the shard has gone through since, between jumps.
+    fn add(&mut self, jump: &Jump, runs: &[Range<u64>], own_ms: u64) {
+        let &Header { height, time_ms: to_ms, .. } = jump.to.header();
+        let mut furthest_ms = self.floor_ms(height).max(jump.from.time_ms);
         // A leap stands for good once the shard has gone on beyond it for as long again. It was an outage.
         while let Some(leap) = self.leaps.pop_if(|it| {
             it.end.saturating_sub(to_ms) > Jump::LEAP_MS
@@ -49,6 +62,9 @@ impl Calendar {
         }
         if to_ms.saturating_sub(furthest_ms) > Jump::LEAP_MS {
             self.leaps.push(furthest_ms..to_ms);
+        } else if is_correction(to_ms..furthest_ms, runs, own_ms) {
+            self.leaps.retain(|it| it.end <= to_ms);
+            furthest_ms = to_ms;
         }
         self.floors.push((height, furthest_ms));
     }
@@ -65,8 +81,19 @@ impl Calendar {
     /// The latest end of a period that is over, given the last block's date and the reader's clock.
     pub fn closed_ms(&self, date_ms: u64, own_ms: u64) -> u64 {
         let doubted = self.leaps.iter().find(|it| !is_credible(it.end, own_ms));
-        doubted.map_or(self.floor_ms(u64::MAX).max(date_ms), |it| it.start)
+        let closed_ms = doubted.map_or(self.floor_ms(u64::MAX).max(date_ms), |it| it.start);
+        if closed_ms.saturating_sub(own_ms) > Jump::LEAP_MS { own_ms } else { closed_ms }
     }
+}
+
+/// Whether a fall over these dates put fast clocks right, rather than right ones behind.
+///
+/// It did if the shard has gone through half of them again. Until well after that, the reader's clock tells.
+fn is_correction(fall: Range<u64>, runs: &[Range<u64>], own_ms: u64) -> bool {
+    let size_ms = fall.end.saturating_sub(fall.start);
+    let again = runs.iter().map(|it| it.end.min(fall.end).saturating_sub(it.start.max(fall.start)));
+    size_ms > Jump::LEAP_MS
+        && (own_ms < fall.end - size_ms / 4 || again.fold(0, u64::saturating_add) >= size_ms / 2)
 }
 
 /// Whether a reader would believe a leap to this date.
@@ -75,20 +102,22 @@ pub(super) fn is_credible(date_ms: u64, own_ms: u64) -> bool {
 }
 
 impl Client {
-    /// A shard's calendar as of a block, by all that a quorum knows.
-    pub(super) async fn calendar(&self, shard: ShardId, height: u64) -> Result<Calendar, Error> {
+    /// A shard's calendar as of a statement's block, by all that a quorum knows.
+    pub(super) async fn calendar(
+        &self,
+        shard: ShardId,
+        &Statement { height, time_ms, .. }: &Statement,
+        own_ms: u64,
+    ) -> Result<Calendar, Error> {
         let asked = shard.replicas().map(|replica| self.learn_jumps(replica, height));
         let told = FuturesUnordered::from_iter(asked).filter(|&has_told| ready(has_told));
         if told.take(QUORUM).count().await < QUORUM {
             return Err(Error::Unavailable(shard));
         }
-        let mut calendar = Calendar::default();
-        self.shared.with_core(|core, _| {
-            for Jump { from, to } in core.jumps(shard).iter().filter(|it| it.from.height < height) {
-                calendar.add(to.header().height, from.time_ms, to.header().time_ms);
-            }
-        });
-        Ok(calendar)
+        Ok(self.shared.with_core(|core, _| {
+            let jumps = core.jumps(shard).iter().filter(|it| it.from.height < height);
+            Calendar::new(&Vec::from_iter(jumps), time_ms, own_ms)
+        }))
     }
 
     /// Returns whether the replica has told what it knows up to this height.

@@ -47,10 +47,10 @@ impl<C: Copies> Statements<C> {
     /// The period between two dates. One that is not over has all that the shard had committed before this call.
     pub async fn period(&self, dates_ms: &Range<u64>) -> Result<Period, Error> {
         self.check_opened(dates_ms)?;
-        let (mut count, mut calendar, mut closed_ms) = self.present().await?;
+        let (mut count, mut calendar, mut closed_ms) = self.present(dates_ms).await?;
         if closed_ms < dates_ms.end {
             self.client.pulse(self.sources.shard).await?;
-            (count, calendar, closed_ms) = self.present().await?;
+            (count, calendar, closed_ms) = self.present(dates_ms).await?;
         }
         let Statement { latest, height, time_ms, .. } = count;
         let retained_ms = self.retained_ms(closed_ms);
@@ -66,23 +66,30 @@ impl<C: Copies> Statements<C> {
     }
 
     /// The count of the entries, the calendar as of its block, and the latest end of a period that is over.
-    async fn present(&self) -> Result<(Statement, Calendar, u64), Error> {
+    async fn present(&self, dates_ms: &Range<u64>) -> Result<(Statement, Calendar, u64), Error> {
         let count = self.client.statement(self.series, u64::MAX).await?;
         self.sources.note_latest(count.latest);
         let own_ms = self.client.shared.clock.unix_ms();
-        let calendar =
-            if is_credible(count.time_ms, own_ms) && !self.has_stepped_back(&count).await? {
-                Calendar::default()
-            } else {
-                self.client.calendar(self.sources.shard, count.height).await?
-            };
+        let calendar = if is_credible(count.time_ms, own_ms)
+            && !self.has_stepped_back(&count, dates_ms).await?
+        {
+            Calendar::default()
+        } else {
+            self.client.calendar(self.sources.shard, &count, own_ms).await?
+        };
         let closed_ms = calendar.closed_ms(count.time_ms, own_ms);
         Ok((count, calendar, closed_ms))
     }
 
-    /// The count of eras starts again after 4,096, so the latest entry has a say too.
-    async fn has_stepped_back(&self, count: &Statement) -> Result<bool, Error> {
-        if count.era != Era::default() || count.latest == 0 {
+    /// The count of eras starts again after 4,096, so the latest entry has a say too, if these dates need it anyway.
+    async fn has_stepped_back(
+        &self,
+        count: &Statement,
+        dates_ms: &Range<u64>,
+    ) -> Result<bool, Error> {
+        let is_past =
+            [dates_ms.start, dates_ms.end].iter().any(|it| (1..=count.time_ms).contains(it));
+        if count.era != Era::default() || count.latest == 0 || !is_past {
             return Ok(count.era != Era::default());
         }
         match self.sources.entry(count.latest).await {

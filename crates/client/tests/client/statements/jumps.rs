@@ -90,3 +90,45 @@ async fn one_upgraded_replica_is_heard_among_six_that_do_not_know_the_question()
     });
     assert_eq!(ends(&stage, &[470]).await.unwrap(), [470]);
 }
+
+/// Serves books that also have a pulse.
+fn serve_live(stage: &Stage, mut books: Books, has_history: bool) {
+    let shards = stage.shards.clone();
+    stage.script(move |replica, message| match *message {
+        ToReplica::Lead(serial) => Some(ToClient::Led(serial, books.lead(&shards, replica).into())),
+        ToReplica::Entries(_, it) if !has_history && it.after < 2 * BLOCKS => None,
+        _ => books.answer(message),
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_date_that_was_far_ahead_closes_no_period() {
+    // The date has since caught up with the first, and has yet to with the second.
+    let cases: [fn(u64) -> u64; 2] = [
+        |height| hourly(height) + if height < 10 { 300 * HOUR_MS } else { 0 },
+        |height| hourly(height) + if height < 10 { 1_000 * YEAR_MS } else { 0 },
+    ];
+    for dates in cases {
+        let stage = Stage::new();
+        serve_live(&stage, Books::new(&stage, dates), true);
+        assert_eq!(ends(&stage, &[20, 200, 900]).await.unwrap(), [20, 200, 900]);
+        let statements = stage.client.statements(OWN, ()).unwrap();
+        assert!(!statements.period(&(0..hourly(2 * BLOCKS))).await.unwrap().is_over);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_that_still_is() {
+    let stage = Stage::new();
+    serve_live(&stage, Books::new(&stage, |height| hourly(height) + 1_000 * YEAR_MS), true);
+    let statements = stage.client.statements(OWN, ()).unwrap();
+    assert!(!statements.period(&(0..START_MS + 500 * YEAR_MS)).await.unwrap().is_over);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_present_needs_no_history() {
+    let stage = Stage::new();
+    serve_live(&stage, Books::new(&stage, hourly), false);
+    let statements = stage.client.statements(OWN, ()).unwrap();
+    assert_eq!(statements.period(&(0..u64::MAX)).await.unwrap().until, 2 * BLOCKS);
+}
