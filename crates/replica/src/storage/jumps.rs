@@ -34,6 +34,19 @@ pub(super) fn read(bytes: Option<impl AsRef<[u8]>>) -> Vec<Jump> {
     bytes.and_then(|bytes| decode(bytes.as_ref()).ok()).unwrap_or_default()
 }
 
+/// Reads a store's copy.
+pub(super) fn stored(
+    archive: &Archive,
+) -> impl Future<Output = Result<Vec<Jump>, StoreFailure>> + use<> {
+    let bytes = archive.store().get(&archive.name(JUMPS), MAX_FRAME_BYTES as u64);
+    async move {
+        match bytes.await {
+            Err(StoreFailure::BrokenOff(_)) => Ok(Vec::new()),
+            bytes => bytes.map(read),
+        }
+    }
+}
+
 fn write(jumps: &Jumps) -> Vec<u8> {
     encode(&Vec::from_iter(jumps.iter()))
 }
@@ -74,13 +87,7 @@ impl JumpCopies {
         let (digest, due) = self.compared;
         (due <= now || (due < Duration::MAX && digest != jumps.digest())).then_some(())?;
         self.compared.1 = Duration::MAX;
-        let bytes = self.archive.store().get(&self.archive.name(JUMPS), MAX_FRAME_BYTES as u64);
-        Some(async move {
-            match bytes.await {
-                Err(StoreFailure::BrokenOff(_)) => Ok(Vec::new()),
-                bytes => bytes.map(read),
-            }
-        })
+        Some(stored(&self.archive))
     }
 
     /// Returns the write of the store's copy, if that lacks one of `jumps`. `found` is `None` if it could not be read.

@@ -15,13 +15,16 @@ use bytes::Bytes;
 use rand::CryptoRng;
 use tallyport_archive::Archive;
 use tallyport_net::Clock;
-use tallyport_protocol::{Certified, ReplicaId, format};
+use tallyport_protocol::{Certified, ReplicaId, encode, format};
 use tallyport_store::Disk;
 
 use super::{Backup, replaying::AnyChain};
 use crate::{
     Error, Limits, OpeningFile,
-    storage::recovery::{self, AMNESIA, IDENTITY, Identity, OWN_ROOM_BYTES, SNAPSHOT},
+    storage::{
+        jumps::JUMPS,
+        recovery::{self, AMNESIA, IDENTITY, Identity, OWN_ROOM_BYTES, SNAPSHOT},
+    },
     upgrade::disk::{self as old, DUE, HANDOVER},
 };
 
@@ -112,6 +115,9 @@ impl Installer {
             return Err(history.last_failure().map_or(Error::WouldLoseHistory(me), Error::Archive));
         }
         history.flush().await?;
+        if self.purpose == Purpose::Resume && !backup.jumps.is_empty() {
+            disk.replace(JUMPS, encode(&backup.jumps).into()).await?;
+        }
 
         let certified = chain.certified().expect("a backup begins with a certificate");
         // The later state would hide from the replica that its log has lost this vote.

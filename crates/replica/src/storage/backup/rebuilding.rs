@@ -9,12 +9,12 @@ use std::{
     sync::Arc,
 };
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 use tallyport_archive::{Archive, StoreFailure};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Certificate, Certified, Header, Network, ShardId, decode, decode_first, encode_large,
+    Certificate, Certified, Header, Jump, Jumps, Network, ShardId, decode, decode_first,
+    encode_large,
 };
 use tallyport_store::MAX_RECORD_BYTES;
 
@@ -22,18 +22,22 @@ use super::{
     Head, Object,
     replaying::{AnyBlock, AnyChain},
 };
-use crate::{chain::Proved, storage::recovery::is_of_format_1};
+use crate::{
+    chain::Proved,
+    storage::{jumps, recovery::is_of_format_1},
+};
 
 /// A file's first line, if its snapshot is of format 1, and if it is of format 2.
 const FIRST_LINES: [&[u8]; 2] = [b"tallyport backup 1\n", b"tallyport backup 2\n"];
 
 /// A snapshot and shipments, none of which is believed until it is replayed.
-#[derive(BorshSerialize, BorshDeserializeBounded)]
 pub struct Backup {
     shard: ShardId,
     snapshot: Vec<u8>,
     /// Oldest first. They may overlap.
     shipments: Vec<Vec<u8>>,
+    /// Those of all the stores. A resume retires their signers, so one replica's word would not spread them.
+    pub(super) jumps: Vec<Jump>,
 }
 
 /// The furthest state that some stores prove.
@@ -61,8 +65,11 @@ impl Findings {
     /// Reads one shard's backup in each of its archives.
     pub async fn of(archives: &[Archive], rng: &mut impl CryptoRng) -> Result<Self, StoreFailure> {
         let (mut findings, mut objects) = (Self::default(), BTreeSet::new());
+        let mut known = Jumps::default();
         for (place, archive) in archives.iter().enumerate() {
             archive.follow(rng).await?;
+            let stored = jumps::stored(archive).await?;
+            known.recall(archive.network(), archive.shard(), stored, rng);
             // The head comes first, so that all which it speaks of is listed.
             if let Some(bytes) = Object::Head.get(archive).await? {
                 let head = Head::load(&bytes, archive, rng).map(|head| head.latest.header);
@@ -104,7 +111,9 @@ impl Findings {
             let first_segment = begun.map_or(0, |summary| summary.segments.end);
             let mut useful = Vec::from_iter(shipments.values().cloned());
             useful.retain(|bytes| advance(&mut chain, network, bytes, rng, drop));
-            let backup = Backup { shard, snapshot: snapshot.into(), shipments: useful };
+            let is_kept = |it: &&Jump| it.to.certified.header.height <= chain.tip().height;
+            let jumps = known.iter().filter(is_kept).cloned().collect();
+            let backup = Backup { shard, snapshot: snapshot.into(), shipments: useful, jumps };
             let ledger = chain.ledger();
             archive.live_network().adopt(ledger.network());
             findings.rebuilt = Some(Rebuilt { ledger, backup, first_segment });
@@ -132,14 +141,20 @@ impl Backup {
         self.shard
     }
 
-    /// The bytes of a file that carries it to the shard's operators.
+    /// The bytes of a file that carries it to the shard's operators. Any jumps come last.
     pub fn to_file(&self) -> Vec<u8> {
-        [FIRST_LINES[usize::from(!is_of_format_1(&self.snapshot))], &encode_large(self)].concat()
+        let Self { shard, snapshot, shipments, jumps } = self;
+        let state = encode_large(&(shard, snapshot, shipments));
+        let jumps = if jumps.is_empty() { Vec::new() } else { encode_large(jumps) };
+        [FIRST_LINES[usize::from(!is_of_format_1(snapshot))], &state, &jumps].concat()
     }
 
     /// Parses such a file.
     pub fn from_file(bytes: &[u8]) -> Option<Self> {
-        decode(FIRST_LINES.iter().find_map(|line| bytes.strip_prefix(*line))?).ok()
+        let mut rest = FIRST_LINES.iter().find_map(|line| bytes.strip_prefix(*line))?;
+        let (shard, snapshot, shipments) = decode_first(&mut rest).ok()?;
+        let jumps = if rest.is_empty() { Vec::new() } else { decode(rest).ok()? };
+        Some(Self { shard, snapshot, shipments, jumps })
     }
 
     /// The state that it leads to, unless some of it proves nothing.

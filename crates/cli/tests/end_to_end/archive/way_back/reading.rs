@@ -223,3 +223,26 @@ fn a_gateway_and_a_folder_that_went_through_a_resume_answer_as_new_ones_do() {
     assert!(events().ends_with("event: undone\ndata: {\"resume_after\":1}\n\n"), "{}", events());
     insist(|| old.get("/v1/feed?after=3")).is_problem(410, "cursor_undone");
 }
+
+#[test]
+fn a_final_figure_stays_though_only_the_rebuilds_store_knew_of_a_step_back() {
+    let scratch = Scratch::new();
+    let folder = create(&scratch, &[]);
+    scratch.set_clocks("+3600");
+    let _dev = scratch.dev_with_set_clock("--no-gateways");
+    let cut_off = jiff::Timestamp::from_second(unix_ms() as i64 / 1_000 + 1_800).unwrap();
+    let read = || scratch.json(&format!("balance 0:1 --before {cut_off}"), 0);
+    let first = read();
+    assert_eq!(first["is_final"], true);
+    scratch.set_clocks("+0");
+    eventually("the date is right", || scratch.run("status").code == Some(0));
+    scratch.json("transfer --from 0:1=1.00 --to 2:1=1.00 --receipt last.receipt", 0);
+
+    settle(&folder);
+    lose_every_disk(&scratch, &folder);
+    let last = rebuild(&scratch);
+    scratch.shell("rm tallyport-dev/archive/*/0/jumps").exits(0);
+    follow(&scratch, "archive resume", &format!("HEIGHT={last}")).exits(0);
+    start_and_amend(&scratch);
+    assert_eq!(read(), first);
+}

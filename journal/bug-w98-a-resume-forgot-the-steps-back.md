@@ -1,0 +1,13 @@
+# W98: a resume with few stores left forgot the steps back of the date
+
+**Found** by an independent test, by a language model.
+
+**How it showed.** A shard's clocks had been an hour ahead. It lost all disks and five stores, and was resumed with every payment. A final balance of 9999.00 was then 9998.00.
+
+**Cause.** Each replica took the [jumps](a-period-ends-once.md) from its own store. A resume retires their signers, so peers and readers wanted three senders, and only two had them.
+
+**Fix.** `archive rebuild` puts the jumps of all its stores at the end of its file, and `archive resume` gives them to each replica.
+
+**Test.** `a_final_figure_stays_though_only_the_rebuilds_store_knew_of_a_step_back` failed without that write.
+
+**Cost.** Release 0.2.0 cannot read that file if the shard's date has ever jumped. Any other is as it was.
