@@ -17,3 +17,5 @@ A wrong token is said beside its field, and a peak rate under 10 has a decimal.
 The other side of a rejection follows the reservation's name, since notices are found by that.
 
 **Cost.** To rule a transfer out takes a search of all the cooperative's entries. One that takes over 8 s says that it did not finish.
+
+An independent test, by a language model, followed fourteen names at a payee's console in Chromium, and three again with two and three replicas down. It saw no other payee's leg, and a stalled shard was never taken for "no transfer".

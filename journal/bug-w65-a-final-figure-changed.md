@@ -17,3 +17,7 @@ In one run on real processes, replicas of 0.2.0 stepped back an hour. The new co
 **Cost.** Four new messages in wire 8. A shard whose date has jumped has a file `jumps` on each disk and in each store, of about 1 KB a jump.
 On a shard whose date has ever stepped back, a period needs five replicas' answers, and a second more while it needs one of 0.2.0.
 After a date that was ahead by less than two days, entries count at that date until it truly comes.
+
+An independent test, by a language model, found [W97](bug-w97-a-first-date-closed-the-future.md), [W98](bug-w98-a-resume-forgot-the-steps-back.md) and [H69](bug-h69-the-present-needed-the-archive.md).
+A final figure held across a change of seat, with two replicas down or paused, and beside five of 0.2.0. While the only two upgraded replicas were down, a command gave 0.2.0's figure.
+With three down, a shard that had stepped back gave no closed day, which 0.2.0's command still did.

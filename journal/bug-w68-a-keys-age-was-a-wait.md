@@ -15,3 +15,5 @@ The console's `test_violations.py` starts from such a file. No test makes a real
 
 **Cost.** The metric and the console's latency now cover a shard's own requests, and not the credits that others send it. `ShardNotTakingBatches` watches those.
 A replica searches a small map once for each decision, which was not measured.
+
+An independent test, by a language model, had replicas of 0.2.0 make money by two resumes. The console wrote `violation.json`, and still reported the violation after a kill. An empty file stopped its start, with a message that named it.

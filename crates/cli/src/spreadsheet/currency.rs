@@ -3,6 +3,8 @@
 //! Only a listed one is taken off. Other letters may be a scale, as in `5 K€` or `5 MIO`, or a
 //! direction, as in `5 DR`.
 
+use std::mem;
+
 /// ISO 4217's codes of national currencies.
 const CODES: &str = "AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BRL \
     BSD BTN BWP BYN BZD CAD CDF CHF CLP CNY COP CRC CUP CVE CZK DJF DKK DOP DZD EGP ERN ETB EUR FJD \
@@ -54,13 +56,16 @@ pub fn stands_alone(text: &str) -> bool {
     (is_code || !is_word) && is_currency(text)
 }
 
-/// The currencies that a cell of a title names. Among other words in capitals, as in `ALL STAFF`, a code needs brackets.
+/// The currencies that a cell of a title names. Among other words in capitals, as in `ALL STAFF`, a code needs
+/// brackets, or `IN` or `CURRENCY` before it.
 pub fn named_in(title: &str) -> impl Iterator<Item = &str> {
-    let is_prose = title.contains(char::is_lowercase);
-    title.split([' ', ',', ':']).filter_map(move |part| {
-        let word = part.trim_matches(['(', ')', '.']);
+    let (is_prose, mut before) = (title.contains(char::is_lowercase), "");
+    let parts = title.split(|it: char| it.is_whitespace() || ",:;/='’".contains(it));
+    parts.filter(|it| !it.is_empty()).filter_map(move |part| {
+        let word = part.trim_matches(['(', ')', '[', ']', '.']);
         let is_bare = part.bytes().all(|it| it.is_ascii_uppercase()) && part != title;
-        (stands_alone(word) && (is_prose || !is_bare)).then_some(word)
+        let is_announced = matches!(mem::replace(&mut before, word), "IN" | "CURRENCY");
+        (stands_alone(word) && (is_prose || !is_bare || is_announced)).then_some(word)
     })
 }
 

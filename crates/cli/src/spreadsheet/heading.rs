@@ -109,32 +109,29 @@ impl Heading {
         Some(Self { lines, separator, names, roles })
     }
 
-    /// Gives a further column a role, whatever its name, if it has only currencies, or only debits and credits.
+    /// Gives a further column a role, whatever its name, if it has mostly currencies, or mostly debits and credits.
     fn judge_by_cells<'a>(&mut self, lines: impl Iterator<Item = Line<'a>>) {
-        let further = (0..self.names.len()).filter(|place| !self.roles.contains_key(place));
-        // Whether each has had a currency, a debit and a credit.
-        let mut seen = BTreeMap::from_iter(further.map(|place| (place, [false; 3])));
+        // How many debits, credits, currencies and other texts each has.
+        let mut seen = BTreeMap::<usize, [u64; 4]>::new();
         let below = lines.filter(|line| line.number > self.lines.1);
-        let mut rows = below.filter_map(|line| cells::split(line.text, self.separator).ok());
-        while !seen.is_empty()
-            && let Some(cells) = rows.next()
-        {
-            for (place, cell) in cells.iter().enumerate().filter(|it| !it.1.text.is_empty()) {
-                let Some(had) = seen.get_mut(&place) else { continue };
-                let is =
-                    |words: &[&str; 3]| words.iter().any(|it| cell.text.eq_ignore_ascii_case(it));
-                match DIRECTIONS.iter().position(is) {
-                    Some(direction) => had[1 + direction] = true,
-                    None if currency::stands_alone(&cell.text) => had[0] = true,
-                    None => _ = seen.remove(&place),
+        for cells in below.filter_map(|line| cells::split(line.text, self.separator).ok()) {
+            for (place, Cell { text, .. }) in cells.iter().enumerate().take(self.names.len()) {
+                if !text.is_empty() && !self.roles.contains_key(&place) {
+                    let is =
+                        |words: &[&str; 3]| words.iter().any(|it| text.eq_ignore_ascii_case(it));
+                    let other = || if currency::stands_alone(text) { 2 } else { 3 };
+                    let kind = DIRECTIONS.iter().position(is).unwrap_or_else(other);
+                    seen.entry(place).or_default()[kind] += 1;
                 }
             }
         }
-        self.roles.extend(seen.into_iter().filter_map(|(place, had)| match had {
-            [true, false, false] => Some((place, Role::Currency)),
-            [false, true, true] => Some((place, Role::Kind)),
-            _ => None,
-        }));
+        for (place, [debits, credits, currencies, others]) in seen {
+            if currencies > debits + credits + others {
+                self.roles.insert(place, Role::Currency);
+            } else if debits.min(credits) > 0 && debits + credits > currencies + others {
+                self.roles.insert(place, Role::Kind);
+            }
+        }
     }
 
     /// Which cell of a row has a column that is read.

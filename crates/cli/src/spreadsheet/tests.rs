@@ -321,11 +321,25 @@ fn a_currency_or_a_direction_counts_under_any_name_and_in_a_title() {
         ("Currency:,GBP", "", ["", ""], false),
         ("Balances in €", "", ["", ""], true),
         ("ALL MEMBERS", "", ["", ""], true),
+        ("ALL AMOUNTS IN EUR", "", ["", ""], true),
+        ("ALL AMOUNTS IN USD", "", ["", ""], false),
+        ("CURRENCY: USD", "", ["", ""], false),
+        ("BALANCES [USD]", "", ["", ""], false),
+        ("Balances/USD", "", ["", ""], false),
+        ("Balances in\u{a0}USD; net", "", ["", ""], false),
     ] {
         let [first, second] = cells;
         let text = format!("{title}\naccount,balance,{name}\n0:1,5,{first}\n0:2,5,{second}\n");
         let read = open(&text, &major(Some("EUR")));
         assert_eq!(read.is_ok(), is_read, "{text}: {read:?}");
+    }
+}
+
+#[test]
+fn one_odd_cell_hides_no_currency_or_direction() {
+    for [a, b, c] in [["EUR", "USD", "n/a"], ["Credit", "Debit", "Reversal"]] {
+        let text = format!("account,balance,Art\n0:1,5,{a}\n0:2,5,{b}\n0:3,5,{c}\n");
+        assert!(open(&text, &major(Some("EUR"))).unwrap_err().contains(b));
     }
 }
 
