@@ -573,6 +573,10 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H72. Whole disks got amnesia when they came back from elsewhere](bug-h72-a-whole-disk-comes-home.md) | Fixed |
 | [L50. An image at another path passes its marker](bug-l50-an-image-at-another-path.md) | Fixed |
 | [L53. One lost segment kept every later open segment from being copied](bug-l53-one-lost-segment-loses-the-last.md) | Fixed |
+| [H69. A list of present balances needed the archive](bug-h69-the-present-needed-the-archive.md) | Fixed |
+| [W97. A first date that was far ahead closed every day until then](bug-w97-a-first-date-closed-the-future.md) | Fixed |
+| [W98. A resume with few stores left forgot the steps back of the date](bug-w98-a-resume-forgot-the-steps-back.md) | Fixed |
+| [W99. A currency in a title in capitals, or beside one odd cell, was passed over](bug-w99-a-title-in-capitals.md) | Fixed |
 
 ### Other systems
 
