@@ -3,6 +3,8 @@
 use proptest::prelude::*;
 use tallyport_protocol::{Amount, OpeningBalances};
 
+use tallyport_known_issue::known_issue;
+
 use super::{Flags, Units, cells, values};
 use crate::{deploy::Machine, opening};
 
@@ -341,6 +343,12 @@ fn one_odd_cell_hides_no_currency_or_direction() {
         let text = format!("account,balance,Art\n0:1,5,{a}\n0:2,5,{b}\n0:3,5,{c}\n");
         assert!(open(&text, &major(Some("EUR"))).unwrap_err().contains(b));
     }
+}
+
+#[test]
+#[known_issue(W99)]
+fn a_currency_that_looks_like_a_word_counts_in_a_title() {
+    assert!(open("Egyenlegek (Ft)\naccount,balance\n0:1,5\n", &major(Some("EUR"))).is_err());
 }
 
 #[test]
