@@ -26,3 +26,14 @@ Two more sets of healthy runs, each on a machine of its own, put one commit in t
 | [Witnesses at every start](../bug-l26-a-quick-restart-heeds-witnesses.md), `aa0abebf` | 248 / 233 / 241 | 223 / 423 / 197 |
 
 We had guessed the seal, which adds a write to every sync. That was wrong. The second set shows neither way, and its runs differ by more than the rise that is to be explained.
+
+## The fixes of seats, dates and the council add nothing to it
+
+`85764f7d` ran in turn with `04aafbe3`, three times, with seed 52101 healthy and 52102 under `amnesia`. None of the 12 runs failed a transfer or had a violation.
+
+| Faults | Commit | p99, ms | Longest, ms | Replicas' µs a transfer |
+|---|---|---|---|---|
+| None | `04aafbe3` | 226 / 258 / 229 | 530 / 552 / 501 | 371 / 342 / 341 |
+| | `85764f7d` | 208 / 222 / 200 | 519 / 605 / 419 | 353 / 359 / 353 |
+| `amnesia` | `04aafbe3` | 1,390 / 1,065 / 973 | 2,552 / 2,020 / 1,947 | 442 / 411 / 401 |
+| | `85764f7d` | 833 / 1,077 / 932 | 1,802 / 2,158 / 2,186 | 404 / 415 / 408 |
