@@ -9,6 +9,7 @@ The command allowed for that in the other six replicas, but not in its own.
 
 **Fix.** Without `--timeout`, the 120 s count from when the replica was last heard to vote, by three that lead. That lasts only until it has had three turns, so one that can never lead still stops the upgrade.
 The first fix allowed one turn, and one more seed then failed after 310 s. We think that the replica lost that turn, since three other leaders lost theirs at about the time when it was due.
+That seed failed once more in two further runs with one turn, and some of its restarts took minutes in both. It has a `timing` amendment before the upgrade. We have not traced that, nor run it with three turns.
 
 | Option | Verdict |
 |---|---|

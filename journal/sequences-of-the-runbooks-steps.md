@@ -26,6 +26,7 @@ The simulator mixes faults, but has no commands, folders or supervisors, and tha
 
 - A shard is lost only once its stores have all that it has told other shards, since the runbook has no way back otherwise.
 - Before a machine is stopped, the test waits for the running replicas to vote, as the runbook asks. So no fault strikes in the middle of a catch-up. The simulator has those.
+- `archive rebuild` is given no receipts, and the audit after a resume does not wait for a minute of blocks.
 - Nobody lies, stores are folders, and a council member's folder is never restored. The network has its council from the plan, and is never of release 0.1.0.
 
 ## Our own mistakes
@@ -35,4 +36,15 @@ It also expected a nominee that a resume had dropped to stop, which no document 
 
 ## The sweeps
 
-All ran on seven cores of a machine whose load average was 80 to 290, with 10 to 20 sequences at a time, and with their folders in memory.
+All ran on seven cores of a machine whose load average was 80 to 340, with 10 to 20 sequences at a time, and with their folders in memory.
+
+| Seeds | Code | Ran | Failed | Why |
+|---|---|---|---|---|
+| From 0 | Before any fix | 162 | 63 | H36 19, [L46](bug-l46-a-backup-of-snapshots-alone.md) 15, [H56](bug-h56-a-benched-replica-stops-the-upgrade.md) 10, [H62](bug-h62-a-replaced-replica-runs-on.md) 3, [U16](bug-u16-a-newcomer-after-a-resume.md) 3, U6 3, [U17](bug-u17-a-new-auditor-cannot-rebuild.md) 1, [H64](bug-h64-no-resume-after-half-a-give-up.md) 1, and 8 of the test's own |
+| From 200 | With H31, H42, T32, L46, H56 and H62 fixed | 30 | 13 | H36 10, H30 2, H56 1 |
+| From 0 again | Also with H30, H36, H45, H54 and U6 fixed | 101 | 6 | [T49](bug-t49-a-slow-newcomer-after-a-prune.md) 2, [H68](bug-h68-a-backup-that-proves-nothing.md) 3, H56 1 |
+| On from there | Also with T49 and H68 fixed, and later fixes as they came | 217 | 2 | [H70](bug-h70-nobody-tells-of-the-resume.md) 1, and [H75](bug-h75-half-pruned-and-two-out.md) 1, which is open |
+| Seven chosen ones | The same, with machines that begin on 0.2.0's own program | 7 | 2 | A moved replica that still ran 0.2.0 did not answer, as in H36 |
+
+A run counts for H36 if a replica did not answer afterwards. We checked 21 of those 29, and each had moved a replica.
+Five seeds that had shown T49, H68 and H70 passed once those were fixed. One run of a quick seed on a real disk failed because `cp` skipped a file that was being replaced, which the test now allows for.

@@ -1,5 +1,7 @@
 //! The shortest sequence for each bug that a seed has found, and that needs real processes.
 
+use tallyport_known_issue::known_issue;
+
 use super::{
     model::Layout,
     run,
@@ -75,4 +77,14 @@ fn a_shard_goes_on_though_the_only_one_that_executed_its_resume_is_lost() {
     let (its_machines, way_back) = (Vec::from_iter(7..14), [Amend(Halt), Rebuild]);
     let meanwhile = [Stop(its_machines.clone()), Amend(Resume), Lose(vec![0]), Start(its_machines)];
     take(2, &[&[Lose(vec![1])], &way_back, &meanwhile, &way_back, &[Amend(Resume)]]);
+}
+
+#[test]
+#[known_issue(H75)]
+fn a_statement_is_answered_by_five_replicas_of_which_three_have_pruned() {
+    let _turn = Turn::wait();
+    let layout =
+        Layout { shards: 1, shares_machines: false, has_stores_within: true, keeps_little: true };
+    let steps = vec![Lose(vec![0]), Stop(vec![6, 0]), Rebuild, Amend(Resume), Prune(vec![4, 5, 1])];
+    run(&Sequence { layout, steps });
 }
