@@ -577,6 +577,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W97. A first date that was far ahead closed every day until then](bug-w97-a-first-date-closed-the-future.md) | Fixed |
 | [W98. A resume with few stores left forgot the steps back of the date](bug-w98-a-resume-forgot-the-steps-back.md) | Fixed |
 | [W99. A currency in a title in capitals, or beside one odd cell, was passed over](bug-w99-a-title-in-capitals.md) | Fixed |
+| [H75. A statement of half-pruned history gets no answer](bug-h75-half-pruned-and-two-out.md) | Open |
 
 ### Other systems
 
