@@ -66,11 +66,15 @@ async fn it_is_copied_although_an_older_segment_is_lost_for_good() {
 /// Silent peers keep the refill from the copy for longer than the next copy takes to be due.
 #[tokio::test(start_paused = true)]
 async fn a_copy_is_written_over_only_once_it_has_been_restored() {
-    let mut rig = Rig::new(0);
+    let mut rig = Rig::new(2);
+    let is_empty = |rig: &Rig| rig.catalog().summaries().next_back().unwrap().decisions.is_empty();
+    assert!(!is_empty(&rig));
     let copied = rig.books.blocks.len();
     lose_disk(&mut rig, 0..copied).await;
-    rig.books.fill(1, 4);
-    rig.books.step(2);
+    rig.books.fill(3, 4);
+    while is_empty(&rig) {
+        rig.books.step(1);
+    }
     let later = copied..rig.books.blocks.len();
     for blocks in [later, 0..0] {
         lose_disk(&mut rig, blocks).await;
