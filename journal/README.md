@@ -578,6 +578,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W98. A resume with few stores left forgot the steps back of the date](bug-w98-a-resume-forgot-the-steps-back.md) | Fixed |
 | [W99. A currency in a title in capitals, or beside one odd cell, was passed over](bug-w99-a-title-in-capitals.md) | Fixed |
 | [H75. A statement of half-pruned history gets no answer](bug-h75-half-pruned-and-two-out.md) | Open |
+| [W103. What was seen under an overruled amendment passed for kept](bug-w103-seen-under-an-overruled-amendment.md) | Fixed |
 
 ### Other systems
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tallyport_protocol::{Certified, Network, ShardId};
+use tallyport_protocol::{Certified, Network, ShardId, term};
 
 use crate::Heights;
 
@@ -24,9 +24,12 @@ impl Seen {
     ) -> Self {
         let mut seen = Self { heights, ..Self::default() };
         for certified in headers {
-            let (shard, epoch) = (certified.header.shard, certified.header.epoch());
+            let (shard, view) = (certified.header.shard, certified.header.view);
             seen.keep(&certified);
-            for (_, resume) in network.resumes(shard).filter(|(began, _)| epoch < *began) {
+            // Its epoch cannot tell, since that may be of an amendment which the resume has overruled.
+            for (_, resume) in
+                network.resumes(shard).filter(|(began, _)| view < term::first_view(*began))
+            {
                 seen.go_back(shard, resume.height);
             }
         }

@@ -26,6 +26,8 @@ pub struct Cursor {
     start: Start,
     place: Mutex<Place>,
     saved: Mutex<Place>,
+    /// The epoch of the last resume that has been [counted](Self::resumes).
+    last_resume: Mutex<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserializeBounded)]
@@ -42,7 +44,7 @@ impl Cursor {
         let place =
             decode_first(&mut &bytes[..]).ok().filter(|&it| seal(it, owner, start) == bytes);
         let place = place.unwrap_or(Place { delivered: start.after, epoch: start.epoch });
-        Self { path, owner, start, place: place.into(), saved: place.into() }
+        Self { path, owner, start, place: place.into(), saved: place.into(), last_resume: 0.into() }
     }
 
     pub fn delivered(&self) -> u64 {
@@ -52,13 +54,15 @@ impl Cursor {
     /// How many of the shard's resumes have been allowed for.
     pub fn resumes(&self, network: &Network, shard: ShardId) -> usize {
         let Place { delivered, epoch } = *self.place.lock();
+        *self.last_resume.lock() = network.resumes(shard).next_back().map_or(0, |it| it.0);
         let allowed_for = network.resumes(shard).filter(|(began, _)| *began <= epoch);
         allowed_for.count().max((delivered / CURSOR_STEP) as usize)
     }
 
-    /// To the entry that has this number in this epoch.
+    /// To the entry that has this number in this epoch. No later epoch than the last resume's is kept, since a resume
+    /// of every shard may overrule that amendment and take its number.
     pub fn move_to(&self, delivered: u64, epoch: u32) {
-        *self.place.lock() = Place { delivered, epoch };
+        *self.place.lock() = Place { delivered, epoch: epoch.min(*self.last_resume.lock()) };
     }
 
     pub async fn keep_saved(&self) -> Infallible {

@@ -5,14 +5,17 @@ mod reading;
 use std::{
     collections::BTreeSet,
     fs,
+    io::{BufRead, BufReader, Write},
+    net::{TcpListener, TcpStream},
     path::{Path, PathBuf},
+    sync::mpsc,
     thread,
     time::Duration,
 };
 
 use serde_json::Value;
 use tallyport::{folder::NetworkFolder, local::LocalNetwork, ports::Ports};
-use tallyport_client::{Client, Config, health};
+use tallyport_client::{Client, Config, Heights, health};
 use tallyport_protocol::ShardId;
 use tokio::runtime::Runtime;
 
@@ -568,6 +571,16 @@ fn programs_follow_a_resume_that_overrules_amendments_which_no_store_had() {
     }
     scratch.shell("cp -r one gateway").exits(0);
     let _gateway = Process::start(&scratch, "--dir gateway --as 0");
+    let (url, posts) = webhook_receiver();
+    scratch.json(&format!("webhook set {url} --dir gateway --as 0"), 0);
+    scratch.json("transfer --dir two --from 0:1=1.00 --to 2:1=1.00", 0);
+    eventually("it is posted", || scratch.path("gateway/gateways/0/data/webhook-entries").exists());
+    // As if the stores had been down for long.
+    fs::write(
+        scratch.path("two/client/heights.json"),
+        serde_json::to_vec(&Heights::from_iter([(LOST, 1 << 30)])).unwrap(),
+    )
+    .unwrap();
     drop(dev);
     scratch.shell("rm -r tallyport-dev/replicas/*/data tallyport-dev/archive && mv archive network.toml tallyport-dev").exits(0);
     scratch.json(RESUME, 0);
@@ -583,6 +596,23 @@ fn programs_follow_a_resume_that_overrules_amendments_which_no_store_had() {
         let paid = caller.try_post("/v1/transfers", "rent", &payment("0:2", "2:1", 1));
         paid.is_some_and(|it| it.status == 200)
     });
+    eventually("the webhook is told", || posts.try_iter().any(|it| it.contains("entry.undone")));
+}
+
+/// Its URL, and the bodies that it has taken.
+fn webhook_receiver() -> (String, mpsc::Receiver<String>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    let (taken, posts) = mpsc::channel();
+    let take = move |mut stream: TcpStream| {
+        let mut reader = BufReader::new(&stream);
+        (&mut reader).lines().map_while(Result::ok).find(String::is_empty)?;
+        let body = serde_json::Deserializer::from_reader(reader).into_iter::<Value>().next()?;
+        taken.send(body.ok()?.to_string()).ok()?;
+        stream.write_all(b"HTTP/1.1 204 No Content\r\nconnection: close\r\n\r\n").ok()
+    };
+    thread::spawn(move || listener.incoming().map_while(Result::ok).for_each(|it| _ = take(it)));
+    (url, posts)
 }
 
 /// Such a network, whose operators are ready. Two members have signed another proposal.
