@@ -12,7 +12,7 @@ use serde_json::json;
 use tallyport::council::{Fences, GivenUp, Proposal, Proposed, left_out};
 use tallyport_client::Client;
 use tallyport_protocol::{
-    CertifiedBooks, Fence, Fenced, Network, QUORUM, ReplicaId, ShardId, Step, term,
+    CertifiedBooks, Change, Fence, Fenced, Network, QUORUM, ReplicaId, ShardId, Step, term,
 };
 use tokio::time::{sleep, timeout};
 
@@ -91,20 +91,22 @@ pub fn connect(session: &Session) -> Result<Client> {
 pub async fn await_terms(session: &Session, seats: &[ReplicaId]) -> Result<()> {
     let client = connect(session)?;
     for &ReplicaId { shard, .. } in seats {
-        let waiting = async {
-            while tip(&client, shard)
-                .await
-                .is_none_or(|it| term::is_over(&it.certified.header, session.network()))
-            {
-                sleep(PAUSE).await;
-            }
-        };
-        timeout(session.timeout, waiting)
+        timeout(session.timeout, await_term(&client, shard))
             .await
             .ok()
             .with_context(|| format!("shard {shard} has not shown the change yet"))?;
     }
     Ok(())
+}
+
+async fn await_term(client: &Client, shard: ShardId) {
+    while client.network().term_epoch(shard) > 0
+        && tip(client, shard)
+            .await
+            .is_none_or(|it| term::is_over(&it.certified.header, client.network()))
+    {
+        sleep(PAUSE).await;
+    }
 }
 
 /// The latest final block that a quorum of a shard's replicas show.
@@ -153,6 +155,22 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
         "submitting needs a cooperative's key or the auditor's, and one that the amendment does not replace",
     )?;
     let client = session.connect(key)?;
+    // Replicas of 0.2.0 do not space changes of seat. Five would execute this one, and fewer would waste their turns on it.
+    if let Proposed::Amendment(signed) = &proposal.proposed
+        && !is_in_force
+    {
+        for change in &signed.motion.changes {
+            if let Change::Seat { seat: ReplicaId { shard, .. }, .. } = *change
+                && !before.is_halted(shard)
+                && timeout(session.timeout, await_term(&client, shard)).await.is_err()
+            {
+                let doubt = format!(
+                    "shard {shard} has shown no block since its last change of seat, so another was not submitted now"
+                );
+                return Ok(Answer::error(Verdict::Unknown, doubt));
+            }
+        }
+    }
     let fence = if let Step::Fence(signed) = &step { Some(&signed.motion) } else { None };
     // A shard that is not left out must also stop heeding those that are. For the others any fence of the round will do.
     let is_fenced = |tip: &CertifiedBooks, it: &Fence| {
