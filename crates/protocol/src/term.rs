@@ -23,6 +23,22 @@ pub fn start_of(view: u64) -> u64 {
     view >> VIEW_BITS << VIEW_BITS
 }
 
+/// How far a final block is. A later term counts for more than any height, since a retired key and two liars can prolong its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
+    /// The first view of its term.
+    pub term: u64,
+    /// Its height.
+    pub height: u64,
+}
+
+impl Rank {
+    /// That of this block.
+    pub fn of(header: &Header) -> Self {
+        Self { term: start_of(header.view), height: header.height }
+    }
+}
+
 /// [`Header::parent_view`] for a child of `parent` in `view`.
 pub fn parent_view(parent: &Header, view: u64) -> u64 {
     parent.view.max(start_of(view))

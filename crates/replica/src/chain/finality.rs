@@ -7,7 +7,7 @@ use std::{mem, sync::Arc};
 
 use tallyport_ledger::{Decisions, Ledger};
 use tallyport_protocol::{
-    Block, Certificate, Certified, Digest, Finality, Header, Jump, catalog::Filing, term,
+    Block, Certificate, Certified, Digest, Finality, Header, Jump, catalog::Filing, term::Rank,
 };
 use tallyport_store::{Log, Position};
 
@@ -155,8 +155,10 @@ impl Chain {
 
     /// Jumps to a verified snapshot. It is higher than the tip, unless that [yields](Self::yields_to) to it.
     pub fn install(&mut self, ledger: Ledger, certificate: Certificate) {
-        let rank = |it: &Header| (term::start_of(it.view), it.height);
-        assert!(rank(ledger.header()) > rank(self.tip()), "a snapshot would undo final blocks");
+        assert!(
+            Rank::of(ledger.header()) > Rank::of(self.tip()),
+            "a snapshot would undo final blocks"
+        );
         self.ledger = ledger;
         self.logged.clear();
         self.unproved.clear();

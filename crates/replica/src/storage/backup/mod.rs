@@ -17,6 +17,7 @@
 //! its operators accept that risk. `docs/runbook.md` says what they accept.
 
 mod installing;
+mod lineage;
 mod looking;
 mod rebuilding;
 mod replaying;

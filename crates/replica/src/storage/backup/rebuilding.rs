@@ -1,7 +1,7 @@
 //! From backups to a shard's state.
 //!
 //! Several stores may be read together, and fill each other's gaps. Each snapshot is checked against
-//! its certified header and rolled forward as far as the shipments go. The one that gets furthest is
+//! its certified header and rolled forward as far as the shipments go. The one that gets [furthest](Rank) is
 //! taken, and of those the oldest, since executing more blocks recovers more history.
 
 use std::{
@@ -14,12 +14,13 @@ use tallyport_archive::{Archive, StoreFailure};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     Certificate, Certified, Header, Jump, Jumps, Network, ShardId, decode, decode_first,
-    encode_large,
+    encode_large, term::Rank,
 };
 use tallyport_store::MAX_RECORD_BYTES;
 
 use super::{
     Head, Object,
+    lineage::Lineage,
     replaying::{AnyBlock, AnyChain},
 };
 use crate::{
@@ -78,6 +79,7 @@ impl Findings {
             objects.extend(Object::list(archive).await?.into_iter().map(|it| (it, place)));
         }
         let (mut snapshots, mut shipments) = (BTreeMap::new(), BTreeMap::new());
+        let (mut lineage, name) = (Lineage::default(), |it: &Header| (Rank::of(it), it.digest()));
         for (object, place) in objects {
             let archive = &archives[place];
             let (network, shard) = (archive.network(), archive.shard());
@@ -87,21 +89,26 @@ impl Findings {
             if let Object::Snapshot { .. } = object {
                 let state = load_state(network, shard, &bytes, rng);
                 let header = state.map(|chain| chain.tip().clone());
-                snapshots.extend(header.as_ref().map(|header| (header.height, (bytes, archive))));
+                snapshots.extend(header.as_ref().map(|header| (name(header), (bytes, archive))));
                 findings.note(header, object.name(archive));
             } else {
                 let blocks = unpack(&bytes, network, shard, rng).unwrap_or_default();
                 let ends = blocks.first().zip(blocks.last());
-                let heights =
-                    ends.map(|(first, last)| (first.0.header().height, last.0.header().height));
-                shipments.extend(heights.map(|heights| (heights, Vec::from(bytes))));
+                let ends =
+                    ends.map(|(first, last)| (first.0.header().height, name(last.0.header())));
+                blocks.iter().for_each(|it| lineage.add(it.0.header()));
+                shipments.extend(ends.map(|ends| (ends, Vec::from(bytes))));
                 findings.note(blocks.last().map(|it| it.0.header().clone()), object.name(archive));
             }
         }
-        for (height, (snapshot, archive)) in snapshots {
+        if let Some(is_given_up) = findings.latest.as_ref().map(|it| lineage.given_up_by(it)) {
+            snapshots.retain(|&(rank, digest), _| !is_given_up(rank, digest));
+            shipments.retain(|&(_, (rank, digest)), _| !is_given_up(rank, digest));
+        }
+        for ((rank, _), (snapshot, archive)) in snapshots {
             let (network, shard) = (archive.network(), archive.shard());
-            let reached = findings.rebuilt.as_ref().map(|rebuilt| rebuilt.ledger.header().height);
-            if Some(height) <= reached {
+            let reached = findings.rebuilt.as_ref().map(|it| Rank::of(it.ledger.header()));
+            if Some(rank) <= reached {
                 continue;
             }
             let state = load_state(network, shard, &snapshot, rng);
@@ -131,7 +138,7 @@ impl Findings {
     /// Notes the last block that an object proves, or that it proves none.
     fn note(&mut self, proved: Option<Header>, name: String) {
         self.spoiled.extend(proved.is_none().then_some(name));
-        self.latest = self.latest.take().into_iter().chain(proved).max_by_key(|it| it.height);
+        self.latest = self.latest.take().into_iter().chain(proved).max_by_key(Rank::of);
     }
 }
 

@@ -30,7 +30,7 @@ use tallyport::durable;
 use tallyport_archive::{Archive, ArchiveError, StoreFailure};
 use tallyport_client::PULSE_PATIENCE;
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{Header, Network, Receipt, ShardId, format};
+use tallyport_protocol::{Header, Network, Receipt, ShardId, format, term::Rank};
 use tallyport_replica::backup::{Findings, Rebuilt};
 
 use super::{
@@ -115,14 +115,16 @@ pub async fn run(args: Args) -> Result<Answer> {
         let Some(rebuilt) = findings.rebuilt.take() else {
             return Ok(refusal(&[format!("No store has a sound snapshot of shard {shard}.")]));
         };
-        let height = rebuilt.ledger.header().height;
+        let reached @ Rank { height, .. } = Rank::of(rebuilt.ledger.header());
+        let if_later = |block: Option<Rank>| block.filter(|&it| it > reached).map(|it| it.height);
         let mut spoiled = Vec::from_iter(findings.spoiled_beyond(height).cloned());
         let proofs = receipts.iter().flat_map(|receipt| &receipt.proofs);
         let headers = proofs.map(|proof| &proof.finality.certified.header);
         let old =
             network.manifest().resumes.iter().filter(|it| it.shard == shard).map(|it| it.height);
+        let resumed = network.resumes(shard).map(|(_, it)| it.height).chain(old).max();
         let (holders, nominees) = witnesses::ask(network.latest(), &credentials, shard).await;
-        if let Some(later) = holders.shown.max(nominees.shown).filter(|&it| it > height) {
+        if let Some(later) = if_later(holders.shown.max(nominees.shown)) {
             let trace = format!(
                 "Shard {shard} is rebuilt to block {height}, but a gateway or another witness has shown its replicas block {later}."
             );
@@ -133,12 +135,12 @@ pub async fn run(args: Args) -> Result<Answer> {
             }
         }
         let witnesses = [
-            ("a backup", findings.latest.map(|header| header.height)),
+            ("a backup", findings.latest.as_ref().map(Rank::of)),
             ("a segment", last_in_segments(&archives, &rebuilt.ledger, &mut spoiled).await?),
             ("a replica that still runs", holders.held),
             ("a nominee", nominees.held),
-            ("a receipt", headers.filter(|it| it.shard == shard).map(|it| it.height).max()),
-            ("an earlier resume", network.resumes(shard).map(|(_, it)| it.height).chain(old).max()),
+            ("a receipt", headers.filter(|it| it.shard == shard).map(Rank::of).max()),
+            ("an earlier resume", resumed.map(|height| Rank { height, ..reached })),
         ];
         traces.extend(undone(&rebuilt.ledger, network));
         let executed = rebuilt.ledger.settled().next_network();
@@ -157,7 +159,7 @@ pub async fn run(args: Args) -> Result<Answer> {
             )
         }));
         traces.extend(witnesses.into_iter().filter_map(|(witness, later)| {
-            let later = later.filter(|&later| later > height)?;
+            let later = if_later(later)?;
             Some(format!(
                 "Shard {shard} is rebuilt to block {height}, but {witness} has block {later}."
             ))
@@ -261,16 +263,16 @@ pub(super) async fn last_in_segments(
     archives: &[Archive],
     ledger: &Ledger,
     spoiled: &mut Vec<String>,
-) -> Result<Option<u64>> {
+) -> Result<Option<Rank>> {
     let (open, mut last) = (ledger.catalog().open_segment(), None);
     for archive in archives {
         let numbers = archive.list().await?.into_iter().rev().flat_map(Iterator::rev);
         for number in numbers.take_while(|&number| number >= open) {
             match walk::prove(archive, number, None).await {
                 Ok((proved, _)) => {
-                    let heights =
-                        proved.blocks.iter().map(|it| it.finality.certified.header.height);
-                    last = last.max(heights.max());
+                    let ranks =
+                        proved.blocks.iter().map(|it| Rank::of(&it.finality.certified.header));
+                    last = last.max(ranks.max());
                     break;
                 }
                 Err(ArchiveError::Store(failure)) => return Err(failure.into()),

@@ -25,7 +25,7 @@ use tallyport::{
 };
 use tallyport_archive::Archive;
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{Header, PublicKey, ReplicaId, SecretKey, format};
+use tallyport_protocol::{Header, PublicKey, ReplicaId, SecretKey, format, term::Rank};
 use tallyport_replica::{
     Folder,
     backup::{Backup, Findings, Purpose},
@@ -223,8 +223,10 @@ pub async fn run(Args { file, dir, accept_loss_after }: Args) -> Result<Answer> 
         let mut spoiled = Vec::from_iter(findings.spoiled_beyond(height).cloned());
         let in_segments =
             last_in_segments(slice::from_ref(disk.archive()), &ledger, &mut spoiled).await?;
-        let latest = findings.latest.map(|header| header.height).max(in_segments).unwrap_or(0);
-        if latest > height {
+        let latest = findings.latest.as_ref().map(Rank::of).max(in_segments);
+        if let Some(Rank { height: latest, .. }) =
+            latest.filter(|&it| it > Rank::of(ledger.header()))
+        {
             let why = format!(
                 "replica {id}'s archive has block {latest}. If the shard has resumed, just start \
                  the replica. If not, rebuild again with that archive"

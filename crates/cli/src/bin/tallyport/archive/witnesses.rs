@@ -6,17 +6,18 @@ use tallyport_client::{Credentials, PULSE_PATIENCE};
 use tallyport_net::{Event, Links, Peer, tcp};
 use tallyport_protocol::{
     Certified, Contacts, Network, ShardId, encode,
+    term::Rank,
     wire::{ToClient, ToReplica},
 };
 use tokio::time::timeout;
 
-/// Heights of certified blocks.
+/// Certified blocks.
 #[derive(Default)]
 pub struct Known {
     /// The latest that one of them has.
-    pub held: Option<u64>,
+    pub held: Option<Rank>,
     /// The latest that one of them has been shown, as by a gateway, and lacks.
-    pub shown: Option<u64>,
+    pub shown: Option<Rank>,
 }
 
 /// Asks the holders of the shard's seats, and their nominees.
@@ -46,7 +47,7 @@ async fn ask_each(contacts: Contacts, credentials: &Credentials, shard: ShardId)
     let proved = |it: Certified| {
         let holds =
             !it.is_forgeable(network) && it.verify(network, shard, &mut rand::rng()).is_ok();
-        holds.then_some(it.header.height)
+        holds.then_some(Rank::of(&it.header))
     };
     let mut known = Known::default();
     let hearing = async {
