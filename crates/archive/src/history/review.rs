@@ -8,7 +8,10 @@
 
 use std::sync::Arc;
 
-use tallyport_protocol::catalog::{Filed, Summary};
+use tallyport_protocol::{
+    Finality,
+    catalog::{Filed, Summary},
+};
 
 use super::{History, loose::Block, refill::Asking};
 
@@ -18,6 +21,11 @@ impl History {
         let mut holdings = self.holdings();
         let newest = holdings.newest_below(holdings.catalog.open_segment() + 1);
         holdings.in_doubt = holdings.in_doubt.max(newest);
+    }
+
+    /// Whether a review may yet replace this block. No client is sent it meanwhile, since that would vouch for it.
+    pub fn may_replace(&self, block: &Finality) -> bool {
+        block.certified.is_in_doubt(self.network()) && self.holdings().in_doubt.is_some()
     }
 
     /// Gets as far as peers and the store let it.

@@ -83,13 +83,14 @@ impl Core {
     ) -> Result<Option<Statement>, Lie> {
         latest.check(&self.network, series.cooperative())?;
         self.accept(now, from.shard, &mut latest.certified)?;
+        // Such a count proves nothing, and its sender may have been misled.
         if latest.certified.is_in_doubt(&self.network) {
             return Ok(None);
         }
         let (mut entries, mut cursor, mut believed) = (Vec::new(), after, 0);
         for (place, proof) in extracts.iter_mut().enumerate() {
             proof.check()?;
-            let is_believed = self.accept_past(now, from, from.shard, &mut proof.finality)?;
+            let is_believed = self.accept_past(now, Some(from), from.shard, &mut proof.finality)?;
             let (whose, first) = (proof.extract.series, proof.extract.first);
             let last = first - 1 + proof.extract.lines.len() as u64;
             if whose != series

@@ -3,12 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rand::CryptoRng;
-use tallyport_protocol::{
-    Certified, Digest, FAULTS, Header, LiveNetwork, ProofError, ReplicaId, ShardId, SignatureBatch,
-};
-
-/// Beyond this many old headers, who has vouched for them is forgotten.
-const MOST_VOUCHED: usize = 16_384;
+use tallyport_protocol::{Certified, Header, LiveNetwork, ProofError, ShardId, SignatureBatch};
 
 /// How many verified headers of one shard outlast their turn. A header that comes again does so within a few blocks.
 const REMEMBERED: usize = 8;
@@ -19,13 +14,11 @@ pub struct Verifier {
     verified: BTreeMap<ShardId, VecDeque<Certified>>,
     /// The shards that have been added to in this turn.
     grown: Vec<ShardId>,
-    /// For some old headers, a bit for each replica that has [vouched](Self::vouch) for it.
-    vouchers: BTreeMap<Digest, u8>,
 }
 
 impl Verifier {
     pub fn new(network: LiveNetwork) -> Self {
-        Self { network, verified: BTreeMap::new(), grown: Vec::new(), vouchers: BTreeMap::new() }
+        Self { network, verified: BTreeMap::new(), grown: Vec::new() }
     }
 
     /// Checks that this is a final header of `shard`.
@@ -67,16 +60,6 @@ impl Verifier {
         {
             headers.into_iter().for_each(|certified| self.remember(certified));
         }
-    }
-
-    /// Notes who has sent a verified header. Returns whether a correct replica of its shard is among those.
-    pub fn vouch(&mut self, from: ReplicaId, header: &Header) -> bool {
-        if self.vouchers.len() >= MOST_VOUCHED {
-            self.vouchers.clear();
-        }
-        let vouchers = self.vouchers.entry(header.digest()).or_default();
-        *vouchers |= u8::from(from.shard == header.shard) << from.index;
-        vouchers.count_ones() as usize > FAULTS
     }
 
     fn known(&self, header: &Header) -> Option<&Certified> {

@@ -4,9 +4,9 @@ use rand::{SeedableRng, rngs::StdRng};
 use tallyport_client::{Config, Credentials};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Absence, AccountId, Amendment, BalanceProof, Change, CooperativeId, Council, Enactment,
-    Finality, Fork, Header, Inputs, Limits, Rekey, RequestId, RequestKey, SecretKey, ShardId,
-    Signed, Stamp, Step, Verified,
+    Absence, AccountId, Amendment, BalanceProof, Certified, Change, CooperativeId, Council,
+    Enactment, Finality, Fork, Header, Inputs, Limits, Rekey, RequestId, RequestKey, SecretKey,
+    ShardId, Signed, Stamp, Step, Verified, term,
     wire::{Status, ToClient, ToReplica},
 };
 
@@ -111,22 +111,65 @@ async fn a_client_forgets_the_height_and_the_header_that_a_resume_has_undone() {
     assert!(stage.client.balance(ACCOUNT).await.is_err());
 }
 
+/// A low block of home's present term, after so many have been [retired](retire).
+fn present_tip(stage: &Stage, retired: u8) -> Certified {
+    let network = stage.client.network();
+    let (stamp, view) = (Stamp::under(network), term::first_view(network.epoch()) + 1);
+    let mut tip = stage.shards.certify(Header {
+        stamp,
+        view,
+        ..stage.shards.ledger(HOME, 3).header().clone()
+    });
+    let vote = tip.header.finalize_vote().digest(network);
+    (0..retired).for_each(|at| tip.certificate.signatures[usize::from(at)] = key(at).sign(&vote));
+    tip
+}
+
+fn showing(tip: &Certified, message: &ToReplica) -> Option<ToClient> {
+    let ToReplica::Status(serial) = *message else { return None };
+    Some(ToClient::Status(serial, Status { tip: Some(tip.clone()), ..Status::default() }.into()))
+}
+
+/// Replicas 1 and 2 lie. Replicas 3 and 4 have gone on with them and the retired key, and then find the true chain.
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_a_retired_key_has_misled_is_no_voucher() {
+    let stage = Stage::new();
+    retire(&stage, 1).await;
+    let request = stage.transfer(&[0]);
+    let call = tokio::spawn(stage.client.lookup(request.request.key));
+    for (misled, vouching) in [(3..5, 1..5), (0..0, 1..3)] {
+        let false_tip = stage.shards.certify(stage.shards.ledger(HOME, 10).header().clone());
+        let tips = [present_tip(&stage, 1), false_tip];
+        stage.script(move |it, message| {
+            showing(&tips[usize::from(misled.contains(&it.index))], message)
+        });
+        for index in vouching.clone().chain(vouching) {
+            stage.client.status(HOME.replica(3)).await.unwrap();
+            stage.say(HOME.replica(index), stage.shards.commit(HOME, 10, &request));
+            stage.say(HOME.replica(index), ToClient::Requests(vec![request.clone()]));
+            assert!(still_waits(&call).await);
+        }
+    }
+}
+
 /// Two correct replicas may have voted to finalize a block that was then given up. Two liars and one retired key make that five.
 #[tokio::test(start_paused = true)]
 async fn what_retired_keys_could_have_forged_needs_the_word_of_three_present_replicas() {
     for retired in [3, 1] {
         let stage = Stage::new();
         retire(&stage, retired).await;
-        let request = stage.transfer(&[0]);
+        let (request, tip) = (stage.transfer(&[0]), present_tip(&stage, retired));
+        stage.script(move |_, message| showing(&tip, message));
         let call = tokio::spawn(stage.client.lookup(request.request.key));
-        for index in [5, 6, 5, 0] {
+        // Each one's first word only has it asked for its tip.
+        for index in [5, 6, 0, 5, 6, 5, 0] {
             assert!(still_waits(&call).await);
             stage.say(HOME.replica(index), stage.shards.commit(HOME, 10, &request));
             stage.say(HOME.replica(index), ToClient::Requests(vec![request.clone()]));
         }
         assert!(!still_waits(&call).await);
         assert_eq!(stage.client.height(HOME), 10, "a later read could be older than the commit");
-        assert_eq!(stage.client.latest(HOME).is_some(), retired < 3);
+        assert_eq!(stage.client.latest(HOME).unwrap().header.height == 10, retired < 3);
     }
 }
 
@@ -178,7 +221,11 @@ async fn replicas_whose_tip_had_only_retired_signers_are_soon_heard_again() {
     });
     let _read = tokio::spawn(stage.client.balance(ACCOUNT));
     pass(2_000).await;
-    let request = stage.transfer(&[0]);
+    let (request, tip) = (stage.transfer(&[0]), present_tip(&stage, 5));
+    stage.script(move |_, message| showing(&tip, message));
+    for replica in HOME.replicas() {
+        stage.client.status(replica).await.unwrap();
+    }
     let call = tokio::spawn(stage.client.lookup(request.request.key));
     assert!(still_waits(&call).await);
     for replica in HOME.replicas() {

@@ -236,9 +236,11 @@ impl Service {
 
     /// Says what a search has found, and goes further for the rest.
     fn report_search(&mut self, cx: &mut Context<'_>, search: Search, lookup: Lookup) {
-        let Lookup { found, requests, mut absent, mut pruned, unsearched, has_advanced } = lookup;
+        let Lookup { mut found, requests, mut absent, mut pruned, unsearched, has_advanced } =
+            lookup;
         let client = search.client;
         let is_gaining = has_advanced || found.len() + absent.len() + pruned.len() > 0;
+        found.retain(|(finality, _)| !cx.history.may_replace(finality));
         if search.reach == Reach::Memory
             && self
                 .sessions

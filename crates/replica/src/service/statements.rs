@@ -136,6 +136,11 @@ impl Service {
                 && (reach != Reach::Disk || readers.reading < READING)
         };
         let answer = match (entries, reading.reach.further().filter(has_room)) {
+            (Entries::Proved(extracts), _)
+                if extracts.iter().any(|it| cx.history.may_replace(&it.finality)) =>
+            {
+                return cx.decline(client, serial, "history_out_of_reach");
+            }
             (Entries::Proved(extracts), _) => {
                 let excerpt = Box::new(Excerpt { latest: reading.latest, extracts });
                 let sequel = excerpt.sequel(reading.request);

@@ -9,17 +9,20 @@ use std::{
 
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::{Archive, MemoryStore, Store};
+use tallyport_known_issue::known_issue;
 use tallyport_ledger::Ledger;
 use tallyport_net::{ClientId, Event, Peer};
 use tallyport_protocol::{
-    Amendment, Block, Certificate, Certified, Change, Header, Inputs, Network, RequestKey,
-    SecretKey, ShardId, Verified, VoteKind,
+    Amendment, Block, Certificate, Certified, Change, CooperativeId, Header, Inputs, Network,
+    RequestKey, SecretKey, ShardId, Verified, VoteKind,
     catalog::SEGMENT_AGE_MS,
     encode, term,
-    wire::{Chunk, ToReplica},
+    wire::{Chunk, EntriesRequest, ToReplica},
 };
 use tallyport_replica::{
-    Limits, format,
+    Limits,
+    backup::Findings,
+    format,
     messages::{Channel, PeerMessage, write_vote},
 };
 use tallyport_store::Disk;
@@ -527,29 +530,27 @@ fn replicas_that_two_liars_and_a_retired_key_have_misled_catch_up() {
     runtime.enable_all().start_paused(true).build().unwrap().block_on(play());
 }
 
-/// The same, with so many payments on the true chain and on the false one, each in a segment of its own. Nobody
-/// restarts the two, and the liars never come back. With `prunes`, no log reaches back to where the chains part.
-async fn mislead(true_payments: usize, false_payments: usize, prunes: bool) {
-    async fn pay(shard: &mut Shard, times: usize) -> Vec<RequestKey> {
-        shard.wires.state().decisions.clear();
-        shard.redial();
-        for _ in 0..times {
-            sleep(Duration::from_millis(SEGMENT_AGE_MS + 1_000)).await;
-            shard.must_pay(10 * SECOND).await;
-        }
-        Vec::from_iter(decided(shard))
+async fn pay(shard: &mut Shard, times: usize) -> Vec<RequestKey> {
+    shard.wires.state().decisions.clear();
+    shard.redial();
+    for _ in 0..times {
+        sleep(Duration::from_millis(SEGMENT_AGE_MS + 1_000)).await;
+        shard.must_pay(10 * SECOND).await;
     }
-    fn decided(shard: &Shard) -> BTreeSet<RequestKey> {
-        shard.wires.state().decisions.drain(..).map(|it| it.key).collect()
-    }
-    let small = Limits {
-        snapshot_interval_bytes: 4 << 10,
-        log_segment_bytes: 16 << 10,
-        ..Limits::default()
-    };
-    let limits = if prunes { small } else { Limits::default() };
-    let shard = Shard::with(0, limits, Arc::new(MemoryStore::default())).await;
-    let mut it = Changing::nominate(shard, &[6]).await;
+    Vec::from_iter(decided(shard))
+}
+
+fn decided(shard: &Shard) -> BTreeSet<RequestKey> {
+    shard.wires.state().decisions.drain(..).map(|it| it.key).collect()
+}
+
+/// Makes so many payments on the true chain and on the false one, each in a segment of its own, and returns them
+/// with the false chain's store. The five correct replicas then run, and the liars never come back.
+async fn diverge(
+    it: &mut Changing,
+    true_payments: usize,
+    false_payments: usize,
+) -> (Vec<RequestKey>, Vec<RequestKey>, Arc<dyn Store>) {
     let mut paid = pay(&mut it.shard, 1).await;
     [3, 4].into_iter().for_each(|index| it.shard.kill(index));
     let mut aside =
@@ -575,6 +576,21 @@ async fn mislead(true_payments: usize, false_payments: usize, prunes: bool) {
     change_sides(shard);
     let their_store = std::mem::replace(&mut shard.store, true_store);
     [2, 5, 6].into_iter().for_each(|index| shard.start(index));
+    (paid, unpaid, their_store)
+}
+
+/// Nobody restarts the two that are misled. With `prunes`, no log reaches back to where the chains part.
+async fn mislead(true_payments: usize, false_payments: usize, prunes: bool) {
+    let small = Limits {
+        snapshot_interval_bytes: 4 << 10,
+        log_segment_bytes: 16 << 10,
+        ..Limits::default()
+    };
+    let limits = if prunes { small } else { Limits::default() };
+    let shard = Shard::with(0, limits, Arc::new(MemoryStore::default())).await;
+    let mut it = Changing::nominate(shard, &[6]).await;
+    let (mut paid, unpaid, their_store) = diverge(&mut it, true_payments, false_payments).await;
+    let shard = &mut it.shard;
     paid.extend(pay(shard, 1).await);
 
     // Once as they are and once after a restart, the two alone know each true payment, and no other.
@@ -615,4 +631,63 @@ async fn misled_replicas_give_up_a_shorter_chain_and_its_history() {
 #[tokio::test(start_paused = true)]
 async fn misled_replicas_give_up_false_history_though_no_log_shows_them_the_fork() {
     mislead(4, 2, true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn misled_replicas_send_no_false_entry_while_they_wait_for_the_true_history() {
+    let mut it = Changing::with_nominees(&[6]).await;
+    diverge(&mut it, 2, 2).await;
+    let shard = &mut it.shard;
+    shard.wires.tap(|_, _, _, it| {
+        !matches!(it, PeerMessage::WantHistory(..) | PeerMessage::WantPiece(..))
+    });
+    pay(shard, 1).await;
+    let mut blocks = [2, 3].map(|index| (index, BTreeSet::new()));
+    for (index, blocks) in &mut blocks {
+        for after in 0..8 {
+            let series = CooperativeId(0).into();
+            let request =
+                EntriesRequest { series, after, until: u64::MAX, wait: false, sequels: 0 };
+            let question = encode(&ToReplica::Entries(0, request));
+            shard.wires.deliver(*index, Event::Frame(Peer::Client(ClientId(0)), question.into()));
+            sleep(SECOND / 10).await;
+        }
+        blocks.extend(shard.wires.state().excerpted.drain(..));
+    }
+    let [(_, truth), (_, sent)] = blocks;
+    assert!(!truth.is_empty() && sent.is_subset(&truth), "{sent:?} against {truth:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_passes_over_the_longer_chain_of_misled_replicas() {
+    let mut it = Changing::with_nominees(&[6]).await;
+    let (.., their_store) = diverge(&mut it, 2, 6).await;
+    (2..7).for_each(|index| it.shard.kill(index));
+    let rebuilt = async |stores: &[&Arc<dyn Store>]| {
+        let archive = |&store| Archive::new(Arc::clone(store), Arc::new(it.network.clone()), SHARD);
+        let archives = Vec::from_iter(stores.iter().map(archive));
+        let findings = Findings::of(&archives, &mut StdRng::seed_from_u64(0)).await.unwrap();
+        (findings.rebuilt.unwrap().ledger.header().clone(), findings.latest)
+    };
+    let (ours, theirs) = (&it.shard.store, &their_store);
+    let truth = rebuilt(&[ours]).await;
+    assert!(rebuilt(&[theirs]).await.1.unwrap().height > truth.0.height);
+    assert_eq!(rebuilt(&[ours, theirs]).await, truth);
+    assert_eq!(rebuilt(&[theirs, ours]).await, truth);
+}
+
+#[test]
+#[known_issue(H74)]
+fn replicas_that_are_misled_before_the_next_term_has_a_block_catch_up() {
+    async fn play() {
+        let mut it = Changing::with_nominees(&[6]).await;
+        it.shard
+            .wires
+            .tap(|_, _, _, it| vote_in(it).is_none_or(|(vote, _)| term::start_of(vote.view) == 0));
+        diverge(&mut it, 0, 1).await;
+        it.shard.wires.untap();
+        pay(&mut it.shard, 1).await;
+    }
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().start_paused(true).build().unwrap().block_on(play());
 }

@@ -75,6 +75,8 @@ pub struct State {
     pub witnessed: usize,
     pub statuses: [Option<Status>; REPLICAS],
     pub decisions: Vec<Decision>,
+    /// The blocks of the entries that clients have been sent.
+    pub excerpted: Vec<Digest>,
     /// Each replica's latest answer to a question about a lapse.
     pub lapses: [Option<LapseAnswer>; REPLICAS],
     /// The date and the elapsed time of each block that was proposed, and the true date at which it was.
@@ -254,6 +256,10 @@ impl Links for End {
                     let times = [header.time_ms, books.roots.rest.elapsed_ms, header.time_ms];
                     state.proposed.insert(header.digest(), times);
                     state.extended = header.digest();
+                }
+                ToClient::Entries(_, excerpt) => {
+                    let blocks = excerpt.extracts.iter().map(|it| it.finality.header().digest());
+                    wires.state().excerpted.extend(blocks);
                 }
                 ToClient::Decisions { proofs, .. } => {
                     wires.state().decisions.extend(proofs.iter().map(|proof| proof.decision));
