@@ -579,6 +579,10 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W99. A currency in a title in capitals, or beside one odd cell, was passed over](bug-w99-a-title-in-capitals.md) | Fixed |
 | [H75. A statement of half-pruned history gets no answer](bug-h75-half-pruned-and-two-out.md) | Open |
 | [W103. What was seen under an overruled amendment passed for kept](bug-w103-seen-under-an-overruled-amendment.md) | Fixed |
+| [H73. Without the command's guard, changes of seat halted shards that still ran 0.2.0](bug-h73-seats-during-the-upgrade.md) | Fixed |
+| [H74. Replicas that are misled before the next term has a block halt the shard](bug-h74-misled-before-the-next-term.md) | Open |
+| [L51. A rebuild took the false chain of misled replicas](bug-l51-a-false-backup.md) | Fixed |
+| [W100. A misled replica vouched for a commit that its shard never made](bug-w100-a-misled-voucher.md) | Fixed |
 
 ### Other systems
 

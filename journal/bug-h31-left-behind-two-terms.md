@@ -23,7 +23,7 @@ It takes three changes of one shard's seats beyond that shard's last final block
 
 No shard is [the first to execute a change of seat](../crates/replica/src/mempool/seating.rs) until the seat's shard has a final block in its latest term. Voters hold leaders to that, so neither a council nor two liars can get round it.
 A voter knows of such a block from a delivery in its final state, or else asks that shard for a certificate, with the new message `WantTerm`. A shard's tip therefore has at most two retired signers: one from a pending change, and one if a power cut took the latest term's only certificate.
-What a replica believes is as before, so retired keys gain nothing. The same rule, with a pause, ends [T32](bug-t32-seats-in-a-row.md). `tallyport amend` had a guard of this kind, which is gone.
+What a replica believes is as before, so retired keys gain nothing. The same rule, with a pause, ends [T32](bug-t32-seats-in-a-row.md). `tallyport amend` had a guard of this kind, which was deleted, and [had to come back](bug-h73-seats-during-the-upgrade.md).
 
 | Option, not built | Against |
 |---|---|
@@ -39,3 +39,5 @@ What a replica believes is as before, so retired keys gain nothing. The same rul
 A shard that 0.2.0 has already halted this way still needs a resume.
 
 The same refusal kept a resumed shard's empty replicas from taking the backup's state, all of whose signers are retired. The block that a resume names is now exempt.
+
+An independent test, by a language model, submitted changes of a stalled shard's seats beside replicas of 0.2.0, and found [H73](bug-h73-seats-during-the-upgrade.md). The planted bug `seat-a-stalled-shard-again` failed its test.

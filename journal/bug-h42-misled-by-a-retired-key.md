@@ -34,3 +34,5 @@ Retired keys gain nothing. The later term's certificate passes the checks that a
 If more than two replicas fail and a shard truly forks, and one branch then retires a key that signed the other's tip, the replicas of that other give it up. Clients already ignored such a proof.
 
 **What is left.** Until it sees the later term, a misled replica answers from its false chain. Its false shipments stay in its store until later snapshots outdate them.
+
+An independent test, by a language model, showed that both of those did harm, as [W100](bug-w100-a-misled-voucher.md) and [L51](bug-l51-a-false-backup.md), which are fixed. It also found [H74](bug-h74-misled-before-the-next-term.md), which is open. The planted bug `keep-a-false-history` failed its test.
