@@ -577,7 +577,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W97. A first date that was far ahead closed every day until then](bug-w97-a-first-date-closed-the-future.md) | Fixed |
 | [W98. A resume with few stores left forgot the steps back of the date](bug-w98-a-resume-forgot-the-steps-back.md) | Fixed |
 | [W99. A currency in a title in capitals, or beside one odd cell, was passed over](bug-w99-a-title-in-capitals.md) | Fixed |
-| [H75. A statement of half-pruned history gets no answer](bug-h75-half-pruned-and-two-out.md) | Open |
+| [H75. A statement of half-pruned history gets no answer](bug-h75-half-pruned-and-two-out.md) | Fixed |
 | [W103. What was seen under an overruled amendment passed for kept](bug-w103-seen-under-an-overruled-amendment.md) | Fixed |
 | [H73. Without the command's guard, changes of seat halted shards that still ran 0.2.0](bug-h73-seats-during-the-upgrade.md) | Fixed |
 | [H74. Replicas that are misled before the next term has a block halt the shard](bug-h74-misled-before-the-next-term.md) | Open |

@@ -20,7 +20,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tallyport_protocol::{
-    CooperativeId, CreditProof, QUORUM, REPLICAS, ReplicaId, Series, ShardId, Unprovable,
+    CooperativeId, CreditProof, FAULTS, QUORUM, REPLICAS, ReplicaId, Series, ShardId, Unprovable,
     wire::{ENTRIES_WAIT, EntriesRequest},
 };
 
@@ -204,7 +204,7 @@ impl Feed {
                     }
                     self.turn = self.turn.min(turn);
                 }
-                Some(Reading::Gone(kept_after)) if after == self.cursor => {
+                Some(Reading::Gone(kept_after)) if after == self.cursor && after < kept_after => {
                     self.note_gone(replica, kept_after)?;
                 }
                 Some(Reading::Gone(_)) | None => {}
@@ -328,18 +328,19 @@ impl Feed {
         Some(Statement { latest: self.latest, height: self.height, ..statement })
     }
 
-    /// Fails once a quorum has lost the next entry. Of their offers, the middle one lies between
-    /// those of two correct replicas.
+    /// Fails once a quorum has pruned the next entry, or more than f have and the rest bring nothing, as when too few
+    /// are left to vouch for it. Some correct replica has pruned as far as the offer that is taken.
     fn note_gone(&mut self, replica: ReplicaId, kept_after: u64) -> Result<(), Error> {
         self.gone.insert(replica, kept_after);
-        if self.gone.len() < QUORUM {
+        let needed = if self.fruitless < LONGEST_TURN { QUORUM } else { FAULTS + 1 };
+        if self.gone.len() < needed {
             return Ok(());
         }
         let mut offers = Vec::from_iter(std::mem::take(&mut self.gone).into_values());
         offers.sort_unstable();
         Err(Error::TooOld {
             cooperative: self.series.cooperative(),
-            resume_after: offers[QUORUM / 2],
+            resume_after: offers[offers.len() - 1 - FAULTS],
         })
     }
 }

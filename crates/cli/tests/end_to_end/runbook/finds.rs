@@ -1,7 +1,5 @@
 //! The shortest sequence for each bug that a seed has found, and that needs real processes.
 
-use tallyport_known_issue::known_issue;
-
 use super::{
     model::Layout,
     run,
@@ -80,7 +78,6 @@ fn a_shard_goes_on_though_the_only_one_that_executed_its_resume_is_lost() {
 }
 
 #[test]
-#[known_issue(H75)]
 fn a_statement_is_answered_by_five_replicas_of_which_three_have_pruned() {
     let _turn = Turn::wait();
     let layout =
