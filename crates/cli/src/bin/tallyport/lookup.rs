@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::{
     answer::{Answer, Verdict, warn},
     ending::Ending,
-    outcome,
+    outcome, payroll,
     question::{Body, Question},
     request::{AgainArgs, choice, on_file},
     searching::until_deadline,
@@ -79,7 +79,12 @@ pub async fn run(AgainArgs { mut name, body, ending }: AgainArgs) -> Result<Answ
     }
     let is_of_payroll = match &found {
         Ok(found) => found.request().is_placeholder(),
-        Err(Error::NeverDecided(_)) => session.memory.has_payroll(key.id),
+        Err(Error::NeverDecided(_)) => {
+            session.memory.has_payroll(key.id)
+                || timeout_at(deadline, payroll::is_of_payroll(&client, key))
+                    .await
+                    .context("the ledger did not show in time whether this is a payroll's key")??
+        }
         Err(_) => false,
     };
     if is_of_payroll && body.is_none() {

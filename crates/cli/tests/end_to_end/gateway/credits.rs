@@ -125,3 +125,21 @@ fn no_lookup_of_a_paid_payrolls_id_or_key_says_that_it_was_aborted() {
     }
     scratch.run(&format!("transfer --from 1:7=6 --to 3:2=6 --key {key}")).exits(2);
 }
+
+#[test]
+fn a_payroll_does_not_pay_under_a_key_that_a_single_transfer_has_paid() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
+    fs::write(scratch.path("pay.csv"), "from,to,amount\n0:7,3:1,500\n1:7,3:2,600\n").unwrap();
+    for flag in ["", "--line-by-line"] {
+        let key = scratch.run("key").stdout;
+        scratch.json(&format!("transfer --from 1:7=6 --to 3:2=6 --key {key}"), 0);
+        let balances = || ["3:1", "3:2"].map(|it| scratch.balance(it));
+        let before = balances();
+        for _ in 0..2 {
+            let ran = scratch.run(&format!("transfer --csv pay.csv {flag} --key {key}"));
+            ran.exits(2).says("already used");
+        }
+        assert_eq!(balances(), before);
+    }
+}

@@ -13,6 +13,7 @@ mod claims;
 mod dating;
 mod declines;
 mod dry_run;
+mod key;
 mod notes;
 mod paid;
 mod paying;
@@ -32,22 +33,19 @@ use std::{collections::BTreeSet, ffi::OsString, path::PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueHint;
-use futures::future::{join, join_all};
 use indicatif::{ProgressBar, ProgressStyle};
 use tallyport_client::{self as client, IdempotencyKey, unix_ms};
 use tallyport_protocol::RequestId;
-use tokio::time::timeout;
 
-pub use self::sheet::FileArgs;
 use self::{
     attempts::Name,
     paying::Payer,
     plan::Plan,
     receipts::Files,
-    shards::Shards,
     sheet::Sheet,
     stop::{Refusal, Stop},
 };
+pub use self::{key::is_of_payroll, sheet::FileArgs};
 use crate::{
     answer::{Answer, Verdict},
     clearing::Clearing,
@@ -207,13 +205,18 @@ async fn pay(
 
     let style = ProgressStyle::with_template("{bar:28.green} {pos}/{len} transfers")?;
     let bar = ProgressBar::new(plan.transfers.len() as u64).with_style(style);
-    // No payment depends on these, and home takes none for a key that is very old.
-    let placeholders = join_all(paying.into_iter().map(async |payer| {
-        let signed = shards.sign(claims::placeholder(payer, key?)).ok()?;
-        timeout(session.timeout, shards.settle(&signed)).await.ok()
-    }));
-    let paying = shards
-        .unless_stalled(async { join(payer.pay(args.retry_declined, &bar), placeholders).await.0 });
+    let has_begun = payer.paid_before().contains(&true) || may_have_paid(&payer);
+    let paying = shards.unless_stalled(async {
+        if !has_begun {
+            payer.take_key(key).await?;
+        }
+        payer.pay(args.retry_declined, &bar).await?;
+        // One that has begun is finished whatever has become of its key.
+        if has_begun {
+            _ = payer.take_key(key).await;
+        }
+        Ok(())
+    });
     let paying = async { paying.await.unwrap_or(Err(Stop::Doubt(Doubt::Timeout))) };
     let paid = Interrupt::catch()?.unless_raised(paying).await;
     bar.finish_and_clear();

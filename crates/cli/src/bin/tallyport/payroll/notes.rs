@@ -30,6 +30,12 @@ const COUNTS: RangeInclusive<u16> = 0..=u16::MAX / 2;
 /// The most legs that one note tells.
 const MAX_TOLD: usize = 256;
 
+/// Those in which a note may have been made since a time. Another machine's clock may be in the next.
+pub fn periods(since_ms: u64, now_ms: u64) -> RangeInclusive<u64> {
+    let present = now_ms / PERIOD_MS;
+    FIRST_PERIOD.min(present).max(since_ms / PERIOD_MS)..=present + 1
+}
+
 #[derive(Clone, Copy)]
 pub enum Notes {
     /// Of [declines](super::declines).
@@ -39,7 +45,7 @@ pub enum Notes {
 }
 
 impl Notes {
-    fn id(self, name: Name, period: u64, count: u16) -> RequestId {
+    pub fn id(self, name: Name, period: u64, count: u16) -> RequestId {
         let number = match self {
             Self::Declines => count,
             Self::Roll => u16::MAX - count,
@@ -53,10 +59,8 @@ impl Notes {
         trail: &Trail<'_, S>,
         at: &BTreeSet<CooperativeId>,
     ) -> Result<Vec<(CooperativeId, Leg)>, Stop> {
-        let present = trail.shards.now_ms() / PERIOD_MS;
-        let first = FIRST_PERIOD.min(present).max(trail.since_ms.unwrap_or(0) / PERIOD_MS);
-        // Another machine's clock may be in the next period.
-        let series = (first..=present + 1).flat_map(|it| at.iter().map(move |&by| (it, by)));
+        let series = periods(trail.since_ms.unwrap_or(0), trail.shards.now_ms())
+            .flat_map(|it| at.iter().map(move |&by| (it, by)));
         let lists = try_join_all(series.map(async |(period, submitter)| {
             let mut told = Vec::new();
             for count in COUNTS {

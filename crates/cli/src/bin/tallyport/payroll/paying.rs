@@ -13,7 +13,7 @@ use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use indicatif::ProgressBar;
 use tallyport_client::Error;
 use tallyport_protocol::{
-    Outcome, Reason, Receipt, Request, RequestKey, ShardProof, SignedRequest, Transfer,
+    Outcome, Reason, Receipt, Request, RequestId, RequestKey, ShardProof, SignedRequest, Transfer,
 };
 use tokio::time::{Instant, sleep};
 
@@ -102,6 +102,12 @@ impl<'a, S: Shards> Payer<'a, S> {
         let is_read = !self.trail.open.is_empty();
         let numbers = 0..self.record.payments.len();
         numbers.map(|number| is_read && self.trail.paid(number).is_none()).collect()
+    }
+
+    /// [Takes](super::key::take) the payroll's key, if it has one.
+    pub async fn take_key(&self, key: Option<RequestId>) -> Result<(), Stop> {
+        let Some(key) = key else { return Ok(()) };
+        super::key::take(&self.trail, key, self.patience).await
     }
 
     /// Pays what is still owed. It begins no wave while the network owes an answer to the last.

@@ -63,7 +63,7 @@ impl Roll {
     }
 }
 
-async fn tell<S: Shards>(
+pub async fn tell<S: Shards>(
     trail: &Trail<'_, S>,
     at: CooperativeId,
     others: &[CooperativeId],

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use tallyport_protocol::{CooperativeId, Request};
+use tallyport_protocol::{CooperativeId, Request, RequestKey};
 
 use super::plan::Plan;
 use crate::{ending::Doubt, layout::date};
@@ -38,6 +38,8 @@ pub enum Refusal {
     NothingToCorrect,
     /// The name may have paid through this cooperative, for which the run has no key.
     Unreadable(CooperativeId),
+    /// A single request has committed under the payroll's key.
+    UsedKey(RequestKey),
     /// Another file is in doubt on this machine, or this one does not suit the network. The text says which.
     Other(String),
 }
@@ -100,6 +102,12 @@ impl fmt::Display for Refusal {
                 "this name has paid through cooperative {payer}, or was about to, and without its key \
                  this run cannot tell what.\nRun it in a folder that has that key too, and without \
                  --as.\n{SHARED_NAME}{DUE_AGAIN}"
+            ),
+            Self::UsedKey(key) => write!(
+                f,
+                "this key was already used for request {}, which has committed.\nSee what that paid \
+                 with `tallyport lookup`, take it out of the file, and give the rest a new --key.",
+                key.name()
             ),
             Self::Other(text) => f.write_str(text),
         }

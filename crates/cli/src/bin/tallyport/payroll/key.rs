@@ -1,0 +1,51 @@
+//! A payroll's key is the id of none of its payments. So the ledger is told that it is a payroll's, lest a single
+//! transfer pay under it too, or a lookup say that it never applied.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use futures::future::{join_all, try_join_all};
+use tallyport_client::{Client, Error, unix_ms};
+use tallyport_protocol::{Outcome, RequestId, RequestKey};
+
+use super::{
+    KEY_MARGIN_MS,
+    attempts::Name,
+    claims::placeholder,
+    notes::{Notes, periods},
+    roll,
+    shards::{Remote, Shards, settle},
+    stop::{Refusal, Stop},
+    trail::Trail,
+};
+use crate::ending::Doubt;
+
+/// Uses it up at each payer's cooperative, unless a single request has committed under it.
+/// Home takes no id whose time it has forgotten. That cooperative is put on its own [roll] instead.
+pub async fn take<S: Shards>(
+    trail: &Trail<'_, S>,
+    key: RequestId,
+    patience: Duration,
+) -> Result<(), Stop> {
+    let payers = BTreeSet::from_iter(trail.plan.payers.iter().map(|it| it.cooperative));
+    let taking = payers.into_iter().map(async |payer| {
+        match settle(trail.shards, &trail.shards.sign(placeholder(payer, key))?, patience).await {
+            Ok(Some(receipt)) if receipt.claimed_outcome() == Some(Outcome::Committed) => {
+                Err(Stop::Refusal(Refusal::UsedKey(receipt.request.key)))
+            }
+            Ok(Some(_)) | Err(Stop::Doubt(Doubt::TooOld)) => Ok(()),
+            Ok(None) => roll::tell(trail, payer, &[payer], patience).await,
+            Err(stop) => Err(stop),
+        }
+    });
+    join_all(taking).await.into_iter().collect()
+}
+
+/// Whether a payroll has been run under an id that home never decided.
+pub async fn is_of_payroll(client: &Client, key: RequestKey) -> Result<bool, Error> {
+    let shards = Remote::new(client, [key.submitter].into(), Duration::ZERO);
+    let name = Name::of(key.id.to_string().as_ref());
+    let periods = periods(key.id.time_ms().saturating_sub(KEY_MARGIN_MS), unix_ms());
+    let notes =
+        periods.map(|it| shards.find(RequestKey { id: Notes::Roll.id(name, it, 0), ..key }));
+    Ok(try_join_all(notes).await?.iter().any(Option::is_some))
+}
