@@ -2,9 +2,14 @@
 
 use std::fs;
 
+use tallyport::ports::Ports;
 use tallyport_client::unix_ms;
 
-use crate::{deployment::Deployment, gateway::caller::Caller, harness::Scratch};
+use crate::{
+    deployment::Deployment,
+    gateway::caller::Caller,
+    harness::{Scratch, eventually},
+};
 
 #[test]
 fn a_key_from_before_the_opening_is_neither_paid_nor_called_unpaid() {
@@ -119,4 +124,42 @@ fn no_figure_is_given_for_a_time_before_the_opening() {
         balance(opened_ms - 1).is_problem(400, "invalid_request");
         assert_eq!(balance(opened_ms).is(200)["balance"], 1_000);
     }
+}
+
+#[test]
+fn a_webhook_that_is_copied_from_an_earlier_network_begins_with_the_first_entry() {
+    let (scratch, receiver) = (Scratch::new(), Ports::reserve(1).unwrap());
+    scratch.create();
+    let set = format!("webhook set http://127.0.0.1:{}/ --as 1 --after-entry 1", receiver.first());
+    scratch.json(&set, 0);
+    scratch.shell(&format!("{FILES} && mv tallyport-dev earlier")).exits(0);
+    let _dev = scratch.dev("--shards 1 --opening-csv opening.csv");
+    scratch.json("transfer --from 1:1=1 --to 2:1=1", 0);
+    scratch.shell("cp -p earlier/gateways/1/webhook.* tallyport-dev/gateways/1").exits(0);
+    let caller = Caller::reading(&scratch, 1);
+    let entries = || {
+        let reply = Some(caller.get("/v1/webhook")).filter(|it| it.status == 200);
+        reply.map(|it| it.is(200)["entries"].clone()).unwrap_or_default()
+    };
+    // Nothing listens there.
+    eventually("it posts the first entry", || entries()["error"].to_string().contains("connect"));
+    assert_eq!(entries()["delivered"], 0);
+    scratch.json(&set, 0);
+    eventually("an order on this network counts", || entries()["delivered"] == 1);
+}
+
+#[test]
+fn a_client_folder_of_another_network_is_refused_by_name() {
+    let scratch = Scratch::new();
+    scratch.shell(FILES).exits(0);
+    let flags = "--shards 1 --opening-csv opening.csv --no-gateways";
+    let earlier = scratch.dev(flags);
+    scratch.json("transfer --from 1:1=1 --to 2:1=1", 0);
+    drop(earlier);
+    scratch.shell("mv tallyport-dev earlier").exits(0);
+    let _dev = scratch.dev(flags);
+    scratch.shell("cp -rp earlier/client tallyport-dev").exits(0);
+    scratch.run("balance 2:1").exits(2).says("another network");
+    scratch.shell("rm -r tallyport-dev/client").exits(0);
+    assert_eq!(scratch.balance("2:1"), (0, 0));
 }

@@ -11,7 +11,7 @@ use borsh::BorshSerialize;
 use reqwest::{Certificate, Url, dns, redirect};
 use serde::{Deserialize, Serialize};
 use tallyport_net::names;
-use tallyport_protocol::parse_toml;
+use tallyport_protocol::{Network, parse_toml};
 
 use super::{Stream, now_ms};
 
@@ -105,8 +105,10 @@ impl Endpoint {
         self.prepare().map(drop)
     }
 
-    pub(super) fn start(&self, stream: Stream) -> Start {
-        [self.entries, self.notices][stream as usize]
+    /// An order from before the network opened was about an earlier network's cursors, and does not count.
+    pub(super) fn start(&self, stream: Stream, network: &Network) -> Start {
+        let start = [self.entries, self.notices][stream as usize];
+        if Some(start.set_ms) < network.manifest().opened_ms { Start::default() } else { start }
     }
 
     /// The URL, and a client that goes nowhere else: to no proxy, and after no redirect.

@@ -156,7 +156,7 @@ impl Webhook {
         let (endpoint, secrets) = setup.as_ref()?;
         let path = self.folder.join(format!("data/webhook-{}", stream.name()));
         let owner = (self.client.network().id(), stream.of(self.cooperative));
-        let cursor = Cursor::open(path, owner, endpoint.start(stream));
+        let cursor = Cursor::open(path, owner, endpoint.start(stream, self.client.network()));
         self.standings[stream as usize].lock().delivered = cursor.delivered();
         let receiver = Receiver::new(endpoint, secrets.clone())?;
         let network = self.client.network();

@@ -3,7 +3,7 @@
 //! No later call accepts a proof below `client/heights.json`, so a read reflects every transfer seen
 //! committed before it. Each shows the replicas `client/headers`, which has those blocks' certified headers.
 //! This is every such client's [`Keeper`], so both are on disk before a command has any answer to print.
-//! The amendments go first, to `network.toml`.
+//! The amendments go first, to `network.toml`. `client/network-id` says which network's blocks they are.
 
 use std::{
     io,
@@ -11,7 +11,7 @@ use std::{
     sync::{Arc, Once},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tallyport::{durable, folder::NetworkFolder};
@@ -26,6 +26,7 @@ use crate::{
 
 const HEIGHTS: &str = "heights.json";
 const HEADERS: &str = "headers";
+const NETWORK_ID: &str = "network-id";
 
 const UNLOCKED_TRIES: usize = 3;
 
@@ -58,6 +59,12 @@ impl Sightings {
 
     /// The settings of a client that begins with these, and adds to them.
     pub fn config(self: &Arc<Self>) -> Result<Config> {
+        let id = read_if_there(&self.path(NETWORK_ID))?;
+        ensure!(
+            id.is_none_or(|it| it == self.folder.network().id().0),
+            "{} has what was seen and sent on another network, so move it away",
+            self.folder.client_path().display()
+        );
         let (heights, headers) = self.read()?;
         Ok(Config::kept_by(self.clone(), Seen::restored(self.folder.network(), heights, headers)))
     }
@@ -102,6 +109,7 @@ impl Sightings {
         let headers = Vec::from_iter(all.headers.into_values());
         let mut drafts = Vec::new();
         for (name, is_new, bytes) in [
+            (NETWORK_ID, !self.path(NETWORK_ID).exists(), network.id().0.to_vec()),
             (HEIGHTS, all.heights != before.0, serde_json::to_vec(&all.heights)?),
             (HEADERS, headers != before.1, encode(&headers)),
         ] {
