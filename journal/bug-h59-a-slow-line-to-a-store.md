@@ -9,3 +9,5 @@
 **Test.** `impatient::a_write_to_a_bucket_has_that_buckets_timeout_and_a_read_has_not`.
 
 **Cost.** By default a write to a silent bucket is given up after 30 s, and not 20. A line that cannot bring 4 MiB back in 20 s would fail the reading back. That was not tried.
+
+An independent test, by a language model, only read the fix, and found nothing.

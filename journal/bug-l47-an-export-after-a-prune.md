@@ -9,3 +9,5 @@
 **Test.** `earlier::an_export_keeps_an_earlier_one_that_has_what_one_shard_has_pruned_since`.
 
 **Cost.** One more field in `export.json`, which 0.2.0 passes over.
+
+An independent test, by a language model, read `covers` against exports with and without `--from` and `--after`, and found no way to lose a row. It ran none.

@@ -7,3 +7,5 @@
 **Fix.** A thread reads them every 2 s. A pair that does not fit, as between a renewal's two writes, is logged and passed over. No handshake waits for a disk.
 
 **Test.** `access::a_certificate_is_renewed_in_place_and_the_command_can_call_by_its_name`.
+
+An independent test, by a language model, only read the fix. A pair that does not fit is passed over. A chain that is caught half written would be served for 2 s.

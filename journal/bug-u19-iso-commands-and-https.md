@@ -7,3 +7,5 @@
 **Fix.** `--url` gives another. It takes only `https://`, since the call has a token.
 
 **Test.** `access::a_certificate_is_renewed_in_place_and_the_command_can_call_by_its_name`.
+
+An independent test, by a language model, only read the fix, and found nothing.

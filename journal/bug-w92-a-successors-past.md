@@ -11,3 +11,5 @@ A 410 was the other choice. But its `resume_after` is a cursor, which would lead
 **Test.** `openings::no_figure_is_given_for_a_time_before_the_opening`.
 
 **Cost.** The day of a move takes two reports, one from each network. A plain statement and an export still list this network's entries for any dates. They state no balance for such a date, and payrolls read by them.
+
+An independent test, by a language model, asked a real successor for times before its opening on seven routes, and paid there by ISO 20022. Every balance and position was refused. A plain statement and an export of such a day are empty, and are called complete.

@@ -7,3 +7,5 @@
 **Fix.** Such an export exits 1, writes nothing, and says from when the store is whole.
 
 **Test.** `earlier::a_period_that_was_pruned_is_not_exported_as_empty`.
+
+An independent test, by a language model, read the fix against `--from` and `--after`, and found nothing. It ran no prune.

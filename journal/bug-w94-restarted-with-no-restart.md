@@ -7,3 +7,5 @@
 **Fix.** A replica counts as restarted only if its process is found afterwards. Otherwise the command exits 1, and says where to run it. To refuse beforehand would also refuse a replica that the supervisor is about to start.
 
 **Test.** `upkeep::a_replica_whose_process_is_out_of_sight_is_not_called_restarted`.
+
+An independent test, by a language model, only read the fix, and found nothing.

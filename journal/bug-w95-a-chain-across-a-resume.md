@@ -9,3 +9,5 @@
 **Test.** `undone::no_export_follows_one_that_a_resume_has_undone`.
 
 **Cost.** One more field in `export.json`. An export of 0.2.0 lacks it, so one that follows it can only warn of the shard's resumes, with their heights.
+
+An independent test, by a language model, read the fix against chains that end before the undone blocks, or begin with 0.2.0, and found nothing. It ran none.

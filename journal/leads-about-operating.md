@@ -29,3 +29,5 @@ Earlier independent tests of the operator's tools and of a machine's surrounding
 
 - A `webhook.toml` that is copied to a successor keeps its `--after-entry`. The gateway reports that as an error while the cursor is beyond the latest, and would then pass those entries over.
 - A `client/` folder that is copied to a successor made `balance` time out, with no word of why. No document says to copy either.
+
+Both were [followed up later](leads-about-clients.md).

@@ -334,7 +334,7 @@ class Cluster:
             if code != 3:
                 break
         self.note("amend", took=time.time() - int(file[9:-5]) / 1e9, words=list(map(str, words[:2])), code=code, out=out[-400:])
-        return code == 0
+        return code == 0 or "Amended  The network is in epoch" in out  # A lost shard never shows it.
 
     def replace(self, old):
         """The council gives a seat to a new key on a new machine."""

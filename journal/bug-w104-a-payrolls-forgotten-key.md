@@ -1,0 +1,17 @@
+# W104. `lookup` denied a paid payroll whose key was old
+
+**Found by** an independent test, by a language model, from what [W56's fix](bug-w56-lookup-denies-a-payroll.md) had left. A payroll was first run when its cooperative had made 300,000 requests since its key's time. It paid.
+On another machine a `lookup` of the key exited 1, "never applied, and never will. Make a new one". See [the script](scripts/leads/lookup-denies-a-payrolls-old-key.sh).
+A first try with 20,000 requests showed nothing, since home also keeps traces of 262,144 ids.
+
+**Cause.** Home takes no placeholder for a time that it has forgotten, so only the machine with the payroll's record knew the key.
+
+**Fix.** Such a run puts each of those cooperatives on its own roll, which is a note under the payroll's name. `lookup` looks for that note before it says `too_late`.
+Reading the entries since the key's time would need no note, but a busy cooperative would then never get a final answer in time.
+
+**Test.** `gateway::keys::no_lookup_denies_a_payroll_whose_keys_time_home_had_forgotten`.
+
+**Cost.** One more withdrawal for such a payroll. A `too_late` from `lookup` takes two more questions, and another for each 30 days of the key's age.
+
+**Not covered.** A gateway, the console and a single `transfer` run no payrolls, and still say of such a key only that no single request was decided under it.
+A payroll that only 0.2.0 has run has neither a placeholder nor a note, until it is run again.
