@@ -212,6 +212,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [Answers and halts that stay as they are](answers-and-halts-that-stay.md) | In force |
 | [A period ends with the first block beyond it, and replicas keep the proofs](a-period-ends-once.md) | In force |
 | [A review of tests that were eased, or fail now and then](reviewing-eased-tests.md) | In force |
+| [Leads about clients, and their verdicts](leads-about-clients.md) | In force |
 
 ### Commands and operations
 
@@ -583,6 +584,10 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H74. Replicas that are misled before the next term has a block halt the shard](bug-h74-misled-before-the-next-term.md) | Open |
 | [L51. A rebuild took the false chain of misled replicas](bug-l51-a-false-backup.md) | Fixed |
 | [W100. A misled replica vouched for a commit that its shard never made](bug-w100-a-misled-voucher.md) | Fixed |
+| [L52. A copied webhook skipped a successor's first entries](bug-l52-a-webhook-on-a-successor.md) | Fixed |
+| [U20. Another network's `client/` made reads time out](bug-u20-another-networks-client-folder.md) | Fixed |
+| [W101. A payroll paid again under a single transfer's key](bug-w101-a-payroll-under-a-used-key.md) | Fixed |
+| [W104. `lookup` denied a paid payroll whose key was old](bug-w104-a-payrolls-forgotten-key.md) | Fixed |
 
 ### Other systems
 
