@@ -15,3 +15,5 @@ The refill gets that far back before it notes a prune only if few segments were 
 **Test.** `pruned::an_oldest_segment_that_a_peer_still_has_does_not_hide_the_prune`, in the archive's tests.
 
 **Cost.** While a later segment is lost for good, a segment 0 that is beyond the retention is not repaired.
+
+An independent test, by a language model, read this fix and ran its script again. It found nothing.

@@ -17,5 +17,5 @@ Their rig never moved its ledger while it settled, which now counts as a stall. 
 
 **Cost.** One write for each replica in a stall of 3 to 12 s, which had none.
 
-**Limits.** A replica that lacks any segment still makes no copy, since the copy in its store may be all that is left of that one.
-`archive rebuild` does not look at the copies, so it still says that no store has that segment, although the resumed replicas then restore it.
+An independent test, by a language model, showed two things that this fix had left: [L53](bug-l53-one-lost-segment-loses-the-last.md) and [W102](bug-w102-rebuild-overlooks-a-copy.md).
+It found the rig as strict as before. Its 10 s used to end before the old rule's 12 s, so the stores had no copy then either.

@@ -16,12 +16,12 @@ use std::{
 use serde_json::Value;
 use tallyport::{folder::NetworkFolder, local::LocalNetwork, ports::Ports};
 use tallyport_client::{Client, Config, Heights, health};
-use tallyport_protocol::ShardId;
+use tallyport_protocol::{ShardId, encode};
 use tokio::runtime::Runtime;
 
 use super::{
     load::{Load, create},
-    past::{Past, days_ago},
+    past::{Past, days_ago, transfer},
     verify::flip_a_bit,
 };
 use crate::{
@@ -433,6 +433,28 @@ fn a_later_segment_refuses_a_rebuild_and_a_missing_one_is_told() {
     scratch.run(rebuild).exits(0).says("No store has 1 segment of its history");
     past.pay_at([days_ago(2)]);
     refused(scratch.run(&format!("{rebuild} --json")), "a segment has block 8");
+}
+
+#[test]
+fn an_open_segment_is_not_missing_if_a_store_has_a_sound_copy_up_to_the_snapshot() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    for later_ms in 0..3 {
+        past.block(days_ago(5) + later_ms * 100, [transfer("1:1", &["2:1"], 1, "")]);
+    }
+    past.snapshot();
+    let missing = || {
+        scratch.json("archive rebuild --shard 0 --out rebuilt", 0)["shards"][0]["missing_segments"]
+            .take()
+    };
+    let copy = past.path("unended/4");
+    fs::create_dir_all(copy.parent().unwrap()).unwrap();
+    for (blocks, expected) in [(0..2, 1), (1..3, 1), (0..3, 0)] {
+        fs::write(&copy, encode(&(0_u64, &past.blocks[0][blocks]))).unwrap();
+        assert_eq!(missing(), expected);
+    }
+    flip_a_bit(&copy);
+    assert_eq!(missing(), 1);
 }
 
 #[test]

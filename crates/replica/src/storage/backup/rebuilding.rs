@@ -13,8 +13,8 @@ use rand::CryptoRng;
 use tallyport_archive::{Archive, StoreFailure};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Certificate, Certified, Header, Jump, Jumps, Network, ShardId, decode, decode_first,
-    encode_large, term::Rank,
+    Certificate, Certified, Header, Jump, Jumps, Network, ShardId, catalog::Summary, decode,
+    decode_first, encode_large, term::Rank,
 };
 use tallyport_store::MAX_RECORD_BYTES;
 
@@ -49,6 +49,8 @@ pub struct Rebuilt {
     pub backup: Backup,
     /// The number of the first segment that replaying it makes whole.
     pub first_segment: u64,
+    /// What the open segment had by the snapshot. Replaying makes only the rest of it.
+    pub begun: Summary,
 }
 
 /// What some stores have of one shard's state.
@@ -114,8 +116,8 @@ impl Findings {
             let state = load_state(network, shard, &snapshot, rng);
             let mut chain = state.expect("it was loaded before");
             let catalog = chain.ledger().catalog().clone();
-            let begun = catalog.summaries().rfind(|it| !it.decisions.is_empty());
-            let first_segment = begun.map_or(0, |summary| summary.segments.end);
+            let begun = catalog.summaries().next_back().expect("one segment is open").clone();
+            let first_segment = begun.last_segment() + u64::from(!begun.decisions.is_empty());
             let mut useful = Vec::from_iter(shipments.values().cloned());
             useful.retain(|bytes| advance(&mut chain, network, bytes, rng, drop));
             let is_kept = |it: &&Jump| it.to.certified.header.height <= chain.tip().height;
@@ -123,7 +125,7 @@ impl Findings {
             let backup = Backup { shard, snapshot: snapshot.into(), shipments: useful, jumps };
             let ledger = chain.ledger();
             archive.live_network().adopt(ledger.network());
-            findings.rebuilt = Some(Rebuilt { ledger, backup, first_segment });
+            findings.rebuilt = Some(Rebuilt { ledger, backup, first_segment, begun });
         }
         Ok(findings)
     }

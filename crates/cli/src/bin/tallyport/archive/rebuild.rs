@@ -27,7 +27,7 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use serde_json::{Value, json};
 use tallyport::durable;
-use tallyport_archive::{Archive, ArchiveError, StoreFailure};
+use tallyport_archive::{Archive, ArchiveError, StoreFailure, history::has_unended};
 use tallyport_client::PULSE_PATIENCE;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{Header, Network, Receipt, ShardId, format, term::Rank};
@@ -288,8 +288,12 @@ pub(super) async fn last_in_segments(
 
 /// How many segments that the backup does not make again are in no store, and were not rightly pruned.
 async fn missing_segments(archives: &[Archive], rebuilt: &Rebuilt) -> Result<u64, StoreFailure> {
-    let (mut present, mut pruned, end) = (Vec::new(), 0, rebuilt.first_segment);
+    let (mut present, mut pruned, mut end) = (Vec::new(), 0, rebuilt.first_segment);
+    let begun = rebuilt.begun.last_segment();
     for archive in archives {
+        if begun < end && has_unended(archive, &rebuilt.begun, &mut rand::rng()).await? {
+            end = begun;
+        }
         present.push(archive.list().await?);
         match Pruned::of(archive, &rebuilt.ledger).await {
             Ok(Pruned { below, is_early: false, .. }) => pruned = pruned.max(below),
