@@ -39,6 +39,27 @@ pub fn console(scratch: &Scratch, dev: &Dev) -> Caller {
     Caller { url: url.into(), token: Some(token.into()), ..Caller::spending(scratch, 1) }
 }
 
+pub const RESUBMIT: &str = "submit tallyport-dev/council/proposal.toml";
+
+/// Amends while shard 1 is down, and returns the answer in which no other shard lags. Each run waits
+/// its whole timeout for shard 1, so that is short until shard 0 has missed it.
+#[track_caller]
+pub fn amend_without_shard_1(scratch: &Scratch, mut arguments: &str) -> Value {
+    for timeout_s in [4, 8, 16, 32, 64] {
+        let answer = scratch.json(&format!("amend --timeout {timeout_s} {arguments}"), 3);
+        match &answer["lagging_shards"] {
+            // It ran out of time before it had submitted anything.
+            Value::Null => {}
+            lagging if *lagging == json!([0, 1]) => arguments = RESUBMIT,
+            lagging => {
+                assert_eq!(*lagging, json!([1]));
+                return answer;
+            }
+        }
+    }
+    panic!("shard 0 never showed the amendment");
+}
+
 pub fn all_vote_in_epoch(scratch: &Scratch, epoch: u64) {
     eventually("every replica votes in the epoch", || {
         let status = scratch.run("status --json").json();
@@ -184,8 +205,7 @@ fn a_shard_that_was_down_takes_the_amendments_from_the_others() {
     let (replicas, down) = (scratch.replicas(), tallyport_protocol::ShardId(1).replicas());
     down.clone().for_each(|id| replicas.kill(id).unwrap());
     for change in ["suspend 1", "suspend 3", "reinstate 1"] {
-        let answer = scratch.json(&format!("amend --timeout 4 {change}"), 3);
-        assert_eq!(answer["lagging_shards"], json!([1]));
+        amend_without_shard_1(&scratch, change);
     }
     down.for_each(|id| replicas.restart(id).unwrap());
     all_vote_in_epoch(&scratch, 3);

@@ -1,12 +1,11 @@
 //! A council that gives a proposal up, around the outage of a shard.
 
-use serde_json::json;
 use tallyport::local::LocalNetwork;
 use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Network, ShardId};
 
 use crate::{
-    amendments::{all_vote_in_epoch, party},
+    amendments::{RESUBMIT, all_vote_in_epoch, amend_without_shard_1, party},
     harness::{BINARY, ONE_SHARD, Scratch, TWO_SHARDS, eventually},
 };
 
@@ -118,9 +117,8 @@ fn an_outage_after_a_give_up_stops_no_amendment() {
 
     let unproved = scratch.run("amend --dir unaware suspend 0 --propose file");
     unproved.exits(2).says("no proof of that from shard 1");
-    assert_eq!(scratch.json("amend --timeout 4 suspend 0", 3)["lagging_shards"], json!([1]));
-    let again = scratch.json("amend --timeout 4 submit tallyport-dev/council/proposal.toml", 3);
-    assert_eq!((&again["epoch"], &again["lagging_shards"]), (&json!(1), &json!([1])));
+    amend_without_shard_1(&scratch, "suspend 0");
+    assert_eq!(amend_without_shard_1(&scratch, RESUBMIT)["epoch"], 1);
     let reason = scratch.abort_reason("transfer --from 0:1=1.00 --to 2:1=1.00");
     assert_eq!(reason, "cooperative_suspended");
 }

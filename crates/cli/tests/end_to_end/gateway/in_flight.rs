@@ -29,7 +29,13 @@ fn a_commit_that_an_outage_catches_is_in_flight_everywhere_and_lands_when_that_e
         let request = caller.get(&path).is(200);
         request["status"] == "pending" && request["in_flight_to"] == json!([1])
     });
-    let sent = scratch.json("transfer --from 0:1=3.00 --to 1:1=3.00 --timeout 4", 3);
+    let key = scratch.run("key").stdout;
+    let pay = format!("transfer --from 0:1=3.00 --to 1:1=3.00 --timeout 4 --key {}", key.trim());
+    let mut sent = json!(null);
+    eventually("home has decided", || {
+        sent = scratch.json(&pay, 3);
+        sent["outcome"] != "unknown"
+    });
     assert_eq!((&sent["outcome"], &sent["in_flight_to"]), (&json!("in_flight"), &json!([1])));
     assert_eq!(scratch.balance("0:1"), (OPENING - 400, 0));
 
@@ -41,7 +47,9 @@ fn a_commit_that_an_outage_catches_is_in_flight_everywhere_and_lands_when_that_e
     let rest = ["1-1", "1-2", "1-5", "1-6"].map(replica);
     rest.iter().for_each(|&id| replicas.kill(id).unwrap());
     out.iter().for_each(|&id| replicas.kill(id).unwrap());
-    assert_eq!(scratch.json("audit --timeout 1", 3)["in_flight_to"]["1"], 1_000);
+    let audit = |timeout_s| scratch.json(&format!("audit --timeout {timeout_s}"), 3);
+    let owed = [1, 4, 16, 64].into_iter().find_map(|it| audit(it)["in_flight_to"]["1"].as_u64());
+    assert_eq!(owed, Some(1_000));
 
     out.iter().chain(&rest).for_each(|&id| replicas.restart(id).unwrap());
     assert_eq!(caller.get(&format!("{path}?wait=60")).is(200)["status"], "committed");

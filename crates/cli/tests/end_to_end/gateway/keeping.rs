@@ -81,20 +81,23 @@ fn a_repeat_that_has_seen_the_commit_is_not_called_pending_by_another_gateway() 
         ("/v1/reservations", reservation),
         ("/v1/accounts/1:5/freeze", Value::Null),
     ] {
-        // A gateway that the network keeps waiting for a second may say "pending" after all.
-        eventually("a repeat is answered within a second", || {
+        // One right answer may be luck, since a repeat is also sent to home.
+        let mut right_answers = 0;
+        eventually("five repeats have had the outcome", || {
             let key = uuid(0);
             let (paid, began) = (first.post(route, &key, &body), Instant::now());
+            if ![200, 402].contains(&paid.status) {
+                return false;
+            }
             let repeat =
                 having_seen(&second, seen_in(&paid)).post(&format!("{route}?wait=0"), &key, &body);
-            let is_prompt =
-                [200, 402].contains(&paid.status) && began.elapsed() < Duration::from_secs(1);
-            assert!(
-                !is_prompt || repeat.is(paid.status) == paid.is(paid.status),
-                "{}",
-                repeat.text()
-            );
-            is_prompt
+            // A gateway that the network keeps waiting for a second may have no outcome after all.
+            if ![202, 429, 503].contains(&repeat.status) || began.elapsed() < Duration::from_secs(1)
+            {
+                assert_eq!(repeat.is(paid.status), paid.is(paid.status));
+                right_answers += 1;
+            }
+            right_answers == 5
         });
     }
 }
