@@ -1,9 +1,10 @@
 //! A cooperative loses its gateways and their disks, and loses nothing else.
 
-use std::thread;
+use std::{process::Output, thread};
 
 use serde_json::Value;
 use tallyport_lab::{
+    check::Verdict,
     evidence::Evidence,
     trace::{Action, Operation},
 };
@@ -44,18 +45,28 @@ fn every_key_has_one_outcome_at_two_gateways_that_are_killed_and_wiped_among_lia
 fn a_new_gateway_has_the_whole_past_after_history_has_turned_over_ten_times() {
     let bench = Bench::new();
     let drill = |faults: &str| {
-        let (report, evidence) = bench.clean_run_in(
-            faults,
-            &format!(
-                "--drill lost-gateway --faults {faults} --history-mib 0.03125 --segment-kib 4 \
-                 --workload clearing --rate 200 --seconds 60 --shards 2 --cooperatives 8"
-            ),
-        );
+        let run = |seconds: u64| {
+            let out = format!("{faults}-{seconds}");
+            let mut lab = bench.command(&format!(
+                "run --json --out {out} --drill lost-gateway --faults {faults} --history-mib 0.03125 \
+                 --segment-kib 4 --workload clearing --rate 200 --seconds {seconds} --shards 2 \
+                 --cooperatives 8"
+            ));
+            let Output { status, stdout, stderr } = lab.output().unwrap();
+            let [printed, said] = [stdout, stderr].map(|it| String::from_utf8(it).unwrap());
+            let verdict: Verdict = serde_json::from_str(&printed).expect(&said);
+            assert!(verdict.is_clean(), "{out}: {verdict}\n{printed}{said}");
+            assert!(matches!(status.code(), Some(0 | 3)), "{out}: {status}\n{printed}{said}");
+            status.success().then(|| (bench.clean_files(&out, &printed), out, seconds))
+        };
+        // On a busy machine history turns over too slowly for the shorter run, which then exits 3.
+        let ((report, evidence), out, seconds) =
+            [60, 150].into_iter().find_map(run).expect("history turns over too slowly");
         assert!(count(&report, "history_turnovers") >= 10, "{report}");
         let operations = evidence.trace.operations().iter().zip(0..);
         let is_past = |(it, op): &(&Operation, _)| {
             matches!(it.action, Action::Transfer(_))
-                && it.at_us < 12_000_000
+                && it.at_us < seconds * 1_000_000 / 5
                 && evidence.trace.cooperative(*op) == evidence.only_feed
         };
         let past = operations.filter(is_past).count();
@@ -63,7 +74,7 @@ fn a_new_gateway_has_the_whole_past_after_history_has_turned_over_ten_times() {
         assert!(count(&report, "past_receipts") > past / 2, "{report}");
         assert!(count(&report, "past_entries") > past && count(&report, "first_payment_ms") > 0);
         assert!(report["footprint"]["archive_bytes_per_transfer"].as_f64() > Some(0.0), "{report}");
-        assert!(!bench.path(faults).join("network/archive").exists());
+        assert!(!bench.path(&out).join("network/archive").exists());
     };
     thread::scope(|scope| {
         scope.spawn(|| drill("liars"));

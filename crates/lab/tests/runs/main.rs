@@ -77,10 +77,16 @@ impl Bench {
     #[track_caller]
     fn clean_run_in(&self, out: &str, arguments: &str) -> (Value, Evidence) {
         let printed = self.lab(&format!("run --json --out {out} {arguments}"), 0);
+        self.clean_files(out, &printed)
+    }
+
+    /// Checks the files of a run that has printed this report.
+    #[track_caller]
+    fn clean_files(&self, out: &str, printed: &str) -> (Value, Evidence) {
         self.lab(&format!("check {out}"), 0);
         let report = fs::read_to_string(self.path(out).join("report.json")).unwrap();
         let report: Value = serde_json::from_str(&report).unwrap();
-        assert_eq!(report, serde_json::from_str::<Value>(&printed).unwrap());
+        assert_eq!(report, serde_json::from_str::<Value>(printed).unwrap());
         assert_eq!(report["violations"], 0);
         (report, Evidence::read(&self.path(out)).unwrap())
     }
