@@ -80,14 +80,14 @@ fn payroll(payer: Account, cooperative: u32) -> Action {
 
 /// Sixty clients of one cooperative get so many of the longest payrolls at once. If they are `known` to
 /// their shard, they have had 2 s of light traffic before.
-fn play_payrolls(count: u32, speed: u32, known: bool) -> Report {
+fn play_payrolls(count: u32, flags: &str, known: bool) -> Report {
     let size = Size {
         shards: 1,
         cooperatives: 1,
         accounts_per_cooperative: 2_000,
         opening_balance: 9_999,
     };
-    let flags = format!("overload --gateways 60 --speed {speed} --rate 200 --until 2 --seconds 2");
+    let flags = format!("overload --gateways 60 --rate 200 --until 2 --seconds 2 {flags}");
     let report = Scenario::parse_from(flags.split(' ')).play_with(size, |light| {
         let mut trace = if known { light } else { Trace::new(size)? };
         for payer in 0..count {
@@ -101,26 +101,36 @@ fn play_payrolls(count: u32, speed: u32, known: bool) -> Report {
 
 /// To refuse all 180 would also be in time.
 #[track_caller]
-fn assert_some_payrolls_in_time(report: &Report) {
+fn assert_payrolls_in_time(report: &Report, commits: usize) {
     assert!(report.unknown == 0 && report.latency_ms.max < Some(10_000.0), "{report}");
-    assert!(report.latency_ms.failed <= 160, "{report}");
+    assert!(report.latency_ms.failed <= 180 - commits, "{report}");
 }
 
 #[test]
 fn the_payrolls_that_sixty_clients_send_to_a_slow_shard_are_decided_in_time() {
-    let report = play_payrolls(180, 8_000, true);
-    assert_some_payrolls_in_time(&report);
+    let report = play_payrolls(180, "--speed 8000", true);
+    assert_payrolls_in_time(&report, 20);
 }
 
 #[test]
 fn so_they_are_if_the_clients_have_only_just_started() {
-    let report = play_payrolls(180, 8_000, false);
-    assert_some_payrolls_in_time(&report);
+    let report = play_payrolls(180, "--speed 8000", false);
+    assert_payrolls_in_time(&report, 20);
+}
+
+/// Home stops at 1 s. The payrolls are offered just after it is back, or 1.5 s before.
+#[test]
+fn so_they_are_if_the_clients_started_while_home_was_stopped() {
+    // The wait for home takes 1.5 of the 5 s in which a payroll can start, and so 6 of the 20 commits.
+    for (stall_ms, commits) in [(990, 20), (2_500, 14)] {
+        let flags = format!("--speed 8000 --from 1 --stall-ms {stall_ms}");
+        assert_payrolls_in_time(&play_payrolls(180, &flags, false), commits);
+    }
 }
 
 #[test]
 fn a_quick_shard_refuses_none_of_forty_such_payrolls() {
-    let report = play_payrolls(40, 300_000, true);
+    let report = play_payrolls(40, "--speed 300000", true);
     assert_eq!(report.latency_ms.failed, 0, "{report}");
 }
 

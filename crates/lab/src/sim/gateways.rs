@@ -12,7 +12,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     pin::pin,
     sync::Arc,
     time::Duration,
@@ -120,6 +120,8 @@ struct Running {
 struct Disk {
     time: Time,
     records: Mutex<BTreeMap<RequestId, dispatcher::Record>>,
+    /// All that was ever filed, which a gateway does only to answer 202.
+    promised: Mutex<BTreeSet<RequestId>>,
 }
 
 impl<'a> Gateways<'a> {
@@ -333,7 +335,9 @@ impl<'a> Gateways<'a> {
         if self.pair.iter().all(is_false) {
             let id = request.key.id;
             // A key that lapses after its 202 is withdrawn. That is judged as a client's lapse is.
-            let lapse = self.pair.iter().find_map(|it| Some((it.host, it.lapse(id)?)));
+            let has_promised = |it: &&Gateway| it.disk.borrow().promised.lock().contains(&id);
+            let lapse =
+                self.pair.iter().filter(has_promised).find_map(|it| Some((it.host, it.lapse(id)?)));
             if let Some((host, proof)) =
                 lapse.filter(|_| is_withdrawn && !scenario.ground.has_room())
             {
@@ -590,7 +594,7 @@ impl Errand<'_, '_> {
 
 impl Disk {
     fn new(world: &World) -> Self {
-        Self { time: world.time.clone(), records: Mutex::default() }
+        Self { time: world.time.clone(), records: Mutex::default(), promised: Mutex::default() }
     }
 }
 
@@ -599,6 +603,7 @@ impl RequestStore for Disk {
         &self,
         record: Arc<dispatcher::Record>,
     ) -> BoxFuture<'_, Result<(), tallyport_gateway::Error>> {
+        self.promised.lock().insert(record.id());
         let write = move |()| {
             let mut records = self.records.lock();
             let earlier = records.remove(&record.id()).filter(|it| it.request == record.request);

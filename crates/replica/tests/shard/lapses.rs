@@ -148,3 +148,18 @@ async fn a_withdrawal_waits_behind_no_flood_of_its_own_cooperative() {
     assert!(is_decided(&shard, &withdrawal));
     assert_eq!(shard.status(0).await.held_back, [(CooperativeId(0), Hindrance::QueueFull)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_of_the_default_size_is_reported_full_once_it_is_and_no_sooner() {
+    let queue_weight = Limits::default().queue_weight;
+    for (percent, is_full) in [(90, false), (110, true)] {
+        let mut shard = slow_shard(queue_weight).await;
+        for _ in 0..queue_weight * percent / 100 / 1_000 {
+            let payroll = shard.transfer(shard.wires.true_date_ms(), 999);
+            shard.submit([payroll]);
+        }
+        sleep(MS * 500).await;
+        let held_back = shard.status(0).await.held_back;
+        assert_eq!(held_back.contains(&(CooperativeId(0), Hindrance::QueueFull)), is_full);
+    }
+}
