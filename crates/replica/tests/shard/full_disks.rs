@@ -12,6 +12,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, stream::BoxStream};
 use tallyport_archive::{MemoryStore, Reply, Store, StoreFailure};
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::Outcome::Committed;
 use tallyport_replica::Limits;
 use tallyport_store::{Disk, MemoryDisk};
@@ -104,12 +105,27 @@ async fn supervise(shard: &mut Shard, seconds: u32, payrolls: usize) -> usize {
 
 #[tokio::test(start_paused = true)]
 async fn three_disks_that_filled_while_the_store_was_away_come_back_with_it() {
-    let (mut shard, store) = small_shard_with(FOUR_PAYROLLS).await;
-    shard.disks[..3].iter().for_each(|disk| disk.set_size(5 * MIB / 2));
+    assert_three_disks_come_back(FOUR_PAYROLLS, 5 * MIB / 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_they_do_under_all_that_a_default_queue_takes() {
+    assert_three_disks_come_back(Limits::default().queue_weight, 5 * MIB).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[known_issue(H77)]
+async fn so_they_do_without_room_for_two_copies_of_the_open_segment() {
+    assert_three_disks_come_back(Limits::default().queue_weight, 4 * MIB).await;
+}
+
+async fn assert_three_disks_come_back(queue_weight: u32, disk_bytes: u64) {
+    let (mut shard, store) = small_shard_with(queue_weight).await;
+    shard.disks[..3].iter().for_each(|disk| disk.set_size(disk_bytes));
     assert_eq!(supervise(&mut shard, 30, 10).await, 0, "they have room while the store is up");
 
     store.is_away.store(true, Relaxed);
-    supervise(&mut shard, 120, 10).await;
+    assert!(supervise(&mut shard, 120, 10).await > 0, "no disk has filled");
     store.is_away.store(false, Relaxed);
     let stops = supervise(&mut shard, 120, 0).await;
     let outcome = shard.pay().await;
@@ -139,15 +155,19 @@ async fn a_shard_that_ran_out_of_room_goes_on_once_its_disks_are_larger() {
 
 #[tokio::test(start_paused = true)]
 async fn a_full_disk_waits_for_room_without_restarting_and_needs_no_store_once_it_has_some() {
-    let (mut shard, store) = small_shard_with(FOUR_PAYROLLS).await;
-    shard.disks[0].set_size(5 * MIB / 2);
-    store.is_away.store(true, Relaxed);
-    supervise(&mut shard, 120, 10).await;
-    assert!((1..=2).contains(&supervise(&mut shard, 90, 0).await), "it tries once a minute");
+    for (queue_weight, disk_bytes) in
+        [(FOUR_PAYROLLS, 5 * MIB / 2), (Limits::default().queue_weight, 5 * MIB)]
+    {
+        let (mut shard, store) = small_shard_with(queue_weight).await;
+        shard.disks[0].set_size(disk_bytes);
+        store.is_away.store(true, Relaxed);
+        supervise(&mut shard, 120, 10).await;
+        assert!((1..=2).contains(&supervise(&mut shard, 90, 0).await), "it tries once a minute");
 
-    shard.disks[0].set_size(1_024 * MIB);
-    supervise(&mut shard, 10, 0).await;
-    assert!(shard.status(0).await.voting);
+        shard.disks[0].set_size(1_024 * MIB);
+        supervise(&mut shard, 10, 0).await;
+        assert!(shard.status(0).await.voting);
+    }
 }
 
 /// Starts replica 0 again, on a disk that has no room for the first thing that it writes.
