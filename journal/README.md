@@ -211,7 +211,6 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [One search, which ends as found, proved absent or unfinished](one-search.md) | In force |
 | [Answers and halts that stay as they are](answers-and-halts-that-stay.md) | In force |
 | [A period ends with the first block beyond it, and replicas keep the proofs](a-period-ends-once.md) | In force |
-| [A review of tests that were eased, or fail now and then](reviewing-eased-tests.md) | In force |
 | [Leads about clients, and their verdicts](leads-about-clients.md) | In force |
 
 ### Commands and operations
@@ -245,6 +244,8 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [Simulated liars collude, and the 10 s are checked during faults](an-adversary-that-aims.md) | In force |
 | [The simulator and the checker excuse less](checks-without-excuses.md) | In force |
 | [Tests that failed now and then](tests-that-failed-now-and-then.md) | In force |
+| [A review of tests that were eased, or fail now and then](reviewing-eased-tests.md) | In force |
+| [The drill's 20 and 70 violations fit a stall of ten seconds](pausing-the-drill.md) | Record |
 | [A lost gateway is a drill inside an ordinary run](losing-gateways.md) | In force |
 | [The archive is tested against a real S3 server, Garage](a-real-s3-server.md) | In force |
 | [The workload generator tracks balances, so that the share of declines stays constant](workload-amounts.md) | In force |
@@ -588,6 +589,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [U20. Another network's `client/` made reads time out](bug-u20-another-networks-client-folder.md) | Fixed |
 | [W101. A payroll paid again under a single transfer's key](bug-w101-a-payroll-under-a-used-key.md) | Fixed |
 | [W104. `lookup` denied a paid payroll whose key was old](bug-w104-a-payrolls-forgotten-key.md) | Fixed |
+| [H77. A disk without room for a second copy of the open segment restarts without end](bug-h77-no-room-for-a-second-copy.md) | Open |
 
 ### Other systems
 

@@ -1,21 +1,23 @@
 # A review of tests that were eased, or fail now and then
 
-**Decision.** A language model that wrote none of these changes reviewed them. It changed no assertion, and added three marked tests. The review is incomplete, and each row says how far it got.
+**Decision.** A language model that wrote none of these changes reviewed them. It changed no assertion, and added three marked tests. A second one then mended what the first had named. Each row says how far they got.
 
-The runs had 100 to 375 threads waiting for 32 cores. All 1,475 tests of the profile `simulated` passed. Of the tests of real processes, only those below were run.
+The runs had 100 to 375 threads waiting for 32 cores. In the first review, all 1,475 tests of the profile `simulated` passed. Of the tests of real processes, only those below were run.
 
 ## Tests that failed now and then
 
 | Test | Verdict |
 |---|---|
-| `a_new_gateway_has_the_whole_past…` | **Not reproduced, so not cleared.** Its drill with `amnesia` had no violation in 8 runs of this code and 8 of 0.2.0. Six of each had two cores, and two had one core beside a busy loop |
+| `a_new_gateway_has_the_whole_past…` | **Most likely a stall.** Its drill with `amnesia` had no violation in 8 runs of this code and 8 of 0.2.0. [Pauses of 10 and 11 s](pausing-the-drill.md) gave 18 and 75 late transfers, and no pause showed a false answer |
 | `way_back` | **One of its tests failed, and is not fixed.** See below |
 | `attack_18`, and the lab's five of `attack_26` | They passed once, on two cores |
-| The floods | Not run |
+| The floods | Not run. They ask for promises, so they stay, and `./test.sh` runs those of `denial` alone |
 | `reruns::a_line_that_is_added…` | It passed once. It asserts only that nobody is paid twice, so it also passes if the second run refuses, as it did |
-| `slow_disks::no_transfer_is_refused…` | It passed. Its time is simulated, but its second case is that of [T30](bug-t30-slow-disks-under-churn.md) on a lucky seed, so an unrelated change can fail it |
-| `an_outage_after_a_give_up…` | It passed once. By reading, the running shard must show an amendment within `--timeout 4`, where 10 s are promised |
-| `a_repeat_that_has_seen…` | It passed once. By reading, it fails if no repeat is answered within 1 s for the whole of its patience |
+| `slow_disks::no_transfer_is_refused…` | Its time is simulated, but its second case is that of [T30](bug-t30-slow-disks-under-churn.md) on a lucky seed. It passed in the first review, and had 18 aborts in the second |
+| `an_outage_after_a_give_up…` | **Fixed.** It needed an amendment within `--timeout 4`. It now submits again, with twice the time, while the running shard lags. It fails without the fix of H37, and without that of W91 |
+| `a_repeat_that_has_seen…` | **Fixed.** It needed a repeat to be answered within 1 s. It now needs five right answers on each route, however slow, and still allows no "pending" within 1 s. It fails without the fix of W60 |
+| `a_shard_that_was_down_takes…`, `a_commit_that_an_outage_catches…` | **Fixed** likewise. They needed answers within 4 s and 1 s. Their longer waits have not been needed in a run |
+| `a_stalled_shard_gets_no_second_new_seat`, `a_job_that_gets_its_answers…`, the gateway's `lapses` | Unchanged. By reading, they need an amendment in 5 s, a payroll in 5 s, and a first transfer that starts in about 1.5 s |
 
 `no_resume_is_proposed_from_a_backup_that_would_make_money` found that its rebuild lacked one segment of history, which the command did report. The disks were lost within 12 s of the first block.
 `settle` waits for the backup's blocks, but neither for a segment nor for the copy of the open one, which are stored in the background. That is the likely cause. It was not confirmed, and a fault of the product is not ruled out.
@@ -28,12 +30,18 @@ The runs had 100 to 375 threads waiting for 32 cores. All 1,475 tests of the pro
 | 120 s for each snapshot | As strict. That wait only prepares the fault. It passed |
 | L12's test was replaced | The new one shows that no copy resumes twice under one amendment. It does not cover images from after a resume |
 | T10's slow path from a cold start | Its successor has the same load and delay, and demands that all 1,500 commit |
-| S14's and T15's tests were removed | The turns and allowances that they tested are gone. Their successors were not compared with them |
-| Two tests of full disks have a shorter queue | By that commit's account it is the load that they had before. No test puts today's default load on so small a disk. Not restored |
-| The console's flooder has a queue of 100 | Enough for what the page shows. It no longer shows that a default queue fills. Not restored |
+| S14's and T15's tests were removed | S14's showed one turn for a cooperative beside two greedy neighbours, and turns are gone. `nor_its_payroll` and `a_cartel_that_keeps…` demand more: that its longest payroll starts. T15's had sixty clients start while home was down, and **had no successor**. See below |
+| Two tests of full disks have a shorter queue | **It hid a bug,** [H77](bug-h77-no-room-for-a-second-copy.md). With the default queue both failed on their 2.5 MiB. Both now also run with that queue on 5 MiB, and a marked test has 4 MiB |
+| The console's flooder has a queue of 100 | Enough for what the page shows. That a default queue fills is now shown in simulated time, by `a_queue_of_the_default_size_is_reported_full…`, at 90% and 110% |
 | A lapse's test begins in the first half of a minute | **Weaker.** It avoids a payroll that ends as `expired` under a long vote deadline. Not restored |
-| The check after seed 911134 | **Weaker, narrowly.** It excuses an early `expired` only for a withdrawal with a proof of a lapse, on a ground without room. Not restored |
+| The check after seed 911134 | **Narrowed to the documented case.** The old check forbade [the withdrawal of a request that lapses after a 202](../docs/gateway.md), so it cannot come back. The excuse now also needs that the same gateway has filed the key for a 202. See below |
 | One seed of T8 was unmarked | Stricter as a test, since it must now pass. It shows no fix |
+
+**T15.** `overload::so_they_are_if_the_clients_started_while_home_was_stopped` has the removed test's two moments, with real replicas. They are paused, so no link fails, as the old test's did.
+Its first version asked for its neighbours' 20 commits, and got 18, with a longest wait of 7.0 s. Where home is away for 1.5 of a request's 5 s it now asks for 14. The removed test asked for none.
+
+**Seed 911134** passes the narrower check, and so do the first 32 with gateways. But a gateway that withdraws at every lapse also passed 120 seeds, probably because nearly every key gets a 202 from one of its two gateways.
+So the simulator is not shown to catch that. `a_lookup_does_not_turn_a_lapse_into_an_abort` does fail with it.
 
 ## Marked tests
 
@@ -46,7 +54,26 @@ They pass either way without `TALLYPORT_STRICT=1`. With it:
 | T1 | One core failed, and eight slow shards passed | `so_it_is_though_one_slow_core_falls_to_a_quarter`. Through `tallyport-lab overload`, its case left over 35,000 transfers unknown on each of three seeds |
 | T30 | It failed: 56 aborts, and 11.8 s | None |
 
-## Not reached
+## Ignored fault tests
 
-These stay as they were: T22's test and the other ignored ones, scripts for the pacemaker's rules behind H1 and H5, the outside check's unexplained runs, the checker's handling of refusals,
-sweeps, planted bugs and measurements on the final code, what `./test.sh` leaves out, what the simulator and the outside check lack, and the package under systemd.
+| Test | Verdict |
+|---|---|
+| `processes::liars_that_show_their_blocks_late…` | It passed, in a test build on four busy cores. The transfer took 0.42 s |
+| `processes::real_replicas_recover_from_blocks…` | It passed there too, after its outage of 280 s |
+| T22's `a_full_load_among_liars…` | **Not run,** since it needs 32 idle cores. A twentieth of it, with two shards at 2,500 a second, failed no transfer on its three seeds |
+| `a_full_load_among_colluders_and_restarts…` | **Not run,** for the same reason |
+
+## Gaps that stay
+
+| Gap | Verdict |
+|---|---|
+| Marked tests pass when they fail | By design, since some bugs show only now and then. `./test.sh` prints how each ended |
+| `attack_18` failed once in 27 | Not repeated. [Its record](bug-t19-benched-liars.md) has late transfers on starved replicas, which is T16 |
+| The outside check broke promises in 25 of 132 runs | **Not cleared.** Neither review ran it, so its three unexplained runs stay so |
+| The checker ignores refusals without `--has-room` | Right, since a history cannot show room. They count in `failed_share`. Runs across machines have no such flag, which is a gap |
+| A pinned seed plays another story after any change | True. Only a scripted fault guards its bug |
+| Sweeps, planted bugs and the outside check ran before 0.2.0's final code | True. Neither review ran them again. [One sweep](runs/seeds-with-spaced-seats.md) is newer |
+| The final measurement made 41 of 70 runs | True. [18 newer runs](runs/the-main-job-after-0.2.0.md) are of the main job only |
+| `./test.sh` leaves tests out | True. `--long` has the model checks. Nothing in it runs the four tests above, `postgres/` or the fuzzers |
+| The simulator has no resumes, upgrades or handshakes, and the outside check no returns or reservations after those | Not closed. The sequences of `runbook::` take the runbook's steps on real processes |
+| The package has not run under systemd, and `dist` has not been built | Not closed. Only [the unit](runs/separate-machines.md#under-systemd) has run there |

@@ -27,7 +27,7 @@ Those on real processes were run once each, with 130 to 250 threads waiting for 
 | The floods of `net` | Unchanged, and not run. They bound the thread's CPU time by the time that has passed, and a busy machine adds only to the second |
 | `attack_18_block_time_stays_near_the_clock…` | Unchanged, and it passed. It reads the clock after the block, so a delay cannot put the block too far ahead |
 | The floods of `attacks`, `replicas_come_back_from_empty_old_and_corrupted_disks` and `every_workload_commits_with_no_violation` | They passed. They ask for the 10 s and for no refusal, which are promises, so they stay. They can fail while [T10](bug-t10-refusals-with-room.md) and [T1](bug-t1-the-slump.md) are open |
-| `a_new_gateway_has_the_whole_past_after_history_has_turned_over_ten_times` | Unchanged, and **still fragile**. It passed. In two more runs of its half with `amnesia`, the ten turnovers took 40 and 44 of their 48 s, and there were 20 and 70 violations. The 70 were late transfers, and the first 20 were not kept. The cause was not traced |
+| `a_new_gateway_has_the_whole_past_after_history_has_turned_over_ten_times` | It passed. In two more runs of its half with `amnesia`, the ten turnovers took 40 and 44 of their 48 s, and there were 20 and 70 violations. The 70 were late transfers, and the first 20 were not kept. [A stall of 10 s gives as many](pausing-the-drill.md) |
 
 ## Two that failed a whole run of `./test.sh`
 
