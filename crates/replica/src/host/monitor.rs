@@ -162,7 +162,7 @@ impl Collector for Vitals {
         out.gauge("ready", "Whether /readyz says so", u32::from(self.check_ready().is_ok()))?;
         out.gauge("voting", "Whether it takes part in consensus", u32::from(self.voting))?;
         out.gauge("amnesia", "Whether it may have forgotten votes", u32::from(self.amnesia))?;
-        out.gauge("forked", "Whether it has proof of a fork", u32::from(self.is_forked))?;
+        out.gauge("forked", "Whether it has proof of a fork", u32::from(self.has_proof_of_fork))?;
         let lacks = u32::from(self.lacks_shown_block);
         out.gauge("lacks_shown_block", "Whether it cannot get a client's final block", lacks)?;
         out.gauge(

@@ -30,6 +30,8 @@ pub(super) struct Halt {
     file: Arc<Mutex<()>>,
     /// The view of the tip whose fork has been set aside.
     set_aside: Option<u64>,
+    /// Whether a proof has been set aside, by this process or an earlier one. It may be of a true fork, so the alarm stays on.
+    pub has_superseded: bool,
     /// Whether a block that a witness has shown is overdue.
     pub lacks_block: bool,
 }
@@ -46,8 +48,17 @@ impl Halt {
                     || holds(host, fork, rng)
             });
         fork.iter().for_each(raise_alarm);
+        let has_superseded = disk.read(SUPERSEDED).await.is_ok_and(|it| it.is_some());
         let (is_proving, file, set_aside, lacks_block) = Default::default();
-        Self { disk, fork: fork.map(Box::new), is_proving, file, set_aside, lacks_block }
+        Self {
+            disk,
+            fork: fork.map(Box::new),
+            is_proving,
+            file,
+            set_aside,
+            has_superseded,
+            lacks_block,
+        }
     }
 
     /// Whether a fork is proved, or is about to be.
@@ -129,6 +140,7 @@ impl Node {
                 disk.remove(FORK).await?;
                 Ok(Done::ForkKept)
             });
+            self.halt.has_superseded = true;
             self.halt.set_aside = Some(self.chain.tip().view);
         }
     }

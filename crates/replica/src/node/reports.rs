@@ -49,6 +49,7 @@ impl Node {
             view: self.consensus.progress().view,
             voting: self.takes_part(),
             is_forked: self.halt.fork.is_some(),
+            has_proof_of_fork: self.halt.fork.is_some() || self.halt.has_superseded,
             lacks_shown_block: self.halt.lacks_block,
             amnesia: self.storage.has_amnesia(),
             caught: self.consensus.caught().iter().map(|proof| proof.replica).collect(),

@@ -691,3 +691,17 @@ fn replicas_that_are_misled_before_the_next_term_has_a_block_catch_up() {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_all().start_paused(true).build().unwrap().block_on(play());
 }
+
+/// The fork may have been a true one, whose commits the replica has just given up.
+#[tokio::test(start_paused = true)]
+async fn a_fork_that_is_set_aside_still_raises_the_alarm() {
+    let mut it = Changing::with_nominees(&[6]).await;
+    diverge(&mut it, 3, 2).await;
+    pay(&mut it.shard, 1).await;
+    for _ in 0..2 {
+        let gauges = it.shard.gauges(3).await;
+        assert!(gauges.has_proof_of_fork && gauges.voting);
+        it.shard.restart(3).await;
+        sleep(5 * SECOND).await;
+    }
+}
