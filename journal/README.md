@@ -590,6 +590,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W101. A payroll paid again under a single transfer's key](bug-w101-a-payroll-under-a-used-key.md) | Fixed |
 | [W104. `lookup` denied a paid payroll whose key was old](bug-w104-a-payrolls-forgotten-key.md) | Fixed |
 | [H77. A disk without room for a second copy of the open segment restarts without end](bug-h77-no-room-for-a-second-copy.md) | Open |
+| [W102. `archive rebuild` called a segment lost that the stores had](bug-w102-rebuild-overlooks-a-copy.md) | Fixed |
+| [W109. A true fork was set aside with no alarm](bug-w109-a-fork-without-an-alarm.md) | Fixed |
 
 ### Other systems
 

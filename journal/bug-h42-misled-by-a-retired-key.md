@@ -35,4 +35,4 @@ If more than two replicas fail and a shard truly forks, and one branch then reti
 
 **What is left.** Until it sees the later term, a misled replica answers from its false chain. Its false shipments stay in its store until later snapshots outdate them.
 
-An independent test, by a language model, showed that both of those did harm, as [W100](bug-w100-a-misled-voucher.md) and [L51](bug-l51-a-false-backup.md), which are fixed. It also found [H74](bug-h74-misled-before-the-next-term.md), which is open. The planted bug `keep-a-false-history` failed its test.
+An independent test, by a language model, showed that both of those did harm, as [W100](bug-w100-a-misled-voucher.md) and [L51](bug-l51-a-false-backup.md), which are fixed. It also found [H74](bug-h74-misled-before-the-next-term.md), which is open, and [W109](bug-w109-a-fork-without-an-alarm.md), which is fixed. The planted bug `keep-a-false-history` failed its test.
