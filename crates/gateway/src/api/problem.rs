@@ -254,6 +254,8 @@ impl From<Refusal> for Problem {
             Refusal::Client(error) if error.is_bad_input() => Kind::InvalidRequest,
             Refusal::KeyContested(_)
             | Refusal::Unconfirmed(_)
+            | Refusal::CreditPruned(_)
+            | Refusal::RegisterPruned
             | Refusal::Full
             | Refusal::Client(_)
             | Refusal::Store(_) => Kind::Unavailable,

@@ -2,10 +2,12 @@
 //!
 //! The request follows from the key, the body and the credit's entry, which never changes. So every gateway makes the same one.
 
+use std::time::Duration;
+
 use axum::response::Response;
 use serde::Deserialize;
 use tallyport_client as client;
-use tallyport_protocol::{Action, Amount, Entry, RequestName, Transfer};
+use tallyport_protocol::{Action, Amount, Entry, RequestId, RequestName, Transfer};
 use utoipa::ToSchema;
 
 use super::{
@@ -13,12 +15,15 @@ use super::{
     fresh::{Fresh, Seen},
     guard::check_own,
     input::{Body, IdempotencyKey, Query, Wait, present},
-    names::{in_time, unanswered},
+    names::in_time,
     problem::{Answer, Kind},
     requests::submit,
     shapes::{AccountNumber, Id, Request},
 };
-use crate::{Gateway, dispatcher::USUAL_WAIT};
+use crate::{
+    Gateway,
+    dispatcher::{Refusal, USUAL_WAIT},
+};
 
 /// All or part of a credit, to be paid back.
 #[derive(Deserialize, ToSchema)]
@@ -61,7 +66,7 @@ pub async fn create_return(
     let NewReturn { transfer, account: AccountNumber(account), amount, reason } = body;
     let wait = wait.or(USUAL_WAIT)?;
     check_own(&gateway, account)?;
-    let credit = find_credit(&gateway, account.member, transfer).await.map_err(unanswered)?;
+    let credit = find_credit(&gateway, account.member, transfer, Some(key.0.id())).await?;
     let missing = || {
         Kind::NotFound.because(format!(
             "account {account} has no credit by transfer {transfer} that the network still keeps"
@@ -71,19 +76,27 @@ pub async fn create_return(
     submit(&gateway, key, Action::Transfer(transfer), wait, seen).await
 }
 
+/// The credit that the return with this id pays back.
 pub async fn find_credit(
     gateway: &Gateway,
     member: u64,
     transfer: RequestName,
-) -> Result<Option<Entry>, client::Error> {
+    id: Option<RequestId>,
+) -> Result<Option<Entry>, Refusal> {
     let found =
         in_time(
             gateway,
             |known| async move { known.entries.statements.credit(member, transfer).await },
         );
     match found.await {
-        // All that is kept has been ruled out, and a credit that is pruned cannot be returned.
-        Err(client::Error::TooOld { .. }) => Ok(None),
-        found => found,
+        Err(client::Error::TooOld { .. }) => {}
+        found => return Ok(found?),
+    }
+    // All that is kept has been ruled out. A credit that is pruned cannot be returned now, but this id may have done so.
+    let (Some(id), dispatcher) = (id, &gateway.dispatcher) else { return Ok(None) };
+    match dispatcher.find(id, Duration::ZERO, Some(dispatcher.seen())).await {
+        Ok(Some(record)) if !record.request.is_withdrawal() => Err(Refusal::CreditPruned(id)),
+        Ok(_) | Err(Refusal::NeverDecided(_)) => Ok(None),
+        Err(refusal) => Err(refusal),
     }
 }

@@ -184,6 +184,12 @@ pub enum Refusal {
     Unconfirmed(RequestId),
     #[error("this cooperative's request {0} was never decided, as /v1/receipts/{0} proves")]
     NeverDecided(RequestId),
+    #[error(
+        "the credit has been pruned, so see /v1/transfers/{0} for the request that has this key"
+    )]
+    CreditPruned(RequestId),
+    #[error("ids of the last five days have been pruned, so this one may have paid")]
+    RegisterPruned,
     #[error("the idempotency key is dated {} s ahead of the network", .ahead_ms / 1_000)]
     KeyPremature { ahead_ms: u64 },
     #[error("the gateway's {0}")]

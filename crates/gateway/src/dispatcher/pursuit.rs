@@ -23,11 +23,11 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(2);
 impl Dispatcher {
     /// `taken_ms` is the gateway's date when it admitted the request. One from the request store has none.
     pub(super) async fn pursue(self: Arc<Self>, case: Arc<Case>, taken_ms: Option<u64>) {
-        let (mut lookup, mut pause, mut has_lapsed) = (Fuse::terminated(), None, false);
+        let (mut lookup, mut pause, mut cannot_start) = (Fuse::terminated(), None, false);
         let key = case.record.get().request.key;
         let mut misdated = pin!(self.client.until_misdated(key, taken_ms).fuse());
         let ended = loop {
-            let gives_up = has_lapsed || misdated.is_terminated();
+            let gives_up = cannot_start || misdated.is_terminated();
             let attempt = async {
                 OptionFuture::from(pause.map(|pause| self.sleep(pause))).await;
                 if gives_up { self.withdraw(&case).await } else { self.attempt(&case).await }
@@ -50,10 +50,15 @@ impl Dispatcher {
                 Err(client::Error::Lapsed { proof, .. }) => match case.lapse(proof.clone()) {
                     true => Stage::Lapsed(proof),
                     false => {
-                        has_lapsed = true;
+                        cannot_start = true;
                         continue;
                     }
                 },
+                // A return needs the proof of its credit, which has been pruned.
+                Err(client::Error::TooOld { .. }) if !cannot_start => {
+                    cannot_start = true;
+                    continue;
+                }
                 // Even a refusal ends nothing: another gateway may have sent the request.
                 Err(error) => {
                     // An id that has been decided needs no room, and must not wait behind those that do.

@@ -31,6 +31,8 @@ pub struct Past {
     certified: Option<Certified>,
     /// Each segment's blocks. The last is the open one's.
     pub blocks: Vec<Vec<BlockDecisions>>,
+    /// The id that a request gets, in place of a random one.
+    pub id: Option<RequestId>,
 }
 
 impl Past {
@@ -47,6 +49,7 @@ impl Past {
             ledger: Ledger::genesis(network, shard, None).unwrap(),
             certified: None,
             blocks: vec![Vec::new()],
+            id: None,
             folder,
         }
     }
@@ -149,7 +152,7 @@ impl Past {
             Action::Transfer(transfer) => transfer.debits[0].account,
             Action::Account(account, _) => *account,
         };
-        let id = RequestId::new(time_ms, &mut rand::rng());
+        let id = self.id.unwrap_or_else(|| RequestId::new(time_ms, &mut rand::rng()));
         let request = Request::new(own.cooperative, id, 30_000, action);
         let credit =
             |Return { entry, .. }| self.extract(own.cooperative, entry).credit(entry).unwrap();

@@ -154,5 +154,5 @@ fn a_short_retention_spares_what_reservations_returns_and_the_iso_register_still
     past.snapshot();
     let cut = scratch.json("archive prune --network-ended --yes", 0);
     let kept = cut["shards"][0]["keep_from"].as_u64().unwrap();
-    assert!(kept > 0 && times_ms[kept as usize] < days_ago(31), "{cut}");
+    assert!(kept > 0 && times_ms[kept as usize] < days_ago(36), "{cut}");
 }

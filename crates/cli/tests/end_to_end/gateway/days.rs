@@ -1,12 +1,16 @@
 //! A day's figures are those that DuckDB computes from the archive's export.
 
-use std::fs;
+use std::{fs, thread};
 
 use jiff::Timestamp;
 use serde_json::{Value, json};
 use tallyport_client::unix_ms;
+use tallyport_known_issue::known_issue;
 
-use super::{caller::Caller, keys::new_gateway};
+use super::{
+    caller::{Caller, leg},
+    keys::new_gateway,
+};
 use crate::{
     archive::export::query,
     format_1,
@@ -276,4 +280,27 @@ fn a_final_balance_does_not_change_when_the_date_steps_back() {
     eventually("the date is right", || scratch.run("status").code == Some(0));
     scratch.json("transfer --from 1:1=1.00 --to 2:1=1.00", 0);
     assert_eq!(read()["balance"], first["balance"]);
+}
+
+/// If it did, a caller who goes by `has_more` could follow a busy cooperative for ever.
+#[test]
+#[known_issue(H63)]
+fn a_page_of_an_open_period_does_not_go_on_for_what_came_after_its_call() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let caller = Caller::spending(&scratch, 1);
+    let credits = [leg("1:8", 1), leg("1:9", 1)];
+    let payment = json!({ "debits": [leg("1:7", 2)], "credits": credits });
+    thread::scope(|scope| {
+        let reader = scope.spawn(|| {
+            for _ in 0..100 {
+                let (from_ms, before_ms) = (unix_ms() + 50, unix_ms() + 3_600_000);
+                let path = format!("/v1/statement?limit=1&from_ms={from_ms}&before_ms={before_ms}");
+                assert_eq!(caller.get(&path).is(200)["has_more"], false);
+            }
+        });
+        while !reader.is_finished() {
+            caller.post("/v1/transfers", &format!("{}/busy", unix_ms()), &payment);
+        }
+    });
 }

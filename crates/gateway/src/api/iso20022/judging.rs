@@ -45,17 +45,18 @@ impl Call<'_> {
     pub async fn judge(&self, transaction: &Transaction) -> Result<Verdict, Refusal> {
         let Transaction { carried, names, key, order, legs, fault, .. } = transaction;
         self.catch_up().await?;
+        let own = key.as_ref().ok().map(IdempotencyKey::id);
         let transfer = match order {
             Ok(Order::Pay(transfer)) => Ok(transfer.clone()),
             Ok(Order::Return(order)) => {
-                let credit = find_credit(self.gateway, order.account.member, order.of).await?;
+                let credit = find_credit(self.gateway, order.account.member, order.of, own).await?;
                 returning(credit, order, carried)
             }
             Ok(Order::Ask) => unreachable!("only a pacs.028 asks"),
             Err(fault) => Err(fault.clone()),
         };
         let fault = key.as_ref().err().or(transfer.as_ref().err()).or(fault.as_ref());
-        let (own, transfer) = (key.as_ref().ok().map(IdempotencyKey::id), transfer.as_ref().ok());
+        let transfer = transfer.as_ref().ok();
         if let Some(fault) = fault.filter(|_| names.is_empty()) {
             return Ok(Status::Rejected.because(fault.clone()));
         }

@@ -137,6 +137,8 @@ struct Transcript {
     /// Those of its minute.
     sheets: Vec<Sheet>,
     first_minute: Option<u64>,
+    /// The last minute of the period whose pages may have been pruned.
+    lost_minute: Option<u64>,
     /// Each with the height of its page.
     names: BTreeMap<Name, (Filing, u64)>,
     by_minute: BTreeMap<u64, Vec<Name>>,
@@ -167,8 +169,14 @@ impl Clerk {
     /// Answers what the ledger's pages answer, and tries to write a page for the rest.
     async fn attend(&mut self, open: &mut Vec<Question>) -> Result<(), Error> {
         self.catch_up().await?;
-        let Transcript { names, next, first_minute, .. } = &self.copy;
+        let Transcript { names, next, first_minute, lost_minute, .. } = &self.copy;
         let filed = |name: &Name| names.get(name).map(|&(filing, _)| filing);
+        if lost_minute.is_some() {
+            let is_unknown = |it: &mut Question| it.names.iter().any(|it| filed(it).is_none());
+            for Question { reply, .. } in open.extract_if(.., is_unknown) {
+                _ = reply.send(Err(Refusal::RegisterPruned));
+            }
+        }
         let is_answered =
             |it: &mut Question| it.id.is_none() || it.names.iter().all(|it| filed(it).is_some());
         for Question { names, reply, .. } in open.extract_if(.., is_answered) {
@@ -202,20 +210,25 @@ impl Clerk {
         let block = client.statement(*cooperative, u64::MAX).await?;
         let (present, under) = (block.time_ms / MINUTE_MS, Some((block.era, resume)));
         let kept = Minutes::new(self.folder.clone(), &(client.network().id(), cooperative, under));
+        let retained =
+            present.saturating_sub(client.network().shortest_retention_ms(0) / MINUTE_MS);
         if self.copy.under != under {
             self.copy = Transcript::default();
             *self.early_ids.lock() = Some(BTreeSet::new());
             // The date has stepped back, so some pages may be dated ahead.
             if block.era != Era::default() {
-                self.read(Place::first_of(present + 1), present + DAY_MINUTES, None).await?;
+                self.read(Place::first_of(present + 1), present + DAY_MINUTES, retained, None)
+                    .await?;
             }
             (self.copy.under, self.copy.next) = (under, Place::default());
         }
         let oldest = present.saturating_sub(KEPT_MINUTES);
+        self.copy.lost_minute.take_if(|it| *it < oldest);
         while let Some(minute) = self.copy.by_minute.first_entry().filter(|it| *it.key() < oldest) {
             minute.remove().iter().for_each(|name| _ = self.copy.names.remove(name));
         }
-        self.read(self.copy.next.max(Place::first_of(oldest)), present, Some(kept)).await?;
+        self.read(self.copy.next.max(Place::first_of(oldest)), present, retained, Some(kept))
+            .await?;
         // The gateway may have learnt of a resume only by asking.
         if self.ledger.client.network().last_resume(self.ledger.shard) != resume {
             return Err(Error::Unavailable(self.ledger.shard));
@@ -226,8 +239,14 @@ impl Clerk {
         Ok(())
     }
 
-    /// With `kept`, every minute before the last is closed.
-    async fn read(&mut self, from: Place, last: u64, kept: Option<Minutes>) -> Result<(), Error> {
+    /// With `kept`, every minute before the last is closed. No prune has reached any after `retained`.
+    async fn read(
+        &mut self,
+        from: Place,
+        last: u64,
+        retained: u64,
+        kept: Option<Minutes>,
+    ) -> Result<(), Error> {
         let ledger = self.ledger.clone();
         let read = move |minute| {
             let (ledger, kept) = (ledger.clone(), kept.clone().filter(|_| minute < last));
@@ -236,19 +255,23 @@ impl Clerk {
                 if let Some(kept) = &kept
                     && let Some(sheets) = kept.get(minute).await
                 {
-                    return Ok((minute, sheets, Place::first_of(minute + 1), None));
+                    return Ok((minute, (sheets, Place::first_of(minute + 1), false), None));
                 }
-                ledger.read(start).await.map(|(sheets, end)| (minute, sheets, end, kept))
+                ledger.read(start).await.map(|read| (minute, read, kept))
             }
         };
         let mut minutes = stream::iter(from.minute..=last).map(read).buffered(LOOKUPS);
-        while let Some((minute, sheets, end, to_keep)) = minutes.next().await.transpose()? {
+        while let Some((minute, (sheets, end, is_too_old), to_keep)) =
+            minutes.next().await.transpose()?
+        {
             if from <= Place::first_of(minute) {
                 self.copy.sheets.clear();
             }
             self.take_in(minute, sheets);
             self.copy.next = end;
-            if let Some(kept) = to_keep {
+            if is_too_old && minute <= retained {
+                self.copy.lost_minute = Some(minute);
+            } else if let Some(kept) = to_keep {
                 kept.put(minute, mem::take(&mut self.copy.sheets));
                 self.copy.next = Place::first_of(minute + 1);
             }
@@ -298,8 +321,8 @@ struct Ledger {
 }
 
 impl Ledger {
-    /// One minute's pages from a place on, and the first place that a quorum says has none.
-    async fn read(self, mut place: Place) -> Result<(Vec<Sheet>, Place), Error> {
+    /// One minute's pages from a place on, the first place that a quorum says has none, and whether that one may be pruned.
+    async fn read(self, mut place: Place) -> Result<(Vec<Sheet>, Place, bool), Error> {
         let (first, mut sheets) = (place, Vec::new());
         let key =
             |number| RequestKey { submitter: self.cooperative, id: Place { number, ..first }.id() };
@@ -309,10 +332,10 @@ impl Ledger {
             for found in join_all(lookups).await {
                 match found {
                     Ok(Some(page)) => sheets.extend(sheet(place, &page)),
-                    // The period ends at the network's opening, and at its retention.
-                    Ok(None)
-                    | Err(Error::NeverDecided(_) | Error::Unknown { too_old: true, .. }) => {
-                        return Ok((sheets, place));
+                    Ok(None) | Err(Error::NeverDecided(_)) => return Ok((sheets, place, false)),
+                    Err(Error::Unknown { too_old: true, key }) => {
+                        // The period ends at the network's opening.
+                        return Ok((sheets, place, !self.client.network().predates(key.id)));
                     }
                     Err(error) => return Err(error),
                 }

@@ -46,7 +46,9 @@ const LEAPS: u64 = 100;
 
 /// Younger history is still in use. A reservation is answered by its notice, a credit is returned by its proof,
 /// and the register of ISO 20022, which keeps a resend from paying again, is five days of requests.
-const LEAST_DAYS: u32 = 32;
+/// Those days come on top: a return may be resent in them, and a payroll's note is dated up to 30 days ahead,
+/// so once it is pruned, replicas cannot rule out a page of the register up to that date.
+const LEAST_DAYS: u32 = 37;
 const _: () = assert!(
     LEAST_DAYS as usize > RETURN_WINDOW_DAYS + 1 && LEAST_DAYS * 86_400 > MAX_RESERVATION_S
 );
