@@ -15,3 +15,13 @@ docs/gateway.md tells other callers to do the same. The gateway's pages are unch
 **Test.** `test_a_statement_ends_although_entries_come_faster_than_its_pages` failed before. The script is `clients/todays-statement-never-ends.sh`.
 
 **Cost.** One more call, for a statement that meets new entries.
+
+## What is left
+
+An independent test, by a language model, read the client's change and found no way for it to lose an entry. It confirmed the rest with `clients/paging-by-has-more-never-ends.sh`, on a very busy machine:
+after 40 s at 2,500 entries a second, pages of 1,000 had reached 88,000 of 113,000.
+
+- **A quicker pulse was tried.** A pulse can wait a second for that of `/readyz`, which counts as under way until the next poll collects it. With that wait removed, the pages reached 95,000 of 113,500, and pages of 100 only 10,000. The change was dropped.
+- **A gateway could remember where a statement is to end.** But a later call with the same cursor would then lack what was committed before it.
+
+A fix needs a token for the statement's end, which callers would have to send. `a_page_of_an_open_period_does_not_go_on_for_what_came_after_its_call` is marked, and was seen to fail.

@@ -11,3 +11,5 @@
 **Test.** `a_new_gateway_catches_up_without_what_was_pruned` failed before. The script is `clients/never-caught-up-after-a-prune.sh`.
 
 **Cost.** None.
+
+An independent test, by a language model, read the change and ran its test again, and found nothing.

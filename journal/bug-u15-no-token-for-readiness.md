@@ -11,3 +11,5 @@
 **Test.** `a_token_acts_for_its_own_cooperative_and_sees_nothing_of_another` has a new assertion, which failed before. The script is `clients/generated-client-is-refused-readiness.sh`.
 
 **Cost.** None.
+
+An independent test, by a language model, only read the change, and found nothing.
