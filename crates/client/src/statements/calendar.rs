@@ -53,10 +53,11 @@ impl Calendar {
     fn add(&mut self, jump: &Jump, runs: &[Range<u64>], own_ms: u64) {
         let &Header { height, time_ms: to_ms, .. } = jump.to.header();
         let mut furthest_ms = self.floor_ms(height).max(jump.from.time_ms);
-        // A leap stands for good once the shard has gone on beyond it for as long again. It was an outage.
+        // A leap may have been true, and the fall not. So it stands until the shard has been back for longer than it was beyond.
         while let Some(leap) = self.leaps.pop_if(|it| {
             it.end.saturating_sub(to_ms) > Jump::LEAP_MS
-                && furthest_ms.saturating_sub(it.end) < it.end - it.start
+                && (furthest_ms.saturating_sub(it.end) < spent_in(it, runs)
+                    || is_correction(to_ms..furthest_ms, runs, own_ms))
         }) {
             furthest_ms = leap.start;
         }
@@ -91,9 +92,15 @@ impl Calendar {
 /// It did if the shard has gone through half of them again. Until well after that, the reader's clock tells.
 fn is_correction(fall: Range<u64>, runs: &[Range<u64>], own_ms: u64) -> bool {
     let size_ms = fall.end.saturating_sub(fall.start);
-    let again = runs.iter().map(|it| it.end.min(fall.end).saturating_sub(it.start.max(fall.start)));
     size_ms > Jump::LEAP_MS
-        && (own_ms < fall.end - size_ms / 4 || again.fold(0, u64::saturating_add) >= size_ms / 2)
+        && (own_ms < fall.end - size_ms / 4 || spent_in(&fall, runs) >= size_ms / 2)
+}
+
+/// How long these runs were among these dates.
+fn spent_in(dates: &Range<u64>, runs: &[Range<u64>]) -> u64 {
+    let each =
+        runs.iter().map(|it| it.end.min(dates.end).saturating_sub(it.start.max(dates.start)));
+    each.fold(0, u64::saturating_add)
 }
 
 /// Whether a reader would believe a leap to this date.

@@ -1,5 +1,6 @@
 //! A period that is over keeps its entries, whatever the date does afterwards.
 
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Program, Versions, wire::Status};
 
 use super::*;
@@ -131,4 +132,29 @@ async fn the_present_needs_no_history() {
     serve_live(&stage, Books::new(&stage, hourly), false);
     let statements = stage.client.statements(OWN, ()).unwrap();
     assert_eq!(statements.period(&(0..u64::MAX)).await.unwrap().until, 2 * BLOCKS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_fall_takes_back_no_leap_from_a_first_date_in_1970_or_over_an_outage() {
+    let cases: [fn(u64) -> u64; 2] = [
+        |height| if matches!(height, ..10 | 500..510 | 990..) { height } else { hourly(height) },
+        |height| match height {
+            ..400 | 500..510 => hourly(height) - 300 * HOUR_MS,
+            _ => hourly(height),
+        },
+    ];
+    for dates in cases {
+        let stage = Stage::new();
+        serve_live(&stage, Books::new(&stage, dates), true);
+        assert_eq!(ends(&stage, &[450, 499, 900]).await.unwrap(), [450, 499, 900]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[known_issue(W106)]
+async fn an_outage_soon_after_a_correction_does_not_undo_it() {
+    let stage = Stage::new();
+    let dates = |height| hourly(height + if (10..30).contains(&height) { 0 } else { 100 });
+    serve_live(&stage, Books::new(&stage, dates), true);
+    assert_eq!(ends(&stage, &[20]).await.unwrap(), [20]);
 }
