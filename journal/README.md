@@ -592,6 +592,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H77. A disk without room for a second copy of the open segment restarts without end](bug-h77-no-room-for-a-second-copy.md) | Open |
 | [W102. `archive rebuild` called a segment lost that the stores had](bug-w102-rebuild-overlooks-a-copy.md) | Fixed |
 | [W109. A true fork was set aside with no alarm](bug-w109-a-fork-without-an-alarm.md) | Fixed |
+| [W105. A short fall of the date took back a true leap](bug-w105-a-fall-took-back-a-true-leap.md) | Fixed |
+| [W106. A long outage undoes a correction of the date](bug-w106-an-outage-undoes-a-correction.md) | Open |
 
 ### Other systems
 

@@ -31,11 +31,13 @@ a final figure never changes, a day is final when it ends, and days have their e
 So errors of up to two days keep the first two. For a larger one the reader's clock is the second witness.
 
 **A wrong guess:** that any step back of over two days is a correction. A fall to 1970 would then reopen all history. A step back reopens only dates that the shard had leapt over.
-**Another:** that this is enough. A true outage of three days is a leap too, and a fall to 1970 years later would have taken it back. So a leap stands once the shard has gone on for as long again.
+**Another:** that this is enough. A true outage of three days is a leap too, and a fall to 1970 years later would have taken it back. So we let a leap stand once the shard had gone on for as long again.
+**A third:** that this is soon enough. [From a first date in 1970 it is not](bug-w105-a-fall-took-back-a-true-leap.md).
 
 ## What is left
 
-- A reader that shares a leap of over two days is told `is_final` for dates that are reopened when the leap is taken back. So is any reader, if the clocks fall back over the whole of a long outage soon after it.
+- A reader that shares a leap of over two days is told `is_final` for dates that are reopened when the leap is taken back. So is any reader, if the clocks fall back over a true leap for longer than they had been right.
+- A long outage soon after a correction [undoes it](bug-w106-an-outage-undoes-a-correction.md).
 - A fall of over two days that lasts for half its size is [taken for a correction](bug-w97-a-first-date-closed-the-future.md), and reopens its dates.
 - Steps back from before the upgrade have no jump, unless a log still has their blocks. Around them periods end as they did.
 - The store's copy is written within a tick, and checked each minute. A shard that loses every disk and that copy has lost its jumps.

@@ -20,3 +20,5 @@ That seed failed once more in two further runs with one turn, and some of its re
 **Tests.** Those of `deploy/comeback.rs`, in simulated time. With real processes it takes over two minutes and some luck.
 
 **Cost.** None to the network. The command can still take minutes on such a machine.
+
+An independent test, by a language model, ran the command beside six replicas of 0.2.0. It restarted one that had been paused eight times, refused while another was paused, and gave up after 122 s on one that could not start.

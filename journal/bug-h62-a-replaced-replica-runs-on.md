@@ -19,3 +19,6 @@ We first thought of stopping on the amendment alone. But another shard can execu
 
 **Limits.** A seat has one guest. So a replica that is down until its seat has another nominee is never told, and neither is a nominee that a resume has dropped.
 Neither has a vote. The runbook now says both, and has the operator destroy the one and stop the other.
+
+An independent test, by a language model, brought a replaced replica back after another seat had changed: with its disk, with an empty one, and as 0.2.0. It also did so after a resume. Each stopped.
+In the first three cases its folder was searched for a later payment, and had none. No altered program was tried.

@@ -11,3 +11,5 @@
 **Test.** The client's `the_present_needs_no_history` failed before.
 
 **Cost.** At exactly a multiple of 4,096 steps back, a closed period that ends beyond the shard's date counts as open until that date comes.
+
+An independent test, by a language model, ran the first case again, and got the list in under a second.

@@ -14,3 +14,5 @@ And a date that is over two days beyond a reader's clock closes only what that c
 **Tests.** The client's `a_first_date_that_was_far_ahead_closes_no_period` and `nor_does_one_that_still_is` failed before.
 
 **Cost.** Clocks that fall over two days behind, and stay so for half as long, are taken for corrected ones. So are fast clocks that got over two days ahead in smaller steps. Both reopen final figures.
+
+An independent test, by a language model, found that an outage can end that overlap, which is [W106](bug-w106-an-outage-undoes-a-correction.md). A first date that was far behind gave [W105](bug-w105-a-fall-took-back-a-true-leap.md).

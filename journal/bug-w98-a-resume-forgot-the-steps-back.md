@@ -11,3 +11,6 @@
 **Test.** `a_final_figure_stays_though_only_the_rebuilds_store_knew_of_a_step_back` failed without that write.
 
 **Cost.** Release 0.2.0 cannot read that file if the shard's date has ever jumped. Any other is as it was.
+
+An independent test, by a language model, upgraded five replicas of a shard of 0.2.0 in turn, stepped its date back, lost it, and left the jumps in one store. The figure stayed, also with two replicas of 0.2.0 on data that the new command had prepared.
+A file of 0.2.0's `rebuild` resumed under both releases. The figure then changed, so the changelog now names the auditor too.
