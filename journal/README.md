@@ -594,6 +594,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W109. A true fork was set aside with no alarm](bug-w109-a-fork-without-an-alarm.md) | Fixed |
 | [W105. A short fall of the date took back a true leap](bug-w105-a-fall-took-back-a-true-leap.md) | Fixed |
 | [W106. A long outage undoes a correction of the date](bug-w106-an-outage-undoes-a-correction.md) | Open |
+| [T52. A payroll spent its tries on minutes that were over](bug-t52-tries-spent-on-the-past.md) | Fixed |
 
 ### Other systems
 

@@ -33,7 +33,7 @@ The runs had 100 to 375 threads waiting for 32 cores. In the first review, all 1
 | S14's and T15's tests were removed | S14's showed one turn for a cooperative beside two greedy neighbours, and turns are gone. `nor_its_payroll` and `a_cartel_that_keeps…` demand more: that its longest payroll starts. T15's had sixty clients start while home was down, and **had no successor**. See below |
 | Two tests of full disks have a shorter queue | **It hid a bug,** [H77](bug-h77-no-room-for-a-second-copy.md). With the default queue both failed on their 2.5 MiB. Both now also run with that queue on 5 MiB, and a marked test has 4 MiB |
 | The console's flooder has a queue of 100 | Enough for what the page shows. That a default queue fills is now shown in simulated time, by `a_queue_of_the_default_size_is_reported_full…`, at 90% and 110% |
-| A lapse's test begins in the first half of a minute | **Weaker.** It avoids a payroll that ends as `expired` under a long vote deadline. Not restored |
+| A lapse's test begins in the first half of a minute | **It hid a bug,** [T52](bug-t52-tries-spent-on-the-past.md), which is fixed. The test begins at any time again, and another always has a minute end during the stall |
 | The check after seed 911134 | **Narrowed to the documented case.** The old check forbade [the withdrawal of a request that lapses after a 202](../docs/gateway.md), so it cannot come back. The excuse now also needs that the same gateway has filed the key for a 202. See below |
 | One seed of T8 was unmarked | Stricter as a test, since it must now pass. It shows no fix |
 

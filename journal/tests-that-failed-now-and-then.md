@@ -88,4 +88,4 @@ A gateway copies entries to its disk in the background, so the test passed only 
 
 `a_lapse_is_proved_in_time_*` stalls a payroll for 9 s, and in one run it ended as `expired`. A minute had ended during the stall, and its attempts expire with it.
 A payroll has three tries, and begins at the oldest minute for which a shard could still hold money. By the code, this test's vote deadline of 120 s makes that two minutes ago, which leaves one try.
-The test now begins in the first half of a minute. The payroll is unchanged, so with such a deadline it may still need a second run.
+The test was made to begin in the first half of a minute. That hid [T52](bug-t52-tries-spent-on-the-past.md), and has been undone.

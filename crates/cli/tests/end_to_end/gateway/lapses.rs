@@ -15,6 +15,9 @@ use super::{
 };
 use crate::harness::{Scratch, eventually};
 
+/// Without `--as` it would wait for the silent shard's entries, and send nothing that could lapse.
+const PAYROLL: &str = "transfer --csv pay.csv --name pay.csv --as 2";
+
 /// Home starts nothing for a shard that is silent, and here takes a minute to give it up.
 fn patient_network() -> Scratch {
     let scratch = Scratch::new();
@@ -105,8 +108,6 @@ fn a_body_that_has_waited_behind_a_lapse_is_told_that_it_was_not_sent() {
 fn a_lapse_is_proved_in_time_is_no_outcome_and_leaves_the_key_to_pay_once() {
     let scratch = patient_network();
     let _dev = scratch.dev("");
-    // With this vote deadline a payroll spends two of its three tries on past minutes, and the third expires with its own.
-    eventually("half of the minute is left", || unix_ms() % 60_000 < 28_000);
     let (caller, replicas) = (Caller::spending(&scratch, 2), scratch.replicas());
     let before = scratch.balance("1:1").0;
     ShardId(1).replicas().for_each(|id| replicas.pause(id).unwrap());
@@ -136,7 +137,7 @@ fn a_lapse_is_proved_in_time_is_no_outcome_and_leaves_the_key_to_pay_once() {
 
     fs::write(scratch.path("pay.csv"), "from,to,amount\n2:3,1:1,100\n").unwrap();
     thread::scope(|scope| {
-        scope.spawn(|| scratch.json("transfer --csv pay.csv --name pay.csv --timeout 30", 0));
+        scope.spawn(|| scratch.json(&format!("{PAYROLL} --timeout 30"), 0));
         // Its first attempts lapse meanwhile.
         thread::sleep(Duration::from_secs(9));
         ShardId(1).replicas().for_each(|id| replicas.resume(id).unwrap());
@@ -146,4 +147,24 @@ fn a_lapse_is_proved_in_time_is_no_outcome_and_leaves_the_key_to_pay_once() {
         assert_eq!(scratch.json(&transfer, 0)["outcome"], "committed");
     }
     assert_eq!(scratch.balance("1:1").0, before + 111);
+}
+
+/// With this vote deadline, the two minutes before the payroll's own are open too.
+#[test]
+fn a_payroll_that_is_stalled_over_the_end_of_a_minute_is_paid_by_one_run() {
+    let scratch = patient_network();
+    let (_dev, replicas) = (scratch.dev("--no-gateways"), scratch.replicas());
+    let before = scratch.balance("1:1").0;
+    fs::write(scratch.path("pay.csv"), "from,to,amount\n2:3,1:1,100\n").unwrap();
+    eventually("a minute is nearly over", || (30_000..50_000).contains(&(unix_ms() % 60_000)));
+    let end_ms = unix_ms().next_multiple_of(60_000);
+    ShardId(1).replicas().for_each(|id| replicas.pause(id).unwrap());
+    scratch.json("transfer --from 2:1=0.01 --to 1:2=0.01 --timeout 3", 3);
+
+    thread::scope(|scope| {
+        scope.spawn(|| scratch.json(&format!("{PAYROLL} --timeout 60"), 0));
+        eventually("its attempts have expired", || unix_ms() > end_ms + 3_000);
+        ShardId(1).replicas().for_each(|id| replicas.resume(id).unwrap());
+    });
+    assert_eq!(scratch.balance("1:1").0, before + 100);
 }

@@ -120,6 +120,7 @@ impl<'a, S: Shards> Payer<'a, S> {
                 self.sign(number, false)?;
             }
         }
+        let began_ms = self.shards.now_ms();
         for wave in self.record.waves() {
             let mut tries = vec![0; wave.len()];
             loop {
@@ -138,10 +139,11 @@ impl<'a, S: Shards> Payer<'a, S> {
                 }
                 self.prepare(&wave, &owed).await?;
                 self.send_wave(&wave, bar).await?;
-                // To step over a fence, or over an earlier run's abort, is no try.
+                // To step over a fence, an earlier run's abort, or a minute that was over already, is no try.
                 for number in owed {
                     if let Progress::Decided(receipt) = &self.record.payments[number].progress {
-                        tries[number - wave.start] += usize::from(self.trail.is_news(receipt));
+                        let is_try = self.trail.is_news(receipt) && !had_expired(receipt, began_ms);
+                        tries[number - wave.start] += usize::from(is_try);
                     }
                 }
             }
@@ -384,6 +386,13 @@ async fn await_new_era<S: Shards>(trail: &mut Trail<'_, S>, attempts: &[(Attempt
             return;
         }
     }
+}
+
+/// Whether an attempt ended its minute by expiring, and that minute was over at this date.
+fn had_expired(receipt: &Receipt, date_ms: u64) -> bool {
+    matches!(receipt.claimed_outcome(), Some(Outcome::Aborted { reason: Reason::Expired, .. }))
+        && !receipt.request.is_withdrawal()
+        && receipt.request.has_expired(date_ms)
 }
 
 /// Where a chain goes on from a fence, given the receipt of its id, and whether it ends there.
