@@ -39,7 +39,7 @@ Two tests of full disks now set `queue_weight` to 4,000. That leaves their load 
 ## What is still less tested
 
 - Sixty clients start together while their home is [paused](reviewing-eased-tests.md), but in no test while its links are down.
-- The tests of [H1](bug-h1-late-parents.md) and H5 have no planted bug, so nothing shows that they can still fail. They passed with five of the pacemaker's rules broken at once, among them the growth of waits. Its agreement to end a view was left whole.
+- The tests of [H1](bug-h1-late-parents.md) and H5 passed with five of the pacemaker's rules broken at once, among them the growth of waits. Its agreement to end a view was left whole. Their faults have [since been scripted](bug-h76-gone-while-views-race.md#the-scripts-of-h1-and-h5), which found H76.
 - The simulator's clients tag every frame. A quarter of their requests used to have no tags.
 - A test that names one seed of the simulator now plays another story, since the draws have changed.
 

@@ -35,6 +35,7 @@ The runs had 100 to 375 threads waiting for 32 cores. In the first review, all 1
 | The console's flooder has a queue of 100 | Enough for what the page shows. That a default queue fills is now shown in simulated time, by `a_queue_of_the_default_size_is_reported_full…`, at 90% and 110% |
 | A lapse's test begins in the first half of a minute | **It hid a bug,** [T52](bug-t52-tries-spent-on-the-past.md), which is fixed. The test begins at any time again, and another always has a minute end during the stall |
 | The check after seed 911134 | **Narrowed to the documented case.** The old check forbade [the withdrawal of a request that lapses after a 202](../docs/gateway.md), so it cannot come back. The excuse now also needs that the same gateway has filed the key for a 202. See below |
+| H1's and H5's tests passed with five rules broken | **They hid a bug,** [H76](bug-h76-gone-while-views-race.md), which is fixed. New scripts fail with each of eight broken rules, and miss a ninth |
 | One seed of T8 was unmarked | Stricter as a test, since it must now pass. It shows no fix |
 
 **T15.** `overload::so_they_are_if_the_clients_started_while_home_was_stopped` has the removed test's two moments, with real replicas. They are paused, so no link fails, as the old test's did.

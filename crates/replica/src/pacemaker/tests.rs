@@ -7,13 +7,15 @@
 //! | `won N T PEERS`, `lost N T PEERS` | N views end so after T each. These peers are present, and send their blocks |
 //! | `at T` | Time passes |
 //! | `waits`, `times-out`, `nullifies`, `hangs-up`, each with `PEERS` | What peers do |
+//! | `lags PEERS` | Their votes of five views ago arrive |
 //! | `begun`, `overdue`, `refused`, `benched`, `proven` | [`Facts`] |
+//! | `broadcast` | Votes go to every replica. It comes first |
 //! | `vote` | Our vote leaves |
 //! | `=> wait T`, `=> out-of-time`, `=> give-up` | The verdict |
 
 use std::time::Duration;
 
-use tallyport_protocol::{ShardId, Timing};
+use tallyport_protocol::{ShardId, Timing, Voting};
 
 use super::timer::{Facts, Proposal, Timer, Verdict};
 use crate::messages::Waiting;
@@ -50,7 +52,9 @@ fn play(paragraph: &str) {
                     }
                 }
             }
+            "lags" => numbers.for_each(|peer| timer.heard(peer as u8, timer.view() - 5, true, now)),
             "hangs-up" => numbers.for_each(|peer| timer.hung_up(peer as u8)),
+            "broadcast" => timer.retime(&Timing { voting: Voting::Broadcast, ..Timing::local(1) }),
             "begun" => facts.block = Proposal::Begun,
             "overdue" => facts.block = Proposal::Overdue,
             "refused" => facts.block = Proposal::Refused,
@@ -83,4 +87,14 @@ fn some_leaders_are_not_waited_for() {
 #[test]
 fn the_wait_follows_the_shard_and_not_the_liars() {
     include_str!("scenarios/waits.txt").split("\n\n").for_each(play);
+}
+
+#[test]
+fn liars_whose_own_blocks_are_quick_hurry_no_correct_leader() {
+    include_str!("scenarios/late_parents.txt").split("\n\n").for_each(play);
+}
+
+#[test]
+fn views_that_race_cost_no_leader_its_next_turn() {
+    include_str!("scenarios/racing.txt").split("\n\n").for_each(play);
 }

@@ -231,11 +231,13 @@ impl Timer {
     }
 
     /// Notes that a peer has voted, or waits, in `view`. One that is far behind is not ready to lead.
+    /// But if more than f are gone, the views may be racing ahead of their votes only because they are skipped.
     pub fn heard(&mut self, peer: u8, view: u64, can_vote: bool, now: Duration) {
         assert_ne!(peer, self.me.index, "a replica does not hear itself");
+        let can_be_spared = self.gone() <= FAULTS;
         let peer = &mut self.peers[usize::from(peer)];
         peer.level_in = self.view.min(view.saturating_add(1)).max(peer.level_in);
-        peer.is_gone &= peer.level_in + (FAULTS as u64) < self.view;
+        peer.is_gone &= can_be_spared && peer.level_in + (FAULTS as u64) < self.view;
         if view == self.view && can_vote {
             peer.present_since.get_or_insert(now);
         }
