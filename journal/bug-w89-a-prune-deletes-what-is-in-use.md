@@ -17,3 +17,6 @@ The search for payments that 0.2.0 made outside the register passes over pruned 
 **Test.** `a_short_retention_spares_what_reservations_returns_and_the_iso_register_still_need` failed before. The scripts are `clients/iso-resend-pays-twice-after-a-prune.sh` and `clients/prune-strands-an-open-reservation.sh`.
 
 **Cost.** Such a network's stores keep at least 32 days. What 0.2.0's command prunes is gone all the same. Earlier scripts that prune after 28 hours now find nothing to delete: `clients/aging.py` shows how to age a network by 40 days.
+
+An independent test, by a language model, showed that 0.2.0's command still let a resend pay twice, and that returns were misjudged beside a pruned credit.
+Those are [W107, W108 and T51](bug-w107-answers-beside-a-prune.md), whose fix also makes the 32 days 37.
