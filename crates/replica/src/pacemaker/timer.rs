@@ -93,7 +93,9 @@ struct Peer {
 impl Timer {
     pub fn verdict(&self, facts: Facts, now: Duration) -> Verdict {
         assert!(facts.due >= self.entered, "no block is due before its view");
-        let is_skipped = self.leader().is_gone || (facts.is_benched && facts.is_bench_proven);
+        // Benches may differ, and beside a peer that is gone one vote to nullify can keep a block from becoming final.
+        let needs_no_agreement = facts.is_bench_proven && self.gone() == 0;
+        let is_skipped = self.leader().is_gone || (facts.is_benched && needs_no_agreement);
         let is_lost = self.count(|peer| peer.quit_in == self.view) > FAULTS
             || facts.block == Proposal::Refused
             || (facts.block == Proposal::Missing && is_skipped);
@@ -117,8 +119,10 @@ impl Timer {
     /// When our own time for the view is over.
     fn deadline(&self, facts: Facts) -> Duration {
         let (wait, slack) = (self.waits.wait(), self.waits.slack);
+        // A correct replica has then had all of its wait, so one that came late need not begin its own.
+        let has_one_waited = self.count(|peer| peer.timed_out_in == self.view) > FAULTS;
         let wait = match facts.block {
-            Proposal::Missing if facts.is_benched => return self.entered,
+            Proposal::Missing if facts.is_benched || has_one_waited => return self.entered,
             Proposal::Missing if self.is_behind(self.leader()) => wait - slack * 3 / 4,
             Proposal::Missing => wait,
             _ if !self.leader().has_won => wait,
@@ -127,7 +131,7 @@ impl Timer {
         let shares = self.peers.iter().enumerate().filter_map(|(index, peer)| {
             Some(peer.present_since?.max(facts.due) + self.waits.wait_beside(index))
         });
-        let is_doubtful = self.count(|peer| peer.timed_out_in == self.view) > FAULTS
+        let is_doubtful = has_one_waited
             || facts.block == Proposal::Overdue
             || (facts.block == Proposal::Missing && !self.has_proposed(self.leader()));
         let limit = is_doubtful.then_some(self.limit(facts));
