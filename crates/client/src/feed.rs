@@ -204,7 +204,7 @@ impl Feed {
                     }
                     self.turn = self.turn.min(turn);
                 }
-                Some(Reading::Gone(kept_after)) if after == self.cursor && after < kept_after => {
+                Some(Reading::Gone(kept_after)) if after == self.cursor => {
                     self.note_gone(replica, kept_after)?;
                 }
                 Some(Reading::Gone(_)) | None => {}
@@ -340,7 +340,7 @@ impl Feed {
         offers.sort_unstable();
         Err(Error::TooOld {
             cooperative: self.series.cooperative(),
-            resume_after: offers[offers.len() - 1 - FAULTS],
+            resume_after: offers[offers.len() - 1 - FAULTS].max(self.cursor.saturating_add(1)),
         })
     }
 }
