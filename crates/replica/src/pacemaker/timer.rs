@@ -119,10 +119,11 @@ impl Timer {
     /// When our own time for the view is over.
     fn deadline(&self, facts: Facts) -> Duration {
         let (wait, slack) = (self.waits.wait(), self.waits.slack);
-        // A correct replica has then had all of its wait, so one that came late need not begin its own.
         let has_one_waited = self.count(|peer| peer.timed_out_in == self.view) > FAULTS;
         let wait = match facts.block {
-            Proposal::Missing if facts.is_benched || has_one_waited => return self.entered,
+            Proposal::Missing if facts.is_benched => return self.entered,
+            // A correct peer has had a wait that is known to do, so a replica that came late need not begin its own.
+            Proposal::Missing if has_one_waited && self.is_wait_proven() => return self.entered,
             Proposal::Missing if self.is_behind(self.leader()) => wait - slack * 3 / 4,
             Proposal::Missing => wait,
             _ if !self.leader().has_won => wait,
@@ -164,6 +165,11 @@ impl Timer {
     fn count(&self, is_so: impl Fn(&Peer) -> bool) -> usize {
         let others = (0..).zip(&self.peers).filter(|&(index, _)| index != self.me.index);
         others.filter(|(_, peer)| is_so(peer)).count()
+    }
+
+    /// Whether some correct leader's last turn made do with the wait.
+    fn is_wait_proven(&self) -> bool {
+        self.count(|peer| peer.has_won) > FAULTS
     }
 
     /// Whether a block of this peer's has come within the last rotation.
@@ -212,7 +218,7 @@ impl Timer {
         let most = self.waits.wait() + MARGIN * 2;
         let since = |then: Duration| now.saturating_sub(then).min(most);
         let (index, has_won) = (self.leader_index(), is_notarized && !self.has_given_up);
-        let is_wait_proven = self.count(|peer| peer.has_won) > FAULTS;
+        let is_wait_proven = self.is_wait_proven();
         let leader = &mut self.peers[index];
         leader.has_won = has_won;
         match has_won {
