@@ -406,7 +406,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T25. At 50,000 a second among colluders and restarts, some transfers took over 10 s](bug-t25-colluders-and-restarts.md) | Fixed |
 | [T26. Links that take seconds break the 10 s, and liars can make that minutes](bug-t26-slow-links.md) | Open |
 | [T27. With two replicas down, one slow disk breaks the 10 s](bug-t27-one-slow-disk.md) | Fixed |
-| [T30. With syncs of 100 ms and failing leaders, transfers take over 10 s](bug-t30-slow-disks-under-churn.md) | Open |
+| [T30. With syncs of 100 ms and failing leaders, transfers take over 10 s](bug-t30-slow-disks-under-churn.md) | Fixed |
 | [T31. A request that waits for room can take over 10 s](bug-t31-late-lapses.md) | Open |
 | [T32. Changes of seat in quick succession stop a shard's streams](bug-t32-seats-in-a-row.md) | Fixed |
 | [T33. Gateways and replicas that share too little CPU take over 10 s](bug-t33-too-many-gateways.md) | Open |

@@ -1,6 +1,6 @@
 # T30: with syncs of 100 ms and failing leaders, transfers take over 10 s
 
-**Status.** Open. It is a regression, which came with [the present pacemaker](a-view-ends-by-agreement.md). Its cause is not traced.
+**Status.** Fixed. It was a regression, which came with [the present pacemaker](a-view-ends-by-agreement.md).
 
 **How it shows.** In the simulator, on two shards, so that about two replicas of each are paused or restarting at any time:
 
@@ -10,9 +10,34 @@
 A shard then makes about one block a second, with gaps of up to 6 s. The slow transfers take the full vote, which is four blocks. Some are aborted as `shard_unavailable`. No answer is known to be wrong.
 On seeds 202 and 203, `02298fda` failed none, and its longest waits were 9.0 and 6.8 s.
 
-**Test.** `so_it_is_on_other_seeds_while_leaders_fail`, among the lab's `slow_disks`. The older test beside it has only seed 201, which passes by luck: five of the variants below fail it.
+**Test.** `so_it_is_on_other_seeds_while_leaders_fail`, among the lab's `slow_disks`. The older test beside it has only seed 201, which passed by luck: five of the variants below fail it, and so it did after unrelated fixes. Both now pass unchanged.
 
-## What was tried
+## Cause and fix
+
+A line for each view at each replica showed two things.
+
+- **A replica that came back began a whole wait of its own.** With two others out, the four that had already waited needed its agreement, so a silent leader cost up to two waits. The longer view then lengthened the next waits, up to 1.9 s.
+  Now a replica that has no block is out of time once three peers are, unless too few leaders have lately made do with the wait.
+- **Replicas gave up on benched leaders alone.** Under churn their benches differed from view to view. With five replicas up, one vote to nullify kept a notarized block from becoming final. Now they must agree while a peer is gone, or over three leaders have lately lost turns.
+
+Each row is the command above on seeds 301 to 348. A seed is bad if any transfer failed or took 10 s.
+
+| Change | Bad seeds of 48 | Failed transfers | Mean of the longest waits, s |
+|---|---:|---:|---:|
+| None | 25 | 449 | 9.6 |
+| Agreement for the bench while a peer is gone | 7 | 79 | 7.8 |
+| That, and no second wait | 1 | 15 | 6.7 |
+| That, but a second wait while the wait is unproven | 5 | 72 | 6.8 |
+| That, with agreement for the bench always | 0 | 0 | 6.6 |
+| **The fourth, with agreement also while over three leaders are blamed** | 0 | 0 | 6.7 |
+
+The third row was a failed attempt: liars could keep a slow replica's wait from ever growing, and `a_slow_replica_that_liars_keep_from_voting_is_not_taken_for_lost` made no block in ten minutes.
+So was the fifth, though it was the simplest. A slow shard then executed its benched leaders' blocks in vain, and started 16 payrolls where `so_they_are_if_the_clients_started_while_home_was_stopped` demands 20.
+Those seeds chose among the rows, so they flatter the last one.
+
+**Cost.** In such trouble, each skipped turn of a benched leader takes up to 42 more packets, and one more crossing.
+
+## What was tried before
 
 Each row turns on switches of `9197df83`, by the letters in `PM`. A cell is the failures among about 5,900 transfers, the median and the longest wait in seconds.
 
@@ -37,7 +62,3 @@ Each row turns on switches of `9197df83`, by the letters in `PM`. A cell is the 
 
 - **That the bench was the cause,** since two benched leaders and two absent ones leave only three. Without it the median is a little shorter, and three seeds of four still break the 10 s.
 - **That a paused collector of votes was.** Sending votes to everyone fails all four seeds.
-
-No switch turned off the agreement itself, or changed the client. The median transfer of seed 203 spent 1.7 s on its way to a proposer, against 4 ms in `02298fda`. Look at those two next.
-
-Since [a silent leader's view no longer lengthens a proven wait](a-view-ends-by-agreement.md), seeds 201 to 204 fail 0, 12, 0 and 0 transfers, and their longest waits are 7.8, 9.4, 8.8 and 12.0 s. So the bug stays open.

@@ -104,7 +104,6 @@ fn no_transfer_is_refused_or_aborted_as_unavailable_while_every_shard_has_its_qu
 }
 
 #[test]
-#[known_issue(T30)]
 fn so_it_is_on_other_seeds_while_leaders_fail() {
     for seed in 202..=204 {
         let trace = Workload::Clearing.generate(size(2, 8), 150.0, 40.0, seed).unwrap();

@@ -78,6 +78,12 @@ impl Reputation {
         self.led.iter().filter(|&&led| led + views + 1 >= view).count() >= QUORUM
     }
 
+    /// Whether five leaders have lately led, and so few have lost turns that the replicas' benches are likely the same.
+    pub fn is_bench_proven(&self, view: u64) -> bool {
+        let blamed = self.scores.iter().filter(|&&score| score >= POOR).count();
+        self.have_five_led(2 * REPLICAS as u64, view) && blamed <= FAULTS + 1
+    }
+
     /// Whether the turn that the leader of `view` had before it brought no final block.
     pub fn was_last_turn_lost(&self, leader: u8, view: u64) -> bool {
         self.led[usize::from(leader)] + (REPLICAS as u64) < view

@@ -29,7 +29,7 @@ pub(super) struct Facts {
     pub block: Proposal,
     /// Whether its leader has a bad [reputation](super::reputation).
     pub is_benched: bool,
-    /// Whether five leaders have recent final blocks, which shows that the replicas' benches do no harm.
+    /// Whether recent final blocks show that the replicas' benches do no harm.
     pub is_bench_proven: bool,
     /// Whether a peer that is one view behind would be sent the certificate that it lacks.
     pub can_show_entry: bool,

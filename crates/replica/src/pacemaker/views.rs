@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyport_net::Clock;
-use tallyport_protocol::{FAULTS, REPLICAS, Vote, VoteKind, leaders};
+use tallyport_protocol::{FAULTS, Vote, VoteKind, leaders};
 
 use super::{
     Pacemaker, Progress, Verdict,
@@ -30,7 +30,7 @@ impl Pacemaker {
             due: self.due(chain),
             block: if is_barred { Proposal::Refused } else { self.proposal(chain, clock) },
             is_benched: may_lie && self.reputation.is_benched(leader, view),
-            is_bench_proven: self.reputation.have_five_led(2 * REPLICAS as u64, view),
+            is_bench_proven: self.reputation.is_bench_proven(view),
             can_show_entry,
         };
         if facts.block == Proposal::Missing && (facts.is_benched || self.timer.is_gone(leader)) {
