@@ -33,7 +33,7 @@ Each row is the command above on seeds 301 to 348. A seed is bad if any transfer
 
 The third row was a failed attempt: liars could keep a slow replica's wait from ever growing, and `a_slow_replica_that_liars_keep_from_voting_is_not_taken_for_lost` made no block in ten minutes.
 So was the fifth, though it was the simplest. A slow shard then executed its benched leaders' blocks in vain, and started 16 payrolls where `so_they_are_if_the_clients_started_while_home_was_stopped` demands 20.
-Those seeds chose among the rows, so they flatter the last one.
+Those seeds chose among the rows, so they flatter the last one. It then passed the new seeds 501 to 548 too.
 
 **Cost.** In such trouble, each skipped turn of a benched leader takes up to 42 more packets, and one more crossing.
 

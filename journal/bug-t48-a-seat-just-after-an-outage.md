@@ -8,6 +8,9 @@
 
 **Tried.** A change was made shorter in three ways, which T32 describes. That mended two of the three seeds that had first failed so.
 
+After [T30's fix](bug-t30-slow-disks-under-churn.md), T32's seed 954024 showed this bug: three shards changed a seat 4 to 6 s after a power cut. The restart had emptied every bench, and one shard then lost five views in 6 s.
+A replica that starts now holds it against a leader that its tip calls that one absent. That seed's last request then ends 9.8 s after the power is back, so its test passes, with little margin.
+
 **Left to try.** Hold a change until 10 s after any shard's outage. An amendment would then miss the 10 s that the simulator allows it, and a shard would have to learn of others' outages in a way that liars cannot fake.
 
 **Test.** `a_change_of_seat_just_after_an_outage_delays_no_distant_transfer_past_ten_seconds` is marked. A seed replays only at its own commit, and its three passed again after unrelated changes, so it needs a script.

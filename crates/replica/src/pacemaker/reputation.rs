@@ -65,6 +65,14 @@ impl Reputation {
         self.interval = Self::new(timing).interval;
     }
 
+    /// Takes who was absent before this process began. One wasted turn benches those, even if a third leader fails too.
+    pub fn recall(&mut self, absent: u8) {
+        let were_absent = (0..REPLICAS).filter(|index| absent & (1 << index) != 0);
+        if absent.count_ones() as usize <= FAULTS {
+            were_absent.for_each(|index| self.scores[index] = BAD - WASTE);
+        }
+    }
+
     pub fn forgive(&mut self, leader: u8) {
         self.scores[usize::from(leader)] = 0;
     }

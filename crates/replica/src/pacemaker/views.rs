@@ -84,6 +84,11 @@ impl Pacemaker {
         (self.timer.waits.wait() / 2).min(self.pace.heartbeat())
     }
 
+    /// Takes the tip that the disk had. Otherwise a power cut would give each liar more turns to waste.
+    pub fn recall(&mut self, chain: &Chain) {
+        self.reputation.recall(chain.tip().absent);
+    }
+
     /// Notes that the engine has started, in this view.
     pub fn started(&mut self, view: u64, now: Duration) {
         self.timer.enter(view, now);
