@@ -212,6 +212,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [Answers and halts that stay as they are](answers-and-halts-that-stay.md) | In force |
 | [A period ends with the first block beyond it, and replicas keep the proofs](a-period-ends-once.md) | In force |
 | [Leads about clients, and their verdicts](leads-about-clients.md) | In force |
+| [What fixes have left, with no marked test yet](what-fixes-have-left.md) | In force |
 
 ### Commands and operations
 
