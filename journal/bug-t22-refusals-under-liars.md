@@ -1,7 +1,7 @@
 # T22: at 50,000 a second under liars, some runs refuse over 0.01%
 
 **Status.** Fixed: the refusals came from allowances, and [a client now sends at once](a-client-sends-at-once.md). The test's three seeds [failed no transfer](faults-cost-cpu.md) in `scripts/measure`,
-nor did [three runs of `amnesia`](runs/cost-and-faults-in-format-2.md). The test is unmarked, though it has not itself been run. The rest of this entry is about allowances.
+nor did [three runs of `amnesia`](runs/cost-and-faults-in-format-2.md). The test is unmarked. The rest of this entry is about allowances.
 
 Three causes are fixed, and the runs now cannot be told from those of `b081d0c`. Neither keeps the bar. On a quiet host one of seven runs refused 0.09%, and two of `b081d0c`'s seven refused 0.02 and 0.04%.
 In [a later series](runs/what-the-fixes-cost.md#again-with-the-fixes-for-t22-in-turn-with-b081d0c), on a busier host, four of six refused 0.04 to 3.5%, and five of `b081d0c`'s six refused 0.14 to 4.8%.
@@ -66,7 +66,7 @@ A shard whose interval had grown by half for want of CPU also handed on no [left
 Runs refused too much with T1's ceiling off, and one did with every switch off, so the ceiling was left alone. All three runs without copies, leftovers and the third, but with T8's short wait and the rest, refused nothing.
 The switches left out the light streams, silence by the witnessed time, the salts, and the clients' dialling. Replicas spend about the same CPU as at `b081d0c`.
 
-**Test.** `runs::a_full_load_among_liars_fails_under_one_transfer_in_ten_thousand` plays the three seeds. It is ignored unless asked for, since it needs a whole machine, and has not itself been run.
+**Test.** `runs::a_full_load_among_liars_fails_under_one_transfer_in_ten_thousand` plays the three seeds. It is ignored unless asked for, since it needs a whole machine. It passed at `cf9ba9cb`.
 
 **Not tried.** Keeping T8's third copy of a request from shards that are slow for want of CPU.
 

@@ -61,8 +61,8 @@ They pass either way without `TALLYPORT_STRICT=1`. With it:
 |---|---|
 | `processes::liars_that_show_their_blocks_late…` | It passed, in a test build on four busy cores. The transfer took 0.42 s |
 | `processes::real_replicas_recover_from_blocks…` | It passed there too, after its outage of 280 s |
-| T22's `a_full_load_among_liars…` | **Not run,** since it needs 32 idle cores. A twentieth of it, with two shards at 2,500 a second, failed no transfer on its three seeds |
-| `a_full_load_among_colluders_and_restarts…` | **Not run,** for the same reason |
+| T22's `a_full_load_among_liars…` | Passed once at `cf9ba9cb`, on 32 idle cores |
+| `a_full_load_among_colluders_and_restarts…` | The same |
 
 ## Gaps that stay
 

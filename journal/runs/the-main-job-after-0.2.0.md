@@ -37,3 +37,12 @@ We had guessed the seal, which adds a write to every sync. That was wrong. The s
 | | `85764f7d` | 208 / 222 / 200 | 519 / 605 / 419 | 353 / 359 / 353 |
 | `amnesia` | `04aafbe3` | 1,390 / 1,065 / 973 | 2,552 / 2,020 / 1,947 | 442 / 411 / 401 |
 | | `85764f7d` | 833 / 1,077 / 932 | 1,802 / 2,158 / 2,186 | 404 / 415 / 408 |
+
+## T30's fix may lengthen the tail among colluders
+
+`cf9ba9cb`, which has it, ran in turn with `04aafbe3` under `colluders-and-restarts`, on seed 52103. No run failed a transfer or had a violation. The host took up to 0.6 cores in the first pair.
+
+| Commit | Median, ms | p99, ms | Longest, ms |
+|---|---|---|---|
+| `04aafbe3` | 163 / 118 / 111 | 1,225 / 560 / 665 | 3,672 / 1,528 / 1,930 |
+| `cf9ba9cb` | 172 / 125 / 119 | 1,158 / 698 / 753 | 4,026 / 2,123 / 2,562 |
