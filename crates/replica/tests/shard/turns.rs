@@ -1,11 +1,15 @@
 //! Liars that keep each correct leader from learning that its turn has come.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::mpsc,
+    time::Duration,
+};
 
 use tallyport_net::{ClientId, Event, Peer};
-use tallyport_protocol::{QUORUM, Signature, VoteKind, leaders};
+use tallyport_protocol::{Header, QUORUM, Signature, VoteKind, leaders};
 use tallyport_replica::messages::PeerMessage;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     comebacks::nullification,
@@ -78,4 +82,41 @@ async fn attack_17_liars_keep_one_leader_after_another_from_seeing_its_view_begi
             assert!(shard.pay().await.is_some(), "no outcome in 10 s, {round_trip_ms} ms apart");
         }
     }
+}
+
+/// Drops every block of the liars, and the first of `unlucky`. Returns the views in which a liar got as far as proposing.
+fn withhold_blocks(shard: &Shard, mut unlucky: Option<u8>) -> mpsc::Receiver<u64> {
+    let ((wasted, turns), mut lost) = (mpsc::channel(), None);
+    shard.wires.tap(move |_, from, _, message| {
+        let view = match message {
+            PeerMessage::Plan(plan) => plan.view,
+            PeerMessage::Proposal(header) => header.view,
+            _ => return true,
+        };
+        lost = lost.or(unlucky.take_if(|it| *it == from).map(|_| view));
+        if LIARS.contains(&from) {
+            _ = wasted.send(view);
+        }
+        !LIARS.contains(&from) && lost != Some(view)
+    });
+    turns
+}
+
+/// A third leader loses its first turn too, so one wasted turn would bench nobody who began with a clean score.
+#[tokio::test(start_paused = true)]
+async fn liars_that_were_absent_before_a_power_cut_waste_only_one_turn_after_it() {
+    let mut shard = Shard::new(0).await;
+    withhold_blocks(&shard, None);
+    sleep(Duration::from_secs(3)).await;
+    // The cut comes between the liars' turns and replica 6's.
+    let is_time = |tip: Header| tip.absent == 0b11 && leaders::leader(SHARD, tip.view) == 4;
+    let moment = async { while !is_time(shard.status(2).await.tip.unwrap().header) {} };
+    timeout(Duration::from_secs(30), moment).await.unwrap();
+
+    ALL.for_each(|index| shard.kill(index));
+    let turns = withhold_blocks(&shard, Some(6));
+    ALL.for_each(|index| shard.start(index));
+    sleep(Duration::from_secs(6)).await;
+    let turns = BTreeSet::from_iter(turns.try_iter());
+    assert_eq!(turns.len(), LIARS.len(), "they were waited for in views {turns:?}");
 }
