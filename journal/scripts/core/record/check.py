@@ -8,6 +8,7 @@ import base64, json, sys
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from pathlib import Path
+from check_connectors import Connectors
 from tallyport import InvalidReceipt, Network, verify_absence, verify_receipt
 
 INF = float("inf")
@@ -15,7 +16,7 @@ coop_of = lambda account: int(account.split(":")[0])
 
 
 # A resume adds 10^13 to later cursors. No other number is so large.
-numbered = json.JSONDecoder(parse_int=lambda text: int(text) % 10**13).decode
+numbered = json.JSONDecoder(parse_int=lambda text: int(text[-13:])).decode
 
 
 def load(folder):
@@ -124,6 +125,7 @@ def check(R):
     for call in calls["post"]:
         posts[call["n"]].append(call)
         count[f"answer {call['status']} {call['ans'].get('code') or view(call).get('status', '')}"] += 1
+        count["answers over HTTP/2"] += call.get("version") == "HTTP/2"
     signed = {line["n"] for line in calls["signed"]}
     for q in Q.values():
         q["name"] = f"{q['coop']}.{q['key']}"
@@ -175,8 +177,9 @@ def check(R):
             qs,
             got,
         )
+    others = Connectors(R, must, calm, remarks, count).check()
     for name in applied:
-        must(name in by_name or name in old, "PS1 every entry was asked for", name, applied[name])
+        must(name in by_name or name in old or name in others, "PS1 every entry was asked for", name, applied[name])
 
     # Returns and reservations.
     answers, told = defaultdict(list), defaultdict(lambda: defaultdict(list))

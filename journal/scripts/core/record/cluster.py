@@ -50,7 +50,7 @@ class Cluster:
             4,
             "--currency",
             "EUR",
-            *["--retention-days", 1] * ("prunes" in os.environ.get("FAULTS", "")),
+            *["--retention-days", 37] * ("prunes" in os.environ.get("FAULTS", "")),
         )
         self.must("deploy", "keygen", "--dir", "net", "--cooperative", f"0-{coops - 1}", "--auditor")
         parties = ["net"] + [f"m{n}" for n in range(1, 8)] + [f"k{n}" for n in range(4)]
@@ -198,6 +198,20 @@ class Cluster:
         for marker in markers:
             Path(marker).unlink(missing_ok=True)
 
+    def stop(self, node):
+        """An orderly stop, which must take no longer than its last backup."""
+        with self.lock:
+            proc, node.proc, was_up = node.proc, None, not node.bad
+            self.mark(node, "down")
+        if proc:
+            proc.terminate()
+            try:
+                proc.wait(15)
+            except subprocess.TimeoutExpired:
+                proc.kill()
+            if proc.wait() not in (0, -signal.SIGTERM) and was_up:
+                self.note("remark", why="an orderly stop failed", node=node.name, code=proc.returncode, log=self.log(node).read_text()[-400:])
+
     def kill(self, node):
         with self.lock:
             proc, node.proc = node.proc, None
@@ -315,13 +329,19 @@ class Cluster:
     on_submit = staticmethod(lambda words: None)
 
     def amend(self, *words):
-        with self.council:
-            return self.amend_alone(*words)
+        return self.amend_together([words])
 
-    def amend_alone(self, *words):
+    def amend_together(self, changes):
+        with self.council:
+            return self.amend_alone(changes)
+
+    def amend_alone(self, changes):
         """The council proposes, signs and submits one amendment."""
         file = f"proposal-{time.time_ns()}.toml"
-        code, out = self.cli("amend", "--dir", "net", *words, "--propose", file)
+        for words in changes:
+            code, out = self.cli("amend", "--dir", "net", *words, "--propose", file)
+            if code:
+                break
         for member in ("k0", "k1", "k2") if not code else ():
             code, out = self.cli("amend", "--dir", member, "sign", file)
             if code:
@@ -336,26 +356,32 @@ class Cluster:
         self.note("amend", took=time.time() - int(file[9:-5]) / 1e9, words=list(map(str, words[:2])), code=code, out=out[-400:])
         return code == 0 or "Amended  The network is in epoch" in out  # A lost shard never shows it.
 
-    def replace(self, old):
-        """The council gives a seat to a new key on a new machine."""
-        n, seat = 10 + len(self.replicas), old.folder.name
-        machine = self.w / f"n{n}"
+    def replace(self, *olds):
+        """The council gives seats, of different shards, to new keys on a new machine. One amendment seats them all."""
+        n, seats = 10 + len(self.replicas), [old.folder.name for old in olds]
+        machine, host = self.w / f"n{n}", f"127.0.1.{n}"
+        shutil.rmtree(machine, ignore_errors=True)
         machine.mkdir()
         shutil.copy(self.w / "net/network.toml", machine)
-        self.must("amend", "--dir", machine, "new-replica", seat)
-        folder, host = machine / "replicas" / seat, f"127.0.1.{n}"
-        if not self.amend("nominate", seat, "--key", (folder / "key.pub").read_text().strip(), "--address", f"{host}:7400", "--site", f"site{n}"):
+        for seat in seats:
+            self.must("amend", "--dir", machine, "new-replica", seat)
+        key = lambda seat: (machine / "replicas" / seat / "key.pub").read_text().strip()
+        if not self.amend_together([("nominate", it, "--key", key(it), "--address", f"{host}:740{it[0]}", "--site", f"site{n}") for it in seats]):
             return
         shutil.copy(self.w / "net/network.toml", machine)
-        with self.lock:
-            new = self.add_replica(f"{seat}+{n}", folder, host, 7400, old.shard)
-            new.busy, new.bad = True, {"down", "nominee", "disk"}
-        self.start(new)
-        self.mark(old, "retired")  # Counted as a fault from here on.
-        if self.amend("seat", seat, "--timeout", 40):
-            self.mark(new, remove="nominee")
-            new.busy = False
-            return new
-        self.mark(old, remove="retired")
-        self.mark(new, "retired")
-        self.kill(new)
+        news = []
+        for old, seat in zip(olds, seats):
+            with self.lock:
+                news.append(new := self.add_replica(f"{seat}+{n}", machine / "replicas" / seat, host, 7400 + old.shard, old.shard))
+                new.busy, new.bad = True, {"down", "nominee", "disk"}
+            self.start(new)
+            self.mark(old, "retired")  # Counted as a fault from here on.
+        is_seated = self.amend_together([("seat", seat, "--timeout", 40) for seat in seats])
+        for old, new in zip(olds, news):
+            if is_seated:
+                self.mark(new, remove="nominee")
+                new.busy = False
+            else:
+                self.mark(old, remove="retired")
+                self.mark(new, "retired")
+                self.kill(new)

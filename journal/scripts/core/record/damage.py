@@ -105,7 +105,33 @@ def answer_late():
             c["t0"], c["t1"] = books[0]["t"], books[0]["t"] + 11
 
 
+def pay_a_line_twice():
+    book, e = next((b, e) for b in books.values() for e in b["entries"] if e["reference"].startswith("p"))
+    book["entries"].append({**e, "cursor": len(book["entries"]) + 1})
+
+
+def deny_a_paid_line():
+    next(c for c in calls["payroll_run"] if c["code"] == 0 and "lines" in c["ans"])["ans"]["lines"][0]["outcome"] = "aborted"
+
+
+def reject_a_paid_transaction():
+    next(c for c in calls["iso_call"] if c["ans"].get("TxSts") == "ACSC")["ans"].update(TxSts="RJCT", Cd="AB01")
+
+
+def skip_in_a_webhook():
+    next(c for c in calls["webhook"] if len(c["events"]) > 2)["events"].pop(1)
+
+
+def change_an_event():
+    calls["webhook"][0]["events"][0]["data"]["amount"] += 1
+
+
 CASES = {
+    pay_a_line_twice: "nobody twice",
+    deny_a_paid_line: "aborted line",
+    reject_a_paid_transaction: "RJCT means",
+    skip_in_a_webhook: "skips nothing",
+    change_an_event: "event is in the books",
     lose_a_commit: "never lost",
     lose_a_credit: "applies once",
     pay_twice: "applies once",

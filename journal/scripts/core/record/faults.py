@@ -71,7 +71,7 @@ class Faults:
             elif kind == "island":
                 c.cut(n, [o for o in c.replicas if o.shard != n.shard])
             else:
-                r.choice([c.kill, c.reboot])(n)
+                r.choice([c.kill, c.reboot, c.stop])(n)
         for n in nodes if len(nodes) == 1 else []:
             if kind == "old":
                 c.roll_back(n)
@@ -240,6 +240,35 @@ class Faults:
                 if self.c.amend("suspend", coop):
                     self.nap(2)
                     self.c.amend("reinstate", coop)
+
+    def machines(self, r, _):
+        """A whole machine is replaced by one amendment. It is lost before that, or runs on."""
+        while self.nap(r.uniform(1, 8)):
+            nodes = [node for s in range(self.c.shards) if (node := self.take(r, s))]
+            self.c.note("fault", kind="machine", nodes=[n.name for n in nodes])
+            if r.random() < 0.5:
+                [self.c.kill(n) for n in nodes]
+            nodes and self.c.replace(*nodes)
+            for n in nodes:
+                "retired" in n.bad or self.c.start(n)
+                n.busy = False
+
+    def flapping(self, r, _):
+        """For some seconds, any of a shard's replicas restart again and again, also while they start."""
+        c = self.c
+        while self.nap(r.uniform(6, 14)):
+            with c.lock:
+                nodes = [n for n in self.of(r.randrange(c.shards)) if not n.busy]
+                for n in nodes:
+                    n.busy = True
+            c.note("fault", kind="flapping", nodes=[n.name for n in nodes])
+            for _ in range(r.choice([3, 8, 15]) if nodes else 0):
+                some = r.sample(nodes, r.randint(1, len(nodes)))
+                [r.choice([c.kill, c.kill, c.kill, c.reboot])(n) for n in some]
+                [c.start(n) for n in some]
+                time.sleep(r.choice([0.02, 0.1, 0.3, 1]))
+            for n in nodes:
+                n.busy = False
 
     def keygen(self):
         file = self.c.w / f"key-{time.time_ns()}.key"

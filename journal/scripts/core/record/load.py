@@ -1,11 +1,13 @@
 """One client of the load: `load.py FOLDER NUMBER`. It writes every call and answer to FOLDER/record/calls-NUMBER.jsonl.
 
 Number 0 only follows feeds and notices. The others pay and read until `until`, wait for the file `healed`, and then repeat keys.
+Number 2 speaks HTTP/2, but for its batches.
 """
 
 import asyncio, base64, json, os, random, sys, time, uuid
 from pathlib import Path
 import aiohttp
+import http2
 
 W, ME = Path(sys.argv[1]), int(sys.argv[2])
 P = json.loads((W / "record/plan.json").read_text())
@@ -56,11 +58,15 @@ async def http(g, method, path, body=None, key=None, fresh=True):
     else:
         call["asked"] = g.get("shown", 0)  # A gateway owes this much without the header.
     try:
-        async with session.request(method, g["url"] + path, json=body, headers=headers) as answer:
-            raw = await answer.read()
-            call["status"] = answer.status
-            call["ans"] = json.loads(raw) if "json" in answer.content_type else {"file": base64.b64encode(raw).decode()}
-            learn(g, answer.headers.get("Tallyport-Seen"), call["ans"])
+        if ME == 2:
+            status, said, raw = await http2.request(g["url"], method, path, headers, body)
+            call["version"] = "HTTP/2"
+        else:
+            async with session.request(method, g["url"] + path, json=body, headers=headers) as answer:
+                status, said, raw = answer.status, answer.headers, await answer.read()
+        call["status"] = status
+        call["ans"] = json.loads(raw) if "json" in said["content-type"] else {"file": base64.b64encode(raw).decode()}
+        learn(g, said.get("tallyport-seen"), call["ans"])
     except (aiohttp.ClientError, asyncio.TimeoutError, OSError) as error:
         call["ans"] = {"error": type(error).__name__}
     call["t1"] = time.time()

@@ -1,4 +1,4 @@
-"""Gives a network 29 hours of past, of which the first hours can be pruned, and asks about those afterwards."""
+"""Gives a network 43 days of past, of which the first days can be pruned, and asks about those afterwards."""
 
 import os, subprocess, time
 from collections import Counter
@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import requests
 from cluster import cannot
 
-STEPS, STEP = 124, 840
+STEPS, STEP = 124, 30_000
 
 
 class Past:

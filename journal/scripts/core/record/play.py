@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from cluster import Cluster, cannot
 from past import Past
 from faults import KINDS, Faults
+from webhooks import receive
 
 W, seed, env = Path(sys.argv[1]).resolve(), int(sys.argv[2]), os.environ.get
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
@@ -88,11 +89,18 @@ def publish(name, value):
 try:
     c.up()
     past and past.age(c, get)
+    receive(c, seed)
+    plan["hooked"] = [(g.name, g.coop) for g in c.gateways]
+    for office in ("office0", "office1"):
+        shutil.copytree(W / "net", W / office, ignore=shutil.ignore_patterns("client"))
     plan["began"] = time.time()
     plan["until"] = plan["began"] + float(env("SECONDS_OF_LOAD", 100))
     publish("record/plan.json", plan)
     publish("gateways.json", [c.describe(g) for g in c.gateways])
     clients = [subprocess.Popen([sys.executable, Path(__file__).with_name("load.py"), W, str(n)]) for n in range(1 + int(env("CLIENTS", 3)))]
+    # An office is not given new keys.
+    others = ["iso.py"] + ["commands.py"] * ("rekeys" not in kinds)
+    clients += [subprocess.Popen([sys.executable, Path(__file__).with_name(name), W]) for name in others]
     faults.begin()
     threading.Thread(target=audits, daemon=True).start()
     time.sleep(plan["until"] - time.time())
@@ -110,7 +118,7 @@ try:
         if client.wait():
             cannot("a client failed")
     c.note("quiet")
-    time.sleep(2)
+    time.sleep(3)
     for g in fresh:
         books(c.describe(g))
     audit(True)

@@ -2,9 +2,9 @@
 # run.sh [SEED]: loads a real network under faults, records every call, and checks the record.
 # Exits 1 on a broken promise, 0 if all held, and 2 if it could not try. It takes about 3 minutes.
 # Run it as root in a network namespace of its own: it uses fixed ports and nft.
-# It needs $TALLYPORT_BIN, and a python3 with aiohttp, requests and the Tallyport client.
+# It needs $TALLYPORT_BIN, and a python3 with aiohttp, h2, requests and the Tallyport client.
 #   FAULTS=replicas,gateways,outages,liars,seats   the default. Also: long, blackout, colluders, sick, clocks, rotation, council (with seats)
-#                        And: rekeys, amendments, rolling, three_old, resumes, rot (with replicas or gateways), steps
+#                        And: rekeys, amendments, rolling, three_old, resumes, rot (with replicas or gateways), steps, machines, flapping, prunes, stores, edge, tail, upgrade (with OLD_BIN)
 #   RTT=60               delays every packet of a replica, for that round trip in ms
 #   CONTROL=1            no faults
 #   SECONDS_OF_LOAD=100 SHARDS=4 CLIENTS=3 RATE=50 BATCH=120     RATE is jobs a second for each client
