@@ -8,14 +8,14 @@ scene <<'PY'
 import lib, random
 get = lambda name, default=0: int(os.environ.get(name, default))
 rng, sync, new = random.Random(get("SEED", 1)), get("SYNC", 100), T
+# No real sync follows, since a busy disk would add its own time. No machine loses power here.
 open("slow.c", "w").write("""
 #include <stdio.h>
 #include <stdlib.h>
 #include <unistd.h>
-#include <sys/syscall.h>
 static void nap(void) { int ms = 0; FILE *f = fopen(getenv("DELAY"), "r"); if (f) { fscanf(f, "%d", &ms); fclose(f); } usleep(ms * 1000); }
-int fsync(int fd) { nap(); return syscall(SYS_fsync, fd); }
-int fdatasync(int fd) { nap(); return syscall(SYS_fdatasync, fd); }
+int fsync(int fd) { nap(); return 0; }
+int fdatasync(int fd) { nap(); return 0; }
 """)
 subprocess.run("cc -shared -fPIC -o slow.so slow.c".split(), check=True)
 lib.T = os.environ["OLD_BIN"] + "/tallyport" if get("OLD") else new

@@ -45,7 +45,7 @@ pub const RESUBMIT: &str = "submit tallyport-dev/council/proposal.toml";
 /// its whole timeout for shard 1, so that is short until shard 0 has missed it.
 #[track_caller]
 pub fn amend_without_shard_1(scratch: &Scratch, mut arguments: &str) -> Value {
-    for timeout_s in [4, 8, 16, 32, 64] {
+    for timeout_s in [4, 8, 16] {
         let answer = scratch.json(&format!("amend --timeout {timeout_s} {arguments}"), 3);
         match &answer["lagging_shards"] {
             // It ran out of time before it had submitted anything.

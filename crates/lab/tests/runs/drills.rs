@@ -57,6 +57,9 @@ fn a_new_gateway_has_the_whole_past_after_history_has_turned_over_ten_times() {
             let verdict: Verdict = serde_json::from_str(&printed).expect(&said);
             assert!(verdict.is_clean(), "{out}: {verdict}\n{printed}{said}");
             assert!(matches!(status.code(), Some(0 | 3)), "{out}: {status}\n{printed}{said}");
+            // A transfer without an outcome exits 3 too, and earns no second run.
+            let report: Value = serde_json::from_str(&printed).unwrap();
+            assert_eq!(report["outcomes"]["unknown"], 0, "{out}: {printed}");
             status.success().then(|| (bench.clean_files(&out, &printed), out, seconds))
         };
         // On a busy machine history turns over too slowly for the shorter run, which then exits 3.
