@@ -1,6 +1,6 @@
 //! `tallyport transfer`, `account` and `retry`: the commands that send a request.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{
@@ -11,7 +11,7 @@ use tallyport_client::{Client, Error, IdempotencyKey, KeyError, unix_ms};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Leg, Receipt, RequestName, Signature, SignedRequest, Transfer,
 };
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     amend::supply,
@@ -23,6 +23,9 @@ use crate::{
     question::{Body, Question},
     session::Session,
 };
+
+/// How often a command that waits asks its client whether home has committed.
+const IN_FLIGHT_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct TransferArgs {
@@ -337,14 +340,25 @@ async fn send(
             settled = sent => settled,
         }
     };
-    let decided = interrupt.unless_raised(ending.session.deadline.unless_passed(settled)).await;
+    // Asking has home's block put on disk, for which there is no time after the deadline.
+    let mut in_flight = None;
+    let watch = async {
+        loop {
+            sleep(IN_FLIGHT_PAUSE).await;
+            in_flight = client.in_flight_to(&request);
+        }
+    };
+    let decided = tokio::select! {
+        biased;
+        decided = interrupt.unless_raised(ending.session.deadline.unless_passed(settled)) => decided,
+        never = watch => never,
+    };
     let doubt = match decided {
         Some(Some(Ok(it))) if it.request.action == request.action => return Ok(ending.decided(&it)),
         Some(Some(Ok(_))) => return Err(Error::IdReused(question.key).into()),
         Some(Some(Err(error))) => return ending.undecided(client, question, error, true).await,
         Some(None) => {
-            client.kept().await;
-            client.in_flight_to(&request).map_or(Doubt::Timeout, Doubt::InFlight)
+            client.in_flight_to(&request).or(in_flight).map_or(Doubt::Timeout, Doubt::InFlight)
         }
         None => Doubt::Interrupted,
     };

@@ -29,13 +29,7 @@ fn a_commit_that_an_outage_catches_is_in_flight_everywhere_and_lands_when_that_e
         let request = caller.get(&path).is(200);
         request["status"] == "pending" && request["in_flight_to"] == json!([1])
     });
-    let key = scratch.run("key").stdout;
-    let pay = format!("transfer --from 0:1=3.00 --to 1:1=3.00 --timeout 4 --key {}", key.trim());
-    let mut sent = json!(null);
-    eventually("home has decided", || {
-        sent = scratch.json(&pay, 3);
-        sent["outcome"] != "unknown"
-    });
+    let sent = scratch.json("transfer --from 0:1=3.00 --to 1:1=3.00 --timeout 12", 3);
     assert_eq!((&sent["outcome"], &sent["in_flight_to"]), (&json!("in_flight"), &json!([1])));
     assert_eq!(scratch.balance("0:1"), (OPENING - 400, 0));
 
