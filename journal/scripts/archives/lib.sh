@@ -71,7 +71,7 @@ resume() {
   serving || cannot "the shard did not resume: $(cat status.log)"
 }
 
-# A network of one shard, with a retention of one day and 27 hours of history. libfaketime moves all clocks on together, 14 minutes
+# A network of one shard, with a retention of 37 days and 42 days of history. libfaketime moves all clocks on together, 518 minutes
 # at a time. Two limits are small, and a payroll follows, so that old history leaves the replicas' logs and disks, as it does after 256 MiB by default.
 aged_network() {
   local i preload; preload=$(faketime -m -f +0 printenv LD_PRELOAD) || cannot "no faketime"
@@ -81,9 +81,9 @@ aged_network() {
 LD_PRELOAD='$preload' FAKETIME_TIMESTAMP_FILE=$W/clock FAKETIME_NO_CACHE=1 FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1 FAKETIME_DISABLE_SHM=1 exec "$T" "\$@"
 END
   chmod +x tallyport; T=$W/tallyport
-  prepare 1 --retention-days 1; sed -i -E 's/^(history_bytes|snapshot_interval_bytes) = .*/\1 = 262144/' m?/replicas/*/replica.toml; start
+  prepare 1 --retention-days 37; sed -i -E 's/^(history_bytes|snapshot_interval_bytes) = .*/\1 = 262144/' m?/replicas/*/replica.toml; start
   for i in $(seq 118); do
-    echo "+$((i * 14))m" >clock.new; mv clock.new clock; sleep 0.1
+    echo "+$((i * 14 * 37))m" >clock.new; mv clock.new clock; sleep 0.1
     for _ in 1 2 3 4 5; do "$T" transfer --dir net --from 1:1=1.00 --to 2:1=1.00 >pay$i.out 2>&1 && continue 2; sleep 0.5; done
     cannot "step $i: $(cat pay$i.out)"
   done
