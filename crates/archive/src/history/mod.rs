@@ -77,7 +77,7 @@ pub use self::{
     pieces::{Piece, Progress},
     refill::{Offer, Want, Wants},
     sources::Reach,
-    unended::has_unended,
+    unended::{has_unended, prune_unended},
     writer::read_replaceable,
 };
 use crate::{Archive, store::Impatient};

@@ -5,9 +5,12 @@
 //!
 //! So a replica copies its open segment to `unended/INDEX` once that stops growing: at once if it is this run's first,
 //! since the store may be new, and otherwise once the shard stalls. The refill reads it when no peer has those blocks.
+//!
+//! After a resume the old copy may be all that is left of an earlier segment. It then moves to `unended/INDEX-SEGMENT`, until that is pruned.
 
 use std::{convert::Infallible, ops::Range, time::Duration};
 
+use futures::TryStreamExt;
 use rand::CryptoRng;
 use tallyport_protocol::{
     BlockDecisions, REPLICAS, SignatureBatch,
@@ -42,7 +45,7 @@ impl History {
             let is_stalled = *self.0.followed.lock() + STALLED_AFTER <= self.now();
             let is_due = !seen.is_empty() && seen != copied && (is_first || is_stalled);
             let lacks_any = || self.health().missing_segments > 0;
-            if !is_due || (lacks_any() && !self.may_replace_copy().await.unwrap_or(false)) {
+            if !is_due || (lacks_any() && !self.make_room_for_copy().await.unwrap_or(false)) {
                 continue;
             }
             let Some(loose) = self.holdings().loose.get(&number).cloned() else { continue };
@@ -55,9 +58,8 @@ impl History {
         }
     }
 
-    /// Whether this replica has all of the open segment, and all that the store's copy has.
-    /// That copy may be all that is left of what is missing.
-    async fn may_replace_copy(&self) -> Result<bool, StoreFailure> {
+    /// Whether this replica has all of the open segment. If so, it sets aside an earlier one's copy of blocks that it lacks.
+    async fn make_room_for_copy(&self) -> Result<bool, StoreFailure> {
         let (open, decisions) = self.holdings().open_decisions();
         if self.holdings().gap(open, decisions).is_some() {
             return Ok(false);
@@ -69,7 +71,11 @@ impl History {
             let end = block.finality.header().decided;
             self.holdings().gap(number, end - 1..end).is_some()
         };
-        Ok(!blocks.iter().any(is_lacked) || self.find_in_store(number).await)
+        if blocks.iter().any(is_lacked) && !self.find_in_store(number).await {
+            let bytes = encode_large(&(number, blocks));
+            self.archive().store().put(&copy.aside(number), bytes.into()).await?;
+        }
+        Ok(true)
     }
 
     /// The copy's blocks with these decisions, if it is of this segment. They have not been checked.
@@ -108,6 +114,18 @@ pub async fn has_unended(
     Ok(false)
 }
 
+/// Deletes the copies that were set aside of the segments below this one.
+pub async fn prune_unended(archive: &Archive, below: u64) -> Result<(), StoreFailure> {
+    let (store, folder) = (archive.store(), archive.name("unended"));
+    for (name, _) in store.list(&folder).try_collect::<Vec<_>>().await? {
+        if name.rsplit('-').next().and_then(|it| it.parse().ok()).is_some_and(|it: u64| it < below)
+        {
+            store.delete(&name).await?;
+        }
+    }
+    Ok(())
+}
+
 /// One replica's copy in one store.
 struct Unended<'a> {
     archive: &'a Archive,
@@ -117,6 +135,10 @@ struct Unended<'a> {
 impl<'a> Unended<'a> {
     fn of(archive: &'a Archive, index: u8) -> Self {
         Self { archive, name: archive.name(&format!("unended/{index}")) }
+    }
+
+    fn aside(&self, number: u64) -> String {
+        format!("{}-{number}", self.name)
     }
 
     /// Which segment it is of.
@@ -130,12 +152,10 @@ impl<'a> Unended<'a> {
         number: u64,
         wanted: &Range<u64>,
     ) -> Result<Vec<BlockDecisions>, StoreFailure> {
-        if self.number().await? != Some(number) {
-            return Ok(Vec::new());
-        }
+        let is_latest = self.number().await? == Some(number);
+        let name = if is_latest { &self.name } else { &self.aside(number) };
         let segment_bytes = u64::from(self.archive.network().rules().segment_bytes);
-        let read =
-            self.archive.store().get(&self.name, MAX_SEGMENT_SIZES * segment_bytes + SPARE_BYTES);
+        let read = self.archive.store().get(name, MAX_SEGMENT_SIZES * segment_bytes + SPARE_BYTES);
         let (_, mut blocks): (u64, Vec<BlockDecisions>) =
             read.await?.and_then(|it| decode(&it).ok()).unwrap_or_default();
         blocks.retain(|it| (wanted.start + 1..=wanted.end).contains(&it.finality.header().decided));

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use rand::{SeedableRng, rngs::StdRng};
+use tallyport_archive::history::{has_unended, prune_unended};
 use tallyport_store::MemoryDisk;
 
 use crate::rig::{Rig, Watched, pass};
@@ -79,5 +81,28 @@ async fn a_copy_is_written_over_only_once_it_has_been_restored() {
     for blocks in [later, 0..0] {
         lose_disk(&mut rig, blocks).await;
         rig.assert_whole(0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_part_of_a_lost_segment_is_kept_beside_the_next() {
+    let mut rig = Rig::new(2);
+    let is_empty = |rig: &Rig| rig.catalog().summaries().next_back().unwrap().decisions.is_empty();
+    let (part, copied) =
+        (rig.catalog().summaries().next_back().unwrap().clone(), rig.books.blocks.len());
+    lose_disk(&mut rig, 0..copied).await;
+    rig.books.fill(3, 4);
+    while is_empty(&rig) {
+        rig.books.step(1);
+    }
+    let open = rig.books.blocks.partition_point(|(it, _)| it.segment < 3)..rig.books.blocks.len();
+    for blocks in [open, 0..0] {
+        lose_disk(&mut rig, blocks).await;
+    }
+    assert_eq!(rig.look_up(0, rig.key_in(3)).await.found.len(), 1);
+    let (archive, rng) = (rig.archive(0), &mut StdRng::seed_from_u64(0));
+    for (below, is_kept) in [(2, true), (3, false)] {
+        prune_unended(&archive, below).await.unwrap();
+        assert_eq!(has_unended(&archive, &part, rng).await.unwrap(), is_kept);
     }
 }

@@ -24,7 +24,7 @@ use indicatif::HumanCount;
 use serde::Serialize;
 use serde_json::json;
 use tallyport::folder::news;
-use tallyport_archive::{Archive, ArchiveError, StoreFailure};
+use tallyport_archive::{Archive, ArchiveError, StoreFailure, history::prune_unended};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     MAX_RESERVATION_S, QUORUM, RETURN_WINDOW_DAYS, ShardId, catalog::Summary,
@@ -196,6 +196,7 @@ impl Cut {
         if self.keep_from > archive.pruned().await? {
             archive.set_pruned(self.keep_from).await?;
         }
+        prune_unended(archive, self.keep_from).await?;
         let old = archive.list().await?.into_iter().flatten().take_while(|&it| it < self.keep_from);
         let deletions = old.map(|number| archive.delete(number));
         stream::iter(deletions).buffered(DELETIONS_AT_ONCE).try_collect().await
