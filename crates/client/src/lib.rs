@@ -66,6 +66,7 @@ pub mod health;
 mod heights;
 mod keeping;
 mod key;
+pub mod payrolls;
 mod pulse;
 mod reservations;
 mod resumes;
@@ -89,7 +90,7 @@ pub use resumes::Remembered;
 pub use seen::Seen;
 pub use statements::{
     Balances, CURSOR_STEP, Copies, Flow, ListedAccount, MatrixRow, Page, Period, PeriodStatement,
-    Positions, Selection, Shelf, Statements, Walk, cursor_of,
+    Positions, Selection, Shelf, Statements, Walk, check_opened, cursor_of,
 };
 pub use tallyport_net::{Clock, Credentials, TokioClock, unix_ms};
 pub use wrong_clock::WrongClock;

@@ -128,13 +128,19 @@ pub async fn follow(
             not_found("no transfer of this name has moved or reserved your money so far")
         });
     }
-    let found = client.find(key).await?.ok_or_else(|| {
-        not_found("the cooperative has no decided request with this id so far: check both")
-    })?;
-    if found.request().is_placeholder() {
+    let found = client.find(key).await;
+    let is_of_payroll = match &found {
+        Ok(Some(found)) => found.request().is_placeholder(),
+        Err(Error::NeverDecided(_)) => in_time(client.is_payrolls_key(key)).await?,
+        _ => false,
+    };
+    if is_of_payroll {
         let why = "this is a payroll's key, or another cooperative's id: follow a transfer's name";
         return Err(not_found(why));
     }
+    let found = found?.ok_or_else(|| {
+        not_found("the cooperative has no decided request with this id so far: check both")
+    })?;
     Ok(Json(path::trace(client, found).await?).into_response())
 }
 

@@ -113,16 +113,26 @@ fn no_figure_is_given_for_a_time_before_the_opening() {
         let scratch = Scratch::new();
         scratch.shell(FILES).exits(0);
         let _dev = scratch.dev(&format!("--shards 1 --opening-csv opening.csv {flag}"));
-        for command in ["balance 1:1", "accounts 1", "positions 1", "statement 1:1 --balances"] {
+        for command in
+            ["balance 1:1", "accounts 1", "positions 1", "statement 1:1 --balances", "statement 1"]
+        {
             scratch.run(&format!("{command} --before 2020-01-01")).exits(2).says("earlier books");
             scratch.run(command).exits(0);
         }
-        scratch.run("positions 1 --from 2020-01-01").exits(code_if_across);
+        for command in ["positions 1", "statement 1"] {
+            scratch.run(&format!("{command} --from 2020-01-01")).exits(code_if_across);
+        }
+        scratch.run("archive export --out books --until 2020-01-01").exits(2).says("earlier books");
         let opened_ms = scratch.replicas().folder().network().manifest().opened_ms.unwrap();
         let caller = Caller::reading(&scratch, 1);
         let balance = |ms| caller.get(&format!("/v1/accounts/1:1/balance?before_ms={ms}"));
         balance(opened_ms - 1).is_problem(400, "invalid_request");
         assert_eq!(balance(opened_ms).is(200)["balance"], 1_000);
+        for route in ["statement", "statement.csv", "accounts/1:1/statement"] {
+            let before = |ms| caller.get(&format!("/v1/{route}?before_ms={ms}"));
+            before(opened_ms - 1).is_problem(400, "invalid_request");
+            assert_eq!(before(opened_ms).status, 200);
+        }
     }
 }
 
@@ -132,8 +142,8 @@ fn a_webhook_that_is_copied_from_an_earlier_network_begins_with_the_first_entry(
     scratch.create();
     let set = format!("webhook set http://127.0.0.1:{}/ --as 1 --after-entry 1", receiver.first());
     scratch.json(&set, 0);
-    scratch.shell(&format!("{FILES} && mv tallyport-dev earlier")).exits(0);
-    let _dev = scratch.dev("--shards 1 --opening-csv opening.csv");
+    scratch.shell("mv tallyport-dev earlier").exits(0);
+    let _dev = scratch.dev("--shards 1");
     scratch.json("transfer --from 1:1=1 --to 2:1=1", 0);
     scratch.shell("cp -p earlier/gateways/1/webhook.* tallyport-dev/gateways/1").exits(0);
     let caller = Caller::reading(&scratch, 1);

@@ -12,7 +12,7 @@
 use std::{ops::Range, time::Duration};
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use tallyport_protocol::{Entry, Header, Jump, QUORUM, ReplicaId, ShardId};
+use tallyport_protocol::{Entry, Era, Header, Jump, QUORUM, ReplicaId, ShardId};
 
 use crate::{Client, Error, Statement};
 
@@ -116,6 +116,32 @@ impl Client {
         &Statement { height, time_ms, .. }: &Statement,
         own_ms: u64,
     ) -> Result<Calendar, Error> {
+        self.with_jumps(shard, height, |jumps| Calendar::new(jumps, time_ms, own_ms)).await
+    }
+
+    /// The furthest date that a shard may have had by a statement's block. If a step back was not noted, that is any.
+    pub(super) async fn furthest_ms(
+        &self,
+        shard: ShardId,
+        &Statement { height, time_ms, era, .. }: &Statement,
+    ) -> Result<u64, Error> {
+        if era == Era::default() {
+            return Ok(time_ms);
+        }
+        let furthest_ms = |jumps: &[&Jump]| {
+            let falls = jumps.iter().filter(|it| it.to.header().time_ms < it.from.time_ms);
+            let are_all = falls.clone().fold(Era::default(), |era, _| era.next()) == era;
+            if are_all { falls.map(|it| it.from.time_ms).fold(time_ms, u64::max) } else { u64::MAX }
+        };
+        self.with_jumps(shard, height, furthest_ms).await
+    }
+
+    async fn with_jumps<T>(
+        &self,
+        shard: ShardId,
+        height: u64,
+        read: impl FnOnce(&[&Jump]) -> T,
+    ) -> Result<T, Error> {
         let asked = shard.replicas().map(|replica| self.learn_jumps(replica, height));
         let told = FuturesUnordered::from_iter(asked).filter(|&has_told| ready(has_told));
         if told.take(QUORUM).count().await < QUORUM {
@@ -123,7 +149,7 @@ impl Client {
         }
         Ok(self.shared.with_core(|core, _| {
             let jumps = core.jumps(shard).iter().filter(|it| it.from.height < height);
-            Calendar::new(&Vec::from_iter(jumps), time_ms, own_ms)
+            read(&Vec::from_iter(jumps))
         }))
     }
 

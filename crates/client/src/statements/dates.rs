@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use tallyport_protocol::{Entry, Era};
+use tallyport_protocol::Entry;
 
 use super::{
     Selection,
@@ -46,13 +46,14 @@ impl Cut<'_> {
 }
 
 /// The stretches between `after` and a count whose entries have these dates, in order. No entry that is dated
-/// `retained_ms` or later can have been pruned.
+/// `retained_ms` or later can have been pruned by the count's date. `furthest_ms` is the shard's furthest date so far.
 pub(super) async fn stretches(
     sources: &Sources<impl Copies>,
     after: u64,
-    &Statement { latest, era, .. }: &Statement,
+    &Statement { latest, time_ms, .. }: &Statement,
     dates_ms: &Range<u64>,
     retained_ms: u64,
+    furthest_ms: impl Future<Output = Result<u64, Error>>,
 ) -> Result<Vec<Stretch>, Error> {
     if *dates_ms == Selection::default().dates_ms {
         return Ok(vec![Stretch { after, until: latest }]);
@@ -61,14 +62,17 @@ pub(super) async fn stretches(
     let hides_nothing = |oldest: Entry| {
         oldest.time_ms < dates_ms.start && (oldest.era <= after || retained_ms <= dates_ms.start)
     };
-    // A quiet cooperative has no such entry. But a date that has never stepped back is later than every prune.
-    let is_retained = era == Era::default() && retained_ms <= dates_ms.start;
+    // A quiet cooperative has no such entry. But no prune has gone by a later date than the furthest.
+    let is_retained = async {
+        let Some(slack_ms) = dates_ms.start.checked_sub(retained_ms) else { return Ok(false) };
+        furthest_ms.await.map(|it| it - time_ms <= slack_ms)
+    };
     match search(sources, after, latest, dates_ms).await {
         Err(Error::TooOld { resume_after, .. })
             if (after..=latest).contains(&resume_after)
-                && (is_retained
-                    || resume_after < latest
-                        && hides_nothing(sources.entry(resume_after + 1).await?)) =>
+                && (resume_after < latest
+                    && hides_nothing(sources.entry(resume_after + 1).await?)
+                    || is_retained.await?) =>
         {
             search(sources, resume_after, latest, dates_ms).await
         }

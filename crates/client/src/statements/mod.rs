@@ -48,7 +48,7 @@ pub use self::{
     balances::{Balances, ListedAccount},
     cursors::{CURSOR_STEP, cursor_of},
     matrix::MatrixRow,
-    periods::{Period, PeriodStatement},
+    periods::{Period, PeriodStatement, check_opened},
     positions::{Flow, Positions},
     shelf::Shelf,
     sources::Copies,
@@ -157,9 +157,19 @@ impl<C: Copies> Statements<C> {
     ) -> Result<Vec<Range<u64>>, Error> {
         let count = self.client.statement(self.series, u64::MAX).await?;
         self.sources.note_latest(count.latest);
+        let found = self.stretches_as_of(&count, after, dates_ms).await?;
+        Ok(found.iter().map(|it| it.after..it.until).collect())
+    }
+
+    async fn stretches_as_of(
+        &self,
+        count: &Statement,
+        after: u64,
+        dates_ms: &Range<u64>,
+    ) -> Result<Vec<dates::Stretch>, Error> {
+        let furthest_ms = self.client.furthest_ms(self.sources.shard, count);
         let retained_ms = self.retained_ms(count.time_ms);
-        let found = dates::stretches(&self.sources, after, &count, dates_ms, retained_ms);
-        Ok(found.await?.iter().map(|it| it.after..it.until).collect())
+        dates::stretches(&self.sources, after, count, dates_ms, retained_ms, furthest_ms).await
     }
 
     /// No entry of this date or later can have been pruned by `now_ms`.
@@ -183,9 +193,7 @@ impl<C: Copies> Statements<C> {
         count: &Statement,
     ) -> Result<(), Error> {
         let (after, latest) = (draft.page.next, draft.page.latest);
-        let retained_ms = self.retained_ms(count.time_ms);
-        let stretches =
-            dates::stretches(&self.sources, after, count, &selection.dates_ms, retained_ms).await?;
+        let stretches = self.stretches_as_of(count, after, &selection.dates_ms).await?;
         let mut trail = match selection.member.filter(|_| !stretches.is_empty()) {
             // The client has seen the block of `latest`, so this balance is no older.
             Some(member) => {

@@ -8,7 +8,7 @@
 use std::ops::Range;
 
 use jiff::Timestamp;
-use tallyport_protocol::{AccountId, AccountStatus, Amount, Entry, Era};
+use tallyport_protocol::{AccountId, AccountStatus, Amount, Entry, Era, Network};
 
 use super::{
     Copies, Page, Selection, Statements, Walk,
@@ -46,7 +46,7 @@ pub struct PeriodStatement {
 impl<C: Copies> Statements<C> {
     /// The period between two dates. One that is not over has all that the shard had committed before this call.
     pub async fn period(&self, dates_ms: &Range<u64>) -> Result<Period, Error> {
-        self.check_opened(dates_ms)?;
+        check_opened(self.client.network(), dates_ms)?;
         let (mut count, mut calendar, mut closed_ms) = self.present(dates_ms).await?;
         if closed_ms < dates_ms.end {
             self.client.pulse(self.sources.shard).await?;
@@ -96,18 +96,6 @@ impl<C: Copies> Statements<C> {
             Err(Error::TooOld { .. }) => Ok(false),
             latest => Ok(latest?.era > 0),
         }
-    }
-
-    /// Refuses a period that ends before imported balances were taken over. A successor also refuses one that is to
-    /// begin before then, since an earlier network has some of its entries.
-    fn check_opened(&self, &Range { start, end }: &Range<u64>) -> Result<(), Error> {
-        let manifest = self.client.network().manifest();
-        let earliest_ms = if manifest.successor && start > 0 { start } else { end };
-        let Some(opened_ms) = manifest.opened_ms.filter(|&it| earliest_ms < it) else {
-            return Ok(());
-        };
-        let opened = Timestamp::from_millisecond(opened_ms.cast_signed());
-        Err(Error::BeforeOpening(opened.unwrap_or(Timestamp::MAX)))
     }
 
     /// Like a [page](Self::page), of a period's entries after a cursor. Its `latest` is the period's end.
@@ -167,4 +155,16 @@ impl<C: Copies> Statements<C> {
     pub(super) fn account(&self, member: u64) -> AccountId {
         AccountId { cooperative: self.series.cooperative(), member }
     }
+}
+
+/// Refuses a period that ends before imported balances were taken over. A successor also refuses one that is to
+/// begin before then, since an earlier network has some of its entries.
+pub fn check_opened(network: &Network, &Range { start, end }: &Range<u64>) -> Result<(), Error> {
+    let manifest = network.manifest();
+    let earliest_ms = if manifest.successor && start > 0 { start } else { end };
+    let Some(opened_ms) = manifest.opened_ms.filter(|&it| earliest_ms < it) else {
+        return Ok(());
+    };
+    let opened = Timestamp::from_millisecond(opened_ms.cast_signed());
+    Err(Error::BeforeOpening(opened.unwrap_or(Timestamp::MAX)))
 }

@@ -17,7 +17,7 @@ use super::{
     fresh::Seen,
     guard::check_own,
     input::{Body, IdempotencyKey, Path, Query, Wait},
-    names::Name,
+    names::{Name, in_time, unanswered},
     problem::{Answer, Kind},
     shapes::{AccountNumber, Change, File, Id, NewTransfer, Request, Status},
 };
@@ -215,6 +215,13 @@ async fn find(gateway: &Gateway, name: Name, wait: Duration, Seen(seen): Seen) -
         Ok(Some(record)) if !record.request.is_placeholder() => Ok(Found::Record(record)),
         Ok(_) => Err(name.not_here(gateway).await),
         Err(Refusal::NeverDecided(_)) => {
+            let key = RequestKey { submitter: gateway.dispatcher.cooperative, id };
+            if in_time(gateway, |_| gateway.client().is_payrolls_key(key))
+                .await
+                .map_err(unanswered)?
+            {
+                return Err(name.not_here(gateway).await);
+            }
             name.check_not_foreign(gateway).await.map(|()| Found::Never(id))
         }
         Err(refusal) => Err(refusal.into()),

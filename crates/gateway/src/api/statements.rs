@@ -17,7 +17,7 @@ use axum::{
 };
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tallyport_client::{Page, Selection, Walk};
+use tallyport_client::{Page, Selection, Walk, check_opened};
 use tallyport_protocol::{self as protocol, AccountId, Network};
 use tokio::time::{sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
@@ -354,6 +354,7 @@ async fn select(
 ) -> Answer<Selection> {
     account.map_or(Ok(()), |account| check_own(gateway, account))?;
     let dates_ms = dates_ms(period.from_ms, period.before_ms)?;
+    check_opened(gateway.client().network(), &dates_ms)?;
     let after = check_cursor(gateway, period.after.unwrap_or(0)).await?;
     Ok(Selection { member: account.map(|account| account.member), after, dates_ms })
 }

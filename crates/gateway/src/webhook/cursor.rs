@@ -24,6 +24,7 @@ pub struct Cursor {
     path: PathBuf,
     owner: Owner,
     start: Start,
+    was_saved: bool,
     place: Mutex<Place>,
     saved: Mutex<Place>,
     /// The epoch of the last resume that has been [counted](Self::resumes).
@@ -43,18 +44,37 @@ impl Cursor {
         let bytes = fs::read(&path).unwrap_or_default();
         let place =
             decode_first(&mut &bytes[..]).ok().filter(|&it| seal(it, owner, start) == bytes);
+        let was_saved = place.is_some();
         let place = place.unwrap_or(Place { delivered: start.after, epoch: start.epoch });
-        Self { path, owner, start, place: place.into(), saved: place.into(), last_resume: 0.into() }
+        Self {
+            path,
+            owner,
+            start,
+            was_saved,
+            place: place.into(),
+            saved: place.into(),
+            last_resume: 0.into(),
+        }
     }
 
     pub fn delivered(&self) -> u64 {
         self.place.lock().delivered
     }
 
+    /// When the order was given, if nothing but that has put it where it is.
+    pub fn ordered_ms(&self) -> Option<u64> {
+        let Start { after, set_ms, .. } = self.start;
+        (after > 0 && set_ms > 0 && !self.was_saved).then_some(set_ms)
+    }
+
     /// How many of the shard's resumes have been allowed for.
     pub fn resumes(&self, network: &Network, shard: ShardId) -> usize {
         let Place { delivered, epoch } = *self.place.lock();
         *self.last_resume.lock() = network.resumes(shard).next_back().map_or(0, |it| it.0);
+        if epoch <= network.epoch() {
+            // Release 0.2.0 kept any epoch.
+            self.move_to(delivered, epoch);
+        }
         let allowed_for = network.resumes(shard).filter(|(began, _)| *began <= epoch);
         allowed_for.count().max((delivered / CURSOR_STEP) as usize)
     }
@@ -96,9 +116,39 @@ fn seal(place: Place, owner: Owner, start: Start) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
-    use tallyport_protocol::CooperativeId;
+    use rand::{SeedableRng, rngs::StdRng};
+    use tallyport_protocol::{
+        Amendment, Amount, Change, Charter, CooperativeId, Council, Founder, Manifest, Opening,
+        Rules, SecretKey, Signed,
+    };
 
     use super::*;
+
+    #[test]
+    fn an_epoch_that_release_0_2_has_kept_is_dropped_before_a_resume_can_take_its_number() {
+        let rng = &mut StdRng::seed_from_u64(0);
+        let opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1) };
+        let (manifest, _) = Manifest::generate(1, 1, opening, Rules::new(1, 1), 20_000, rng);
+        let [member, recovery] = [0; 2].map(|_| SecretKey::generate(rng));
+        let cooperatives =
+            vec![Founder { recovery: recovery.public(), limits: Default::default() }];
+        let council = Council::new(vec![member.public()]);
+        let charter = Charter { plan: None, council, agent: None, currency: None, cooperatives };
+        let first = Network::new(manifest.with_charter(charter)).unwrap();
+        let change = Change::Suspend { cooperative: CooperativeId(0) };
+        let signed = Signed::by(Amendment::after(&first, 0, vec![change]), &first, &[member]);
+        let amended = first.amended(signed.unwrap().into()).unwrap();
+
+        let (folder, owner) = (tempfile::tempdir().unwrap(), (first.id(), CooperativeId(0).into()));
+        let (path, start) = (folder.path().join("cursor"), Start::default());
+        fs::write(&path, seal(Place { delivered: 70, epoch: 1 }, owner, start)).unwrap();
+        // An epoch that the manifest lacks may be a resume's.
+        for (network, epoch) in [(&first, 1), (&amended, 0)] {
+            Cursor::open(path.clone(), owner, start).resumes(network, ShardId(0));
+            let kept = *Cursor::open(path.clone(), owner, start).place.lock();
+            assert_eq!((kept.delivered, kept.epoch), (70, epoch));
+        }
+    }
 
     #[test]
     fn a_file_that_is_damaged_or_foreign_counts_as_the_start() {

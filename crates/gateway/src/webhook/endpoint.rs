@@ -11,7 +11,7 @@ use borsh::BorshSerialize;
 use reqwest::{Certificate, Url, dns, redirect};
 use serde::{Deserialize, Serialize};
 use tallyport_net::names;
-use tallyport_protocol::{Network, parse_toml};
+use tallyport_protocol::parse_toml;
 
 use super::{Stream, now_ms};
 
@@ -56,8 +56,8 @@ pub struct Start {
     pub(super) after: u64,
     /// The resumes up to this epoch came before it, beside any that the cursor itself counts.
     pub(super) epoch: u32,
-    /// It tells two orders to begin at one cursor apart.
-    set_ms: u64,
+    /// When it was given, which tells two orders to begin at one cursor apart.
+    pub(super) set_ms: u64,
 }
 
 impl Start {
@@ -105,10 +105,8 @@ impl Endpoint {
         self.prepare().map(drop)
     }
 
-    /// An order from before the network opened was about an earlier network's cursors, and does not count.
-    pub(super) fn start(&self, stream: Stream, network: &Network) -> Start {
-        let start = [self.entries, self.notices][stream as usize];
-        if Some(start.set_ms) < network.manifest().opened_ms { Start::default() } else { start }
+    pub(super) fn start(&self, stream: Stream) -> Start {
+        [self.entries, self.notices][stream as usize]
     }
 
     /// The URL, and a client that goes nowhere else: to no proxy, and after no redirect.

@@ -156,7 +156,7 @@ impl Webhook {
         let (endpoint, secrets) = setup.as_ref()?;
         let path = self.folder.join(format!("data/webhook-{}", stream.name()));
         let owner = (self.client.network().id(), stream.of(self.cooperative));
-        let cursor = Cursor::open(path, owner, endpoint.start(stream, self.client.network()));
+        let cursor = Cursor::open(path, owner, endpoint.start(stream));
         self.standings[stream as usize].lock().delivered = cursor.delivered();
         let receiver = Receiver::new(endpoint, secrets.clone())?;
         let network = self.client.network();
@@ -178,6 +178,12 @@ impl Webhook {
         cursor: &Cursor,
     ) -> Result<Infallible, Unreadable> {
         let (standing, most) = (&self.standings[stream as usize], endpoint.batch.unwrap_or(1));
+        if let Some(ordered_ms) = cursor.ordered_ms()
+            && self.began_after(network, stream, ordered_ms).await?
+        {
+            // The order was about an earlier network's cursors.
+            cursor.move_to(0, 0);
+        }
         let (series, after) = (
             stream.of(self.cooperative),
             self.announce_resumes(network, stream, receiver, cursor).await?,
@@ -215,6 +221,21 @@ impl Webhook {
             self.deliver(stream, receiver, &message).await;
             cursor.move_to(number, network.epoch());
             delivered = cursor_of(network, self.cooperative, number, height);
+        }
+    }
+
+    /// Whether a stream is proved to have no event from before a time.
+    async fn began_after(
+        &self,
+        network: &Network,
+        stream: Stream,
+        time_ms: u64,
+    ) -> Result<bool, client::Error> {
+        self.client.pulse(network.shard_of(self.cooperative).expect("it is served")).await?;
+        let statements = self.client.statements(stream.of(self.cooperative), ())?;
+        match statements.stretches(0, &(0..time_ms)).await {
+            Err(client::Error::TooOld { .. }) => Ok(false),
+            earlier => Ok(earlier?.is_empty()),
         }
     }
 

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::{
     answer::{Answer, Verdict, warn},
     ending::Ending,
-    outcome, payroll,
+    outcome,
     question::{Body, Question},
     request::{AgainArgs, choice, on_file},
     searching::until_deadline,
@@ -81,7 +81,7 @@ pub async fn run(AgainArgs { mut name, body, ending }: AgainArgs) -> Result<Answ
         Ok(found) => found.request().is_placeholder(),
         Err(Error::NeverDecided(_)) => {
             session.memory.has_payroll(key.id)
-                || timeout_at(deadline, payroll::is_of_payroll(&client, key))
+                || timeout_at(deadline, client.is_payrolls_key(key))
                     .await
                     .context("the ledger did not show in time whether this is a payroll's key")??
         }

@@ -8,7 +8,7 @@ use std::{num::NonZero, ops::Range, str::FromStr};
 use anyhow::Result;
 use jiff::Timestamp;
 use serde_json::{Value, json};
-use tallyport_client::{Client, Error, Page, PeriodStatement, Selection, cursor_of};
+use tallyport_client::{Client, Error, Page, PeriodStatement, Selection, check_opened, cursor_of};
 use tallyport_protocol::{AccountId, AccountStatus, CooperativeId, Entry, Particulars, Side};
 use tokio::time::{sleep, timeout};
 
@@ -65,6 +65,7 @@ pub async fn run(Args { whose, after, dates, balances, limit, session }: Args) -
     let account = AccountId { cooperative: whose.cooperative, member: whose.member.unwrap_or(0) };
     let client = session.connect_to_read(account)?;
     let (Dates { from, before }, dates_ms) = (dates, dates.to_ms()?);
+    check_opened(session.network(), &dates_ms)?;
     if balances {
         let reading = with_balances(&session, &client, whose, &dates_ms, limit.get());
         let home = session.folder.home_of(whose.cooperative);

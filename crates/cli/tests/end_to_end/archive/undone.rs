@@ -103,6 +103,25 @@ fn no_export_follows_one_that_a_resume_has_undone() {
 }
 
 #[test]
+fn nor_one_of_release_0_2_which_does_not_say_what_blocks_it_has() {
+    let scratch = resumed_from_behind();
+    scratch.shell("sed -i s/last_views/unknown/ undone/export.json").exits(0);
+    scratch.run("archive export --after undone --out next").exits(2).says("may have undone");
+}
+
+#[test]
+fn an_empty_export_after_such_a_one_does_not_pretend_to_know() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([days_ago(5)]);
+    past.snapshot();
+    scratch.json("archive export --out first", 0);
+    scratch.shell("sed -i s/last_views/unknown/ first/export.json").exits(0);
+    scratch.json("archive export --after first --out empty", 0);
+    scratch.shell("cat empty/export.json").says(r#""last_views":{}"#);
+}
+
+#[test]
 fn balances_are_not_exported_from_a_snapshot_that_a_resume_has_undone() {
     let scratch = resumed_from_behind();
     scratch.json("archive export --balances-only --archive late --out closing", 0);

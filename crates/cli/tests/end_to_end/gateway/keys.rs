@@ -445,6 +445,7 @@ fn no_lookup_denies_a_payroll_whose_keys_time_home_had_forgotten() {
     }
     (0..8).for_each(|number| drop(caller.pay(&number.to_string(), "1:2", "2:2", 1).is(200)));
     assert_eq!(scratch.abort_reason(&format!("lookup {key} --as 1")), "too_late");
+    assert_eq!(caller.get(&format!("/v1/receipts/{key}")).status, 200);
 
     scratch.shell("printf 'from,to,amount\\n1:1,2:1,100\\n' > pay.csv").exits(0);
     for _ in 0..2 {
@@ -452,5 +453,7 @@ fn no_lookup_denies_a_payroll_whose_keys_time_home_had_forgotten() {
         scratch.shell("rm -r tallyport-dev/client").exits(0);
         assert_eq!(scratch.json(&format!("lookup {key} --as 1"), 3)["doubt"], "payroll");
     }
+    caller.get(&format!("/v1/receipts/{key}")).is_problem(404, "not_found");
+    assert!(!caller.get(&format!("/v1/transfers/{key}")).text().contains("never"));
     assert_eq!(scratch.balance("1:1"), (OPENING - 100, 0));
 }

@@ -13,6 +13,7 @@ use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use serde_json::json;
 use tallyport_archive::{Archive, ArchiveError};
+use tallyport_client::check_opened;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     CooperativeId, Network, ShardId,
@@ -30,7 +31,7 @@ use super::{
     walk::{self, Pruned},
 };
 use crate::{
-    answer::{Answer, Verdict, keyword, warn},
+    answer::{Answer, Verdict, keyword},
     layout::{quoted, table},
 };
 
@@ -72,10 +73,9 @@ fn parse_time(text: &str) -> Result<u64, &'static str> {
 pub async fn run(args: Args) -> Result<Answer> {
     let open = if args.balances_only { Source::open_for_states } else { Source::open };
     let mut source = open(&args.source)?;
-    ensure!(
-        args.from.unwrap_or(0) < args.until.unwrap_or(u64::MAX),
-        "--from must be before --until"
-    );
+    let dates_ms = args.from.unwrap_or(0)..args.until.unwrap_or(u64::MAX);
+    ensure!(!dates_ms.is_empty(), "--from must be before --until");
+    check_opened(source.session.network(), &dates_ms)?;
     let only = args.cooperative.map(CooperativeId);
     if let Some(id) = only {
         source.follow().await?;
@@ -156,7 +156,7 @@ async fn period(
         ensure!(earlier.until_ms <= extent.until_ms, "--after ends later than --until");
         extent.check_same(earlier)?;
         source.follow().await?;
-        if let Some(refusal) = check_resumes(source.session.network(), earlier) {
+        if let Some(refusal) = check_resumes(source.session.network(), earlier)? {
             return Ok(Err(refusal));
         }
     }
@@ -214,8 +214,11 @@ async fn period(
             Ok(view) => view,
             Err(error) => return flawed(archive.shard(), error.downcast()?).map(Err),
         };
-        let last_view = extent.last_views.entry(archive.shard()).or_default();
-        *last_view = view.max(*last_view);
+        // Without a block of its own, it knows no more than the export that it follows.
+        if view > 0 || earlier.is_none() {
+            let last_view = extent.last_views.entry(archive.shard()).or_default();
+            *last_view = view.max(*last_view);
+        }
     }
     bar.finish_and_clear();
     extent.whole_from_ms = whole_from_ms;
@@ -246,22 +249,21 @@ async fn period(
 }
 
 /// Refuses to follow an export with rows that a resume has undone, since later rows have their numbers.
-fn check_resumes(network: &Network, earlier: &Extent) -> Option<Answer> {
+fn check_resumes(network: &Network, earlier: &Extent) -> Result<Option<Answer>> {
     if let Some(shard) = earlier.undone(network) {
         let why =
             format!("the export of --after has blocks that the resume of shard {shard} has undone");
         let advice = "Take its rows out of your books, and go on from the export before it, or from the start.";
-        return Some(Answer::error(Verdict::Negative, why).paragraph(advice));
+        return Ok(Some(Answer::error(Verdict::Negative, why).paragraph(advice)));
     }
     for &shard in earlier.open_segments.keys().filter(|it| !earlier.last_views.contains_key(it)) {
-        for (_, resume) in network.resumes(shard) {
-            warn(format!(
-                "shard {shard} has resumed from block {}. If release 0.2.0 exported higher blocks before that, their rows are undone",
-                resume.height
-            ));
-        }
+        ensure!(
+            network.resumes(shard).next().is_none(),
+            "the resume of shard {shard} may have undone rows of --after, since release 0.2.0 did not note \
+             its blocks. Replace those rows by an export from the start, or --from before that shard's loss"
+        );
     }
-    None
+    Ok(None)
 }
 
 fn unknown(why: impl std::fmt::Display) -> Exported {

@@ -16,42 +16,18 @@
 //! an era, and home commits no attempt outside its own. So one that is over stays over, whatever
 //! the clocks do.
 
-use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
-
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_client::IdempotencyKey;
+pub use tallyport_client::payrolls::Name;
 use tallyport_protocol::{
-    Action, Domain, Entry, Era, Network, Reason, Request, RequestId, Rules, Transfer,
+    Action, Entry, Era, Network, Reason, Request, RequestId, Rules, Transfer,
 };
-
-const NAME: Domain = Domain::new("tallyport payroll name");
 
 /// When one minute's attempts expire, the next minute's can run.
 pub const MINUTE_MS: u64 = IdempotencyKey::LIFETIME_MS;
 
 /// An attempt's number is the milliseconds of its id's time.
 const LAST_NUMBER: u16 = 999;
-const NAME_MASK: u64 = (1 << 46) - 1;
-
-/// What makes an id a UUID.
-const VARIANT: u128 = 0b10 << 62;
-
-/// A payroll's name, as its ids have it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Name(u64);
-
-impl Name {
-    pub fn of(name: &OsStr) -> Self {
-        let hash = NAME.hash(name.as_bytes());
-        Self(u64::from_be_bytes(*hash.0.first_chunk().expect("a hash is longer")) & NAME_MASK)
-    }
-
-    /// The id of one of its [notes](super::notes). It is a UUIDv7, and so of no era.
-    pub fn note(self, time_ms: u64, number: u16) -> RequestId {
-        let [time_ms, name, number] = [time_ms, self.0, number.into()].map(u128::from);
-        RequestId(((time_ms << 80) | (7 << 76) | VARIANT | (name << 16) | number).to_be_bytes())
-    }
-}
 
 /// A link of a transfer's chain.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserializeBounded)]
@@ -129,9 +105,8 @@ pub struct Place {
 impl Place {
     /// `None` if no payroll made this id.
     pub fn of(id: RequestId) -> Option<Self> {
-        let bits = u128::from_be_bytes(id.0);
-        let name = Name((bits >> 16) as u64 & NAME_MASK);
-        let place = Self { name, transfer: bits as u16, attempt: Attempt::of(id) };
+        let (name, transfer) = Name::in_id(id);
+        let place = Self { name, transfer, attempt: Attempt::of(id) };
         (place.id() == id).then_some(place)
     }
 
@@ -149,8 +124,6 @@ impl Place {
 
     fn id(self) -> RequestId {
         let Self { name, transfer, attempt: Attempt { era, minute, number } } = self;
-        let [time_ms, number, name] = [minute * MINUTE_MS, number.into(), name.0].map(u128::from);
-        let bits = ((time_ms + number) << 80) | VARIANT | (name << 16) | u128::from(transfer);
-        era.bind(RequestId(bits.to_be_bytes()))
+        era.bind(name.note(minute * MINUTE_MS + u64::from(number), transfer))
     }
 }

@@ -3,17 +3,13 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::future::{join_all, try_join_all};
-use tallyport_client::{Client, Error, unix_ms};
-use tallyport_protocol::{Outcome, RequestId, RequestKey};
+use futures::future::join_all;
+use tallyport_protocol::{Outcome, RequestId};
 
 use super::{
-    KEY_MARGIN_MS,
-    attempts::Name,
     claims::placeholder,
-    notes::{Notes, periods},
     roll,
-    shards::{Remote, Shards, settle},
+    shards::{Shards, settle},
     stop::{Refusal, Stop},
     trail::Trail,
 };
@@ -38,14 +34,4 @@ pub async fn take<S: Shards>(
         }
     });
     join_all(taking).await.into_iter().collect()
-}
-
-/// Whether a payroll has been run under an id that home never decided.
-pub async fn is_of_payroll(client: &Client, key: RequestKey) -> Result<bool, Error> {
-    let shards = Remote::new(client, [key.submitter].into(), Duration::ZERO);
-    let name = Name::of(key.id.to_string().as_ref());
-    let periods = periods(key.id.time_ms().saturating_sub(KEY_MARGIN_MS), unix_ms());
-    let notes =
-        periods.map(|it| shards.find(RequestKey { id: Notes::Roll.id(name, it, 0), ..key }));
-    Ok(try_join_all(notes).await?.iter().any(Option::is_some))
 }

@@ -34,9 +34,10 @@ use std::{collections::BTreeSet, ffi::OsString, path::PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueHint;
 use indicatif::{ProgressBar, ProgressStyle};
-use tallyport_client::{self as client, IdempotencyKey, unix_ms};
+use tallyport_client::{self as client, IdempotencyKey, payrolls::KEY_MARGIN_MS, unix_ms};
 use tallyport_protocol::RequestId;
 
+pub use self::sheet::FileArgs;
 use self::{
     attempts::Name,
     paying::Payer,
@@ -45,7 +46,6 @@ use self::{
     sheet::Sheet,
     stop::{Refusal, Stop},
 };
-pub use self::{key::is_of_payroll, sheet::FileArgs};
 use crate::{
     answer::{Answer, Verdict},
     clearing::Clearing,
@@ -53,9 +53,6 @@ use crate::{
     interrupt::Interrupt,
     session::Session,
 };
-
-/// A payroll's runs are looked for from this long before its key's time, which allows for clocks.
-const KEY_MARGIN_MS: u64 = 600_000;
 
 #[derive(clap::Args)]
 #[group(id = "payroll", requires = "csv")]

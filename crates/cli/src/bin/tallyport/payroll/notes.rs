@@ -1,13 +1,14 @@
 //! Notes: what the ledger keeps under a payroll's name, for runs that know nothing else of it.
 //!
 //! A note is a withdrawal, as a claim is, and its legs are what it has to say. Its own id has only the name,
-//! the end of the present [period](PERIOD_MS), and a count without gaps. So a few lookups find all of a name's.
+//! the end of the present [period](periods), and a count without gaps. So a few lookups find all of a name's.
 //! Home takes a withdrawal ahead of its date, and would not take one whose date is long past.
 
 use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
 use anyhow::Context;
 use futures::future::try_join_all;
+use tallyport_client::payrolls::{PERIOD_MS, periods};
 use tallyport_protocol::{
     AccountId, Action, Amount, CooperativeId, Leg, Request, RequestId, RequestKey, Transfer,
 };
@@ -19,22 +20,10 @@ use super::{
     trail::Trail,
 };
 
-/// A longer period has home remember each note for longer. A shorter one takes more lookups.
-const PERIOD_MS: u64 = 30 * 86_400_000;
-
-/// The period in which 2026 began. No program made a note before.
-const FIRST_PERIOD: u64 = 681;
-
 const COUNTS: RangeInclusive<u16> = 0..=u16::MAX / 2;
 
 /// The most legs that one note tells.
 const MAX_TOLD: usize = 256;
-
-/// Those in which a note may have been made since a time. Another machine's clock may be in the next.
-pub fn periods(since_ms: u64, now_ms: u64) -> RangeInclusive<u64> {
-    let present = now_ms / PERIOD_MS;
-    FIRST_PERIOD.min(present).max(since_ms / PERIOD_MS)..=present + 1
-}
 
 #[derive(Clone, Copy)]
 pub enum Notes {
@@ -46,11 +35,10 @@ pub enum Notes {
 
 impl Notes {
     pub fn id(self, name: Name, period: u64, count: u16) -> RequestId {
-        let number = match self {
-            Self::Declines => count,
-            Self::Roll => u16::MAX - count,
-        };
-        name.note((period + 1) * PERIOD_MS, number)
+        match self {
+            Self::Declines => name.in_period(period, count),
+            Self::Roll => name.on_roll(period, count),
+        }
     }
 
     /// Each leg that has been noted at one of these cooperatives, with which.
