@@ -18,7 +18,7 @@ use tallyport_protocol::{AccountId, Amount, Digest, RequestId, Side, Transfer};
 use tokio::task::yield_now;
 
 use super::{pages::MINUTE_MS, register::KEPT_MINUTES};
-use crate::Gateway;
+use crate::{Gateway, dispatcher::Refusal};
 
 /// Once this many accounts and debits have been noted, all are dropped.
 const MAX_NOTED: usize = 1 << 21;
@@ -50,7 +50,7 @@ impl Unfiled {
         (name, time): (&str, Option<Timestamp>),
         transfer: &Transfer,
         date_ms: u64,
-    ) -> Result<Option<RequestId>, Error> {
+    ) -> Result<Option<RequestId>, Refusal> {
         // An id has only the milliseconds of its time, so the rest is searched for. A sender is taken to keep to
         // its precision, which one time in a thousand understates.
         let nanoseconds = time.map_or(0, |it| it.subsec_nanosecond() as usize);
@@ -75,7 +75,7 @@ impl Unfiled {
         gateway: &Gateway,
         transfer: &Transfer,
         date_ms: u64,
-    ) -> Result<Vec<RequestId>, Error> {
+    ) -> Result<Vec<RequestId>, Refusal> {
         let (payer, payee) = (transfer.debits[0].account, transfer.credits[0]);
         let latest = gateway.client().balance(payer).await?.account.last_entry.number();
         let account = self.account(payer.member);
@@ -89,8 +89,8 @@ impl Unfiled {
             let selection =
                 Selection { member: Some(payer.member), after: debits.cursor, dates_ms };
             let page = match gateway.known().entries.statements.page(&selection, 4_096).await {
-                // However short the retention, a prune leaves far more than five days.
                 Err(Error::TooOld { resume_after, .. }) if resume_after > debits.cursor => {
+                    check_pruned_is_old(gateway, resume_after, selection.dates_ms.start).await?;
                     debits.cursor = resume_after;
                     continue;
                 }
@@ -116,5 +116,19 @@ impl Unfiled {
             self.noted.store(0, Relaxed);
         }
         accounts.entry(member).or_default().clone()
+    }
+}
+
+/// Release 0.2.0 pruned right up to the retention. If that is under five days, only a kept entry can show that what came before it is older.
+async fn check_pruned_is_old(gateway: &Gateway, after: u64, since_ms: u64) -> Result<(), Refusal> {
+    if gateway.dispatcher.network().shortest_retention_ms(0) >= KEPT_MINUTES * MINUTE_MS {
+        return Ok(());
+    }
+    let kept = Selection { after, ..Selection::default() };
+    let oldest = gateway.known().entries.statements.page(&kept, 1).await?.entries;
+    if oldest.iter().any(|it| it.time_ms < since_ms) {
+        Ok(())
+    } else {
+        Err(Refusal::RegisterPruned)
     }
 }
