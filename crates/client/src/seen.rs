@@ -24,11 +24,10 @@ impl Seen {
     ) -> Self {
         let mut seen = Self { heights, ..Self::default() };
         for certified in headers {
-            let (shard, view) = (certified.header.shard, certified.header.view);
+            let shard = certified.header.shard;
             seen.keep(&certified);
-            // Its epoch cannot tell, since that may be of an amendment which the resume has overruled.
             for (_, resume) in
-                network.resumes(shard).filter(|(began, _)| view < term::first_view(*began))
+                network.resumes(shard).filter(|(began, _)| is_before(network, &certified, *began))
             {
                 seen.go_back(shard, resume.height);
             }
@@ -59,4 +58,14 @@ impl Seen {
         self.heights = self.heights.iter().map(kept).collect();
         self.headers.remove(&shard);
     }
+}
+
+/// Whether a header is from before the resume that began an epoch. An amendment that the resume has overruled had
+/// the same epoch, and if it changed a seat the same views. Then only the signers tell.
+fn is_before(network: &Network, Certified { header, certificate }: &Certified, began: u32) -> bool {
+    let vote = header.finalize_vote().digest(network);
+    let old_seat = |index| network.at(began - 1).ok()?.replica(header.shard.replica(index));
+    header.view < term::first_view(began)
+        || (certificate.signed())
+            .any(|(index, its)| old_seat(index).is_some_and(|it| it.key.signed(&vote, its)))
 }

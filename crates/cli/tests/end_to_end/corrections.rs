@@ -262,9 +262,20 @@ fn a_rehearsals_receipts_and_record_do_not_count_on_another_network() {
 
 #[test]
 fn last_months_receipts_go_all_at_once_and_before_the_file_is_read() {
+    kill_while_clearing(&Scratch::new());
+}
+
+#[test]
+#[known_issue(W57)]
+fn they_also_go_at_once_from_a_folder_with_other_files() {
     let scratch = Scratch::new();
+    scratch.shell("mkdir out && touch out/earlier-notes.txt").exits(0);
+    kill_while_clearing(&scratch);
+}
+
+fn kill_while_clearing(scratch: &Scratch) {
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
-    write(&scratch, "pay.csv", &"0:1,1:1,1\n".repeat(500));
+    write(scratch, "pay.csv", &"0:1,1:1,1\n".repeat(500));
     let pay = "transfer --line-by-line --receipts out --expect-count 500";
     scratch.json(&format!("{pay} --csv pay.csv --name june"), 0);
 

@@ -6,9 +6,13 @@ use std::{
     process::Stdio,
 };
 
-use tallyport::{folder::read_manifest, ports::Ports};
+use tallyport::{folder::read_manifest, local::LocalNetwork, ports::Ports};
+use tallyport_client::{Heights, Seen};
+use tallyport_known_issue::known_issue;
+use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Amendment, Change, CooperativeId, Council, Network, Resume, SecretKey, ShardId, Signed,
+    Amendment, Certificate, Certified, Change, CooperativeId, Council, Header, Network, Resume,
+    SecretKey, ShardId, Signed, term,
 };
 
 use crate::{
@@ -117,18 +121,15 @@ fn a_folder_without_a_key_learns_of_a_newcomer_from_the_replicas_or_from_its_sto
     scratch.json(&format!("{export} --out out --cooperative {id}"), 0);
 }
 
-#[test]
-fn programs_that_followed_a_lost_shards_abandoned_amendment_follow_the_council() {
-    let scratch = Scratch::new();
-    let (_dev, replicas) =
-        (scratch.dev(&format!("{TWO_SHARDS} --no-gateways")), scratch.replicas());
+/// Shard 1 alone executes a change that has been given up, tells the folder `misled`, and stops.
+fn mislead(scratch: &Scratch, replicas: &LocalNetwork, change: &str) {
     let stop = |shard| ShardId(shard).replicas().for_each(|id| replicas.kill(id).unwrap());
-    party(&scratch, "misled", 0);
-    party(&scratch, "council", 2);
+    party(scratch, "misled", 0);
+    party(scratch, "council", 2);
     scratch
         .shell("cp -r tallyport-dev/council council && cp council/network.toml genesis")
         .exits(0);
-    scratch.json("amend --dir council suspend 3 --propose old", 0);
+    scratch.json(&format!("amend --dir council --propose old {change}"), 0);
     scratch.json("amend --dir council sign old", 0);
     // Shard 0 goes by a manifest of its own, as on other machines.
     scratch.shell("sed -i 's,../../network.toml,../../../genesis,' tallyport-dev/replicas/0-*/replica.toml").exits(0);
@@ -142,13 +143,37 @@ fn programs_that_followed_a_lost_shards_abandoned_amendment_follow_the_council()
         epoch("misled") == 1
     });
     stop(1);
-    scratch.shell("for dir in command gateway member; do cp -r misled $dir; done").exits(0);
-    let _gateway = Process::start(&scratch, "--dir gateway --as 0");
+}
 
+fn halt_and_tell(scratch: &Scratch, replicas: &LocalNetwork) {
     ShardId(0).replicas().for_each(|id| replicas.restart(id).unwrap());
     eventually("shard 0 is back", || scratch.run("balance --dir council 2:1").code == Some(0));
     scratch.json("amend --dir council halt 1", 0);
     scratch.run("amend --dir misled show").exits(2).says("abandoned");
+}
+
+#[test]
+#[known_issue(H57)]
+fn a_folder_drops_an_abandoned_amendment_that_had_replaced_the_council() {
+    let scratch = Scratch::new();
+    let (_dev, replicas) =
+        (scratch.dev(&format!("{TWO_SHARDS} --no-gateways")), scratch.replicas());
+    let keys = [0; 4].map(|_| SecretKey::generate(&mut rand::rng()).public().to_string());
+    mislead(&scratch, &replicas, &format!("council --key {}", keys.join(" --key ")));
+    halt_and_tell(&scratch, &replicas);
+    replicas.stop();
+}
+
+#[test]
+fn programs_that_followed_a_lost_shards_abandoned_amendment_follow_the_council() {
+    let scratch = Scratch::new();
+    let (_dev, replicas) =
+        (scratch.dev(&format!("{TWO_SHARDS} --no-gateways")), scratch.replicas());
+    mislead(&scratch, &replicas, "suspend 3");
+    scratch.shell("for dir in command gateway member; do cp -r misled $dir; done").exits(0);
+    let _gateway = Process::start(&scratch, "--dir gateway --as 0");
+
+    halt_and_tell(&scratch, &replicas);
     scratch.run("amend --dir misled show").exits(0).says("halted");
 
     scratch.json("amend --dir council suspend 1 --propose next", 0);
@@ -194,4 +219,32 @@ fn only_the_present_council_overrules_an_amendment_by_a_later_round_or_a_resume_
     let replaced =
         passed(0, Change::Council(Council { threshold: 3, keys: (0..4).map(key).collect() }));
     assert!(!second.overrules(&replaced) && !resumed.overrules(&replaced));
+}
+
+/// The overruled amendment had changed a seat, and so had begun a term with the views of the resume's.
+#[test]
+fn a_height_is_forgotten_if_keys_from_before_a_resume_have_signed_its_header() {
+    let scratch = Scratch::new();
+    let (folder, shard) = (scratch.create(), ShardId(0));
+    let genesis = folder.network();
+    let member = |it| fs::read_to_string(folder.council_path().join(format!("{it}.key"))).unwrap();
+    let members = [0, 1, 2].map(|it| member(it).parse::<SecretKey>().unwrap());
+    let old = std::array::from_fn(|it| folder.replica_key(shard.replica(it as u8)).unwrap());
+    let fresh = [0; 7].map(|_| SecretKey::generate(&mut rand::rng()));
+    let keys = fresh.each_ref().map(SecretKey::public);
+    let resume =
+        Change::Resume(Resume { shard, height: 1, view: 1, block: genesis.id(), keys }.into());
+    let signed = Signed::by(Amendment::after(genesis, 0, vec![resume]), genesis, &members);
+    let resumed = genesis.amended(signed.unwrap().into()).unwrap();
+
+    let first = Ledger::genesis(genesis.clone(), shard, None).unwrap().header().clone();
+    let header = Header { height: 9, view: term::first_view(1) + 5, ..first };
+    for (signers, height) in [(fresh, 9), (old, 1)] {
+        let vote = header.finalize_vote().digest(genesis);
+        let signatures = std::array::from_fn(|it| signers[it].sign(&vote));
+        let certificate = Certificate { signers: 0b1_1111, signatures };
+        let kept = [Certified { header: header.clone(), certificate }];
+        let seen = Seen::restored(&resumed, Heights::from_iter([(shard, 9)]), kept);
+        assert_eq!(seen.heights.get(shard), height);
+    }
 }

@@ -167,16 +167,41 @@ fn remove_leftovers(markers: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use rand::{SeedableRng, rngs::StdRng};
+    use tallyport_known_issue::known_issue;
     use tallyport_protocol::{Amount, Manifest, Opening, Rules, SecretKey};
 
     use super::*;
 
+    fn network(rng: &mut StdRng) -> Network {
+        let opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1) };
+        let (manifest, _) = Manifest::generate(1, 1, opening, Rules::new(1, 1), 20_000, rng);
+        Network::new(manifest).unwrap()
+    }
+
+    #[test]
+    #[known_issue(L50)]
+    fn a_marker_in_another_users_folder_speaks_too() {
+        let user = !std::process::id();
+        let rng = &mut StdRng::seed_from_u64(user.into());
+        let (network, key) = (network(rng), SecretKey::generate(rng).public());
+        let folder = tempfile::tempdir().unwrap();
+        fs::create_dir(folder.path().join("data")).unwrap();
+        ["pid", LINEAGE].iter().for_each(|it| fs::write(folder.path().join(it), "").unwrap());
+        let open = || MarkerFile::open(folder.path(), &network, &key, || Ok(())).unwrap().unwrap();
+        let first = open();
+        first.write(b"votes").unwrap();
+        let theirs = PathBuf::from(format!("/dev/shm/tallyport-{user}"));
+        fs::create_dir_all(&theirs).unwrap();
+        fs::rename(&first.path, theirs.join(first.path.file_name().unwrap())).unwrap();
+        let found = open().read_for_any_disk();
+        fs::remove_dir_all(theirs).and(fs::remove_file(first.path)).unwrap();
+        assert_eq!(found, Some(b"votes".to_vec()));
+    }
+
     #[test]
     fn a_deployed_replicas_marker_outlasts_a_change_of_disk_but_no_longer_vouches() {
         let rng = &mut StdRng::seed_from_u64(std::process::id().into());
-        let opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1) };
-        let (manifest, _) = Manifest::generate(1, 1, opening, Rules::new(1, 1), 20_000, rng);
-        let network = Network::new(manifest).unwrap();
+        let network = network(rng);
         let (key, other) = (SecretKey::generate(rng).public(), SecretKey::generate(rng).public());
         let folder = tempfile::tempdir().unwrap();
         let path = |name| folder.path().join(name);

@@ -33,6 +33,9 @@ pub(crate) const LIFETIME: Duration = Duration::from_secs(30);
 /// The file that names the log for which this disk has been given amnesia.
 const ROLLED_BACK: &str = "rolled-back";
 
+/// Set in the floor of a replica that does not vote, so that no log reaches it. The other bits are its [`last_view`].
+const WITHDRAWN: u64 = 1 << 63;
+
 /// What a marker says.
 #[derive(BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Mark {
@@ -72,7 +75,7 @@ pub(crate) fn sought(store: Option<&dyn MarkerStore>) -> Option<Fingerprint> {
 /// No vote to finalize a block of a later view has left this machine.
 pub(crate) fn last_view(store: Option<&dyn MarkerStore>) -> Option<u64> {
     let mark: Mark = decode(&store?.read_for_any_disk()?).ok()?;
-    Some(mark.floor.max(mark.notes.latest()))
+    Some((mark.floor & !WITHDRAWN).max(mark.notes.latest()))
 }
 
 fn named(marker: Option<Vec<u8>>) -> Option<Fingerprint> {
@@ -92,8 +95,7 @@ pub(crate) struct Marker {
 struct State {
     /// What the marker names of this log. `None` if it names another.
     named: Option<Fingerprint>,
-    /// `None` until this replica may vote.
-    floor: Option<u64>,
+    floor: u64,
     notes: ViewNotes,
 }
 
@@ -105,7 +107,13 @@ impl Marker {
         log: Log,
         named: Option<Fingerprint>,
     ) -> Self {
-        Self { store, clock, log, state: Arc::new(Mutex::new(State { named, ..State::default() })) }
+        let floor = WITHDRAWN | last_view(store.as_deref()).unwrap_or(u64::MAX);
+        Self {
+            store,
+            clock,
+            log,
+            state: Arc::new(Mutex::new(State { named, floor, ..State::default() })),
+        }
     }
 
     /// Marks amnesia if another log has last voted on this machine, and returns whether it has.
@@ -133,13 +141,13 @@ impl Marker {
 
     /// Notes that this replica may vote above this view, and writes the marker.
     pub fn begin(&self, floor: u64) {
-        self.state.lock().floor = Some(floor);
+        self.state.lock().floor = floor;
         self.renew();
     }
 
     /// Has the marker name a floor that no log reaches until [`Self::begin`], so that no restart can end a wait.
     pub fn withdraw(&self) {
-        self.state.lock().floor = None;
+        self.state.lock().floor |= WITHDRAWN;
         self.write();
     }
 
@@ -161,7 +169,7 @@ impl Marker {
         let Some((store, log)) = self.store.as_ref().zip(named.clone()) else { return };
         let uptime_us = store.uptime().as_micros() as u64;
         let elapsed_us = self.clock.elapsed().as_micros() as u64;
-        let (floor, notes) = (floor.unwrap_or(u64::MAX), notes.clone());
+        let (floor, notes) = (*floor, notes.clone());
         let mark = Mark { uptime_us, elapsed_us, floor, log, notes };
         let written = with_encoding(&mark, |bytes| store.write(bytes));
         written.expect("no vote may leave while an older marker stands");

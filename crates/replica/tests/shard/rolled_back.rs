@@ -3,6 +3,7 @@
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use tallyport_archive::MemoryStore;
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::Outcome::Committed;
 use tallyport_replica::{MarkerStore, messages::PeerMessage};
 use tallyport_store::{Disk, MemoryDisk};
@@ -156,6 +157,44 @@ async fn nor_is_one_that_was_pruned_on_another_machine() {
     sleep(Duration::from_secs(300)).await;
     shard.markers[0] = at_home;
     assert!(!gets_amnesia(&mut shard, None).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_if_its_replica_was_not_voting_when_it_left() {
+    let mut shard = shard_with_short_logs().await;
+    shard.kill_process(0);
+    sleep(Duration::from_secs(31)).await;
+    shard.start(0);
+    assert!(!gets_amnesia(&mut shard, None).await);
+    sleep(Duration::from_secs(300)).await;
+    assert!(!shard.status(0).await.voting);
+
+    let at_home = shard.markers[0].clone();
+    shard.kill(0);
+    shard.wires.untap();
+    shard.start(0);
+    sleep(Duration::from_secs(300)).await;
+    shard.markers[0] = at_home;
+    assert!(!gets_amnesia(&mut shard, None).await);
+}
+
+#[test]
+#[known_issue(H72)]
+fn a_disk_that_was_replaced_on_another_machine_gets_no_amnesia_at_home() {
+    async fn play() {
+        let mut shard = shard_with_short_logs().await;
+        sleep(Duration::from_secs(60)).await;
+        let at_home = shard.markers[0].clone();
+        shard.kill(0);
+        shard.disks[0] = Arc::default();
+        shard.start(0);
+        sleep(Duration::from_secs(5)).await;
+        assert!(shard.status(0).await.voting);
+        shard.markers[0] = at_home;
+        assert!(!gets_amnesia(&mut shard, None).await, "it has amnesia");
+    }
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().start_paused(true).build().unwrap().block_on(play());
 }
 
 #[tokio::test(start_paused = true)]

@@ -705,3 +705,33 @@ async fn a_fork_that_is_set_aside_still_raises_the_alarm() {
         sleep(5 * SECOND).await;
     }
 }
+
+/// Three old disks undo a commit that 5 and 6 have signed. Then 6 is replaced, and 5 comes back.
+#[test]
+#[known_issue(W109)]
+fn the_last_replica_with_an_undone_commit_keeps_it_though_a_seat_has_changed() {
+    async fn play() {
+        let mut it = Changing::with_nominees(&[6]).await;
+        let shard = &mut it.shard;
+        (0..2).for_each(|index| shard.kill(index));
+        let old = Vec::from_iter(shard.disks[..5].iter().map(|disk| Arc::new(disk.copy())));
+        pay(shard, 1).await;
+        let height = shard.status(5).await.tip.unwrap().header.height;
+        (2..7).for_each(|index| shard.kill(index));
+        shard.store = Arc::new(MemoryStore::default());
+        shard.disks.iter_mut().zip(old).for_each(|(disk, old)| *disk = old);
+        (0..5).for_each(|index| shard.start(index));
+        pay(shard, 2).await;
+        // Its nominee kills it before it runs.
+        shard.start(6);
+        it.start_nominee(6).await;
+        it.seat(6).await;
+        it.shard.start(5);
+        sleep(20 * SECOND).await;
+        assert!(it.shard.gauges(5).await.has_proof_of_fork);
+        let now = it.shard.status(5).await.tip.unwrap().header.height;
+        assert!(now <= height, "it has gone over to the other branch");
+    }
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().start_paused(true).build().unwrap().block_on(play());
+}

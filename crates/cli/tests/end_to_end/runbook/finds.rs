@@ -1,5 +1,7 @@
 //! The shortest sequence for each bug that a seed has found, and that needs real processes.
 
+use tallyport_known_issue::known_issue;
+
 use super::{
     model::Layout,
     run,
@@ -75,6 +77,25 @@ fn a_shard_goes_on_though_the_only_one_that_executed_its_resume_is_lost() {
     let (its_machines, way_back) = (Vec::from_iter(7..14), [Amend(Halt), Rebuild]);
     let meanwhile = [Stop(its_machines.clone()), Amend(Resume), Lose(vec![0]), Start(its_machines)];
     take(2, &[&[Lose(vec![1])], &way_back, &meanwhile, &way_back, &[Amend(Resume)]]);
+}
+
+#[test]
+#[known_issue(H70)]
+fn it_also_goes_on_if_nobody_copies_the_manifest() {
+    let _turn = Turn::wait();
+    let layout =
+        Layout { shards: 2, shares_machines: false, has_stores_within: false, keeps_little: false };
+    let steps = vec![
+        Lose(vec![1]),
+        Amend(Halt),
+        Rebuild,
+        Stop((7..14).collect()),
+        Amend(Resume),
+        Lose(vec![0]),
+    ];
+    let mut world = super::world::World::after(&Sequence { layout, steps });
+    (7..14).for_each(|machine| world.start(machine));
+    world.shell.run("tallyport balance --dir auditor --timeout 15 1:1");
 }
 
 #[test]
