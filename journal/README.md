@@ -212,7 +212,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [Answers and halts that stay as they are](answers-and-halts-that-stay.md) | In force |
 | [A period ends with the first block beyond it, and replicas keep the proofs](a-period-ends-once.md) | In force |
 | [Leads about clients, and their verdicts](leads-about-clients.md) | In force |
-| [What fixes have left, with no marked test yet](what-fixes-have-left.md) | In force |
+| [What only a program of 0.2.0 still does](what-fixes-have-left.md) | In force |
 
 ### Commands and operations
 
@@ -461,7 +461,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W53. A feed skipped entries after a resume](bug-w53-a-feed-skipped-entries.md) | Fixed |
 | [W54. A webhook posted a credit that the gateway knew to be undone](bug-w54-a-webhook-posted-an-undone-credit.md) | Fixed |
 | [W56. `lookup` told a payer who had paid "Aborted. Make a new one"](bug-w56-lookup-denies-a-payroll.md) | Fixed |
-| [W57. Receipts of another network or month stood for this run's](bug-w57-stale-receipts.md) | Fixed |
+| [W57. Receipts of another network or month stood for this run's](bug-w57-stale-receipts.md) | Open |
 | [W58. `paid_now` was 3000 for a run that paid nothing](bug-w58-paid-now.md) | Fixed |
 | [W59. `status` and the alerts missed a halted shard](bug-w59-a-halt-went-unseen.md) | Fixed |
 | [W60. A POST ignored `Tallyport-Seen`](bug-w60-a-post-ignored-seen.md) | Fixed |
@@ -532,7 +532,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H36. A replica that was moved listened at its old address](bug-h36-a-moved-replica.md) | Fixed |
 | [H45. One replaced key kept a gateway of several from starting](bug-h45-one-replaced-key-stops-a-gateway.md) | Fixed |
 | [H54. A half-upgraded shard stalled on a proposal that was given up](bug-h54-a-half-upgraded-shard-stalls.md) | Fixed |
-| [H57. A program that followed an abandoned amendment followed no further](bug-h57-an-abandoned-amendment.md) | Fixed |
+| [H57. A program that followed an abandoned amendment followed no further](bug-h57-an-abandoned-amendment.md) | Open |
 | [H58. Two rekeys under one number locked their owner out](bug-h58-two-rekeys-under-one-number.md) | Fixed |
 | [S21. A rekey took up a leftover key](bug-s21-a-leftover-next-key.md) | Fixed |
 | [U6. Two commands did not follow amendments](bug-u6-commands-that-did-not-follow.md) | Fixed |
@@ -566,15 +566,15 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T50. Distant requests lapsed while a cooperative's key was replaced twice](bug-t50-lapses-beside-two-new-keys.md) | Open |
 | [H68. A sound backup "proved nothing"](bug-h68-a-backup-that-proves-nothing.md) | Fixed |
 | [T49. After a prune, a newcomer waited minutes for peers that were down](bug-t49-a-slow-newcomer-after-a-prune.md) | Fixed |
-| [H70. Nobody was left to tell a shard of its resume](bug-h70-nobody-tells-of-the-resume.md) | Fixed |
+| [H70. Nobody was left to tell a shard of its resume](bug-h70-nobody-tells-of-the-resume.md) | Open |
 | [H65. A resume overruled an amendment that its own backup had executed](bug-h65-a-resume-under-a-used-number.md) | Fixed |
 | [H66. A client never heard that a resume had overruled its amendment](bug-h66-an-overruled-client.md) | Fixed |
 | [H67. One moved replica kept a machine's others from starting](bug-h67-one-move-stops-a-machine.md) | Fixed |
 | [H71. Neither of two resumes of every shard overruled the other](bug-h71-two-resumes-of-one-rank.md) | Fixed |
 | [L49. A rekey destroyed a key](bug-l49-a-rekey-destroys-a-key.md) | Fixed |
 | [W96. An old proposal was reported as the present state](bug-w96-an-old-submission.md) | Fixed |
-| [H72. Whole disks got amnesia when they came back from elsewhere](bug-h72-a-whole-disk-comes-home.md) | Fixed |
-| [L50. An image at another path passes its marker](bug-l50-an-image-at-another-path.md) | Fixed |
+| [H72. Whole disks got amnesia when they came back from elsewhere](bug-h72-a-whole-disk-comes-home.md) | Open |
+| [L50. An image at another path passes its marker](bug-l50-an-image-at-another-path.md) | Open |
 | [L53. One lost segment kept every later open segment from being copied](bug-l53-one-lost-segment-loses-the-last.md) | Fixed |
 | [H69. A list of present balances needed the archive](bug-h69-the-present-needed-the-archive.md) | Fixed |
 | [W97. A first date that was far ahead closed every day until then](bug-w97-a-first-date-closed-the-future.md) | Fixed |
@@ -592,7 +592,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W104. `lookup` denied a paid payroll whose key was old](bug-w104-a-payrolls-forgotten-key.md) | Fixed |
 | [H77. A disk without room for a second copy of the open segment restarts without end](bug-h77-no-room-for-a-second-copy.md) | Open |
 | [W102. `archive rebuild` called a segment lost that the stores had](bug-w102-rebuild-overlooks-a-copy.md) | Fixed |
-| [W109. A true fork was set aside with no alarm](bug-w109-a-fork-without-an-alarm.md) | Fixed |
+| [W109. A true fork was set aside with no alarm](bug-w109-a-fork-without-an-alarm.md) | Open |
 | [W105. A short fall of the date took back a true leap](bug-w105-a-fall-took-back-a-true-leap.md) | Fixed |
 | [W106. A long outage undoes a correction of the date](bug-w106-an-outage-undoes-a-correction.md) | Open |
 | [T52. A payroll spent its tries on minutes that were over](bug-t52-tries-spent-on-the-past.md) | Fixed |

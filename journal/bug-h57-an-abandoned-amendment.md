@@ -16,7 +16,8 @@ Moving a running program's network back lost, by reasoning: its parts rely on co
 
 **Cost.** Each question without a key gets one more amendment.
 
-**What is left.** If the abandoned amendment replaced the council, the true manifest must still be copied by hand. Otherwise a retired council's keys could take over any folder, and no program can tell the two cases apart.
+**What is left.** If the abandoned amendment replaced the council, the true manifest must still be copied by hand. Otherwise a retired council's keys could take over any folder, and no program can tell the two cases apart. `a_folder_drops_an_abandoned_amendment_that_had_replaced_the_council` is marked, and fails so.
+A running shard's certificate could tell them apart. That was not built: it gives one shard a say in who the council is, and after a resume of every shard there is none.
 A replica whose machine's manifest has such an amendment needs `amend show` and a restart. The Python library's `Network` must be loaded again.
 
 An independent test, by a language model, found [H66](bug-h66-an-overruled-client.md). It did not try the store or the join.

@@ -10,6 +10,6 @@
 
 We did not make this automatic. The amendment may by then be only in its submitter's folder, and a replica opens no port under a key that is not listed.
 
-**Test.** `a_shard_goes_on_though_the_only_one_that_executed_its_resume_is_lost` takes the new step. The seed that found this failed without it.
+**Test.** `a_shard_goes_on_though_the_only_one_that_executed_its_resume_is_lost` takes the new step. The seed that found this failed without it. `it_also_goes_on_if_nobody_copies_the_manifest` is marked, and fails so.
 
 **Cost.** One more step by hand, after two losses in a row.

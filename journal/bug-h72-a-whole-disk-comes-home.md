@@ -8,6 +8,7 @@ Only an operator could have ended that. That is [the script](scripts/markers/a-d
 **Cause.** The logs had been pruned past what the first markers named. Contents that can no longer be compared were taken for contents that are lost.
 
 **Fix.** A marker says nothing of a log that begins beyond its end, and leads to a final block after the last view that the marker notes. Such a replica rejoins as after a reboot.
+A replica that was not voting wrote the highest number as its floor, which hid that view. It now sets only the highest bit, which no log reaches either.
 
 | Rejected, and not built | Why |
 |---|---|
@@ -15,6 +16,7 @@ Only an operator could have ended that. That is [the script](scripts/markers/a-d
 | Only the view | An image of the same disk could lack a later vote to notarize, which the contents still show |
 | The last vote's view in the marker | Release 0.2.0 could not read it. The notes for leases have nearly the same |
 
-**Tests.** In the shard's `rolled_back::`, `nor_is_one_that_was_pruned_on_another_machine` failed before. `a_replaced_disk_gets_amnesia_although_its_log_begins_beyond_the_new_ones_end` keeps the rule narrow.
+**Tests.** In the shard's `rolled_back::`, `nor_is_one_that_was_pruned_on_another_machine` failed before, and so did `nor_if_its_replica_was_not_voting_when_it_left`. `a_replaced_disk_gets_amnesia_although_its_log_begins_beyond_the_new_ones_end` keeps the rule narrow.
 
-**What is left.** A disk that was also replaced while it was away can still get amnesia. So can one whose replica was not voting when it left.
+**What is left.** A disk that was also replaced while it was away can still get amnesia. `a_disk_that_was_replaced_on_another_machine_gets_no_amnesia_at_home` is marked, and fails so.
+Its log is shorter than the marker's and has a later block. So is an image that lacks a last vote, and the marker has only a sum of each segment, which cannot tell a part of its log from another log.

@@ -14,4 +14,7 @@ Comparing the path as it was typed would have covered only the link, and not ano
 
 **Cost.** A second copy of a deployed network, started on a machine where the first has voted since, gets amnesia until a reboot or for a week.
 
-**What is left.** Each user has markers of its own. So an image that another user starts is as after a reboot, which is L10.
+**What is left.** Each user has markers of its own. So an image that another user starts is as after a reboot, which is L10. `a_marker_in_another_users_folder_speaks_too` is marked. It moves the marker, and runs no second user.
+
+Heeding other users' markers was rejected. Any local user could then write one and give a replica amnesia, or read when it votes. A signature by the replica's key would stop the first, but costs one before every vote,
+and 0.2.0 refuses a folder of markers that others can read. Root's commands already run as the folder's owner, so this takes an image whose owner has been changed.

@@ -8,10 +8,9 @@ The resume kept the last payment, but its lookup stayed unknown. That is [the sc
 **Cause.** A replica has one [copy](../crates/archive/src/history/unended.rs) in its store, which after a resume may be all that is left of a segment. So it wrote no new one while it lacked anything at all.
 
 **Fix.** A replica that lacks something reads the old copy first. It writes over that if it has all of those blocks, or its store has their segment.
-A name for each segment's copy would also do. It was not built, since it needs a rule for deleting them.
+Otherwise it first sets that copy aside, under a name with the segment's number, which `archive prune` deletes with the segment.
+The first fix kept it in place. So a part of a segment that was lost for good still stopped all later copies.
 
-**Tests.** In the archive's `unended::`, `it_is_copied_although_an_older_segment_is_lost_for_good` failed before. `a_copy_is_written_over_only_once_it_has_been_restored` guards the old rule's purpose.
+**Tests.** In the archive's `unended::`, `it_is_copied_although_an_older_segment_is_lost_for_good` failed before, and `a_copy_of_part_of_a_lost_segment_is_kept_beside_the_next` with the first fix. `a_copy_is_written_over_only_once_it_has_been_restored` guards the old rule's purpose.
 
-**Cost.** Such a replica reads the old copy, and at most one segment, before it writes.
-
-**What is left.** If the old copy is of just the segment that is lost for good, and has only a part of it, the copy stays and no new one is made.
+**Cost.** Such a replica reads the old copy, and at most one segment, before it writes. Release 0.2.0 neither reads nor prunes these copies.

@@ -10,6 +10,13 @@
 
 **Test.** `programs_follow_a_resume_that_overrules_amendments_which_no_store_had` has both. It failed before at the height, and [the script](scripts/council/an-overruled-webhook-keeps-an-undone-credit.sh) at the webhook.
 
-**Cost.** None.
+**Two more cases,** found by reading. Each test failed before its fix.
 
-**What is left,** by reading. A cursor that 0.2.0 wrote under the overruled amendment still misses the resume. If that amendment changed a seat of the shard, readers still wait for the lost height. Proposing the resume from a folder that has every amendment avoids both.
+| Case | Fix | Test |
+|---|---|---|
+| The overruled amendment changed a seat, so its views are the resume's, and readers waited for the lost height | A header is also from before a resume if a key from before it has signed | `a_height_is_forgotten_if_keys_from_before_a_resume_have_signed_its_header` |
+| A cursor of 0.2.0 kept the network's epoch until its next delivery | It is put right when the gateway starts | `an_epoch_that_release_0_2_has_kept_is_dropped_before_a_resume_can_take_its_number` |
+
+**Cost.** Five signatures are checked for each resume, whenever a shard's header is read from a folder or saved by a command.
+
+**What is left.** A gateway that runs 0.2.0 until the resume leaves the same cursor as one that has delivered since. Taking every such cursor for the first kind would tell receivers to reverse entries that stand.

@@ -13,5 +13,7 @@ Reading the entries since the key's time would need no note, but a busy cooperat
 
 **Cost.** One more withdrawal for such a payroll. A `too_late` from `lookup` takes two more questions, and another for each 30 days of the key's age.
 
-**Not covered.** A gateway, the console and a single `transfer` run no payrolls, and still say of such a key only that no single request was decided under it.
+**Gateways and the console** at first still denied such a key, and a gateway gave a certificate of its absence. The note's id is now in the client, so their lookups ask for it too, and answer 404 as for a placeholder. The test failed at that certificate. It does not cover the console.
+
+A single transfer that is *sent* under such a key still ends as `too_late`. That is true of its body, and as final as the refusal of a used key.
 A payroll that only 0.2.0 has run has neither a placeholder nor a note, until it is run again.

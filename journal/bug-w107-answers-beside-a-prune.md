@@ -19,4 +19,8 @@ and `a_return_of_a_pruned_credit_does_not_wait_to_expire_at_a_gateway_that_has_a
 
 **Cost.** After such a prune by 0.2.0, a gateway that had not read those minutes sends no new payment of ISO 20022 for up to four days. Stores keep five more days.
 
-**Not tried.** A payment that a gateway of 0.2.0 made is in no register. If 0.2.0 has also pruned it within five days, a resend with a new time may still pay, as it would have under 0.2.0.
+**What a gateway of 0.2.0 has paid** is in no register, and is found among the debtor's entries. That search passed over pruned ones, so `what_release_0_2_has_paid_and_pruned_is_not_paid_again_under_a_new_time` paid twice.
+If the retention has ever been under five days, it now passes over them only if the cooperative has a kept entry that is older than that. Otherwise the payment is `PDNG`.
+
+Nothing tells a gateway which release has pruned, or up to what date. So on such a network, a cooperative with no entry left from before the last five days also waits after this release's prune, if its register is younger than that.
+The wait ends once any of its entries is five days old. The JSON routes pay meanwhile.

@@ -11,6 +11,7 @@
 Putting the payroll's name in each receipt's path would have needed no clearing, but would have broken every program that reads `LINE.receipt`. Neither was a new folder made in the old one's place, which would lose its owner and permissions.
 
 **What is left.** A mount point cannot be renamed, and a folder with other files is not, since a kill would hide those. Their receipts still go one by one. And no program can act before it has started.
+`corrections::they_also_go_at_once_from_a_folder_with_other_files` is marked, and fails so. Exchanging the folder with a new one that has hard links to the other files was not built: a subfolder cannot be linked, a file that another program adds meanwhile would be lost, and a mount point cannot be exchanged.
 
 **The tests.** `corrections::a_rehearsals_receipts…` and `corrections::last_months_receipts…`.
 

@@ -6,10 +6,11 @@
 
 **Cause.** The search by date passed over pruned entries only if a kept one was dated before the period.
 
-**Fix.** It also does if the period is within the retention, and the shard's date has never stepped back. After a step back, the present date says nothing of how far an earlier prune went, and a payroll
-that missed its own payment would pay twice. So such a shard's quiet cooperative is still refused, until it has one entry from before the period.
+**Fix.** It also does if the period is within the retention, counted from the furthest date that the shard has had. After a step back, the present date says nothing of how far an earlier prune went, and a payroll
+that missed its own payment would pay twice. The first fix so refused after any step back. Now the shard's [jumps](a-period-ends-once.md) give the furthest date, if they have as many steps back as its era counts.
+Replicas of 0.2.0 noted none. After such a step nobody knows how far a prune went, so the refusal stays until the cooperative has one entry from before the period.
 
-**Test.** `a_quiet_cooperative_has_its_recent_statements_and_pays_a_payroll_with_a_new_key` failed before. The script is `clients/recent-statement-is-too-old-after-a-prune.sh`.
+**Test.** `a_quiet_cooperative_has_its_recent_statements_and_pays_a_payroll_with_a_new_key` failed before, and `a_quiet_cooperative_is_answered_within_the_retention_of_the_furthest_date` with the first fix. The script is `clients/recent-statement-is-too-old-after-a-prune.sh`.
 `only_a_statement_that_may_need_entries_beyond_the_retention_is_refused` had pruned entries that were 40 days old, under a retention of ten years. Its last blocks are now eleven years later, and its assertions are the same.
 
 **Cost.** Such a statement relies on operators pruning nothing within the retention, as periods already did.

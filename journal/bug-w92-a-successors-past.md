@@ -10,6 +10,7 @@ A 410 was the other choice. But its `resume_after` is a cursor, which would lead
 
 **Test.** `openings::no_figure_is_given_for_a_time_before_the_opening`.
 
-**Cost.** The day of a move takes two reports, one from each network. A plain statement and an export still list this network's entries for any dates. They state no balance for such a date, and payrolls read by them.
+**Cost.** The day of a move takes two reports, one from each network.
 
-An independent test, by a language model, asked a real successor for times before its opening on seven routes, and paid there by ISO 20022. Every balance and position was refused. A plain statement and an export of such a day are empty, and are called complete.
+An independent test, by a language model, asked a real successor for times before its opening on seven routes, and paid there by ISO 20022. Every balance and position was refused. But a plain statement and an export of such a day were empty, and were called complete.
+They now pass the same check, and the test failed without it. That is where a caller gives its dates, and not in `Statements::page`, since a payroll rightly reads from before the opening.

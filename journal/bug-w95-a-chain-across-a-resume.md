@@ -8,6 +8,7 @@
 
 **Test.** `undone::no_export_follows_one_that_a_resume_has_undone`.
 
-**Cost.** One more field in `export.json`. An export of 0.2.0 lacks it, so one that follows it can only warn of the shard's resumes, with their heights.
+**Cost.** One more field in `export.json`. An export of 0.2.0 lacks it, so none follows it once one of its shards has resumed. The first fix only warned of that. It also gave an empty export after such a one the view 0, which hid any later resume.
+`nor_one_of_release_0_2_which_does_not_say_what_blocks_it_has` and `an_empty_export_after_such_a_one_does_not_pretend_to_know` failed then. Reading the heights in its tables would not do, since an earlier export of the chain may have the undone rows.
 
 An independent test, by a language model, read the fix against chains that end before the undone blocks, or begin with 0.2.0, and found nothing. It ran none.
