@@ -12,6 +12,8 @@
 //! When even the first is slow, the reader itself may be behind, and copies would only put it further
 //! behind. So a turn is at least half as long as the last news took, which two liars cannot lengthen.
 //!
+//! Entries that a retired key has signed need the word of three. So the first such word has enough others asked at once.
+//!
 //! A feed that is up to date also has a *standing question* with the client's relay, if there is one.
 //! The relay then sends each block's entries unasked, along with that block's decisions. Another
 //! replica that brings news is asked again only if the relay has not brought the same within [`HEAD_START`].
@@ -83,6 +85,8 @@ pub struct Feed {
     questions: FuturesUnordered<BoxFuture<'static, (Asked, Option<Reading>)>>,
     /// Who no longer has the entry after the cursor, and the oldest cursor that each would serve.
     gone: BTreeMap<ReplicaId, u64>,
+    /// The cursor at which vouchers were last asked for.
+    polled: Option<u64>,
 }
 
 /// Who was asked, for the entries after which, and when.
@@ -121,6 +125,7 @@ impl Client {
             fruitless: Duration::ZERO,
             questions: FuturesUnordered::new(),
             gone: BTreeMap::new(),
+            polled: None,
         })
     }
 
@@ -207,7 +212,8 @@ impl Feed {
                 Some(Reading::Gone(kept_after)) if after == self.cursor => {
                     self.note_gone(replica, kept_after)?;
                 }
-                Some(Reading::Gone(_)) | None => {}
+                Some(Reading::Vouched) if after == self.cursor => self.ask_vouchers(replica),
+                Some(Reading::Gone(_) | Reading::Vouched) | None => {}
             }
         }
     }
@@ -245,6 +251,15 @@ impl Feed {
             self.round.extend(ranked.into_iter().rev());
         }
         self.round.pop().into_iter().for_each(|replica| self.ask(replica, None));
+    }
+
+    /// Asks so many that with `first` three are correct, once for each cursor.
+    fn ask_vouchers(&mut self, first: ReplicaId) {
+        if self.polled.replace(self.cursor) != Some(self.cursor) {
+            let ranked = self.client.shared.with_core(|core, now| core.ranked(now, self.shard));
+            let others = ranked.into_iter().filter(|&it| it != first).take(QUORUM - 1);
+            others.for_each(|replica| self.ask(replica, None));
+        }
     }
 
     fn is_up_to_date(&self) -> bool {

@@ -50,11 +50,12 @@ impl Core {
                 Err(Lie::Gap) if request.sequels > 0 => return Ok(()),
                 statement => statement?,
             };
-            // The next replica is asked, until present keys have signed the count, and enough have vouched for the first block.
-            let Some(statement) = statement.filter(|it| !it.extracts.is_empty() || offered == 0)
-            else {
+            // The next replica is asked, until present keys have signed the count.
+            let Some(statement) = statement else { return Ok(()) };
+            if statement.extracts.is_empty() && offered > 0 {
+                let _ = reply.send(Reading::Vouched);
                 return Ok(());
-            };
+            }
             let next = sequel.filter(|_| statement.extracts.len() == offered).map(|request| {
                 let (reply, answer) = oneshot::channel();
                 let question = Question::Entries { replica: from, request, reply };

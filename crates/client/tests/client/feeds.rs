@@ -349,10 +349,7 @@ async fn entries_that_retired_keys_could_have_forged_need_the_word_of_three_pres
         let stage = Stage::new();
         let mut excerpt = Books::new(&stage).excerpt(BLOCKS, 0, 7);
         // The third to retire has signed the latest block too, which then proves no count.
-        let Shards { network, keyring } = &stage.shards;
-        let vote = excerpt.latest.certified.header.finalize_vote().digest(network);
-        let signatures = std::array::from_fn(|index| keyring.replicas[2 + index].sign(&vote));
-        excerpt.latest.certified.certificate = Certificate { signers: 0b111_1100, signatures };
+        sign_by_the_last_five(&stage, &mut excerpt.latest);
         retire(&stage, retired).await;
         stage.script(move |replica, message| {
             let &ToReplica::Entries(serial, _) = message else { return None };
@@ -360,5 +357,30 @@ async fn entries_that_retired_keys_could_have_forged_need_the_word_of_three_pres
         });
         let count = stage.client.statement(OWN, 0).await.ok().map(|it| it.entries.len());
         assert_eq!(count, is_believed.then_some(7));
+    }
+}
+
+fn sign_by_the_last_five(stage: &Stage, CountProof { certified, .. }: &mut CountProof) {
+    let Shards { network, keyring } = &stage.shards;
+    let vote = certified.header.finalize_vote().digest(network);
+    let signatures = std::array::from_fn(|index| keyring.replicas[2 + index].sign(&vote));
+    certified.certificate = Certificate { signers: 0b111_1100, signatures };
+}
+
+#[tokio::test(start_paused = true)]
+async fn entries_that_need_vouchers_wait_for_no_turn_although_two_replicas_are_silent() {
+    for silent in [0..0, 0..2, 3..5, 5..7] {
+        let stage = Stage::new();
+        let mut books = Books::new(&stage);
+        sign_by_the_last_five(&stage, &mut books.0.last_mut().unwrap().0);
+        retire(&stage, 1).await;
+        stage.script(move |replica, message| {
+            let &ToReplica::Entries(serial, request) = message else { return None };
+            (!silent.contains(&replica.index) && request.after < BLOCKS)
+                .then(|| entries(serial, books.excerpt(BLOCKS, request.after, 1)))
+        });
+        let began = Instant::now();
+        read_all(&mut stage.client.feed(OWN, 0).unwrap()).await;
+        assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
     }
 }
