@@ -5,16 +5,21 @@
 //! Where files belong together, every [`Draft`] is [synced](Draft::sync) before the first is renamed.
 
 use std::{
-    fs::{self, File, Permissions},
+    fs::{self, File, Permissions, TryLockError},
     io::{self, Write},
     os::unix::fs::PermissionsExt,
     path::Path,
+    thread,
+    time::Duration,
 };
 
 use tempfile::{Builder, NamedTempFile, TempPath};
 
 /// Begins the name of a [`Draft`]. A process that is killed may leave one behind.
 pub const PARTIAL: &str = ".tmp";
+
+/// The pause between two tries of a lock.
+const LOCK_PAUSE: Duration = Duration::from_millis(2);
 
 /// A new file that does not have its name yet. Dropping it removes it.
 #[derive(Debug)]
@@ -139,6 +144,20 @@ pub fn check_replaceable(path: &Path) -> io::Result<()> {
         _ if path.to_string_lossy().ends_with('/') => Err(io::Error::other("it names a folder")),
         _ => tempfile::tempfile_in(folder_of(path)).map(drop),
     }
+}
+
+/// Locks a file or a folder until it is closed, or else fails with `WouldBlock`. Its holder may have been paused, so no wait is endless.
+pub fn lock_within(file: &File, patience: Duration) -> io::Result<()> {
+    for _ in 0..=patience.as_millis() / LOCK_PAUSE.as_millis() {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => thread::sleep(LOCK_PAUSE),
+            locked => return Ok(locked?),
+        }
+    }
+    Err(io::Error::new(
+        io::ErrorKind::WouldBlock,
+        "another process, perhaps a paused one, has it locked",
+    ))
 }
 
 /// The folder that a file is in.

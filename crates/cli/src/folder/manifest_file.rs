@@ -5,13 +5,16 @@ use std::{
     io::{self, ErrorKind, Write},
     os::unix::fs::MetadataExt,
     path::Path,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use tallyport_protocol::Network;
 
 use super::MANIFEST;
-use crate::durable::Draft;
+use crate::durable::{Draft, lock_within};
+
+const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Gives a folder the manifest that `choose` makes of the one on file, if that is sound. It keeps all the
 /// amendments and rekeys that either has, whatever other processes write meanwhile.
@@ -62,7 +65,7 @@ fn lock(path: &Path) -> io::Result<Option<File>> {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             opened => opened?,
         };
-        file.lock()?;
+        lock_within(&file, LOCK_PATIENCE)?;
         if file.metadata()?.ino() == path.metadata()?.ino() {
             return Ok(Some(file));
         }

@@ -7,10 +7,10 @@
 //! - `sent/ID.lapse` has the proof that the latest call's attempts on it lapsed, if they did.
 //! - `payrolls/NAME/` has all that was sent for a payroll, and what came of it.
 //!
-//! Any number of calls may use the folder at once.
+//! Any number of calls may use the folder at once, and one that is paused holds up no other.
 
 use std::{
-    fs::{self, File},
+    fs,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
@@ -38,23 +38,25 @@ impl Memory {
     /// Puts a request on file, and forgets the oldest ids beyond [`KEPT_REQUESTS`].
     pub fn keep(&self, signed: &SignedRequest) -> Result<()> {
         let failure = || format!("cannot keep the request in {}", self.path.display());
-        let (id, _lock) = (signed.request.key.id, self.lock().with_context(failure)?);
-        let filed = self.requests(id)?;
-        if filed.iter().any(|it| it.request.action == signed.request.action) {
-            return Ok(());
+        let (id, bytes) = (signed.request.key.id, encode(&Filed::from(signed.clone())));
+        // Another call may take a place first.
+        loop {
+            let filed = self.requests(id)?;
+            if filed.is_empty() {
+                self.make_room().with_context(failure)?;
+            }
+            let path = self.request_path(id, filed.len());
+            if filed.iter().any(|it| it.request.action == signed.request.action) {
+                return durable::sync_folder_of(&path).with_context(failure);
+            }
+            durable::create_if_missing(&path, &bytes).with_context(failure)?;
         }
-        if filed.is_empty() {
-            self.make_room().with_context(failure)?;
-        }
-        let bytes = encode(&Filed::from(signed.clone()));
-        durable::replace(&self.request_path(id, filed.len()), &bytes).with_context(failure)
     }
 
     /// Keeps the proof that the attempts on a request that is on file have lapsed, and returns where.
     pub fn keep_lapse(&self, id: RequestId, lapse: &Lapse) -> Result<PathBuf> {
         let path = self.lapse_path(id);
         let failure = || format!("cannot write {}", path.display());
-        let _lock = self.lock().with_context(failure)?;
         durable::replace(&path, &lapse.to_file()).with_context(failure)?;
         Ok(path)
     }
@@ -81,18 +83,10 @@ impl Memory {
         self.path.join("payrolls").join(key.to_string()).exists()
     }
 
-    /// Keeps other calls from writing until it is dropped.
-    pub fn lock(&self) -> io::Result<File> {
-        fs::create_dir_all(&self.path)?;
-        let folder = File::open(&self.path)?;
-        folder.lock()?;
-        format_mark::put(&self.path);
-        Ok(folder)
-    }
-
     fn folder(&self, name: &str) -> io::Result<PathBuf> {
         let folder = self.path.join(name);
         durable::create_folder(&self.path)?;
+        format_mark::put(&self.path);
         durable::create_folder(&folder)?;
         Ok(folder)
     }

@@ -4,31 +4,44 @@
 //! committed before it. Each shows the replicas `client/headers`, which has those blocks' certified headers.
 //! This is every such client's [`Keeper`], so both are on disk before a command has any answer to print.
 //! The amendments go first, to `network.toml`. `client/network-id` says which network's blocks they are.
+//!
+//! Those two files are replaced under the folder's lock, whose holder may be paused. A call that cannot get its turn
+//! leaves a *note* instead, `client/headers-note-ID`. Every call reads the notes too, and the next to write takes them in.
 
 use std::{
-    io,
+    fs::{self, File},
+    io::ErrorKind,
     path::PathBuf,
     sync::{Arc, Once},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tallyport::{durable, folder::NetworkFolder};
-use tallyport_client::{Config, Heights, Keeper, Seen};
-use tallyport_protocol::{Certified, decode, encode};
+use tallyport_client::{Config, Heights, Keeper, Seen, format_mark};
+use tallyport_protocol::{Certified, ShardId, decode, encode};
 use tokio::task::spawn_blocking;
 
-use crate::{
-    answer::warn,
-    memory::{Memory, read_if_there},
-};
+use crate::{answer::warn, memory::read_if_there};
 
 const HEIGHTS: &str = "heights.json";
 const HEADERS: &str = "headers";
 const NETWORK_ID: &str = "network-id";
+const NOTE: &str = "headers-note-";
 
-const UNLOCKED_TRIES: usize = 3;
+/// How often a call tries to replace the files, and how long it waits for the lock each time.
+const TRIES: usize = 3;
+const LOCK_PATIENCE: Duration = Duration::from_millis(30);
+
+/// What the folder had at one reading.
+struct OnFile {
+    files: (Heights, Vec<Certified>),
+    notes: Vec<PathBuf>,
+    /// All of that together.
+    seen: Seen,
+}
 
 #[derive(Debug)]
 pub struct Sightings {
@@ -65,8 +78,44 @@ impl Sightings {
             "{} has what was seen and sent on another network, so move it away",
             self.folder.client_path().display()
         );
-        let (heights, headers) = self.read()?;
-        Ok(Config::kept_by(self.clone(), Seen::restored(self.folder.network(), heights, headers)))
+        Ok(Config::kept_by(self.clone(), self.read_all()?.seen))
+    }
+
+    /// A note goes only once the files or a later note have all of it. So the notes are read first, and again if one has gone.
+    fn read_all(&self) -> Result<OnFile> {
+        let (notes, contents) = loop {
+            let notes = self.notes().context("cannot list what earlier calls have seen")?;
+            let contents = notes.iter().map(|it| read_if_there(it));
+            if let Some(contents) = contents.collect::<Result<Option<Vec<_>>>>()? {
+                break (notes, contents);
+            }
+        };
+        let files = self.read()?;
+        let mut parts = vec![files.clone()];
+        for (path, bytes) in notes.iter().zip(contents) {
+            let (heights, headers): (Vec<(ShardId, u64)>, _) =
+                decode(&bytes).with_context(|| format!("{} is damaged", path.display()))?;
+            parts.push((Heights::from_iter(heights), headers));
+        }
+        let mut headers = parts.iter().flat_map(|(_, headers)| headers);
+        if headers.any(|it| it.header.epoch() > self.folder.network().epoch()) {
+            // Another call has learnt more, and perhaps that a resume has undone what this one has seen.
+            self.folder.reread_amendments()?;
+        }
+        let mut seen = Seen::default();
+        for (heights, headers) in parts {
+            seen.merge(&Seen::restored(self.folder.network(), heights, headers));
+        }
+        Ok(OnFile { files, notes, seen })
+    }
+
+    fn notes(&self) -> Result<Vec<PathBuf>> {
+        let files = match fs::read_dir(self.folder.client_path()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            files => files?.collect::<Result<Vec<_>, _>>()?,
+        };
+        let notes = files.iter().filter(|it| it.file_name().to_string_lossy().starts_with(NOTE));
+        Ok(notes.map(|it| it.path()).collect())
     }
 
     /// In the reverse order of their writing. Headers that are damaged prove nothing, and are replaced.
@@ -76,10 +125,6 @@ impl Sightings {
         let path = self.path(HEIGHTS);
         let heights = read_if_there(&path)?.map(|it| serde_json::from_slice(&it)).transpose();
         let heights = heights.with_context(|| format!("{} is damaged", path.display()))?;
-        if headers.iter().any(|it| it.header.epoch() > self.folder.network().epoch()) {
-            // Another call has learnt more, and perhaps that a resume has undone what this one has seen.
-            self.folder.reread_amendments()?;
-        }
         Ok((heights.unwrap_or_default(), headers))
     }
 
@@ -89,23 +134,32 @@ impl Sightings {
         if !self.path(HEIGHTS).exists() {
             durable::create_folder(&folder).with_context(failure)?;
         }
-        // A call may be paused at any moment, so it syncs under the folder's lock only if others keep overtaking it.
-        let lock = || Memory::new(folder.clone()).lock();
-        for _ in 0..UNLOCKED_TRIES {
-            if self.try_to_add(&seen, lock).with_context(failure)? {
-                return Ok(());
+        format_mark::put(&folder);
+        for tried in 0.. {
+            let OnFile { files, notes, seen: mut all } = self.read_all().with_context(failure)?;
+            let headers = seen.headers.values().cloned();
+            all.merge(&Seen::restored(self.folder.network(), seen.heights.clone(), headers));
+            if tried == TRIES {
+                self.leave_note(all).with_context(failure)?;
+            } else if !self.try_to_replace(files, all).with_context(failure)? {
+                continue;
             }
+            notes.iter().for_each(|it| _ = fs::remove_file(it));
+            break;
         }
-        let _lock = lock().with_context(failure)?;
-        while !self.try_to_add(&seen, || Ok(())).with_context(failure)? {}
         Ok(())
     }
 
-    /// Returns false if another call has changed the files before `lock` was had.
-    fn try_to_add<L>(&self, seen: &Seen, lock: impl Fn() -> io::Result<L>) -> Result<bool> {
-        let (before, network) = (self.read()?, self.folder.network());
-        let mut all = Seen::restored(network, before.0.clone(), before.1.clone());
-        all.merge(&Seen::restored(network, seen.heights.clone(), seen.headers.values().cloned()));
+    fn leave_note(&self, Seen { heights, headers }: Seen) -> Result<()> {
+        durable::create_if_missing(&self.path(NETWORK_ID), &self.folder.network().id().0)?;
+        let bytes = encode(&(Vec::from_iter(heights.iter()), Vec::from_iter(headers.values())));
+        let name = format!("{NOTE}{:032x}", rand::random::<u128>());
+        Ok(durable::replace(&self.path(&name), &bytes)?)
+    }
+
+    /// Returns false if another call keeps the lock, or has changed the files since they had `before`. Nothing is synced under the lock.
+    fn try_to_replace(&self, before: (Heights, Vec<Certified>), all: Seen) -> Result<bool> {
+        let network = self.folder.network();
         let headers = Vec::from_iter(all.headers.into_values());
         let mut drafts = Vec::new();
         for (name, is_new, bytes) in [
@@ -120,7 +174,11 @@ impl Sightings {
             }
         }
         if !drafts.is_empty() {
-            let _lock = lock()?;
+            let lock = File::open(self.folder.client_path())?;
+            match durable::lock_within(&lock, LOCK_PATIENCE) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                locked => locked?,
+            }
             if self.read()? != before {
                 return Ok(false);
             }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde_json::Value;
-use tallyport_protocol::{Certified, decode, decode_first};
+use tallyport_protocol::{Certified, ShardId, decode, decode_first, encode};
 
 use super::{
     caller::{Caller, payment},
@@ -102,28 +102,38 @@ fn a_repeat_that_has_seen_the_commit_is_not_called_pending_by_another_gateway() 
     }
 }
 
-/// A command that is paused while it holds the lock stops every other.
+/// The lock's holder stands for a command that is paused.
 #[test]
-fn a_command_writes_its_drafts_before_it_takes_the_folders_lock_and_loses_no_others_height() {
+fn commands_go_on_while_the_folder_is_locked_and_lose_no_height() {
     let scratch = Scratch::new();
-    let _dev = scratch.dev(ONE_SHARD);
-    let folder = scratch.path("tallyport-dev/client");
-    scratch.json("balance 1:1", 0);
-    fs::write(folder.join("heights.json"), "{}").unwrap();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    new_folder(&scratch, "own");
+    let (folder, read) = (scratch.path("own/client"), "balance 1:1 --dir own");
+    let heights = folder.join("heights.json");
+    let pay = || scratch.json("transfer --from 1:1=7.00 --to 2:1=7.00 --dir own --timeout 30", 0);
+    scratch.json(read, 0);
     let lock = fs::File::open(&folder).unwrap();
     lock.lock().unwrap();
-    let heights = folder.join("heights.json");
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            let is_draft = |it: fs::DirEntry| it.file_name().to_string_lossy().starts_with(".tmp");
-            eventually("there is a draft", || {
-                fs::read_dir(&folder).unwrap().flatten().any(is_draft)
-            });
-            fs::write(&heights, r#"{"7": 5}"#).unwrap();
-            drop(lock);
-        });
-        let height = scratch.json("balance 1:1", 0)["height"].as_u64();
-        let kept: Value = serde_json::from_slice(&fs::read(&heights).unwrap()).unwrap();
-        assert!(kept["0"].as_u64() >= height && kept["7"] == 5, "{kept}");
-    });
+    let paid = pay()["heights"]["0"].as_u64();
+    fs::write(&heights, r#"{"7": 5}"#).unwrap();
+    lock.unlock().unwrap();
+    let height = scratch.json(read, 0)["height"].as_u64();
+    let kept: Value = serde_json::from_slice(&fs::read(&heights).unwrap()).unwrap();
+    assert!(kept["0"].as_u64() >= height.max(paid) && kept["7"] == 5, "{kept}");
+    let notes = || {
+        let files = fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path());
+        Vec::from_iter(files.filter(|it| it.to_string_lossy().contains("headers-note-")))
+    };
+    assert!(notes().is_empty());
+
+    // A note has what its command saw, and binds the next one.
+    lock.lock().unwrap();
+    let paid = pay()["heights"]["0"].as_u64();
+    let [note] = &notes()[..] else { panic!("a note takes the place of the last") };
+    let (mut noted, headers): (Vec<(ShardId, u64)>, Vec<Certified>) =
+        decode(&fs::read(note).unwrap()).unwrap();
+    assert!(Some(noted[0].1.min(headers[0].header.height)) >= paid);
+    noted[0].1 = 1_000_000_000;
+    fs::write(note, encode(&(noted, headers))).unwrap();
+    scratch.json(&format!("{read} --timeout 1"), 3);
 }

@@ -16,6 +16,7 @@ use std::{
     fs::{self, File, TryLockError},
     ops::Range,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail};
@@ -148,7 +149,8 @@ impl Record {
         let Plan { name, transfers, .. } = plan;
         // Two employers must not choose one folder at once.
         let beginning = File::open(payrolls)?;
-        beginning.lock()?;
+        durable::lock_within(&beginning, BEGINNING_PATIENCE)
+            .with_context(|| format!("cannot use {}", payrolls.display()))?;
         let folder = folder_of(payrolls, plan)?;
         let lock = lock(&folder)?;
         let failure = || format!("cannot write in {}", folder.display());
@@ -233,6 +235,9 @@ fn folder_of(payrolls: &Path, plan: &Plan) -> Result<PathBuf> {
     let is_anothers = transfers.peek().is_some() && transfers.all(|it| plan.is_anothers(it));
     Ok(if is_anothers || within.exists() { within } else { named })
 }
+
+/// How long a payroll waits for another to have begun.
+const BEGINNING_PATIENCE: Duration = Duration::from_secs(10);
 
 fn lock(folder: &Path) -> Result<File> {
     let failure = || format!("cannot use {}", folder.display());
