@@ -1,9 +1,8 @@
 """A receiver for every gateway's webhook, which now and then fails or hangs up. It records each message before it answers."""
 
-import json, random, threading, time
+import base64, hmac, json, random, threading, time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from cluster import Cluster
-from tallyport import InvalidWebhook, verify_webhook
 
 PORT = 9002
 
@@ -18,10 +17,9 @@ def receive(c: Cluster, seed: int) -> None:
             g, size = next(g for g in c.gateways if g.name == self.path[1:]), int(self.headers["content-length"])
             if len(body := self.rfile.read(size)) < size:
                 return
-            try:
-                is_signed = verify_webhook(body, self.headers, (g.folder / f"gateways/{g.coop}/webhook.secret").read_text()) is not None
-            except InvalidWebhook:
-                is_signed = False
+            key = base64.b64decode((g.folder / f"gateways/{g.coop}/webhook.secret").read_text().strip().removeprefix("whsec_"))
+            signed = f"{self.headers['webhook-id']}.{self.headers['webhook-timestamp']}.".encode() + body
+            is_signed = "v1," + base64.b64encode(hmac.digest(key, signed, "sha256")).decode() in self.headers["webhook-signature"].split()
             message, status = json.loads(body), r.choice([0, 302, 410, 500]) if r.random() < 0.03 and not (c.w / "calm").exists() else 204
             events = message["data"] if message["type"].endswith(".batch") else [message]
             line = {"is_": "webhook", "gw": g.name, "coop": g.coop, "t": time.time(), "status": status, "is_signed": is_signed, "events": events}
