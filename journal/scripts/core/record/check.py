@@ -7,6 +7,7 @@ Those are checked against each other and against what was asked for. Every answe
 import base64, json, sys
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
+from itertools import accumulate
 from pathlib import Path
 from check_connectors import Connectors
 from tallyport import InvalidReceipt, Network, verify_absence, verify_receipt
@@ -284,7 +285,9 @@ def check(R):
     for c in ok("notices"):
         wanted = books[c["coop"]]["notices"][c["after"] : c["ans"]["next"]]
         must(c["ans"]["data"][: len(wanted)] == wanted and len(c["ans"]["data"]) == c["ans"]["next"] - c["after"], "PR5 notices are whole and never change", c)
-    cursor_at = lambda coop, ms: bisect_left(books[coop]["entries"], ms, key=lambda e: e["time_ms"])
+    # A period ends when the date first passes its end, even if that steps back later.
+    dates = {coop: list(accumulate((e["time_ms"] for e in book["entries"]), max)) for coop, book in books.items()}
+    cursor_at = lambda coop, ms: bisect_left(dates[coop], ms)
     for c in ok("list") + ok("dated") + ok("positions"):
         a, end = c["ans"], cursor_at(c["coop"], c["before"])
         if not a["is_final"]:
