@@ -599,6 +599,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H76. Liars kept every correct leader gone after its link had closed once](bug-h76-gone-while-views-race.md) | Fixed |
 | [W107, W108 and T51: a gateway took what was pruned for what never was](bug-w107-answers-beside-a-prune.md) | Fixed |
 | [U21. A command said "timeout" of a commit that it knew to be in flight](bug-u21-in-flight-is-called-a-timeout.md) | Fixed |
+| [T57. With syncs of 200 ms and failing replicas, transfers take over 10 s](bug-t57-slower-disks-under-churn.md) | Fixed |
 
 ### Other systems
 

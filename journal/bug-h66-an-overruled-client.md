@@ -11,3 +11,5 @@
 **Test.** `programs_follow_a_resume_that_overrules_amendments_which_no_store_had` failed before.
 
 **Cost.** One more exchange after a client's failed handshake, in a network that has been amended. No message changes.
+
+An independent test, by a language model, read the fix and reran its case on real processes, and found nothing. It tried no new fault.

@@ -13,3 +13,5 @@ Letting the resume win that has certified a block lost, by reasoning: replicas k
 **Test.** `only_a_resume_with_other_keys_replaces_a_resume_of_every_shard` now demands the later round. It was not run before the fix, but [the script](scripts/council/two-resumes-cut-a-client-off.sh) failed then.
 
 **Cost.** One option, and one more proposal if it is forgotten.
+
+An independent test, by a language model, read the fix and reran its case on real processes, and found nothing. It tried no new fault.

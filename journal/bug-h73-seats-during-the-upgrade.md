@@ -18,3 +18,5 @@
 **Test.** `a_stalled_shard_gets_no_second_new_seat` expects the command's refusal again.
 
 **Cost.** The command must be repeated once the shard runs. A program that hands such a proposal to replicas of 0.2.0 by itself can still do this, as it could in 0.2.0.
+
+An independent test, by a language model, read the fix and reran its case on real processes, and found nothing. It tried no new fault.

@@ -38,3 +38,5 @@ That is H5 in the present pacemaker. H5's test began its race by a rule of the o
 | A leader counts its interval from its turn at the latest | Pass | **None** |
 
 The planted bugs are `any-block-ends-the-wait`, `a-raced-view-is-silence` and `gone-while-views-race`.
+
+An independent test, by a language model, played the race in simulated time with links of unequal lengths, other liars, and only some links closing. In 66 random cases no transfer took over 2.3 s.

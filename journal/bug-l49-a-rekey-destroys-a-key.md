@@ -12,3 +12,5 @@ Two rekeys at once in one folder also left it, now and then, without the key in 
 **Test.** `a_rekey_that_is_refused_leaves_the_next_key_alone` and `a_rekey_does_not_take_the_key_of_one_that_is_under_way` failed before.
 
 **Cost.** None.
+
+An independent test, by a language model, read the fix and reran its case on real processes, and found nothing. It tried no new fault.

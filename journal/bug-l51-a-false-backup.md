@@ -13,3 +13,5 @@ An object of an earlier term that [does not lead to the latest block](../crates/
 **Test.** `a_rebuild_passes_over_the_longer_chain_of_misled_replicas` failed without the fix.
 
 **Cost.** A rebuild keeps two digests for each shipped block. If no store or witness has a block of the later term, nothing tells the chains apart, as in [H74](bug-h74-misled-before-the-next-term.md).
+
+An independent test, by a language model, read the fix and reran its case on real processes, and found nothing. It tried no new fault.

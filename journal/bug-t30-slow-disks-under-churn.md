@@ -62,3 +62,9 @@ Each row turns on switches of `9197df83`, by the letters in `PM`. A cell is the 
 
 - **That the bench was the cause,** since two benched leaders and two absent ones leave only three. Without it the median is a little shorter, and three seeds of four still break the 10 s.
 - **That a paused collector of votes was.** Sending votes to everyone fails all four seeds.
+
+## On real processes
+
+An independent test, by a language model, ran [such churn](scripts/core/churn-on-slow-disks.sh) for a minute with syncs of exactly 100 ms. Of twelve seeds the fix failed four, with up to 14.2 s, and 0.2.0 failed seven, with up to 15.4 s.
+Those four ran while the machine was shortest of CPU: the load's own loop was 59 to 98 ms late, and at most 48 ms in the other eight, whose longest waits were 6.9 to 9.0 s. That is the likely cause, and was not proved.
+Shards with two or four replicas of 0.2.0 passed all of four runs, two of them with outages. The margin is thin: with a busy disk's own time on top of the 100 ms, the fix failed three of five seeds, and 0.2.0 four. Syncs of 200 ms are [T57](bug-t57-slower-disks-under-churn.md).

@@ -14,3 +14,5 @@ A replica that starts now holds it against a leader that its tip calls that one 
 **Left to try.** Hold a change until 10 s after any shard's outage. An amendment would then miss the 10 s that the simulator allows it, and a shard would have to learn of others' outages in a way that liars cannot fake.
 
 **Test.** `a_change_of_seat_just_after_an_outage_delays_no_distant_transfer_past_ten_seconds` is marked. A seed replays only at its own commit, and its three passed again after unrelated changes, so it needs a script.
+
+An independent test, by a language model, gave what a starting replica recalls a test of its own. Without that rule, `liars_that_were_absent_before_a_power_cut_waste_only_one_turn_after_it` counts four wasted turns, and not two. The rule helped at 8 of 14 moments of the cut, and changed nothing at the rest.

@@ -10,3 +10,5 @@ Dropping any height whose header does not verify would need no file, but damage 
 **Test.** `openings::a_client_folder_of_another_network_is_refused_by_name`.
 
 **Cost.** One more file, which 0.2.0 passes over. A folder that only 0.2.0 has used lacks it, and still times out if it is copied.
+
+An independent test, by a language model, reran the script, which passed, and 0.2.0's command still read in such a folder. An emptied `network-id` is refused as another network's.

@@ -20,3 +20,5 @@ A replica that has jumped to the true state keeps its false history until that i
 
 **Cost.** The first such lookup on a link takes two more round trips. A decision with a retired signer waits until its shard has a final block in a later term.
 A client that has not heard of the retirement can still be misled.
+
+An independent test, by a language model, read the fix and reran the script, which passed. Its attempt at a test of the silence for lookups passed without that rule too, and was not kept.

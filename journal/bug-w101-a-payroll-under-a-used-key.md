@@ -10,3 +10,5 @@ One that has begun is still finished, since 0.2.0 may have begun it.
 **Test.** `gateway::credits::a_payroll_does_not_pay_under_a_key_that_a_single_transfer_has_paid`.
 
 **Cost.** A new payroll with a key waits for one more decision before its first payment.
+
+An independent test, by a language model, found no second payment: not after 0.2.0's transfer, with each flag of a payroll, or in twelve races, all of which the single transfer won. Payrolls whose keys were up to 280 s ahead still paid at once.

@@ -14,3 +14,5 @@
 Its steps, with a payment that was sent as the replicas started, counted one missing segment in 4 of 6 runs. We tried the fix on the stores of one of those four, and it counts none.
 
 **Cost.** Up to seven more objects are read from each store.
+
+An independent test, by a language model, read the fix and reran its case on real processes, and found nothing. It tried no new fault.

@@ -13,3 +13,5 @@ We first meant to ask only for a correction. But a reader whose clock is still a
 **Test.** The client's `a_short_fall_takes_back_no_leap_from_a_first_date_in_1970_or_over_an_outage` failed before.
 
 **Cost.** After a false leap, a reader whose clock is still ahead sees it stand for as long again as it lasted. So does any reader, if [a long outage](bug-w106-an-outage-undoes-a-correction.md) begins in that time.
+
+An independent test, by a language model, read the fix and reran its case on real processes, and found nothing. It tried no new fault.

@@ -11,3 +11,5 @@
 **Test.** `a_proposal_that_is_submitted_again_after_a_later_one_says_so` failed before.
 
 **Cost.** None.
+
+An independent test, by a language model, read the fix and reran its case on real processes, and found nothing. It tried no new fault.

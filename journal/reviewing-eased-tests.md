@@ -78,3 +78,25 @@ They pass either way without `TALLYPORT_STRICT=1`. With it:
 | `./test.sh` leaves tests out | True. `--long` has the model checks. Nothing in it runs the four tests above, `postgres/` or the fuzzers |
 | The simulator has no resumes, upgrades or handshakes, and the outside check no returns or reservations after those | Not closed. The sequences of `runbook::` take the runbook's steps on real processes |
 | The package has not run under systemd, and `dist` has not been built | Not closed. Only [the unit](runs/separate-machines.md#under-systemd) has run there |
+
+## A third review
+
+Another language model judged the edits that came with the second review and the fixes around it. A verdict is by reading, unless it names a run.
+
+| Test | Verdict |
+|---|---|
+| `a_commit_that_an_outage_catches…` repeated its command | **It hid a bug,** [U21](bug-u21-in-flight-is-called-a-timeout.md), which is fixed. It takes the first answer again, with a timeout beyond the promised 10 s |
+| `a_new_gateway_has_the_whole_past…` ran again after exit code 3 | **Weaker, and restored.** A transfer without an outcome has that code too. It now fails at once |
+| `an_outage_after_a_give_up…`, `a_shard_that_was_down_takes…` | **Weaker in time.** The old 4 s was no promise, but an amendment could now take 124 s. That is cut to 28 s |
+| `a_repeat_that_has_seen…` | Stricter: it needs five right answers, and judges slow ones too |
+| `a_lapse_is_proved_in_time…`, and the excuse of seed 911134 | Stricter |
+| T15's bound of 14 commits | Sound. It was set after a run, but follows from the time lost. The 10 s and "none unknown" are whole |
+| `only_a_resume_with_other_keys_replaces…` | As strict after a resume, and stricter about rounds. That a fence first bars the resume was H30, and a test now demands the opposite. Two tests cover the removed one of a proposal that is set aside |
+| A repeated `amend submit` exits 0, and not 2 | Right: the old answer was W91 |
+| `what_retired_keys_could_have_forged…` | As strict. It failed when two vouchers sufficed |
+| `replicas_whose_tip_had_only_retired_signers…` | As strict. It failed when they were shunned as liars |
+| `a_stalled_shard_gets_no_second_new_seat` | It is again what it was |
+| `a_half_upgraded_shard_that_is_given_a_fenced_proposal…` | Its four liars were beyond the promise. The limits are the same, and it is no longer marked |
+| Full disks | Stricter: both old cases stay, and one must now fill its disks |
+| The replica's `backup` and `seats` | Only helpers were moved, and H42's mark went |
+| Payrolls and corrections | Those fixes changed none of their lines |
