@@ -266,6 +266,26 @@ def test_an_id_is_kept_for_five_days_even_if_the_date_steps_back(
             assert client.account("1:7").balance == OPENING - 100 * payments
 
 
+def test_an_old_key_and_a_new_use_of_its_id_keep_their_own_outcomes(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    preload_faketime(monkeypatch)
+    flags = f"--shards 1 --cooperatives 2 --currency EUR --port {free_ports(7)}"
+    monkeypatch.setenv("FAKETIME", "+0h")
+    with Dev(tmp_path, f"--gateways 1 {flags}") as dev, dev.client(1) as client:
+        old = [payment("1:7", "0:9", "1"), payment("1:8", "0:9", "10001")]
+        assert statuses(client, pacs008(*old)) == ["ACSC", "RJCT AM04"]
+        assert statuses(client, pacs008(payment("1:9", "1:8", "1"))) == ["ACSC"]
+    monkeypatch.setenv("FAKETIME", "+121h")
+    with Dev(tmp_path, "--gateways 1") as dev, dev.client(1) as client:
+        for _ in range(2):
+            assert statuses(client, pacs008(*old)) == ["ACSC", "RJCT AM04"]
+            assert [statuses(client, pacs028(it)) for it in old] == [["ACSC"], ["RJCT AM04"]]
+            new = [it | {"AccptncDtTm": in_minutes(60 * 121)} for it in old]
+            assert statuses(client, pacs008(*new)) == ["ACSC", "ACSC"]
+            assert [client.account(it).balance for it in ["1:7", "1:8"]] == [OPENING - 200, 0]
+
+
 def send_unfiled(client: Client, one: Fields, payer: str, payee: str, amount: int = 100) -> None:
     """0.2.0 made the same request of a payment as a JSON call with its key does."""
     key, legs = f"{one['AccptncDtTm']}/{one['PmtId']['TxId']}", ({payer: amount}, {payee: amount})
@@ -327,6 +347,17 @@ def test_a_question_about_a_payment_never_gets_a_returns_status(client: Client) 
         assert first_status(client, group.sub(b"", question)) == "PDNG"
         assert statuses(client, question.replace(b">pacs.008", b">pacs.004")) == [expected]
         assert statuses(client, group.sub(b"", exact)) == [expected]
+
+
+def test_a_question_about_a_return_never_gets_a_payments_status(client: Client) -> None:
+    payer, payee = fresh(1), fresh(1)
+    one = payment(payer, payee, "1")
+    [paid] = send(client, pacs008(one)).tx_inf_and_sts
+    question = pacs028(one).replace(b">pacs.008", b">pacs.004")
+    assert first_status(client, question) == "PDNG"
+    key = {"RtrId": one["PmtId"]["TxId"], "SttlmTmIndctn": {"DbtDtTm": one["AccptncDtTm"]}}
+    for message in [pacs004(payee, paid.clr_sys_ref, "1", **key), question]:
+        assert statuses(client, message) == ["RJCT AM05"]
 
 
 @pytest.mark.parametrize("precision", ["seconds", "microseconds"])

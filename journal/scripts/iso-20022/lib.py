@@ -129,7 +129,7 @@ class Gateway:
         manifest = open("net/network.toml").read()
         if round_trip_ms:  # Its links to the replicas go through delay.py.
             ports = re.findall(r'address = "127.0.0.1:(\d+)"', manifest)
-            spawn([sys.executable, f"{HERE}/delay.py", str(round_trip_ms), *ports], "delay.log")
+            spawn([sys.executable, f"{HERE}/../clients/delay.py", str(round_trip_ms), *ports], "delay.log")
             manifest = re.sub(r'(address = "127.0.0.1:)(\d+)', lambda it: it[1] + str(int(it[2]) + 100), manifest)
         open(f"{self.folder}/network.toml", "w").write(manifest)
         if start:

@@ -45,7 +45,7 @@ const MAX_BODY_BYTES: usize = 1 << 20;
 const BATCHES: usize = 1_024;
 
 /// How many of all batches' transfers may be without their lines. Single calls have half as many places.
-const TRANSFERS: usize = 32_768;
+pub const TRANSFERS: usize = 32_768;
 
 /// Once refusals have gone on for this long without a [`RESPITE`], the places hold a standing queue and not a burst.
 /// Only half of them are then used, which halves the wait of the transfers that are taken.

@@ -15,8 +15,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{
     messages::{Carried, Order, Return, Transaction},
-    pages::{Filing, Name},
+    pages::{Filing, MINUTE_MS, Name},
     reasons::*,
+    register::PERIOD_MINUTES,
     report::{Status, Verdict},
     values::{Read, end_to_end},
     xml,
@@ -33,6 +34,7 @@ const REGISTER_PATIENCE: Duration = Duration::from_secs(8);
 /// The reference of the withdrawal that stands for a transaction which was not sent.
 const NOT_SENT: &str = "ISO 20022 transaction, not sent";
 
+/// One message's call, at a gateway that has caught up with what the caller has `seen`.
 pub struct Call<'a> {
     pub gateway: &'a Gateway,
     pub began: Instant,
@@ -44,7 +46,6 @@ impl Call<'_> {
     /// Answers a payment or a return.
     pub async fn judge(&self, transaction: &Transaction) -> Result<Verdict, Refusal> {
         let Transaction { carried, names, key, order, legs, fault, .. } = transaction;
-        self.catch_up().await?;
         let own = key.as_ref().ok().map(IdempotencyKey::id);
         let transfer = match order {
             Ok(Order::Pay(transfer)) => Ok(transfer.clone()),
@@ -59,6 +60,9 @@ impl Call<'_> {
         let transfer = transfer.as_ref().ok();
         if let Some(fault) = fault.filter(|_| names.is_empty()) {
             return Ok(Status::Rejected.because(fault.clone()));
+        }
+        if let Some(verdict) = self.of_old_key(own).await? {
+            return Ok(of_copy(verdict, transfer));
         }
         let filing = self.file(transaction, names, transfer.or(legs.as_ref()));
         let (filings, is_first) = self.patiently(filing).await?;
@@ -104,10 +108,18 @@ impl Call<'_> {
             (Ok(key), ..) => key.id(),
         };
         let (dispatcher, register) = (&self.gateway.dispatcher, &self.gateway.register);
-        self.catch_up().await?;
         dispatcher.client.pulse(dispatcher.shard).await?;
-        let verdict = match self.look_up(own).await? {
-            Some(verdict) if verdict.status != Status::Rejected => verdict,
+        // A payment and a return have one key if they have one id and one time.
+        let is_of_its_kind = |verdict: &Verdict| {
+            let is_return = verdict.transfer.as_ref().map(|it| it.purpose.as_return().is_some());
+            carried.asks_of_return().zip(is_return).is_none_or(|(asked, found)| asked == found)
+        };
+        let (found, is_old) = match self.of_old_key(Some(own)).await? {
+            None => (self.look_up(own).await?, false),
+            found => (found, true),
+        };
+        let verdict = match found.filter(is_of_its_kind) {
+            Some(verdict) if is_old || verdict.status != Status::Rejected => verdict,
             // It may have been sent without being filed. Its rejection is final only once it is.
             Some(Verdict { transfer: Some(transfer), .. }) => {
                 let name = names[usize::from(transfer.purpose.as_return().is_some())];
@@ -126,9 +138,24 @@ impl Call<'_> {
                 }
             }
         };
+        let verdict = if is_of_its_kind(&verdict) { verdict } else { of_copy(verdict, None) };
         let check = |transfer: &Transfer| check_end_to_end(carried, &transfer.end_to_end).err();
         let fault = verdict.transfer.as_ref().and_then(check);
         Ok(fault.map_or(verdict, |fault| Status::Pending.because(fault)))
+    }
+
+    /// How a key that has been used stands, if it is older than the register's period. Its names are free for
+    /// another transaction by then. So they must neither answer for it, nor be filed under it again.
+    async fn of_old_key(&self, own: Option<RequestId>) -> Result<Option<Verdict>, Refusal> {
+        let dispatcher = &self.gateway.dispatcher;
+        let date_ms = dispatcher.client.latest(dispatcher.shard).map_or(0, |it| it.header.time_ms);
+        let Some(id) = own.filter(|it| it.time_ms() + PERIOD_MINUTES * MINUTE_MS <= date_ms) else {
+            return Ok(None);
+        };
+        match dispatcher.find(id, self.left(), Some(dispatcher.seen())).await {
+            Err(Refusal::NeverDecided(_)) => Ok(None),
+            found => Ok(found?.map(|record| self.verdict(&record))),
+        }
     }
 
     /// What a question is told of a filed name.
@@ -215,10 +242,6 @@ impl Call<'_> {
     /// What is left of the caller's wait.
     fn left(&self) -> Duration {
         self.wait.saturating_sub(self.began.elapsed())
-    }
-
-    async fn catch_up(&self) -> Result<(), Refusal> {
-        self.gateway.dispatcher.catch_up(self.seen.unwrap_or(0)).await
     }
 
     /// What the JSON routes would say of a request.

@@ -1,8 +1,9 @@
-//! Copies on disk of the [register's](super::register) closed minutes, so that a start need not look every page up.
+//! Which pages count in a minute of the [register](super::register), and copies on disk of the closed minutes, so that
+//! a start need not look every page up.
 //!
 //! Nothing here is synced, and nothing fails. A file that is missing, damaged or of another history is not used.
 
-use std::{fs, path::Path, sync::Arc};
+use std::{collections::BTreeSet, fs, path::Path, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{Digest, Domain, decode, encode};
@@ -11,15 +12,44 @@ use tokio::{
     task::{JoinHandle, spawn_blocking},
 };
 
-use super::{pages::Page, register::KEPT_MINUTES};
+use super::{
+    pages::{Name, Page},
+    register::KEPT_MINUTES,
+};
 
 const MINUTE: Domain = Domain::new("tallyport iso 20022 minute");
 
-/// A page that counts, with the height of its block.
+/// A page, with the height of its block.
 #[derive(Debug, PartialEq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Sheet {
     pub height: u64,
     pub page: Page,
+}
+
+/// One minute's pages that count, as far as its places have been read.
+#[derive(Default)]
+pub struct Minute {
+    pub sheets: Vec<Sheet>,
+    names: BTreeSet<Name>,
+    /// The last block to have decided any of those places.
+    height: u64,
+}
+
+impl Minute {
+    /// Takes the page in the next place, and returns it if it counts.
+    ///
+    /// Its writer may not have read the pages just before it. So it counts only if they were all decided by its block,
+    /// which lets every later reader reach it, and if none has any of its names, so that they would not have changed it.
+    pub fn admit(&mut self, sheet: Sheet) -> Option<&Sheet> {
+        self.height = self.height.max(sheet.height);
+        let names = BTreeSet::from_iter(sheet.page.lines.iter().map(|&(name, _)| name));
+        if sheet.height < self.height || names.is_empty() || !names.is_disjoint(&self.names) {
+            return None;
+        }
+        self.names.extend(names);
+        self.sheets.push(sheet);
+        self.sheets.last()
+    }
 }
 
 #[derive(Clone)]
@@ -65,7 +95,29 @@ impl Minutes {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use tallyport_protocol::RequestId;
+
+    use super::{super::pages::Filing, *};
+
+    #[test]
+    fn a_page_does_not_count_if_it_was_beyond_a_gap_or_repeats_a_name() {
+        let mut minute = Minute::default();
+        for (height, names, counts) in [
+            (5, "a", true),
+            (5, "a b", false),
+            (5, "b", true),
+            (9, "a", false),
+            (8, "c", false),
+            (9, "c", true),
+            (12, "", false),
+            (11, "d", false),
+        ] {
+            let filing = Filing { id: RequestId([0; 16]), is_borrowed: false };
+            let lines = names.split_whitespace().map(|it| (Name::of_payment(it), filing)).collect();
+            let sheet = Sheet { height, page: Page { first_minute: 0, lines } };
+            assert_eq!(minute.admit(sheet).is_some(), counts, "{names} at {height}");
+        }
+    }
 
     #[tokio::test]
     async fn a_file_counts_only_whole_and_for_its_own_minute_and_history() {

@@ -76,15 +76,21 @@ pub async fn send_message(
     let places =
         gateway.batch_places.take_for_transfers(Instant::now(), message.transactions.len());
     let call = Call { gateway: &gateway, began: Instant::now().into(), wait, seen };
+    // One turn for the whole message, which leaves the line to the payments that are ready to be sent.
+    let admitted = match places {
+        Ok(_) => gateway.dispatcher.catch_up(seen.unwrap_or(0)).await,
+        Err(_) => Err(Refusal::Overloaded),
+    };
+    let again = |refusal: &Refusal| {
+        Status::Pending.because(NARRATIVE.because(format!("send it again: {refusal}")))
+    };
     let judge = async |transaction| {
-        let verdict = match places.is_ok() {
-            true if message.only_asks() => call.answer(transaction).await,
-            true => call.judge(transaction).await,
-            false => Err(Refusal::Overloaded),
+        let verdict = match &admitted {
+            Ok(()) if message.only_asks() => call.answer(transaction).await,
+            Ok(()) => call.judge(transaction).await,
+            Err(refusal) => return again(refusal),
         };
-        verdict.unwrap_or_else(|refusal| {
-            Status::Pending.because(NARRATIVE.because(format!("send it again: {refusal}")))
-        })
+        verdict.unwrap_or_else(|refusal| again(&refusal))
     };
     let verdicts = join_all(message.transactions.iter().map(judge)).await;
     let is_open = verdicts.iter().any(|it| it.status == Status::Pending);

@@ -60,7 +60,7 @@ pub struct Page {
     pub lines: Vec<(Name, Filing)>,
 }
 
-/// Where a page is. Each minute's are numbered from 0, with no gap.
+/// Where a page is. Each minute's are numbered from 0, and none counts beyond a gap.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
 pub struct Place {
     pub minute: u64,

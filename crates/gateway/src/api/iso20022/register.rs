@@ -5,14 +5,15 @@
 //!
 //! - **One order.** A page counts only if a block of its own minute decided it. So a block's date closes all
 //!   earlier minutes, and a few lookups find all that they will ever have.
-//! - **One filing.** A gateway writes only the page after the last, having read all before it. If another was
-//!   first, home answers with that one's page.
+//! - **One filing.** A gateway writes the page after the last that it has read. If another was first, home answers
+//!   with that one's page. A nearer gateway would always be first, so the loser tries ever more places at once.
+//!   At most one of those copies [counts](Minute::admit).
 //! - **Nothing to lose.** What a gateway has, in memory and [on disk](super::minutes), is a copy. It follows the log from
 //!   its first message of ISO 20022 on, and reads all again if the shard's date steps back or the shard resumes.
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
-    mem,
+    iter, mem,
     path::Path,
     sync::{Arc, OnceLock},
     time::Duration,
@@ -28,16 +29,22 @@ use tokio::{
 };
 
 use super::{
-    minutes::{Minutes, Sheet},
+    minutes::{Minute, Minutes, Sheet},
     pages::{Filing, MAX_LINES, MINUTE_MS, Name, Page, Place},
     unfiled::Unfiled,
 };
-use crate::dispatcher::{Dispatcher, Refusal};
+use crate::{
+    api::batch::TRANSFERS,
+    dispatcher::{Dispatcher, Refusal},
+};
 
 const DAY_MINUTES: u64 = 24 * 60;
 
-/// Five days, and the time that an outcome may take after its filing.
-pub const KEPT_MINUTES: u64 = 5 * DAY_MINUTES + 10;
+/// How long a name has one outcome.
+pub const PERIOD_MINUTES: u64 = 5 * DAY_MINUTES;
+
+/// That, and the time that an outcome may take after its filing.
+pub const KEPT_MINUTES: u64 = PERIOD_MINUTES + 10;
 
 /// Each takes roughly 100 bytes.
 const MAX_NAMES: usize = 1 << 24;
@@ -47,6 +54,9 @@ const LOOKUPS: usize = 128;
 
 /// How many pages of a minute are, once it has shown as many.
 const PAGE_LOOKUPS: u32 = 16;
+
+/// In how many places a page is tried, each time that other gateways were first.
+const PLACES_AT_ONCE: [u32; 7] = [1, 2, 4, 8, 16, 32, 64];
 
 /// The pause after the shard has failed to answer.
 const PAUSE: Duration = Duration::from_millis(200);
@@ -104,7 +114,7 @@ impl Register {
     /// The way to the clerk, which starts if it has not.
     fn clerk(&self) -> &mpsc::Sender<Question> {
         self.questions.get_or_init(|| {
-            let (sender, questions) = mpsc::channel(MAX_LINES);
+            let (sender, questions) = mpsc::channel(TRANSFERS);
             let (ledger, early_ids) = (self.ledger.clone(), self.early_ids.clone());
             let (folder, copy) = (self.folder.clone(), Transcript::default());
             tokio::spawn(Clerk { ledger, folder, early_ids, copy }.run(questions));
@@ -135,7 +145,7 @@ struct Transcript {
     /// Every page before this one has been read.
     next: Place,
     /// Those of its minute.
-    sheets: Vec<Sheet>,
+    minute: Minute,
     first_minute: Option<u64>,
     /// The last minute of the period whose pages may have been pruned.
     lost_minute: Option<u64>,
@@ -145,11 +155,12 @@ struct Transcript {
 }
 
 impl Clerk {
+    /// Every round takes all the questions that have come, so none waits behind pages that it does not need.
     async fn run(mut self, mut questions: mpsc::Receiver<Question>) {
         let mut open = Vec::new();
         let mut idle = Duration::ZERO;
         loop {
-            match timeout(idle, questions.recv_many(&mut open, MAX_LINES / 2)).await {
+            match timeout(idle, questions.recv_many(&mut open, TRANSFERS)).await {
                 Ok(0) => return,
                 Ok(_) => {}
                 // Other gateways go on writing, and the next caller must not wait for all of that.
@@ -161,12 +172,13 @@ impl Clerk {
                     tracing::debug!(%error, "the register of ISO 20022 is held up");
                     sleep(PAUSE).await;
                 }
+                open.extend(iter::from_fn(|| questions.try_recv().ok()).take(TRANSFERS));
                 open.retain(|it| !it.reply.is_closed());
             }
         }
     }
 
-    /// Answers what the ledger's pages answer, and tries to write a page for the rest.
+    /// Answers what the ledger's pages answer, and tries to write a page for the oldest of the rest.
     async fn attend(&mut self, open: &mut Vec<Question>) -> Result<(), Error> {
         self.catch_up().await?;
         let Transcript { names, next, first_minute, lost_minute, .. } = &self.copy;
@@ -187,6 +199,9 @@ impl Clerk {
         }
         let mut lines = BTreeMap::new();
         for Question { names, id, .. } in open.iter().filter(|it| !it.reply.is_closed()) {
+            if lines.len() + names.len() > MAX_LINES {
+                break;
+            }
             let known = names.iter().find_map(|it| filed(it).or(lines.get(it).copied()));
             let id = known.map(|it| it.id).or(*id).expect("any other is answered");
             for &name in names.iter().filter(|it| filed(it).is_none()) {
@@ -196,9 +211,25 @@ impl Clerk {
         if !lines.is_empty() {
             let first_minute = first_minute.unwrap_or(next.minute);
             let page = Page { first_minute, lines: Vec::from_iter(lines) };
-            let first = self.ledger.write(*next, &page).await?;
-            self.take_in(self.copy.next.minute, first);
-            self.copy.next.number += 1;
+            self.write(&page).await?;
+        }
+        Ok(())
+    }
+
+    /// Tries the next places until one of the page's names is filed, or their minute is over.
+    async fn write(&mut self, page: &Page) -> Result<(), Error> {
+        for count in PLACES_AT_ONCE {
+            let (Place { minute, number: first }, mut is_over) = (self.copy.next, false);
+            let places = (first..first + count).map(|number| Place { minute, number });
+            for sheet in join_all(places.map(|it| self.ledger.write(it, page))).await {
+                let sheet = sheet?;
+                is_over |= sheet.page.lines.is_empty();
+                self.take_in(minute, [sheet]);
+                self.copy.next.number += 1;
+            }
+            if is_over || page.lines.iter().any(|(name, _)| self.copy.names.contains_key(name)) {
+                break;
+            }
         }
         Ok(())
     }
@@ -265,14 +296,14 @@ impl Clerk {
             minutes.next().await.transpose()?
         {
             if from <= Place::first_of(minute) {
-                self.copy.sheets.clear();
+                self.copy.minute = Minute::default();
             }
             self.take_in(minute, sheets);
             self.copy.next = end;
             if is_too_old && minute <= retained {
                 self.copy.lost_minute = Some(minute);
             } else if let Some(kept) = to_keep {
-                kept.put(minute, mem::take(&mut self.copy.sheets));
+                kept.put(minute, mem::take(&mut self.copy.minute).sheets);
                 self.copy.next = Place::first_of(minute + 1);
             }
         }
@@ -282,7 +313,8 @@ impl Clerk {
     fn take_in(&mut self, minute: u64, sheets: impl IntoIterator<Item = Sheet>) {
         let copy = &mut self.copy;
         for sheet in sheets {
-            let Sheet { height, page: Page { first_minute, ref lines } } = sheet;
+            let Some(sheet) = copy.minute.admit(sheet) else { continue };
+            let Sheet { height, page: Page { first_minute, ref lines } } = *sheet;
             copy.first_minute = Some(first_minute.min(copy.first_minute.unwrap_or(u64::MAX)));
             if let Some(ids) = &mut *self.early_ids.lock() {
                 ids.extend(lines.iter().map(|(_, filing)| filing.id));
@@ -300,17 +332,17 @@ impl Clerk {
                     Entry::Occupied(_) => {}
                 }
             }
-            copy.sheets.push(sheet);
         }
     }
 }
 
-/// The page that has a place, if it counts.
-fn sheet(place: Place, decided: &Decided) -> Option<Sheet> {
+/// The page that has a place. It is blank unless a block of its own minute decided it.
+fn sheet(place: Place, decided: &Decided) -> Sheet {
     let receipt = decided.receipt();
     let block = receipt.proofs[0].finality.header();
-    let page = Page::of(&receipt.request).filter(|_| block.time_ms / MINUTE_MS == place.minute)?;
-    Some(Sheet { height: block.height, page })
+    let page = Page::of(&receipt.request).filter(|_| block.time_ms / MINUTE_MS == place.minute);
+    let blank = Page { first_minute: place.minute, lines: Vec::new() };
+    Sheet { height: block.height, page: page.unwrap_or(blank) }
 }
 
 #[derive(Clone)]
@@ -331,7 +363,7 @@ impl Ledger {
             let lookups = (place.number..place.number + count).map(|it| self.client.find(key(it)));
             for found in join_all(lookups).await {
                 match found {
-                    Ok(Some(page)) => sheets.extend(sheet(place, &page)),
+                    Ok(Some(page)) => sheets.push(sheet(place, &page)),
                     Ok(None) | Err(Error::NeverDecided(_)) => return Ok((sheets, place, false)),
                     Err(Error::Unknown { too_old: true, key }) => {
                         // The period ends at the network's opening.
@@ -345,7 +377,7 @@ impl Ledger {
     }
 
     /// Returns the page that has the place, which is another gateway's if that was first.
-    async fn write(&self, place: Place, page: &Page) -> Result<Option<Sheet>, Error> {
+    async fn write(&self, place: Place, page: &Page) -> Result<Sheet, Error> {
         Ok(sheet(place, &self.client.decide(page.request(self.cooperative, place).into()).await?))
     }
 }

@@ -1,0 +1,27 @@
+# T55: a nearer gateway kept another's ISO 20022 payments pending
+
+**Found by** an independent test of the clients and connectors, by a language model. It came with [W44's fix](bug-w44-a-resend-with-a-new-time-paid-again.md), so no release had it.
+
+**How it showed.** With no fault, a cooperative's gateway beside its shard got some 40 payments a second. Those at its other gateway, 80 ms away, waited up to 19 s in place of 0.9 s.
+At 300 ms, one was still `PDNG` after two minutes. See [the script](scripts/iso-20022/a-nearer-gateway-starves-another.sh).
+
+**Cause.** A gateway wrote only the place after the last page that it had read. The nearer one had nearly always taken that place by then.
+
+**Fix.** A gateway that loses tries the next 2 places at once, then 4, and so on up to 64. It has then not read the pages just before its own, so two rules decide which pages of a minute count.
+
+| A page does not count if | Because otherwise |
+|---|---|
+| An earlier place was decided by a later block | It could lie beyond a gap, unseen, and come to light after another page's filing had paid |
+| An earlier page that counts has any of its names | A `TxId` and its `UETR` could be filed under different requests. This also voids the further copies |
+
+So a page that counts is what its writer would have written after reading all before it. Every page of the earlier code meets both rules.
+
+**Options that were not built.** The winner could pause now and then. That delays a cooperative with one gateway too, and no one pause suits every distance.
+The loser could ask for a pause through the ledger, which adds a lookup to every round.
+
+**A first attempt** doubled the places only at the next round, after reading on to the present. The test then took 37 s, since each reading chases the nearer gateway's pages. A lost write returns those pages too, so the tries now follow each other.
+
+**Test.** `test_a_nearer_gateway_does_not_keep_a_payment_pending`, and `a_page_does_not_count_if_it_was_beyond_a_gap_or_repeats_a_name`. The script's waits are now 1.9 to 4.0 s.
+[Copies that raced](scripts/iso-20022/copies-race-at-three-gateways.sh) at three gateways, under kills and pauses, paid 4,397 `UETR`s once each, and a new gateway gave the same statuses.
+
+**Cost.** Gateways that compete leave void copies of pages in the ledger, which a new gateway must read too.
