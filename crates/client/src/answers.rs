@@ -51,6 +51,11 @@ impl Decided {
         self.evidence[0].proof.decision
     }
 
+    /// The date of the earliest block that recorded the decision.
+    pub fn time_ms(&self) -> u64 {
+        self.evidence.iter().map(|it| it.finality.header().time_ms).fold(u64::MAX, u64::min)
+    }
+
     /// The block that recorded the decision, on each shard that certified it.
     pub fn heights(&self) -> BTreeMap<ShardId, u64> {
         let headers = self.evidence.iter().map(|evidence| evidence.finality.header());

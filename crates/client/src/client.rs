@@ -229,9 +229,9 @@ impl Client {
             .flatten()
             .filter_map(|leg| self.network.shard_of(leg.account.cooperative));
         if self.shared.has_sure_room()
-            || self
-                .shared
-                .with_core(|core, _| core.has_room(submitter, shards.filter(|&it| it != home)))
+            || self.shared.with_core(|core, now| {
+                core.has_room(now, submitter, shards.filter(|&it| it != home))
+            })
         {
             return Ok(());
         }
@@ -277,7 +277,8 @@ impl Client {
         if has_key { Ok(()) } else { Err(Error::NoKey(submitter)) }
     }
 
-    /// Sends a request, and waits for its certified outcome, or for the proof that it has [lapsed](Error::Lapsed).
+    /// Sends a request, and waits for its certified outcome. If home has no room to start it in time, the
+    /// client sends its [withdrawal](Request::withdrawal). The outcome is then an abort as expired, which uses up the id.
     ///
     /// The same request may be submitted again at any time, even while it is outstanding, and has
     /// the same outcome. One that this client has sent before is never [`Error::Refused`].
@@ -285,9 +286,18 @@ impl Client {
         &self,
         request: SignedRequest,
     ) -> impl Future<Output = Result<Decided, Error>> + Send + 'static + use<> {
+        self.submit_as(request, false)
+    }
+
+    fn submit_as(
+        &self,
+        request: SignedRequest,
+        is_admitted: bool,
+    ) -> impl Future<Output = Result<Decided, Error>> + Send + 'static + use<> {
         let (key, (reply, answer)) = (request.request.key, oneshot::channel());
         let started = Submission::new(&self.network, request, reply).map_err(Error::from);
-        let started = started.and_then(|submission| {
+        let started = started.and_then(|mut submission| {
+            submission.is_admitted = is_admitted;
             self.check_submitter(key)?;
             self.check_opened(key)?;
             let now_ms = self.shared.clock.unix_ms();
@@ -314,12 +324,25 @@ impl Client {
     }
 
     /// The same, but the proofs are not copied into a receipt. Whoever keeps many should keep these.
-    pub async fn decide(&self, mut request: SignedRequest) -> Result<Decided, Error> {
+    pub async fn decide(&self, request: SignedRequest) -> Result<Decided, Error> {
+        self.decide_as(request, false).await
+    }
+
+    /// The same for a request that has [found room](Self::check_room). Only [`Config::window`] can still refuse it.
+    pub async fn decide_admitted(&self, request: SignedRequest) -> Result<Decided, Error> {
+        self.decide_as(request, true).await
+    }
+
+    async fn decide_as(
+        &self,
+        mut request: SignedRequest,
+        is_admitted: bool,
+    ) -> Result<Decided, Error> {
         if request.request.as_return().is_some() && request.evidence.is_none() {
             Box::pin(self.add_evidence(&mut request)).await?;
         }
         let own = request.request.action.clone();
-        match self.submit(request).await {
+        match self.submit_as(request, is_admitted).await {
             Err(Error::IdReused(key)) => match self.lookup(key).await {
                 Err(Error::InFlight { action, .. }) if *action != own => {
                     Err(Error::Unknown { key, too_old: false })

@@ -1,10 +1,8 @@
 //! Every way in which a call ends without a certified answer.
 
-use std::sync::Arc;
-
 use tallyport_ledger::audit::AuditError;
 use tallyport_net::CredentialsError;
-use tallyport_protocol::{Action, CooperativeId, Lapse, Malformed, RequestKey, ShardId};
+use tallyport_protocol::{Action, CooperativeId, Malformed, RequestKey, ShardId};
 
 /// Why there is no certified answer. An abort is an answer, not an error.
 #[derive(Debug, thiserror::Error)]
@@ -12,16 +10,6 @@ pub enum Error {
     /// Back-pressure. This client has never sent the request, now or before.
     #[error("too many requests are outstanding, so this one was not sent")]
     Refused,
-    /// Home had no room to start any of this call's attempts in time, and none of them ever will start.
-    /// **That does not end the id:** another call's attempt may have committed since, or may yet. Submit the
-    /// same request again, or its [withdrawal](tallyport_protocol::Request::withdrawal), and never a new one in its place.
-    #[error("the network had no room to start request {} in time, so this attempt has lapsed", key.id)]
-    Lapsed {
-        /// Which request.
-        key: RequestKey,
-        /// A quorum of home's signatures on that, which have been verified. It may name other ids of the cooperative too.
-        proof: Arc<Lapse>,
-    },
     /// The request may or may not apply. Submitting it again, or looking it up, is always safe.
     #[error("the outcome of request {} is unknown: {}", key.id, why_unknown(*too_old))]
     Unknown {
@@ -118,7 +106,6 @@ impl Error {
         !matches!(
             self,
             Self::Refused
-                | Self::Lapsed { .. }
                 | Self::Unknown { .. }
                 | Self::InFlight { .. }
                 | Self::NeverDecided(_)

@@ -92,9 +92,7 @@ pub async fn send(
         Ok(decided) => Ok(Json(Verdict::new(decided.outcome(), &signed.request))),
         Err(Error::NeverDecided(_)) => Ok(Json(Verdict::NeverDecided)),
         // An earlier console may have sent what this one refuses.
-        Err(Error::Unknown { .. } | Error::Refused | Error::Lapsed { .. }) => {
-            Ok(Json(Verdict::Unknown))
-        }
+        Err(Error::Unknown { .. } | Error::Refused) => Ok(Json(Verdict::Unknown)),
         Err(Error::InFlight { shards, .. }) => Ok(Json(Verdict::InFlight { shards })),
         Err(error) => Err(error.into()),
     }

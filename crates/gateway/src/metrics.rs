@@ -130,7 +130,6 @@ impl Metrics {
             (Some(_), _) if record.is_unsigned() => "unsigned".into(),
             (Some(Outcome::Aborted { reason, .. }), _) => reason.to_string().into(),
             (None, Stage::TooLate) => "too_late".into(),
-            (None, Stage::Lapsed(_)) => "lapsed".into(),
             (None, _) => "unknown".into(),
         };
         self.outcomes.get_or_create(&[("outcome", outcome)]).inc();

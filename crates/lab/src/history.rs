@@ -10,7 +10,7 @@
 //! `unknown_account`. One that no shard could answer, because the account can have no place on any,
 //! is `refused` for that reason. One that got no proof in time is `unknown`.
 //!
-//! A certified lapse is `refused` as `overloaded`, with `"lapsed":true`: it was sent, and only a retry can commit.
+//! A lapse is `refused` as `overloaded`, with `"lapsed":true`. It was sent and has no outcome, which breaks the promise of 10 s.
 //! A transfer that is `refused` as `expired` has its gateway's word that it never paid, and never will.
 
 use std::{
@@ -123,7 +123,7 @@ pub struct Record {
     /// Whether it was part of a flood, and so went round its cooperative's client.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub flood: bool,
-    /// Whether it is refused because home certified that its attempts had lapsed.
+    /// Whether it is refused because its attempts had lapsed, as a gateway of 0.2.0 says.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub lapsed: bool,
 }
@@ -168,11 +168,6 @@ impl Record {
     /// Whether it may have reached the network.
     pub fn was_sent(&self) -> bool {
         self.outcome != Outcome::Refused || self.lapsed
-    }
-
-    /// Whether it is a certified commit, abort or lapse.
-    pub fn is_certified(&self) -> bool {
-        self.is_decision() || self.lapsed
     }
 
     /// Whether it is a certified commit or abort.

@@ -70,7 +70,7 @@ pub(crate) struct Wait {
 impl Wait {
     pub fn of(record: &Record, due_us: u64) -> Self {
         let wait_us = record.done_us.saturating_sub(due_us);
-        let is_certified = record.is_certified() || record.outcome == Outcome::Read;
+        let is_certified = record.is_decision() || record.outcome == Outcome::Read;
         Self {
             counted_us: if record.is_answered() { wait_us } else { NEVER },
             certified_us: is_certified.then_some(wait_us),

@@ -117,18 +117,17 @@ pub fn with_balance(record: Record, answer: Result<client::Balance, Error>) -> R
     }
 }
 
-/// The outcome stays unknown unless the error says that nothing was sent, or that all of it lapsed.
+/// The outcome stays unknown unless the error says that nothing was sent.
 fn with_error(record: Record, error: &Error) -> Record {
     let reason = match error {
-        Error::Refused | Error::Lapsed { .. } => Reason::Overloaded,
+        Error::Refused => Reason::Overloaded,
         Error::Malformed(Malformed::UnknownSubmitter(_)) | Error::NoSuchCooperative(_) => {
             Reason::UnknownAccount
         }
         Error::Malformed(_) => Reason::Malformed,
         _ => return record,
     };
-    let lapsed = matches!(error, Error::Lapsed { .. });
-    Record { outcome: Outcome::Refused, reason: Some(reason), lapsed, ..record }
+    Record { outcome: Outcome::Refused, reason: Some(reason), ..record }
 }
 
 /// A reason that no transfer of a trace can have gets no name, and the checker reports the abort.

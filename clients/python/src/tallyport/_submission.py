@@ -20,7 +20,6 @@ from ._http import Patience, call, endure, is_answer
 from .absence import verify_absence
 from .errors import InvalidManifest, InvalidReceipt, Refused, Unavailable
 from .keys import alias
-from .lapse import Lapse, verify_lapse
 from .network import Network
 from .outcomes import Aborted, AwaitingSignatures, Committed, Outcome, Proposal, Unknown
 from .receipt import Receipt, verify_receipt
@@ -175,14 +174,6 @@ def fetch_receipt(
     if str(id).removeprefix(f"{receipt.submitter}.") not in map(str, ids):
         raise InvalidReceipt("request", f"it is of request {receipt.id}, and not of {id}")
     return receipt
-
-
-def fetch_lapse(http: httpx.Client, network: Network, patience: Patience, id: UUID | str) -> Lapse:
-    file = call(http, patience, "GET", f"/v1/lapses/{id}").content
-    lapse = verify_following(verify_lapse, file, http, network, patience)
-    if str(id).removeprefix(f"{lapse.submitter}.") not in map(str, lapse.ids):
-        raise InvalidReceipt("request", f"it does not show that {id} has lapsed")
-    return lapse
 
 
 def _outcome(receipt: Receipt) -> Committed | Aborted:

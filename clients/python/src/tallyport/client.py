@@ -15,12 +15,11 @@ from pydantic import TypeAdapter, ValidationError
 from . import _arguments, _batch, _cursors, _feed, _wire
 from ._arguments import Legs, must_be, natural, of_type
 from ._http import Patience, Seen, call
-from ._submission import Submission, fetch_lapse, fetch_receipt, verify_following
+from ._submission import Submission, fetch_receipt, verify_following
 from .books import Account, Entry, Progress
 from .credit import Credit, verify_credit
 from .errors import InvalidReceipt, Refused, Unavailable
 from .keys import may_be_dated, request_id, unquoted
-from .lapse import Lapse
 from .network import Network, checked_network
 from .outcomes import (
     Aborted,
@@ -318,14 +317,6 @@ class Client:
         if (credit.account, credit.cursor) != (entry.account, entry.cursor):
             raise InvalidReceipt("line", f"it is of entry {credit.cursor}, to {credit.account}")
         return credit
-
-    def lapse(self, id: UUID | str) -> Lapse:
-        """Downloads and verifies the proof that this gateway's attempts on a request have lapsed.
-
-        That is no outcome: repeat the request with the same key. Without one this raises `Refused`.
-        """
-        id = _arguments.request_name("id", id)
-        return fetch_lapse(self._http, self.network, Patience(self.timeout), id)
 
     def account(self, account: str) -> Account:
         """Its balance and status, which reflect every outcome that this client has been shown."""

@@ -8,11 +8,14 @@ use super::{progress::Place, signer::Signer, wait::WaitId};
 use crate::clock::Moment;
 
 /// For how long a request is given new attempts, in its home's [running time](super::progress::Progress::running_time).
-/// That leaves half of the promised 10 s for the votes and credits of one that starts at the last moment.
+/// That leaves half of the promised 10 s for its withdrawal, or for the votes and credits of one that starts at the last moment.
 pub const PATIENCE: Duration = Duration::from_secs(5);
 
 /// A new attempt takes new room in the replicas' queues, so it must move the deadline by this much.
 pub const LEAST_RENEWAL_MS: u64 = 1_500;
+
+/// A withdrawal is wanted however late, so its frame lives long and needs few copies. It leaves room for an error in home's clock.
+const WITHDRAW_WITHIN_MS: u64 = Frame::MAX_LEAD_MS - Frame::START_WITHIN_MS;
 
 /// A request that has yet to be put in a frame.
 pub struct Entrant {
@@ -34,7 +37,7 @@ pub struct Attempt {
     pub signed_at: Moment,
     /// The latest deadline that these calls have had.
     pub until_ms: u64,
-    /// Home's running time at which their patience ends.
+    /// Home's running time at which their patience ends. That of withdrawals never does.
     pub ends: Duration,
 }
 
@@ -53,7 +56,8 @@ impl Attempt {
         entrants.sort_by_cached_key(kind);
         let (mut entrants, mut attempts) = (entrants.into_iter().peekable(), Vec::new());
         while let Some(first @ (_, are_withdrawals, _)) = entrants.peek().map(kind) {
-            let ends = entrants.peek().map_or(PATIENCE, |it| it.submitted + PATIENCE);
+            let timed = entrants.peek().filter(|_| !are_withdrawals);
+            let ends = timed.map_or(Duration::MAX, |it| it.submitted + PATIENCE);
             let (mut calls, mut requests, mut place, mut weight) =
                 (Vec::new(), Vec::new(), None, 0);
             while let Some(next) = entrants.next_if(|it| {
@@ -114,15 +118,35 @@ impl Attempt {
         network: &Network,
         signer: &mut Signer,
     ) -> bool {
-        let left_ms = self.ends.saturating_sub(running).as_millis() as u64;
+        let left_ms = self.ends.saturating_sub(running).min(PATIENCE).as_millis() as u64;
         let last_ms = self.until_ms.max(elapsed_ms + left_ms);
         let start_by_ms = last_ms.min(elapsed_ms + Frame::START_WITHIN_MS);
-        if start_by_ms.abs_diff(self.frame.start_by_ms) < LEAST_RENEWAL_MS {
+        let lasts = self.are_withdrawals
+            && (start_by_ms..elapsed_ms + Frame::MAX_LEAD_MS).contains(&self.frame.start_by_ms);
+        if lasts || start_by_ms.abs_diff(self.frame.start_by_ms) < LEAST_RENEWAL_MS {
             return false;
         }
         self.sign(start_by_ms, network, signer);
         (self.signed_at, self.until_ms) = (now, self.until_ms.max(start_by_ms));
         true
+    }
+
+    /// Puts their withdrawals in place of the requests that are left. Home decides whichever it starts first.
+    pub fn withdraw(
+        &mut self,
+        now: Moment,
+        elapsed_ms: u64,
+        network: &Network,
+        signer: &mut Signer,
+    ) {
+        for item in &mut self.frame.items {
+            if let Item::Whole(signed) = item {
+                *signed = signed.request.clone().withdrawal().into();
+            }
+        }
+        (self.are_withdrawals, self.ends) = (true, Duration::MAX);
+        (self.signed_at, self.until_ms) = (now, elapsed_ms + WITHDRAW_WITHIN_MS);
+        self.sign(self.until_ms, network, signer);
     }
 
     /// Makes a frame of the requests that are left.

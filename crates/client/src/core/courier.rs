@@ -1,4 +1,4 @@
-//! Gets requests to the leaders of one home, until home decides them or their patience ends.
+//! Gets requests to the leaders of one home, until home decides them or their withdrawals.
 //!
 //! A packet and a signature cost more than the requests that share them. So requests gather for a *departure*:
 //! one packet for the next proposer, with one frame for each cooperative. Where frames are
@@ -11,7 +11,7 @@
 //! | Has reached f + 1, of which one is correct | To one more replica at doubling intervals, as far as home's [progress](super::progress) allows |
 //! | Would go again, and is half way to its deadline | As a new attempt, to two proposers |
 //! | Was made before an outage of home ended, or its clock leapt | Again at once |
-//! | Has used up its [patience](super::attempt::PATIENCE), or has passed its deadline under [overload](super::progress::Progress::is_overloaded) | To [`Lapses`] |
+//! | Has used up its [patience](super::attempt::PATIENCE), or has passed its deadline under [overload](super::progress::Progress::is_overloaded) | As its withdrawal, which home aborts |
 //!
 //! The more home lags, the [rarer](Routes::calm) all departures but [full](FULL_PACKET) ones are, and at [`LONGEST_CALM`] an attempt goes to one proposer only.
 
@@ -25,7 +25,6 @@ use tallyport_protocol::{FAULTS, Frame, Network, ReplicaId, ShardId, Timing, wir
 
 use super::{
     attempt::{Attempt, Entrant, LEAST_RENEWAL_MS},
-    lapses::Lapses,
     replica_set::ReplicaSet,
     routes::{LONGEST_CALM, Routes},
     signer::Signer,
@@ -51,15 +50,17 @@ const FULL_PACKET: usize = 1_024;
 /// What a courier uses of the core.
 pub struct Depot<'a> {
     pub network: &'a Network,
-    pub waits: &'a Waits,
+    pub waits: &'a mut Waits,
     pub routes: &'a mut Routes,
     pub signer: &'a mut Signer,
-    pub lapses: &'a mut Lapses,
 }
 
 impl Depot<'_> {
     /// Whether an attempt has had its chance, and a new one would only take the place of a newer request.
-    fn is_overloaded(&mut self, now: Moment, Attempt { frame, signed_at, .. }: &Attempt) -> bool {
+    fn is_overloaded(&mut self, now: Moment, attempt: &Attempt) -> bool {
+        let Attempt { frame, signed_at, are_withdrawals: false, .. } = attempt else {
+            return false;
+        };
         let as_if_new_ms = frame.start_by_ms + (now - *signed_at).as_millis() as u64;
         let is_well_dated = self.routes.times(now, frame.home).is_some_and(|(elapsed_ms, _)| {
             as_if_new_ms.abs_diff(elapsed_ms + Frame::START_WITHIN_MS) < LEAST_RENEWAL_MS
@@ -100,6 +101,13 @@ struct Trip {
     is_new: bool,
     /// How long it rests after its next copy.
     pause: Duration,
+}
+
+impl Trip {
+    fn new(attempt: Attempt, from: Moment, routes: &Routes) -> Self {
+        let pause = first_pause(routes.timing()) + routes.leeway(2);
+        Self { attempt, sent: ReplicaSet::default(), copies: vec![from], is_new: true, pause }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -205,26 +213,37 @@ impl Courier {
         }
     }
 
-    /// Ends a frame's rest: it is dropped, given up on, sent again, or rests on.
+    /// Ends a frame's rest: it is dropped, withdrawn, sent again, or rests on.
     fn review(&mut self, now: Moment, mut trip: Trip, depot: &mut Depot<'_>) {
         let Attempt { place, signed_at, until_ms, ends, .. } = trip.attempt;
         if !trip.attempt.calls().any(|id| depot.waits.needs_home(id)) {
             return;
         }
         depot.routes.worry(now, self.home);
-        // Home's clock stands still when its date is put back. Until an attempt can lapse, it may as well start.
         let times = depot.routes.times(now, self.home);
-        let can_lapse =
-            times.is_none_or(|(elapsed_ms, _)| until_ms < elapsed_ms + LEAST_RENEWAL_MS);
         let is_overloaded = depot.is_overloaded(now, &trip.attempt);
+        let submitter = trip.attempt.frame.submitter;
+        if is_overloaded
+            && signed_at + LONGEST_PAUSE <= now
+            && depot.waits.window(submitter).is_hopeless(now)
+            && trip.attempt.calls().any(|id| depot.waits.awaits_start(id))
+        {
+            depot.waits.narrow(now, submitter);
+        }
         let calm = depot.routes.calm(now, self.home);
         let progress = depot.routes.progress(self.home);
         let left = ends.saturating_sub(progress.running_time(now));
         let has_passed = times.is_some_and(|(elapsed_ms, _)| until_ms <= elapsed_ms);
-        if (can_lapse && left.is_zero()) || (is_overloaded && has_passed) {
-            let open = trip.attempt.calls().filter(|&id| depot.waits.needs_home(id));
-            open.for_each(|id| depot.lapses.add(now, self.home, id, until_ms));
-        } else if (calm < left || !can_lapse)
+        if let Some((elapsed_ms, _)) =
+            times.filter(|_| left.is_zero() || (is_overloaded && has_passed))
+        {
+            let mut attempt = trip.attempt;
+            attempt.keep_only(depot.network, |id| depot.waits.needs_home(id));
+            attempt.withdraw(now, elapsed_ms, depot.network, depot.signer);
+            attempt.calls().filter(|_| is_overloaded).for_each(|id| depot.waits.shed(id));
+            self.riding.push(Trip::new(attempt, now, depot.routes));
+            self.next_departure = Some(now);
+        } else if calm < left
             && progress.allows_retry(now, place, trip.attempt.calls().count(), now - signed_at)
         {
             trip.copies = vec![now];
@@ -235,7 +254,7 @@ impl Courier {
         }
     }
 
-    /// Gives up on the frames whose deadlines have passed, under overload, while they waited for a proposer that has not
+    /// Withdraws the frames whose deadlines have passed, under overload, while they waited for a proposer that has not
     /// had them. Departures are rare then, so that wait can be over a second.
     fn set_down_the_lapsed(&mut self, now: Moment, elapsed_ms: u64, depot: &mut Depot<'_>) {
         let lapsed = self.riding.extract_if(.., |Trip { attempt, .. }| {
@@ -320,7 +339,7 @@ impl Courier {
         times: (u64, Duration),
         depot: &mut Depot<'_>,
     ) {
-        let Depot { network, waits, .. } = *depot;
+        let network = depot.network;
         let calm = depot.routes.calm(now, self.home);
         let is_lagging = calm == LONGEST_CALM;
         let Departure { to, at, late, due_ms } = departure;
@@ -333,10 +352,9 @@ impl Courier {
             if self.entrants.len() > 1 {
                 self.crowded_until = now + first_pause(depot.routes.timing());
             }
-            let entrants = self.entrants.drain(..).filter(|it| waits.needs_home(it.id)).collect();
-            let pause = first_pause(depot.routes.timing()) + depot.routes.leeway(2);
-            let sent = ReplicaSet::default();
-            let trip = |attempt| Trip { attempt, sent, copies: vec![at], is_new: true, pause };
+            let entrants =
+                self.entrants.drain(..).filter(|it| depot.waits.needs_home(it.id)).collect();
+            let trip = |attempt| Trip::new(attempt, at, depot.routes);
             let since_ms = times.0.saturating_sub(calm.as_millis() as u64);
             self.riding.extend(
                 Attempt::first(now, since_ms, entrants, network, depot.signer)
@@ -354,7 +372,7 @@ impl Courier {
         for mut trip in Vec::from_iter(self.riding.extract_if(.., |trip| trip.sent.insert(to))) {
             let is_overloaded = depot.is_overloaded(now, &trip.attempt);
             let Trip { attempt, copies, is_new, pause, .. } = &mut trip;
-            attempt.keep_only(network, |id| waits.needs_home(id));
+            attempt.keep_only(network, |id| depot.waits.needs_home(id));
             let is_spare =
                 copies.pop().is_some_and(|from| at.max(now) < from) && attempt.place.is_some();
             let is_renewed = !is_overloaded && attempt.renew(now, times, network, depot.signer);

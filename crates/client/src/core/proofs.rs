@@ -62,6 +62,7 @@ impl Proofs {
         let shard = evidence.finality.header().shard;
         *self.involve(shard) = Some(evidence);
         if shard == self.home {
+            self.accept_withdrawal(network);
             self.follow_home(network);
         }
     }
@@ -76,6 +77,17 @@ impl Proofs {
             self.follow_home(network);
         }
         !self.lacks_body()
+    }
+
+    /// Takes the body's withdrawal for the body, if that is what home has decided. Any client may have sent it.
+    fn accept_withdrawal(&mut self, network: &Network) {
+        if let Some((decision, (request, digest))) = self.home_decision().zip(self.body.as_ref())
+            && *digest != decision.request
+            && let withdrawal = request.clone().withdrawal()
+            && withdrawal.digest(network) == decision.request
+        {
+            self.body = Some((withdrawal, decision.request));
+        }
     }
 
     /// Goes by the shards that the request involved when home committed it.

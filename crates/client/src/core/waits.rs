@@ -7,14 +7,13 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     iter,
-    sync::Arc,
     time::Duration,
 };
 
 use slotmap::{DefaultKey, SlotMap};
 use tallyport_protocol::{
-    CooperativeId, Decision, Few, Header, Lapse, LiveNetwork, Network, ReplicaId, Request,
-    RequestKey, ShardId,
+    CooperativeId, Decision, Few, Header, LiveNetwork, Network, Outcome, Reason, ReplicaId,
+    Request, RequestKey, ShardId,
 };
 
 use super::{
@@ -22,7 +21,7 @@ use super::{
     long_proofs::Merit,
     routes::Routes,
     wait::{Wait, WaitId},
-    window::Window,
+    window::{NARROW_FOR, Window},
 };
 use crate::{Error, answers::Evidence, clock::Moment};
 
@@ -42,6 +41,8 @@ pub struct Waits {
     leftovers: Leftovers,
     windows: BTreeMap<CooperativeId, Window>,
     window_size: usize,
+    /// No window is narrow from then on.
+    narrow_until: Moment,
     lookups: usize,
 }
 
@@ -49,6 +50,8 @@ struct Slot {
     wait: Box<Wait>,
     /// The courier asks this of whole frames, again and again, and each wait is a cache miss.
     needs_home: bool,
+    /// Whether its withdrawal was sent because home was overloaded.
+    is_shed: bool,
 }
 
 /// The waits that involve one shard. Those that have ended are cleared out whenever it has doubled.
@@ -71,6 +74,7 @@ impl Waits {
             leftovers,
             windows,
             window_size,
+            narrow_until: Moment::ZERO,
             by_key,
             lookups,
         }
@@ -84,7 +88,15 @@ impl Waits {
         self.windows.get(&submitter).map_or(0, Window::outstanding)
     }
 
-    pub fn sure_room(&self) -> usize {
+    pub fn narrow(&mut self, now: Moment, submitter: CooperativeId) {
+        self.window(submitter).narrow(now);
+        self.narrow_until = now + NARROW_FOR;
+    }
+
+    pub fn sure_room(&self, now: Moment) -> usize {
+        if now < self.narrow_until {
+            return 0;
+        }
         Window::sure_size(self.window_size).saturating_sub(self.waits.len() - self.lookups)
     }
 
@@ -103,7 +115,7 @@ impl Waits {
         } else {
             self.window(wait.key.submitter).enter(wait.key.id, &wait.abroad);
         }
-        let id = (wait.key, self.waits.insert(Slot { wait, needs_home: true }));
+        let id = (wait.key, self.waits.insert(Slot { wait, needs_home: true, is_shed: false }));
         let wait = &self.waits[id.1].wait;
         for &shard in wait.abroad.iter().chain([&wait.home]).filter(|&&it| !routes.is_abroad(it)) {
             let Roll { ids, clear_at } = self.involved.entry(shard).or_default();
@@ -121,6 +133,16 @@ impl Waits {
     /// Whether this call still waits for home's decision.
     pub fn needs_home(&self, id: WaitId) -> bool {
         self.waits.get(id.1).is_some_and(|slot| slot.needs_home)
+    }
+
+    /// Whether this call is open and involves only home, which would have decided it by starting it.
+    pub fn awaits_start(&self, id: WaitId) -> bool {
+        self.waits.get(id.1).is_some_and(|slot| slot.needs_home && slot.wait.abroad.is_empty())
+    }
+
+    /// Notes that a call's withdrawal is being sent because home is overloaded.
+    pub fn shed(&mut self, id: WaitId) {
+        self.waits[id.1].is_shed = true;
     }
 
     /// Whether any wait needs this decision from `shard`.
@@ -151,6 +173,9 @@ impl Waits {
         routes: &mut Routes,
     ) -> Option<Duration> {
         let (decision, mut news) = (evidence.proof.decision, None);
+        if self.network.shard_of(decision.key.submitter) == Some(shard) {
+            self.follow_home(now, &decision);
+        }
         // The last is no copy.
         let mut copies = iter::repeat_n(evidence, self.on(decision.key).count());
         self.update_all(decision.key, |wait, network, leftovers| {
@@ -221,13 +246,6 @@ impl Waits {
         is_doubted
     }
 
-    /// Ends a call whose attempts have lapsed, unless home has decided another attempt meanwhile.
-    pub fn lapse(&mut self, id: WaitId, proof: Arc<Lapse>) {
-        if self.needs_home(id) {
-            self.remove(id).fail(Error::Lapsed { key: id.0, proof });
-        }
-    }
-
     /// Ends the lookups of an id that nobody awaits, and that have nothing from home.
     pub fn end_dropped_lookups(&mut self, key: RequestKey) {
         for &slot in self.slots(key).iter() {
@@ -286,6 +304,22 @@ impl Waits {
         *self = Self::new(self.network.clone(), self.window_size);
     }
 
+    /// Tells a window what home has made of one of its requests.
+    fn follow_home(&mut self, now: Moment, &Decision { key, outcome, .. }: &Decision) {
+        let is_expired = matches!(outcome, Outcome::Aborted { reason: Reason::Expired, .. });
+        let mut slots =
+            self.by_key.get(&key).into_iter().flat_map(|it| it.iter()).map(|&it| &self.waits[it]);
+        let Some(&Slot { is_shed, .. }) = slots.find(|it| it.needs_home && !it.wait.is_lookup())
+        else {
+            return;
+        };
+        if !is_expired {
+            self.window(key.submitter).count_decision(now);
+        } else if is_shed {
+            self.narrow(now, key.submitter);
+        }
+    }
+
     /// Asks newly followed replicas for what their predecessors may have failed to send.
     fn ask_replacements(&self, routes: &mut Routes) {
         for (shard, replicas) in routes.take_replacements() {
@@ -328,7 +362,7 @@ impl Waits {
         mut change: impl FnMut(&mut Wait, &Network, &Leftovers),
     ) {
         for &slot in self.slots(key).iter() {
-            let Slot { wait, needs_home } = &mut self.waits[slot];
+            let Slot { wait, needs_home, .. } = &mut self.waits[slot];
             let (id, due) = ((key, slot), wait.due);
             change(wait, &self.network, &self.leftovers);
             *needs_home = wait.proofs.lacks(wait.home);

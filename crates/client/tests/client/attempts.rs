@@ -1,4 +1,4 @@
-//! Every request is sent at once, and commits or lapses in a time that does not depend on the load.
+//! Every request is sent at once, and commits or is aborted in a time that does not depend on the load.
 
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ const SECOND: Duration = Duration::from_secs(1);
 async fn twice_what_home_can_do_leaves_it_busy_draws_no_storm_and_is_over_when_it_ends() {
     for is_stack in [false, true] {
         let mut home = Home::new(50);
-        home.is_stack = is_stack;
+        (home.is_stack, home.may_refuse) = (is_stack, true);
         home.run(100, 100, &[0]).await;
         assert_eq!(home.committed.len(), 5_000);
         assert!(home.finish().await < 6 * SECOND && !home.lapsed.is_empty());
@@ -28,7 +28,7 @@ async fn twice_what_home_can_do_leaves_it_busy_draws_no_storm_and_is_over_when_i
         assert!(home.copies < 10_000 * 2 * (FAULTS + 1) + 5_000, "{} copies", home.copies);
         println!("{} copies, {} lapsed", home.copies, home.lapsed.len());
 
-        (home.committed, home.lapsed) = Default::default();
+        (home.committed, home.lapsed, home.may_refuse) = Default::default();
         home.run(10, 40, &[0]).await;
         assert!(home.finish().await <= SECOND / 10 && home.lapsed.is_empty());
     }
@@ -38,12 +38,42 @@ async fn twice_what_home_can_do_leaves_it_busy_draws_no_storm_and_is_over_when_i
 async fn a_surge_or_a_fall_to_a_tenth_of_the_speed_makes_no_wait_longer() {
     for (payees, is_stack) in [(&[0][..], false), (&[1, 2], false), (&[0], true)] {
         let mut home = Home::new(20);
-        home.is_stack = is_stack;
+        (home.is_stack, home.may_refuse) = (is_stack, true);
         home.run(30, 20, payees).await;
         home.speed = Some(2);
         home.run(600, 20, payees).await;
         assert!(home.finish().await < 6 * SECOND && home.committed.len() >= 30 * 20 + 600 * 2);
     }
+}
+
+/// Of transfers to other shards, only an abort shows that they had not started.
+#[tokio::test(start_paused = true)]
+async fn most_of_a_lasting_surge_is_refused_and_not_aborted() {
+    for (payees, most_aborts) in [(&[0], 3_000), (&[1], 7_000)] {
+        let mut home = Home::new(20);
+        home.may_refuse = true;
+        home.run(200, 200, payees).await;
+        assert_eq!(home.committed.len(), 200 * 20);
+        assert!(home.finish().await < 6 * SECOND);
+        assert!(
+            home.lapsed.len() < most_aborts,
+            "{} of {} failures",
+            home.lapsed.len(),
+            home.refused
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_has_narrowed_does_not_throttle_a_slow_path_for_good() {
+    let mut home = Home::new(5);
+    home.may_refuse = true;
+    home.run(50, 50, &[1]).await;
+    assert!(home.refused > 0);
+    (home.speed, home.blocks_to_decide) = (Some(usize::MAX), 40);
+    home.run(150, 50, &[1]).await;
+    home.may_refuse = false;
+    home.run(100, 50, &[1]).await;
 }
 
 #[tokio::test(start_paused = true)]

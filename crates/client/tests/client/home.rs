@@ -7,16 +7,15 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tallyport_client::{Config, Decided, Error};
-use tallyport_protocol::{
-    LapseQuestion, Outcome, ReplicaId, RequestKey, SignedRequest,
-    wire::{Serial, ToClient, ToReplica},
-};
+use tallyport_protocol::{Outcome, Reason, RequestKey, SignedRequest};
 use tokio::{task::unconstrained, time::Instant};
 
 use crate::stage::{HOME, Stage, frames_in};
 
 /// The time from one block to the next.
 pub const BLOCK_MS: u64 = 100;
+
+pub const EXPIRED: Outcome = Outcome::Aborted { reason: Reason::Expired, leg: 0 };
 
 pub struct Home {
     pub stage: Stage,
@@ -33,13 +32,15 @@ pub struct Home {
     /// The waiting requests, and the latest deadline of each.
     pub queue: VecDeque<SignedRequest>,
     pub deadlines_ms: BTreeMap<RequestKey, u64>,
-    /// How long each call took to commit, or to lapse.
+    /// How long each call took to commit, or to be aborted after its lapse.
     pub committed: Vec<Duration>,
     pub lapsed: BTreeMap<RequestKey, Duration>,
+    pub may_refuse: bool,
+    pub refused: usize,
     height: u64,
     used: BTreeSet<RequestKey>,
     started: VecDeque<(u64, SignedRequest)>,
-    questions: Vec<(ReplicaId, Serial, LapseQuestion)>,
+    withdrawals: Vec<SignedRequest>,
     calls: FuturesUnordered<BoxFuture<'static, (Duration, Result<Decided, Error>)>>,
 }
 
@@ -56,10 +57,12 @@ impl Home {
             deadlines_ms: BTreeMap::new(),
             committed: Vec::new(),
             lapsed: BTreeMap::new(),
+            may_refuse: false,
+            refused: 0,
             height: 0,
             used: BTreeSet::new(),
             started: VecDeque::new(),
-            questions: Vec::new(),
+            withdrawals: Vec::new(),
             calls: FuturesUnordered::new(),
         }
     }
@@ -79,15 +82,11 @@ impl Home {
         }
     }
 
-    /// Lets every call end, checks that nothing starts which has lapsed, and returns the longest wait.
+    /// Lets every call end, and returns the longest wait.
     pub async fn finish(&mut self) -> Duration {
         while !self.calls.is_empty() {
             self.run(1, 0, &[]).await;
         }
-        let speed = self.speed.replace(usize::MAX);
-        self.run(50, 0, &[]).await;
-        self.speed = speed;
-        assert!(self.lapsed.keys().all(|key| !self.used.contains(key)), "a lapsed attempt started");
         *self.committed.iter().chain(self.lapsed.values()).max().unwrap()
     }
 
@@ -96,6 +95,10 @@ impl Home {
             for frame in frames_in(&message) {
                 self.copies += frame.requests().count();
                 for signed in frame.requests().filter(|_| !self.swallowers.contains(&to)) {
+                    if signed.request.is_withdrawal() {
+                        self.withdrawals.push(signed.clone());
+                        continue;
+                    }
                     let deadline_ms =
                         self.deadlines_ms.entry(signed.request.key).or_insert_with(|| {
                             self.queue.push_back(signed.clone());
@@ -104,17 +107,12 @@ impl Home {
                     *deadline_ms = frame.start_by_ms.max(*deadline_ms);
                 }
             }
-            if let ToReplica::AskLapse(serial, question) = message {
-                self.questions.push((to, serial, question));
-            }
         }
         while let Some(Some((took, answer))) = unconstrained(self.calls.next()).now_or_never() {
             match answer {
+                Ok(it) if it.outcome() == EXPIRED => _ = self.lapsed.insert(it.request().key, took),
                 Ok(_) => self.committed.push(took),
-                Err(Error::Lapsed { key, proof }) => {
-                    assert!(proof.lapsed().any(|it| it == key));
-                    self.lapsed.insert(key, took);
-                }
+                Err(Error::Refused) if self.may_refuse => self.refused += 1,
                 Err(error) => panic!("{error}"),
             }
         }
@@ -124,6 +122,10 @@ impl Home {
         let (stage, clock_ms) = (&self.stage, self.stage.elapsed_ms());
         self.height += 1;
         stage.set_tip(self.height);
+        let mut decided = BTreeMap::<_, Vec<_>>::new();
+        for signed in self.withdrawals.drain(..).filter(|it| self.used.insert(it.request.key)) {
+            decided.entry(HOME).or_default().push(stage.shards.decision(&signed, EXPIRED));
+        }
         self.deadlines_ms.retain(|key, it| clock_ms <= *it && !self.used.contains(key));
         self.queue.retain(|it| self.deadlines_ms.contains_key(&it.request.key));
         for _ in 0..speed.min(self.queue.len()) {
@@ -131,7 +133,6 @@ impl Home {
             self.used.extend(next.iter().map(|it| it.request.key));
             self.started.extend(next.map(|it| (self.height + self.blocks_to_decide, it)));
         }
-        let mut decided = BTreeMap::<_, Vec<_>>::new();
         while let Some((_, signed)) = self.started.pop_front_if(|it| it.0 <= self.height) {
             let commit = stage.shards.decision(&signed, Outcome::Committed);
             for shard in signed.request.shards(&stage.shards.network) {
@@ -140,13 +141,6 @@ impl Home {
         }
         for (shard, decisions) in decided {
             stage.say(shard.replica(6), stage.shards.block(shard, self.height, &decisions));
-        }
-        for (from, serial, question) in self.questions.extract_if(.., |it| it.2.until_ms < clock_ms)
-        {
-            assert_eq!(from.shard, HOME);
-            let answer =
-                stage.shards.lapse_answer(from, &question, |key| !self.used.contains(&key));
-            stage.say(from, ToClient::Lapsed(serial, answer));
         }
     }
 }

@@ -1,124 +1,84 @@
-//! What the client takes for the proof of a lapse, and what it does not.
+//! A request whose attempts lapse is withdrawn, and only home's decision ends its call.
 
 use tallyport_client::{Credentials, Decided, Error};
 use tallyport_known_issue::known_issue;
-use tallyport_protocol::{
-    Frame, LapseQuestion, Outcome, QUORUM, ReplicaId, RequestKey, SecretKey, ShardId,
-    SignedRequest,
-    wire::{Serial, ToClient, ToReplica},
-};
+use tallyport_protocol::{Frame, Outcome, SecretKey, SignedRequest, wire::ToReplica};
 use tokio::{spawn, task::JoinHandle};
 
-use crate::stage::{HOME, Stage, frames_in, pass, still_waits};
+use crate::{
+    home::EXPIRED,
+    stage::{HOME, Stage, frames_in, still_waits},
+};
 
-/// Two calls that home has not started, once the client has asked whether they have lapsed.
-struct Asked {
+/// A call that home has not started, once the client has sent its withdrawal.
+struct Withdrawn {
     stage: Stage,
-    requests: [SignedRequest; 2],
-    calls: [JoinHandle<Result<Decided, Error>>; 2],
-    serial: Serial,
-    question: LapseQuestion,
+    request: SignedRequest,
+    withdrawal: SignedRequest,
+    call: JoinHandle<Result<Decided, Error>>,
 }
 
-impl Asked {
+impl Withdrawn {
     async fn new() -> Self {
         let stage = Stage::new();
-        let requests = [(); 2].map(|()| stage.transfer(&[0]));
-        let calls = requests.clone().map(|it| spawn(stage.client.submit(it)));
-        let mut latest_ms = 0;
-        for height in 1..100 {
+        let request = stage.transfer(&[0]);
+        let withdrawal = SignedRequest::from(request.request.clone().withdrawal());
+        let call = spawn(stage.client.submit(request.clone()));
+        for height in 1..55 {
             stage.set_tip(height);
             for (_, message) in stage.heard_after(100).await.0 {
-                latest_ms =
-                    frames_in(&message).iter().map(|it| it.start_by_ms).fold(latest_ms, u64::max);
-                if let ToReplica::AskLapse(serial, question) = message {
-                    assert_eq!(question.until_ms, latest_ms, "it must cover every attempt");
-                    return Self { stage, requests, calls, serial, question };
+                if let ToReplica::Withdrawals(frames) = message {
+                    assert!(frames[0].requests().eq([&withdrawal]));
+                    return Self { stage, request, withdrawal, call };
                 }
             }
         }
-        panic!("the client never gave up");
-    }
-
-    fn answer(&self, from: ReplicaId, is_unused: impl Fn(RequestKey) -> bool) {
-        let answer = self.stage.shards.lapse_answer(from, &self.question, is_unused);
-        self.stage.say(from, ToClient::Lapsed(self.serial, answer));
+        panic!("the client never withdrew it");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lapse_needs_the_true_signatures_of_a_quorum_of_home() {
-    let asked = Asked::new().await;
-    let too_few = HOME.replicas().take(QUORUM - 1);
-    too_few
-        .clone()
-        .chain(too_few)
-        .chain(ShardId(1).replicas())
-        .for_each(|it| asked.answer(it, |_| true));
-    let borrowed = asked.stage.shards.lapse_answer(HOME.replica(0), &asked.question, |_| true);
-    asked.stage.say(HOME.replica(4), ToClient::Lapsed(asked.serial, borrowed));
-    asked.answer(HOME.replica(5), |_| false);
-    assert!(still_waits(&asked.calls[0]).await);
-
-    let heard = asked.stage.heard_after(1_500).await;
-    assert_eq!(heard.submitted(&asked.requests[0]), [], "no attempt follows the question");
-    assert_eq!(
-        heard.by(|it| matches!(it, ToReplica::AskLapse(..))),
-        [4, 6].map(|it| HOME.replica(it))
-    );
-    asked.answer(HOME.replica(6), |_| true);
-    assert!(!still_waits(&asked.calls[0]).await);
-}
-
-#[tokio::test(start_paused = true)]
-async fn each_id_takes_whichever_five_replicas_agree_on_it() {
-    let asked = Asked::new().await;
-    let keys = asked.requests.each_ref().map(|it| it.request.key);
-    for from in HOME.replicas().take(QUORUM + 1) {
-        asked.answer(from, |key| keys.get(usize::from(from.index)) != Some(&key));
-    }
-    for (call, own) in asked.calls.into_iter().zip(keys) {
-        let Err(Error::Lapsed { key, proof }) = call.await.unwrap() else {
-            panic!("it has lapsed")
-        };
-        proof.verify(&asked.stage.shards.network, &mut rand::rng()).unwrap();
-        assert_eq!((key, Vec::from_iter(proof.lapsed())), (own, vec![own]));
+async fn a_request_that_cannot_start_ends_with_the_receipt_of_its_withdrawal() {
+    let Withdrawn { stage, request, withdrawal, call } = Withdrawn::new().await;
+    let repeat = stage.client.submit(request);
+    assert!(still_waits(&call).await);
+    let abort = stage.shards.decision(&withdrawal, EXPIRED);
+    stage.say(HOME.replica(0), stage.shards.block(HOME, 200, &[abort]));
+    for answer in [call.await.unwrap(), repeat.await] {
+        let receipt = answer.unwrap().receipt();
+        assert_eq!(receipt.request, withdrawal.request);
+        assert_eq!(receipt.verify(&stage.shards.network, &mut rand::rng()).unwrap(), EXPIRED);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_request_that_has_lapsed_may_be_submitted_again_and_commit() {
-    let asked = Asked::new().await;
-    HOME.replicas().for_each(|from| asked.answer(from, |_| true));
-    let Asked { stage, requests: [request, _], calls: [call, _], question, .. } = asked;
-    assert!(
-        call.await
-            .unwrap()
-            .is_err_and(|it| matches!(it, Error::Lapsed { .. }) && !it.is_bad_input())
-    );
-    let again = stage.client.submit(request.clone());
-    let heard = stage.heard_after(5).await;
-    assert!(
-        heard.0.iter().flat_map(|it| frames_in(&it.1)).any(|it| it.start_by_ms > question.until_ms)
-    );
+async fn a_request_that_starts_before_its_withdrawal_commits() {
+    let Withdrawn { stage, request, call, .. } = Withdrawn::new().await;
     stage.say(HOME.replica(0), stage.shards.commit(HOME, 200, &request));
-    assert_eq!(again.await.unwrap().outcome(), Outcome::Committed);
+    assert_eq!(call.await.unwrap().unwrap().outcome(), Outcome::Committed);
 }
 
-/// Two replicas are silent. Another client's attempt starts after four have answered, so no five ever agree.
 #[tokio::test(start_paused = true)]
-async fn a_call_that_one_replica_keeps_from_lapsing_asks_it_for_the_decision() {
-    let asked = Asked::new().await;
-    let (last, request) = (HOME.replica(QUORUM as u8 - 1), &asked.requests[0]);
-    let commit = asked.stage.shards.commit(HOME, 200, request);
-    HOME.replicas().take(QUORUM).for_each(|from| asked.answer(from, |_| from != last));
-    asked.stage.script(move |replica, message| {
-        (replica == last && matches!(message, ToReplica::Lookup(_))).then(|| commit.clone().into())
-    });
-    pass(2_000).await;
-    assert!(!still_waits(&asked.calls[0]).await);
-    let [call, _] = asked.calls;
-    assert_eq!(call.await.unwrap().unwrap().outcome(), Outcome::Committed);
+async fn the_withdrawal_of_another_body_is_not_taken_for_its_own() {
+    let Withdrawn { stage, mut withdrawal, call, .. } = Withdrawn::new().await;
+    withdrawal.request.action = stage.transfer(&[1]).request.action;
+    let abort = stage.shards.decision(&withdrawal, EXPIRED);
+    stage.say(HOME.replica(0), stage.shards.block(HOME, 200, &[abort]));
+    assert!(matches!(call.await.unwrap(), Err(Error::IdReused(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_withdrawal_is_renewed_until_the_call_ends() {
+    let (Withdrawn { stage, withdrawal, call: _call, .. }, mut until_ms) =
+        (Withdrawn::new().await, 0);
+    for height in 55..150 {
+        stage.set_tip(height);
+        for frame in stage.heard_after(100).await.0.iter().flat_map(|it| frames_in(&it.1)) {
+            assert!(frame.requests().eq([&withdrawal]));
+            until_ms = until_ms.max(frame.start_by_ms);
+        }
+    }
+    assert!(until_ms > stage.elapsed_ms());
 }
 
 /// It is too late for a new attempt, and the old key's frame could only lapse.
@@ -147,7 +107,12 @@ async fn no_attempt_can_start_later_than_the_sum_of_the_ten_seconds_allows() {
     for height in 1..60 {
         stage.set_tip(height);
         for frame in stage.heard_after(100).await.0.iter().flat_map(|it| frames_in(&it.1)) {
-            assert!(frame.start_by_ms <= Frame::START_WITHIN_MS + 100, "{}", frame.start_by_ms);
+            let withdraws = frame.requests().all(|it| it.request.is_withdrawal());
+            assert!(
+                withdraws || frame.start_by_ms <= Frame::START_WITHIN_MS + 100,
+                "{}",
+                frame.start_by_ms
+            );
         }
     }
 }

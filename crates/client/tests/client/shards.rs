@@ -6,9 +6,9 @@ use rand::{SeedableRng, rngs::StdRng};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, Amount, BalanceProof, BookRoots, Certificate, Certified, CertifiedBooks, Decision,
-    DecisionProof, Finality, Frame, Header, Inputs, Keyring, LapseAnswer, LapseQuestion, Manifest,
-    Network, Opening, Outcome, QUORUM, REPLICAS, ReplicaId, RequestKey, Rules, ShardId,
-    SignedRequest, Timing, Verified, wire::ToClient,
+    DecisionProof, Finality, Frame, Header, Inputs, Keyring, Manifest, Network, Opening, Outcome,
+    QUORUM, REPLICAS, ReplicaId, RequestKey, Rules, ShardId, SignedRequest, Timing, Verified,
+    wire::ToClient,
 };
 
 pub const OPENING_BALANCE: Amount = Amount(1_000);
@@ -86,18 +86,6 @@ impl Shards {
         roots.rest.elapsed_ms = time_ms;
         let header = Header { height, view: height, time_ms, books: roots.digest(), ..genesis };
         Some(CertifiedBooks { certified: self.certify(header), roots }.into())
-    }
-
-    pub fn lapse_answer(
-        &self,
-        from: ReplicaId,
-        question: &LapseQuestion,
-        is_unused: impl Fn(RequestKey) -> bool,
-    ) -> LapseAnswer {
-        let unused =
-            question.keys().enumerate().filter(|it| is_unused(it.1)).map(|it| it.0).collect();
-        let key = &self.keyring.replicas[from.shard.index() * REPLICAS + usize::from(from.index)];
-        LapseAnswer { unused, signature: key.sign(&question.digest(&self.network, &unused)) }
     }
 
     /// The inputs with which the next block of a ledger starts this request, at its id's date.

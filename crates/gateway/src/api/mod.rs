@@ -100,7 +100,6 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(requests::change_account))
         .routes(routes!(requests::get_account_change))
         .routes(routes!(requests::get_receipt))
-        .routes(routes!(requests::get_lapse))
         .routes(routes!(reservations::create_reservation))
         .routes(routes!(reservations::get_reservation))
         .routes(routes!(reservations::accept_reservation))

@@ -250,7 +250,7 @@ impl From<Refusal> for Problem {
             Refusal::KeyPremature { .. } => Kind::IdempotencyKeyPremature,
             Refusal::WrongClock(_) => Kind::ClockWrong,
             Refusal::FalseSignature(_) | Refusal::Unreached(..) => Kind::InvalidRequest,
-            Refusal::Overloaded | Refusal::Lapsed(_) | Refusal::Behind => Kind::Overloaded,
+            Refusal::Overloaded | Refusal::Behind => Kind::Overloaded,
             Refusal::Client(error) if error.is_bad_input() => Kind::InvalidRequest,
             Refusal::KeyContested(_)
             | Refusal::Unconfirmed(_)

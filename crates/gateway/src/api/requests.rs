@@ -141,7 +141,7 @@ pub async fn get_receipt(gateway: Shared, Path(name): Path<Name>, seen: Seen) ->
     let file = match stage {
         Stage::Decided(decided) => decided.receipt().to_file(),
         Stage::TooLate => gateway.dispatcher.absence(id).await?.to_file(),
-        Stage::Collecting | Stage::Sending | Stage::Forgotten | Stage::Lapsed(_) => {
+        Stage::Collecting | Stage::Sending | Stage::Forgotten => {
             return Err(Kind::Unavailable.because(format!("no outcome of request {id} is known")));
         }
     };
@@ -149,25 +149,6 @@ pub async fn get_receipt(gateway: Shared, Path(name): Path<Name>, seen: Seen) ->
     let name = format!("attachment; filename=\"{name}.receipt\"");
     let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, &name)];
     Ok((headers, file).into_response())
-}
-
-/// Download the proof of a lapse
-///
-/// After a 429 that names this route, it proves that the call's attempts never started, and never will.
-/// It is no outcome: a later call with the same key may commit. Only the gateway that answered has it, and only for a while.
-#[utoipa::path(
-    get, path = "/v1/lapses/{id}", tag = "transfers", params(Name),
-    responses((
-        status = 200, body = inline(File), content_type = "application/octet-stream",
-        description = "Its file.",
-    )),
-)]
-pub async fn get_lapse(gateway: Shared, Path(name): Path<Name>) -> Answer<Response> {
-    let id = name.own_id(&gateway).await?;
-    let missing =
-        || Kind::NotFound.because(format!("this gateway has no proof of a lapse of {id}"));
-    let file = gateway.dispatcher.lapse(id).ok_or_else(missing)?.to_file();
-    Ok(([(CONTENT_TYPE, "application/octet-stream")], file).into_response())
 }
 
 /// Answers for a request of any kind.

@@ -111,7 +111,7 @@ pub enum Status {
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AbortReason {
-    /// Home certified the withdrawal of a transfer with co-payers, or that one of their signatures is false.
+    /// Home certified the withdrawal of a transfer whose co-payers had not signed in time, or that one of their signatures is false.
     Unsigned,
     /// Home never decided it, and never will.
     TooLate,
@@ -215,7 +215,7 @@ impl Request {
                 ..pending
             },
             Stage::Sending => pending,
-            Stage::Forgotten | Stage::Lapsed(_) => Self {
+            Stage::Forgotten => Self {
                 status: Status::Unknown,
                 network_opened_ms: network
                     .manifest()

@@ -5,16 +5,13 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
-    },
+    sync::{Arc, atomic::AtomicUsize},
 };
 
 use tallyport_client::{Client, Remembered};
-use tallyport_protocol::{Lapse, RequestId};
+use tallyport_protocol::RequestId;
 
-use super::{PaidKeys, Record, Stage, watched::Watched};
+use super::{PaidKeys, Record, watched::Watched};
 
 /// How many legs of decided requests are kept. A receipt is usually fetched within a second.
 const KEPT_WEIGHT: u32 = 4_096;
@@ -22,36 +19,16 @@ const KEPT_WEIGHT: u32 = 4_096;
 /// How much their proofs may take. Usual ones take a third of this.
 const KEPT_BYTES: usize = 16 << 20;
 
-/// How many proofs of lapses are kept. Each has at most 4.6 KB, and covers up to 256 ids.
-const KEPT_LAPSES: usize = 1_024;
-
 /// One id's record, shared by its pursuit and by the callers who wait for it.
 pub struct Case {
     pub record: Watched<Arc<Record>>,
     /// How many signatures are in the request store, the cooperative's own included. Zero if it is not there.
     pub filed: AtomicUsize,
-    /// Whether a caller may have been told that it will go on.
-    pub is_promised: AtomicBool,
 }
 
 impl Case {
     pub fn new(record: Record) -> Arc<Self> {
-        Arc::new(Self {
-            record: Watched::new(record.into()),
-            filed: 0.into(),
-            is_promised: false.into(),
-        })
-    }
-
-    /// Ends the record because its attempts have lapsed, unless it must go on. Returns whether it did.
-    pub fn lapse(&self, proof: Arc<Lapse>) -> bool {
-        // Whoever promises reads the record afterwards, so one of the two sees the other.
-        self.record.update(|record| {
-            if !self.is_promised.load(SeqCst) && self.filed.load(SeqCst) == 0 {
-                Arc::make_mut(record).stage = Stage::Lapsed(proof);
-            }
-        });
-        !self.record.get().is_open()
+        Arc::new(Self { record: Watched::new(record.into()), filed: 0.into() })
     }
 }
 
@@ -67,8 +44,6 @@ struct Ended {
     decided: VecDeque<(RequestId, u32, usize)>,
     decided_weight: u32,
     decided_bytes: usize,
-    /// Newest first.
-    lapses: VecDeque<Arc<Lapse>>,
     paid_keys: Arc<PaidKeys>,
 }
 
@@ -83,20 +58,6 @@ impl Cases {
 
     pub fn paid_keys(&mut self) -> Arc<PaidKeys> {
         self.ended().paid_keys.clone()
-    }
-
-    /// The proofs of the latest lapses, newest first.
-    pub fn lapses(&mut self) -> VecDeque<Arc<Lapse>> {
-        self.ended().lapses.clone()
-    }
-
-    /// Keeps a proof, which many cases may share.
-    pub fn keep_lapse(&mut self, proof: &Arc<Lapse>) {
-        let lapses = &mut self.ended().lapses;
-        if !lapses.iter().any(|kept| Arc::ptr_eq(kept, proof)) {
-            lapses.push_front(proof.clone());
-            lapses.truncate(KEPT_LAPSES);
-        }
     }
 
     pub fn open_count(&self) -> usize {

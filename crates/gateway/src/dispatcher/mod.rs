@@ -56,8 +56,8 @@ use futures::{
 use parking_lot::{Mutex, MutexGuard};
 use tallyport_client::{self as client, Client, Clock, IdempotencyKey, WrongClock};
 use tallyport_protocol::{
-    Absence, AccountId, Action, CooperativeId, Lapse, Network, PROMISE, Request, RequestId,
-    RequestKey, ShardId, Signature,
+    Absence, AccountId, Action, CooperativeId, Network, PROMISE, Request, RequestId, RequestKey,
+    ShardId, Signature,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -200,8 +200,6 @@ pub enum Refusal {
     Unreached(ShardId, u64),
     #[error("too many requests are outstanding")]
     Overloaded,
-    #[error("the network had no room to start this attempt in time, as /v1/lapses/{0} proves")]
-    Lapsed(RequestId),
     #[error("the gateway is short of CPU")]
     Behind,
     #[error("the gateway has used all the disk that it may")]
@@ -304,8 +302,6 @@ impl Dispatcher {
             ended.ok_or(Refusal::KeyContested(key.id()))?
         };
         match record.stage {
-            // It was another body that lapsed, so the id is still free. This one was not sent, and has used up half of its 10 s.
-            Stage::Lapsed(_) => return Err(Refusal::Overloaded),
             // The id was never used, or nobody can say by which body.
             Stage::TooLate | Stage::Forgotten => Arc::make_mut(&mut record).request = request,
             _ if record.request.action == request.action => {}
@@ -322,7 +318,6 @@ impl Dispatcher {
 
     /// The request with this id, if it is open here or the ledger has decided it. If the caller has
     /// `seen` a block at any gateway, and has [caught up](Self::catch_up) with it, a decision up to that block is found.
-    /// It changes nothing, so a request that no call has left open may still lapse.
     pub async fn find(
         &self,
         id: RequestId,
@@ -340,14 +335,6 @@ impl Dispatcher {
     pub async fn absence(&self, id: RequestId) -> Result<Absence, Refusal> {
         let absence = self.within(HISTORY_PATIENCE, self.client.absence(self.key_of(id))).await;
         Ok(absence.ok_or(client::Error::Unavailable(self.shard))??)
-    }
-
-    /// The latest proof that attempts on this id have lapsed, if it is still in memory.
-    pub fn lapse(&self, id: RequestId) -> Option<Arc<Lapse>> {
-        let lapses = self.cases().lapses();
-        lapses
-            .into_iter()
-            .find(|it| it.question.ids.contains(&id) && it.lapsed().any(|key| key.id == id))
     }
 
     /// Adds a co-payer's signature to the request with this id. The last one sends it.
@@ -638,16 +625,7 @@ impl Dispatcher {
             // So that it can be said to be in flight, if it is.
             self.client.kept().await;
         }
-        Self::unless_lapsed(case)
-    }
-
-    fn unless_lapsed(case: &Case) -> Result<Arc<Record>, Refusal> {
-        let record = case.record.get();
-        if let Stage::Lapsed(_) = record.stage {
-            Err(Refusal::Lapsed(record.id()))
-        } else {
-            Ok(record)
-        }
+        Ok(case.record.get())
     }
 
     /// [Looks](Self::look) for a caller who has sent the request. If it is open, it is on file, and will go on.
@@ -659,11 +637,6 @@ impl Dispatcher {
     ) -> Result<Arc<Record>, Refusal> {
         // Its caller may allow only a little more than `wait`, and needs its 202 in an outage above all.
         let record = self.look(case, wait, seen, REPEAT_PATIENCE).await?;
-        if !record.is_open() {
-            return Ok(record);
-        }
-        case.is_promised.store(true, SeqCst);
-        let record = Self::unless_lapsed(case)?;
         let signatures = 1 + record.consents.len();
         if !record.is_open() || case.filed.load(SeqCst) >= signatures {
             return Ok(record);

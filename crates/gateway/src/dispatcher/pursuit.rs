@@ -38,22 +38,11 @@ impl Dispatcher {
                 answer = attempt => answer,
                 () = &mut misdated => continue,
             };
-            if let Err(client::Error::Lapsed { proof, .. }) = &answer {
-                self.cases().keep_lapse(proof);
-            }
             let record = case.record.get();
             let stage = match answer {
                 Ok(decided) => break Record::decided(record.key.clone(), decided),
                 Err(client::Error::NeverDecided(_)) => Stage::TooLate,
                 Err(client::Error::Unknown { too_old: true, .. }) => Stage::Forgotten,
-                // A request that was shown as open is owed an outcome, and a withdrawal always has room.
-                Err(client::Error::Lapsed { proof, .. }) => match case.lapse(proof.clone()) {
-                    true => Stage::Lapsed(proof),
-                    false => {
-                        cannot_start = true;
-                        continue;
-                    }
-                },
                 // A return needs the proof of its credit, which has been pruned.
                 Err(client::Error::TooOld { .. }) if !cannot_start => {
                     cannot_start = true;
@@ -95,7 +84,7 @@ impl Dispatcher {
                 found = self.client.lookup(record.request.key) => return found,
             }
         }
-        // A request that is dated too far ahead would only lapse.
+        // A request that is dated too far ahead would only be withdrawn.
         let lead_ms = self.network().rules().id_lead_ms.into();
         let due_ms = record.id().time_ms().saturating_sub(lead_ms);
         if self.now().await.shard_ms < due_ms {
@@ -121,10 +110,10 @@ impl Dispatcher {
             Some(_) => record.request.clone().withdrawal(),
         };
         let signed = self.client.sign_request(request, &record.consents)?;
-        self.client.decide(signed).await
+        self.client.decide_admitted(signed).await
     }
 
-    /// Ends a request that would otherwise wait for as long as an overload lasts, or as the clocks were ahead.
+    /// Ends a request that can never be sent, or would wait for as long as the clocks were ahead.
     async fn withdraw(&self, case: &Case) -> Result<Decided, client::Error> {
         case.record.update(|record| Arc::make_mut(record).stop_collecting());
         let request = case.record.get().request.clone().withdrawal();

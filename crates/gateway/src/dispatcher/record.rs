@@ -1,7 +1,7 @@
 //! What a gateway knows of one id, and the steps by which that changes.
 //!
 //! ```text
-//! Collecting ──▶ Sending ──▶ Decided, TooLate, Forgotten or Lapsed
+//! Collecting ──▶ Sending ──▶ Decided, TooLate or Forgotten
 //!      └───────────────────▶ the same, if another gateway was first
 //! ```
 //!
@@ -9,10 +9,10 @@
 //! is not dropped: its [withdrawal](Request::withdrawal) is sent, and home decides between that and
 //! any complete copy that another gateway has sent.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use tallyport_client::{Decided, IdempotencyKey};
-use tallyport_protocol::{CooperativeId, Lapse, Network, Outcome, Request, RequestId, Signature};
+use tallyport_protocol::{CooperativeId, Frame, Network, Outcome, Request, RequestId, Signature};
 
 /// Co-payers' signatures, which have been verified.
 pub type Consents = BTreeMap<CooperativeId, Signature>;
@@ -43,8 +43,6 @@ pub enum Stage {
     TooLate,
     /// The id is older than the network's opening, or than its retention.
     Forgotten,
-    /// The attempts from here will never start. That is no outcome: the next call with its key begins a new record.
-    Lapsed(Arc<Lapse>),
 }
 
 impl Record {
@@ -95,13 +93,20 @@ impl Record {
         self.decision().map(Decided::outcome)
     }
 
-    /// Whether this is the withdrawal of a transfer with co-payers. That of any other request was only late.
+    /// Whether this is a transfer that was withdrawn for want of its co-payers' signatures.
+    ///
+    /// Every gateway must say the same, so this goes by the receipt alone. Signatures are awaited for as long as the
+    /// key lives. A withdrawal that was decided well within that time had another cause, such as a lack of room.
     pub fn is_unsigned(&self) -> bool {
+        let (made_ms, margin_ms) = (self.id().time_ms(), Frame::START_WITHIN_MS);
+        let life_ms = made_ms.saturating_sub(Frame::MAX_LEAD_MS)
+            ..made_ms + IdempotencyKey::LIFETIME_MS - margin_ms;
         // The payer of a reservation has signed that, and signs no answer to it.
         let transfer =
             self.request.transfer().filter(|it| it.purpose.answered_reservation().is_none());
         let debits = transfer.map_or(&[][..], |transfer| &transfer.debits);
         self.request.is_withdrawal()
+            && self.decision().is_some_and(|it| !life_ms.contains(&it.time_ms()))
             && debits.iter().any(|leg| leg.account.cooperative != self.request.key.submitter)
     }
 

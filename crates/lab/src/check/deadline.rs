@@ -1,4 +1,4 @@
-//! Once every shard involved has a quorum, a transfer reaches a certified outcome or lapse within 10 s.
+//! Once every shard involved has a quorum, a transfer reaches a certified commit or abort within 10 s. A lapse is neither.
 //!
 //! The 10 s start when it is sent, and start again whenever one of those quorums comes back, or its
 //! gateway does. A replica that was killed is back as soon as it is started with its disk intact. A
@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// No younger key can have been forgotten, however liars move block time.
-const LEAST_VOID_AGE_US: u64 = MAX_LIFETIME_MS * 1_000 - PROMISE_US;
+pub const LEAST_VOID_AGE_US: u64 = MAX_LIFETIME_MS * 1_000 - PROMISE_US;
 
 /// When each shard had no quorum.
 pub struct Quorums {
@@ -55,14 +55,14 @@ pub fn check(case: &Case, quorums: &Quorums, has_room: bool, verdict: &mut Verdi
         let due_us = case.trace.operations()[record.op as usize].at_us;
         let start_us = if has_room { due_us } else { record.sent_us };
         let waited_us = record.done_us.saturating_sub(start_us);
-        let unknown = record.outcome == Outcome::Unknown;
+        let unknown = record.outcome == Outcome::Unknown || record.lapsed;
         if record.is_void()
             && let Some((first, _)) = case.trace.transfer(record.op)
             && record.done_us < case.trace.operations()[first as usize].at_us + LEAST_VOID_AGE_US
         {
             let detail = format!("op {} was called never paid while its key was new", record.op);
             verdict.add(Kind::Late, detail);
-        } else if (unknown || (record.is_certified() || record.is_void()) && waited_us > PROMISE_US)
+        } else if (unknown || (record.is_decision() || record.is_void()) && waited_us > PROMISE_US)
             && let Some((_, transfer)) = case.trace.transfer(record.op)
         {
             let from = |from_us| quorums.deadline_us(&transfer.shards(case.size), from_us);
@@ -76,7 +76,8 @@ pub fn check(case: &Case, quorums: &Quorums, has_room: bool, verdict: &mut Verdi
             if !is_flooded && deadline_us < if unknown { u64::MAX } else { record.done_us } {
                 let how = match record.outcome {
                     Outcome::Unknown => "was still unknown",
-                    Outcome::Refused if !record.lapsed => "was called never paid",
+                    Outcome::Refused if record.lapsed => "lapsed with no outcome",
+                    Outcome::Refused => "was called never paid",
                     _ => "was certified only",
                 };
                 let (op, start_ms, waited_ms) = (record.op, start_us / 1000, waited_us / 1000);

@@ -12,7 +12,7 @@
 //! | A read reflects all that its cooperative has seen | `freshness` |
 //! | A feed has every committed leg of its cooperative, once, and no other | `feeds` |
 //! | With quorums, a certified outcome comes within 10 s | `deadline` |
-//! | With quorums and room, nothing is refused, or aborted as unavailable | `refusals` |
+//! | With quorums and room, nothing is refused, withdrawn, or aborted as unavailable | `refusals` |
 
 mod accounts;
 mod chronology;
@@ -36,9 +36,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
     let case = Case::new(evidence, &mut verdict);
     let quorums = Quorums::new(&evidence.absences);
     deadline::check(&case, &quorums, evidence.has_room, &mut verdict);
-    if evidence.has_room {
-        refusals::check(&case, &quorums, &mut verdict);
-    }
+    refusals::check(&case, &quorums, evidence.has_room, &mut verdict);
     freshness::check(&case, &mut verdict);
     let changes = accounts::check(
         &case,

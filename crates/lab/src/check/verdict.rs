@@ -39,7 +39,7 @@ pub enum Kind {
     WrongFeed,
     /// No certified outcome came within 10 s, although there were quorums.
     Late,
-    /// A transfer was refused, or aborted as `shard_unavailable`, although there were quorums and room.
+    /// A transfer was refused, withdrawn, or aborted as `shard_unavailable`, although there were quorums and room.
     TurnedAway,
     /// A replica exited by itself. Only a run can see this.
     ReplicaExited,
@@ -74,6 +74,12 @@ pub struct Verdict {
     pub violations_by_kind: BTreeMap<Kind, u64>,
     /// The first few of each kind.
     pub violation_examples: Vec<Violation>,
+    /// How many transfers were refused for want of room while their shards had quorums.
+    #[serde(default)]
+    pub refused_with_quorums: u64,
+    /// How many were then aborted for it.
+    #[serde(default)]
+    pub aborted_with_quorums: u64,
 }
 
 impl Verdict {
@@ -94,6 +100,8 @@ impl Verdict {
 
     /// Records all of another verdict's violations.
     pub fn merge(&mut self, mut other: Self) {
+        self.refused_with_quorums += other.refused_with_quorums;
+        self.aborted_with_quorums += other.aborted_with_quorums;
         for Violation { kind, detail } in other.violation_examples {
             self.add(kind, detail);
             other.violations_by_kind.entry(kind).and_modify(|undescribed| *undescribed -= 1);
@@ -107,10 +115,17 @@ impl Verdict {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if self.is_clean() {
-            return f.write_str("no violations");
+        match self.violations {
+            0 => f.write_str("no violations")?,
+            count => write!(f, "{count} VIOLATIONS")?,
         }
-        write!(f, "{} VIOLATIONS", self.violations)?;
+        let (refused, aborted) = (self.refused_with_quorums, self.aborted_with_quorums);
+        if refused + aborted > 0 {
+            write!(
+                f,
+                "; with quorums, {refused} were refused and {aborted} aborted for want of room"
+            )?;
+        }
         for (kind, count) in &self.violations_by_kind {
             f.write_str("\n  ")?;
             kind.serialize(&mut *f)?;

@@ -84,7 +84,7 @@ impl Outage {
             let (_, seen_us) = seen.get(seen.partition_point(|sighting| sighting.0 < height))?;
             Some(seen_us.saturating_sub(record.sent_us))
         };
-        let late_us = |r: &&Record| r.is_certified().then(|| r.done_us.saturating_sub(out_us.end));
+        let late_us = |r: &&Record| r.is_decision().then(|| r.done_us.saturating_sub(out_us.end));
         let avoiding = transfers(trace, history, |_, transfer| !needs_it(transfer));
         Some(Self {
             shard,

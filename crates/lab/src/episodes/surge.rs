@@ -53,7 +53,7 @@ impl Surge {
         let length_us = surge_us.end - surge_us.start;
         let mut commits_by_second = by_second(commits.clone(), surge_us.start, |r| r.done_us);
         commits_by_second.resize((length_us / SECOND_US) as usize, Vec::new());
-        let wait_us = |r: &Record| r.is_certified().then(|| r.done_us.saturating_sub(due_us(r)));
+        let wait_us = |r: &Record| r.is_decision().then(|| r.done_us.saturating_sub(due_us(r)));
 
         let before = Latency::of(trace, all.clone().filter(|r| due_us(r) < surge_us.start));
         let normal_p99_ms = before.p99.map(|p99| p99 * NORMAL_TIMES);

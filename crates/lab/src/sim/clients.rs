@@ -1,6 +1,6 @@
 //! The cooperatives, each with a real client, and the record of what they were told.
 //!
-//! A cooperative gives up on a request only if it is refused or lapses at its first client. If its client dies, the next one sends it again.
+//! A cooperative gives up on a request only if it is refused at its first client. If its client dies, the next one sends it again.
 
 use std::{
     cell::{Cell, RefCell},
@@ -148,7 +148,7 @@ impl<'a> Cooperative<'a> {
             return false;
         };
         self.world.time.sleep(self.until_admissible(signed.request.key.id)).await;
-        while let Err(Error::Refused | Error::Lapsed { .. }) = self.send(&signed).await {
+        while let Err(Error::Refused) = self.send(&signed).await {
             self.world.time.sleep(PAUSE).await;
         }
         true
@@ -199,12 +199,16 @@ impl<'a> Cooperative<'a> {
 
         let is_timely = !is_forgotten || self.must_be_kept(key.id);
         let answer = self.pursue(signed, sent + wait).await;
-        if is_timely && !matches!(answer, Err(Error::Refused | Error::Lapsed { .. })) {
+        if is_timely && !matches!(answer, Err(Error::Refused)) {
             self.timely.borrow_mut().insert(key.id);
         }
         if !is_decided {
             self.judge_denial(signed, sent, &answer);
-            self.judge_expiry(signed, sent, &answer);
+            match was_withdrawn(signed, &answer) {
+                true if self.is_misdated(key.id) => {}
+                true => self.world.judge_idleness(*key, self.host, sent.max(self.started.get())),
+                false => self.judge_expiry(signed, sent, &answer),
+            }
         }
         match &answer {
             Ok(decided) => {
@@ -216,7 +220,7 @@ impl<'a> Cooperative<'a> {
                 ];
                 paths.iter().filter(|path| path.0).for_each(|path| findings.reached(path.1));
             }
-            Err(Error::Refused | Error::Lapsed { .. }) => {}
+            Err(Error::Refused) => {}
             Err(Error::NeverDecided(_)) if self.may_be_forgotten_unseen(signed) => {
                 findings.reached(RarePath::NeverDecided);
             }
@@ -236,7 +240,7 @@ impl<'a> Cooperative<'a> {
         let excused = if scenario.strict { Duration::ZERO } else { RECOVERY };
         let (how, recovery) = match answer.as_ref().map(Decided::outcome) {
             Err(Error::Refused) => ("refused", excused),
-            Err(Error::Lapsed { .. }) => ("left to lapse", excused),
+            _ if was_withdrawn(signed, answer) => ("left to lapse", excused),
             Ok(Verdict::Aborted { reason: Reason::ShardUnavailable, .. }) => {
                 ("aborted as unavailable", RECOVERY)
             }
@@ -290,10 +294,9 @@ impl<'a> Cooperative<'a> {
         findings.reached(RarePath::DatedAhead);
         let submitting = self.next_client().await.submit(signed.clone());
         let answer = time.by(time.now() + PROMISE / 5, submitting).await;
-        // What was refused or has lapsed is in the history as never paid, so it must not be taken up again.
+        // What was refused is in the history as never paid, so it must not be taken up again.
         match &answer {
             Some(Err(Error::Refused)) => {}
-            Some(Err(Error::Lapsed { key, proof })) => self.world.hold_to(*key, proof),
             _ => _ = self.abandoned.borrow_mut().insert(signed.request.key.id, signed.clone()),
         }
         let unknown = Error::Unknown { key: signed.request.key, too_old: false };
@@ -302,13 +305,13 @@ impl<'a> Cooperative<'a> {
 
     /// Sends a request until it is answered, or until the network has had its ten seconds with
     /// quorums and a client to answer.
-    async fn pursue(&self, signed: &SignedRequest, mut sent: Duration) -> Result<Decided, Error> {
+    async fn pursue(&self, signed: &SignedRequest, sent: Duration) -> Result<Decided, Error> {
         let World { time, scenario, quorums, watch, findings, .. } = self.world;
         let (key, shards) = (signed.request.key, signed.request.shards(&self.world.latest));
         let mut is_first_try = true;
         loop {
             let client = self.next_client().await;
-            let (asked, from) = (time.now(), sent.max(self.started.get()));
+            let from = sent.max(self.started.get());
             let [deadline, if_old] =
                 [Age::New, Age::Old].map(|age| quorums.deadline(self.host, &shards, age, from));
             if deadline < scenario.calm {
@@ -321,20 +324,7 @@ impl<'a> Cooperative<'a> {
             if answer.is_none() {
                 answer = time.by(deadline, submitting).await;
             }
-            if let Some(Err(Error::Lapsed { proof, .. })) = &answer {
-                self.world.hold_to(key, proof);
-                if !self.is_misdated(key.id) {
-                    self.world.judge_idleness(key, self.host, asked);
-                }
-            }
             match answer {
-                // An earlier client's attempt may be alive, or the id may not have been admissible.
-                Some(lapse @ Err(Error::Lapsed { .. })) if !is_first_try || asked < sent => {
-                    if sent <= asked {
-                        self.judge_denial(signed, asked, &lapse);
-                    }
-                    sent = sent.max(time.now())
-                }
                 None => return Err(Error::Unknown { key, too_old: false }),
                 Some(Err(Error::Refused)) if is_first_try => return Err(Error::Refused),
                 Some(Err(Error::Refused | Error::Unknown { too_old: false, .. })) => {}
@@ -431,4 +421,8 @@ impl<'a> Cooperative<'a> {
     fn unsent(&self, op: Op) -> Record {
         with_decision(self.record(op, self.world.time.now_us()), Err(Error::Refused))
     }
+}
+
+fn was_withdrawn(signed: &SignedRequest, answer: &Result<Decided, Error>) -> bool {
+    answer.as_ref().is_ok_and(|decided| *decided.request() != signed.request)
 }

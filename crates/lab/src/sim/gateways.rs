@@ -12,7 +12,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     pin::pin,
     sync::Arc,
     time::Duration,
@@ -28,7 +28,7 @@ use rand::RngExt;
 use tallyport_client::{Client, Config, IdempotencyKey};
 use tallyport_gateway::dispatcher::{self, Dispatcher, Parts, Refusal, RequestStore, Stage};
 use tallyport_protocol::{
-    AccountId, Action, CooperativeId, Entry, Lapse, Outcome as Verdict, Reason as Abort, Request,
+    AccountId, Action, CooperativeId, Entry, Outcome as Verdict, Reason as Abort, Request,
     RequestId, RequestKey, ShardId,
 };
 
@@ -120,8 +120,6 @@ struct Running {
 struct Disk {
     time: Time,
     records: Mutex<BTreeMap<RequestId, dispatcher::Record>>,
-    /// All that was ever filed, which a gateway does only to answer 202.
-    promised: Mutex<BTreeSet<RequestId>>,
 }
 
 impl<'a> Gateways<'a> {
@@ -334,15 +332,8 @@ impl<'a> Gateways<'a> {
         };
         if self.pair.iter().all(is_false) {
             let id = request.key.id;
-            // A key that lapses after its 202 is withdrawn. That is judged as a client's lapse is.
-            let has_promised = |it: &&Gateway| it.disk.borrow().promised.lock().contains(&id);
-            let lapse =
-                self.pair.iter().filter(has_promised).find_map(|it| Some((it.host, it.lapse(id)?)));
-            if let Some((host, proof)) =
-                lapse.filter(|_| is_withdrawn && !scenario.ground.has_room())
-            {
-                self.world.hold_to(request.key, &proof);
-                return self.world.judge_idleness(request.key, host, sent);
+            if is_withdrawn && !scenario.ground.has_room() {
+                return self.world.judge_idleness(request.key, self.pair[0].host, sent);
             }
             findings.violation(format_args!(
                 "key {id}, sent at {sent:.3?}, was {reason:?} with quorums"
@@ -460,10 +451,6 @@ impl<'a> Gateway<'a> {
         Ok(dispatcher.add_signature(key.id(), consent, wait, None).await?.unwrap_or(record))
     }
 
-    fn lapse(&self, id: RequestId) -> Option<Arc<Lapse>> {
-        self.running.borrow().as_ref()?.dispatcher.lapse(id)
-    }
-
     /// `None` if the gateway is down, or dies before it has answered.
     async fn call<T>(
         &self,
@@ -478,10 +465,6 @@ impl<'a> Gateway<'a> {
             answer = ask(&dispatcher) => answer,
         };
         self.shown.set(self.shown.get().max(dispatcher.seen()));
-        if let Err(Refusal::Lapsed(id)) = answer {
-            let proof = dispatcher.lapse(id).expect("a gateway keeps its latest lapses");
-            self.world.hold_to(RequestKey { submitter: COOPERATIVE, id }, &proof);
-        }
         Some(answer)
     }
 }
@@ -549,9 +532,7 @@ impl Errand<'_, '_> {
                         record.id()
                     ));
                 }
-                Some(Err(Refusal::Overloaded | Refusal::Lapsed(_) | Refusal::Behind)) => {
-                    self.judge_refusal(asked)
-                }
+                Some(Err(Refusal::Overloaded | Refusal::Behind)) => self.judge_refusal(asked),
                 Some(Err(Refusal::WrongClock(_))) => findings.reached(RarePath::WrongClockRefused),
                 Some(Err(refusal @ (Refusal::KeyReused(_) | Refusal::FalseSignature(_)))) => {
                     findings.violation(refusal);
@@ -594,7 +575,7 @@ impl Errand<'_, '_> {
 
 impl Disk {
     fn new(world: &World) -> Self {
-        Self { time: world.time.clone(), records: Mutex::default(), promised: Mutex::default() }
+        Self { time: world.time.clone(), records: Mutex::default() }
     }
 }
 
@@ -603,7 +584,6 @@ impl RequestStore for Disk {
         &self,
         record: Arc<dispatcher::Record>,
     ) -> BoxFuture<'_, Result<(), tallyport_gateway::Error>> {
-        self.promised.lock().insert(record.id());
         let write = move |()| {
             let mut records = self.records.lock();
             let earlier = records.remove(&record.id()).filter(|it| it.request == record.request);

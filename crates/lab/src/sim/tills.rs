@@ -9,7 +9,6 @@ use std::{cell::RefCell, collections::BTreeSet};
 
 use futures::future::join_all;
 use rand::seq::IndexedRandom;
-use tallyport_client::Error;
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Amount, Leg, MAX_LIFETIME_MS, Outcome, Purpose, Request,
     RequestKey, Rules, Transfer,
@@ -31,19 +30,12 @@ pub struct Tills<'a> {
     world: &'a World,
     /// All that may have been sent.
     sent: RefCell<Vec<Request>>,
-    /// Those of them that lapsed. None is sent again.
-    lapsed: RefCell<Vec<RequestKey>>,
     closed: RefCell<BTreeSet<AccountId>>,
 }
 
 impl<'a> Tills<'a> {
     pub fn new(world: &'a World) -> Self {
-        Self {
-            world,
-            sent: RefCell::default(),
-            lapsed: RefCell::default(),
-            closed: RefCell::default(),
-        }
+        Self { world, sent: RefCell::default(), closed: RefCell::default() }
     }
 
     /// Puts one new account after another through its changes, for as long as there is traffic.
@@ -191,10 +183,6 @@ impl<'a> Tills<'a> {
     pub fn check(&self, balances: impl Iterator<Item = Balance>) {
         let World { scenario, watch, findings, .. } = self.world;
         let (sent, chains) = (self.sent.borrow(), &watch.lock().chains);
-        for key in self.lapsed.borrow().iter().filter(|&&key| chains.outcome(key).is_some()) {
-            findings
-                .violation(format_args!("{} lapsed, and was decided with no further call", key.id));
-        }
         let committed = sent.iter().filter(|it| chains.outcome(it.key) == Some(Outcome::Committed));
         let transfers = Vec::from_iter(committed.filter_map(|request| match &request.action {
             Action::Transfer(transfer) => Some(transfer).filter(|it| {
@@ -236,11 +224,6 @@ impl<'a> Tills<'a> {
         let signed = cooperative.sign(action, MAX_LIFETIME_MS);
         self.note(signed.request.clone());
         let answer = cooperative.send(&signed).await;
-        if matches!(answer, Err(Error::Lapsed { .. }))
-            && !cooperative.is_misdated(signed.request.key.id)
-        {
-            self.lapsed.borrow_mut().push(signed.request.key);
-        }
         answer.is_ok_and(|it| it.outcome() == Outcome::Committed).then_some(signed.request.key)
     }
 }

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use tallyport_archive::MemoryStore;
 use tallyport_client::{Client, Credentials};
 use tallyport_protocol::{
-    CooperativeId, Frame, Lapse, LiveNetwork, Network, Request, RequestKey, SecretKey, ShardId,
+    CooperativeId, Frame, LiveNetwork, Network, Request, RequestKey, SecretKey, ShardId,
 };
 use tokio::sync::mpsc;
 use tracing::{Instrument, Span};
@@ -50,21 +50,11 @@ pub struct Process {
 }
 
 impl World {
-    /// Checks the proof that attempts on an id have lapsed as a stranger would, and holds the shard to it.
-    pub fn hold_to(&self, key: RequestKey, lapse: &Lapse) {
-        let proved = lapse.verify(&self.latest, &mut self.rng());
-        if proved.is_err() || lapse.lapsed().all(|it| it != key) {
-            self.findings
-                .violation(format_args!("{} is said to have lapsed, without proof", key.id));
-        }
-        self.watch.lock().chains.lapsed(key, lapse.question.until_ms);
-        self.findings.reached(RarePath::Lapsed);
-    }
-
-    /// Judges a request that was sent at `sent` and has just lapsed. However small its limits, a network with
+    /// Judges a request that was sent at `sent` and has just been withdrawn for want of room. However small its limits, a network with
     /// quorums may let that happen only while home is starting others.
     pub fn judge_idleness(&self, key: RequestKey, client: Host, sent: Duration) {
         let Self { quorums, time, latest, watch, findings, .. } = self;
+        findings.reached(RarePath::Lapsed);
         let home = latest.shard_of(key.submitter).expect("it exists");
         let idle = watch.lock().chains.longest_idle(home, sent..time.now());
         let shards = Vec::from_iter(latest.shards());

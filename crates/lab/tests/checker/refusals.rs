@@ -2,7 +2,7 @@
 
 use tallyport_lab::{
     check::Kind::{Late, TurnedAway},
-    history::Reason::{Overloaded, ShardUnavailable},
+    history::Reason::{Expired, Overloaded, ShardUnavailable},
 };
 
 use crate::story::{SECOND_US, Story};
@@ -53,4 +53,24 @@ fn the_ten_seconds_count_from_when_a_transfer_was_due() {
     story.assert_finds(&[Late]);
     story.evidence.has_room = false;
     story.assert_finds(&[]);
+}
+
+#[test]
+fn a_lapse_is_late_however_soon_it_comes() {
+    let mut story = Story::new();
+    let lapse = story.refuse(PAYMENT, Overloaded);
+    story.line(lapse).lapsed = true;
+    story.assert_finds(&[Late]);
+}
+
+#[test]
+fn a_withdrawal_needs_a_lack_of_room_and_is_counted_as_refusals_are() {
+    let mut story = with_room(0, 0, 0);
+    story.abort(PAYMENT, Expired, (0, 5));
+    story.assert_finds(&[TurnedAway]);
+    story.refuse(PAYMENT, Overloaded);
+    story.evidence.has_room = false;
+    story.assert_finds(&[]);
+    let verdict = tallyport_lab::check::check(&story.evidence);
+    assert_eq!((verdict.refused_with_quorums, verdict.aborted_with_quorums), (1, 1));
 }

@@ -67,7 +67,7 @@ fn main() {
 fn replay(recording: &Recording, me: ReplicaId, in_step: &Barrier) -> [Duration; STEPS.len()] {
     let (genesis, proposals) = &recording.shards[me.shard.index()];
     let (network, mut ledger) = (&recording.network, genesis.clone());
-    let (keys, rng) = (recording.tag_keys(me), &mut rand::rng());
+    let (keys, rng) = (recording.tag_keys(me.shard.replica(0)), &mut rand::rng());
     let mut spent = [Duration::ZERO; STEPS.len()];
     let mut pending = VecDeque::<(Block, Draft)>::new();
     for (number, proposal) in proposals.iter().enumerate() {

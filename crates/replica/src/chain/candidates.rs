@@ -13,7 +13,7 @@ use tallyport_protocol::{
 use tallyport_store::{Log, Position};
 
 use super::{Chain, WORKING_DEPTH};
-use crate::{chain::pending::footprint, storage::recovery::Record};
+use crate::{chain::pending::footprint, mempool::work_of, storage::recovery::Record};
 
 pub(super) struct Candidate {
     pub block: Arc<Block>,
@@ -273,7 +273,7 @@ impl Candidate {
             beat: Duration::from_millis(header.beat_ms.into()),
             has_work,
             transfers: requests.chain(inputs.deliveries.iter().map(Delivery::transfers)).sum(),
-            weight: inputs.weight(),
+            weight: work_of(inputs),
             is_piled: false,
         };
         Self { block, bytes, sighting, standing, draft: None, logged: None, is_vouched: false }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tallyport_protocol::{Evidence, Header, SliceProof, leaders};
 
 use super::{Consensus, Context};
-use crate::{Plan, chain::Speculated, messages::PeerMessage};
+use crate::{Plan, chain::Speculated, mempool::work_of, messages::PeerMessage};
 
 impl Consensus {
     pub fn on_plan(&self, cx: &mut Context<'_>, peer: u8, plan: Arc<Plan>, frame_bytes: usize) {
@@ -17,7 +17,7 @@ impl Consensus {
             let (overhear, began) =
                 (|slices: &[_], proofs: &[_]| cx.relay.overhear(slices, proofs), clock.elapsed());
             if let Some(draft) = cx.chain.speculate(&plan, &cx.host.tag_keys, cx.rng, overhear) {
-                let weight = plan.inputs.weight();
+                let weight = work_of(&plan.inputs);
                 clock.worked(weight, 0);
                 cx.pacemaker.executed(weight, clock.elapsed() - began);
                 done = Some(Speculated::new(draft, weight));

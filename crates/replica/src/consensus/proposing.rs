@@ -15,6 +15,7 @@ use crate::{
     chain::WORKING_DEPTH,
     host::{Host, chores::yield_now},
     mempool::Filling,
+    mempool::work_of,
     messages::PeerMessage,
 };
 
@@ -153,7 +154,7 @@ impl Consensus {
 
     /// Checks and executes a plan. `None` if something in it is false.
     async fn build(&mut self, cx: &mut Context<'_>, plan: Plan) -> Option<Built> {
-        let weight = plan.inputs.weight();
+        let weight = work_of(&plan.inputs);
         self.briefing.keep_plan(&plan);
         if weight > LIGHT {
             // The plan leaves first, so that the others work on it while we do.

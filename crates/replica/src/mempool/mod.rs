@@ -8,6 +8,7 @@
 //! | `submissions` | Which frames are taken in |
 //! | `queues` | Their queues, one for each cooperative |
 //! | `serving` | Which of them go into a block |
+//! | `work` | What they cost a replica |
 //! | `inbox` | Slices of other shards' streams |
 //! | `previews` | Copies of requests that will debit another shard, or this one |
 //! | `steps` | The council's amendments and fences |
@@ -23,6 +24,7 @@ mod seating;
 mod serving;
 mod steps;
 mod submissions;
+mod work;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -33,7 +35,7 @@ use tallyport_protocol::{
     threads::Threads, wire::Hindrance,
 };
 
-pub(crate) use self::{inbox::Arrived, submissions::Submitted};
+pub(crate) use self::{inbox::Arrived, submissions::Submitted, work::work_of};
 use self::{
     inbox::Inbox,
     queues::{Queues, Via},

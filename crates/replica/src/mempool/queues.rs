@@ -17,6 +17,8 @@ use std::{
 use tallyport_ledger::Branch;
 use tallyport_protocol::{CooperativeId, Frame, Item, Network, RequestId, wire::Hindrance};
 
+use super::work::withdraws;
+
 /// For how long a sender of a false signature is a suspect.
 const SUSPICION: Duration = Duration::from_secs(60);
 
@@ -81,10 +83,6 @@ pub(super) fn first_id(frame: &Frame) -> Option<RequestId> {
     frame.requests().next().map(|signed| signed.request.key.id)
 }
 
-fn withdraws(frame: &Frame) -> bool {
-    frame.requests().all(|signed| signed.request.is_withdrawal())
-}
-
 /// Takes from another copy the items that a frame leaves out, for as long as a block may have it. A
 /// submitter can sign more than that, and send it in parts.
 fn complete(frame: &mut Frame, copy: Frame) {
@@ -112,15 +110,16 @@ impl Queues {
         Self { queues: BTreeMap::new(), bound, suspects: BTreeMap::new() }
     }
 
-    /// The weight of the frames that a cooperative's clients have left here, but for withdrawals.
-    pub fn backlog(&self, cooperative: CooperativeId) -> u32 {
-        let lane = self.queues.get(&cooperative).and_then(|it| it.lanes.get(&(Via::Client, false)));
+    /// The weight of the frames that a cooperative's clients have left here, of withdrawals or of others.
+    pub fn backlog(&self, cooperative: CooperativeId, withdraws: bool) -> u32 {
+        let lane =
+            self.queues.get(&cooperative).and_then(|it| it.lanes.get(&(Via::Client, withdraws)));
         lane.map_or(0, |lane| lane.weight)
     }
 
-    /// Whether any more of those would be dropped.
+    /// Whether any more of its clients' frames would be dropped, but for withdrawals.
     pub fn is_full(&self, cooperative: CooperativeId) -> bool {
-        self.backlog(cooperative) >= self.bound
+        self.backlog(cooperative, false) >= self.bound
     }
 
     /// Adds a frame that has passed its check, unless its lane is full. The last may overfill it, or a heavy

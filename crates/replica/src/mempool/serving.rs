@@ -1,9 +1,10 @@
 //! Which of the waiting requests go into a block.
 //!
 //! 1. One cooperative, another in each view, goes first with one frame. So a heavy request fits some block.
-//! 2. Then goes whichever would have had the least of the block after its next frame. So a light cooperative
+//! 2. Withdrawals have up to half of the rest. A heavy cooperative's could not all be aborted in time within an equal share.
+//! 3. Then goes whichever would have had the least of the block after its next frame. So a light cooperative
 //!    gets all that it asks for, and the heavy ones share the rest equally.
-//! 3. Requests that found no room in a stream stay behind. Each cooperative's first that is too heavy for its reserve claims a
+//! 4. Requests that found no room in a stream stay behind. Each cooperative's first that is too heavy for its reserve claims a
 //!    [turn](Forecast::take_in_turn) there.
 
 use std::{cmp::Reverse, collections::BinaryHeap, iter::Peekable};
@@ -12,7 +13,11 @@ use foldhash::HashSet;
 use tallyport_ledger::Forecast;
 use tallyport_protocol::{Frame, MAX_LEGS, Network, Places, Request, RequestId};
 
-use super::{Via, queues::first_id};
+use super::{
+    Via,
+    queues::first_id,
+    work::{weight_per_leg, withdraws},
+};
 
 /// A cooperative gets no more of a block once its frames there [cost](Pick::cost) this, given the block's room and the
 /// time since its parent. Without it one flood would fill every block, and have them follow each other without a pause.
@@ -60,7 +65,7 @@ impl<'a> Pick<'a> {
     /// What it takes of a leader's room. An item that is left out needs no execution, and counts a quarter.
     fn room(&self) -> u32 {
         let left_out = (0..self.frame.items.len()).filter(|&it| !self.places.contains(it)).count();
-        self.weight - left_out as u32 * 3 / 4
+        (self.weight - left_out as u32 * 3 / 4).div_ceil(weight_per_leg(self.frame))
     }
 
     pub fn to_frame(self, network: &Network) -> Frame {
@@ -121,21 +126,37 @@ impl<'a> Serving<'a> {
         while this.picks.is_empty() && this.serve(&mut lines[0], &mut half, room) {}
         room = room / 2 + half;
 
+        let mut half = room / 2;
+        room -= half;
+        this.share_out(&mut lines, &mut half, share, withdraws);
+        room += half;
+        this.share_out(&mut lines, &mut room, share, |_| true);
+        this.picks.sort_by_key(|pick| (pick.frame.start_by_ms, first_id(pick.frame)));
+        this.give_turns(lines.into_iter().filter_map(|line| line.claim).collect());
+        this
+    }
+
+    /// Serves whichever cooperative would have had the least after its next frame, for as long as that `is_due`.
+    fn share_out(
+        &mut self,
+        lines: &mut [Line<'a, impl Iterator<Item = (Via, &'a Frame)>>],
+        room: &mut u32,
+        share: u32,
+        is_due: fn(&Frame) -> bool,
+    ) {
         let rank = |at: usize, line: &mut Line<'a, _>| {
             let &(_, next): &(Via, &Frame) = line.frames.peek().filter(|_| line.cost < share)?;
-            Some(Reverse((line.cost + next.weight(), at)))
+            is_due(next)
+                .then(|| Reverse((line.cost + next.weight().div_ceil(weight_per_leg(next)), at)))
         };
         let ranks = lines.iter_mut().enumerate().filter_map(|(at, line)| rank(at, line));
         let mut ranks = BinaryHeap::from_iter(ranks);
         while let Some(Reverse((_, at))) = ranks.pop() {
-            let most = room;
-            if this.serve(&mut lines[at], &mut room, most) {
+            let most = *room;
+            if self.serve(&mut lines[at], room, most) {
                 ranks.extend(rank(at, &mut lines[at]));
             }
         }
-        this.picks.sort_by_key(|pick| (pick.frame.start_by_ms, first_id(pick.frame)));
-        this.give_turns(lines.into_iter().filter_map(|line| line.claim).collect());
-        this
     }
 
     /// Takes up to `most` weight of a cooperative's next frame, and charges it to `room`. The block's first
@@ -150,7 +171,8 @@ impl<'a> Serving<'a> {
         if !self.forecast.is_in_time(frame.start_by_ms) {
             return true;
         }
-        let (mut pick, mut fits) = (None, true);
+        let (mut pick, mut fits, per_leg) = (None, true, weight_per_leg(frame));
+        most = most.saturating_mul(per_leg);
         let items = frame.items.iter().enumerate();
         for (place, signed) in items.filter_map(|(place, item)| Some((place, item.whole()?))) {
             let request = &signed.request;
@@ -174,7 +196,8 @@ impl<'a> Serving<'a> {
             }
         }
         if let Some(pick) = pick {
-            (line.cost, *room) = (line.cost + pick.cost, room.saturating_sub(pick.room()));
+            (line.cost, *room) =
+                (line.cost + pick.cost.div_ceil(per_leg), room.saturating_sub(pick.room()));
             self.add(pick);
         }
         self.is_full |= !fits;

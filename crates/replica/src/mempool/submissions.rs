@@ -9,6 +9,7 @@ use tallyport_protocol::{CooperativeId, Frame, RequestKey, wire::MAX_ITEMS};
 use super::{
     Mempool, Via, are_signed,
     queues::{Arrival, has_unused},
+    work::withdraws,
 };
 use crate::{
     host::Host,
@@ -62,7 +63,8 @@ impl Mempool {
             }
             // What must queue gains nothing by being with the next proposer too, unless views
             // are so slow that it could wait many seconds for our own turn.
-            let is_urgent = is_lagging || self.queues.backlog(frame.submitter) <= turn;
+            let is_urgent =
+                is_lagging || self.queues.backlog(frame.submitter, withdraws(&frame)) <= turn;
             let copy = (proposers.is_some() && is_urgent).then(|| frame.clone());
             let co_paid = frame.requests().filter(|it| is_urgent && !it.signatures.is_empty());
             let co_paid = Vec::from_iter(co_paid.cloned());

@@ -61,8 +61,6 @@ pub enum Doubt {
     Timeout,
     Interrupted,
     TooOld,
-    /// This call's attempts will never start. Another call's may.
-    Lapsed,
     /// Home has committed it, and these shards have yet to certify that.
     InFlight(Vec<ShardId>),
 }
@@ -72,7 +70,6 @@ impl Doubt {
     pub fn of(error: Error) -> Result<Self> {
         match error {
             Error::Unknown { too_old: true, .. } => Ok(Self::TooOld),
-            Error::Lapsed { .. } => Ok(Self::Lapsed),
             Error::InFlight { shards, .. } => Ok(Self::InFlight(shards)),
             error if error.is_bad_input() => Err(error.into()),
             _ => Ok(Self::Timeout),
@@ -85,7 +82,6 @@ impl Doubt {
             Self::Timeout => ("timeout", format!("No certified outcome came within {timeout:?}.")),
             Self::Interrupted => ("interrupted", "The wait was interrupted.".to_owned()),
             Self::TooOld => ("too_old", "The id is older than the network's retention.".to_owned()),
-            Self::Lapsed => ("lapsed", "The network had no room to start it in time. That ends this call's attempts, and not the request.".to_owned()),
             Self::InFlight(shards) => {
                 let names = Vec::from_iter(shards.iter().map(|shard| format!("shard {shard}")));
                 let names = names.join(" or ");
@@ -141,19 +137,6 @@ impl Ending {
         error: Error,
         on_file: bool,
     ) -> Result<Answer> {
-        if let Error::Lapsed { key, proof } = &error {
-            let answer = self.unknown(question, Doubt::Lapsed, on_file);
-            let kept = self.session.memory.keep_lapse(key.id, proof);
-            return Ok(match kept.map(|path| path.display().to_string()) {
-                Ok(file) => answer
-                    .paragraph(format!("The proof of the lapse is in {file}."))
-                    .field("lapse", file),
-                Err(error) => {
-                    warn(format!("{error:#}"));
-                    answer
-                }
-            });
-        }
         let Error::NeverDecided(key) = error else {
             return Ok(self.unknown(question, Doubt::of(error)?, on_file));
         };

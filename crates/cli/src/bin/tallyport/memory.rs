@@ -4,7 +4,6 @@
 //! - `sent/ID` has a signed request. It is on disk before it is first sent, so that whatever
 //!   becomes of the call, the identical request can be asked after or sent again. If one key is used
 //!   with further bodies, or by further cooperatives, those are in `sent/ID.1`, `sent/ID.2` and so on.
-//! - `sent/ID.lapse` has the proof that the latest call's attempts on it lapsed, if they did.
 //! - `payrolls/NAME/` has all that was sent for a payroll, and what came of it.
 //!
 //! Any number of calls may use the folder at once, and one that is paused holds up no other.
@@ -18,7 +17,7 @@ use std::{
 use anyhow::{Context, Result};
 use tallyport::durable;
 use tallyport_client::format_mark;
-use tallyport_protocol::{Lapse, RequestId, SignedRequest, decode, encode};
+use tallyport_protocol::{RequestId, SignedRequest, decode, encode};
 
 use crate::filed::Filed;
 
@@ -51,14 +50,6 @@ impl Memory {
             }
             durable::create_if_missing(&path, &bytes).with_context(failure)?;
         }
-    }
-
-    /// Keeps the proof that the attempts on a request that is on file have lapsed, and returns where.
-    pub fn keep_lapse(&self, id: RequestId, lapse: &Lapse) -> Result<PathBuf> {
-        let path = self.lapse_path(id);
-        let failure = || format!("cannot write {}", path.display());
-        durable::replace(&path, &lapse.to_file()).with_context(failure)?;
-        Ok(path)
     }
 
     /// The requests with this id that are on file, one for each body.
@@ -98,7 +89,6 @@ impl Memory {
         // Ids sort by their time.
         ids.sort_unstable();
         for &id in ids.iter().rev().skip(KEPT_REQUESTS - 1) {
-            let _ = fs::remove_file(self.lapse_path(id));
             let paths = (0..).map(|place| self.request_path(id, place));
             // The last goes first, so that a crash leaves no gap.
             for path in Vec::from_iter(paths.take_while(|path| path.exists())).iter().rev() {
@@ -106,10 +96,6 @@ impl Memory {
             }
         }
         Ok(())
-    }
-
-    fn lapse_path(&self, id: RequestId) -> PathBuf {
-        self.request_path(id, 0).with_added_extension("lapse")
     }
 
     fn request_path(&self, id: RequestId, place: usize) -> PathBuf {

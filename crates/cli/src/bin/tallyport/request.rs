@@ -322,16 +322,16 @@ async fn send(
         client.settle(client.sign_request(withdrawal, &BTreeMap::new())?).await
     };
     let sent = async {
-        loop {
-            // Home takes no request before its key's time, so a lapse until then is no sign of overload.
-            // The clocks may be put back during the wait.
-            let is_early = || unix_ms() < request.key.id.time_ms();
-            let was_early = is_early();
-            match client.settle(signed.clone()).await {
-                Err(Error::Lapsed { .. }) if was_early || is_early() => {}
-                settled => return settled,
+        // Home would not take it yet, so it would only be withdrawn. It may have been decided while the shard's date was ahead.
+        let lead_ms = client.network().rules().id_lead_ms.into();
+        let due_ms = request.key.id.time_ms().saturating_sub(lead_ms);
+        while let left_ms @ 1.. = due_ms.saturating_sub(unix_ms()) {
+            let lookup = client.lookup_within(request.key, Duration::from_millis(left_ms)).await;
+            if !matches!(lookup, Err(Error::Unknown { too_old: false, .. })) {
+                break;
             }
         }
+        client.settle(signed).await
     };
     let settled = async {
         tokio::select! {

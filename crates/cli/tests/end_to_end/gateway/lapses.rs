@@ -1,16 +1,16 @@
-//! A lapse ends an attempt and not its key, at a gateway, in a command and in a payroll.
+//! A request that cannot start ends in a certified abort, at a gateway and in a command. A payroll tries again.
 
 use std::{
     fs, thread,
     time::{Duration, Instant},
 };
 
+use serde_json::json;
 use tallyport_client::unix_ms;
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::{PROMISE, ShardId};
 
 use super::{
-    caller::{Caller, payment},
+    caller::{Caller, leg, payment},
     keys::{proved, uuid},
 };
 use crate::harness::{Scratch, eventually};
@@ -50,7 +50,6 @@ fn a_request_that_lapses_after_its_202_is_withdrawn_in_time() {
 
 /// The payee's shard is silent only to make home lack room, as overload does.
 #[test]
-#[known_issue(T42)]
 fn a_transfer_that_cannot_start_ends_in_a_certified_abort() {
     let scratch = patient_network();
     let _dev = scratch.dev("");
@@ -64,28 +63,7 @@ fn a_transfer_that_cannot_start_ends_in_a_certified_abort() {
 }
 
 #[test]
-fn a_lookup_does_not_turn_a_lapse_into_an_abort() {
-    let scratch = patient_network();
-    let _dev = scratch.dev("");
-    let (caller, replicas) = (Caller::spending(&scratch, 2), scratch.replicas());
-    ShardId(1).replicas().for_each(|id| replicas.pause(id).unwrap());
-    scratch.json("transfer --from 2:1=0.01 --to 1:2=0.01 --timeout 3", 3);
-
-    let (key, reader) = (uuid(0), Caller::reading(&scratch, 2));
-    let posted = thread::scope(|scope| {
-        let posted = scope.spawn(|| caller.pay(&key, "2:1", "1:1", 1));
-        eventually("it is shown as pending", || {
-            reader.get(&format!("/v1/transfers/{key}")).text().contains("pending")
-                || posted.is_finished()
-        });
-        posted.join().unwrap()
-    });
-    ShardId(1).replicas().for_each(|id| replicas.resume(id).unwrap());
-    assert_eq!(posted.is_problem(429, "overloaded")["retry"], "same_key");
-}
-
-#[test]
-fn a_body_that_has_waited_behind_a_lapse_is_told_that_it_was_not_sent() {
+fn of_two_bodies_that_cannot_start_one_is_aborted_and_the_other_has_lost_its_key() {
     let scratch = patient_network();
     let _dev = scratch.dev("");
     let (caller, replicas) = (Caller::spending(&scratch, 2), scratch.replicas());
@@ -93,19 +71,36 @@ fn a_body_that_has_waited_behind_a_lapse_is_told_that_it_was_not_sent() {
     scratch.json("transfer --from 2:1=0.01 --to 1:2=0.01 --timeout 3", 3);
 
     let key = uuid(0);
-    let answers = thread::scope(|scope| {
+    let mut answers = thread::scope(|scope| {
         let other = scope.spawn(|| caller.pay(&key, "2:1", "1:1", 2));
         [caller.pay(&key, "2:1", "1:1", 1), other.join().unwrap()]
     });
     ShardId(1).replicas().for_each(|id| replicas.resume(id).unwrap());
-    for answer in &answers {
-        assert_eq!(answer.is_problem(429, "overloaded")["retry"], "same_key");
-    }
-    assert_eq!(answers.iter().filter(|it| it.text().contains("/v1/lapses/")).count(), 1);
+    answers.sort_by_key(|it| it.text().contains("idempotency_key_reused"));
+    answers[0].is_problem(402, "expired");
+    answers[1].is_problem(409, "idempotency_key_reused");
 }
 
 #[test]
-fn a_lapse_is_proved_in_time_is_no_outcome_and_leaves_the_key_to_pay_once() {
+fn a_joint_transfer_that_all_have_signed_and_that_cannot_start_is_not_called_unsigned() {
+    let scratch = patient_network();
+    let _dev = scratch.dev("--gateways 0,2");
+    let ([zero, two], replicas) =
+        ([0, 2].map(|it| Caller::spending(&scratch, it)), scratch.replicas());
+    ShardId(1).replicas().for_each(|id| replicas.pause(id).unwrap());
+    scratch.json("transfer --from 2:1=0.01 --to 1:2=0.01 --timeout 3", 3);
+
+    let body = json!({ "debits": [leg("2:1", 1), leg("0:1", 1)], "credits": [leg("1:1", 2)] });
+    let key = uuid(0);
+    let made = two.post("/v1/transfers", &key, &body).is(202);
+    let consent = zero.post("/v1/signatures", "", &made["proposal"]).is(200);
+    let ended = two.post(&format!("/v1/transfers/{key}/signatures"), "", &consent);
+    ShardId(1).replicas().for_each(|id| replicas.resume(id).unwrap());
+    ended.is_problem(402, "expired");
+}
+
+#[test]
+fn what_cannot_start_is_aborted_in_time_and_never_pays_but_a_payroll_goes_on() {
     let scratch = patient_network();
     let _dev = scratch.dev("");
     let (caller, replicas) = (Caller::spending(&scratch, 2), scratch.replicas());
@@ -114,26 +109,16 @@ fn a_lapse_is_proved_in_time_is_no_outcome_and_leaves_the_key_to_pay_once() {
     scratch.json("transfer --from 2:1=0.01 --to 1:2=0.01 --timeout 3", 3);
 
     let (keys, began) = ([uuid(0), uuid(0)], Instant::now());
-    let transfer = format!("transfer --from 2:2=0.10 --to 1:1=0.10 --key {}", keys[1]);
+    let transfer =
+        format!("transfer --from 2:2=0.10 --to 1:1=0.10 --key {} --receipt ended", keys[1]);
     let (posted, ran) = thread::scope(|scope| {
-        let ran = scope.spawn(|| scratch.json(&transfer, 3));
-        (caller.pay(&keys[0], "2:1", "1:1", 1), ran.join().unwrap())
+        let ran = scope.spawn(|| scratch.json(&transfer, 1));
+        (caller.pay(&keys[0], "2:1", "1:1", 1).is_problem(402, "expired"), ran.join().unwrap())
     });
     assert!(began.elapsed() < PROMISE);
-    assert_eq!(posted.is_problem(429, "overloaded")["retry"], "same_key");
-    assert_eq!([&ran["outcome"], &ran["doubt"]], ["unknown", "lapsed"]);
-
-    let route = format!("/v1/lapses/{}", keys[0]);
-    assert!(posted.text().contains(&route));
-    fs::write(scratch.path("fetched"), caller.get(&route).body).unwrap();
-    caller.get(&format!("/v1/lapses/{}", uuid(0))).is_problem(404, "not_found");
-    for (file, key) in ["fetched", ran["lapse"].as_str().unwrap()].into_iter().zip(&keys) {
-        let verdict = scratch.json(&format!("verify {file}"), 3);
-        assert!(
-            verdict["valid"] == true && verdict["lapsed"][0] == format!("2.{key}"),
-            "{verdict}"
-        );
-    }
+    assert_eq!([&posted["retry"], &ran["reason"]], ["new_key", "expired"]);
+    assert_eq!(proved(&scratch, &caller, &posted["request"], 1)["reason"], "expired");
+    assert_eq!(scratch.json("verify ended", 1)["reason"], "expired");
 
     fs::write(scratch.path("pay.csv"), "from,to,amount\n2:3,1:1,100\n").unwrap();
     thread::scope(|scope| {
@@ -143,10 +128,25 @@ fn a_lapse_is_proved_in_time_is_no_outcome_and_leaves_the_key_to_pay_once() {
         ShardId(1).replicas().for_each(|id| replicas.resume(id).unwrap());
     });
     for _ in 0..2 {
-        assert_eq!(caller.pay(&keys[0], "2:1", "1:1", 1).is(200)["status"], "committed");
-        assert_eq!(scratch.json(&transfer, 0)["outcome"], "committed");
+        assert_eq!(caller.pay(&keys[0], "2:1", "1:1", 1).is(402), posted);
+        assert_eq!(scratch.json(&transfer, 1)["reason"], "expired");
     }
-    assert_eq!(scratch.balance("1:1").0, before + 111);
+    assert_eq!(scratch.balance("1:1").0, before + 100);
+}
+
+#[test]
+fn a_payroll_whose_attempts_are_all_withdrawn_stops_at_its_timeout_and_is_paid_once_later() {
+    let scratch = patient_network();
+    let (_dev, replicas) = (scratch.dev("--no-gateways"), scratch.replicas());
+    let before = scratch.balance("1:1").0;
+    ShardId(1).replicas().for_each(|id| replicas.pause(id).unwrap());
+    scratch.json("transfer --from 2:1=0.01 --to 1:2=0.01 --timeout 3", 3);
+
+    fs::write(scratch.path("pay.csv"), "from,to,amount\n2:3,1:1,100\n").unwrap();
+    scratch.json(&format!("{PAYROLL} --timeout 8"), 3);
+    ShardId(1).replicas().for_each(|id| replicas.resume(id).unwrap());
+    scratch.json(&format!("{PAYROLL} --timeout 30"), 0);
+    assert_eq!(scratch.balance("1:1").0, before + 100);
 }
 
 /// With this vote deadline, the two minutes before the payroll's own are open too.

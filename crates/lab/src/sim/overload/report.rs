@@ -7,7 +7,7 @@ use serde::Serialize;
 use crate::{
     episodes::Neighbours,
     faults::Flood,
-    history::{Outcome, Record},
+    history::{Outcome, Reason, Record},
     latency::{Latency, Milliseconds},
     service::SECOND_US,
     trace::Trace,
@@ -20,6 +20,8 @@ pub struct Report {
     pub latency_ms: Latency,
     /// How many were refused unsent.
     pub refused: usize,
+    /// How many could not start in time, and were aborted.
+    pub withdrawn: usize,
     /// How many were sent, and never had an outcome.
     pub unknown: usize,
     /// How the flooders' neighbours were served, if there was a flood.
@@ -61,6 +63,7 @@ impl Report {
         Self {
             latency_ms: Latency::of(trace, history.iter()),
             refused: count(history.iter(), Outcome::Refused),
+            withdrawn: history.iter().filter(|it| it.reason == Some(Reason::Expired)).count(),
             unknown: count(history.iter(), Outcome::Unknown),
             neighbours: Neighbours::measure(trace, history, floods),
             seconds: (0..).zip(busy_shares).map(second).collect(),
@@ -84,9 +87,17 @@ impl fmt::Display for Report {
             writeln!(f, "{:4.0}% {p50:>10} {p99:>10} {max:>10}", busy_share * 100.0)?;
         }
         self.neighbours.iter().try_for_each(|neighbours| write!(f, "{neighbours}"))?;
-        let Self { latency_ms: Latency { count, failed, p99, max, .. }, refused, unknown, .. } =
-            *self;
-        write!(f, "{count} transfers, {failed} failed: {refused} refused, {unknown} unknown; ")?;
+        let Self {
+            latency_ms: Latency { count, failed, p99, max, .. },
+            refused,
+            withdrawn,
+            unknown,
+            ..
+        } = *self;
+        write!(
+            f,
+            "{count} transfers, {failed} failed: {refused} refused, {withdrawn} withdrawn, {unknown} unknown; "
+        )?;
         write!(f, "p99 {}, longest wait {}", Milliseconds(p99), Milliseconds(max))
     }
 }

@@ -300,3 +300,17 @@ fn a_standing_queue_passes_over_what_slow_blocks_could_not_commit_in_its_life() 
     assert!(is_offered(&bench, 1_900, 50), "blocks are quick");
     assert!(is_offered(&bench, 1_400, 5_000), "it is in the first half of its life");
 }
+
+#[test]
+fn withdrawals_take_a_third_of_the_room_of_their_requests_and_may_have_half_of_a_full_block() {
+    let mut bench = Bench::new();
+    bench.queue(NEIGHBOUR, 10_000, &[NEIGHBOUR], 1);
+    let withdrawals = bench.take_requests().into_iter().map(|it| it.request.withdrawal().into());
+    for lot in Frame::lots(withdrawals) {
+        bench.queues.insert(Via::Client, bench.sign(lot), Duration::ZERO);
+    }
+    CARTEL.into_iter().for_each(|payer| _ = bench.queue(payer, 1_000, &[payer], 1));
+    let mut shares = bench.shares(1, 6_000);
+    let (withdrawn, others) = (shares.remove(&NEIGHBOUR).unwrap(), shares.values().sum::<u32>());
+    assert!((8_000..10_000).contains(&withdrawn) && others >= 3_000, "{withdrawn}, {others}");
+}

@@ -122,7 +122,7 @@ impl<'a, S: Shards> Payer<'a, S> {
         }
         let began_ms = self.shards.now_ms();
         for wave in self.record.waves() {
-            let mut tries = vec![0; wave.len()];
+            let (mut tries, mut fruitless) = (vec![0; wave.len()], Duration::ZERO);
             loop {
                 let is_owed =
                     |&number: &usize| match self.record.payments[number].progress.outcome() {
@@ -138,12 +138,16 @@ impl<'a, S: Shards> Payer<'a, S> {
                     break;
                 }
                 self.prepare(&wave, &owed).await?;
-                self.send_wave(&wave, bar).await?;
-                // To step over a fence, an earlier run's abort, or a minute that was over already, is no try.
+                let sent = Instant::now();
+                // What home has no room for is withdrawn and tried again, so those sendings share one patience.
+                self.send_wave(&wave, self.patience.saturating_sub(fruitless), bar).await?;
+                fruitless += sent.elapsed();
+                // To step over a withdrawal, an earlier run's abort, or a minute that was over already, is no try.
                 for number in owed {
                     if let Progress::Decided(receipt) = &self.record.payments[number].progress {
                         let is_try = self.trail.is_news(receipt) && !had_expired(receipt, began_ms);
                         tries[number - wave.start] += usize::from(is_try);
+                        fruitless = Duration::ZERO;
                     }
                 }
             }
@@ -152,7 +156,7 @@ impl<'a, S: Shards> Payer<'a, S> {
             self.fence(&wave).await?;
             // A new era cuts the sending short.
             while !attempts_in_doubt(&self.record.payments[wave.clone()]).is_empty() {
-                self.send_wave(&wave, bar).await?;
+                self.send_wave(&wave, self.patience, bar).await?;
             }
         }
         let payments = &self.record.payments;
@@ -333,8 +337,13 @@ impl<'a, S: Shards> Payer<'a, S> {
     }
 
     /// Sends every request that is in doubt, and notes each outcome as it comes.
-    async fn send_wave(&mut self, wave: &Range<usize>, bar: &ProgressBar) -> Result<(), Stop> {
-        let (shards, patience, plan) = (self.shards, self.patience, self.trail.plan);
+    async fn send_wave(
+        &mut self,
+        wave: &Range<usize>,
+        patience: Duration,
+        bar: &ProgressBar,
+    ) -> Result<(), Stop> {
+        let (shards, plan) = (self.shards, self.trail.plan);
         let payments = &mut self.record.payments[wave.clone()];
         let attempts = attempts_in_doubt(payments);
         let settling = async {

@@ -198,8 +198,7 @@ impl Shards for Remote<'_> {
     async fn settle(&self, signed: &SignedRequest) -> Result<Receipt, Error> {
         loop {
             match self.client.settle(signed.clone()).await {
-                // A lapse ends no id, and another machine may be sending this one. So the very same request goes again.
-                Err(Error::Refused | Error::Lapsed { .. }) => sleep(BACK_OFF).await,
+                Err(Error::Refused) => sleep(BACK_OFF).await,
                 answer => {
                     return answer.inspect(|_| self.note_progress(signed.request.key.submitter));
                 }

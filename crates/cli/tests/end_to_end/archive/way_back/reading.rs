@@ -101,7 +101,7 @@ fn read_all(
         commands.push(format!("reservation show 2 0.{id}"));
     }
     for id in own.iter().filter_map(Value::as_str) {
-        routes.extend(["transfers", "account-changes", "lapses"].map(|it| format!("{it}/{id}")));
+        routes.extend(["transfers", "account-changes"].map(|it| format!("{it}/{id}")));
     }
 
     let get = |route: &String| {
