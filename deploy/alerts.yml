@@ -112,7 +112,7 @@ groups:
             > ignoring (state) 9 * rate(tallyport_replica_loop_seconds_total{state="running"}[3m])
         labels: { severity: page }
         annotations:
-          summary: Replica {{ $labels.replica }} gets under a tenth of a core, and with less most transfers at its shard will lapse.
+          summary: Replica {{ $labels.replica }} gets under a tenth of a core, and with less most transfers at its shard will fail.
           runbook: docs/runbook.md#a-replica-that-is-short-of-cpu
       - alert: ArchiveFailing
         expr: increase(tallyport_replica_archive_failures_total[3m]) > 0

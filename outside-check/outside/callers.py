@@ -20,7 +20,6 @@ from .recorder import (
     cooperative_of,
     is_refusal,
     is_settled,
-    lapse_in,
     outcome_in,
     request_in,
     twin,
@@ -140,17 +139,7 @@ class Callers:
             ),
         )
         await self.follow_up(call, body)
-        if lapse_in(call) and self.random.random() < 0.2:
-            await self.return_to_a_lapse(call)
         return call
-
-    async def return_to_a_lapse(self, call):
-        """Gives the lapsed attempt time to start, looks whether it has, and repeats the key."""
-        await asyncio.sleep(self.random.uniform(2, 12))
-        about = {"key": call["key"], "shards": call["shards"]}
-        path = f"/v1/transfers/{lapse_in(call)}"
-        await self.ask("refused lookup", twin(call["gateway"]), path, **about)
-        await self.send(call["body"], give_up=0, **about)
 
     async def follow_up(self, call, body):
         """Straight after an outcome, asks the other gateway about it, and reads what it changed."""

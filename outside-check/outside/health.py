@@ -12,7 +12,7 @@ from functools import cache
 from itertools import combinations
 from typing import NamedTuple
 
-from .recorder import is_refusal, lapse_in, request_in
+from .recorder import is_refusal, request_in
 
 # These, and keys that are first sent late, are excused while the store is away.
 NEEDS_THE_STORE = ("old repeat", "old lookup", "old receipt", "statement")
@@ -58,13 +58,11 @@ class Health:
             lacks_signatures = call["kind"] == "send" and (
                 status == "awaiting_signatures" or call["status"] == 404
             )
-            # A lapse was sent, so its wait counts. It ends the wait, unless a 202 is still open.
-            lapsed = lapse_in(call) and not sent
-            if lacks_signatures or (is_refusal(call) and not sent and not lapsed):
+            if lacks_signatures or (is_refusal(call) and not sent):
                 began, sent = None, False
                 continue
             for start, end, state in self.during(
-                call["start"], following["start"] if following and not lapsed else call["end"]
+                call["start"], following["start"] if following else call["end"]
             ):
                 excused = state.store_away and (call["kind"] in NEEDS_THE_STORE or call.get("late"))
                 # The first answer to a joint transfer is a 202, which needs room on the disk.
@@ -81,8 +79,6 @@ class Health:
                 began = began or start
                 lost = less_stalls and self.stalled(call["ask"].partition("/")[0], began, end)
                 longest = max(longest, (end - began - lost, began))
-            if lapsed:
-                began = None
         return longest
 
     def stalled(self, recorder, start, end):

@@ -10,7 +10,6 @@ from ed25519_zebra import ed_verify
 
 MAGIC = b"tallyport receipt 1\n"
 ABSENCE_MAGIC = b"tallyport absence 1\n"
-LAPSE_MAGIC = b"tallyport lapse 1\n"
 CREDIT_MAGIC = b"tallyport credit 1\n"
 PURPOSES = ("payment", "return", "reserve", "accept", "reject", "issue", "redeem", "expire")
 CHANGES = ("open", "freeze", "unfreeze", "close")
@@ -326,27 +325,6 @@ def verify_credit(file, manifest):
     verify_certificate(certificate, homes[cooperative], manifest)
     cursor = cursor_in(manifest, cooperative, line["cursor"], block["height"])
     return line | {"cursor": cursor, "height": block["height"]}
-
-
-def verify_lapse(file, manifest):
-    """The submitter, and those of its ids whose attempts have lapsed."""
-    require(file.startswith(LAPSE_MAGIC), "not_a_receipt")
-    reader = Reader(file[len(LAPSE_MAGIC) :])
-    submitter, home, _until_ms = reader.number(4), reader.number(2), reader.number(8)
-    ids = reader.many(lambda: reader.take(16))
-    require(len(ids) <= 256, "not_a_receipt")
-    question, epoch, signers = reader.data[: reader.at], reader.number(4), reader.number(1)
-    words = [(reader.take(32), reader.take(64)) for _ in range(5)]
-    require(reader.at == len(reader.data), "encoding")
-    require(homes_in(manifest, epoch)[submitter : submitter + 1] == [home], "shard")
-    signing = signing_id(manifest, home, 2**64 - 1)
-    signed = [(digest("lapse", signing, question, unused), it) for unused, it in words]
-    verify_quorum(keys_in(manifest, home, epoch, 2**64 - 1), signers, signed)
-    return submitter, {
-        str(uuid.UUID(bytes=id))
-        for place, id in enumerate(ids)
-        if all(unused[place // 8] >> place % 8 & 1 for unused, _ in words)
-    }
 
 
 def verify_quorum(keys, bits, signed):

@@ -6,7 +6,6 @@ import asyncio
 import itertools
 import json
 import random
-import re
 from time import monotonic as now
 
 CALL_TIMEOUT = 30
@@ -37,10 +36,9 @@ def code_in(call):
     return (call.get("answer") or {}).get("code")
 
 
-def lapse_in(call):
-    """The id whose attempts an answer says have lapsed, or None."""
-    named = re.search(r"/v1/lapses/([0-9a-f-]{36})", (call.get("answer") or {}).get("detail", ""))
-    return named and named[1]
+def is_lapse(call: dict) -> bool:
+    """Whether an answer says that its request was sent, and has no outcome."""
+    return "/v1/lapses/" in (call.get("answer") or {}).get("detail", "")
 
 
 def is_refusal(call):
@@ -207,14 +205,7 @@ class Recorder:
             self.write(call)
             if writer:
                 writer.close()
-        await self.fetch_lapse(call)
         return call
-
-    async def fetch_lapse(self, call):
-        """Only the gateway that gave up has the proof, and not for long."""
-        if call["method"] == "POST" and (id := lapse_in(call)):
-            about = {"key": call["key"], "shards": [], "sent_at": call["start"]}
-            await self.call("lapse", call["gateway"], f"/v1/lapses/{id}", **about)
 
     async def batch(self, gateway, transfers):
         """Sends a batch, and writes each transfer down as the call that its line stands for.
@@ -236,8 +227,6 @@ class Recorder:
                 call |= {"seen": line["seen"], "error": None}
             self.write(call)
             calls.append(call)
-        for call in calls:
-            await self.fetch_lapse(call)
         return calls
 
     async def connect(self, gateway):

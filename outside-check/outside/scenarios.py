@@ -87,7 +87,7 @@ LAPSES = {
     "overloaded": True,
     "mix": BATCHES,
     "limits": {"queue_weight": 2048, "proposal_weight": 256},
-    "shows": ("proved lapses", "lapsed keys that paid later"),
+    "shows": ("aborts before the expiry",),
 }
 AMENDED = LITTLE_HISTORY | {
     "seconds": 60,
@@ -555,7 +555,7 @@ SCENARIOS = {
         **LAPSES,
     ),
     "lapses-liars": Scenario(
-        "The same, but two replicas of each shard lie to clients, about lapses too.",
+        "The same, but two replicas of each shard lie to clients.",
         n.one_core(0, 0),
         liars=("false witnesses",) * 3,
         **LAPSES,

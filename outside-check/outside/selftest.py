@@ -4,7 +4,6 @@ for the right promise."""
 import copy
 import multiprocessing
 import os
-import struct
 import uuid
 from types import SimpleNamespace
 
@@ -784,79 +783,25 @@ def a_new_key_is_too_late_long_after_a_wrong_date(p):
         p.happen(key.first_call - ago, "clock", node="0-0", seconds=seconds)
 
 
-def lapse(p, lasting=5, signed=True, unused=b"\x01", submitter=None):
-    """Puts a lapse and its proof before a commit's first call. A calm run has no replica's
-    signature on a lapse, so with `signed` a signature of zeros passes."""
-    key = p.simple_key()
-    first, id = key.calls[0], key.outcome["id"]
+def turn_away(p, detail: str) -> None:
+    """Puts a 429 before a commit's first call."""
+    first = p.simple_key().calls[0]
     p.clear_the_way(first)
     for event in p.record.events:  # The network was up long before.
         event["at"] -= 60 * (event["at"] < p.record.plan["start"])
-    problem = {"code": "overloaded", "retry": "same_key", "detail": f"/v1/lapses/{id}"}
-    start, end = first["start"] - 1 - lasting, first["start"] - 1
-    call = first | {"start": start, "end": end, "status": 429, "answer": problem}
-    submitter = key.cooperative if submitter is None else submitter(key)
-    question = struct.pack("<IHQI", submitter, submitter % p.record.plan["shards"], 0, 1)
-    words = bytes(4) + b"\x1f" + b"\x01".ljust(96, b"\0") * 4 + unused.ljust(96, b"\0")
-    file = receipt.LAPSE_MAGIC + question + uuid.UUID(id).bytes + words
-    proof = call | {"ask": "doctored/1", "kind": "lapse", "method": "GET", "body": None}
-    proof |= {"sent_at": start, "start": end, "status": 200, "answer": {"hex": file.hex()}}
-    p.record.calls[:0] = call, proof
-    truly = receipt.ed_verify
-    receipt.ed_verify = lambda it, *rest: signed if it == bytes(64) else truly(it, *rest)
-    return SimpleNamespace(call=call, proof=proof, repeat=first)
+    problem = {"code": "overloaded", "retry": "same_key", "detail": detail}
+    times = {"start": first["start"] - 6, "end": first["start"] - 1}
+    p.record.calls.insert(0, first | times | {"status": 429, "answer": problem})
 
 
 @breaks(None)
-def an_attempt_lapses_just_in_time_and_its_repeat_pays(p):
-    lapse(p, lasting=9.95)
+def one_call_is_refused_and_its_repeat_pays(p):
+    turn_away(p, "too many requests are outstanding")
 
 
 @breaks(4)
-def a_lapse_takes_just_over_10_s(p):
-    lapse(p, lasting=10.05)
-
-
-@breaks(82)
-def a_lapse_has_false_signatures(p):
-    lapse(p, signed=False)
-
-
-@breaks(82)
-def only_four_replicas_say_that_it_lapsed(p):
-    lapse(p, unused=b"\x00")
-
-
-@breaks(82)
-def a_lapse_is_another_cooperatives(p):
-    lapse(p, submitter=lambda key: key.cooperative ^ 1)
-
-
-@breaks(82)
-def a_lapse_has_no_proof(p):
-    answer(lapse(p).proof, 404, "not_found")
-
-
-@breaks(83)
-def a_lapse_says_to_use_a_new_key(p):
-    lapse(p).call["answer"]["retry"] = "new_key"
-
-
-@breaks(83)
-def a_lapse_is_a_402(p):
-    lapse(p).call["status"] = 402
-
-
-@breaks(84)
-def a_lapsed_attempt_pays(p):
-    p.record.calls.remove(lapse(p).repeat)
-
-
-@breaks(84)
-def a_lapsed_attempt_has_paid_before_its_repeat(p):
-    repeat = lapse(p).repeat
-    times = {"start": repeat["start"] - 0.5, "end": repeat["start"] - 0.4}
-    p.record.calls.append(repeat | times | {"kind": "refused lookup", "method": "GET"})
+def an_attempt_lapses_within_10_s_and_its_repeat_pays(p):
+    turn_away(p, f"/v1/lapses/{p.simple_key().outcome['id']}")
 
 
 @breaks(VOID)

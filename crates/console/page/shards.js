@@ -19,7 +19,7 @@ const UNSEEN = "no new block, so not all that is waiting is known";
 const HINDRANCES = {
   blocks_full: "Its requests wait their turn, since the shard's blocks are full.",
   over_share: "It has had its share of the replicas' time, so its messages wait.",
-  queue_full: "It sends more than its queue holds, and the excess lapses.",
+  queue_full: "It sends more than its queue holds, and the excess is aborted.",
 };
 
 /** The shard that was clicked. Until there is one, the sickest is shown. */

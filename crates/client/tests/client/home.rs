@@ -7,7 +7,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tallyport_client::{Config, Decided, Error};
-use tallyport_protocol::{Outcome, Reason, RequestKey, SignedRequest};
+use tallyport_protocol::{Outcome, Reason, ReplicaId, RequestKey, SignedRequest};
 use tokio::{task::unconstrained, time::Instant};
 
 use crate::stage::{HOME, Stage, frames_in};

@@ -7,8 +7,7 @@ use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, Amount, BalanceProof, BookRoots, Certificate, Certified, CertifiedBooks, Decision,
     DecisionProof, Finality, Frame, Header, Inputs, Keyring, Manifest, Network, Opening, Outcome,
-    QUORUM, REPLICAS, ReplicaId, RequestKey, Rules, ShardId, SignedRequest, Timing, Verified,
-    wire::ToClient,
+    QUORUM, REPLICAS, RequestKey, Rules, ShardId, SignedRequest, Timing, Verified, wire::ToClient,
 };
 
 pub const OPENING_BALANCE: Amount = Amount(1_000);

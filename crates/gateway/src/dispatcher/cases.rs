@@ -106,6 +106,7 @@ mod tests {
     use tallyport_protocol::{AccountChange, AccountId, Action, CooperativeId};
 
     use super::*;
+    use crate::dispatcher::Stage;
 
     #[test]
     fn long_proofs_push_the_oldest_out() {
