@@ -8,7 +8,7 @@
 
 **Fix.** A lookup only waits and looks.
 
-**Test.** `a_lookup_does_not_turn_a_lapse_into_an_abort`.
+**Test.** `a_lookup_does_not_turn_a_lapse_into_an_abort`, until [every lapse became an abort](a-lapse-ends-in-an-abort.md).
 
 **Cost.** A request that only a `GET` has shown as pending is not on disk. Its sender has had no answer, and so repeats it.
 

@@ -13,7 +13,7 @@
 //! | Was made before an outage of home ended, or its clock leapt | Again at once |
 //! | Has used up its [patience](super::attempt::PATIENCE), or has passed its deadline under [overload](super::progress::Progress::is_overloaded) | As its withdrawal, which home aborts |
 //!
-//! The more home lags, the [rarer](Routes::calm) all departures but [full](FULL_PACKET) ones are, and at [`LONGEST_CALM`] an attempt goes to one proposer only.
+//! The more home lags, the [rarer](Routes::calm) all departures but [full](FULL_PACKET) ones are, and at [`LONGEST_CALM`] only withdrawals go to more than one proposer.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -47,6 +47,12 @@ const LEAST_SPACING: Duration = Duration::from_millis(3);
 /// So many new requests cost a shard far more than their packet, so they do not wait for a [calm](Routes::calm) to end.
 const FULL_PACKET: usize = 1_024;
 
+/// Home's clock is a few blocks behind, so an attempt may still start about this long after its deadline.
+const CLOCK_LAG: Duration = Duration::from_millis(500);
+
+/// Within so many blocks a correct leader has had a frame, and its block is final.
+const BLOCKS_TO_START: u64 = FAULTS as u64 + 3;
+
 /// What a courier uses of the core.
 pub struct Depot<'a> {
     pub network: &'a Network,
@@ -56,6 +62,14 @@ pub struct Depot<'a> {
 }
 
 impl Depot<'_> {
+    /// Whether home has surely passed over a frame, and is far too slow for all that waits.
+    fn is_swamped(&mut self, now: Moment, Trip { attempt, advances, .. }: &Trip) -> bool {
+        attempt.signed_at + LONGEST_PAUSE <= now
+            && advances + BLOCKS_TO_START <= self.routes.progress(attempt.frame.home).advances
+            && self.waits.window(attempt.frame.submitter).is_hopeless(now)
+            && attempt.calls().any(|id| self.waits.awaits_start(id))
+    }
+
     /// Whether an attempt has had its chance, and a new one would only take the place of a newer request.
     fn is_overloaded(&mut self, now: Moment, attempt: &Attempt) -> bool {
         let Attempt { frame, signed_at, are_withdrawals: false, .. } = attempt else {
@@ -101,12 +115,22 @@ struct Trip {
     is_new: bool,
     /// How long it rests after its next copy.
     pause: Duration,
+    /// Home's [advances](super::progress::Progress::advances) when it began.
+    advances: u64,
 }
 
 impl Trip {
-    fn new(attempt: Attempt, from: Moment, routes: &Routes) -> Self {
+    fn new(attempt: Attempt, from: Moment, routes: &mut Routes) -> Self {
+        let advances = routes.progress(attempt.frame.home).advances;
         let pause = first_pause(routes.timing()) + routes.leeway(2);
-        Self { attempt, sent: ReplicaSet::default(), copies: vec![from], is_new: true, pause }
+        Self {
+            attempt,
+            sent: ReplicaSet::default(),
+            copies: vec![from],
+            is_new: true,
+            pause,
+            advances,
+        }
     }
 }
 
@@ -222,21 +246,15 @@ impl Courier {
         depot.routes.worry(now, self.home);
         let times = depot.routes.times(now, self.home);
         let is_overloaded = depot.is_overloaded(now, &trip.attempt);
-        let submitter = trip.attempt.frame.submitter;
-        if is_overloaded
-            && signed_at + LONGEST_PAUSE <= now
-            && depot.waits.window(submitter).is_hopeless(now)
-            && trip.attempt.calls().any(|id| depot.waits.awaits_start(id))
-        {
-            depot.waits.narrow(now, submitter);
+        if is_overloaded && depot.is_swamped(now, &trip) {
+            depot.waits.narrow(now, trip.attempt.frame.submitter);
         }
         let calm = depot.routes.calm(now, self.home);
         let progress = depot.routes.progress(self.home);
         let left = ends.saturating_sub(progress.running_time(now));
+        let is_over = ends.saturating_add(CLOCK_LAG) <= progress.running_time(now);
         let has_passed = times.is_some_and(|(elapsed_ms, _)| until_ms <= elapsed_ms);
-        if let Some((elapsed_ms, _)) =
-            times.filter(|_| left.is_zero() || (is_overloaded && has_passed))
-        {
+        if let Some((elapsed_ms, _)) = times.filter(|_| is_over || (is_overloaded && has_passed)) {
             let mut attempt = trip.attempt;
             attempt.keep_only(depot.network, |id| depot.waits.needs_home(id));
             attempt.withdraw(now, elapsed_ms, depot.network, depot.signer);
@@ -390,7 +408,7 @@ impl Courier {
                 (false, false) => &mut wanted,
             };
             frames.push(attempt.frame.clone());
-            if copies.is_empty() || is_lagging {
+            if copies.is_empty() || (is_lagging && !attempt.are_withdrawals) {
                 let length = attempt.next_ends(times).fold(*pause, Duration::min);
                 *pause = (*pause * 2).min(LONGEST_PAUSE);
                 self.rest(now, length, trip);

@@ -55,6 +55,8 @@ pub struct Progress {
     next_probe: Moment,
     /// When the latest header came.
     advanced_at: Moment,
+    /// How many times a newer header has come.
+    pub advances: u64,
     /// The [running time](Self::running_time) at that moment.
     ran_for: Duration,
     /// When its last stall ended, and whether a link to it has closed since the latest header.
@@ -106,6 +108,7 @@ impl Progress {
         if now - self.advanced_at > PAUSE * blocks.min(2) as u32 {
             self.paused_at = now;
         }
+        self.advances += 1;
         let was_stalled = self.is_stalled(now);
         (self.ran_for, self.advanced_at) = (self.running_time(now), now);
         if was_stalled {
