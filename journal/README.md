@@ -213,6 +213,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [A period ends with the first block beyond it, and replicas keep the proofs](a-period-ends-once.md) | In force |
 | [Leads about clients, and their verdicts](leads-about-clients.md) | In force |
 | [What only a program of 0.2.0 still does](what-fixes-have-left.md) | In force |
+| [A lapse ends in an abort, and a window narrows so that aborts stay few](a-lapse-ends-in-an-abort.md) | In force |
 
 ### Commands and operations
 
@@ -604,6 +605,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T55. A nearer gateway kept another's ISO 20022 payments pending](bug-t55-a-nearer-gateway-starved-another.md) | Fixed |
 | [W110. An old transaction and a new use of its id were mixed up](bug-w110-an-old-key-and-a-new-use-of-its-id.md) | Fixed |
 | [W113. A pacs.028 about a return got the status of a payment](bug-w113-a-question-got-a-payments-status.md) | Fixed |
+| [T42. A transfer that could not start had no outcome](bug-t42-a-lapse-was-no-outcome.md) | Fixed |
+| [T54. A very large burst takes over 10 s to abort](bug-t54-a-burst-of-aborts.md) | Open |
 
 ### Other systems
 
