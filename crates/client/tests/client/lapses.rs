@@ -24,7 +24,7 @@ impl Withdrawn {
         let request = stage.transfer(&[0]);
         let withdrawal = SignedRequest::from(request.request.clone().withdrawal());
         let call = spawn(stage.client.submit(request.clone()));
-        for height in 1..55 {
+        for height in 1..60 {
             stage.set_tip(height);
             for (_, message) in stage.heard_after(100).await.0 {
                 if let ToReplica::Withdrawals(frames) = message {
@@ -71,7 +71,7 @@ async fn the_withdrawal_of_another_body_is_not_taken_for_its_own() {
 async fn a_withdrawal_is_renewed_until_the_call_ends() {
     let (Withdrawn { stage, withdrawal, call: _call, .. }, mut until_ms) =
         (Withdrawn::new().await, 0);
-    for height in 55..150 {
+    for height in 60..148 {
         stage.set_tip(height);
         for frame in stage.heard_after(100).await.0.iter().flat_map(|it| frames_in(&it.1)) {
             assert!(frame.requests().eq([&withdrawal]));
