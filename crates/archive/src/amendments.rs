@@ -19,13 +19,23 @@ const MAX_BYTES: u64 = MAX_AMENDED_BYTES as u64 + (4 << 10);
 impl Archive {
     /// Moves its network on to the latest epoch that the store proves. Returns that epoch.
     pub async fn follow(&self, rng: &mut impl CryptoRng) -> Result<u32, StoreFailure> {
-        for epoch in self.listed_epochs().await?.into_iter().rev() {
+        let (mut listed, mut highest) = (self.listed_epochs().await?, 0);
+        while let Some(epoch) = listed.pop_last() {
             if let Some(network) = self.stored_epoch(epoch, rng).await? {
                 self.live_network().adopt(&network.into());
                 return Ok(epoch);
+            } else if epoch > highest {
+                // A replica may just have put a later one in its place.
+                highest = epoch;
+                listed.extend(self.listed_epochs().await?.split_off(&(epoch + 1)));
             }
         }
         Ok(0)
+    }
+
+    /// The latest epoch that has been [kept](Self::keep_amendments).
+    pub fn kept_epoch(&self) -> u32 {
+        self.kept_epoch.load(Ordering::Relaxed)
     }
 
     /// Sees to it that the store proves the network's epoch, and then deletes what that makes needless.
@@ -35,9 +45,9 @@ impl Archive {
         doubts: bool,
         rng: &mut impl CryptoRng,
     ) -> Result<(), StoreFailure> {
-        let network = self.network().clone();
+        let network = self.live_network().proved().clone();
         let epoch = network.epoch();
-        let kept = if doubts { 0 } else { self.kept_epoch.load(Ordering::Relaxed) };
+        let kept = if doubts { 0 } else { self.kept_epoch() };
         if epoch > kept && self.follow(rng).await? < epoch {
             let Some(enactment) = network.enactment(0) else { return Ok(()) };
             self.store().put(&self.epoch_name(epoch), encode(&enactment).into()).await?;

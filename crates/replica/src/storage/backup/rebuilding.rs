@@ -70,15 +70,16 @@ impl Findings {
         let (mut findings, mut objects) = (Self::default(), BTreeSet::new());
         let mut known = Jumps::default();
         for (place, archive) in archives.iter().enumerate() {
+            // The head comes first, so that all which it speaks of is listed. The amendments that those need come last.
+            let head = Object::Head.get(archive).await?;
+            objects.extend(Object::list(archive).await?.into_iter().map(|it| (it, place)));
             archive.follow(rng).await?;
             let stored = jumps::stored(archive).await?;
             known.recall(archive.network(), archive.shard(), stored, rng);
-            // The head comes first, so that all which it speaks of is listed.
-            if let Some(bytes) = Object::Head.get(archive).await? {
+            if let Some(bytes) = head {
                 let head = Head::load(&bytes, archive, rng).map(|head| head.latest.header);
                 findings.note(head, Object::Head.name(archive));
             }
-            objects.extend(Object::list(archive).await?.into_iter().map(|it| (it, place)));
         }
         let (mut snapshots, mut shipments) = (BTreeMap::new(), BTreeMap::new());
         let (mut lineage, name) = (Lineage::default(), |it: &Header| (Rank::of(it), it.digest()));

@@ -28,7 +28,8 @@ use futures::{
     FutureExt, TryFutureExt,
     future::{BoxFuture, Shared},
 };
-use rand::CryptoRng;
+use rand::{CryptoRng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 use tallyport_archive::{Archive, Store, StoreFailure};
 use tallyport_protocol::{Certified, REPLICAS, decode, encode, encode_large, term};
 use tallyport_store::Log;
@@ -210,7 +211,8 @@ impl Shipper {
                     };
                     let archive = self.archive.clone();
                     let turn = Turn::plan(archive, head, latest, naming, chain, log, &self.aside);
-                    return Some(turn.take().unwrap_or_else(Step::Failed).boxed());
+                    let taking = turn.keep_amendments(rng).then(|()| turn.take());
+                    return Some(taking.unwrap_or_else(Step::Failed).boxed());
                 }
                 self.is_failing = false;
             }
@@ -320,6 +322,17 @@ impl Turn {
         let snapshot =
             is_due.then(|| save_snapshot_aside(aside, latest.clone(), chain.ledger()).shared());
         Self { archive, log: log.clone(), latest, blocks, base, snapshot, naming }
+    }
+
+    /// Nothing proves its blocks without them. A failure holds no shipment up: history reports it, and tries again.
+    fn keep_amendments(&self, rng: &mut impl CryptoRng) -> BoxFuture<'static, ()> {
+        let is_due = self.archive.kept_epoch() < self.latest.header.epoch();
+        let due = is_due.then(|| (self.archive.clone(), ChaCha20Rng::from_rng(rng)));
+        Box::pin(async move {
+            if let Some((archive, mut rng)) = due {
+                _ = archive.keep_amendments(false, &mut rng).await;
+            }
+        })
     }
 
     async fn take(self) -> Result<Step, StoreFailure> {

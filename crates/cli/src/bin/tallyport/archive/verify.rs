@@ -131,6 +131,8 @@ impl Report {
         listed.extend(
             source.await_segments(archive, overtaken).await.into_iter().map(|it| it..it + 1),
         );
+        // The newest of them may be of a later epoch than the anchor.
+        archive.follow(&mut rand::rng()).await?;
         let is_kept = |summary: &Summary| summary.segments.end > pruned;
         let alone = |numbers: Range<u64>| stream::iter(numbers.start.max(pruned)..numbers.end);
         let alone = |numbers| alone(numbers).map(|number| (number, None));
