@@ -40,11 +40,9 @@ impl Heard {
 
 /// Asks the homes of these keys, and a few shards at random. It blocks.
 pub(super) fn ask(network: &LiveNetwork, keys: Vec<Credentials>) -> Heard {
-    let mut others = Vec::from_iter(network.shards().filter(|&it| !network.is_halted(it)));
-    others.shuffle(&mut rand::rng());
     let home = |it: &Credentials| it.cooperatives.keys().find_map(|&id| network.shard_of(id));
     let homes = keys.iter().filter_map(home);
-    let shards = BTreeSet::from_iter(others.into_iter().take(SHARDS_ASKED).chain(homes));
+    let shards = BTreeSet::from_iter(a_few_shards(network, None).into_iter().chain(homes));
     block_on(async || {
         let connect = |it| Client::connect_unlisted(network.clone(), it, Config::default());
         let clients = Vec::from_iter(keys.into_iter().map(connect));
@@ -64,10 +62,24 @@ pub(super) fn ask(network: &LiveNetwork, keys: Vec<Credentials>) -> Heard {
     })
 }
 
-/// Asks the peers of a replica that is about to start. It blocks.
+/// Some that are not halted, at random.
+fn a_few_shards(network: &Network, except: Option<ShardId>) -> Vec<ShardId> {
+    let is_fit = |it: &ShardId| !network.is_halted(*it) && Some(*it) != except;
+    let mut shards = Vec::from_iter(network.shards().filter(is_fit));
+    shards.shuffle(&mut rand::rng());
+    shards.truncate(SHARDS_ASKED);
+    shards
+}
+
+/// Asks the peers of a replica that is about to start, and failing those other shards, since all may have moved. It blocks.
 pub fn ask_peers(network: &LiveNetwork, shard: ShardId) {
+    let ask = async |it| timeout(START_PATIENCE, ask_shard(network, it, &[])).await;
     block_on(async || {
-        timeout(START_PATIENCE, ask_shard(network, shard, &[])).await.unwrap_or_default()
+        let heard = ask(shard).await.unwrap_or_default();
+        if heard.answers == 0 {
+            join_all(a_few_shards(network, Some(shard)).into_iter().map(ask)).await;
+        }
+        heard
     });
 }
 
