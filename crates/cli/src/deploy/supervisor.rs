@@ -1,12 +1,17 @@
 //! Keeping one machine's replicas running.
 
-use std::{collections::BTreeMap, fs, io, path::Path, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    fs, io,
+    path::Path,
+    time::Duration,
+};
 
 use anyhow::{Result, anyhow, ensure};
 use tallyport_protocol::ReplicaId;
 use tokio::{
     signal::unix::{Signal, SignalKind, signal},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::original::{self, Renewal};
@@ -20,7 +25,7 @@ use crate::{
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
-/// How often it looks, without a word, for a replica whose key is gone.
+/// How often it looks, without a word, for a replica whose key is gone, and for a new nominee.
 const ABSENT_PAUSE: Duration = Duration::from_secs(1);
 
 /// A file in a replica's folder, which says that its next end is wanted.
@@ -30,7 +35,7 @@ const PLANNED: &str = "restarting";
 pub struct Supervisor {
     local: LocalNetwork,
     /// Dropped after `local`, so that the last marks are later than the last votes.
-    _renewal: Renewal,
+    renewals: Vec<Renewal>,
     child_ended: Signal,
     /// Each replica's last start, and the pause before that.
     starts: BTreeMap<ReplicaId, (Instant, Duration)>,
@@ -56,11 +61,12 @@ impl Supervisor {
         ensure!(!held.is_empty(), "{} holds no replica", folder.path().display());
         let _lock = lock(folder)?;
         held.iter().try_for_each(|&id| original::vouch(&folder.replica_path(id)))?;
-        let _renewal = Renewal::start(held.iter().map(|&id| folder.replica_path(id)).collect());
+        let renewals =
+            vec![Renewal::start(held.iter().map(|&id| folder.replica_path(id)).collect())];
         let child_ended = signal(SignalKind::child())?;
         let local = LocalNetwork::start_held(binary, folder)?;
         let starts = held.iter().map(|&id| (id, (Instant::now(), Duration::ZERO))).collect();
-        Ok(Self { local, _renewal, child_ended, starts, due: BTreeMap::new(), _lock })
+        Ok(Self { local, renewals, child_ended, starts, due: BTreeMap::new(), _lock })
     }
 
     /// Whether a supervisor is running in this folder.
@@ -95,6 +101,7 @@ impl Supervisor {
             };
             tokio::select! {
                 _ = self.child_ended.recv() => {}
+                nominee = new_nominee(&self.local, &self.due) => self.take_on(nominee),
                 Some((now, replica)) = is_due => {
                     self.due.remove(&replica);
                     self.starts.entry(replica).and_modify(|(started, _)| *started = now);
@@ -106,6 +113,16 @@ impl Supervisor {
                 }
             }
         }
+    }
+
+    /// Has it started soon. If one has just ended in its seat, that is reported first.
+    fn take_on(&mut self, nominee: ReplicaId) {
+        if let Entry::Vacant(start) = self.starts.entry(nominee) {
+            start.insert((Instant::now(), Duration::ZERO));
+            self.renewals.push(Renewal::start(vec![self.local.folder().replica_path(nominee)]));
+            self.local.rotate_log_of(nominee);
+        }
+        self.due.insert(nominee, Instant::now());
     }
 
     /// Whether a replica has been destroyed or moved, or its disk is away. Those look alike.
@@ -126,6 +143,23 @@ impl Supervisor {
         *pause = doubled.clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
         self.due.insert(replica, Instant::now() + *pause);
         Setback { replica, cause, pause: *pause }
+    }
+}
+
+/// Waits for a replica whose folder is here, whom the manifest on file nominates, and that neither runs nor is `due`.
+/// Any other new folder may be only half made, or half moved.
+async fn new_nominee(local: &LocalNetwork, due: &BTreeMap<ReplicaId, Instant>) -> ReplicaId {
+    let folder = local.folder();
+    let is_nominee = |&id: &ReplicaId| {
+        _ = folder.reread_amendments();
+        folder.network().nominee(id).is_some_and(|it| Some(it) == folder.entry_of_held(id))
+    };
+    loop {
+        let is_idle = |id: &ReplicaId| !due.contains_key(id) && local.pid(*id).is_none();
+        if let Some(nominee) = folder.held().into_iter().filter(is_idle).find(is_nominee) {
+            return nominee;
+        }
+        sleep(ABSENT_PAUSE).await;
     }
 }
 

@@ -74,7 +74,7 @@ pub struct StandIn {
 #[derive(Debug)]
 struct Ownership {
     _lock: FolderLock,
-    _rotation: Rotation,
+    rotations: Vec<Rotation>,
     /// Every child's standard input. It ends when the writer closes, and nothing is ever written.
     lifeline: (PipeReader, PipeWriter),
 }
@@ -131,9 +131,17 @@ impl LocalNetwork {
             let (able, unable): (Vec<_>, Vec<_>) = checks.partition(Result::is_ok);
             if able.len() < needed { unable.into_iter().collect() } else { Ok(()) }
         })?;
-        let _rotation = Rotation::start(replicas.iter().map(|&id| folder.log_path(id)).collect());
-        self.ownership = Some(Ownership { _lock: lock, _rotation, lifeline: io::pipe()? });
+        let rotations =
+            vec![Rotation::start(replicas.iter().map(|&id| folder.log_path(id)).collect())];
+        self.ownership = Some(Ownership { _lock: lock, rotations, lifeline: io::pipe()? });
         replicas.iter().try_for_each(|&id| self.spawn(id))
+    }
+
+    /// Also rotates the log of a replica that has come since the start.
+    pub(crate) fn rotate_log_of(&mut self, id: ReplicaId) {
+        if let Some(Ownership { rotations, .. }) = &mut self.ownership {
+            rotations.push(Rotation::start(vec![self.folder.log_path(id)]));
+        }
     }
 
     /// Takes hold of a network that another process started.
