@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use tallyport_protocol::{Equivocation, Fork, Network, ReplicaId, ShardId, wire::Status};
+use tallyport_protocol::{Equivocation, FAULTS, Fork, Network, ReplicaId, ShardId, wire::Status};
 
 use crate::Client;
 
@@ -31,6 +31,14 @@ impl ShardHealth {
     /// How many take part in consensus.
     pub fn voting(&self) -> usize {
         self.statuses().filter(|status| status.voting).count()
+    }
+
+    /// Whether its blocks are empty for want of room for history, so that its pulse proves nothing.
+    /// A correct replica must be among those that say so, and none need be among the other voters.
+    pub fn is_out_of_room(&self) -> bool {
+        let lacks_room = |it: &&Status| it.voting && it.ready_nominees & Status::NO_ROOM != 0;
+        let lacking = self.statuses().filter(lacks_room).count();
+        lacking > FAULTS && self.voting() - lacking <= FAULTS
     }
 
     /// One proof against each replica that any of them has caught.

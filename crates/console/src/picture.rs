@@ -71,7 +71,7 @@ pub enum Condition {
     Fragile,
     /// It had a pulse seconds ago, but too few of its replicas now say that they vote.
     Doubtful,
-    /// It has no pulse, so it would decide nothing.
+    /// It has no pulse, or no room for history, so it would decide nothing.
     Stalled,
     /// The council has halted it, so no other shard takes what it sends.
     Halted,
@@ -189,7 +189,7 @@ impl Shard {
         let voting = replicas.iter().filter(|replica| replica.state == State::Voting).count();
         let condition = match replicas.iter().filter(|replica| replica.is_sound()).count() {
             _ if network.is_halted(shard) => Condition::Halted,
-            _ if pulse.is_none() => Condition::Stalled,
+            _ if pulse.is_none() || health.is_out_of_room() => Condition::Stalled,
             _ if voting < QUORUM => Condition::Doubtful,
             REPLICAS => Condition::Healthy,
             ..=QUORUM => Condition::Fragile,

@@ -261,7 +261,7 @@ pub struct Status {
     pub work: Work,
     /// The cooperatives that it has lately held back, of those that the asker may read.
     pub held_back: Vec<(CooperativeId, Hindrance)>,
-    /// A bit for each seat whose nominee has just told it that it is ready to vote.
+    /// A bit for each seat whose nominee has just told it that it is ready to vote, and above those [`Self::NO_ROOM`].
     pub ready_nominees: u8,
     /// The proof, if it has found that its shard has forked.
     pub fork: Option<Box<Fork>>,
@@ -300,6 +300,9 @@ impl Hindrance {
 }
 
 impl Status {
+    /// The flag of a replica that proposes no request, since it has no room for more history until its store takes some.
+    pub const NO_ROOM: u8 = 1 << REPLICAS;
+
     /// Its tip with `books`, unless those are false.
     pub fn certified_books(&self) -> Option<CertifiedBooks> {
         let books = CertifiedBooks { certified: self.tip.clone()?, roots: self.books };

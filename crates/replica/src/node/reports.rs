@@ -7,7 +7,7 @@ use tallyport_protocol::{
 };
 
 use super::Node;
-use crate::host::inspection::Vitals;
+use crate::{admission::Throttle, host::inspection::Vitals};
 
 impl Node {
     pub(super) fn status(&self, asker: &Rights) -> Box<Status> {
@@ -15,6 +15,7 @@ impl Node {
         let resting = self.admission.resting(clock.elapsed()).map(|it| (it, Hindrance::OverShare));
         let held_back = self.mempool.overloaded(clock.elapsed()).chain(resting);
         let executed = self.chain.ledger().settled().next_network();
+        let is_shut = Throttle::new(self.storage.history().health()).of(self.pacemaker.room()) == 0;
         Box::new(Status {
             streams: Vec::from_iter(self.chain.ledger().stream_heads().filter(|_| tip.is_some())),
             books: self.chain.certified_books().map(|it| it.roots).unwrap_or_default(),
@@ -26,7 +27,8 @@ impl Node {
             equivocations: self.consensus.caught(),
             work: self.inspection.work().clone(),
             held_back: held_back.filter(|&(who, _)| asker.may_read(who)).collect(),
-            ready_nominees: self.term.ready_nominees(clock.elapsed()),
+            ready_nominees: self.term.ready_nominees(clock.elapsed())
+                | if is_shut { Status::NO_ROOM } else { 0 },
             program: Program::own(),
             fork: self.halt.fork.clone(),
             rekeys: asker

@@ -7,14 +7,20 @@ use std::{iter::zip, path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use console::style;
-use futures::future::{join, join_all};
+use futures::{
+    StreamExt,
+    future::{join, join_all, ready},
+    stream::FuturesUnordered,
+};
 use indicatif::HumanDuration;
 use serde_json::{Value, json};
+use tallyport::folder::news;
 use tallyport_client::{
-    Pulse,
-    health::{ShardHealth, is_clock_wrong, is_date_wrong, survey},
+    Client, Pulse,
+    health::{ShardHealth, is_clock_wrong, is_date_wrong, survey, survey_shard},
 };
 use tallyport_protocol::{FAULTS, Network, QUORUM, ReplicaId, wire::Status};
+use tokio::time::timeout;
 
 use crate::{
     answer::{Answer, Verdict, keyword},
@@ -23,6 +29,9 @@ use crate::{
     programs,
     session::{self, Session},
 };
+
+/// How long replicas that seem to be down have to show that they are not.
+const KEYLESS_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -94,6 +103,10 @@ pub async fn run(args: Args) -> Result<Answer> {
     });
     let replicas = || shards.iter().flat_map(|shard| &shard.replicas);
     if replicas().all(|(_, status)| status.is_none()) {
+        if is_turned_away(&session, &client).await {
+            let why = "the replicas run, but turn this folder's key away. If it has been replaced, put the new one here";
+            return Ok(Answer::error(Verdict::Unknown, why));
+        }
         let headline = format!("{}  No replica answers.", keyword(verdict, "Down"));
         let hint = format!("To start the network:\n  {}", session.command("dev"));
         return Ok(Answer::new(verdict, headline, json).paragraph(hint));
@@ -120,6 +133,16 @@ pub async fn run(args: Args) -> Result<Answer> {
     equivocation::report(answer, &shards, args.proofs.as_deref())
 }
 
+/// Whether some shard's replicas answer a question that needs no key, and then still none of this client's.
+async fn is_turned_away(session: &Session, client: &Client) -> bool {
+    let ask = async |shard| {
+        news::ask_shard(session.network(), shard, &[]).await.answers >= QUORUM
+            && survey_shard(client, shard).await.statuses().next().is_none()
+    };
+    let asking = FuturesUnordered::from_iter(session.network().shards().map(ask)).any(ready);
+    timeout(session.patience().min(KEYLESS_PATIENCE), asking).await.unwrap_or(false)
+}
+
 /// The latest epoch that any of its replicas proves.
 fn epoch(shard: &ShardHealth) -> Option<u32> {
     shard
@@ -136,7 +159,10 @@ fn stuck_in(network: &Network, shard: &ShardHealth) -> Option<u32> {
 
 /// Whether it decides, and can pay the other shards.
 fn is_serving(network: &Network, (shard, pulse): (&ShardHealth, &Option<Pulse>)) -> bool {
-    pulse.is_some() && !network.is_halted(shard.shard) && stuck_in(network, shard).is_none()
+    pulse.is_some()
+        && !shard.is_out_of_room()
+        && !network.is_halted(shard.shard)
+        && stuck_in(network, shard).is_none()
 }
 
 fn row(network: &Network, (shard, pulse): (&ShardHealth, &Option<Pulse>)) -> [String; 4] {
@@ -145,6 +171,9 @@ fn row(network: &Network, (shard, pulse): (&ShardHealth, &Option<Pulse>)) -> [St
         _ if shard.fork().is_some() => style("forked".to_owned()).red(),
         _ if network.is_halted(shard.shard) => {
             style("halted, until it is resumed".to_owned()).red()
+        }
+        _ if shard.is_out_of_room() => {
+            style("stalled until its stores take its history".to_owned()).red()
         }
         _ if pulse.is_some()
             && let Some(epoch) = stuck_in(network, shard) =>

@@ -1,0 +1,11 @@
+# W112. `status` called a running network down
+
+**Found by** an independent test, by a language model. A cooperative had replaced its key in another folder, or the council the auditor's. `status` said "Down. No replica answers", exited 1, and advised starting the network. See [the script](scripts/operator/status-calls-a-running-network-down.sh).
+
+**Cause.** A replica gives no reason when it refuses a key, and a refused link counted as silence.
+
+**Fix.** Before it says "Down", `status` asks for amendments, which needs no key. If five replicas of a shard answer that, and still none takes the key, it says so and exits 3.
+
+**Test.** `operating::status_does_not_call_a_network_down_that_turns_its_key_away`.
+
+**Cost.** "Down" comes up to 2 s later where packets are dropped. A console whose only key, or whose auditor's key, was replaced elsewhere still says that no replica answers it, and raises `ShardStalled`, until it has the new one.
