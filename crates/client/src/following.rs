@@ -16,6 +16,11 @@ impl Client {
         self.start(|core, _| core.tell_shard(shard, &ToReplica::Step(step.clone().into())));
     }
 
+    /// Has whoever follows its network [ask](tallyport_protocol::LiveNetwork::dispute) what it has missed.
+    pub fn doubt_network(&self) {
+        self.network.dispute();
+    }
+
     /// Whom it acts for.
     pub fn rights(&self) -> Rights {
         self.credentials.rights()
@@ -28,9 +33,15 @@ impl Client {
     }
 
     /// Signs and dials with these keys from now on. They must be for the same [rights](Self::rights).
+    /// A cooperative's key that has been replaced would close every link, so it opens none while the others are sound.
     pub fn replace_keys(&self, credentials: Credentials) {
         assert_eq!(credentials.rights(), self.rights(), "the keys are those of others");
-        self.pass.iter().for_each(|pass| pass.renew(&credentials));
+        let mut present = credentials.clone();
+        (present.cooperatives).retain(|&id, key| {
+            self.network.signing_key(id).is_some_and(|it| *it.1 == key.public())
+        });
+        let present = if present.check(&self.network).is_ok() { &present } else { &credentials };
+        self.pass.iter().for_each(|pass| pass.renew(present));
         let credentials = Arc::new(credentials);
         self.start(|core, now| core.replace_keys(now, credentials.clone()));
         *self.secrets.write().expect("no holder panics") = credentials;

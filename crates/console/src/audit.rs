@@ -100,7 +100,10 @@ impl Auditor {
                 in_flight: money(totals.in_flight),
             }),
             Err(Error::Audit(found)) => Ok(Details::Violation { violation: found.to_string() }),
-            Err(obstacle) => Err(obstacle.to_string()),
+            Err(obstacle) => {
+                self.client.doubt_network();
+                Err(obstacle.to_string())
+            }
         };
         let finding = details.map(|details| {
             let balanced = matches!(details, Details::Sums { .. });

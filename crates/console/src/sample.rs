@@ -27,6 +27,10 @@ impl Sample {
         let watches = zip(watches, client.network().shards());
         let pulses = watches.map(|(watch, shard)| watch.read(client, shard));
         let (shards, pulses) = join(survey(client), join_all(pulses)).await;
+        if shards.iter().all(|it| it.statuses().next().is_none()) {
+            // One of the keys may have been replaced, which is told only on a link.
+            client.doubt_network();
+        }
         let highest = |shard: &ShardHealth| {
             let whole = shard.statuses().filter(|status| !status.streams.is_empty());
             let told = whole.filter_map(|status| Some((&status.tip.as_ref()?.header, status)));

@@ -9,6 +9,7 @@ use std::{fs, mem, path::PathBuf, thread, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use tallyport_client::{Client, Credentials};
+use tallyport_net::Rights;
 use tallyport_protocol::{CooperativeId, Enactment, Network, ShardId};
 
 use super::{AUDITOR_KEY, NetworkFolder, cooperative_key, manifest_file, news, reread_manifest};
@@ -96,6 +97,23 @@ impl NetworkFolder {
         Ok(news.iter().try_for_each(|news| self.network.learn(news, &mut rand::rng()))?)
     }
 
+    /// The keys for these rights, unless all have been [replaced](Self::replaced_key). Any that has not must be listed.
+    fn renewed_credentials(&self, rights: &Rights) -> Result<Option<Credentials>> {
+        let (mut present, mut replaced) = (rights.clone(), Vec::new());
+        for &id in &rights.cooperatives {
+            if let Some(key) = self.replaced_key(id) {
+                present.cooperatives.remove(&id);
+                replaced.push((id, key));
+            }
+        }
+        if present == Rights::default() {
+            return Ok(None);
+        }
+        let mut credentials = self.credentials_for(&present)?;
+        credentials.cooperatives.extend(replaced);
+        Ok(Some(credentials))
+    }
+
     /// From now on, saves the amendments that `client` learns, and tells it of those that others save. It also
     /// gives it the keys that replace its own in the folder, once the network lists them. The program is
     /// to `start_again` once the folder's manifest overrules an amendment that it has followed.
@@ -109,7 +127,7 @@ impl NetworkFolder {
         let files = rights.cooperatives.iter().map(|&id| cooperative_key(&self.path, id));
         let files =
             Vec::from_iter(files.chain(rights.auditor.then(|| self.path.join(AUDITOR_KEY))));
-        let (mut saved, mut loaded) = (0, Vec::new());
+        let (mut saved, mut loaded) = (0, Default::default());
         let date = |file: &PathBuf| fs::metadata(file).and_then(|it| it.modified()).ok();
         let mut read = date(&self.manifest_path());
         let watch = move || loop {
@@ -125,13 +143,12 @@ impl NetworkFolder {
                 }
                 folder.reread_amendments().unwrap_or_else(warn);
             }
-            let dates = Vec::from_iter(files.iter().map(date));
-            let is_replaced = |&id: &_| folder.replaced_key(id).is_some();
-            if dates != loaded && !rights.cooperatives.iter().any(is_replaced) {
-                match folder.credentials_for(&rights) {
+            let seen = (Vec::from_iter(files.iter().map(date)), changes(&folder.network));
+            if seen != loaded {
+                match folder.renewed_credentials(&rights) {
                     Ok(credentials) => {
-                        client.replace_keys(credentials);
-                        loaded = dates;
+                        credentials.into_iter().for_each(|it| client.replace_keys(it));
+                        loaded = seen;
                     }
                     Err(_) => thread::sleep(UNLISTED_PAUSE),
                 }

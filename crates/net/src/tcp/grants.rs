@@ -98,6 +98,10 @@ pub fn sign<'a>(
 }
 
 impl Grants {
+    pub fn are_fewer_than(&self, other: &Self) -> bool {
+        self.others.len() < other.others.len()
+    }
+
     /// Sends the first as a note, and the others as one frame.
     pub async fn present(&self, writer: &mut Writer, network: &Network) -> io::Result<()> {
         let first = self.first.as_ref().ok_or_else(|| refused("the client has no key"))?;

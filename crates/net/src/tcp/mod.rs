@@ -42,7 +42,7 @@ mod records;
 mod socket;
 mod vetting;
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -153,13 +153,19 @@ fn session<'a>(
 
 /// What a client presents when it dials.
 #[derive(Clone)]
-pub struct Pass(Arc<Identity>);
+pub struct Pass {
+    identity: Arc<Identity>,
+    outboxes: Arc<[Arc<Outbox>]>,
+}
 
 impl Pass {
-    /// Has these keys vouch for the links that it opens from now on.
+    /// Has these keys vouch for the links that it opens from now on. Links that fewer keys have opened are closed.
     pub fn renew(&self, credentials: &Credentials) {
-        if let Identity { network, key, role: Role::Client(grants), .. } = &*self.0 {
-            *grants.lock() = Arc::new(grants::sign(network, grantors(credentials), &key.public()));
+        if let Identity { network, key, role: Role::Client(grants), .. } = &*self.identity {
+            let renewed = Arc::new(grants::sign(network, grantors(credentials), &key.public()));
+            if mem::replace(&mut *grants.lock(), renewed.clone()).are_fewer_than(&renewed) {
+                self.outboxes.iter().for_each(|it| it.hang_up());
+            }
         }
     }
 }
@@ -240,7 +246,8 @@ impl TcpLinks {
 
     /// What it presents, if it is a client's.
     pub fn pass(&self) -> Pass {
-        Pass(self.endpoint.identity.clone())
+        let outboxes = self.endpoint.replicas.values().map(|it| it.outbox.clone()).collect();
+        Pass { identity: self.endpoint.identity.clone(), outboxes }
     }
 
     /// What the runtime's thread must wait on for [`Links::coalesce_wakeups`] to have any effect. A client must
