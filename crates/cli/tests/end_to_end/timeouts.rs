@@ -5,7 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use crate::harness::{Scratch, TWO_SHARDS, replica};
+use tallyport_protocol::ShardId;
+
+use crate::harness::{ONE_SHARD, Scratch, TWO_SHARDS, replica};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -88,4 +90,14 @@ fn a_job_that_gets_its_answers_outlasts_its_timeout() {
     let codes = [(); 4].map(|()| scratch.run("audit --timeout 2.5").code);
     silent.iter().for_each(|&id| replicas.resume(id).unwrap());
     assert_eq!(codes, [Some(0); 4]);
+}
+
+#[test]
+fn a_report_on_a_stalled_shard_ends_within_its_timeout() {
+    let scratch = Scratch::new();
+    let (_dev, replicas) = (scratch.dev(ONE_SHARD), scratch.replicas());
+    ShardId(0).replicas().take(3).for_each(|id| replicas.pause(id).unwrap());
+    let began = Instant::now();
+    scratch.run("positions 1 --from 2020-01-01 --timeout 1").exits(3);
+    assert!(began.elapsed() < Duration::from_secs(4), "it took {:?}", began.elapsed());
 }

@@ -45,6 +45,18 @@ impl Client {
         self.next_taking(shard).await.ok_or(Error::Unavailable(shard))
     }
 
+    /// A [pulse](Self::pulse) for a read, which waits no longer than the client's [deadline](crate::Config::deadline).
+    /// So a failure does not show that the shard is stalled.
+    pub async fn pulse_in_time(&self, shard: ShardId) -> Result<Pulse, Error> {
+        let clock = &self.shared.clock;
+        let deadline = clock.elapsed().saturating_add(self.deadline);
+        tokio::select! {
+            biased;
+            pulse = self.pulse(shard) => pulse,
+            () = clock.sleep_until(deadline) => Err(Error::Unavailable(shard)),
+        }
+    }
+
     async fn take_pulse(&self, shard: ShardId) -> Option<Pulse> {
         let asked_ms = self.shared.clock.unix_ms();
         let asked = shard.replicas().map(|replica| self.next_block_of(replica, PULSE_PATIENCE));

@@ -49,7 +49,7 @@ impl<C: Copies> Statements<C> {
         check_opened(self.client.network(), dates_ms)?;
         let (mut count, mut calendar, mut closed_ms) = self.present(dates_ms).await?;
         if closed_ms < dates_ms.end {
-            self.client.pulse(self.sources.shard).await?;
+            self.client.pulse_in_time(self.sources.shard).await?;
             (count, calendar, closed_ms) = self.present(dates_ms).await?;
         }
         let Statement { latest, height, time_ms, .. } = count;

@@ -12,7 +12,7 @@ use tallyport_protocol::{
     self as protocol, Action, Amount, CooperativeId, NoticeKind, Purpose, RequestName, Side,
     Transfer,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -29,6 +29,9 @@ use crate::{Gateway, dispatcher::USUAL_WAIT, knowledge::Knowledge};
 
 /// The most notices in one answer.
 const PAGE_NOTICES: usize = 1_000;
+
+/// How long a call for notices tries to reach the shard, however short its `wait` is.
+const LEAST_TRY: Duration = Duration::from_secs(3);
 
 /// Money to hold for one payee.
 #[derive(Deserialize, ToSchema)]
@@ -273,22 +276,27 @@ pub async fn get_notices(
     gateway: Shared,
     Query(After { after }): Query<After>,
     Query(wait): Query<Wait>,
-    _: Fresh,
+    seen: Seen,
 ) -> Answer<Json<Notices>> {
+    let (began, shard) = (Instant::now(), gateway.shard);
+    let deadline = began + wait.or(USUAL_WAIT)?.max(LEAST_TRY);
+    let overdue = |_| tallyport_client::Error::Unavailable(shard);
+    let fresh = gateway.dispatcher.catch_up(seen.or_shown_by(&gateway));
+    timeout_at(deadline, fresh).await.map_err(overdue)??;
     let Knowledge { network, reservations: reader, notices: cursors, .. } = &*gateway.known();
     let (wait, after) = (wait.or(Duration::ZERO)?, cursors.number(after.unwrap_or(0)).await?);
-    let mut latest = reader.latest().await?;
+    let mut latest = timeout_at(deadline, reader.latest()).await.map_err(overdue)??;
     if latest < after {
         // The replica that answered may be behind the one that told another gateway.
-        await_present(&gateway).await?;
-        latest = reader.latest().await?;
+        timeout_at(deadline, await_present(&gateway)).await.map_err(overdue)??;
+        latest = timeout_at(deadline, reader.latest()).await.map_err(overdue)??;
     }
     if latest < after {
         let latest = cursors.cursor(latest).await?;
         return Err(Kind::InvalidRequest.because(format!("the latest cursor is {latest}")));
     }
     if !wait.is_zero() {
-        timeout(wait, reader.await_notice(after)).await.unwrap_or(Ok(()))?;
+        timeout_at(began + wait, reader.await_notice(after)).await.unwrap_or(Ok(()))?;
     }
     let notices = reader.notices(after, PAGE_NOTICES).await?;
     let next = notices.last().map_or(after, |it| it.number);

@@ -289,11 +289,13 @@ impl Dispatcher {
         let request = key.request(self.cooperative, action);
         request.check(self.network()).map_err(client::Error::from)?;
         let (height, known) = (self.seen(), self.cases().get(key.id()));
+        let deadline = self.clock.elapsed().saturating_add(wait);
         let (case, is_new) = match known {
             Some(case) => (case, false),
-            None => self.admit(&key, &request).await?,
+            None => self.admit(&key, &request, wait).await?,
         };
         self.await_history(&case, wait).await?;
+        let wait = deadline.saturating_sub(self.clock.elapsed());
         let mut record = if case.record.get().request.action == request.action {
             self.show(&case, wait, seen).await?
         } else {
@@ -459,11 +461,13 @@ impl Dispatcher {
         &self,
         key: &IdempotencyKey,
         request: &Request,
+        wait: Duration,
     ) -> Result<(Arc<Case>, bool), Refusal> {
         if let Err(Behind) = self.lanes.pass(&*self.clock).await {
             return Ok((Box::pin(self.find_repeat(key.id())).await?, false));
         }
-        let mut now = self.now().await;
+        let compared = self.within(wait.max(REPEAT_PATIENCE), self.now()).await;
+        let mut now = compared.unwrap_or_else(|| Now::by(&*self.clock, None));
         if Self::untimely(request, now).is_some() {
             // The key may have been used at another gateway, or when the clocks were different. Finding
             // out can take long, and clocks can be put right meanwhile.

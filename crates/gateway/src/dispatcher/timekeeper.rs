@@ -48,6 +48,16 @@ pub struct Now {
     pub wrong: Option<WrongClock>,
 }
 
+impl Now {
+    /// `ahead_ms` is how far the shard's date is ahead of the clock, if that is known.
+    pub fn by(clock: &dyn Clock, ahead_ms: Option<i64>) -> Self {
+        let (is_guess, ahead_ms) = (ahead_ms.is_none(), ahead_ms.unwrap_or(0));
+        let local_ms = clock.unix_ms();
+        let shard_ms = local_ms.saturating_add_signed(ahead_ms);
+        Self { local_ms, shard_ms, is_guess, wrong: WrongClock::by(ahead_ms) }
+    }
+}
+
 impl Timekeeper {
     pub async fn run(&self, client: &Client, clock: &dyn Clock, shard: ShardId) -> Infallible {
         let mut has_pulsed = false;
@@ -79,10 +89,7 @@ impl Timekeeper {
             !has_stepped
         };
         let ahead_ms = self.latest.once(is_current).await.and_then(|latest| latest.ahead_ms);
-        let (is_guess, ahead_ms) = (ahead_ms.is_none(), ahead_ms.unwrap_or(0));
-        let local_ms = clock.unix_ms();
-        let shard_ms = local_ms.saturating_add_signed(ahead_ms);
-        Now { local_ms, shard_ms, is_guess, wrong: WrongClock::by(ahead_ms) }
+        Now::by(clock, ahead_ms)
     }
 
     /// Resolves once the client has seen a block that was made since the gateway started.

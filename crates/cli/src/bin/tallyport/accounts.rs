@@ -31,7 +31,7 @@ pub async fn run(args: Args) -> Result<Answer> {
     let client = session.connect_to_read(AccountId { cooperative, member: 0 })?;
     let statements = client.statements(cooperative, ())?;
     let reading = async {
-        let period = period::find(&session, &statements, &args.moment.to_ms()).await?;
+        let period = period::find(&session, &client, &statements, &args.moment.to_ms()).await?;
         Ok((
             statements.cursor(period.until).await?,
             period.is_over,

@@ -42,7 +42,7 @@ async fn read(
         return Ok(answer(id, present));
     };
     let statements = client.statements(id.cooperative, ())?;
-    let period = period::find(session, &statements, &moment.to_ms()).await?;
+    let period = period::find(session, client, &statements, &moment.to_ms()).await?;
     let balance = statements.balance_at(id.member, period.until).await?.unwrap_or_default();
     let finality = period::finality(period.is_over);
     let text = format!("Account {id} had {} before {before}. {finality}", style(balance).bold());

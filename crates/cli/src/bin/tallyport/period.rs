@@ -4,13 +4,14 @@ use std::{ops::Range, time::Duration};
 
 use anyhow::{Result, ensure};
 use jiff::Timestamp;
-use tallyport_client::{Error, Period, Statements};
-use tokio::time::{Instant, sleep};
+use tallyport_client::{Client, Error, Period, Statements};
+use tallyport_protocol::ShardId;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::session::Session;
 
 /// The pause before a shard that had no pulse is tried again.
-pub const PULSE_PAUSE: Duration = Duration::from_millis(250);
+const PULSE_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Dates {
@@ -59,18 +60,29 @@ fn parse_moment(text: &str) -> Result<Timestamp, &'static str> {
 /// Finds a period, and waits up to the session's timeout for a shard that has no pulse.
 pub async fn find(
     session: &Session,
+    client: &Client,
     statements: &Statements<()>,
     dates_ms: &Range<u64>,
 ) -> Result<Period, Error> {
-    let began = Instant::now();
+    let deadline = Instant::now() + session.timeout;
     loop {
         match statements.period(dates_ms).await {
-            Err(Error::Unavailable(_)) if began.elapsed() < session.timeout => {
-                sleep(PULSE_PAUSE).await
+            Err(Error::Unavailable(shard)) if Instant::now() < deadline => {
+                await_pulse(client, shard, deadline).await?;
             }
             found => return found,
         }
     }
+}
+
+/// Tries a shard until it has a pulse.
+pub async fn await_pulse(client: &Client, shard: ShardId, deadline: Instant) -> Result<(), Error> {
+    let trying = async {
+        while client.pulse(shard).await.is_err() {
+            sleep(PULSE_PAUSE).await;
+        }
+    };
+    timeout_at(deadline, trying).await.or(Err(Error::Unavailable(shard)))
 }
 
 /// What people are told of figures whose period may not be over.

@@ -71,7 +71,7 @@ async fn read(
 ) -> Result<(Period, Positions), Error> {
     let statements = client.statements(cooperative, ())?;
     let reading = async {
-        let period = period::find(session, &statements, dates_ms).await?;
+        let period = period::find(session, client, &statements, dates_ms).await?;
         let (after, until) =
             (statements.cursor(period.after).await?, statements.cursor(period.until).await?);
         Ok((Period { after, until, ..period }, statements.positions(period).await?))

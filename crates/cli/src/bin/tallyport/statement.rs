@@ -10,13 +10,13 @@ use jiff::Timestamp;
 use serde_json::{Value, json};
 use tallyport_client::{Client, Error, Page, PeriodStatement, Selection, check_opened, cursor_of};
 use tallyport_protocol::{AccountId, AccountStatus, CooperativeId, Entry, Particulars, Side};
-use tokio::time::{sleep, timeout};
+use tokio::time::Instant;
 
 use crate::{
     answer::{Answer, Verdict},
     balance,
     layout::table,
-    period::{self, Dates, PULSE_PAUSE},
+    period::{self, Dates},
     session::{self, Session},
 };
 
@@ -81,13 +81,9 @@ pub async fn run(Args { whose, after, dates, balances, limit, session }: Args) -
     let again = |after| format!("{command} --after {after}");
     let shard = session.folder.home_of(whose.cooperative);
     let shard = shard.ok_or(Error::NoSuchCooperative(whose.cooperative))?;
-    let pulse = async {
-        while client.pulse(shard).await.is_err() {
-            sleep(PULSE_PAUSE).await;
-        }
-    };
+    let deadline = Instant::now() + session.timeout;
     let reading = async {
-        let is_fresh = timeout(session.timeout, pulse).await.is_ok();
+        let is_fresh = period::await_pulse(&client, shard, deadline).await.is_ok();
         Ok((is_fresh, read(&client, whose.cooperative, selection, limit.get()).await?))
     };
     let read = session.unless_silent(&client, [shard], reading).await;
@@ -151,7 +147,7 @@ async fn with_balances(
     limit: usize,
 ) -> Result<Answer, Error> {
     let statements = client.statements(cooperative, ())?;
-    let period = period::find(session, &statements, dates_ms).await?;
+    let period = period::find(session, client, &statements, dates_ms).await?;
     let Some(PeriodStatement { opening, entries, closing }) =
         statements.of_period(period, member, limit).await?
     else {

@@ -1,0 +1,45 @@
+//! `wait` bounds how long a stalled shard keeps a call.
+
+use std::time::{Duration, Instant};
+
+use tallyport_known_issue::known_issue;
+
+use super::{
+    caller::{Caller, Process, payment},
+    keys::uuid,
+};
+use crate::harness::{ONE_SHARD, Scratch};
+
+/// Makes a call to a gateway that has just started in an outage.
+fn ends_within(limit: Duration, call: impl FnOnce(&Caller)) {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let replicas = scratch.replicas();
+    replicas.folder().replicas().take(3).for_each(|id| replicas.pause(id).unwrap());
+    let _gateway = Process::start(&scratch, "--as 1");
+    let (caller, began) = (Caller::spending(&scratch, 1), Instant::now());
+    call(&caller);
+    assert!(began.elapsed() < limit, "it took {:?}", began.elapsed());
+}
+
+#[test]
+fn a_call_for_notices_on_a_stalled_shard_keeps_to_its_wait() {
+    ends_within(Duration::from_secs(8), |caller| {
+        caller.get("/v1/notices?wait=1").is_problem(503, "unavailable");
+    });
+}
+
+#[test]
+fn so_does_a_transfer() {
+    ends_within(Duration::from_secs(10), |caller| {
+        caller.post("/v1/transfers?wait=6", &uuid(0), &payment("1:1", "2:1", 1)).is(202);
+    });
+}
+
+#[test]
+#[known_issue(T38)]
+fn so_does_a_lookup() {
+    ends_within(Duration::from_secs(6), |caller| {
+        caller.get(&format!("/v1/transfers/{}?wait=1", uuid(0))).is_problem(503, "unavailable");
+    });
+}
