@@ -187,7 +187,7 @@ impl Consensus {
         } else {
             cx.post.to_peers([leader], &message);
         }
-        cx.pacemaker.voted(cx.host.clock.elapsed());
+        cx.pacemaker.voted(vote.view, cx.host.clock.elapsed());
         self.ballots.entrust(cx, (vote.view, phase), message);
     }
 

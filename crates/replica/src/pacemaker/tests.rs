@@ -47,8 +47,8 @@ fn play(paragraph: &str) {
                     let (view, is_out_of_time) = (timer.view(), word == "times-out");
                     timer.heard(peer, view, true, now);
                     match word {
-                        "nullifies" => timer.heard_nullify(peer, view),
-                        _ => timer.heard_waiting(peer, Waiting { view, is_out_of_time }),
+                        "nullifies" => timer.heard_nullify(peer, view, now),
+                        _ => timer.heard_waiting(peer, Waiting { view, is_out_of_time }, now),
                     }
                 }
             }
@@ -60,7 +60,7 @@ fn play(paragraph: &str) {
             "refused" => facts.block = Proposal::Refused,
             "benched" => facts.is_benched = true,
             "proven" => facts.is_bench_proven = true,
-            "vote" => timer.voted(now),
+            "vote" => timer.voted(timer.view(), now),
             "=>" => {
                 let verdict = match timer.verdict(facts, now) {
                     Verdict::WaitUntil(it) => format!("wait {}", (it - timer.entered).as_millis()),

@@ -68,6 +68,8 @@ pub(super) struct Timer {
     pub entered: Duration,
     /// When our latest vote for a block left.
     voted: Duration,
+    /// The latest view in which one did.
+    voted_in: u64,
     /// Whether we have told the engine to give up on this view.
     pub has_given_up: bool,
 }
@@ -84,10 +86,22 @@ struct Peer {
     waited_in: u64,
     timed_out_in: u64,
     quit_in: u64,
+    /// When it was first heard to be out of time, in the view in which it last was.
+    timed_out_at: Duration,
     /// Whether its link has closed, or it has let its turn pass in silence, and it has not been heard since.
     is_gone: bool,
+    /// Whether its link has closed, and no word has come from it since, however old.
+    has_hung_up: bool,
     /// Whether its last turn brought a block in time.
     has_won: bool,
+}
+
+impl Peer {
+    fn time_out(&mut self, view: u64, now: Duration) {
+        if self.timed_out_in != view {
+            (self.timed_out_in, self.timed_out_at) = (view, now);
+        }
+    }
 }
 
 impl Timer {
@@ -120,6 +134,11 @@ impl Timer {
     fn deadline(&self, facts: Facts) -> Duration {
         let (wait, slack) = (self.waits.wait(), self.waits.slack);
         let has_one_waited = self.count(|peer| peer.timed_out_in == self.view) > FAULTS;
+        let has_quit = |peer: &Peer| peer.quit_in == self.view;
+        // Those that are left are no quorum. The others may yet come back, so this too takes agreement.
+        if self.count(has_quit) > 0 && self.count(|it| has_quit(it) || it.has_hung_up) > FAULTS {
+            return self.entered;
+        }
         let wait = match facts.block {
             Proposal::Missing if facts.is_benched => return self.entered,
             // A correct peer has had a wait that is known to do, so a replica that came late need not begin its own.
@@ -138,8 +157,19 @@ impl Timer {
         let limit = is_doubtful.then_some(self.limit(facts));
         let deadline = shares.chain(limit).fold(facts.due + wait, Duration::min);
         // Our own vote has time to come back. To agree takes a crossing, which the slack allows for.
-        deadline.max(self.voted + slack)
+        deadline.max(self.voted + slack).max(self.votes_due(facts).unwrap_or_default())
             - Duration::from_millis(self.timing.crossing_ms()).min(slack)
+    }
+
+    /// When the votes should be here for a block that has ours. Peers may have run out of time before it reached them,
+    /// and their votes then take as long again as their word of that did.
+    fn votes_due(&self, facts: Facts) -> Option<Duration> {
+        let heard =
+            |it: Peer| if it.timed_out_in == self.view { it.timed_out_at } else { Duration::MAX };
+        let agreed = *self.peers.map(heard).select_nth_unstable(QUORUM - 2).1;
+        let (way, limit) =
+            (agreed.saturating_sub(facts.due + self.waits.wait()), self.limit(facts));
+        (self.voted_in == self.view && agreed < limit).then(|| limit.min(agreed + way))
     }
 
     /// The [`LIMIT`], unless the manifest declares longer views.
@@ -191,8 +221,18 @@ impl Timer {
     pub fn new(me: ReplicaId, timing: &Timing) -> Self {
         let slack_ms = timing.leader_timeout_ms - timing.heartbeat_ms;
         let waits = Waits::new(Duration::from_millis(slack_ms.into()));
-        let (peers, view, entered, voted, has_given_up) = Default::default();
-        Self { me, timing: timing.clone(), waits, peers, view, entered, voted, has_given_up }
+        let (peers, view, entered, voted, voted_in, has_given_up) = Default::default();
+        Self {
+            me,
+            timing: timing.clone(),
+            waits,
+            peers,
+            view,
+            entered,
+            voted,
+            voted_in,
+            has_given_up,
+        }
     }
 
     pub fn retime(&mut self, timing: &Timing) {
@@ -236,8 +276,8 @@ impl Timer {
     }
 
     /// Notes that our vote for a block has left.
-    pub fn voted(&mut self, now: Duration) {
-        self.voted = now;
+    pub fn voted(&mut self, view: u64, now: Duration) {
+        (self.voted, self.voted_in) = (now, self.voted_in.max(view));
     }
 
     /// Notes that a peer has voted, or waits, in `view`. One that is far behind is not ready to lead.
@@ -247,22 +287,29 @@ impl Timer {
         let can_be_spared = self.gone() <= FAULTS;
         let peer = &mut self.peers[usize::from(peer)];
         peer.level_in = self.view.min(view.saturating_add(1)).max(peer.level_in);
+        peer.has_hung_up = false;
         peer.is_gone &= can_be_spared && peer.level_in + (FAULTS as u64) < self.view;
         if view == self.view && can_vote {
             peer.present_since.get_or_insert(now);
         }
     }
 
-    pub fn heard_nullify(&mut self, peer: u8, view: u64) {
+    pub fn heard_nullify(&mut self, peer: u8, view: u64, now: Duration) {
         let peer = &mut self.peers[usize::from(peer)];
-        (peer.quit_in, peer.timed_out_in) = (view, view);
+        peer.quit_in = view;
+        peer.time_out(view, now);
     }
 
-    pub fn heard_waiting(&mut self, peer: u8, Waiting { view, is_out_of_time }: Waiting) {
+    pub fn heard_waiting(
+        &mut self,
+        peer: u8,
+        Waiting { view, is_out_of_time }: Waiting,
+        now: Duration,
+    ) {
         let peer = &mut self.peers[usize::from(peer)];
         peer.waited_in = view.min(self.view + 1);
         if is_out_of_time {
-            peer.timed_out_in = view;
+            peer.time_out(view, now);
         }
     }
 
@@ -271,7 +318,8 @@ impl Timer {
     }
 
     pub fn hung_up(&mut self, peer: u8) {
-        self.peers[usize::from(peer)].is_gone = peer != self.me.index;
+        let Peer { is_gone, has_hung_up, .. } = &mut self.peers[usize::from(peer)];
+        [*is_gone, *has_hung_up] = [peer != self.me.index; 2];
     }
 
     /// How many peers are gone.

@@ -105,20 +105,20 @@ impl Pacemaker {
     }
 
     /// Notes that our vote for a block has left.
-    pub fn voted(&mut self, now: Duration) {
-        self.timer.voted(now);
+    pub fn voted(&mut self, view: u64, now: Duration) {
+        self.timer.voted(view, now);
     }
 
     pub fn heard_vote(&mut self, peer: u8, vote: &Vote, clock: &dyn Clock) {
         self.timer.heard(peer, vote.view, !self.is_misdated(peer, clock), clock.elapsed());
         if vote.kind == VoteKind::Nullify {
-            self.timer.heard_nullify(peer, vote.view);
+            self.timer.heard_nullify(peer, vote.view, clock.elapsed());
         }
     }
 
     pub fn heard_waiting(&mut self, peer: u8, waiting: Waiting, clock: &dyn Clock) {
         self.timer.heard(peer, waiting.view, !self.is_misdated(peer, clock), clock.elapsed());
-        self.timer.heard_waiting(peer, waiting);
+        self.timer.heard_waiting(peer, waiting, clock.elapsed());
     }
 
     pub fn heard_proposal(&mut self, peer: u8) {

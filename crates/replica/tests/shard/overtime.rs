@@ -392,9 +392,8 @@ async fn slowed(delay: Duration) -> Shard {
     shard
 }
 
-/// Once the waits have grown, a transfer takes 4 to 6 s.
+/// Everyone is out of time before the block arrives, and then votes for it.
 #[tokio::test(start_paused = true)]
-#[known_issue(T26)]
 async fn the_first_transfer_after_links_have_turned_slow_is_in_time() {
     slowed(MS * 1_000).await.must_pay(LIMIT).await;
 }
