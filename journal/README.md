@@ -607,6 +607,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W113. A pacs.028 about a return got the status of a payment](bug-w113-a-question-got-a-payments-status.md) | Fixed |
 | [T42. A transfer that could not start had no outcome](bug-t42-a-lapse-was-no-outcome.md) | Fixed |
 | [T54. A very large burst takes over 10 s to abort](bug-t54-a-burst-of-aborts.md) | Open |
+| [H82. Clocks that are half put right halt a shard that has two more faults](bug-h82-clocks-half-put-right.md) | Open |
 
 ### Other systems
 

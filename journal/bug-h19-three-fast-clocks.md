@@ -1,6 +1,6 @@
 # H19. Three fast clocks stopped a shard that had two more faults
 
-The fix of [W10](bug-w10-late-keys.md) brought it.
+**Status.** Fixed, by [the fifth fix](#the-fifth-fix). The fix of [W10](bug-w10-late-keys.md) brought it. Clocks that are only half put right are now [H82](bug-h82-clocks-half-put-right.md).
 
 **How it showed.** Three replicas' clocks were two minutes ahead, and those three had started after two others died. The shard made no block
 in the two minutes for which it was sent transfers. Once the clocks were put right, the next transfer committed, with no restart. A transfer also got
@@ -107,7 +107,7 @@ Liars were also played at random, by a test that was not kept. It drew the repli
 
 **Cost.** No message or format has changed. While three clocks are ahead, liars can bring the wrong date about at once, and not after 3 s. A leader goes by a slow clock if two liars bear that out, though it steps back to no such date.
 
-**Still open: one lost round after a restart.** While the three have just started, nobody can follow them, and views grow to 1.5 s. Liars can then bear out one of the three, and repeat its word to each leader alone, so that voters refuse those leaders' dates.
+**It left one lost round after a restart.** While the three have just started, nobody can follow them, and views grow to 1.5 s. Liars can then bear out one of the three, and repeat its word to each leader alone, so that voters refuse those leaders' dates.
 The last leader's block they make overdue on its way, by bearing out the other two. That has everyone outrun, so the next correct leader succeeds. The transfer took 13 s, as
 `nor_can_they_make_a_transfer_late_by_spoiling_a_whole_round_after_a_restart` shows. Without the restart the same round cost at most 3 s.
 
@@ -124,3 +124,43 @@ with two liars that told a slow or a fast time and voted or did not, or no liar,
 - By reading, no restart, pause or partition can have a replica outrun while all clocks are right, since nobody tells a date beyond its own clock. A link that is replaced counts as closed, so no restart goes unnoticed.
 
 Starved machines and distant sites were not tried.
+
+## The fifth fix
+
+**How it showed.** `late_keys::whenever_that_restart_comes` plays the spoiled round at 26 timings. At 16 of them the transfer took over 10 s, and up to 15.75 s.
+
+**Cause.** A line for each view showed that every lost view doubled the next waits, and that leaders and voters still went by different things. A leader took the fast date from three peers' word, of which two were lies told to it alone.
+It did not pass that word on, so no voter came nearer to following, and the liars could do the same to the next leader.
+
+**Fix.** The broadcast is now a whole one.
+
+- Every replica repeats what three peers insist on, even beyond its own clock, as far as three clocks show it.
+- A leader dates its block by the *common* date, which five replicas tell. Voters already called blocks overdue by that. A date that is common for one correct replica becomes so for all, so liars can spoil one view with it, and not a round.
+- Insisting has one meaning, where it had two: telling a date after 3 s in touch.
+- While a view is late and some peer's clock is far off, clocks are told in each heartbeat. At one reading in 2 s, those 3 s were up to 5.
+- A clock that has been set is told at once, and not at the next tick.
+
+**Why it is safe.**
+
+- *Expiry.* A block is overdue by the fifth latest date that is told. Repeating only raises what a replica tells, so it excuses no block.
+- *A date that is ahead.* The first correct replica to tell one has found five clocks for it after 3 s in touch. That and two liars already had every voter outrun, so it takes the same wrong clocks as before. What a voter follows is now also bounded by what three clocks show.
+- *Steps back* need the same votes. *Leases* are timed without any date. *Lapses and final statements* go by what blocks execute to, which is unchanged.
+- *Beside replicas of 0.2.0.* No message is new. The second date of `FastClock` can now be the later one, which they read as any other word. They repeat nothing beyond their own clocks, so a mixed shard is as safe, but gains little.
+
+**Figures.** The 26 timings now take 3.25 to 6 s. Each row below is 1,000 transfers beside three fast clocks and the random liars of `nor_by_lying_at_random`, on seeds 5000 to 5499, which had not been used to choose anything. The earlier rules were played by a switch.
+
+| Replicas with the fix | Over 10 s | Longest, s |
+|---|--:|--:|
+| None | 11 | Over 40 |
+| Three of seven | 8 | Over 40 |
+| All | 0 | 5.25 |
+
+With two fast clocks all of 400 committed, within 2.75 s. On seeds 1000 to 1599, before the rule on heartbeats, three of 1,200 were late. The two that were traced were H82, and so were three of the mixed shard's.
+
+**Failed attempts.** With the first two rules alone, a wrong date outlived its clocks by a tick or two, and three tests had a request aborted just after the clocks were right. Bounding only the leader's date by three clocks mended none of them.
+Counting the word of peers that had only just been heard failed both tests of the replica's `clocks`.
+
+**Tests.** The two marked tests pass unchanged. `nor_one_that_stalled_for_as_long_as_they_were_set_back` needs the date to follow four slow clocks, and a stall no longer does that. Its four now also start again, and do not hear the others' clocks.
+It asserts the same, passes with the earlier rules, and fails without the rule on steady readings.
+
+**Cost.** Where three clocks are fast and two replicas lie, the wrong date lasts more often: 767 of those 1,000 transfers did not commit, and 504 before. A turn of the loop reads the clock once more. No format has changed.

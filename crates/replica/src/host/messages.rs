@@ -120,7 +120,7 @@ pub enum PeerMessage {
     Piece(Option<Box<Piece>>),
     /// A recent final block with work or a nonce in it. It follows a `Custody` that falls short.
     Landmark(Arc<Block>, Certificate),
-    /// In place of `Clock`: what the sender's clock shows, and the earlier date that a quorum's have reached.
+    /// In place of `Clock`: what the sender's clock shows, and the other date that it finds a quorum's to have reached.
     FastClock(u64, u64),
     /// The sender is in a view that is late.
     Waiting(Waiting),

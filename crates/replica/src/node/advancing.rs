@@ -23,7 +23,7 @@ impl Node {
         self.check_tip_for_lost_vote();
         self.heed_epoch(now);
         self.set_fork_aside_if_superseded();
-        if self.next_tick <= now {
+        if self.next_tick <= now || self.pacemaker.was_clock_set(&*self.host.clock, now) {
             self.next_tick = now + TICK;
             self.tick(now);
         }

@@ -28,10 +28,12 @@
 //! slow shard's leaders leave out the requests that would be overdue by the time their block came.
 //!
 //! **Following.** Three clocks that are ahead can seem to be five, and cannot tell that they are wrong.
-//! So each replica also tells how far it finds that five clocks have come, and calls a block overdue only
-//! by a date that five replicas find so. Then three correct ones have told everyone that date, and whoever
-//! hears three votes by it in place of its own clock. Those three date their blocks by it. Likewise nobody steps back from a date that three
-//! clocks still show. Either way the shard goes on with a wrong date, where it would have had no quorum for any.
+//! So each replica also tells how far it finds that five clocks have come, and repeats what three peers insist on.
+//! The date that five replicas tell is the **common** one. Leaders date blocks by it, and voters call them overdue by it.
+//! This is a reliable broadcast: if a date is common for one correct replica, three correct ones have told everyone,
+//! so all vote by it in place of their own clocks, and repeat it, which makes it common for all.
+//! Likewise nobody steps back from a date that three clocks still show. Either way the shard goes on with a wrong date,
+//! where it would have had no quorum for any.
 //!
 //! Liars can move the date that each of the three tells, but never beyond what three correct clocks show. So a replica
 //! is **outrun** once three peers have told any dates beyond its tolerance, and then votes by what three clocks show.
@@ -51,7 +53,7 @@ const RETELL: Duration = Duration::from_secs(2);
 /// Readings that keep pace with our clock for this long are not the backlog of a stall.
 const STEADY: Duration = Duration::from_secs(1);
 
-/// A date counts as insisted on once it has been told for this long. A replica that has just started
+/// A peer insists on a date if it tells it after being in touch for this long. A replica that has just started
 /// takes every peer to agree with it, and may hear none of them before a [`RETELL`].
 const INSISTED: Duration = RETELL.saturating_add(STEADY);
 
@@ -86,7 +88,9 @@ pub(super) struct Clocks {
     kept: Option<Reading>,
     /// Since when each peer has been heard without a break, and so has not started again.
     in_touch_since: [Option<Duration>; REPLICAS],
-    /// The last date beyond our tolerance that each peer found reached, once it had had time to hear the others.
+    /// The dates that each peer has [insisted](INSISTED) on.
+    insisted: Dates,
+    /// The last of those that was beyond our tolerance.
     outrunning: [Option<Reading>; REPLICAS],
 }
 
@@ -98,8 +102,6 @@ struct Dates {
     furthest: [Option<Reading>; REPLICAS],
     /// Each peer's earliest with which all its later ones agree.
     steady_since: [Option<Reading>; REPLICAS],
-    /// The latest of those that it went on to [insist](INSISTED) on.
-    insisted: [Option<Reading>; REPLICAS],
 }
 
 impl Clocks {
@@ -115,7 +117,7 @@ impl Clocks {
     /// How far we find a quorum's clocks to have come. The word of f + 1 peers will do for that,
     /// or our one slow link would let two liars excuse an old block to everyone.
     fn reached_ms(&self, Reading { unix_ms, taken: now }: Reading) -> u64 {
-        self.shown.quorums_ms(unix_ms, now).max(self.reached.insisted_ms(now).min(unix_ms))
+        self.shown.quorums_ms(unix_ms, now).max(self.insisted_ms(now).min(unix_ms))
     }
 
     /// Notes that date before a peer's reading can lower it. A peer's first reading takes nothing back,
@@ -123,7 +125,7 @@ impl Clocks {
     fn keep(&mut self, peer: u8, own: Reading, timing: &Timing) {
         let found = Reading { unix_ms: self.reached_ms(own), ..own };
         let is_further = |kept: Reading| {
-            own.taken < kept.taken + KEPT + INSISTED
+            own.taken < kept.taken + KEPT
                 && kept.run_on(own.taken).min(own.unix_ms)
                     > found.unix_ms.saturating_add(timing.heartbeat_ms.into())
         };
@@ -137,15 +139,28 @@ impl Clocks {
     /// Notes a peer's word on how far a quorum's clocks have come. The wait is for the peer, and not for
     /// its date to hold still, so that liars cannot make it begin again.
     fn heed(&mut self, peer: u8, reached_ms: u64, own: Reading, timing: &Timing) {
+        self.reached.heard(peer, reached_ms, own, timing);
         let peer = usize::from(peer);
         // A machine that loses power closes no link.
         if self.heard[peer].is_some_and(|last| last.taken + KEPT < own.taken) {
             self.in_touch_since[peer] = None;
         }
         let since = *self.in_touch_since[peer].get_or_insert(own.taken);
-        if since + INSISTED <= own.taken && is_beyond(own.unix_ms, reached_ms, timing) {
-            self.outrunning[peer] = Some(Reading { unix_ms: reached_ms, ..own });
+        if since + INSISTED <= own.taken {
+            self.insisted.heard(peer as u8, reached_ms, own, timing);
+            if is_beyond(own.unix_ms, reached_ms, timing) {
+                self.outrunning[peer] = Some(Reading { unix_ms: reached_ms, ..own });
+            }
         }
+    }
+
+    /// The latest date that f + 1 peers have insisted on, and not taken back.
+    fn insisted_ms(&self, now: Duration) -> u64 {
+        let date_ms = |reading: Option<Reading>| reading.map_or(0, |it| it.run_on(now));
+        let of_peer = |peer: usize| {
+            date_ms(self.insisted.furthest[peer]).min(date_ms(self.reached.furthest[peer]))
+        };
+        latest_of(FAULTS + 1, std::array::from_fn(of_peer))
     }
 
     /// Whether f + 1 peers have found dates beyond our tolerance reached, so lately that they may still date blocks by them.
@@ -179,9 +194,6 @@ impl Dates {
         since.take_if(|it| disagree(it.run_on(own.taken), unix_ms, timing));
         let since = *since.get_or_insert(Reading { unix_ms, ..own });
         let is_steady = since.taken + STEADY <= own.taken;
-        if since.taken + INSISTED <= own.taken {
-            self.insisted[usize::from(peer)] = Some(since);
-        }
         let furthest = &mut self.furthest[usize::from(peer)];
         let unix_ms = match disagree(own.unix_ms, unix_ms, timing) {
             true if is_steady => unix_ms,
@@ -196,18 +208,6 @@ impl Dates {
     fn quorums_ms(&self, own_ms: u64, now: Duration) -> u64 {
         let readings = self.furthest.map(|reading| reading.map_or(own_ms, |it| it.run_on(now)));
         own_ms.min(latest_of(QUORUM, readings))
-    }
-
-    /// The latest date that f + 1 peers have told, and not taken back.
-    fn vouched_ms(&self, now: Duration) -> u64 {
-        latest_of(FAULTS + 1, self.furthest.map(|reading| reading.map_or(0, |it| it.run_on(now))))
-    }
-
-    /// The latest date that f + 1 peers have insisted on, and not taken back.
-    fn insisted_ms(&self, now: Duration) -> u64 {
-        let date_ms = |reading: Option<Reading>| reading.map_or(0, |it| it.run_on(now));
-        let of_peer = |peer: usize| date_ms(self.insisted[peer]).min(date_ms(self.furthest[peer]));
-        latest_of(FAULTS + 1, std::array::from_fn(of_peer))
     }
 }
 
@@ -237,19 +237,25 @@ impl Pacemaker {
 
     /// The date of a block that we make now, on a parent of this date.
     ///
-    /// Voters do not go by the median, and liars can move it. So the date is never far from how far we find a quorum's clocks
-    /// to have come, or f + 1 peers do if we would vote for that. Beyond it they may refuse the date, and behind it call the block overdue.
+    /// Voters do not go by the median, and liars can move it. So the date is never far from the common one, if we would
+    /// vote for that. Beyond it voters may refuse the date, and behind it call the block overdue. A peer that has yet
+    /// to insist on any date counts as telling the median.
     pub fn block_date_ms(&self, clock: &dyn Clock, parent_ms: u64) -> u64 {
+        let (median_ms, now) = (self.date_ms(clock), clock.elapsed());
+        let mut told = std::array::from_fn(|peer| {
+            let has_insisted = self.clocks.insisted.furthest[peer].is_some();
+            let word = self.clocks.reached.furthest[peer].filter(|_| has_insisted);
+            word.map_or(median_ms, |it| it.run_on(now))
+        });
+        told[usize::from(self.me.index)] = self.reached_ms(clock);
         // A clock that no peer shares is no reason to doubt their word.
         let mut peers = (0..REPLICAS as u8).filter(|&peer| peer != self.me.index);
         let is_alone = peers.all(|peer| self.is_misdated(peer, clock));
         let most_ms = if is_alone { u64::MAX } else { self.followed_ms(clock, clock.unix_ms()) };
-        let vouched_ms = self.clocks.reached.vouched_ms(clock.elapsed()).min(most_ms);
-        let reached_ms = self.reached_ms(clock, KEPT + INSISTED).max(vouched_ms);
-        let (median_ms, tolerance_ms) =
-            (self.date_ms(clock), self.network.timing().clock_tolerance_ms);
-        let is_near = median_ms.abs_diff(reached_ms) <= u64::from(tolerance_ms);
-        self.unless_kept(clock, parent_ms, if is_near { median_ms } else { reached_ms })
+        let common_ms = latest_of(QUORUM, told).min(most_ms);
+        let tolerance_ms = u64::from(self.network.timing().clock_tolerance_ms);
+        let is_near = median_ms.abs_diff(common_ms) <= tolerance_ms;
+        self.unless_kept(clock, parent_ms, if is_near { median_ms } else { common_ms })
     }
 
     /// `date_ms`, unless that is a step back which f + 1 clocks would not take. Then it is theirs.
@@ -273,7 +279,12 @@ impl Pacemaker {
         let (Self { clocks, .. }, unix_ms, now) = (self, clock.unix_ms(), clock.elapsed());
         let is_outrun = clocks.is_outrun(unix_ms, now, self.network.timing());
         let shown_ms = if is_outrun { clocks.vouched_ms(unix_ms, self.me.index, now) } else { 0 };
-        self.follow(own_ms, clocks.reached.insisted_ms(now).max(shown_ms))
+        self.follow(own_ms, self.repeated_ms(unix_ms, now).max(shown_ms))
+    }
+
+    /// What f + 1 peers insist on, as far as f + 1 clocks show it. Otherwise it would go round for ever once the clocks were right.
+    fn repeated_ms(&self, own_ms: u64, now: Duration) -> u64 {
+        self.clocks.insisted_ms(now).min(self.clocks.vouched_ms(own_ms, self.me.index, now))
     }
 
     pub fn heard_clock(&mut self, peer: u8, unix_ms: u64, reached_ms: u64, clock: &dyn Clock) {
@@ -282,7 +293,6 @@ impl Pacemaker {
         self.clocks.heed(peer, reached_ms, own, self.network.timing());
         self.clocks.heard(peer, unix_ms, own.taken, self.network.timing());
         self.clocks.shown.heard(peer, unix_ms, own, self.network.timing());
-        self.clocks.reached.heard(peer, reached_ms, own, self.network.timing());
     }
 
     /// Whether a peer's clock is so far from ours that it may refuse the blocks that we accept.
@@ -305,21 +315,35 @@ impl Pacemaker {
 
     /// What our clock shows, and how far we say that a quorum's clocks have come.
     fn own_dates_ms(&self, clock: &dyn Clock) -> [u64; 2] {
-        [clock.unix_ms(), self.reached_ms(clock, KEPT)]
+        [clock.unix_ms(), self.reached_ms(clock)]
     }
 
-    /// The furthest that we have found a quorum's clocks to be within this span, as far as ours agrees.
-    fn reached_ms(&self, clock: &dyn Clock, span: Duration) -> u64 {
-        let own = Reading { unix_ms: clock.unix_ms(), taken: clock.elapsed() };
-        let kept = self.clocks.kept.filter(|it| own.taken < it.taken + span);
-        let kept_ms = kept.map_or(0, |it| it.run_on(own.taken)).min(own.unix_ms);
-        self.clocks.reached_ms(own).max(kept_ms)
+    /// The furthest that we have lately found a quorum's clocks to be, as far as ours agrees. Beyond ours we repeat our peers' word.
+    fn reached_ms(&self, clock: &dyn Clock) -> u64 {
+        let (Self { clocks, .. }, unix_ms, now) = (self, clock.unix_ms(), clock.elapsed());
+        let kept = clocks.kept.filter(|it| now < it.taken + KEPT);
+        let kept_ms = kept.map_or(0, |it| it.run_on(now)).min(unix_ms);
+        let repeated_ms = self.repeated_ms(unix_ms, now);
+        match is_beyond(unix_ms, repeated_ms, self.network.timing()) {
+            true => repeated_ms,
+            false => clocks.reached_ms(Reading { unix_ms, taken: now }).max(kept_ms),
+        }
+    }
+
+    /// Whether our clock has been set since we told it. That is news which does not wait for a tick.
+    pub fn was_clock_set(&self, clock: &dyn Clock, now: Duration) -> bool {
+        let told_ms = self.clocks.told.map(|[shown, _]| shown.run_on(now));
+        told_ms.is_some_and(|it| disagree(it, clock.unix_ms(), self.network.timing()))
     }
 
     /// Keeps the peers from going by a reading of a clock that has since been set.
     pub fn retell_clock(&mut self, clock: &dyn Clock, now: Duration) -> Option<Envelope> {
+        // Only a new reading counts as insisting, and a late view may be waiting for that.
+        let is_disputed = self.timer.entered + self.pace.heartbeat() < now
+            && (0..REPLICAS as u8).any(|peer| self.is_misdated(peer, clock));
+        let pause = if is_disputed { self.pace.heartbeat().min(RETELL) } else { RETELL };
         let is_stale = |(told, date_ms): (Reading, u64)| {
-            told.taken + RETELL <= now || disagree(told.run_on(now), date_ms, self.network.timing())
+            told.taken + pause <= now || disagree(told.run_on(now), date_ms, self.network.timing())
         };
         let is_due = |told| zip(told, self.own_dates_ms(clock)).any(is_stale);
         self.clocks.told.is_none_or(is_due).then(|| self.tell_clock(clock))
