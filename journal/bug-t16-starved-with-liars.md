@@ -59,3 +59,19 @@ Eight early runs with the new waits had their data on a disk, and took 12.7 to 2
 **Test.** `starved::transfers_are_decided_in_time_by_starved_replicas_…` stays marked.
 
 **Cost.** A starved network refuses 78 to 90% of this load, where it refused 53 to 61%. It commits 2,400 to 5,000 transfers, where it committed 8,100 to 11,000.
+
+## With the present pacemaker
+
+The rules above went with [the allowances](a-queue-for-each-cooperative.md) and the old pacemaker, and the case is now worse. The marked test's steps were played on seed 1, once for each row, with a release build that lacked the fixes of [T26](bug-t26-slow-links.md#with-the-present-pacemaker).
+The run had three cores of a machine whose load was about 100 or more, so the figures are rough.
+
+| Change | Late, of all | Longest wait, s |
+|---|--:|--:|
+| None | 22,256 of 28,111 | 26.8 |
+| `leader_timeout_ms=2500`, which stands in for waits that grow at once | 23,741 of 28,111 | 36.5 |
+| T26's wait for slow votes, in a test build | 22,770 of 28,111 | 31.9 |
+| 250 transfers a second, and not 2,000, which stands in for admitting an eighth | 1,544 of 3,466 | 16.6 |
+| 50 a second | 27 of 668 | 12.2 |
+
+A line for each view, in three shards, showed that up to four correct leaders in a row lose their views after the fall. But the views that are won take up to 5 s too, with blocks whose weight is about 500. A view with an empty block takes 0.4 to 0.9 s.
+So no rule for waits is the cure. Admitting less helps most, and even a fortieth of the load misses the 10 s. Nothing was changed for this bug.

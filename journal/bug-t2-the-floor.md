@@ -47,3 +47,6 @@ Smaller windows showed no gain, so the rule was not built. Admitting less did, b
 | The payrolls, before the fall | None refused | Up to a third of a second's transfers refused |
 
 At 50,000 a second the busiest of 40 shards does over three times the usual floor. By arithmetic it can now stall for about 3 s before it refuses, where that was 4 s.
+
+**A later run.** In a test build on three cores of a very busy machine, the marked test had 12,221 of 17,567 transfers late, and the longest took 47.4 s. It was not traced.
+The attempts on [T16](bug-t16-starved-with-liars.md#with-the-present-pacemaker), whose replicas have a little more CPU, all failed, and were not repeated here.

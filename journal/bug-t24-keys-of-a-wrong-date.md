@@ -54,3 +54,8 @@ The new timer first fires after 1 s, when most requests have ended. Its cost was
 
 **The tests.** The two in `dates` fail if home takes no early withdrawal. The two on real processes passed in 12 and 5 runs, most of them with four or eight networks to a core.
 With eight to a core, the wait that may take 10 s took at most 82 ms.
+
+## A key that is first seen after the step
+
+It is still held for up to 50 s. Withdrawing it at once was considered, and not built. To the gateway it is the key of a caller whose clock is fast, and the documents promise that such a key is held and then paid.
+That caller would have every payment aborted.

@@ -52,5 +52,13 @@ Cases 2 to 4 keep their marked tests, and take 10.25, 25.5 and 13.25 s.
 They waited 1 and 1.5 s in two such views, for votes that could not come. A replica is now out of time once three peers have voted to nullify or hung up, and at least one has voted. That still takes agreement, and any vote from a peer undoes its hanging up,
 so a slow replica is never taken for dead. The seed then took 7.0 s.
 
+Each cell is the longest wait, in seconds, of `tallyport-lab sim --seed 710000 --seeds 60`. No seed had a violation, so this shows no harm, and no clear gain. The first two rows had an early form of H19's fix.
+
+| Rules | `--campaign 40` | `--gateways --strict --ground distant` | `--ground slow-disks` |
+|---|--:|--:|--:|
+| Neither | 8.1 | 9.4 | 8.2 |
+| The first | 8.0 | 8.0 | 8.5 |
+| Both | 8.8 | 8.1 | 7.8 |
+
 **Safety and cost.** Both rules only say when a replica gives a view up, which decides nothing that is safe. A replica of 0.2.0 gives up when it did before, so a shard that needs its vote gains nothing. No message or format has changed.
 The scenario in which a late vote has the slack to come back now has its peers' agreement come at once, since a late agreement is the new rule's case.
