@@ -51,6 +51,7 @@ Cases 2 to 4 keep their marked tests, and take 10.25, 25.5 and 13.25 s.
 **A view that has no quorum left.** With this fix and H19's, seed 122095 of the simulator broke the 10 s, where it had taken 9.5 s without this one. Beside a dead replica, two had voted to nullify a benched leader's view, and the other four had taken its block.
 They waited 1 and 1.5 s in two such views, for votes that could not come. A replica is now out of time once three peers have voted to nullify or hung up, and at least one has voted. That still takes agreement, and any vote from a peer undoes its hanging up,
 so a slow replica is never taken for dead. The seed then took 7.0 s.
+At first this also held in a stall, and two tests of `comebacks` then did not end. So it needs a peer that has won its last turn. The sweep below was made before that condition.
 
 Each cell is the longest wait, in seconds, of `tallyport-lab sim --seed 710000 --seeds 60`. No seed had a violation, so this shows no harm, and no clear gain. The first two rows had an early form of H19's fix.
 

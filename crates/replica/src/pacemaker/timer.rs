@@ -136,7 +136,10 @@ impl Timer {
         let has_one_waited = self.count(|peer| peer.timed_out_in == self.view) > FAULTS;
         let has_quit = |peer: &Peer| peer.quit_in == self.view;
         // Those that are left are no quorum. The others may yet come back, so this too takes agreement.
-        if self.count(has_quit) > 0 && self.count(|it| has_quit(it) || it.has_hung_up) > FAULTS {
+        let is_hopeless =
+            self.count(has_quit) > 0 && self.count(|it| has_quit(it) || it.has_hung_up) > FAULTS;
+        // Once no leader wins, haste would only pile up views for those peers to fetch.
+        if is_hopeless && self.count(|peer| peer.has_won) > 0 {
             return self.entered;
         }
         let wait = match facts.block {
