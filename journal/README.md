@@ -608,6 +608,12 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T42. A transfer that could not start had no outcome](bug-t42-a-lapse-was-no-outcome.md) | Fixed |
 | [T54. A very large burst takes over 10 s to abort](bug-t54-a-burst-of-aborts.md) | Open |
 | [H82. Clocks that are half put right halt a shard that has two more faults](bug-h82-clocks-half-put-right.md) | Open |
+| [H78. One cooperative's new key blinded a console that had several](bug-h78-one-rekey-blinds-a-console.md) | Fixed |
+| [H79. A machine that ran already never started a new nominee](bug-h79-a-second-seat-never-starts.md) | Fixed |
+| [H83. A shard that was moved while it was down never started](bug-h83-a-moved-shard-never-starts.md) | Fixed |
+| [W111. `status` called a shard serving that had no room for history](bug-w111-status-misses-a-shard-without-room.md) | Fixed |
+| [W112. `status` called a running network down](bug-w112-a-running-network-is-called-down.md) | Fixed |
+| [W114. `archive verify` called a sound backup spoiled after an amendment](bug-w114-a-backup-ahead-of-its-amendments.md) | Fixed |
 
 ### Other systems
 
