@@ -614,6 +614,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W111. `status` called a shard serving that had no room for history](bug-w111-status-misses-a-shard-without-room.md) | Fixed |
 | [W112. `status` called a running network down](bug-w112-a-running-network-is-called-down.md) | Fixed |
 | [W114. `archive verify` called a sound backup spoiled after an amendment](bug-w114-a-backup-ahead-of-its-amendments.md) | Fixed |
+| [H80. A paused command hung every other in its folder](bug-h80-a-paused-transfer-hung-its-folder.md) | Fixed |
+| [T56. After a change of seat, older entries were read a turn at a time](bug-t56-old-entries-waited-for-turns.md) | Fixed |
 
 ### Other systems
 
@@ -648,5 +650,6 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [Runs on separate machines, from pooled clients](runs/separate-machines.md) | Record |
 | [Runs at full size on one machine, from `a73090f` to `f7c1861`](runs/measurements.md) | Record |
 | [Whole runs of the planted bugs](runs/planted-bugs.md) | Record |
+| [The record, with payrolls, ISO 20022 and webhooks](runs/the-record-with-connectors.md) | Record |
 | [A rehearsal of four sites on one machine](runs/rehearsing-four-sites.md) | Record |
 | [Runs of the first complete version, the baseline](runs/baseline.md) | Record |
