@@ -616,6 +616,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W114. `archive verify` called a sound backup spoiled after an amendment](bug-w114-a-backup-ahead-of-its-amendments.md) | Fixed |
 | [H80. A paused command hung every other in its folder](bug-h80-a-paused-transfer-hung-its-folder.md) | Fixed |
 | [T56. After a change of seat, older entries were read a turn at a time](bug-t56-old-entries-waited-for-turns.md) | Fixed |
+| [T38. Calls outlasted their timeouts on a stalled shard](bug-t38-timeouts-were-overrun.md) | Open |
 
 ### Other systems
 

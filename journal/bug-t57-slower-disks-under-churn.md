@@ -16,3 +16,5 @@ The load's own loop was at most 25 ms late, so it was no want of CPU.
 **Cause.** It was not traced. It is probably that of [T8](bug-t8-slow-disks.md): three syncs in each view leave about 3 s to spare, which a few lost views use up.
 
 **Tried.** Only the last row. No code was changed.
+
+**Test.** `so_it_is_while_leaders_fail_though_syncs_take_200_ms` is marked.

@@ -6,6 +6,5 @@
 
 | Id | How it shows | Cause |
 |---|---|---|
-| T38 | Reports on a stalled shard take 5 s whatever their `--timeout` | The pulse has a fixed patience |
 | T40 | Just after an outage, [requests lapse](runs/the-outside-check.md) although there is room | Untraced, and no script repeats it |
 | T41 | [A surge to 120,000 a second](runs/the-main-job-in-format-2.md) waited 10.9 s | Untraced. It takes a whole machine |

@@ -105,13 +105,23 @@ fn no_transfer_is_refused_or_aborted_as_unavailable_while_every_shard_has_its_qu
 
 #[test]
 fn so_it_is_on_other_seeds_while_leaders_fail() {
+    assert_in_time_while_leaders_fail(100_000);
+}
+
+#[test]
+#[known_issue(T57)]
+fn so_it_is_while_leaders_fail_though_syncs_take_200_ms() {
+    assert_in_time_while_leaders_fail(200_000);
+}
+
+fn assert_in_time_while_leaders_fail(fsync_us: u32) {
     for seed in 202..=204 {
         let trace = Workload::Clearing.generate(size(2, 8), 150.0, 40.0, seed).unwrap();
         let geography = Geography {
             round_trip_ms: 0,
             sites: 1,
             regions: false,
-            fsync_us: 100_000,
+            fsync_us,
             block_interval_ms: None,
         };
         let trouble = Trouble { faults: Some(Faults::LeaderChurn), ..Trouble::default() };
