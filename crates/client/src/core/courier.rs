@@ -172,9 +172,10 @@ impl Courier {
 
     /// Sends everything again, because home may have lost it all, or its deadlines were wrong.
     pub fn start_over(&mut self, now: Moment, timing: &Timing) {
-        for mut trip in mem::take(&mut self.resting).into_values().flatten() {
+        self.riding.extend(mem::take(&mut self.resting).into_values().flatten());
+        for trip in &mut self.riding {
             (trip.copies, trip.is_new, trip.pause) = (vec![now], true, first_pause(timing));
-            self.riding.push(trip);
+            trip.sent = ReplicaSet::default();
         }
         if !self.entrants.is_empty() || !self.riding.is_empty() {
             self.next_departure = Some(now);
@@ -183,12 +184,12 @@ impl Courier {
 
     /// Signs and sends everything again, because no frame with a retired key or key number can start. The deadlines stay.
     pub fn sign_again(&mut self, now: Moment, network: &Network, signer: &mut Signer) {
-        self.resting.entry(now).or_default().append(&mut self.riding);
         self.start_over(now, network.timing());
         self.riding.retain(|trip| trip.attempt.calls().next().is_some());
-        for Trip { attempt, sent, .. } in &mut self.riding {
+        for Trip { attempt, .. } in &mut self.riding {
             attempt.sign(attempt.frame.start_by_ms, network, signer);
-            *sent = ReplicaSet::default();
+            // It has had no chance yet, so its age is no sign of overload.
+            attempt.signed_at = now;
         }
     }
 
@@ -310,8 +311,13 @@ impl Courier {
     /// The first departure that a frame has need of. There is none while all of home is being avoided.
     fn plan(&mut self, now: Moment, routes: &Routes) -> Option<Departure> {
         let (timing, proposers) = (routes.timing(), routes.proposers(now, self.home));
+        // While new requests keep coming, every departure is timed, and none is for an absent leader.
+        let mut leaders = Vec::from_iter(routes.slots(now, self.home).iter().map(|it| it.leader));
+        leaders.sort_unstable();
+        leaders.dedup();
+        let takers = if leaders.len() > FAULTS { &leaders } else { &proposers };
         for trip in &mut self.riding {
-            if proposers.iter().all(|&it| trip.sent.contains(it)) {
+            if takers.iter().all(|&it| trip.sent.contains(it)) {
                 trip.sent = ReplicaSet::default();
             }
         }

@@ -1,4 +1,4 @@
-//! What pings have shown of one shard's clocks. The client's own date plays no part.
+//! What pings and headers have shown of one shard's clocks. The client's own date plays no part.
 //!
 //! | Figure | For | Why no liar can spoil it |
 //! |---|---|---|
@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use tallyport_protocol::{FAULTS, QUORUM, REPLICAS, wire::Serial};
+use tallyport_protocol::{FAULTS, Frame, Header, QUORUM, REPLICAS, wire::Serial};
 
 use crate::clock::Moment;
 
@@ -24,6 +24,9 @@ const GOOD_FOR: Duration = Duration::from_secs(60);
 /// How much later than their latest block the replicas' clocks are believed to be. That covers an idle shard.
 /// Beyond it they may all be wrong, and a deadline that is far off could not lapse in time.
 const MOST_UNPROVED_MS: u64 = 2_000;
+
+/// The ledger counts no step of the date for more.
+const LONGEST_STEP_MS: u64 = u32::MAX as u64;
 
 #[derive(Default)]
 pub struct Soundings {
@@ -44,11 +47,13 @@ struct Sounding {
     dates_ms: [i64; 2],
     /// The elapsed time of its certified header, and the present one by its word.
     elapsed_ms: Option<(i64, i64)>,
+    tip: Option<Times>,
 }
 
 /// The times of a certified header.
 #[derive(Clone, Copy)]
 pub struct Times {
+    pub height: u64,
     pub date_ms: u64,
     pub elapsed_ms: u64,
 }
@@ -87,7 +92,6 @@ impl Soundings {
         date_ms: u64,
         tip: Option<Times>,
     ) {
-        let less = |time_ms: u64, at: Moment| time_ms.min(1 << 60) as i64 - at.as_millis() as i64;
         let elapsed_ms = tip.map(|tip| {
             let present_ms =
                 tip.elapsed_ms + date_ms.saturating_sub(tip.date_ms).min(MOST_UNPROVED_MS);
@@ -96,7 +100,20 @@ impl Soundings {
         let date_ms = less(date_ms, if serial == self.serial { self.pinged_at } else { now });
         let answer = &mut self.answers[usize::from(index)];
         let dates_ms = [date_ms, answer.map_or(date_ms, |it| it.dates_ms[0])];
-        *answer = Some(Sounding { serial, at: now, dates_ms, elapsed_ms });
+        *answer = Some(Sounding { serial, at: now, dates_ms, elapsed_ms, tip });
+    }
+
+    /// Takes the latest verified header. The elapsed time has grown by at least as much as the date has since an
+    /// earlier one. So the first block after an outage shows the leap, and no frame waits for a ping to be dated well.
+    pub fn saw(&mut self, now: Moment, header: &Header) {
+        for Sounding { elapsed_ms, tip, .. } in self.answers.iter_mut().flatten() {
+            if let (Some((proved_ms, _)), Some(tip)) = (elapsed_ms, tip)
+                && tip.height < header.height
+            {
+                let step_ms = header.time_ms.saturating_sub(tip.date_ms).min(LONGEST_STEP_MS);
+                *proved_ms = less(tip.elapsed_ms + step_ms, now).max(*proved_ms);
+            }
+        }
     }
 
     /// What a replica's clock shows when a message reaches it, less the moment at which that left.
@@ -112,6 +129,13 @@ impl Soundings {
         (count >= QUORUM).then(|| *known.select_nth_unstable(count / 2).1)
     }
 
+    /// Whether the [elapsed time](Self::elapsed_ms) has just become known, or has moved by a frame's whole life.
+    pub fn has_leapt_from(&self, before_ms: Option<u64>, now: Moment) -> bool {
+        self.elapsed_ms(now).is_some_and(|after_ms| {
+            before_ms.is_none_or(|it| after_ms.abs_diff(it) >= Frame::START_WITHIN_MS)
+        })
+    }
+
     /// The elapsed time that a block would have now, by the answers to the last two pings that had any.
     pub fn elapsed_ms(&self, now: Moment) -> Option<u64> {
         let answers = self.answers.iter().flatten().filter(|it| now < it.at + GOOD_FOR);
@@ -123,4 +147,8 @@ impl Soundings {
         let offset_ms = *proved.iter().chain(seconded).max()?;
         Some((now.as_millis() as u64).saturating_add_signed(offset_ms))
     }
+}
+
+fn less(time_ms: u64, at: Moment) -> i64 {
+    time_ms.min(1 << 60) as i64 - at.as_millis() as i64
 }

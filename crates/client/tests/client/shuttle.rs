@@ -74,9 +74,15 @@ fn writes(frames: &Receiver<Frame>) -> impl Iterator<Item = Frame> {
 }
 
 fn decide(stage: &Stage, request: &SignedRequest, beat_ms: u16) {
+    decide_without(0, stage, request, beat_ms);
+}
+
+/// The block has another height if any leaders are `absent`, so that it is news.
+fn decide_without(absent: u8, stage: &Stage, request: &SignedRequest, beat_ms: u16) {
     let mut block = stage.shards.commit(HOME, 10, request);
     let mut header = block.finality.certified.header;
     (header.time_ms, header.beat_ms) = (START_MS, beat_ms);
+    (header.absent, header.height) = (absent, header.height + u64::from(absent));
     block.finality.certified = stage.shards.certify(header);
     HOME.replicas().for_each(|replica| stage.say(replica, block.clone()));
 }
@@ -236,4 +242,23 @@ async fn no_request_waits_for_the_turn_of_a_liar_whose_clock_is_slow() {
     requests.iter().for_each(|request| drop(stage.client.submit(request.clone())));
     pass(2 * INTERVAL_MS).await;
     assert!(writes(&frames).any(|frame| frame.requests.contains(&requests[1])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_frame_that_all_but_the_absent_leaders_have_lost_goes_again_though_new_ones_keep_coming()
+{
+    let (stage, frames) = gateway([0; REPLICAS], INTERVAL_MS as u16).await;
+    let (lost, mut copies) = (stage.transfer(&[0]), 0);
+    drop(stage.client.submit(lost.clone()));
+    for _ in 0..450 {
+        (0..2).for_each(|_| drop(stage.client.submit(stage.transfer(&[0]))));
+        pass(4).await;
+        for request in writes(&frames).flat_map(|frame| frame.requests) {
+            match request == lost {
+                true => copies += 1,
+                false => decide_without(0b11, &stage, &request, INTERVAL_MS as u16),
+            }
+        }
+    }
+    assert!(copies > REPLICAS - FAULTS, "{copies}");
 }
