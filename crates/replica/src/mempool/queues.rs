@@ -15,7 +15,9 @@ use std::{
 };
 
 use tallyport_ledger::Branch;
-use tallyport_protocol::{CooperativeId, Frame, Item, Network, RequestId, wire::Hindrance};
+use tallyport_protocol::{
+    CooperativeId, Frame, Item, Network, PublicKey, RequestId, wire::Hindrance,
+};
 
 use super::work::withdraws;
 
@@ -55,6 +57,8 @@ struct Queue {
     /// By the way, and whether it is for withdrawals.
     lanes: BTreeMap<(Via, bool), Lane>,
     suspect_until: Duration,
+    /// The key that its cooperative had when a frame last came.
+    key: Option<PublicKey>,
     /// Until when it counts as overloaded, for each of the two reasons. Peers' copies may be forged, and do not count.
     overloaded: BTreeMap<Hindrance, Duration>,
 }
@@ -212,6 +216,16 @@ impl Queues {
             let lately = queue.overloaded.iter().filter(move |&(_, &until)| now < until);
             lately.map(move |(&why, _)| (cooperative, why))
         })
+    }
+
+    /// Notes a cooperative's present key, before a frame of it is taken. If that is new, the old key's frames are
+    /// dropped, and kept out as a suspect's are. A leader that met one would drop the true frames with it.
+    pub fn follow_key(&mut self, submitter: CooperativeId, key: PublicKey, now: Duration) {
+        let queue = self.queues.entry(submitter).or_default();
+        if queue.key.replace(key).is_some_and(|old| old != key) {
+            queue.lanes.clear();
+            queue.suspect_until = now + SUSPICION;
+        }
     }
 
     /// Whether a cooperative's frames must be checked as they arrive by this way.

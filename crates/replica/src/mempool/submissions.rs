@@ -104,7 +104,7 @@ impl Mempool {
     }
 
     /// Drops the frames of one message that no block could hold, and all of a suspect's if any is false.
-    fn screen(&self, host: &Host, via: Via, frames: &mut Vec<Frame>, rng: &mut impl CryptoRng) {
+    fn screen(&mut self, host: &Host, via: Via, frames: &mut Vec<Frame>, rng: &mut impl CryptoRng) {
         let (sent, now, mut count) = (items(frames), host.clock.elapsed(), 0);
         frames.retain(|frame| {
             count += frame.items.len();
@@ -112,6 +112,10 @@ impl Mempool {
         });
         host.setbacks.dropped("malformed", sent - items(frames));
         let submitters = frames.iter().map(|frame| frame.submitter);
+        for submitter in submitters.clone() {
+            let (_, &key) = host.network.signing_key(submitter).expect("its frame is checked");
+            self.queues.follow_key(submitter, key, now);
+        }
         for suspect in
             BTreeSet::from_iter(submitters.filter(|&it| self.queues.suspects(it, via, now)))
         {
