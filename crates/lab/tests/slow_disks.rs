@@ -1,6 +1,5 @@
 //! Shards that have their quorums and little load, on disks whose syncs are slow. Time is simulated.
 
-use tallyport_known_issue::known_issue;
 use tallyport_lab::{
     faults::Faults,
     liars::Strategy,
@@ -63,15 +62,12 @@ fn so_they_are_though_two_liars_in_each_shard_waste_their_turns() {
 }
 
 #[test]
-#[known_issue(T8)]
 fn so_they_are_among_such_liars_though_syncs_take_200_ms() {
     let (faults, strategies) = (Some(Faults::Colluders), vec![Strategy::Swallow, Strategy::Stall]);
     assert_in_time_with_syncs_of(200_000, Trouble { faults, strategies, ..Trouble::default() }, 2);
 }
 
-/// About one seed in four shows it, and which ones changes with the code.
 #[test]
-#[known_issue(T8)]
 fn whichever_replicas_those_liars_are() {
     let (faults, strategies) = (Some(Faults::Colluders), vec![Strategy::Swallow, Strategy::Stall]);
     let trouble = Trouble { faults, strategies, ..Trouble::default() };
@@ -79,7 +75,6 @@ fn whichever_replicas_those_liars_are() {
 }
 
 #[test]
-#[known_issue(T8)]
 fn and_though_they_take_250_ms() {
     let (faults, strategies) = (Some(Faults::Colluders), vec![Strategy::Swallow, Strategy::Stall]);
     assert_in_time_with_syncs_of(250_000, Trouble { faults, strategies, ..Trouble::default() }, 2);
@@ -143,4 +138,24 @@ fn nor_is_one_at_four_times_that_rate() {
     };
     let Timed { latency_ms, reasons, .. } = play(&trace, geography, Trouble::default(), 201);
     assert_eq!(latency_ms.failed, 0, "{reasons:?}");
+}
+
+/// Every quorum needs that disk, and a block outlasts a standing vote's lease. So each transfer across shards takes the full vote.
+#[test]
+fn with_two_replicas_down_and_one_disk_that_takes_a_second_transfers_are_in_time() {
+    let geography = Geography {
+        round_trip_ms: 0,
+        sites: 1,
+        regions: false,
+        fsync_us: 1_000,
+        block_interval_ms: None,
+    };
+    for seed in 1..=3 {
+        let trace = Workload::Uniform.generate(size(2, 4), 3.0, 90.0, seed).unwrap();
+        let (faults, slow_disk_ms) = (Some(Faults::TwoDown), Some(1_000));
+        let trouble = Trouble { faults, slow_disk_ms, ..Trouble::default() };
+        let Timed { latency_ms, reasons, .. } = play(&trace, geography, trouble, seed);
+        let is_kept = latency_ms.failed <= 1 && latency_ms.max < Some(10_000.0);
+        assert!(is_kept, "seed {seed}: {latency_ms:?}, {reasons:?}");
+    }
 }

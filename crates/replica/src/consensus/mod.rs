@@ -170,6 +170,11 @@ impl Consensus {
         self.engine.as_ref().is_some_and(|engine| !engine.is_saving_vote())
     }
 
+    /// See [`Engine::pairs_votes`].
+    pub fn has_slow_disk(&self) -> bool {
+        self.engine.as_ref().is_some_and(Engine::pairs_votes)
+    }
+
     pub fn progress(&self) -> Progress {
         let built = self.ahead.1.as_ref().map(Built::view_and_weight);
         let can_show_entry = self.ballots.holds_end_of(self.view.saturating_sub(1));
@@ -323,6 +328,12 @@ impl Consensus {
             }
             self.questions.push(Question { call, asked, lacked });
         }
+        if let Some(engine) = &mut self.engine
+            && let Some(digest) = cx.chain.executed_proposal(engine.view())
+            && let Some(block) = cx.chain.candidate(&digest)
+        {
+            engine.take_proposal(block.header.parent_view, digest);
+        }
         wake
     }
 
@@ -371,7 +382,7 @@ impl Consensus {
     ) -> Result<(), Wait> {
         cx.chain.execute(parent, Some(cx.storage.log()))?;
         // The engine takes no block while it saves its vote for the parent. What comes meanwhile would miss ours.
-        if cx.pacemaker.pace().are_blocks_slow() && !self.is_at_rest() {
+        if cx.pacemaker.pace().are_blocks_slow() && !self.asker().can_save_vote() {
             return Err(Wait::Event);
         }
         cx.look_for_work(parent, view);
@@ -405,7 +416,7 @@ impl Consensus {
     /// Does what the pacemaker says about the present view, and returns when to look again.
     pub fn watch_view(&mut self, cx: &mut Context<'_>, now: Duration) -> Option<Duration> {
         // The engine may be in a view that it has not told us of.
-        self.engine.as_ref().filter(|it| !it.is_saving_vote() && it.view() == self.view)?;
+        self.engine.as_ref().filter(|it| it.can_save_vote() && it.view() == self.view)?;
         let prompt_time = self.prompt_if_due(cx, now).unwrap_or(Duration::MAX);
         let step = cx.chain.proposed_block(self.view).and_then(|it| it.inputs.amendment.as_ref());
         let is_barred = step.is_some_and(|it| cx.mempool.steps.is_fenced_elsewhere(it));

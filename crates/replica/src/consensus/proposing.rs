@@ -100,10 +100,12 @@ impl Consensus {
                 // We may not have heard yet that this view has begun, and must not build for it again.
                 self.ahead = (view, None);
                 self.briefing.keep_header(&block.header);
-                if weight <= LIGHT {
-                    self.ballots.send_with_vote(view);
-                } else {
+                if weight > LIGHT {
                     cx.post.to_shard(&PeerMessage::Proposal(Box::new(block.header.clone())));
+                } else if self.has_slow_disk() {
+                    self.briefing.send_proposal(cx, view, 0..REPLICAS as u8);
+                } else {
+                    self.ballots.send_with_vote(view);
                 }
                 let (log, now) = (cx.storage.log(), cx.host.clock.elapsed());
                 self.asker().notarize(view, cx.chain.add_own(block, draft, log, now));

@@ -27,9 +27,11 @@ const HANDFUL: u32 = 256;
 
 impl Mempool {
     /// Notes the first view whose inputs are not known to be chosen. Returns whether a slow one has just ended.
-    pub fn ends_slow_view(&mut self, open_view: u64, now: Duration) -> bool {
+    /// On a slow disk all are: a block is then final only two views later, so senders guess worse.
+    pub fn ends_slow_view(&mut self, open_view: u64, has_slow_disk: bool, now: Duration) -> bool {
+        let slow = if has_slow_disk { Duration::ZERO } else { SLOW_VIEW };
         self.open_view.0 < open_view
-            && mem::replace(&mut self.open_view, (open_view, now)).1 + SLOW_VIEW <= now
+            && mem::replace(&mut self.open_view, (open_view, now)).1 + slow <= now
     }
 
     /// Copies of what a child of `parent` could take, for those who may propose it.

@@ -96,7 +96,8 @@ impl Node {
         let progress = self.consensus.progress();
         let proposal = chain.executed_proposal(progress.view);
         let open_view = progress.view + u64::from(proposal.is_some());
-        if progress.is_voting && mempool.ends_slow_view(open_view, now) {
+        let has_slow_disk = self.consensus.has_slow_disk();
+        if progress.is_voting && mempool.ends_slow_view(open_view, has_slow_disk, now) {
             let schedule = self.pacemaker.schedule(chain, &*host.clock, progress);
             let mut gather = |parent: Branch<'_>| mempool.leftovers(host, schedule, parent, rng);
             let leftovers = proposal.and_then(|it| chain.on_branch(it, &mut gather));
@@ -194,7 +195,7 @@ impl Node {
         self.post.deliver(self.sync.tend_download(now));
         self.sync.expire_exports(now);
         self.mempool.tick(now);
-        self.mempool.steps.elsewhere.tick(self.chain.tip().height, now);
+        self.mempool.steps.elsewhere.tick(self.chain.tip().height, self.consensus.is_voting(), now);
         let settled = self.chain.ledger().settled();
         self.post.deliver(self.mempool.steps.seating.tick(&self.host, settled, now));
         self.remind_of_epoch(now);

@@ -113,6 +113,15 @@ impl<'a> Fleet<'a> {
         self.on_machine(id, |machine| machine.is_out = false);
     }
 
+    /// Waits until this time, and then gives the first replica that is not out a disk with such syncs.
+    pub async fn slow_one_disk(&self, at_us: u64, sync: Duration) {
+        let time = self.sites.time.clone();
+        time.sleep_until(WARMING + Duration::from_micros(at_us)).await;
+        if let Some(machine) = self.machines.borrow().values().find(|it| !it.is_out) {
+            machine.disk.set_delay(move || time.sleep(sync / 2));
+        }
+    }
+
     fn on_machine(&self, id: ReplicaId, act: impl FnOnce(&mut Machine)) {
         act(self.machines.borrow_mut().get_mut(&id).expect("every replica has one"));
     }

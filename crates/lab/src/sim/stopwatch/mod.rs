@@ -29,7 +29,7 @@ use std::{collections::BTreeMap, fmt, mem, ops::Range, pin::pin, sync::Arc, time
 use anyhow::{Result, ensure};
 use futures::{
     StreamExt,
-    future::{Either, join, join_all, pending, select},
+    future::{Either, join, join_all, join3, pending, select},
     stream::FuturesUnordered,
 };
 use rand::SeedableRng;
@@ -178,7 +178,10 @@ pub fn time_under(
         let mut scene = Scene { time, sites: sites.clone(), network, keys: &keys, rng };
         let clients =
             Vec::from_iter((0..size.cooperatives).map(|number| scene.connect(number, feeds)));
-        let suffering = join(join_all(blows.iter().map(|&it| fleet.suffer(it))), pending::<()>());
+        let slow_sync = trouble.slow_disk_ms.map(|ms| Duration::from_millis(ms.into()));
+        let slowing = join_all(slow_sync.map(|sync| fleet.slow_one_disk(measured.end / 2, sync)));
+        let suffering =
+            join3(join_all(blows.iter().map(|&it| fleet.suffer(it))), slowing, pending::<()>());
         let playing = join(scene.play(trace, &clients), count(&sites, &fleet, measured));
         let Either::Left(((played, costs), _)) = select(pin!(playing), pin!(suffering)).await
         else {

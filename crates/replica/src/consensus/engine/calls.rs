@@ -2,7 +2,9 @@
 
 use std::{
     collections::VecDeque,
+    future::pending,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use futures::{FutureExt, future::BoxFuture};
@@ -55,6 +57,8 @@ impl Phase {
 pub(super) struct Calls {
     queue: VecDeque<(Option<BoxFuture<'static, ()>>, Call)>,
     votes: usize,
+    /// Until when the latest vote's sync is [held](super::pairing).
+    held_until: Option<Duration>,
 }
 
 impl Calls {
@@ -65,6 +69,24 @@ impl Calls {
     pub fn push_vote(&mut self, saved: impl Future<Output = ()> + Send + 'static, call: Call) {
         self.votes += 1;
         self.queue.push_back((Some(saved.boxed()), call));
+    }
+
+    /// Queues a vote that is not saved until it is [released](Self::release).
+    pub fn hold_vote(&mut self, until: Duration, call: Call) {
+        self.push_vote(pending(), call);
+        self.held_until = Some(until);
+    }
+
+    pub fn held_until(&self) -> Option<Duration> {
+        self.held_until
+    }
+
+    /// Begins to save the vote that is held, if one is.
+    pub fn release<F: Future<Output = ()> + Send + 'static>(&mut self, save: impl FnOnce() -> F) {
+        if self.held_until.take().is_some() {
+            let held = self.queue.iter_mut().rev().find_map(|(saved, _)| saved.as_mut());
+            *held.expect("it cannot have left") = save().boxed();
+        }
     }
 
     /// An empty queue wakes nobody.

@@ -4,12 +4,12 @@
 //! until then. The block that a vote is for went into the log earlier, so the same fsync makes it durable too.
 //! The [marker](crate::storage::marker) is renewed between that sync and the vote's leaving.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use parking_lot::Mutex;
 use tallyport_protocol::{Certificate, SignedVote, Vote};
-use tallyport_store::Log;
+use tallyport_store::{Log, Syncs};
 
 use super::Phase;
 use crate::storage::{marker::Marker, recovery::Record};
@@ -96,6 +96,10 @@ impl Journal {
             durable.await;
             marker.renew();
         }
+    }
+
+    pub(super) fn syncs(&self, now: Duration) -> Syncs {
+        self.log.syncs(now)
     }
 
     /// Drops what is below a final view, and returns the rest: first the certificates, and each kind oldest first.

@@ -9,6 +9,7 @@
 //! | `tally` | Signatures, and certificates |
 //! | `journal`, `format_1` | What is kept on disk |
 //! | `calls` | Questions and reports, in order |
+//! | `pairing` | Two votes in one sync, on a slow disk |
 //! | `fetching` | Certificates that were missed |
 //! | `wire` | The bytes of votes and certificates |
 
@@ -18,6 +19,7 @@ pub(crate) mod format_1;
 mod journal;
 #[cfg(test)]
 mod model;
+mod pairing;
 mod rules;
 #[cfg(test)]
 mod scripts;
@@ -42,6 +44,7 @@ pub use self::wire::{read_vote, write_vote};
 use self::{
     calls::Calls,
     fetching::Fetching,
+    pairing::Pairing,
     rules::{Proposal, Voter},
     tally::{Ballot, Tally},
 };
@@ -85,6 +88,9 @@ pub(crate) struct Engine {
     tally: Tally,
     calls: Calls,
     fetching: Fetching,
+    pairing: Pairing,
+    /// The latest view whose block has come ahead of its leader's vote, and that block.
+    shown: Option<(u64, Proposal)>,
     /// The latest view for which it has asked to propose or verify, and the view of that block's parent.
     asked: (u64, u64),
     /// Whether anything has happened that may let it ask.
@@ -113,11 +119,14 @@ impl Engine {
             tally,
             calls,
             fetching,
+            pairing: Pairing::default(),
+            shown: None,
             asked,
             has_news: true,
             gave_up,
             muted_until,
         };
+        engine.time_syncs();
         for entry in &entries {
             match *entry {
                 Entry::Quorum(vote, _) => engine.voter.learn(vote.view, vote.kind),
@@ -148,7 +157,7 @@ impl Engine {
     /// Its next question or report. Only the disk wakes the caller, who must ask again after telling it anything.
     pub fn poll_call(&mut self, context: &mut Context<'_>) -> Poll<Call> {
         // A leader builds its block while its vote for the parent is saved.
-        if (!self.is_saving_vote() || self.leader() == self.setup.me.index)
+        if (self.can_save_vote() || self.leader() == self.setup.me.index)
             && mem::take(&mut self.has_news)
             && let Some(question) = self.next_question()
         {
@@ -159,6 +168,7 @@ impl Engine {
         if let Call::Vote { vote, .. } = &call
             && let Some(signed) = self.setup.journal.cast(vote.view, Phase::of(vote))
         {
+            self.time_syncs();
             self.count(self.setup.me.index, Ballot { signed, is_checked: true });
         }
         Poll::Ready(call)
@@ -172,6 +182,24 @@ impl Engine {
     /// Whether it is waiting for the disk.
     pub fn is_saving_vote(&self) -> bool {
         self.calls.has_vote()
+    }
+
+    /// Whether a vote that it cast now would wait for no earlier vote's sync.
+    pub fn can_save_vote(&self) -> bool {
+        !self.is_saving_vote() || self.calls.held_until().is_some()
+    }
+
+    /// Whether its disk is so slow that it [pairs](pairing) its votes.
+    pub fn pairs_votes(&self) -> bool {
+        self.pairing.hold().is_some()
+    }
+
+    /// Takes the block that the present view's leader has sent.
+    pub fn take_proposal(&mut self, parent_view: u64, block: Digest) {
+        if self.shown.is_none_or(|(view, _)| view < self.view()) && self.pairs_votes() {
+            (self.shown, self.has_news) =
+                (Some((self.view(), Proposal { parent_view, block })), true);
+        }
     }
 
     /// Whether this is a question whose answer it has no more use for.
@@ -200,6 +228,10 @@ impl Engine {
         if self.voter.uncertified(view).is_none() {
             return;
         }
+        // A vote that is held must not keep the next view from beginning.
+        if self.pairs_votes() {
+            self.calls.push(Call::Passed { view });
+        }
         if let Some(kind) = self.voter.certify(view) {
             self.cast(view, kind);
         }
@@ -214,8 +246,11 @@ impl Engine {
     }
 
     /// Repeats a vote to nullify, with the certificate by which its view began, and asks for the certificates that
-    /// it lacks. Returns when to do so again.
+    /// it lacks. Saves a vote that has been held for long enough. Returns when to do any of that again.
     pub fn retry(&mut self, now: Duration) -> Option<Duration> {
+        if self.calls.held_until().is_some_and(|until| until <= now) {
+            self.calls.release(|| self.setup.journal.save());
+        }
         let repeat = |it: &Self| (it.gave_up.0 == it.view()).then(|| it.gave_up.1 + it.pause());
         if repeat(self).is_some_and(|due| due <= now) && !self.is_saving_vote() {
             self.give_up();
@@ -228,7 +263,7 @@ impl Engine {
             post.to_peers(peers, &wrap(Channel::Resolver, view.to_be_bytes().into()));
         }
         let repeat = repeat(self).filter(|_| !self.is_saving_vote());
-        self.fetching.next_due().into_iter().chain(repeat).min()
+        self.fetching.next_due().into_iter().chain(repeat).chain(self.calls.held_until()).min()
     }
 
     /// Takes a peer's message. Returns false if it was not listening.
@@ -342,7 +377,13 @@ impl Engine {
             None => journal.add(Entry::Cast(SignedVote { vote, signature })),
         }
         let bytes = write_vote(me.index, &vote, signature);
-        self.calls.push_vote(journal.save(), Call::Vote { vote, bytes });
+        let call = Call::Vote { vote, bytes };
+        self.calls.release(|| journal.save());
+        let may_hold = Phase::of(&vote) == Phase::Finalize && !self.voter.has_voted();
+        match self.pairing.hold().filter(|hold| may_hold && !hold.is_zero()) {
+            Some(hold) => self.calls.hold_vote(clock.elapsed() + hold, call),
+            None => self.calls.push_vote(journal.save(), call),
+        }
     }
 
     /// Asks for the present view's block, once its parent is known. Notes the certificates that are missing for that.
@@ -367,7 +408,7 @@ impl Engine {
         Some(question)
     }
 
-    /// The block that a quorum has voted for in the present view, or else its leader.
+    /// The block that a quorum has voted for in the present view, or else that its leader has voted for or sent.
     fn offered(&self) -> Option<Proposal> {
         let view = self.view();
         let led = self.tally.ballot(self.leader(), view, Phase::Notarize);
@@ -375,7 +416,7 @@ impl Engine {
             Some(VoteKind::Notarize { parent_view, block }) => {
                 Some(Proposal { parent_view, block })
             }
-            _ => None,
+            _ => self.shown.filter(|it| it.0 == view).map(|(_, proposal)| proposal),
         })
     }
 
@@ -383,6 +424,10 @@ impl Engine {
     fn show(&mut self, view: u64, phase: Phase) -> bool {
         let bytes = self.setup.journal.write_quorum(view, phase);
         bytes.map(|bytes| self.calls.push(Call::Certificate { view, phase, bytes })).is_some()
+    }
+
+    fn time_syncs(&mut self) {
+        self.pairing.saved(self.setup.journal.syncs(self.setup.clock.elapsed()));
     }
 
     /// The time between two tries.

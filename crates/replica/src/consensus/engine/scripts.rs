@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_net::{Links, Peer, TokioClock};
 use tallyport_protocol::{Amount, Keyring, Manifest, Opening, Rules, ShardId, Signature, decode};
-use tallyport_store::{Log, LogConfig, MemoryDisk, Writer};
+use tallyport_store::{Log, LogConfig, MemoryDisk, Syncs, Writer};
 use tokio::time::{advance, timeout};
 
 use super::*;
@@ -303,4 +303,26 @@ async fn each_missing_view_is_asked_of_every_peer_within_three_tries() {
         let asked = BTreeSet::from_iter(it.sent()).len() as u64;
         assert_eq!(asked, 6 * missing, "with {missing} views missing");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_vote_that_is_held_does_not_leave_and_shares_the_next_votes_sync() {
+    let mut it = Stage::new().await;
+    it.engine.pairing.saved(Syncs { count: 1, time: Duration::from_secs(1) });
+    it.show(notarize(1, 0, 1));
+    assert_eq!(it.votes().await, []);
+    it.engine.take_proposal(1, Digest([2; 32]));
+    assert_eq!(it.votes().await, [finalize(1, 0, 1), notarize(2, 1, 2)]);
+    assert_eq!(it.engine.setup.journal.syncs(Duration::ZERO).count, 1);
+    assert_eq!(it.restarted(0).await.votes().await, [notarize(2, 1, 2)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_is_saved_alone_if_no_other_follows() {
+    let mut it = Stage::new().await;
+    it.engine.pairing.saved(Syncs { count: 1, time: Duration::from_millis(200) });
+    it.show(notarize(1, 0, 1));
+    assert_eq!(it.votes().await, []);
+    it.retry().await;
+    assert_eq!(it.votes().await, [finalize(1, 0, 1)]);
 }
