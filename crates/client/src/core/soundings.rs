@@ -25,7 +25,7 @@ const GOOD_FOR: Duration = Duration::from_secs(60);
 /// Beyond it they may all be wrong, and a deadline that is far off could not lapse in time.
 const MOST_UNPROVED_MS: u64 = 2_000;
 
-/// The ledger counts no step of the date for more.
+/// The ledger counts no step of the date for more, so only a ping shows what has come of a longer one.
 const LONGEST_STEP_MS: u64 = u32::MAX as u64;
 
 #[derive(Default)]
@@ -108,9 +108,9 @@ impl Soundings {
     pub fn saw(&mut self, now: Moment, header: &Header) {
         for Sounding { elapsed_ms, tip, .. } in self.answers.iter_mut().flatten() {
             if let (Some((proved_ms, _)), Some(tip)) = (elapsed_ms, tip)
+                && let step_ms @ ..=LONGEST_STEP_MS = header.time_ms.saturating_sub(tip.date_ms)
                 && tip.height < header.height
             {
-                let step_ms = header.time_ms.saturating_sub(tip.date_ms).min(LONGEST_STEP_MS);
                 *proved_ms = less(tip.elapsed_ms + step_ms, now).max(*proved_ms);
             }
         }
