@@ -31,9 +31,6 @@ const WORST: u8 = 4 * WASTE;
 /// then wastes, up to the [`WORST`] score, until it has a good one.
 const ROTATIONS: u64 = leaders::MAX_BENCHED_ROTATIONS >> ((WORST - BAD) / WASTE);
 
-/// For how many views a leader that was absent before a start sits out. By then what has waited through an outage is mostly decided.
-const RECALLED_VIEWS: u64 = 2 * REPLICAS as u64;
-
 /// A shard whose blocks are usually lighter than this counts as idle.
 const BUSY_WEIGHT: u32 = 32;
 
@@ -48,8 +45,6 @@ pub(super) struct Reputation {
     turns: [Turn; REPLICAS],
     /// When the latest block became final here, and whom it calls absent.
     previous: (Duration, u8),
-    /// Who was absent before this process began, and the view until which they sit out for that.
-    recalled: (u8, u64),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -62,20 +57,19 @@ struct Turn {
 impl Reputation {
     pub fn new(timing: &Timing) -> Self {
         let interval = Duration::from_millis(timing.block_interval_ms.into());
-        let (scores, led, passed_over, turns, previous, recalled) = Default::default();
-        Self { interval, scores, led, passed_over, turns, previous, recalled }
+        let (scores, led, passed_over, turns, previous) = Default::default();
+        Self { interval, scores, led, passed_over, turns, previous }
     }
 
     pub fn retime(&mut self, timing: &Timing) {
         self.interval = Self::new(timing).interval;
     }
 
-    /// Takes who was absent before this process began. Those sit out [at first](RECALLED_VIEWS), and then one wasted turn benches them, even if a third leader fails too.
-    pub fn recall(&mut self, &Header { absent, view, .. }: &Header) {
+    /// Takes who was absent before this process began. One wasted turn benches those, even if a third leader fails too.
+    pub fn recall(&mut self, absent: u8) {
         let were_absent = (0..REPLICAS).filter(|index| absent & (1 << index) != 0);
         if absent.count_ones() as usize <= FAULTS {
             were_absent.for_each(|index| self.scores[index] = BAD - WASTE);
-            self.recalled = (absent, view + RECALLED_VIEWS);
         }
     }
 
@@ -148,14 +142,11 @@ impl Reputation {
     /// Whether the leader of `view` sits it out.
     pub fn is_benched(&self, leader: u8, view: u64) -> bool {
         let rank = |index: u8| (Reverse(self.scores[usize::from(index)]), index);
-        let score = self.scores[usize::from(leader)];
+        let Some(excess) = self.scores[usize::from(leader)].checked_sub(BAD) else { return false };
         // Leaders get their chances in different rotations, so that two do not waste one together.
         let rotation = view / REPLICAS as u64 + 2 * u64::from(leader);
-        let sits_out = match score.checked_sub(BAD) {
-            Some(excess) => !rotation.is_multiple_of(ROTATIONS << (excess / WASTE)),
-            None => score > 0 && self.recalled.0 & (1 << leader) != 0 && view < self.recalled.1,
-        };
-        sits_out && (0..REPLICAS as u8).filter(|&other| rank(other) < rank(leader)).count() < FAULTS
+        !rotation.is_multiple_of(ROTATIONS << (excess / WASTE))
+            && (0..REPLICAS as u8).filter(|&other| rank(other) < rank(leader)).count() < FAULTS
     }
 
     fn blame(&mut self, leader: usize, points: u8) {

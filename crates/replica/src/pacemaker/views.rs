@@ -86,7 +86,7 @@ impl Pacemaker {
 
     /// Takes the tip that the disk had. Otherwise a power cut would give each liar more turns to waste.
     pub fn recall(&mut self, chain: &Chain) {
-        self.reputation.recall(chain.tip());
+        self.reputation.recall(chain.tip().absent);
     }
 
     /// Notes that the engine has started, in this view.

@@ -120,23 +120,3 @@ async fn liars_that_were_absent_before_a_power_cut_waste_only_one_turn_after_it(
     let turns = BTreeSet::from_iter(turns.try_iter());
     assert_eq!(turns.len(), LIARS.len(), "they were waited for in views {turns:?}");
 }
-
-/// The load that has waited needs every one of those blocks.
-#[tokio::test(start_paused = true)]
-async fn and_none_in_its_first_rotation() {
-    let mut shard = Shard::new(200).await;
-    withhold_blocks(&shard, None);
-    sleep(Duration::from_secs(10)).await;
-    let tip = shard.status(2).await.tip.unwrap().header;
-    assert_eq!(tip.absent, 0b11);
-
-    ALL.for_each(|index| shard.kill(index));
-    ALL.for_each(|index| shard.start(index));
-    let time_at = async |height| {
-        while shard.status(2).await.tip.is_none_or(|it| it.header.height < height) {}
-        Instant::now()
-    };
-    sleep(Duration::from_millis(100)).await;
-    let (first, last) = (time_at(tip.height + 2).await, time_at(tip.height + 7).await);
-    assert!(last - first < Duration::from_millis(3_100), "{:?}", last - first);
-}
