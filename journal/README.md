@@ -214,6 +214,7 @@ The tables by topic have the decisions that are in force. Where part of one was 
 | [Leads about clients, and their verdicts](leads-about-clients.md) | In force |
 | [What only a program of 0.2.0 still does](what-fixes-have-left.md) | In force |
 | [A lapse ends in an abort, and a window narrows so that aborts stay few](a-lapse-ends-in-an-abort.md) | In force |
+| [On a slow disk, two votes share one sync](two-votes-in-one-sync.md) | In force |
 
 ### Commands and operations
 
@@ -617,6 +618,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H80. A paused command hung every other in its folder](bug-h80-a-paused-transfer-hung-its-folder.md) | Fixed |
 | [T56. After a change of seat, older entries were read a turn at a time](bug-t56-old-entries-waited-for-turns.md) | Fixed |
 | [T38. Calls outlasted their timeouts on a stalled shard](bug-t38-timeouts-were-overrun.md) | Open |
+| [T40. Just after an outage, requests waited or lapsed although there was room](bug-t40-lapses-after-an-outage.md) | Fixed |
 
 ### Other systems
 

@@ -1,6 +1,6 @@
 # T10: refusals and aborts while every shard had its quorum and room
 
-**Status.** The refusals are gone, since [a client sends at once](a-client-sends-at-once.md). It is open for seed 103053 of `nor_do_they_among_distant_sites`, in which some keys now miss the 10 s. That was not traced. The rest of this entry is about allowances.
+**Status.** The refusals are gone, since [a client sends at once](a-client-sends-at-once.md). It is open for [one narrow case](#the-load-that-waits-through-an-outage). The first part of this entry is about allowances.
 
 **How it showed.** Two shards had 150 transfers a second. With syncs of 200 ms, 181 of 6,115 were refused. With syncs of 100 ms and `leader-churn`, 64 were refused and 2 aborted as `shard_unavailable`.
 
@@ -46,3 +46,21 @@ One slow-disk seed failed the final audit, which did not read 450 entries within
 Seeds 5000 to 5059 of that ground then passed, and of seeds 8000 to 8099 all did for `roomy` and `slow-disks`, and 99 for `distant`. Those runs were before the rule for [new clients](bug-t15-a-crowd-of-clients.md).
 But seed 3 fails for both `distant` and `slow-disks`: payrolls that were sent during an outage still fill the allowance 2 s after it has ended. So the excuse stays by default, and
 `simulator::nor_do_they_refuse_anything_just_after_a_quorum_is_back` is marked. An abort keeps its 5 s either way, since it is an outcome within the 10 s.
+
+## The load that waits through an outage
+
+At a round trip of 200 ms, a shard that has lost power votes again after 1.6 to 3.2 s, since it first hears its witnesses. All leases have lapsed, so each transfer across shards takes the full vote. With no liar the last ends after 4.7 s, and each turn that a liar wastes adds about a second.
+
+`sim --blackout` now plays just that. Traces of it, and of `latency --mishaps blackout`, showed two losses on top, both fixed. The client's frames [were dead on arrival, or never left](bug-t40-lapses-after-an-outage.md).
+And correct leaders [lost their views to an amendment](bug-t48-a-seat-just-after-an-outage.md).
+
+In 300 new seeds of `sim --ground distant --blackout --strict --amendments`, from 7200000, no request then took over 10 s. The longest took 9.4 s, and 17 seeds had one over 8 s.
+Seed 7200145 had two lapses in the network's first seconds. A liar had dated the first block at 1970, and T40's fix then took too early a time from the next header. It now leaves a step of over 49 days to the pings. Seed 0 still shows T48.
+
+**Failed attempts.** Leaders that the tip calls absent sat out two rotations after a start. That took the mean of 30 seeds' longest waits from 7.1 to 6.8 s, and the sweeps above and in T48 had it.
+But a third leader's lost turn then displaced a liar from the bench, and `liars_that_were_absent_before_a_power_cut_waste_only_one_turn_after_it` failed. To bench them outright gave 6.4 s, but would keep a correct replica out for 32 rotations.
+A leader that has restarted gave up its present view at once, and its peers followed: no gain in 40 seeds. Two lost views in a row were blamed even while most leaders were absent: no seed changed.
+
+**Open.** Seed 103053 of `nor_do_they_among_distant_sites`. One shard lacks a quorum for 9 s while its replicas run, and loses view after view, so its wait grows to 2.25 s.
+Just after its first block its two liars lead, and take 3 s. Most leaders are still absent then, so they are not blamed, and take 1.5 s more a rotation later.
+The wait cannot fall after two won views, since both may be the liars', who could then stop a slow shard for good. Left to try: not to count the turns that an outage has cost when deciding whom to blame.

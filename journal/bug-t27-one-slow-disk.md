@@ -1,6 +1,8 @@
 # T27: with two replicas down, one slow disk breaks the 10 s
 
-**Status.** Causes 1, 2 and 4 are fixed, the first and last by [the pacemaker that followed](a-view-ends-by-agreement.md), and the test passes. Cause 3 is not, and real processes were not measured again.
+**Status.** Causes 1, 2 and 4 are fixed, the first and last by [the pacemaker that followed](a-view-ends-by-agreement.md), and the test passes. Cause 3 remains, but no longer breaks the 10 s, since [two votes share a sync](two-votes-in-one-sync.md). Real processes were not measured again.
+
+`with_two_replicas_down_and_one_disk_that_takes_a_second_transfers_are_in_time` plays that, with the simulator's `--slow-disk-ms 1000`. On ten seeds without the fix the longest wait was 11.1 s, five seeds were late, among them the test's first, and 41 transfers were aborted. With it they were 9.0 s, none and one.
 
 **How it shows.** Replicas 0 and 1 of a shard are down, so every quorum needs replica 3. Its syncs begin to take 1 s. Ten `tallyport transfer` commands then start 2 s apart,
 each with a payee on a healthy shard. They took 12 to 22 s, and 4 of 30 were aborted as `shard_unavailable`, which blames the healthy shard.

@@ -1,6 +1,7 @@
 # T8: with slow disks and liars, transfers across six shards took over 10 s
 
-**Status.** Open. Syncs of 150 ms keep the 10 s, and those of 200 ms mostly do.
+**Status.** Fixed, by [saving two votes in one sync](two-votes-in-one-sync.md). Its three marked tests pass unchanged, with syncs of up to 250 ms. `and_though_they_take_250_ms` failed until the last step of that.
+At 250 ms, 5 of 1,500 such transfers still failed. In the runs that were looked at, their votes had taken over 5 s, and they were aborted as `shard_unavailable`. The rest of this entry is what came before.
 
 **How it showed.** Syncs took 150 ms, and two liars in each shard swallowed inputs or drew their views out. After [the fix of T4](bug-t4-dropped-slices.md),
 the longest of 300 transfers still took 12.9 s, and 52 were aborted as `shard_unavailable`.

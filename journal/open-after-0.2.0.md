@@ -2,9 +2,8 @@
 
 **Finding.** Independent tests, by a language model, found these on real processes. Each gets a file of its own with its fix.
 
-**Status.** Open. All but T40 and T41 have a marked test, which was seen to fail as below.
+**Status.** Open. All but T41 have a marked test, which was seen to fail as below.
 
 | Id | How it shows | Cause |
 |---|---|---|
-| T40 | Just after an outage, [requests lapse](runs/the-outside-check.md) although there is room | Untraced, and no script repeats it |
 | T41 | [A surge to 120,000 a second](runs/the-main-job-in-format-2.md) waited 10.9 s | Untraced. It takes a whole machine |

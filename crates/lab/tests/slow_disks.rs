@@ -1,6 +1,5 @@
 //! Shards that have their quorums and little load, on disks whose syncs are slow. Time is simulated.
 
-use tallyport_known_issue::known_issue;
 use tallyport_lab::{
     faults::Faults,
     liars::Strategy,
@@ -63,14 +62,12 @@ fn so_they_are_though_two_liars_in_each_shard_waste_their_turns() {
 }
 
 #[test]
-#[known_issue(T8)]
 fn so_they_are_among_such_liars_though_syncs_take_200_ms() {
     let (faults, strategies) = (Some(Faults::Colluders), vec![Strategy::Swallow, Strategy::Stall]);
     assert_in_time_with_syncs_of(200_000, Trouble { faults, strategies, ..Trouble::default() }, 2);
 }
 
 #[test]
-#[known_issue(T8)]
 fn whichever_replicas_those_liars_are() {
     let (faults, strategies) = (Some(Faults::Colluders), vec![Strategy::Swallow, Strategy::Stall]);
     let trouble = Trouble { faults, strategies, ..Trouble::default() };
@@ -78,7 +75,6 @@ fn whichever_replicas_those_liars_are() {
 }
 
 #[test]
-#[known_issue(T8)]
 fn and_though_they_take_250_ms() {
     let (faults, strategies) = (Some(Faults::Colluders), vec![Strategy::Swallow, Strategy::Stall]);
     assert_in_time_with_syncs_of(250_000, Trouble { faults, strategies, ..Trouble::default() }, 2);
