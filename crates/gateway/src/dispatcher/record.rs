@@ -12,7 +12,10 @@
 use std::collections::BTreeMap;
 
 use tallyport_client::{Decided, IdempotencyKey};
-use tallyport_protocol::{CooperativeId, Frame, Network, Outcome, Request, RequestId, Signature};
+use tallyport_protocol::{CooperativeId, Network, Outcome, Request, RequestId, Signature};
+
+/// A shard's date may be this far behind the clock by which a gateway stopped awaiting signatures.
+const DATE_MARGIN_MS: u64 = 12_000;
 
 /// Co-payers' signatures, which have been verified.
 pub type Consents = BTreeMap<CooperativeId, Signature>;
@@ -98,9 +101,8 @@ impl Record {
     /// Every gateway must say the same, so this goes by the receipt alone. Signatures are awaited for as long as the
     /// key lives. A withdrawal that was decided well within that time had another cause, such as a lack of room.
     pub fn is_unsigned(&self) -> bool {
-        let (made_ms, margin_ms) = (self.id().time_ms(), Frame::START_WITHIN_MS);
-        let life_ms = made_ms.saturating_sub(Frame::MAX_LEAD_MS)
-            ..made_ms + IdempotencyKey::LIFETIME_MS - margin_ms;
+        let made_ms = self.id().time_ms().saturating_sub(DATE_MARGIN_MS);
+        let life_ms = made_ms..made_ms + IdempotencyKey::LIFETIME_MS;
         // The payer of a reservation has signed that, and signs no answer to it.
         let transfer =
             self.request.transfer().filter(|it| it.purpose.answered_reservation().is_none());
