@@ -1,5 +1,6 @@
 //! Shards that have their quorums and little load, on disks whose syncs are slow. Time is simulated.
 
+use tallyport_known_issue::known_issue;
 use tallyport_lab::{
     faults::Faults,
     liars::Strategy,
