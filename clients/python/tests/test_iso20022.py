@@ -297,6 +297,63 @@ def send_unfiled(client: Client, one: Fields, payer: str, payee: str, amount: in
     eventually("it is decided", is_decided)
 
 
+def test_an_old_copy_neither_gets_nor_gives_the_status_of_a_new_use(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    preload_faketime(monkeypatch)
+    flags = f"--shards 1 --cooperatives 2 --currency EUR --port {free_ports(7)}"
+    monkeypatch.setenv("FAKETIME", "+0h")
+    with Dev(tmp_path, f"--gateways 1 {flags}") as dev, dev.client(1) as client:
+        one = payment("1:7", "0:9", "1")
+        copy = restamped(one)
+        assert [statuses(client, pacs008(it)) for it in [one, copy]] == [["ACSC"]] * 2
+    monkeypatch.setenv("FAKETIME", "+121h")
+    with Dev(tmp_path, "--gateways 1") as dev, dev.client(1) as client:
+
+        def is_doubted() -> bool:
+            reports = [client.send_iso20022(it) for it in [pacs008(copy), pacs028(copy)]]
+            assert all(b">PDNG<" in it for it in reports)
+            return all(b"five days old" in it for it in reports)
+
+        for _ in range(2):
+            eventually("the old copy is doubted", is_doubted)
+            new = one | {"AccptncDtTm": in_minutes(60 * 121)}
+            assert statuses(client, pacs008(new)) == ["ACSC"]
+            assert client.account("1:7").balance == OPENING - 200
+
+
+def test_what_paid_unfiled_last_week_is_not_taken_for_this_weeks_payment(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock = tmp_path / "clock"
+    clock.write_text("+0d")
+    preload_faketime(monkeypatch)
+    monkeypatch.setenv("FAKETIME_TIMESTAMP_FILE", str(clock))
+    monkeypatch.setenv("FAKETIME_NO_CACHE", "1")
+    flags = f"--shards 1 --cooperatives 2 --currency EUR --port {free_ports(7)}"
+    with Dev(tmp_path, f"--gateways 1 {flags}") as dev, dev.client(1) as client:
+
+        def on(day: int, one: Fields) -> bytes:
+            return pacs008(one | {"AccptncDtTm": in_minutes(24 * 60 * day)})
+
+        def move_to(day: int) -> None:
+            (tmp_path / "next").write_text(f"+{day}d")
+            (tmp_path / "next").rename(clock)
+            eventually(
+                "that day's payment pays",
+                lambda: first_status(client, on(day, payment("1:7", "0:1", "0.01"))) == "ACSC",
+            )
+
+        noted, resent = payment("1:7", "0:9", "1"), payment("1:8", "0:9", "1")
+        send_unfiled(client, noted, "1:7", "0:9")
+        send_unfiled(client, resent, "1:8", "0:9")
+        move_to(3)
+        assert statuses(client, pacs008(resent)) == ["ACSC"]
+        move_to(7)
+        assert [statuses(client, on(7, it)) for it in [noted, resent]] == [["ACSC"], ["RJCT AM05"]]
+        assert [it.amount for it in client.statement(before="2100-01-01")].count(100) == 3
+
+
 def test_what_paid_before_the_register_is_not_said_to_be_unpaid(client: Client) -> None:
     payer, payee = fresh(1), fresh(3)
     paid = payment(payer, payee, "1")

@@ -104,6 +104,15 @@ def test_a_burst_of_payments_is_answered(gateways: tuple[Client, Client]) -> Non
     assert OPENING - far.account("1:7").balance == paid > 0
 
 
+@pytest.mark.xfail(reason="known issue T46")
+def test_no_payment_of_a_burst_needs_a_resend(gateways: tuple[Client, Client]) -> None:
+    _, far = gateways
+    message = pacs008(*(payment("1:7", "0:9", "0.01") for _ in range(100)))
+    with ThreadPoolExecutor(60) as threads:
+        reports = threads.map(far.send_iso20022, [renewed(message) for _ in range(60)])
+    assert sum(it.count(b">PDNG<") for it in reports) == 0
+
+
 def test_a_nearer_gateway_does_not_keep_a_payment_pending(gateways: tuple[Client, Client]) -> None:
     near, far = gateways
     message, is_over = pacs008(payment("1:8", "0:9", "0.01")), Event()

@@ -73,8 +73,8 @@ impl Call<'_> {
             return Ok(of_copy(paid, transfer));
         }
 
-        let Filing { id, is_borrowed } = filings[0];
-        let transfer = transfer.filter(|_| !is_borrowed);
+        let id = filings[0].id;
+        let transfer = transfer.filter(|_| self.is_of_copies(filings[0]));
         let other = filings.last().map(|it| it.id).filter(|&other| other != id);
         if let (Some(transfer), None, None) = (transfer, fault, other) {
             let action = Action::Transfer(transfer.clone());
@@ -120,6 +120,7 @@ impl Call<'_> {
         };
         let verdict = match found.filter(is_of_its_kind) {
             Some(verdict) if is_old || verdict.status != Status::Rejected => verdict,
+            None if is_old => forgotten(),
             // It may have been sent without being filed. Its rejection is final only once it is.
             Some(Verdict { transfer: Some(transfer), .. }) => {
                 let name = names[usize::from(transfer.purpose.as_return().is_some())];
@@ -144,24 +145,33 @@ impl Call<'_> {
         Ok(fault.map_or(verdict, |fault| Status::Pending.because(fault)))
     }
 
-    /// How a key that has been used stands, if it is older than the register's period. Its names are free for
+    /// Whether an id is older than the register's period.
+    fn is_old(&self, id: RequestId) -> bool {
+        let latest = self.gateway.dispatcher.client.latest(self.gateway.shard);
+        latest.is_some_and(|it| id.time_ms() + PERIOD_MINUTES * MINUTE_MS <= it.header.time_ms)
+    }
+
+    /// Whether a like transaction with a filing's name is a copy of its request. A filing can outlast its request's
+    /// period, above all if that paid unfiled, and the name may then have a new use.
+    fn is_of_copies(&self, filing: Filing) -> bool {
+        !filing.is_borrowed && !self.is_old(filing.id)
+    }
+
+    /// How a key stands, if it is older than the register's period. Its names are free for
     /// another transaction by then. So they must neither answer for it, nor be filed under it again.
     async fn of_old_key(&self, own: Option<RequestId>) -> Result<Option<Verdict>, Refusal> {
         let dispatcher = &self.gateway.dispatcher;
-        let date_ms = dispatcher.client.latest(dispatcher.shard).map_or(0, |it| it.header.time_ms);
-        let Some(id) = own.filter(|it| it.time_ms() + PERIOD_MINUTES * MINUTE_MS <= date_ms) else {
-            return Ok(None);
-        };
+        let Some(id) = own.filter(|&it| self.is_old(it)) else { return Ok(None) };
         match dispatcher.find(id, self.left(), Some(dispatcher.seen())).await {
-            Err(Refusal::NeverDecided(_)) => Ok(None),
+            Ok(None) | Err(Refusal::NeverDecided(_)) => Ok(Some(forgotten())),
             found => Ok(found?.map(|record| self.verdict(&record))),
         }
     }
 
     /// What a question is told of a filed name.
-    async fn report(&self, Filing { id, is_borrowed }: Filing) -> Result<Verdict, Refusal> {
-        let verdict = self.conclude(id, false).await?;
-        Ok(if is_borrowed { of_copy(verdict, None) } else { verdict })
+    async fn report(&self, filing: Filing) -> Result<Verdict, Refusal> {
+        let verdict = self.conclude(filing.id, false).await?;
+        Ok(if self.is_of_copies(filing) { verdict } else { of_copy(verdict, None) })
     }
 
     /// The filing of each of a transaction's names, and whether this call has made them.
@@ -303,6 +313,12 @@ fn new_id(date_ms: u64) -> RequestId {
 
 fn undecided() -> Verdict {
     let words = "it is not decided, and may be on its way: send it again, unchanged";
+    Status::Pending.because(NARRATIVE.because(words))
+}
+
+/// An old key that the ledger never decided may be that of a copy, whose original nothing names any more.
+fn forgotten() -> Verdict {
+    let words = "it is over five days old, and may have paid under another time: see the statement";
     Status::Pending.because(NARRATIVE.because(words))
 }
 

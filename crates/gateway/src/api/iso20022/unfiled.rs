@@ -84,13 +84,14 @@ impl Unfiled {
         if debits.resume != resume {
             *debits = Debits { resume, ..Debits::default() };
         }
+        let since_ms = date_ms.saturating_sub(KEPT_MINUTES * MINUTE_MS);
         while debits.cursor < latest {
-            let dates_ms = date_ms.saturating_sub(KEPT_MINUTES * MINUTE_MS)..u64::MAX;
+            let dates_ms = since_ms..u64::MAX;
             let selection =
                 Selection { member: Some(payer.member), after: debits.cursor, dates_ms };
             let page = match gateway.known().entries.statements.page(&selection, 4_096).await {
                 Err(Error::TooOld { resume_after, .. }) if resume_after > debits.cursor => {
-                    check_pruned_is_old(gateway, resume_after, selection.dates_ms.start).await?;
+                    check_pruned_is_old(gateway, resume_after, since_ms).await?;
                     debits.cursor = resume_after;
                     continue;
                 }
@@ -106,7 +107,9 @@ impl Unfiled {
             debits.cursor = page.next;
         }
         let likeness = (Some(payee.account), payee.amount, transfer.end_to_end.clone());
-        Ok(debits.ids.get(&likeness).cloned().unwrap_or_default())
+        // Some may have left the period since they were read.
+        let ids = debits.ids.get(&likeness).into_iter().flatten().copied();
+        Ok(ids.filter(|it| since_ms <= it.time_ms()).collect())
     }
 
     fn account(&self, member: u64) -> Arc<tokio::sync::Mutex<Debits>> {
