@@ -1,12 +1,23 @@
 #!/usr/bin/env bash
 # Overlapping messages of restamped copies race at five gateways at different distances, which are killed, paused and wiped, while replicas
 # are killed too. A gateway of 0.2.0 (OLD_BIN) has paid some first. Each UETR must pay once at most, as its statuses say, and a new gateway must say the same.
+# STEPS=1 also moves all clocks on and back.
 # Exits 1 if a fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
 PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
 from iso import *
 import random
 
+offset_s = 0
+
+def step(seconds):
+    global offset_s
+    offset_s += seconds
+    open("clock.new", "w").write(f"{offset_s:+}"), os.rename("clock.new", "clock")
+
 def main():
+    if steps := setting("STEPS", 0):
+        step(0), os.environ.update(LD_PRELOAD=clock(1)["LD_PRELOAD"], FAKETIME_TIMESTAMP_FILE=os.path.abspath("clock"), FAKETIME_CACHE_DURATION="1")
+        os.environ.update(FAKETIME_DONT_FAKE_MONOTONIC="1", NO_FAKE_STAT="1", FAKETIME_DISABLE_SHM="1")
     end(network("--currency", "EUR", shards=1))
     nodes = replicas(0)
     old, gateways = old_gateway(1), [Gateway(1, round_trip_ms=it) for it in (0, 0, 0, 60, 60)]
@@ -15,7 +26,7 @@ def main():
     def settle(gateway, payments, at=None):
         def final():
             try:
-                said = send(gateway, pay(*(tx(id, at or now(3), payer, uetr=uetr, e2e=uetr.hex) for id, payer, uetr in payments)))
+                said = send(gateway, pay(*(tx(id, at or now(3, offset_s), payer, uetr=uetr, e2e=uetr.hex) for id, payer, uetr in payments)))
             except httpx.HTTPError:
                 return None
             return all(it[:4] in ("ACSC", "RJCT") for it in said) and said
@@ -29,7 +40,7 @@ def main():
             while time.time() < ends:
                 news = [(f"1:{random.randrange(1000)}", uuid.uuid4()) for _ in range(random.choice([1, 1, 3, 20]))]
                 suffixes = "aab" if number else "a"
-                number or settle(old, [(uetr.hex + "a", payer, uetr) for payer, uetr in news], now(3))
+                number or settle(old, [(uetr.hex + "a", payer, uetr) for payer, uetr in news], now(3, offset_s))
 
                 def one(gateway):
                     some = random.sample(news, random.randint(1, len(news)))
@@ -39,6 +50,7 @@ def main():
     def faults():
         while not CONTROL and (time.sleep(random.uniform(2, 6)) or time.time() < ends):
             kind, gateway, n = random.randrange(6), random.choice(gateways), random.randrange(7)
+            steps and step(random.choice([25, 25, 25, 25, 1200, -1200]))
             if kind < 3:
                 gateway.process.kill(), gateway.process.wait()
                 kind or shutil.rmtree(f"{gateway.own}/data")
@@ -48,6 +60,8 @@ def main():
             else:
                 nodes[n].kill(), nodes[n].wait()
                 nodes[n] = spawn([T, "replica", f"net/replicas/0-{n}"], "again.log")
+        # An id that was filed before a step back waits for its date.
+        steps and step(86_400)
 
     with ThreadPoolExecutor(17) as threads:
         failing = threads.submit(faults)
