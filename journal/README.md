@@ -619,6 +619,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T56. After a change of seat, older entries were read a turn at a time](bug-t56-old-entries-waited-for-turns.md) | Fixed |
 | [T38. Calls outlasted their timeouts on a stalled shard](bug-t38-timeouts-were-overrun.md) | Open |
 | [T40. Just after an outage, requests waited or lapsed although there was room](bug-t40-lapses-after-an-outage.md) | Fixed |
+| [H85. After a short retention, a quiet cooperative pays no ISO 20022](bug-h85-a-short-retention-stops-iso-payments.md) | Open |
+| [W120. What 0.2.0 paid last week answered for this week's payment](bug-w120-last-weeks-payment-answered-for-this-weeks.md) | Fixed |
 
 ### Other systems
 

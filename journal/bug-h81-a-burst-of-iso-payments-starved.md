@@ -22,4 +22,4 @@ Each transaction stood in the gateway's line twice, so resends crowded out the p
 
 **Cost.** None.
 
-**What is left.** Pages are written one after another, with 320 names each. So the end of such a burst is `PDNG`, needs a resend, and waits for over 10 s.
+**What is left** is part of [T46](bug-t46-iso-payments-wait-for-history.md). Pages are written one after another, with 320 names each. So the end of such a burst is `PDNG`, needs a resend, and waits for over 10 s.

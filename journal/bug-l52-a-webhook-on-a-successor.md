@@ -16,3 +16,5 @@ Of entries 1 to 5 there, the receiver got 4 and 5, and the gateway ended with no
 **Test.** `openings::a_webhook_that_is_copied_from_an_earlier_network_begins_with_the_first_entry`.
 
 **Cost.** Until its first delivery, such a stream takes a pulse and a search by date at each start. An order that is given before the stream's first event, or just after it by a slow clock, is passed over. So events come that were not wanted.
+
+An independent test, by a language model, read the additions to this fix and ran its script again. It found no fault, and tried no new case.

@@ -17,3 +17,5 @@ Reading the entries since the key's time would need no note, but a busy cooperat
 
 A single transfer that is *sent* under such a key still ends as `too_late`. That is true of its body, and as final as the refusal of a used key.
 A payroll that only 0.2.0 has run has neither a placeholder nor a note, until it is run again.
+
+An independent test, by a language model, read the additions to this fix and ran its script again. It found no fault, and tried no new case.

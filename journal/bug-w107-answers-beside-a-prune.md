@@ -24,3 +24,5 @@ If the retention has ever been under five days, it now passes over them only if 
 
 Nothing tells a gateway which release has pruned, or up to what date. So on such a network, a cooperative with no entry left from before the last five days also waits after this release's prune, if its register is younger than that.
 The wait ends once any of its entries is five days old. The JSON routes pay meanwhile.
+
+An independent test, by a language model, found that this wait can have no end, which is [H85](bug-h85-a-short-retention-stops-iso-payments.md).

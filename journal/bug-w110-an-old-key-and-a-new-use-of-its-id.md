@@ -18,5 +18,6 @@
 
 **Cost.** One lookup for a key of that age.
 
-**What is left.** An old key that the ledger never decided still goes by the register: a `too_late` one, or that of a restamped resend. Nothing tells it from a copy of this week's transaction that has a wrong time.
-Answering `PDNG` for all of those was considered, and not built. A payment that is first sent with an old time would then never be rejected.
+**An old key that was never decided,** such as that of a restamped resend, at first still went by the register. An independent test, by a language model, resent such a copy of a payment after a week, and got `RJCT`: see `CASE=undecided` in [its script](scripts/clients/last-weeks-id-still-answers.sh).
+Nothing tells that key from a new transaction with a wrong time, so it is now `PDNG`, and nothing is filed for it. The test is `test_an_old_copy_neither_gets_nor_gives_the_status_of_a_new_use`.
+The cost is that a payment which is first sent five days late is never rejected. The same test found [W120](bug-w120-last-weeks-payment-answered-for-this-weeks.md).

@@ -12,3 +12,5 @@ The return gets no key of its own, since a gateway of 0.2.0 beside this one woul
 **Test.** `test_a_question_about_a_return_never_gets_a_payments_status`.
 
 **Cost.** None.
+
+An independent test, by a language model, read the fix and ran its script again. It found no fault, and tried no new case.

@@ -18,3 +18,5 @@ Replicas of 0.2.0 noted none. After such a step nobody knows how far a prune wen
 An independent test, by a language model, found no fault with `clients/answers-across-a-prune.sh`. Of 819 statements and positions, at new gateways of three cooperatives, 403 were the same after a prune and 416 got 410.
 Of 26 payrolls that were run again without their records, 14 exited 3, 12 exited 0, and none paid again. The changed fixture is sound, since no replica calls an entry pruned within the retention.
 But it left a year's slack, so the retention now begins exactly with its first kept block, and both sides are asserted.
+
+A later independent test, by a language model, read the additions to this fix and ran its script again. It found no fault, and tried no new case.

@@ -14,3 +14,5 @@ A 410 was the other choice. But its `resume_after` is a cursor, which would lead
 
 An independent test, by a language model, asked a real successor for times before its opening on seven routes, and paid there by ISO 20022. Every balance and position was refused. But a plain statement and an export of such a day were empty, and were called complete.
 They now pass the same check, and the test failed without it. That is where a caller gives its dates, and not in `Statements::page`, since a payroll rightly reads from before the opening.
+
+A later independent test, by a language model, read the additions to this fix and ran its script again. It found no fault, and tried no new case.

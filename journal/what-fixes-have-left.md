@@ -9,6 +9,4 @@ The [changelog](../CHANGELOG.md#steps-from-020) has the step that avoids each.
 | [W103](bug-w103-seen-under-an-overruled-amendment.md) | A webhook misses a resume that overrules an amendment, if its gateway has run 0.2.0 until then |
 | [W104](bug-w104-a-payrolls-forgotten-key.md) | A lookup denies the key of a payroll that only 0.2.0 has run |
 | [H65](bug-h65-a-resume-under-a-used-number.md) | Members sign a stale resume that 0.2.0's command has proposed |
-| [W110](bug-w110-an-old-key-and-a-new-use-of-its-id.md) | An ISO 20022 key that is over five days old, and was never decided, is taken for a copy of any new use of its id |
-| [H81](bug-h81-a-burst-of-iso-payments-starved.md) | The last of 15,000 ISO 20022 payments that are sent at once, 50 ms from the shard, wait 13 s |
 | [W112](bug-w112-a-running-network-is-called-down.md) | A console whose only key, or whose auditor's key, was replaced elsewhere raises `ShardStalled` until it has the new one |

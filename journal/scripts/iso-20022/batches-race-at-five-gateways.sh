@@ -33,7 +33,8 @@ def main():
         began, said = time.time(), until(final, 200) or wrong("a payment stays pending")
         waits.append(time.time() - began)
         for copy, it in zip(payments, said):
-            told.setdefault(copy, set()).add(it[:4])
+            if gateway is not old or it == "ACSC":  # 0.2.0 rejects only a key, so a new time may pay.
+                told.setdefault(copy, set()).add(it[:4])
 
     def race(number):
         with ThreadPoolExecutor(5) as threads:
