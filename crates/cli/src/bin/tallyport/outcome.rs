@@ -198,7 +198,7 @@ fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -> St
         Reason::CooperativeSuspended => {
             format!("the council has suspended the cooperative of {it}.")
         }
-        Reason::Expired => "the request came too late, or its shard had no room to start it in time. Make a new one.".to_owned(),
+        Reason::Expired => "the request came too late, was dated ahead, or found no room at its shard. Check this machine's clock, and make a new one.".to_owned(),
         Reason::ShardUnavailable => {
             let shard = request.unavailable_shard(network, leg);
             let shard = shard.map_or("the shard".to_owned(), |shard| format!("shard {shard}"));

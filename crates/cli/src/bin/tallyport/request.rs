@@ -9,7 +9,8 @@ use clap::{
 };
 use tallyport_client::{Client, Error, IdempotencyKey, KeyError, unix_ms};
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, Leg, Receipt, RequestName, Signature, SignedRequest, Transfer,
+    AccountChange, AccountId, Action, Leg, Receipt, RequestKey, RequestName, Signature,
+    SignedRequest, Transfer,
 };
 use tokio::time::{sleep, timeout};
 
@@ -295,6 +296,18 @@ pub async fn sign_and_send(
     send(&ending, &client, signed, Some(taken_ms), key.is_none(), interrupt).await
 }
 
+/// This machine's date at which home will take an id. It costs a pulse only if the id is dated ahead.
+async fn due_ms(client: &Client, key: RequestKey) -> u64 {
+    let due_ms = key.id.time_ms().saturating_sub(client.network().rules().id_lead_ms.into());
+    if unix_ms() < key.id.time_ms()
+        && let Some(home) = client.network().shard_of(key.submitter)
+        && let Ok(pulse) = client.pulse(home).await
+    {
+        return due_ms.saturating_sub_signed(pulse.ahead_ms);
+    }
+    due_ms
+}
+
 /// Of a request that has expired only the withdrawal leaves, since a lying leader can date a block a little behind.
 /// One that the clocks are [put back from](Client::until_misdated) is withdrawn too.
 ///
@@ -323,8 +336,7 @@ async fn send(
     };
     let sent = async {
         // Home would not take it yet, so it would only be withdrawn. It may have been decided while the shard's date was ahead.
-        let lead_ms = client.network().rules().id_lead_ms.into();
-        let due_ms = request.key.id.time_ms().saturating_sub(lead_ms);
+        let due_ms = due_ms(client, request.key).await;
         while let left_ms @ 1.. = due_ms.saturating_sub(unix_ms()) {
             let lookup = client.lookup_within(request.key, Duration::from_millis(left_ms)).await;
             if !matches!(lookup, Err(Error::Unknown { too_old: false, .. })) {

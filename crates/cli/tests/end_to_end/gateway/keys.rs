@@ -121,6 +121,15 @@ fn a_command_whose_clock_is_slow_sends_only_the_withdrawal_of_a_late_key() {
     assert!(receipt.request.is_withdrawal());
 }
 
+/// Home takes the key 10 s after this clock says that it would, which is more than a client's patience.
+#[test]
+fn a_command_whose_clock_is_fast_waits_until_home_takes_an_early_key() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
+    let pay = format!("transfer --from 1:1=1 --to 2:1=1 --key {} --timeout 60", uuid(22));
+    Ran::of(scratch.command_with_clock(&pay, "+10")).exits(0);
+}
+
 #[test]
 fn a_key_that_was_in_time_keeps_its_outcome_once_it_has_expired() {
     let scratch = Scratch::new();

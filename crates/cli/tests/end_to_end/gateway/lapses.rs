@@ -5,8 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tallyport_client::unix_ms;
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{PROMISE, ShardId};
 
 use super::{
@@ -83,6 +84,16 @@ fn of_two_bodies_that_cannot_start_one_is_aborted_and_the_other_has_lost_its_key
 
 #[test]
 fn a_joint_transfer_that_all_have_signed_and_that_cannot_start_is_not_called_unsigned() {
+    assert_expired_if_signed_at_age(0);
+}
+
+#[test]
+#[known_issue(W115)]
+fn nor_is_one_that_they_signed_in_its_last_seconds() {
+    assert_expired_if_signed_at_age(54);
+}
+
+fn assert_expired_if_signed_at_age(seconds: i64) {
     let scratch = patient_network();
     let _dev = scratch.dev("--gateways 0,2");
     let ([zero, two], replicas) =
@@ -91,7 +102,7 @@ fn a_joint_transfer_that_all_have_signed_and_that_cannot_start_is_not_called_uns
     scratch.json("transfer --from 2:1=0.01 --to 1:2=0.01 --timeout 3", 3);
 
     let body = json!({ "debits": [leg("2:1", 1), leg("0:1", 1)], "credits": [leg("1:1", 2)] });
-    let key = uuid(0);
+    let key = uuid(-seconds);
     let made = two.post("/v1/transfers", &key, &body).is(202);
     let consent = zero.post("/v1/signatures", "", &made["proposal"]).is(200);
     let ended = two.post(&format!("/v1/transfers/{key}/signatures"), "", &consent);
@@ -167,4 +178,24 @@ fn a_payroll_that_is_stalled_over_the_end_of_a_minute_is_paid_by_one_run() {
         ShardId(1).replicas().for_each(|id| replicas.resume(id).unwrap());
     });
     assert_eq!(scratch.balance("1:1").0, before + 100);
+}
+
+/// Release 0.2.0 gave out such files.
+#[test]
+fn a_stored_proof_of_a_lapse_is_valid_and_no_outcome() {
+    let first = |list: &Value, field: &str| list[0][field].as_str().unwrap().to_owned();
+    let [lapses, receipts]: [Value; 2] = [
+        include_str!("../../../../../vectors/lapses.json"),
+        include_str!("../../../../../vectors/receipts.json"),
+    ]
+    .map(|it| serde_json::from_str(it).unwrap());
+    let scratch = Scratch::new();
+    fs::write(scratch.path("network.toml"), first(&receipts["manifests"], "toml")).unwrap();
+    fs::write(scratch.path("lapse"), hex::decode(first(&lapses, "hex")).unwrap()).unwrap();
+    let verdict = scratch.json("verify --network network.toml lapse", 3);
+    assert_eq!(verdict["valid"], true);
+    assert_eq!(
+        verdict["lapsed"][0],
+        format!("1.{}", lapses[0]["proves"]["ids"][0].as_str().unwrap())
+    );
 }

@@ -32,27 +32,36 @@ const RUNS: usize = 8;
 
 #[test]
 fn no_payee_is_paid_twice_whatever_is_done_to_the_file() {
-    assert_every_seed_holds(edits, false);
+    assert_every_seed_holds(edits, |_| {});
 }
 
 #[test]
 fn a_corrected_file_and_another_employers_are_each_paid_in_full_and_once() {
-    assert_every_seed_holds(corrections, false);
+    assert_every_seed_holds(corrections, |_| {});
 }
 
 #[test]
 fn no_payee_is_paid_twice_though_what_a_killed_run_sent_lapses() {
-    assert_every_seed_holds(edits, true);
+    assert_every_seed_holds(edits, |world| world.has_lapses = true);
 }
 
 #[test]
 fn nor_does_that_keep_a_corrected_file_from_being_paid_in_full() {
-    assert_every_seed_holds(corrections, true);
+    assert_every_seed_holds(corrections, |world| world.has_lapses = true);
 }
 
 #[test]
 fn no_payee_is_paid_twice_whoever_pays() {
-    assert_every_seed_holds(other_payers, true);
+    assert_every_seed_holds(other_payers, |world| world.has_lapses = true);
+}
+
+#[test]
+fn each_payee_is_paid_once_though_clients_withdraw_attempts() {
+    for draw in [edits, corrections, other_payers] {
+        assert_every_seed_holds(draw, |world| {
+            (world.has_lapses, world.has_withdrawals) = (true, true)
+        });
+    }
 }
 
 /// Three files that differ in their order and their payers.
@@ -85,15 +94,13 @@ struct Files {
     may_have_key: bool,
 }
 
-fn assert_every_seed_holds(draw: fn(&mut ChaCha8Rng) -> Files, has_lapses: bool) {
+fn assert_every_seed_holds(draw: fn(&mut ChaCha8Rng) -> Files, prepare: fn(&mut World)) {
     let seeds = env::var("PAYROLL_SEEDS").map_or(SEEDS, |text| {
         let (first, end) = text.split_once("..").expect("a range such as 0..100");
         first.parse().unwrap()..end.parse().unwrap()
     });
     let failures = Vec::from_iter(seeds.filter_map(|seed| {
-        simulate(play(seed, draw, has_lapses))
-            .err()
-            .map(|failure| format!("seed {seed}: {failure}"))
+        simulate(play(seed, draw, prepare)).err().map(|failure| format!("seed {seed}: {failure}"))
     }));
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
 }
@@ -107,10 +114,10 @@ fn simulate<T>(future: impl Future<Output = T>) -> T {
 async fn play(
     seed: u64,
     draw: fn(&mut ChaCha8Rng) -> Files,
-    has_lapses: bool,
+    prepare: fn(&mut World),
 ) -> Result<(), String> {
     let (mut world, mut rng) = (World::new(seed), ChaCha8Rng::seed_from_u64(!seed));
-    world.has_lapses = has_lapses;
+    prepare(&mut world);
     let Files { payments, plans, complete, may_have_key } = draw(&mut rng);
     let has_key = may_have_key && rng.random();
     let since_ms = has_key.then(|| world.now_ms() - KEY_MARGIN_MS);

@@ -40,6 +40,8 @@ pub struct World {
     began: Instant,
     /// Whether a request may lapse once its run has stopped waiting for it. Otherwise it always reaches a block.
     pub has_lapses: bool,
+    /// Whether a client may withdraw what it has sent, as under overload. Either can then be first.
+    pub has_withdrawals: bool,
     state: RefCell<State>,
 }
 
@@ -113,7 +115,15 @@ impl World {
             entries,
         }
         .into();
-        let world = Self { network, keys, certificate, began, has_lapses: false, state };
+        let world = Self {
+            network,
+            keys,
+            certificate,
+            began,
+            has_lapses: false,
+            has_withdrawals: false,
+            state,
+        };
         world.network.shards().for_each(|shard| world.block(shard));
         world
     }
@@ -515,6 +525,11 @@ impl Shards for Link<'_> {
             sent.entry(digest).or_insert_with(Instant::now);
             let delay =
                 if !*is_calm && rng.random_bool(0.15) { spell(rng) } else { Duration::ZERO };
+            if self.world.has_withdrawals && !signed.request.is_withdrawal() && rng.random_bool(0.5)
+            {
+                let late = if rng.random() { spell(rng) } else { Duration::ZERO };
+                waiting.push((Instant::now() + late, signed.request.clone().withdrawal().into()));
+            }
             waiting.push((Instant::now() + delay, signed.clone()));
         }
         let _attempts = Attempts { world: self.world, signed };
