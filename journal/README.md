@@ -621,6 +621,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T40. Just after an outage, requests waited or lapsed although there was room](bug-t40-lapses-after-an-outage.md) | Fixed |
 | [H85. After a short retention, a quiet cooperative pays no ISO 20022](bug-h85-a-short-retention-stops-iso-payments.md) | Open |
 | [W120. What 0.2.0 paid last week answered for this week's payment](bug-w120-last-weeks-payment-answered-for-this-weeks.md) | Fixed |
+| [T58. A command with a fast clock withdrew an early key](bug-t58-an-early-key-was-withdrawn.md) | Fixed |
+| [W115. A joint transfer that all have signed is called unsigned](bug-w115-signed-and-called-unsigned.md) | Open |
 
 ### Other systems
 

@@ -17,3 +17,23 @@ A margin of 3 s failed `a_late_signature_completes_nothing_at_a_shard_whose_date
 Tests that demanded a lapse's 429 or its proof were deleted or turned round. Two of `overload.rs` that demanded refusals and no aborts now take withdrawals too, and two of the client's `attempts.rs` allow refusals during a surge.
 
 **Cost.** It is [listed with the design](a-lapse-ends-in-an-abort.md#cost).
+
+## An independent test
+
+An independent test, by a language model, sent each key through [several programs of both releases](scripts/aborts/overload-record.sh), with small blocks or a silent shard, while a gateway was paused and killed.
+It had commands, both Python clients' batches, payrolls on three machines, joint transfers, returns and acceptances, and up to four replicas of 0.2.0 in a shard.
+In five runs about 150 of 3,400 keys were withdrawn. None paid twice or had two outcomes, and no hold was left. No payment of ISO 20022 happened to be withdrawn, and the console was not tried.
+
+Pauses of up to 8 s of a gateway, of home or of the payee's shard caused no withdrawal under a light load. The outside check's `lapses` held, with 1,615 such aborts and a longest wait of 7.7 s.
+It found [T58](bug-t58-an-early-key-was-withdrawn.md) and [W115](bug-w115-signed-and-called-unsigned.md). These verdicts on the changed tests are from reading them.
+
+| Tests | Verdict |
+|---|---|
+| Both checkers | Stricter. But the outside check's `lapses` no longer has to show a refused key that pays later |
+| Proofs of lapses, in the client, Python, the simulator and the outside check | Rightly deleted with their code. Only `replica/tests/shard/lapses.rs` still asks replicas for what they sign for 0.2.0 |
+| `gateway/lapses.rs` | As strict, but `verify` of a stored lapse had lost its test. It has one again |
+| The two surges of the client's `attempts.rs` | The same waits and commits. They allow any number of refusals during the surge, and their home aborts at no cost |
+| The two edited in `overload.rs` | As strict: a lapse was counted as a refusal before |
+| The three marked for T54 | Unchanged, and honestly marked. Their replacement keeps the commits, and excuses unknown outcomes after the long stall |
+| T31's marked test | As strict, since a withdrawal starts no payment |
+| The payrolls' simulation, which was not changed | It had no client that withdraws. `each_payee_is_paid_once_though_clients_withdraw_attempts` now plays 3,000 such runs |
