@@ -42,10 +42,11 @@ pub struct Account {
 pub async fn get_account(
     gateway: Shared,
     Path(account): Path<AccountNumber>,
-    _: Fresh,
+    Fresh(deadline): Fresh,
 ) -> Answer<Json<Account>> {
     check_own(&gateway, account.0)?;
-    let Balance { account: state, shard, height, .. } = read(&gateway, account.0).await?;
+    let Balance { account: state, shard, height, .. } =
+        gateway.dispatcher.in_time(deadline, read(&gateway, account.0)).await??;
     let protocol::Account { balance, held, status, .. } = state;
     Ok(Json(Account { account, status, balance: balance.0, held: held.0, shard: shard.0, height }))
 }

@@ -34,7 +34,6 @@ use super::{
     requests::{REPLAYED, pay},
     shapes::{File, Leg, NewTransfer},
 };
-use crate::dispatcher::USUAL_WAIT;
 
 const MAX_TRANSFERS: usize = 1_000;
 
@@ -148,10 +147,10 @@ pub async fn create_transfers(
     Seen(seen): Seen,
     body: Body,
 ) -> Answer<Response> {
-    let (wait, began) = (wait.or(USUAL_WAIT)?, Instant::now());
+    let began = Instant::now();
     let batch_place = take(&gateway.batch_places.batches, 1, "batches")?;
     let Batch { transfers } = parse(&read_up_to(MAX_BODY_BYTES, body).await?)?;
-    let count = transfers.len();
+    let (deadline, count) = (wait.of_post(&gateway)?, transfers.len());
     if !(1..=MAX_TRANSFERS).contains(&count) {
         let detail = format!("a batch has 1 to {MAX_TRANSFERS} transfers, and this has {count}");
         return Err(Kind::InvalidRequest.because(detail));
@@ -166,7 +165,7 @@ pub async fn create_transfers(
         let gateway = &**gateway;
         let call = |(index, transfer): (usize, Box<RawValue>)| async move {
             let answer = match read(&transfer) {
-                Ok((key, transfer)) => pay(gateway, key, transfer, wait, seen).await,
+                Ok((key, transfer)) => pay(gateway, key, transfer, deadline, seen).await,
                 Err(problem) => Err(problem),
             };
             let answer = stamp(gateway, answer.into_response());

@@ -8,8 +8,11 @@ use std::sync::Arc;
 use axum::{extract::FromRequestParts, http::request::Parts, response::Response};
 use utoipa::IntoParams;
 
-use super::problem::{Answer, Kind, Problem};
-use crate::Gateway;
+use super::{
+    input::Wait,
+    problem::{Answer, Kind, Problem},
+};
+use crate::{Gateway, dispatcher::Deadline};
 
 pub const SEEN: &str = "tallyport-seen";
 
@@ -42,16 +45,17 @@ impl FromRequestParts<Arc<Gateway>> for Seen {
 }
 
 /// Proof that what the handler reads next reflects all that this gateway has ever shown, and all
-/// that its caller has [`Seen`] at another.
-pub struct Fresh;
+/// that its caller has [`Seen`] at another. It has the deadline of a read that takes no `wait`.
+pub struct Fresh(pub Deadline);
 
 impl FromRequestParts<Arc<Gateway>> for Fresh {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Answer<Self> {
         let seen = Seen::from_request_parts(parts, gateway).await?;
-        gateway.dispatcher.catch_up(seen.or_shown_by(gateway)).await?;
-        Ok(Self)
+        let deadline = Wait::default().of_get(gateway)?;
+        gateway.dispatcher.catch_up(seen.or_shown_by(gateway), deadline).await?;
+        Ok(Self(deadline))
     }
 }
 

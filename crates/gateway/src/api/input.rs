@@ -14,6 +14,10 @@ use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::problem::{Answer, Kind, Problem};
+use crate::{
+    Gateway,
+    dispatcher::{Deadline, USUAL_WAIT},
+};
 
 /// Room for 1,000 legs, however they are laid out.
 const MAX_BODY_BYTES: usize = 256 << 10;
@@ -135,7 +139,7 @@ impl IdempotencyKey {
     }
 }
 
-#[derive(Deserialize, IntoParams)]
+#[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Wait {
     /// Seconds to wait while the request is `pending`, or while there is no notice. A `POST` waits 15 by default, a `GET` 0.
@@ -144,7 +148,19 @@ pub struct Wait {
 }
 
 impl Wait {
-    pub fn or(&self, default: Duration) -> Answer<Duration> {
+    /// The deadline of a `POST` whose body has just arrived.
+    pub fn of_post(&self, gateway: &Gateway) -> Answer<Deadline> {
+        Ok(gateway.dispatcher.deadline(self.or(USUAL_WAIT)?))
+    }
+
+    /// That of a `GET`, for which a `wait` of 0 is the same as none.
+    pub fn of_get(&self, gateway: &Gateway) -> Answer<Deadline> {
+        let wait = self.or(Duration::ZERO)?;
+        let deadline = gateway.dispatcher.deadline(wait);
+        Ok(if wait.is_zero() { deadline.with_time_for_history() } else { deadline })
+    }
+
+    fn or(&self, default: Duration) -> Answer<Duration> {
         match self.wait {
             None => Ok(default),
             Some(seconds @ 0.0..=MAX_WAIT_SECONDS) => Ok(Duration::from_secs_f64(seconds.abs())),

@@ -4,22 +4,22 @@
 //! is never looked up under its id, which an own request may have too. An alias is looked for in the entries and
 //! the notices, so a payee may hand its entry's `transfer`, or its notice's `reservation`, to the payer.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use serde::Deserialize;
 use tallyport_client::Error;
 use tallyport_protocol::{RequestId, RequestKey, RequestName};
-use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::{
     problem::{Answer, Kind, Problem},
     shapes::Id,
 };
-use crate::{Gateway, dispatcher::Refusal, knowledge::Knowledge};
-
-/// How long one call searches. A repeat goes on where it stopped.
-const SEARCH_TIME: Duration = Duration::from_secs(8);
+use crate::{
+    Gateway,
+    dispatcher::{Deadline, Refusal},
+    knowledge::Knowledge,
+};
 
 #[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(names("id"), parameter_in = Path)]
@@ -31,17 +31,17 @@ pub struct Name(
 
 impl Name {
     /// Its id, provided that it is an own request's.
-    pub async fn own_id(self, gateway: &Gateway) -> Answer<RequestId> {
+    pub async fn own_id(self, gateway: &Gateway, deadline: Deadline) -> Answer<RequestId> {
         let key = match self.0.is_alias() {
-            true => self.resolve(gateway).await?,
+            true => self.resolve(gateway, deadline).await?,
             false => self.0.key(gateway.dispatcher.cooperative),
         };
         if key.submitter == gateway.dispatcher.cooperative { Ok(key.id) } else { Err(foreign(key)) }
     }
 
     /// The request that an alias stands for.
-    async fn resolve(self, gateway: &Gateway) -> Answer<RequestKey> {
-        let found = in_time(gateway, |known| async move {
+    async fn resolve(self, gateway: &Gateway, deadline: Deadline) -> Answer<RequestKey> {
+        let found = in_time(gateway, deadline, |known| async move {
             known.reservations.resolve(self.0, &known.entries.statements).await
         });
         found.await.map_err(unanswered)?.ok_or_else(|| {
@@ -55,18 +55,19 @@ impl Name {
 
     /// For an id that no own request has. It fails if the caller may mean another cooperative's transfer, whose
     /// payer has passed on the bare id.
-    pub async fn check_not_foreign(self, gateway: &Gateway) -> Answer<()> {
+    pub async fn check_not_foreign(self, gateway: &Gateway, deadline: Deadline) -> Answer<()> {
         if self.0.submitter.is_some() {
             return Ok(());
         }
-        let entries = gateway.known().entries.statements.glance(self.0).await;
+        let statements = &gateway.known().entries.statements;
+        let entries = gateway.dispatcher.in_time(deadline, statements.glance(self.0)).await?;
         entries.first().map_or(Ok(()), |entry| Err(foreign(entry.key)))
     }
 
     /// Why there is no own request to show.
-    pub async fn not_here(self, gateway: &Gateway) -> Problem {
+    pub async fn not_here(self, gateway: &Gateway, deadline: Deadline) -> Problem {
         let (own, id) = (gateway.dispatcher.cooperative, self.0.id);
-        self.check_not_foreign(gateway).await.err().unwrap_or_else(|| {
+        self.check_not_foreign(gateway, deadline).await.err().unwrap_or_else(|| {
             Kind::NotFound.because(format!(
                 "cooperative {own} has no request {id} that is open here or has been decided. This \
                  says nothing of any other cooperative's"
@@ -75,14 +76,15 @@ impl Name {
     }
 }
 
-/// Runs a search for as long as a call may wait, and not beyond a resume.
+/// Runs a search until the call's deadline, and not beyond a resume. A repeat goes on where it stopped.
 pub async fn in_time<T, F: Future<Output = Result<T, Error>>>(
     gateway: &Gateway,
+    deadline: Deadline,
     search: impl FnOnce(Arc<Knowledge>) -> F,
 ) -> Result<T, Error> {
     let known = gateway.known();
     let search = gateway.client().unless_resumed(&known.network, Box::pin(search(known.clone())));
-    timeout(SEARCH_TIME, search).await.or(Err(Error::Unfinished))??
+    gateway.dispatcher.by(deadline.ends, search).await.ok_or(Error::Unfinished)??
 }
 
 /// A search that failed. It is never the 410 of a pruned cursor, which would pass for a final answer.

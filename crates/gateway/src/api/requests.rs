@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     Gateway,
-    dispatcher::{Accepted, Record, Refusal, Stage, USUAL_WAIT},
+    dispatcher::{Accepted, Deadline, Record, Refusal, Stage},
 };
 
 /// How long a download waits for a receipt that is on its way.
@@ -56,7 +56,7 @@ pub async fn create_transfer(
     Seen(seen): Seen,
     Body(transfer): Body<NewTransfer>,
 ) -> Answer<Response> {
-    pay(&gateway, key, transfer, wait.or(USUAL_WAIT)?, seen).await
+    pay(&gateway, key, transfer, wait.of_post(&gateway)?, seen).await
 }
 
 /// Answers for one transfer, whether it came alone or in a batch.
@@ -64,12 +64,12 @@ pub async fn pay(
     gateway: &Gateway,
     key: IdempotencyKey,
     transfer: NewTransfer,
-    wait: Duration,
+    deadline: Deadline,
     seen: Option<u64>,
 ) -> Answer<Response> {
     let transfer = Transfer::try_from(transfer)?;
     check_own(gateway, transfer.debits[0].account)?;
-    submit(gateway, key, Action::Transfer(transfer), wait, seen).await
+    submit(gateway, key, Action::Transfer(transfer), deadline, seen).await
 }
 
 /// Open, freeze, unfreeze or close an account
@@ -89,7 +89,8 @@ pub async fn change_account(
     Seen(seen): Seen,
 ) -> Answer<Response> {
     check_own(&gateway, account)?;
-    submit(&gateway, key, Action::Account(account, change.into()), wait.or(USUAL_WAIT)?, seen).await
+    submit(&gateway, key, Action::Account(account, change.into()), wait.of_post(&gateway)?, seen)
+        .await
 }
 
 /// Look up a transfer
@@ -134,13 +135,14 @@ pub async fn get_account_change(
     )),
 )]
 pub async fn get_receipt(gateway: Shared, Path(name): Path<Name>, seen: Seen) -> Answer<Response> {
-    let (id, stage) = match find(&gateway, name, RECEIPT_WAIT, seen).await? {
+    let deadline = gateway.dispatcher.deadline(RECEIPT_WAIT).with_time_for_history();
+    let (id, stage) = match find(&gateway, name, deadline, seen).await? {
         Found::Record(record) => (record.id(), record.stage.clone()),
         Found::Never(id) => (id, Stage::TooLate),
     };
     let file = match stage {
         Stage::Decided(decided) => decided.receipt().to_file(),
-        Stage::TooLate => gateway.dispatcher.absence(id).await?.to_file(),
+        Stage::TooLate => gateway.dispatcher.absence(id, deadline).await?.to_file(),
         Stage::Collecting | Stage::Sending | Stage::Forgotten => {
             return Err(Kind::Unavailable.because(format!("no outcome of request {id} is known")));
         }
@@ -156,10 +158,11 @@ pub async fn submit(
     gateway: &Gateway,
     IdempotencyKey(key): IdempotencyKey,
     action: Action,
-    wait: Duration,
+    deadline: Deadline,
     seen: Option<u64>,
 ) -> Answer<Response> {
-    let Accepted { record, is_replay } = gateway.dispatcher.submit(key, action, wait, seen).await?;
+    let Accepted { record, is_replay } =
+        gateway.dispatcher.submit(key, action, deadline, seen).await?;
     let mut response = report(gateway, &record);
     if is_replay {
         response.headers_mut().insert(REPLAYED, HeaderValue::from_static("true"));
@@ -174,7 +177,7 @@ async fn look_up(
     seen: Seen,
     is_wanted: fn(&Action) -> bool,
 ) -> Answer<Json<Request>> {
-    let record = match find(gateway, name, wait.or(Duration::ZERO)?, seen).await? {
+    let record = match find(gateway, name, wait.of_get(gateway)?, seen).await? {
         Found::Record(record) => record,
         Found::Never(id) => return Err(Refusal::NeverDecided(id).into()),
     };
@@ -185,25 +188,30 @@ async fn look_up(
 }
 
 /// An own request, or else the problem that says whose it is.
-async fn find(gateway: &Gateway, name: Name, wait: Duration, Seen(seen): Seen) -> Answer<Found> {
+async fn find(
+    gateway: &Gateway,
+    name: Name,
+    deadline: Deadline,
+    Seen(seen): Seen,
+) -> Answer<Found> {
     // An alias is looked for in the entries, which must be as new as the caller has seen too.
     let height = Seen(seen).or_shown_by(gateway);
     if height > gateway.dispatcher.seen() {
-        gateway.dispatcher.catch_up(height).await?;
+        gateway.dispatcher.catch_up(height, deadline).await?;
     }
-    let id = name.own_id(gateway).await?;
-    match gateway.dispatcher.find(id, wait, seen).await {
+    let id = name.own_id(gateway, deadline).await?;
+    match gateway.dispatcher.find(id, deadline, seen).await {
         Ok(Some(record)) if !record.request.is_placeholder() => Ok(Found::Record(record)),
-        Ok(_) => Err(name.not_here(gateway).await),
+        Ok(_) => Err(name.not_here(gateway, deadline).await),
         Err(Refusal::NeverDecided(_)) => {
             let key = RequestKey { submitter: gateway.dispatcher.cooperative, id };
-            if in_time(gateway, |_| gateway.client().is_payrolls_key(key))
+            if in_time(gateway, deadline, |_| gateway.client().is_payrolls_key(key))
                 .await
                 .map_err(unanswered)?
             {
-                return Err(name.not_here(gateway).await);
+                return Err(name.not_here(gateway, deadline).await);
             }
-            name.check_not_foreign(gateway).await.map(|()| Found::Never(id))
+            name.check_not_foreign(gateway, deadline).await.map(|()| Found::Never(id))
         }
         Err(refusal) => Err(refusal.into()),
     }

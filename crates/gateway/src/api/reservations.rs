@@ -3,8 +3,6 @@
 //! An answer to a reservation is built from its certified notice. So every gateway makes the same request of
 //! the same key and body, at any later time, and none has to remember anything.
 
-use std::time::Duration;
-
 use axum::{Json, body, response::Response};
 use serde::{Deserialize, Serialize};
 use tallyport_client::cursor_of;
@@ -12,7 +10,6 @@ use tallyport_protocol::{
     self as protocol, Action, Amount, CooperativeId, NoticeKind, Purpose, RequestName, Side,
     Transfer,
 };
-use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -25,13 +22,10 @@ use super::{
     requests::submit,
     shapes::{AccountNumber, Id, Leg, NewTransfer, Request},
 };
-use crate::{Gateway, dispatcher::USUAL_WAIT, knowledge::Knowledge};
+use crate::{Gateway, dispatcher::Deadline, knowledge::Knowledge};
 
 /// The most notices in one answer.
 const PAGE_NOTICES: usize = 1_000;
-
-/// How long a call for notices tries to reach the shard, however short its `wait` is.
-const LEAST_TRY: Duration = Duration::from_secs(3);
 
 /// Money to hold for one payee.
 #[derive(Deserialize, ToSchema)]
@@ -197,7 +191,7 @@ pub async fn create_reservation(
     let NewReservation { debits, credits, expires_in_s, reference, end_to_end, full_vote } = body;
     let payment = NewTransfer { debits, credits, reference, end_to_end, full_vote }.try_into()?;
     let transfer = Transfer { purpose: Purpose::Reserve { seconds: expires_in_s }, ..payment };
-    send(&gateway, key, transfer, wait.or(USUAL_WAIT)?, seen).await
+    send(&gateway, key, transfer, wait.of_post(&gateway)?, seen).await
 }
 
 /// Accept a reservation
@@ -219,10 +213,10 @@ pub async fn accept_reservation(
     Seen(seen): Seen,
     body: body::Body,
 ) -> Answer<Response> {
-    let (wait, body) = (wait.or(USUAL_WAIT)?, read_body(body).await?);
+    let (body, deadline) = (read_body(body).await?, wait.of_post(&gateway)?);
     let Acceptance { amount } = if body.is_empty() { Acceptance::default() } else { parse(&body)? };
-    let made = name.find_for_payee(&gateway).await?;
-    send(&gateway, key, made.acceptance(amount.map(Amount)), wait, seen).await
+    let made = name.find_for_payee(&gateway, deadline).await?;
+    send(&gateway, key, made.acceptance(amount.map(Amount)), deadline, seen).await
 }
 
 /// Reject a reservation
@@ -243,8 +237,9 @@ pub async fn reject_reservation(
     Query(wait): Query<Wait>,
     Seen(seen): Seen,
 ) -> Answer<Response> {
-    let wait = wait.or(USUAL_WAIT)?;
-    send(&gateway, key, name.find_for_payee(&gateway).await?.rejection(), wait, seen).await
+    let deadline = wait.of_post(&gateway)?;
+    send(&gateway, key, name.find_for_payee(&gateway, deadline).await?.rejection(), deadline, seen)
+        .await
 }
 
 /// See whether a reservation is open, or how it ended
@@ -257,9 +252,10 @@ pub async fn reject_reservation(
 pub async fn get_reservation(
     gateway: Shared,
     Path(name): Path<Name>,
-    _: Fresh,
+    Fresh(deadline): Fresh,
 ) -> Answer<Json<Reservation>> {
-    let found = in_time(&gateway, |known| async move { known.reservations.state(name.0).await });
+    let found =
+        in_time(&gateway, deadline, |known| async move { known.reservations.state(name.0).await });
     let (found, end) = found.await.map_err(unanswered)?;
     let made = name.only(found)?;
     Ok(Json(Reservation::new(gateway.dispatcher.cooperative, &made, end)))
@@ -278,55 +274,68 @@ pub async fn get_notices(
     Query(wait): Query<Wait>,
     seen: Seen,
 ) -> Answer<Json<Notices>> {
-    let (began, shard) = (Instant::now(), gateway.shard);
-    let deadline = began + wait.or(USUAL_WAIT)?.max(LEAST_TRY);
-    let overdue = |_| tallyport_client::Error::Unavailable(shard);
-    let fresh = gateway.dispatcher.catch_up(seen.or_shown_by(&gateway));
-    timeout_at(deadline, fresh).await.map_err(overdue)??;
+    let (deadline, dispatcher) = (wait.of_get(&gateway)?, &gateway.dispatcher);
+    dispatcher.catch_up(seen.or_shown_by(&gateway), deadline).await?;
     let Knowledge { network, reservations: reader, notices: cursors, .. } = &*gateway.known();
-    let (wait, after) = (wait.or(Duration::ZERO)?, cursors.number(after.unwrap_or(0)).await?);
-    let mut latest = timeout_at(deadline, reader.latest()).await.map_err(overdue)??;
-    if latest < after {
-        // The replica that answered may be behind the one that told another gateway.
-        timeout_at(deadline, await_present(&gateway)).await.map_err(overdue)??;
-        latest = timeout_at(deadline, reader.latest()).await.map_err(overdue)??;
+    let read = async {
+        let after = cursors.number(after.unwrap_or(0)).await?;
+        let mut latest = reader.latest().await?;
+        if latest < after {
+            // The replica that answered may be behind the one that told another gateway.
+            await_present(&gateway).await?;
+            latest = reader.latest().await?;
+        }
+        if latest < after {
+            let latest = cursors.cursor(latest).await?;
+            return Err(Kind::InvalidRequest.because(format!("the latest cursor is {latest}")));
+        }
+        Ok((after, latest))
+    };
+    let (after, latest) = dispatcher.in_time(deadline, read).await??;
+    let page = || async {
+        let notices = reader.notices(after, PAGE_NOTICES).await?;
+        let next = notices.last().map_or(after, |it| it.number);
+        let data = notices
+            .iter()
+            .map(|it| Notice::new(network, gateway.dispatcher.cooperative, it))
+            .collect();
+        let (next, latest) = (cursors.cursor(next).await?, cursors.cursor(latest.max(next)).await?);
+        Answer::Ok(Json(Notices { data, next, latest }))
+    };
+    let first = dispatcher.in_time(deadline, page()).await??;
+    if !first.data.is_empty() || dispatcher.left_until(deadline.wait_ends).is_zero() {
+        return Ok(first);
     }
-    if latest < after {
-        let latest = cursors.cursor(latest).await?;
-        return Err(Kind::InvalidRequest.because(format!("the latest cursor is {latest}")));
-    }
-    if !wait.is_zero() {
-        timeout_at(began + wait, reader.await_notice(after)).await.unwrap_or(Ok(()))?;
-    }
-    let notices = reader.notices(after, PAGE_NOTICES).await?;
-    let next = notices.last().map_or(after, |it| it.number);
-    let data =
-        notices.iter().map(|it| Notice::new(network, gateway.dispatcher.cooperative, it)).collect();
-    let (next, latest) = (cursors.cursor(next).await?, cursors.cursor(latest.max(next)).await?);
-    Ok(Json(Notices { data, next, latest }))
+    let later = async {
+        reader.await_notice(after).await?;
+        page().await
+    };
+    dispatcher.by(deadline.wait_ends, later).await.unwrap_or(Ok(first))
 }
 
 async fn send(
     gateway: &Gateway,
     key: IdempotencyKey,
     transfer: Transfer,
-    wait: Duration,
+    deadline: Deadline,
     seen: Option<u64>,
 ) -> Answer<Response> {
     transfer.check()?;
     let action = Action::Transfer(transfer);
     check_own(gateway, action.first_account()?)?;
-    submit(gateway, key, action, wait, seen).await
+    submit(gateway, key, action, deadline, seen).await
 }
 
 impl Name {
     /// The reservation to be answered.
-    async fn find_for_payee(self, gateway: &Gateway) -> Answer<protocol::Notice> {
-        let found =
-            in_time(
-                gateway,
-                |known| async move { known.reservations.find_to_answer(self.0).await },
-            );
+    async fn find_for_payee(
+        self,
+        gateway: &Gateway,
+        deadline: Deadline,
+    ) -> Answer<protocol::Notice> {
+        let found = in_time(gateway, deadline, |known| async move {
+            known.reservations.find_to_answer(self.0).await
+        });
         self.only(found.await.map_err(unanswered)?)
     }
 

@@ -2,8 +2,6 @@
 //!
 //! The request follows from the key, the body and the credit's entry, which never changes. So every gateway makes the same one.
 
-use std::time::Duration;
-
 use axum::response::Response;
 use serde::Deserialize;
 use tallyport_client as client;
@@ -12,7 +10,7 @@ use utoipa::ToSchema;
 
 use super::{
     Shared,
-    fresh::{Fresh, Seen},
+    fresh::Seen,
     guard::check_own,
     input::{Body, IdempotencyKey, Query, Wait, present},
     names::in_time,
@@ -22,7 +20,7 @@ use super::{
 };
 use crate::{
     Gateway,
-    dispatcher::{Refusal, USUAL_WAIT},
+    dispatcher::{Deadline, Refusal},
 };
 
 /// All or part of a credit, to be paid back.
@@ -59,21 +57,22 @@ pub async fn create_return(
     gateway: Shared,
     key: IdempotencyKey,
     Query(wait): Query<Wait>,
-    _: Fresh,
-    Seen(seen): Seen,
+    seen: Seen,
     Body(body): Body<NewReturn>,
 ) -> Answer<Response> {
     let NewReturn { transfer, account: AccountNumber(account), amount, reason } = body;
-    let wait = wait.or(USUAL_WAIT)?;
+    let deadline = wait.of_post(&gateway)?;
     check_own(&gateway, account)?;
-    let credit = find_credit(&gateway, account.member, transfer, Some(key.0.id())).await?;
+    gateway.dispatcher.catch_up(seen.or_shown_by(&gateway), deadline).await?;
+    let credit =
+        find_credit(&gateway, account.member, transfer, Some(key.0.id()), deadline).await?;
     let missing = || {
         Kind::NotFound.because(format!(
             "account {account} has no credit by transfer {transfer} that the network still keeps"
         ))
     };
     let transfer = Transfer::returning(&credit.ok_or_else(missing)?, amount.map(Amount), &reason)?;
-    submit(&gateway, key, Action::Transfer(transfer), wait, seen).await
+    submit(&gateway, key, Action::Transfer(transfer), deadline, seen.0).await
 }
 
 /// The credit that the return with this id pays back.
@@ -82,19 +81,18 @@ pub async fn find_credit(
     member: u64,
     transfer: RequestName,
     id: Option<RequestId>,
+    deadline: Deadline,
 ) -> Result<Option<Entry>, Refusal> {
-    let found =
-        in_time(
-            gateway,
-            |known| async move { known.entries.statements.credit(member, transfer).await },
-        );
+    let found = in_time(gateway, deadline, |known| async move {
+        known.entries.statements.credit(member, transfer).await
+    });
     match found.await {
         Err(client::Error::TooOld { .. }) => {}
         found => return Ok(found?),
     }
     // All that is kept has been ruled out. A credit that is pruned cannot be returned now, but this id may have done so.
     let (Some(id), dispatcher) = (id, &gateway.dispatcher) else { return Ok(None) };
-    match dispatcher.find(id, Duration::ZERO, Some(dispatcher.seen())).await {
+    match dispatcher.find(id, deadline.without_wait(), Some(dispatcher.seen())).await {
         Ok(Some(record)) if !record.request.is_withdrawal() => Err(Refusal::CreditPruned(id)),
         Ok(_) | Err(Refusal::NeverDecided(_)) => Ok(None),
         Err(refusal) => Err(refusal),

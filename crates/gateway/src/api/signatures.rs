@@ -18,7 +18,6 @@ use super::{
     requests::report,
     shapes::{self, Id, NewTransfer, Proposal},
 };
-use crate::dispatcher::USUAL_WAIT;
 
 /// A signature that could be used later than this would be a standing order. It allows for clocks.
 const MAX_VALIDITY_MS: u64 = 2 * MAX_LIFETIME_MS;
@@ -94,11 +93,12 @@ pub async fn add_signature(
     Seen(seen): Seen,
     Body(consent): Body<Consent>,
 ) -> Answer<Response> {
-    let id = name.own_id(&gateway).await?;
+    let deadline = wait.of_post(&gateway)?;
+    let id = name.own_id(&gateway, deadline).await?;
     let consent = (CooperativeId(consent.cooperative), Signature(consent.signature));
-    let record = gateway.dispatcher.add_signature(id, consent, wait.or(USUAL_WAIT)?, seen).await?;
+    let record = gateway.dispatcher.add_signature(id, consent, deadline, seen).await?;
     match record {
         Some(record) => Ok(report(&gateway, &record)),
-        None => Err(name.not_here(&gateway).await),
+        None => Err(name.not_here(&gateway, deadline).await),
     }
 }

@@ -17,6 +17,7 @@
 //! | File | Knows |
 //! |---|---|
 //! | This one | Which requests are taken, and what is answered |
+//! | `deadline.rs` | How long a call may take |
 //! | `lane.rs` | Which thread does a request's work |
 //! | `line.rs` | Whether the gateway has the CPU for another |
 //! | `paid_keys.rs` | Which keys are looked up even if it has not |
@@ -30,6 +31,7 @@
 
 mod cases;
 mod coalescing;
+mod deadline;
 pub(crate) mod lane;
 #[doc(hidden)]
 pub mod line;
@@ -56,19 +58,21 @@ use futures::{
 use parking_lot::{Mutex, MutexGuard};
 use tallyport_client::{self as client, Client, Clock, IdempotencyKey, WrongClock};
 use tallyport_protocol::{
-    Absence, AccountId, Action, CooperativeId, Network, PROMISE, Request, RequestId, RequestKey,
-    ShardId, Signature,
+    Absence, AccountId, Action, CooperativeId, Network, Request, RequestId, RequestKey, ShardId,
+    Signature,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::{
     cases::{Case, Cases},
     coalescing::Vigils,
+    deadline::LEAST_TIME,
     lane::{LaneId, Lanes},
     line::{Behind, Line},
     timekeeper::{Now, Timekeeper},
 };
 pub use self::{
+    deadline::{Deadline, USUAL_WAIT},
     paid_keys::PaidKeys,
     record::{Consents, Record, Stage},
 };
@@ -91,30 +95,14 @@ tokio::task_local! {
 /// A key may be dated this far ahead of the shard. Its request is held until home would take it.
 pub(crate) const KEY_LEAD_MS: u64 = 60_000;
 
-/// How long a caller may wait to learn that another gateway has completed its request.
-const COMPLETION_PATIENCE: Duration = Duration::from_secs(3);
-
-/// How often such a caller looks whether home has committed the request, which is then in flight.
+/// How often the sender of a request that lacks signatures looks whether home has committed it, which is then in flight.
 const FLIGHT_PAUSE: Duration = Duration::from_millis(100);
 
 /// How long a key is looked up, before it is refused for want of room, or its sender is told that it is pending.
 const REPEAT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How often a key that the clocks forbid is judged again, while the ledger is asked about it.
-const CLOCK_PATIENCE: Duration = Duration::from_millis(500);
-
-/// How long a `POST` waits for its outcome unless told otherwise. The network promises 10 s.
-pub const USUAL_WAIT: Duration = Duration::from_secs(15);
-
-/// How long a caller waits to hear about an old key or id. The answer may be only in an archive that
-/// is away, so the caller is then told to try again, within the 10 s that the network promises.
-const HISTORY_PATIENCE: Duration = Duration::from_secs(8);
-const _: () = assert!(
-    HISTORY_PATIENCE.as_secs() < PROMISE.as_secs() && PROMISE.as_secs() < USUAL_WAIT.as_secs()
-);
-
-/// How long a read waits for the shard's first pulse.
-const PULSE_PATIENCE: Duration = Duration::from_secs(10);
+const CLOCK_PAUSE: Duration = Duration::from_millis(500);
 
 /// Where the open requests are kept across restarts.
 pub trait RequestStore: Send + Sync + 'static {
@@ -277,30 +265,29 @@ impl Dispatcher {
         record.is_pending().then(|| self.client.in_flight_to(&record.request))?
     }
 
-    /// Makes the request that `key` and `action` stand for, and waits up to `wait` for its outcome.
+    /// Makes the request that `key` and `action` stand for, and waits for its outcome.
     /// It is not said to be open as of a block before the one that the caller has `seen`.
     pub async fn submit(
         &self,
         key: IdempotencyKey,
         action: Action,
-        wait: Duration,
+        deadline: Deadline,
         seen: Option<u64>,
     ) -> Result<Accepted, Refusal> {
         let request = key.request(self.cooperative, action);
         request.check(self.network()).map_err(client::Error::from)?;
         let (height, known) = (self.seen(), self.cases().get(key.id()));
-        let deadline = self.clock.elapsed().saturating_add(wait);
         let (case, is_new) = match known {
             Some(case) => (case, false),
-            None => self.admit(&key, &request, wait).await?,
+            None => self.admit(&key, &request, deadline).await?,
         };
-        self.await_history(&case, wait).await?;
-        let wait = deadline.saturating_sub(self.clock.elapsed());
+        self.await_history(&case, deadline).await?;
         let mut record = if case.record.get().request.action == request.action {
-            self.show(&case, wait, seen).await?
+            self.show(&case, deadline, seen).await?
         } else {
             // This body may have been decided through another gateway, so only the ledger can refuse it.
-            let ended = self.within(wait, case.record.once(|record| !record.is_open())).await;
+            let ended =
+                self.by(deadline.wait_ends, case.record.once(|record| !record.is_open())).await;
             ended.ok_or(Refusal::KeyContested(key.id()))?
         };
         match record.stage {
@@ -323,20 +310,16 @@ impl Dispatcher {
     pub async fn find(
         &self,
         id: RequestId,
-        wait: Duration,
+        deadline: Deadline,
         seen: Option<u64>,
     ) -> Result<Option<Arc<Record>>, Refusal> {
-        let case = self.within(HISTORY_PATIENCE, self.case_of(id)).await;
-        let Some(case) = case.ok_or(client::Error::Unavailable(self.shard))?? else {
-            return Ok(None);
-        };
-        self.look(&case, wait, seen, COMPLETION_PATIENCE).await.map(Some)
+        let Some(case) = self.in_time(deadline, self.case_of(id)).await?? else { return Ok(None) };
+        self.look(&case, deadline, seen, LEAST_TIME).await.map(Some)
     }
 
     /// The certificate of an id that home has never decided, and never will.
-    pub async fn absence(&self, id: RequestId) -> Result<Absence, Refusal> {
-        let absence = self.within(HISTORY_PATIENCE, self.client.absence(self.key_of(id))).await;
-        Ok(absence.ok_or(client::Error::Unavailable(self.shard))??)
+    pub async fn absence(&self, id: RequestId, deadline: Deadline) -> Result<Absence, Refusal> {
+        Ok(self.in_time(deadline, self.client.absence(self.key_of(id))).await??)
     }
 
     /// Adds a co-payer's signature to the request with this id. The last one sends it.
@@ -344,10 +327,10 @@ impl Dispatcher {
         &self,
         id: RequestId,
         (payer, signature): (CooperativeId, Signature),
-        wait: Duration,
+        deadline: Deadline,
         seen: Option<u64>,
     ) -> Result<Option<Arc<Record>>, Refusal> {
-        let Some(case) = self.case_of(id).await? else { return Ok(None) };
+        let Some(case) = self.in_time(deadline, self.case_of(id)).await?? else { return Ok(None) };
         let (network, action) = (self.network(), case.record.get().request.action.clone());
         let proposal = IdempotencyKey::from(id).request(self.cooperative, action);
         let signer =
@@ -355,12 +338,12 @@ impl Dispatcher {
         if !signer.is_some_and(|(_, key)| key.signed(&proposal.digest(network), &signature)) {
             return Err(Refusal::FalseSignature(id));
         }
-        let is_late = Self::is_late(&proposal, self.now().await);
+        let is_late = Self::is_late(&proposal, self.now_by(deadline.ends).await);
         case.record.update(|record| match is_late {
             true => Arc::make_mut(record).stop_collecting(),
             false => Arc::make_mut(record).add_consent(network, payer, signature),
         });
-        let record = self.show(&case, wait, seen).await?;
+        let record = self.show(&case, deadline, seen).await?;
         // Meanwhile another body may have taken the id, through another gateway.
         if record.request.action != proposal.action {
             return Err(Refusal::KeyReused(id));
@@ -375,10 +358,13 @@ impl Dispatcher {
 
     /// Sees to it that no later read is older than any answer of this gateway, even one from before
     /// it lost its disk, or than `seen`, which the caller has from any gateway.
-    pub async fn catch_up(&self, seen: u64) -> Result<(), Refusal> {
+    pub async fn catch_up(&self, seen: u64, deadline: Deadline) -> Result<(), Refusal> {
         self.take_turn().await?;
-        let pulse = self.within(PULSE_PATIENCE, self.timekeeper.first_pulse()).await;
-        pulse.ok_or(client::Error::Unavailable(self.shard))?;
+        self.in_time(deadline, self.reach(seen)).await?
+    }
+
+    async fn reach(&self, seen: u64) -> Result<(), Refusal> {
+        self.timekeeper.first_pulse().await;
         // Any replica can usually prove that block at once. A pulse takes longer, and is certain.
         if self.seen() < seen {
             self.client.balance(AccountId { cooperative: self.cooperative, member: 0 }).await?;
@@ -441,13 +427,13 @@ impl Dispatcher {
     }
 
     /// The case of an id that there is no CPU to send, if it is a repeat.
-    async fn find_repeat(&self, id: RequestId) -> Result<Arc<Case>, Refusal> {
+    async fn find_repeat(&self, id: RequestId, deadline: Deadline) -> Result<Arc<Case>, Refusal> {
         if let Some(_permit) = self.spare_repeat(id) {
             let search = async {
                 self.line().turn().await;
                 self.case_of(id).await
             };
-            match self.within(HISTORY_PATIENCE, search).await {
+            match self.by(deadline.history_ends(), search).await {
                 Some(Ok(Some(case))) => return Ok(case),
                 Some(Ok(None) | Err(Refusal::NeverDecided(_))) => {}
                 Some(Err(_)) | None => return Err(client::Error::Unavailable(self.shard).into()),
@@ -461,27 +447,29 @@ impl Dispatcher {
         &self,
         key: &IdempotencyKey,
         request: &Request,
-        wait: Duration,
+        deadline: Deadline,
     ) -> Result<(Arc<Case>, bool), Refusal> {
         if let Err(Behind) = self.lanes.pass(&*self.clock).await {
-            return Ok((Box::pin(self.find_repeat(key.id())).await?, false));
+            return Ok((Box::pin(self.find_repeat(key.id(), deadline)).await?, false));
         }
-        let compared = self.within(wait.max(REPEAT_PATIENCE), self.now()).await;
-        let mut now = compared.unwrap_or_else(|| Now::by(&*self.clock, None));
+        let mut now =
+            self.now_by(deadline.wait_ends.max(self.after(REPEAT_PATIENCE, deadline))).await;
         if Self::untimely(request, now).is_some() {
             // The key may have been used at another gateway, or when the clocks were different. Finding
             // out can take long, and clocks can be put right meanwhile.
             let mut search = pin!(self.case_of(key.id()));
             while let Some(refusal) = Self::untimely(request, now) {
-                match self.within(CLOCK_PATIENCE, &mut search).await {
-                    None => now = self.now().await,
+                match self.by(self.after(CLOCK_PAUSE, deadline), &mut search).await {
+                    None if !self.left_until(deadline.ends).is_zero() => {
+                        now = self.by(deadline.ends, self.now()).await.unwrap_or(now);
+                    }
                     Some(Ok(Some(decided))) => return Ok((decided, false)),
-                    Some(_) if now.wrong.is_some() => return Err(refusal),
+                    _ if now.wrong.is_some() => return Err(refusal),
                     // Without the shard's date, the gateway's own clock may be what is at fault.
                     Some(Ok(None) | Err(Refusal::NeverDecided(_))) if !now.is_guess => {
                         return Err(refusal);
                     }
-                    Some(_) => return Err(client::Error::Unavailable(self.shard).into()),
+                    _ => return Err(client::Error::Unavailable(self.shard).into()),
                 }
             }
         }
@@ -489,8 +477,12 @@ impl Dispatcher {
             // A repeat needs no room if its id has been decided, at another gateway or with another disk.
             // Nothing in a key shows that it is not a repeat.
             let has_paid = self.paid_keys().has(key.id());
-            let patience = if has_paid { HISTORY_PATIENCE } else { REPEAT_PATIENCE };
-            match self.client.lookup_within(request.key, patience).await {
+            let ends = if has_paid {
+                deadline.history_ends()
+            } else {
+                self.after(REPEAT_PATIENCE, deadline)
+            };
+            match self.client.lookup_within(request.key, self.left_until(ends)).await {
                 Ok(found) => {
                     return Ok((Case::new(Record::decided(key.clone(), found)), false));
                 }
@@ -522,7 +514,12 @@ impl Dispatcher {
 
     /// Makes sure that a request which lacks signatures here has not been completed elsewhere, up to
     /// the latest block that the gateway or its caller has `seen`. If it has, its record moves on.
-    async fn confirm_collecting(&self, case: &Case, seen: u64) -> Result<(), Refusal> {
+    async fn confirm_collecting(
+        &self,
+        case: &Case,
+        seen: u64,
+        deadline: Deadline,
+    ) -> Result<(), Refusal> {
         let record = case.record.get();
         if !record.is_collecting() {
             return Ok(());
@@ -541,22 +538,23 @@ impl Dispatcher {
                 true = self.client.is_unused_as_of(record.request.key, seen) => {}
             }
         };
-        Box::pin(self.within(COMPLETION_PATIENCE, known))
+        Box::pin(self.by(self.after(LEAST_TIME, deadline), known))
             .await
             .ok_or(Refusal::Unconfirmed(record.id()))
     }
 
     /// Fails if a key that has expired stays unanswered for too long. It is pursued all the same.
     /// A caller who asks for a longer wait than the usual gets it.
-    async fn await_history(&self, case: &Case, wait: Duration) -> Result<(), Refusal> {
+    async fn await_history(&self, case: &Case, deadline: Deadline) -> Result<(), Refusal> {
         let record = case.record.get();
-        if wait > HISTORY_PATIENCE
+        if deadline.outwaits_history()
             && record.request.has_expired(self.clock.unix_ms())
-            && Self::is_question(&record.request, self.now().await)
+            && Self::is_question(&record.request, self.now_by(deadline.history_ends()).await)
         {
             let ended = case.record.once(|record| !record.is_open());
-            let patience = if wait > USUAL_WAIT { wait } else { HISTORY_PATIENCE };
-            self.within(patience, ended).await.ok_or(client::Error::Unavailable(self.shard))?;
+            self.by(deadline.history_ends(), ended)
+                .await
+                .ok_or(client::Error::Unavailable(self.shard))?;
         }
         Ok(())
     }
@@ -602,25 +600,26 @@ impl Dispatcher {
         }
     }
 
-    /// A request once it is no longer pending, or else after `wait`, as of the block that the caller has `seen`.
+    /// A request once it is no longer pending, or else when the wait ends, as of the block that the caller has `seen`.
     async fn look(
         &self,
         case: &Case,
-        wait: Duration,
+        deadline: Deadline,
         seen: Option<u64>,
         patience: Duration,
     ) -> Result<Arc<Record>, Refusal> {
-        self.confirm_collecting(case, seen.unwrap_or(0)).await?;
-        self.within(wait, case.record.once(|record| !record.is_pending())).await;
+        self.confirm_collecting(case, seen.unwrap_or(0), deadline).await?;
+        let second_opinion_ends = self.after(patience, deadline);
+        self.by(deadline.wait_ends, case.record.once(|record| !record.is_pending())).await;
         let record = case.record.get();
         // Another gateway may have had the outcome first. "Pending" stays true if the ledger cannot say
         // in that time, and the request's own pursuit has been asking it throughout the wait.
         if let Some(seen) = seen.filter(|_| record.is_pending()) {
             let has_paid = self.paid_keys().has(record.id());
-            let left = if has_paid { COMPLETION_PATIENCE } else { patience }.saturating_sub(wait);
+            let ends = if has_paid { deadline.ends } else { second_opinion_ends };
             let search = Box::pin(self.client.find_as_of(record.request.key, seen));
-            if !left.is_zero()
-                && let Some(Ok(Some(found))) = self.within(left, search).await
+            if !self.left_until(ends).is_zero()
+                && let Some(Ok(Some(found))) = self.by(ends, search).await
             {
                 return Ok(Record::decided(record.key.clone(), found).into());
             }
@@ -636,11 +635,11 @@ impl Dispatcher {
     async fn show(
         &self,
         case: &Case,
-        wait: Duration,
+        deadline: Deadline,
         seen: Option<u64>,
     ) -> Result<Arc<Record>, Refusal> {
         // Its caller may allow only a little more than `wait`, and needs its 202 in an outage above all.
-        let record = self.look(case, wait, seen, REPEAT_PATIENCE).await?;
+        let record = self.look(case, deadline, seen, REPEAT_PATIENCE).await?;
         let signatures = 1 + record.consents.len();
         if !record.is_open() || case.filed.load(SeqCst) >= signatures {
             return Ok(record);
@@ -668,16 +667,12 @@ impl Dispatcher {
         self.timekeeper.now(&*self.clock).await
     }
 
-    async fn sleep(&self, duration: Duration) {
-        self.clock.sleep_until(self.clock.elapsed() + duration).await;
+    /// If the clock has not been compared by this time, the gateway goes by its own, as on a shard that has no pulse.
+    async fn now_by(&self, time: Duration) -> Now {
+        self.by(time, self.now()).await.unwrap_or_else(|| Now::by(&*self.clock, None))
     }
 
-    /// The future's output, if that comes in time.
-    async fn within<F: Future>(&self, patience: Duration, future: F) -> Option<F::Output> {
-        tokio::select! {
-            biased;
-            output = future => Some(output),
-            () = self.sleep(patience) => None,
-        }
+    async fn sleep(&self, duration: Duration) {
+        self.clock.sleep_until(self.clock.elapsed() + duration).await;
     }
 }

@@ -225,7 +225,9 @@ impl<'a> Gateways<'a> {
         let seen = self.pair.iter().map(|each| each.shown.get()).max();
         let seen = seen.filter(|&seen| seen > gateway.shown.get()).unwrap_or(0);
         let read = gateway.call(async |dispatcher| {
-            dispatcher.catch_up(seen).await?;
+            dispatcher
+                .catch_up(seen, dispatcher.deadline(Duration::ZERO).with_time_for_history())
+                .await?;
             Ok(dispatcher.client.balance(account_id(account)).await?)
         });
         let answer = read.await;
@@ -350,8 +352,9 @@ impl<'a> Gateways<'a> {
         };
         other.reference.push('?');
         let other = Action::Transfer(other);
-        let asked = self.pair[0]
-            .call(async |dispatcher| dispatcher.submit(key.clone(), other, PAUSE, None).await);
+        let asked = self.pair[0].call(async |dispatcher| {
+            dispatcher.submit(key.clone(), other, dispatcher.deadline(PAUSE), None).await
+        });
         if let Some(Ok(answer)) = asked.await
             && !answer.record.is_open()
         {
@@ -440,7 +443,10 @@ impl<'a> Gateway<'a> {
     ) -> Result<Arc<dispatcher::Record>, Refusal> {
         let (scenario, Payment { key, action, collector, .. }) = (&self.world.scenario, payment);
         let wait = pick(&mut self.world.rng(), [Duration::ZERO, PAUSE, PROMISE]);
-        let record = dispatcher.submit(key.clone(), action.clone(), wait, None).await?.record;
+        let record = dispatcher
+            .submit(key.clone(), action.clone(), dispatcher.deadline(wait), None)
+            .await?
+            .record;
         let payer = record.missing(&scenario.network).next();
         let Some(payer) = payer.filter(|_| record.is_collecting() && *collector == Some(self.host))
         else {
@@ -448,7 +454,10 @@ impl<'a> Gateway<'a> {
         };
         let digest = record.request.digest(&scenario.network);
         let consent = (payer, self.world.key_in(dispatcher.network(), payer).sign(&digest));
-        Ok(dispatcher.add_signature(key.id(), consent, wait, None).await?.unwrap_or(record))
+        Ok(dispatcher
+            .add_signature(key.id(), consent, dispatcher.deadline(wait), None)
+            .await?
+            .unwrap_or(record))
     }
 
     /// `None` if the gateway is down, or dies before it has answered.

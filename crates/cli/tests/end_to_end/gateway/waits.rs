@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tallyport_known_issue::known_issue;
+use serde_json::json;
 
 use super::{
     caller::{Caller, Process, payment},
@@ -37,9 +37,24 @@ fn so_does_a_transfer() {
 }
 
 #[test]
-#[known_issue(T38)]
 fn so_does_a_lookup() {
     ends_within(Duration::from_secs(6), |caller| {
         caller.get(&format!("/v1/transfers/{}?wait=1", uuid(0))).is_problem(503, "unavailable");
+    });
+}
+
+#[test]
+fn so_does_the_search_before_a_return() {
+    ends_within(Duration::from_secs(7), |caller| {
+        let body = json!({ "transfer": uuid(0), "account": "1:1", "reason": "AC04" });
+        caller.post("/v1/returns?wait=1", &uuid(0), &body).is_problem(503, "unavailable");
+    });
+}
+
+#[test]
+fn so_does_the_search_before_an_acceptance() {
+    ends_within(Duration::from_secs(7), |caller| {
+        let route = format!("/v1/reservations/{}/accept?wait=1", uuid(0));
+        caller.post(&route, &uuid(0), &json!({})).is_problem(503, "unavailable");
     });
 }

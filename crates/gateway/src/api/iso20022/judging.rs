@@ -5,13 +5,10 @@
 //! [register](super::register) has its names.** The first copy to come decides which request that is. A sound copy is
 //! sent under it. A first copy that has a fault is withdrawn under it, so that no later copy can pay.
 
-use std::time::Duration;
-
-use tallyport_client::{self as client, IdempotencyKey};
+use tallyport_client::IdempotencyKey;
 use tallyport_protocol::{
     AccountId, Action, Amount, Entry, Purpose, RequestId, RequestKey, Transfer,
 };
-use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{
     messages::{Carried, Order, Return, Transaction},
@@ -25,11 +22,8 @@ use super::{
 use crate::{
     Gateway,
     api::{returns::find_credit, shapes},
-    dispatcher::{KEY_LEAD_MS, Record, Refusal},
+    dispatcher::{Deadline, KEY_LEAD_MS, Record, Refusal},
 };
-
-/// How long a call waits for the register, however short its wait for outcomes is. Nothing can be sent before.
-const REGISTER_PATIENCE: Duration = Duration::from_secs(8);
 
 /// The reference of the withdrawal that stands for a transaction which was not sent.
 const NOT_SENT: &str = "ISO 20022 transaction, not sent";
@@ -37,8 +31,7 @@ const NOT_SENT: &str = "ISO 20022 transaction, not sent";
 /// One message's call, at a gateway that has caught up with what the caller has `seen`.
 pub struct Call<'a> {
     pub gateway: &'a Gateway,
-    pub began: Instant,
-    pub wait: Duration,
+    pub deadline: Deadline,
     pub seen: Option<u64>,
 }
 
@@ -50,7 +43,9 @@ impl Call<'_> {
         let transfer = match order {
             Ok(Order::Pay(transfer)) => Ok(transfer.clone()),
             Ok(Order::Return(order)) => {
-                let credit = find_credit(self.gateway, order.account.member, order.of, own).await?;
+                let credit =
+                    find_credit(self.gateway, order.account.member, order.of, own, self.deadline)
+                        .await?;
                 returning(credit, order, carried)
             }
             Ok(Order::Ask) => unreachable!("only a pacs.028 asks"),
@@ -65,7 +60,7 @@ impl Call<'_> {
             return Ok(of_copy(verdict, transfer));
         }
         let filing = self.file(transaction, names, transfer.or(legs.as_ref()));
-        let (filings, is_first) = self.patiently(filing).await?;
+        let (filings, is_first) = self.in_time(filing).await?;
         // What a key has paid stays paid, even once its name stands for another.
         if let Some(own) = own.filter(|&own| own != filings[0].id)
             && let Some(paid) = self.look_up(own).await?.filter(|it| it.status != Status::Rejected)
@@ -78,7 +73,8 @@ impl Call<'_> {
         let other = filings.last().map(|it| it.id).filter(|&other| other != id);
         if let (Some(transfer), None, None) = (transfer, fault, other) {
             let action = Action::Transfer(transfer.clone());
-            match self.gateway.dispatcher.submit(id.into(), action, self.left(), self.seen).await {
+            match self.gateway.dispatcher.submit(id.into(), action, self.deadline, self.seen).await
+            {
                 Err(Refusal::KeyReused(_)) => {}
                 sent => return Ok(self.verdict(&sent?.record)),
             }
@@ -108,7 +104,7 @@ impl Call<'_> {
             (Ok(key), ..) => key.id(),
         };
         let (dispatcher, register) = (&self.gateway.dispatcher, &self.gateway.register);
-        dispatcher.client.pulse(dispatcher.shard).await?;
+        dispatcher.in_time(self.deadline, dispatcher.client.pulse(dispatcher.shard)).await??;
         // A payment and a return have one key if they have one id and one time.
         let is_of_its_kind = |verdict: &Verdict| {
             let is_return = verdict.transfer.as_ref().map(|it| it.purpose.as_return().is_some());
@@ -125,14 +121,14 @@ impl Call<'_> {
             Some(Verdict { transfer: Some(transfer), .. }) => {
                 let name = names[usize::from(transfer.purpose.as_return().is_some())];
                 let (filings, _) =
-                    self.patiently(self.file(question, &[name], Some(&transfer))).await?;
+                    self.in_time(self.file(question, &[name], Some(&transfer))).await?;
                 self.report(filings[0]).await?
             }
             // A `TxId` and an `RtrId` may be alike. If a question does not say which it has, only its very key does.
             _ => {
                 let kind = carried.asks_of_return().map(usize::from);
                 let names = kind.map_or(&names[..], |it| &names[it..=it]);
-                let filings = self.patiently(register.find(names)).await?;
+                let filings = self.in_time(register.find(names)).await?;
                 match filings.into_iter().find(|it| kind.is_some() || it.id == own) {
                     Some(filing) => self.report(filing).await?,
                     None => undecided(),
@@ -162,7 +158,7 @@ impl Call<'_> {
     async fn of_old_key(&self, own: Option<RequestId>) -> Result<Option<Verdict>, Refusal> {
         let dispatcher = &self.gateway.dispatcher;
         let Some(id) = own.filter(|&it| self.is_old(it)) else { return Ok(None) };
-        match dispatcher.find(id, self.left(), Some(dispatcher.seen())).await {
+        match dispatcher.find(id, self.deadline, Some(dispatcher.seen())).await {
             Ok(None) | Err(Refusal::NeverDecided(_)) => Ok(Some(forgotten())),
             found => Ok(found?.map(|record| self.verdict(&record))),
         }
@@ -220,12 +216,16 @@ impl Call<'_> {
         let body = Action::Transfer(Transfer { reference: NOT_SENT.to_owned(), ..body });
         let request = IdempotencyKey::from(id).request(cooperative, body);
         // Whatever comes of these, the lookup below has the ledger's word.
-        if is_own || request.has_expired(dispatcher.date_ms().await?) {
+        if is_own || request.has_expired(self.in_time(dispatcher.date_ms()).await?) {
             let withdrawal = dispatcher.client.decide(request.withdrawal().into());
-            _ = timeout_at(self.began + self.wait.max(REGISTER_PATIENCE), withdrawal).await;
+            _ = dispatcher.by(self.deadline.ends, withdrawal).await;
         } else {
             let key = RequestKey { submitter: cooperative, id };
-            _ = dispatcher.client.lookup_within(key, self.left().min(REGISTER_PATIENCE)).await;
+            let ends = self.deadline.wait_ends.min(self.deadline.history_ends());
+            _ = dispatcher.client.lookup_within(key, dispatcher.left_until(ends)).await;
+        }
+        if dispatcher.left_until(self.deadline.ends).is_zero() {
+            return Ok(undecided());
         }
         Ok(self.look_up(id).await?.unwrap_or_else(undecided))
     }
@@ -233,7 +233,7 @@ impl Call<'_> {
     /// How an id stands, as of every block that the gateway has seen.
     async fn look_up(&self, id: RequestId) -> Result<Option<Verdict>, Refusal> {
         let dispatcher = &self.gateway.dispatcher;
-        match dispatcher.find(id, self.left(), Some(dispatcher.seen())).await {
+        match dispatcher.find(id, self.deadline, Some(dispatcher.seen())).await {
             Err(never @ Refusal::NeverDecided(_)) => {
                 Ok(Some(Status::Rejected.because(TIMEOUT.because(never))))
             }
@@ -241,17 +241,11 @@ impl Call<'_> {
         }
     }
 
-    async fn patiently<T>(
+    async fn in_time<T>(
         &self,
         work: impl Future<Output = Result<T, Refusal>>,
     ) -> Result<T, Refusal> {
-        let done = timeout(REGISTER_PATIENCE, work).await;
-        done.map_err(|_| client::Error::Unavailable(self.gateway.shard))?
-    }
-
-    /// What is left of the caller's wait.
-    fn left(&self) -> Duration {
-        self.wait.saturating_sub(self.began.elapsed())
+        self.gateway.dispatcher.in_time(self.deadline, work).await?
     }
 
     /// What the JSON routes would say of a request.

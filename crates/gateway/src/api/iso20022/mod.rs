@@ -41,10 +41,7 @@ use super::{
     problem::{Answer, Kind},
     shapes::File,
 };
-use crate::{
-    Gateway,
-    dispatcher::{Refusal, USUAL_WAIT},
-};
+use crate::{Gateway, dispatcher::Refusal};
 
 const MEDIA_TYPE: &str = "application/xml";
 
@@ -67,18 +64,18 @@ pub async fn send_message(
     Seen(seen): Seen,
     body: Body,
 ) -> Answer<Response> {
-    let wait = wait.or(USUAL_WAIT)?;
     let (bytes, currency) = (read_body(body).await?, currency(&gateway)?);
+    let deadline = wait.of_post(&gateway)?;
     let message = Reader { cooperative: gateway.dispatcher.cooperative, currency }.message(&bytes);
     let message = message.map_err(|Fault { code, words }| {
         Kind::InvalidRequest.because(format!("{}, the body is not taken: {words:.300}", code.0))
     })?;
     let places =
         gateway.batch_places.take_for_transfers(Instant::now(), message.transactions.len());
-    let call = Call { gateway: &gateway, began: Instant::now().into(), wait, seen };
+    let call = Call { gateway: &gateway, deadline, seen };
     // One turn for the whole message, which leaves the line to the payments that are ready to be sent.
     let admitted = match places {
-        Ok(_) => gateway.dispatcher.catch_up(seen.unwrap_or(0)).await,
+        Ok(_) => gateway.dispatcher.catch_up(seen.unwrap_or(0), deadline).await,
         Err(_) => Err(Refusal::Overloaded),
     };
     let again = |refusal: &Refusal| {
