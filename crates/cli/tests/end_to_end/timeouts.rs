@@ -101,3 +101,13 @@ fn a_report_on_a_stalled_shard_ends_within_its_timeout() {
     scratch.run("positions 1 --from 2020-01-01 --timeout 1").exits(3);
     assert!(began.elapsed() < Duration::from_secs(4), "it took {:?}", began.elapsed());
 }
+
+#[test]
+fn status_says_nothing_against_a_shard_that_it_had_no_time_for() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    for seconds in [0.001, 0.02, 0.1] {
+        let answer = scratch.run(&format!("status --timeout {seconds}"));
+        assert!(matches!(answer.code, Some(0 | 3)), "{}", answer.stdout);
+    }
+}

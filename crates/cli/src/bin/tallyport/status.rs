@@ -1,9 +1,9 @@
 //! `tallyport status`: a line for each shard, and in it a mark for each replica.
 //!
 //! A shard is serving if it has a [pulse](tallyport_client::Client::pulse). The marks are the
-//! replicas' own words.
+//! replicas' own words. What `--timeout` cuts short is unknown.
 
-use std::{iter::zip, path::PathBuf, time::Duration};
+use std::{collections::BTreeSet, iter::zip, path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use console::style;
@@ -13,13 +13,15 @@ use futures::{
     stream::FuturesUnordered,
 };
 use indicatif::HumanDuration;
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tallyport::folder::news;
 use tallyport_client::{
     Client, Pulse,
     health::{ShardHealth, is_clock_wrong, is_date_wrong, survey, survey_shard},
 };
-use tallyport_protocol::{FAULTS, Network, QUORUM, ReplicaId, wire::Status};
+use tallyport_net::names;
+use tallyport_protocol::{FAULTS, Network, QUORUM, ReplicaId, ShardId, wire::Status};
 use tokio::time::timeout;
 
 use crate::{
@@ -71,14 +73,24 @@ impl State {
 
 pub async fn run(args: Args) -> Result<Answer> {
     let session = Session::open(&args.session)?;
+    // A slow name must not use up the time in which a replica has to answer.
+    let has_names = timeout(session.timeout, resolve_names(&session)).await.is_ok();
     let client = match session.only.or_else(|| session.folder.stand_in_for_auditor()) {
         Some(cooperative) => session.connect_as(cooperative)?,
         None => session.connect_as_auditor()?,
     };
     let network = session.network();
-    let pulse = async |shard| session.deadline.unless_passed(client.pulse(shard)).await?.ok();
-    let pulses = network.shards().map(pulse);
-    let (mut shards, pulses) = join(survey(&client), join_all(pulses)).await;
+    let is_late = || !has_names || session.deadline.left() == Some(Duration::ZERO);
+    // The shards whose pulse was cut short.
+    let cut_short = Mutex::new(BTreeSet::new());
+    let pulse = async |shard| {
+        let pulse = session.deadline.unless_passed(client.pulse(shard)).await.and_then(Result::ok);
+        cut_short.lock().extend((pulse.is_none() && is_late()).then_some(shard));
+        pulse
+    };
+    let hear = async || (survey(&client).await, !is_late());
+    let ((mut shards, has_heard_all), pulses) =
+        join(hear(), join_all(network.shards().map(pulse))).await;
     let network = session.network();
     // A shard that follows an amendment is a few blocks behind the first.
     let trailing = zip(&shards, &pulses)
@@ -86,23 +98,34 @@ pub async fn run(args: Args) -> Result<Answer> {
     let trailing = Vec::from_iter(trailing.map(|(it, _)| it.shard));
     if !trailing.is_empty() {
         join_all(trailing.into_iter().map(async |it| (pulse(it).await, pulse(it).await))).await;
-        shards = survey(&client).await;
+        shards = session.deadline.unless_passed(survey(&client)).await.unwrap_or(shards);
     }
 
+    let is_unknown = |it @ (shard, _): (&ShardHealth, &Option<Pulse>)| {
+        cut_short.lock().contains(&shard.shard)
+            && !is_serving(network, it)
+            && may_serve(network, shard)
+            && (shard.voting() >= QUORUM || !has_heard_all)
+    };
+    let unknown = zip(&shards, &pulses).filter(|&it| is_unknown(it)).count();
     let serving = zip(&shards, &pulses).filter(|&it| is_serving(network, it)).count();
     let is_misdated = pulses.iter().flatten().any(|pulse| is_date_wrong(network, pulse.ahead_ms));
     let is_forked = shards.iter().any(|shard| shard.fork().is_some());
-    let is_up = serving == shards.len() && !is_misdated && !is_forked;
-    let verdict = if is_up { Verdict::Success } else { Verdict::Negative };
+    let may_all_serve = serving + unknown == shards.len();
+    let (verdict, word) = match unknown {
+        _ if !may_all_serve || is_misdated || is_forked => (Verdict::Negative, "Impaired"),
+        0 => (Verdict::Success, "Up"),
+        _ => (Verdict::Unknown, "Unknown"),
+    };
     let json = json!({
         "network": network.id(),
         "epoch": network.epoch(),
         "format": network.format(),
-        "serving": serving == shards.len(),
-        "shards": Value::from_iter(zip(&shards, &pulses).map(|it| to_json(network, it))),
+        "serving": (unknown == 0 || !may_all_serve).then_some(may_all_serve),
+        "shards": Value::from_iter(zip(&shards, &pulses).map(|it| to_json(network, it, is_unknown(it)))),
     });
     let replicas = || shards.iter().flat_map(|shard| &shard.replicas);
-    if replicas().all(|(_, status)| status.is_none()) {
+    if unknown == 0 && replicas().all(|(_, status)| status.is_none()) {
         if is_turned_away(&session, &client).await {
             let why = "the replicas run, but turn this folder's key away. If it has been replaced, put the new one here";
             return Ok(Answer::error(Verdict::Unknown, why));
@@ -113,7 +136,7 @@ pub async fn run(args: Args) -> Result<Answer> {
     }
     let headline = format!(
         "{}  {serving} of {} serving, {} of {} voting, in epoch {}.",
-        keyword(verdict, if is_up { "Up" } else { "Impaired" }),
+        keyword(verdict, word),
         count(shards.len(), "shard"),
         shards.iter().map(ShardHealth::voting).sum::<usize>(),
         count(replicas().count(), "replica"),
@@ -121,7 +144,9 @@ pub async fn run(args: Args) -> Result<Answer> {
     );
     let heading = ["shard", "block", "0 1 2 3 4 5 6", ""].map(str::to_owned);
     let rows = Vec::from_iter(
-        [heading].into_iter().chain(zip(&shards, &pulses).map(|it| row(network, it))),
+        [heading]
+            .into_iter()
+            .chain(zip(&shards, &pulses).map(|it| row(network, it, is_unknown(it)))),
     );
     let [voting, behind, silent] =
         [State::Voting, State::CatchingUp, State::Silent].map(State::mark);
@@ -131,6 +156,21 @@ pub async fn run(args: Args) -> Result<Answer> {
         .paragraph(programs::overview(network, &shards))
         .paragraph(wrong_clocks(network, &shards, &pulses));
     equivocation::report(answer, &shards, args.proofs.as_deref())
+}
+
+/// Waits for the replicas' names, or at least for those of a quorum of each shard.
+async fn resolve_names(session: &Session) {
+    let network = session.network();
+    let resolve = |count| {
+        join_all(network.shards().map(move |shard: ShardId| {
+            let replicas = shard.replicas().filter_map(|id| network.replica(id));
+            FuturesUnordered::from_iter(replicas.map(|it| names::resolve(&it.address)))
+                .take(count)
+                .count()
+        }))
+    };
+    let quorums = session.deadline.unless_passed(resolve(QUORUM));
+    _ = join(quorums, timeout(session.patience() / 2, resolve(usize::MAX))).await;
 }
 
 /// Whether some shard's replicas answer a question that needs no key, and then still none of this client's.
@@ -159,13 +199,18 @@ fn stuck_in(network: &Network, shard: &ShardHealth) -> Option<u32> {
 
 /// Whether it decides, and can pay the other shards.
 fn is_serving(network: &Network, (shard, pulse): (&ShardHealth, &Option<Pulse>)) -> bool {
-    pulse.is_some()
-        && !shard.is_out_of_room()
-        && !network.is_halted(shard.shard)
-        && stuck_in(network, shard).is_none()
+    pulse.is_some() && may_serve(network, shard) && stuck_in(network, shard).is_none()
 }
 
-fn row(network: &Network, (shard, pulse): (&ShardHealth, &Option<Pulse>)) -> [String; 4] {
+fn may_serve(network: &Network, shard: &ShardHealth) -> bool {
+    !shard.is_out_of_room() && !network.is_halted(shard.shard)
+}
+
+fn row(
+    network: &Network,
+    (shard, pulse): (&ShardHealth, &Option<Pulse>),
+    is_unknown: bool,
+) -> [String; 4] {
     let marks = shard.replicas.iter().map(|(_, status)| State::of(status.as_ref()).mark());
     let remark = match shard.voting().checked_sub(QUORUM) {
         _ if shard.fork().is_some() => style("forked".to_owned()).red(),
@@ -175,6 +220,7 @@ fn row(network: &Network, (shard, pulse): (&ShardHealth, &Option<Pulse>)) -> [St
         _ if shard.is_out_of_room() => {
             style("stalled until its stores take its history".to_owned()).red()
         }
+        _ if is_unknown => style("unknown, since --timeout ran out".to_owned()).yellow(),
         _ if pulse.is_some()
             && let Some(epoch) = stuck_in(network, shard) =>
         {
@@ -212,7 +258,11 @@ fn wrong_clocks(network: &Network, shards: &[ShardHealth], pulses: &[Option<Puls
     format!("Either this machine's clock is wrong, or these are:\n{}", table("ll", &rows))
 }
 
-fn to_json(network: &Network, (shard, pulse): (&ShardHealth, &Option<Pulse>)) -> Value {
+fn to_json(
+    network: &Network,
+    (shard, pulse): (&ShardHealth, &Option<Pulse>),
+    is_unknown: bool,
+) -> Value {
     let replica = |(id, status): &(ReplicaId, Option<Status>)| {
         let status = status.as_ref();
         json!({
@@ -226,7 +276,7 @@ fn to_json(network: &Network, (shard, pulse): (&ShardHealth, &Option<Pulse>)) ->
     };
     json!({
         "shard": shard.shard,
-        "serving": is_serving(network, (shard, pulse)),
+        "serving": (!is_unknown).then(|| is_serving(network, (shard, pulse))),
         "halted": network.is_halted(shard.shard),
         "clock_ahead_ms": pulse.map(|pulse| pulse.ahead_ms),
         "height": shard.height(),
