@@ -623,6 +623,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W120. What 0.2.0 paid last week answered for this week's payment](bug-w120-last-weeks-payment-answered-for-this-weeks.md) | Fixed |
 | [T58. A command with a fast clock withdrew an early key](bug-t58-an-early-key-was-withdrawn.md) | Fixed |
 | [W115. A joint transfer that all have signed is called unsigned](bug-w115-signed-and-called-unsigned.md) | Open |
+| [W121. `status` called a shard stalled that it had no time for](bug-w121-status-cut-short.md) | Fixed |
 
 ### Other systems
 

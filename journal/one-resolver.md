@@ -35,4 +35,4 @@ It also added 18 packages.
 
 - An S3 store's name is looked up by its library. In a replica that is on the history's threads, which the log does not use.
 - A listener takes the addresses that are the machine's when it starts. One that appears later needs a restart.
-- With the first name server down, a new process has no address for 5 s. `transfer` waits that out. A command whose own patience is fixed at 5 s or less, such as `status`, reports that no replica answers.
+- With the first name server down, a new process has no address for 5 s. `transfer` and [`status`](bug-w121-status-cut-short.md) wait that out. A command whose own patience is fixed at 5 s or less reports that no replica answers.
