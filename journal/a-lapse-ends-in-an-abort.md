@@ -52,21 +52,36 @@ From the second on, each adds to the one above.
 | A frame's rank counts the third too | 49,706 | 2,038 | 15 |
 | Withdrawals may have half of a block. The window widens over 10 s | 51,580 | 0 | 11.0 |
 | It also narrows once a local request is a second late, and the backlog is hopeless | 55,852 | 0 | 6.7 |
-| **That needs five blocks too. Withdrawals always go to three leaders** | 54,403 | 0 | 6.7 |
+| That needs five blocks too. Withdrawals always go to three leaders | 54,403 | 0 | 6.7 |
 
 In the last row 12,304 were aborted, and 75,728 refused unsent. A refusal is the better failure, since it leaves the key.
 Twenty times the load on one core took 12.1 s with the late signal alone, and takes 8.2 s. With seven blocks in place of five it took 9.3 s, and with ten 10.9 s.
+
+## On real processes
+
+Forty shards on a quiet machine of 32 cores carry about 110,000 a second. They were offered 330,000 for 8 s, in `tallyport-lab run --rate 50000 --surge 6.6 --seconds 16` on seeds 3110 to 3112. The host took up to 1.5 cores.
+
+| Design | Longest wait, s | Late |
+|---|---|---|
+| The last row above, with a backlog of twice the recent decisions in place of four times | 11.9, 13.6, 13.6 | 29,000, 102,000, 151,000 |
+| Pauses excuse no backlog, and nothing is renewed while the window is narrow | 12.5, 11.6, 10.9 | 58,000, 32,000, 3,000 |
+| The same with half the window, which was not kept | 12.5, 11.0, 11.2 | 34,000, 15,000, 21,000 |
+
+A saturated machine pauses its shards, and the client had taken those pauses for faults. Nearly all that was late were withdrawals at the busiest shards.
+Other shards' messages go first in a block, and can leave frames an eighth of it. So withdrawals were given room of their own, half a block more, in place of half of that eighth.
+[The runs of the final design](runs/the-ten-seconds.md) are recorded apart.
 
 ## Wrong guesses
 
 - **That withdrawals which go first in their queue are soon decided.** They went first only within their cooperative's equal share. The heaviest one offered 13 times that share, and its aborts starved while its neighbours committed.
 - **That a window may stay narrow for as long as it refuses.** On a path that takes over 1.5 s it would shrink to its floor and stay there. That was found by reasoning, and `a_window_that_has_narrowed_does_not_throttle_a_slow_path_for_good` guards it.
 - **That a second's wait shows a lack of room.** With syncs of 200 ms it refused 607 transfers that had room. Blocks that have passed a frame over do show it.
+- **That any abort under overload may narrow the window.** On slow disks a few aborts after a fault had 6 of 150 simulated seeds refuse with room. It now needs the backlog too.
 - **That the first test of `overload.rs` offers three times the capacity.** Its shards now do 11,000 a second, so it offers 1.2 times.
 
 ## Cost
 
 - A transfer that cannot start uses up its key. Before, a repeat of the key could still pay.
 - Useful throughput under lasting overload is a tenth lower, and a heavy cooperative can be refused for about 2 s after a surge, while its backlog drains.
-- Cooperatives that flood withdrawals can halve their neighbours' share of a full block. They could already take all but an equal share.
+- Cooperatives that flood withdrawals can make full blocks half as large again.
 - A payroll's withdrawn attempt takes a link of its chain. It goes on with the next, within one patience.

@@ -42,3 +42,8 @@ Since `96c93697` a client repeats a pulse's unanswered questions each second, un
 `a_pulse_whose_questions_were_lost_takes_only_a_second_longer` fails without that.
 
 The two waits still add up. Counting a request's patience from the call's arrival at the gateway would prevent it, and was not built.
+
+## An attempt on the third
+
+A patience of 3 s in place of 5 s ends all renewals, and would make the sum hold. The tests of slow disks still passed with it, but a slow shard paid 16 of 180 payrolls where the tests demand 20.
+Since a lapse is now an abort, that would fail real payments to mend a case that no run has shown. It was not kept.

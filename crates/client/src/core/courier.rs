@@ -24,7 +24,7 @@ use std::{
 use tallyport_protocol::{FAULTS, Frame, Network, ReplicaId, ShardId, Timing, wire::ToReplica};
 
 use super::{
-    attempt::{Attempt, Entrant, LEAST_RENEWAL_MS},
+    attempt::{Attempt, Entrant, LEAST_RENEWAL_MS, PATIENCE},
     replica_set::ReplicaSet,
     routes::{LONGEST_CALM, Routes},
     signer::Signer,
@@ -62,7 +62,7 @@ pub struct Depot<'a> {
 }
 
 impl Depot<'_> {
-    /// Whether home has surely passed over a frame, and is far too slow for all that waits.
+    /// Whether home has surely passed over a frame, and is too slow for all that waits.
     fn is_swamped(&mut self, now: Moment, Trip { attempt, advances, .. }: &Trip) -> bool {
         attempt.signed_at + LONGEST_PAUSE <= now
             && advances + BLOCKS_TO_START <= self.routes.progress(attempt.frame.home).advances
@@ -82,7 +82,10 @@ impl Depot<'_> {
         // The first header after a time of no calls looks like the end of a pause.
         let since = *signed_at + first_pause(self.routes.timing());
         let backlog = self.waits.outstanding(frame.submitter);
-        is_well_dated && self.routes.progress(frame.home).is_overloaded(now, since, backlog)
+        let progress = self.routes.progress(frame.home);
+        let is_narrow = self.waits.window(frame.submitter).is_narrow(now)
+            && now - *signed_at < progress.since_stall(now);
+        is_well_dated && (is_narrow || progress.is_overloaded(now, since, backlog))
     }
 }
 
@@ -247,7 +250,9 @@ impl Courier {
         depot.routes.worry(now, self.home);
         let times = depot.routes.times(now, self.home);
         let is_overloaded = depot.is_overloaded(now, &trip.attempt);
-        if is_overloaded && depot.is_swamped(now, &trip) {
+        // An outage's backlog is given the time to drain. Mere pauses excuse nothing, since overload makes them too.
+        let has_recovered = depot.routes.progress(self.home).since_stall(now) >= PATIENCE;
+        if (is_overloaded || has_recovered) && depot.is_swamped(now, &trip) {
             depot.waits.narrow(now, trip.attempt.frame.submitter);
         }
         let calm = depot.routes.calm(now, self.home);

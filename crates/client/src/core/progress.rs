@@ -117,6 +117,11 @@ impl Progress {
         mem::take(&mut self.has_lost_link) && was_stalled
     }
 
+    /// For how long it has made blocks since its last stall.
+    pub fn since_stall(&self, now: Moment) -> Duration {
+        if self.is_stalled(now) { Duration::ZERO } else { now - self.resumed_at }
+    }
+
     pub fn is_stalled(&self, now: Moment) -> bool {
         self.advanced_at + STALLED_AFTER <= now
     }

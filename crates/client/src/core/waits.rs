@@ -315,7 +315,7 @@ impl Waits {
         };
         if !is_expired {
             self.window(key.submitter).count_decision(now);
-        } else if is_shed {
+        } else if is_shed && self.window(key.submitter).is_hopeless(now) {
             self.narrow(now, key.submitter);
         }
     }

@@ -36,7 +36,7 @@ const LEAST_SIZE: usize = 16;
 pub const NARROW_FOR: Duration = Duration::from_secs(10);
 
 /// So many times what has lately been decided cannot start in time.
-const HOPELESS: usize = 4;
+const HOPELESS: usize = 2;
 
 pub struct Window {
     size: usize,
@@ -78,7 +78,7 @@ impl Window {
 
     /// Whether there is room for a new request that visits these other shards.
     pub fn has_room(&self, now: Moment, abroad: impl Iterator<Item = ShardId>) -> bool {
-        if self.narrow_until <= now {
+        if !self.is_narrow(now) {
             return self.has_room_at_full_size(abroad);
         }
         let times = 3.0 - 2.0 * (self.narrow_until - now).div_duration_f64(NARROW_FOR);
@@ -94,9 +94,13 @@ impl Window {
         share > 0 && abroad.all(|shard| self.visiting.get(&shard) < Some(&share))
     }
 
-    /// Whether home would have to be far quicker than it has been, to start all that is outstanding.
+    /// Whether home would have to be quicker than it has been, to start all that is outstanding. A few dozen show nothing.
     pub fn is_hopeless(&self, now: Moment) -> bool {
-        self.outstanding > HOPELESS * (LEAST_SIZE + self.lately_decided(now) as usize)
+        self.outstanding > HOPELESS * (2 * LEAST_SIZE + self.lately_decided(now) as usize)
+    }
+
+    pub fn is_narrow(&self, now: Moment) -> bool {
+        now < self.narrow_until
     }
 
     pub fn narrow(&mut self, now: Moment) {

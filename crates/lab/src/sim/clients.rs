@@ -74,6 +74,8 @@ pub struct Cooperative<'a> {
     signed: RefCell<BTreeMap<Op, SignedRequest>>,
     /// The ids that it made while its clock was wrong.
     misdated: RefCell<BTreeSet<RequestId>>,
+    /// When each id was first sent. A repeat shares the withdrawal of an earlier call.
+    first_sent: RefCell<BTreeMap<RequestId, Duration>>,
     /// The requests with such ids that it has stopped waiting for.
     abandoned: RefCell<BTreeMap<RequestId, SignedRequest>>,
     /// The ids that a client has taken, and not refused, before home had rightly forgotten them.
@@ -95,6 +97,7 @@ impl<'a> Cooperative<'a> {
             started,
             signed,
             misdated,
+            first_sent: RefCell::default(),
             abandoned,
             timely,
         }
@@ -192,6 +195,7 @@ impl<'a> Cooperative<'a> {
         let is_late = is_decided && time.date_ms(self.host) > *expires_ms;
         let is_payroll =
             matches!(&signed.request.action, Action::Transfer(it) if it.credits.len() >= 100);
+        let first_sent = *self.first_sent.borrow_mut().entry(key.id).or_insert(sent);
         let wait = self.until_admissible(key.id);
         if wait > PROMISE {
             return self.abandon(signed).await;
@@ -203,6 +207,7 @@ impl<'a> Cooperative<'a> {
             self.timely.borrow_mut().insert(key.id);
         }
         if !is_decided {
+            let sent = if was_withdrawn(signed, &answer) { first_sent } else { sent };
             self.judge_denial(signed, sent, &answer);
             match was_withdrawn(signed, &answer) {
                 true if self.is_misdated(key.id) => {}

@@ -51,7 +51,8 @@ impl Mempool {
         let is_wanted = |request: &Request| is_fresh(parent, request, date_ms);
         let lines = self.queues.lines(host.clock.elapsed(), schedule.pace().latency());
         let picks =
-            Serving::new(lines, (forecast, &is_wanted), view, [HANDFUL, u32::MAX, HANDFUL]).picks;
+            Serving::new(lines, (forecast, &is_wanted), view, [HANDFUL, 0, u32::MAX, HANDFUL])
+                .picks;
         let own =
             picks.iter().filter(|pick| pick.via == Via::Client).map(|pick| pick.frame.clone());
         let frames = Some(Vec::from_iter(own)).filter(|it| !it.is_empty());

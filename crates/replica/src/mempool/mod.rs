@@ -166,7 +166,7 @@ impl Mempool {
             |request: &Request| is_fresh(parent, request, time_ms) && !is_risky(request);
         let forecast = parent.forecast(view, time_ms, &plan.inputs);
         let share = serving::share(room, time_ms.saturating_sub(parent.header().time_ms));
-        let weights = [left, network.rules().block_weight, share];
+        let weights = [left, throttle.of(room / 2), network.rules().block_weight, share];
         let Serving { picks, unserved, is_full, stayed, .. } =
             Serving::new(queues.lines(now, latency), (forecast, &is_wanted), view, weights);
         host.setbacks.deferred("window_full", stayed);

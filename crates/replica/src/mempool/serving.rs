@@ -1,7 +1,7 @@
 //! Which of the waiting requests go into a block.
 //!
 //! 1. One cooperative, another in each view, goes first with one frame. So a heavy request fits some block.
-//! 2. Withdrawals have up to half of the rest. A heavy cooperative's could not all be aborted in time within an equal share.
+//! 2. Withdrawals have some room of their own. A heavy cooperative's could not all be aborted in time within an equal share.
 //! 3. Then goes whichever would have had the least of the block after its next frame. So a light cooperative
 //!    gets all that it asks for, and the heavy ones share the rest equally.
 //! 4. Requests that found no room in a stream stay behind. Each cooperative's first that is too heavy for its reserve claims a
@@ -101,12 +101,12 @@ struct Line<'a, Frames: Iterator> {
 }
 
 impl<'a> Serving<'a> {
-    /// Chooses about `room` of weight for the block of `view`, never more than `limit`, and about a `share` at most of one cooperative's.
+    /// Chooses about `room` of weight for the block of `view` and some more `for_withdrawals`, never more than `limit`, and about a `share` at most of one cooperative's.
     pub fn new(
         lines: Vec<impl Iterator<Item = (Via, &'a Frame)>>,
         (forecast, is_wanted): (Forecast<'a>, &'a dyn Fn(&Request) -> bool),
         view: u64,
-        [mut room, limit, share]: [u32; 3],
+        [mut room, mut for_withdrawals, limit, share]: [u32; 4],
     ) -> Self {
         let (picks, unserved, is_full, stayed) = Default::default();
         let mut this = Self { forecast, is_wanted, limit, picks, unserved, is_full, stayed };
@@ -126,10 +126,7 @@ impl<'a> Serving<'a> {
         while this.picks.is_empty() && this.serve(&mut lines[0], &mut half, room) {}
         room = room / 2 + half;
 
-        let mut half = room / 2;
-        room -= half;
-        this.share_out(&mut lines, &mut half, share, withdraws);
-        room += half;
+        this.share_out(&mut lines, &mut for_withdrawals, share, withdraws);
         this.share_out(&mut lines, &mut room, share, |_| true);
         this.picks.sort_by_key(|pick| (pick.frame.start_by_ms, first_id(pick.frame)));
         this.give_turns(lines.into_iter().filter_map(|line| line.claim).collect());

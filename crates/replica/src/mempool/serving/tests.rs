@@ -93,9 +93,13 @@ impl Bench {
             (self.ledgers[0].settled(), self.queues.lines(Duration::ZERO, Duration::ZERO));
         let is_wanted = |request: &Request| is_fresh(parent, request, self.date_ms);
         let forecast = parent.forecast(view, self.date_ms, inputs);
-        let picks =
-            Serving::new(lines, (forecast, &is_wanted), view, [room, 32_768, share(room, 60)])
-                .picks;
+        let picks = Serving::new(
+            lines,
+            (forecast, &is_wanted),
+            view,
+            [room, room / 2, 32_768, share(room, 60)],
+        )
+        .picks;
         inputs.frames = picks.into_iter().map(|pick| pick.to_frame(&self.network)).collect();
     }
 
@@ -302,7 +306,7 @@ fn a_standing_queue_passes_over_what_slow_blocks_could_not_commit_in_its_life() 
 }
 
 #[test]
-fn withdrawals_take_a_third_of_the_room_of_their_requests_and_may_have_half_of_a_full_block() {
+fn withdrawals_take_a_third_of_the_room_of_their_requests_and_have_room_of_their_own() {
     let mut bench = Bench::new();
     bench.queue(NEIGHBOUR, 10_000, &[NEIGHBOUR], 1);
     let withdrawals = bench.take_requests().into_iter().map(|it| it.request.withdrawal().into());
@@ -312,5 +316,5 @@ fn withdrawals_take_a_third_of_the_room_of_their_requests_and_may_have_half_of_a
     CARTEL.into_iter().for_each(|payer| _ = bench.queue(payer, 1_000, &[payer], 1));
     let mut shares = bench.shares(1, 6_000);
     let (withdrawn, others) = (shares.remove(&NEIGHBOUR).unwrap(), shares.values().sum::<u32>());
-    assert!((8_000..10_000).contains(&withdrawn) && others >= 3_000, "{withdrawn}, {others}");
+    assert!((8_000..10_000).contains(&withdrawn) && others >= 5_500, "{withdrawn}, {others}");
 }
