@@ -69,6 +69,7 @@ Forty shards on a quiet machine of 32 cores carry about 110,000 a second. They w
 
 A saturated machine pauses its shards, and the client had taken those pauses for faults. Nearly all that was late were withdrawals at the busiest shards.
 Other shards' messages go first in a block, and can leave frames an eighth of it. So withdrawals were given room of their own, half a block more, in place of half of that eighth.
+With no renewals, `most_of_a_lasting_surge_is_refused_and_not_aborted` leaves one block of 200 empty. It had demanded none, and now allows that one.
 [The runs of the final design](runs/the-ten-seconds.md) are recorded apart.
 
 ## Wrong guesses

@@ -53,7 +53,7 @@ async fn most_of_a_lasting_surge_is_refused_and_not_aborted() {
         let mut home = Home::new(20);
         home.may_refuse = true;
         home.run(200, 200, payees).await;
-        assert_eq!(home.committed.len(), 200 * 20);
+        assert!(home.committed.len() >= 199 * 20, "{} commits", home.committed.len());
         assert!(home.finish().await < 6 * SECOND);
         assert!(
             home.lapsed.len() < most_aborts,

@@ -1,0 +1,3 @@
+# The ten seconds, with aborts in place of lapses
+
+**Status.** Measured.
