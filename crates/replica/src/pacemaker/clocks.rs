@@ -86,6 +86,8 @@ pub(super) struct Clocks {
     told: Option<[Reading; 2]>,
     /// The furthest that we have lately found a quorum's clocks to have reached.
     kept: Option<Reading>,
+    /// Until when peers may be repeating a date that we had only supposed, before a first reading.
+    echo_until: Duration,
     /// Since when each peer has been heard without a break, and so has not started again.
     in_touch_since: [Option<Duration>; REPLICAS],
     /// The dates that each peer has [insisted](INSISTED) on.
@@ -116,8 +118,16 @@ impl Clocks {
 
     /// How far we find a quorum's clocks to have come. The word of f + 1 peers will do for that,
     /// or our one slow link would let two liars excuse an old block to everyone.
+    ///
+    /// Soon after a first reading, a word counts only as far as its teller's clock. Beyond that it may be our own, come back.
     fn reached_ms(&self, Reading { unix_ms, taken: now }: Reading) -> u64 {
-        self.shown.quorums_ms(unix_ms, now).max(self.insisted_ms(now).min(unix_ms))
+        let mut words_ms = self.words_ms(now);
+        if now < self.echo_until {
+            for (word_ms, shown) in zip(&mut words_ms, self.shown.furthest) {
+                *word_ms = shown.map_or(0, |it| it.run_on(now)).min(*word_ms);
+            }
+        }
+        self.shown.quorums_ms(unix_ms, now).max(latest_of(FAULTS + 1, words_ms).min(unix_ms))
     }
 
     /// Notes that date before a peer's reading can lower it. A peer's first reading takes nothing back,
@@ -130,7 +140,7 @@ impl Clocks {
                     > found.unix_ms.saturating_add(timing.heartbeat_ms.into())
         };
         if self.heard[usize::from(peer)].is_none() {
-            self.kept = None;
+            (self.kept, self.echo_until) = (None, own.taken + KEPT);
         } else if !self.kept.is_some_and(is_further) {
             self.kept = Some(found);
         }
@@ -154,13 +164,13 @@ impl Clocks {
         }
     }
 
-    /// The latest date that f + 1 peers have insisted on, and not taken back.
-    fn insisted_ms(&self, now: Duration) -> u64 {
+    /// The date that each peer has insisted on, and not taken back.
+    fn words_ms(&self, now: Duration) -> [u64; REPLICAS] {
         let date_ms = |reading: Option<Reading>| reading.map_or(0, |it| it.run_on(now));
         let of_peer = |peer: usize| {
             date_ms(self.insisted.furthest[peer]).min(date_ms(self.reached.furthest[peer]))
         };
-        latest_of(FAULTS + 1, std::array::from_fn(of_peer))
+        std::array::from_fn(of_peer)
     }
 
     /// Whether f + 1 peers have found dates beyond our tolerance reached, so lately that they may still date blocks by them.
@@ -284,7 +294,8 @@ impl Pacemaker {
 
     /// What f + 1 peers insist on, as far as f + 1 clocks show it. Otherwise it would go round for ever once the clocks were right.
     fn repeated_ms(&self, own_ms: u64, now: Duration) -> u64 {
-        self.clocks.insisted_ms(now).min(self.clocks.vouched_ms(own_ms, self.me.index, now))
+        let insisted_ms = latest_of(FAULTS + 1, self.clocks.words_ms(now));
+        insisted_ms.min(self.clocks.vouched_ms(own_ms, self.me.index, now))
     }
 
     pub fn heard_clock(&mut self, peer: u8, unix_ms: u64, reached_ms: u64, clock: &dyn Clock) {

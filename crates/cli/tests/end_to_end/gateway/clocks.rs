@@ -8,6 +8,8 @@ use std::{
     time::Duration,
 };
 
+use tallyport_known_issue::known_issue;
+
 use super::{
     caller::{Caller, Process, payment},
     keys::{new_folder, new_gateway, uuid},
@@ -54,6 +56,22 @@ fn a_shard_that_has_halted_is_not_a_wrong_clock() {
         "pending"
     );
     silent.iter().for_each(|&id| replicas.resume(id).unwrap());
+}
+
+#[test]
+#[known_issue(W122)]
+fn a_fast_clock_that_has_yet_to_be_compared_aborts_no_fresh_key() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let replicas = scratch.replicas();
+    let silent = Vec::from_iter(replicas.folder().replicas().take(3));
+    silent.iter().for_each(|&id| replicas.pause(id).unwrap());
+
+    let _gateway = Process::start_with_clock(&scratch, "--as 1", "+180");
+    let (caller, key, body) = (Caller::spending(&scratch, 1), uuid(0), payment("1:1", "2:1", 1));
+    caller.post("/v1/transfers?wait=0", &key, &body);
+    silent.iter().for_each(|&id| replicas.resume(id).unwrap());
+    caller.post("/v1/transfers", &key, &body).is_problem(503, "clock_wrong");
 }
 
 /// A 400 says that the key is at fault, and its caller would make another. Both would pay.
