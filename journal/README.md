@@ -624,6 +624,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T58. A command with a fast clock withdrew an early key](bug-t58-an-early-key-was-withdrawn.md) | Fixed |
 | [W115. A joint transfer that all have signed is called unsigned](bug-w115-signed-and-called-unsigned.md) | Open |
 | [W121. `status` called a shard stalled that it had no time for](bug-w121-status-cut-short.md) | Fixed |
+| [H86. A date that three fast clocks had only supposed went round for ever](bug-h86-a-wrong-date-goes-round.md) | Fixed |
+| [W122. A gateway with a fast clock can abort a fresh key](bug-w122-a-fast-gateway-aborts-a-fresh-key.md) | Open |
 
 ### Other systems
 

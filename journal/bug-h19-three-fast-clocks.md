@@ -164,3 +164,6 @@ Counting the word of peers that had only just been heard failed both tests of th
 It asserts the same, passes with the earlier rules, and fails without the rule on steady readings.
 
 **Cost.** Where three clocks are fast and two replicas lie, the wrong date lasts more often: 767 of those 1,000 transfers did not commit, and 504 before. A turn of the loop reads the clock once more. No format has changed.
+
+An independent test, by a language model, found that the fifth fix had brought [H86](bug-h86-a-wrong-date-goes-round.md). Within two faults it found nothing. Real shards with none, three and five replicas of 0.2.0 had 46 rounds of wrong clocks, liars, pauses and restarts, and all 5,013 transfers committed within 2.3 s.
+By reading, a date that is ahead still needs three wrong clocks or liars, since no replica repeats more than three clocks show.

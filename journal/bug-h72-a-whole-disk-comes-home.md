@@ -20,3 +20,5 @@ A replica that was not voting wrote the highest number as its floor, which hid t
 
 **What is left.** A disk that was also replaced while it was away can still get amnesia. `a_disk_that_was_replaced_on_another_machine_gets_no_amnesia_at_home` is marked, and fails so.
 Its log is shorter than the marker's and has a later block. So is an image that lacks a last vote, and the marker has only a sum of each segment, which cannot tell a part of its log from another log.
+
+An independent test, by a language model, read the floor's highest bit against restarts, pruning and markers of 0.2.0 in both directions, and found nothing. It ran none on real processes.

@@ -14,3 +14,5 @@ The first fix kept it in place. So a part of a segment that was lost for good st
 **Tests.** In the archive's `unended::`, `it_is_copied_although_an_older_segment_is_lost_for_good` failed before, and `a_copy_of_part_of_a_lost_segment_is_kept_beside_the_next` with the first fix. `a_copy_is_written_over_only_once_it_has_been_restored` guards the old rule's purpose.
 
 **Cost.** Such a replica reads the old copy, and at most one segment, before it writes. Release 0.2.0 neither reads nor prunes these copies.
+
+An independent test, by a language model, read how copies are set aside and pruned, and found nothing. It ran no resume.

@@ -63,3 +63,5 @@ Each cell is the longest wait, in seconds, of `tallyport-lab sim --seed 710000 -
 
 **Safety and cost.** Both rules only say when a replica gives a view up, which decides nothing that is safe. A replica of 0.2.0 gives up when it did before, so a shard that needs its vote gains nothing. No message or format has changed.
 The scenario in which a late vote has the slack to come back now has its peers' agreement come at once, since a late agreement is the new rule's case.
+
+An independent test, by a language model, read both rules and found nothing. Its runs for [H19](bug-h19-three-fast-clocks.md) had liars beside dead replicas, but no slow links.

@@ -14,3 +14,5 @@
 **A wrong start.** The script first slowed the command's syncs from its start, and passed. That probably also put the client's deadline off by more than the write took.
 
 **Cost.** One more write for a transfer that is in flight at such a moment. A commit that is heard in the last quarter of a second can still be called a timeout.
+
+An independent test, by a language model, read the fix and found nothing. It did not run it.

@@ -12,3 +12,5 @@
 `nor_one_of_release_0_2_which_does_not_say_what_blocks_it_has` and `an_empty_export_after_such_a_one_does_not_pretend_to_know` failed then. Reading the heights in its tables would not do, since an earlier export of the chain may have the undone rows.
 
 An independent test, by a language model, read the fix against chains that end before the undone blocks, or begin with 0.2.0, and found nothing. It ran none.
+
+An independent test, by a language model, later read the refusal of 0.2.0's exports against chains that both releases have written, with the same result.
