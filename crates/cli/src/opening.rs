@@ -5,10 +5,10 @@
 
 use std::{path::Path, time::UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tallyport_protocol::{Network, Opening, OpeningBalances};
 
-use crate::spreadsheet::{self, Checked, Fault, Flags, Layout, Reading};
+use crate::spreadsheet::{self, Checked, Fault, Flags, Layout, Reading, Units};
 
 const MAX_BYTES: u64 = 4 << 30;
 
@@ -89,6 +89,12 @@ pub(crate) fn parse(bytes: &[u8], flags: &Flags, known: Option<&Opening>) -> Res
         let (line, balance) = (row.number, row.amount.unwrap_or_default());
         rows.extend(row.account("account").map(|account| (account, line, balance)));
     })?;
+    let is_checked = known.is_some() || flags.expect_total.is_some();
+    ensure!(
+        !are_closing || flags.units != Some(Units::Major) || is_checked,
+        "an export's closing balances are in minor units, so leave out --units major. If you have converted \
+         them, add --expect-total with the sum that the export printed"
+    );
     rows.sort_unstable();
     let mut repeats = Vec::new();
     for same in rows.chunk_by(|one, other| one.0 == other.0) {

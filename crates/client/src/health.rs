@@ -4,12 +4,44 @@
 //! shows, are its own word, which is good enough to wait for or to show. None of it says whether a
 //! shard decides: only its [pulse](Client::pulse) does.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use futures::future::join_all;
-use tallyport_protocol::{Equivocation, FAULTS, Fork, Network, ReplicaId, ShardId, wire::Status};
+use futures::{
+    StreamExt,
+    future::{join_all, ready},
+    stream::FuturesUnordered,
+};
+use tallyport_net::tcp::ask_for_news;
+use tallyport_protocol::{
+    Equivocation, FAULTS, Fork, Network, QUORUM, ReplicaId, ShardId, wire::Status,
+};
+use tokio::time::timeout;
 
 use crate::Client;
+
+/// What to tell the operator of a client that [is turned away](Client::is_turned_away).
+pub const TURNED_AWAY: &str = "the replicas run, but turn this folder's key away. If it has been replaced, put the new one here";
+
+/// How long replicas that seem to be down have to show that they are not.
+const KEYLESS_PATIENCE: Duration = Duration::from_secs(2);
+
+impl Client {
+    /// Whether some shard's replicas answer a question that needs no key, and then still none of this client's.
+    pub async fn is_turned_away(&self, patience: Duration) -> bool {
+        let network = self.network();
+        let ask = |shard: ShardId| async move {
+            let mut answers = FuturesUnordered::new();
+            for id in shard.replicas() {
+                answers.extend(network.replica(id).map(|it| ask_for_news(network, it)));
+            }
+            answers.filter_map(|it| ready(it.ok())).take(QUORUM).count().await == QUORUM
+                && survey_shard(self, shard).await.statuses().next().is_none()
+        };
+        let asking = FuturesUnordered::from_iter(network.shards().map(ask)).any(ready);
+        self.pass.is_some()
+            && timeout(patience.min(KEYLESS_PATIENCE), asking).await.unwrap_or(false)
+    }
+}
 
 /// One shard's replicas.
 #[derive(Clone, Debug)]
@@ -33,12 +65,19 @@ impl ShardHealth {
         self.statuses().filter(|status| status.voting).count()
     }
 
-    /// Whether its blocks are empty for want of room for history, so that its pulse proves nothing.
+    /// Whether its blocks may all be empty for want of room for history, so that its pulse proves nothing.
     /// A correct replica must be among those that say so, and none need be among the other voters.
+    pub fn may_be_out_of_room(&self) -> bool {
+        self.voting() - self.with_room() > FAULTS && self.with_room() <= FAULTS
+    }
+
+    /// Whether no voter denies that. One correct leader with room keeps a shard serving.
     pub fn is_out_of_room(&self) -> bool {
-        let lacks_room = |it: &&Status| it.voting && it.ready_nominees & Status::NO_ROOM != 0;
-        let lacking = self.statuses().filter(lacks_room).count();
-        lacking > FAULTS && self.voting() - lacking <= FAULTS
+        self.may_be_out_of_room() && self.with_room() == 0
+    }
+
+    fn with_room(&self) -> usize {
+        self.statuses().filter(|it| it.voting && it.has_room()).count()
     }
 
     /// One proof against each replica that any of them has caught.

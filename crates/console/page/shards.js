@@ -40,7 +40,7 @@ export function drawVerdict({ shards }, audit, heldBack) {
   const isViolated = audit.latest?.balanced === false;
   const isSilent = replicas.every(({ state }) => state === "down");
   const stalled = isSilent ? "No replica answers this console." : ofShards("stalled", "is stalled", "are stalled");
-  const doubtful = ofShards("doubtful", "may be stalled: too few of its replicas vote", "may be stalled: too few of their replicas vote");
+  const doubtful = ofShards("doubtful", "may be stalled: too few of its replicas vote or have room", "may be stalled: too few of their replicas vote or have room");
   const unserved = [ofShards("halted", "is halted", "are halted"), stalled, !isSilent && doubtful].filter(Boolean).join(" ");
   const serving = shards.length === 1 ? "The shard is serving." : `All ${shards.length} shards are serving.`;
   const troubles = [

@@ -1,14 +1,19 @@
 //! The whole network for Prometheus. Unlike a replica's own metrics, these are checked, so a liar
 //! can neither raise an alarm about others nor quiet one about its shard.
 
-use std::iter;
+use std::{iter, time::Duration};
 
-use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use axum::{
+    extract::State,
+    http::{StatusCode, header::CONTENT_TYPE},
+    response::IntoResponse,
+};
 use prometheus_client::{
     encoding::prometheus_text,
     metrics::{family::Family, gauge::Gauge},
     registry::Registry,
 };
+use tallyport_client::health::TURNED_AWAY;
 
 use crate::{
     audit::Report,
@@ -20,6 +25,10 @@ type Labels = Vec<(&'static str, String)>;
 
 pub async fn scrape(State(console): State<Shared>) -> impl IntoResponse {
     let picture = console.observer.look().await;
+    let is_silent = |it: &Shard| it.replicas.iter().all(|it| it.state == picture::State::Down);
+    if picture.shards.iter().all(is_silent) && console.client.is_turned_away(Duration::MAX).await {
+        return Err((StatusCode::SERVICE_UNAVAILABLE, TURNED_AWAY));
+    }
     let mut gauges = Gauges(Registry::with_prefix("tallyport"));
     gauges.of_shards(&picture);
     gauges.of_replicas(&picture);
@@ -29,7 +38,7 @@ pub async fn scrape(State(console): State<Shared>) -> impl IntoResponse {
     }
     let mut body = String::new();
     prometheus_text::encode(&mut body, &gauges.0).expect("a string takes anything");
-    ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], body)
+    Ok(([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], body))
 }
 
 fn labels(Replica { id, .. }: &Replica) -> Labels {
@@ -53,9 +62,11 @@ impl Gauges {
                 Some((!matches!(shard.condition, Condition::Stalled | Condition::Halted)).into())
             },
         );
-        add("shard_sound_replicas", "Replicas that vote, keep up and are not caught", &|shard| {
-            Some(shard.replicas.iter().filter(|replica| replica.is_sound()).count() as u64)
-        });
+        add(
+            "shard_sound_replicas",
+            "Replicas that vote, keep up, have room and are not caught",
+            &|shard| Some(shard.replicas.iter().filter(|replica| replica.is_sound()).count() as u64),
+        );
         add("shard_height", "Its latest certified block", &|s| Some(s.block.as_ref()?.height));
         add("shard_decided", "Decisions up to that block", &|s| Some(s.block.as_ref()?.decided));
         add("shard_held_back", "Cooperatives that three replicas say they hold back", &|shard| {

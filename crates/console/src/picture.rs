@@ -69,7 +69,7 @@ pub enum Condition {
     Degraded,
     /// It serves, and cannot.
     Fragile,
-    /// It had a pulse seconds ago, but too few of its replicas now say that they vote.
+    /// It had a pulse seconds ago, but too few of its replicas now say that they vote, or have room.
     Doubtful,
     /// It has no pulse, or no room for history, so it would decide nothing.
     Stalled,
@@ -104,6 +104,8 @@ pub struct Replica {
     view: Option<u64>,
     program: Option<Program>,
     missed_turn: bool,
+    #[serde(skip)]
+    has_room: bool,
     address: String,
     site: String,
 }
@@ -190,7 +192,7 @@ impl Shard {
         let condition = match replicas.iter().filter(|replica| replica.is_sound()).count() {
             _ if network.is_halted(shard) => Condition::Halted,
             _ if pulse.is_none() || health.is_out_of_room() => Condition::Stalled,
-            _ if voting < QUORUM => Condition::Doubtful,
+            _ if voting < QUORUM || health.may_be_out_of_room() => Condition::Doubtful,
             REPLICAS => Condition::Healthy,
             ..=QUORUM => Condition::Fragile,
             _ => Condition::Degraded,
@@ -244,13 +246,14 @@ impl Replica {
             view: status.map(|status| status.view),
             program: status.map(|status| status.program.clone()),
             missed_turn: highest.is_some_and(|header| header.absent & (1 << id.index) != 0),
+            has_room: status.is_some_and(|status| status.has_room()),
             address: entry.address.clone(),
             site: entry.site.clone(),
         }
     }
 
     pub fn is_sound(&self) -> bool {
-        self.state == State::Voting && self.caught_in.is_none()
+        self.state == State::Voting && self.caught_in.is_none() && self.has_room
     }
 }
 

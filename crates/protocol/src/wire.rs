@@ -303,6 +303,11 @@ impl Status {
     /// The flag of a replica that proposes no request, since it has no room for more history until its store takes some.
     pub const NO_ROOM: u8 = 1 << REPLICAS;
 
+    /// Whether it lacks that flag.
+    pub fn has_room(&self) -> bool {
+        self.ready_nominees & Self::NO_ROOM == 0
+    }
+
     /// Its tip with `books`, unless those are false.
     pub fn certified_books(&self) -> Option<CertifiedBooks> {
         let books = CertifiedBooks { certified: self.tip.clone()?, roots: self.books };

@@ -21,16 +21,19 @@ use crate::{
     harness::{ONE_SHARD, Scratch, TWO_SHARDS, eventually},
 };
 
-/// The supervisor of the folder `machine`. Its replicas end with it.
-struct Supervisor(Child);
+/// Its replicas end with it.
+const SUPERVISE: &str = "supervise --dir machine";
 
-impl Supervisor {
-    fn start(scratch: &Scratch) -> Self {
-        Self(scratch.command("supervise --dir machine").stdout(Stdio::null()).spawn().unwrap())
+/// A command that runs until this is dropped.
+struct Service(Child);
+
+impl Service {
+    fn start(scratch: &Scratch, line: &str) -> Self {
+        Self(scratch.command(line).stdout(Stdio::null()).spawn().unwrap())
     }
 }
 
-impl Drop for Supervisor {
+impl Drop for Service {
     fn drop(&mut self) {
         _ = self.0.kill().and(self.0.wait());
     }
@@ -39,6 +42,12 @@ impl Drop for Supervisor {
 fn move_to_machine(scratch: &Scratch, seat: &str) {
     let copy = "mkdir -p machine/replicas && cp tallyport-dev/network.toml machine";
     scratch.shell(&format!("{copy} && mv tallyport-dev/replicas/{seat} machine/replicas")).exits(0);
+}
+
+fn fail_the_store(scratch: &Scratch) {
+    let fail =
+        "rm -rf tallyport-dev/archive; touch tallyport-dev/archive; test -f tallyport-dev/archive";
+    eventually("the store fails", || scratch.shell(fail).code == Some(0));
 }
 
 fn listens(port: u16) -> bool {
@@ -55,9 +64,7 @@ fn a_shard_without_room_for_its_history_is_not_called_serving() {
     let folder = load::create(&scratch, &[("unarchived_bytes", 16 << 10)]);
     let dev = scratch.dev("");
     let console = console(&scratch, &dev);
-    let fail =
-        "rm -rf tallyport-dev/archive; touch tallyport-dev/archive; test -f tallyport-dev/archive";
-    eventually("the store fails", || scratch.shell(fail).code == Some(0));
+    fail_the_store(&scratch);
     let _load = Load::start(&folder);
     eventually("status names the cause", || {
         let ran = scratch.run("status");
@@ -115,7 +122,7 @@ fn a_supervisor_that_runs_starts_a_new_nominee() {
     let (_dev, port) = (scratch.dev(TWO_SHARDS), Ports::reserve(1).unwrap());
     scratch.replicas().kill(ShardId(0).replica(0)).unwrap();
     move_to_machine(&scratch, "0-0");
-    let _supervisor = Supervisor::start(&scratch);
+    let _supervisor = Service::start(&scratch, SUPERVISE);
     all_vote_in_epoch(&scratch, 0);
 
     let made = scratch.json("amend --dir machine new-replica 1-0", 0);
@@ -134,7 +141,7 @@ fn a_replica_whose_peers_are_all_down_hears_of_its_move_from_another_shard() {
     amend_without_shard_1(&scratch, &format!("address 1-0 --address 127.0.0.1:{}", port.first()));
 
     let _squatter = TcpListener::bind(("127.0.0.1", scratch.port() + 7)).unwrap();
-    let _supervisor = Supervisor::start(&scratch);
+    let _supervisor = Service::start(&scratch, SUPERVISE);
     eventually("it listens at its new address", || listens(port.first()));
 }
 
@@ -157,4 +164,65 @@ fn a_backup_that_is_made_just_after_an_amendment_proves_itself_from_genesis() {
         assert!(found.latest.is_none_or(|it| it.epoch() <= stored), "amendment {epoch} is missing");
         dev = scratch.dev("");
     }
+}
+
+#[test]
+fn a_shard_in_which_two_replicas_have_room_is_not_called_stalled() {
+    let scratch = Scratch::new();
+    let folder = load::create(&scratch, &[("unarchived_bytes", 16 << 10)]);
+    let roomy = "sed -i '/^unarchived_bytes/s/=.*/= 1000000000/' tallyport-dev/replicas/?-[01]";
+    scratch.shell(&format!("{roomy}/replica.toml")).exits(0);
+    let dev = scratch.dev("");
+    let console = console(&scratch, &dev);
+    fail_the_store(&scratch);
+    let _load = Load::start(&folder);
+    eventually("status does not know", || {
+        let ran = scratch.run("status");
+        ran.code == Some(3) && ran.stdout.contains("may be stalled")
+    });
+    eventually("the console says that it serves, with two sound replicas", || {
+        let metrics = console.get("/metrics").text();
+        let says =
+            |name, shard, value| metrics.contains(&format!("{name}{{shard=\"{shard}\"}} {value}"));
+        folder.network().shards().any(|it| says("serving", it, 1) && says("sound_replicas", it, 2))
+    });
+}
+
+#[test]
+fn a_console_whose_only_key_is_turned_away_calls_no_shard_stalled() {
+    let scratch = Scratch::new();
+    let (_dev, port) = (scratch.dev(ONE_SHARD), Ports::reserve(1).unwrap());
+    party(&scratch, "stale", 1);
+    scratch.json("amend rekey 1", 0);
+    let address = format!("127.0.0.1:{}", port.first());
+    let _console =
+        Service::start(&scratch, &format!("console --dir stale --as 1 --listen {address}"));
+    let scrape = || scratch.shell(&format!("curl -sw ' %{{http_code}}' {address}/metrics")).stdout;
+    eventually("it names the key", || scrape().ends_with("put the new one here 503"));
+    scratch.shell("cp tallyport-dev/cooperatives/1.key stale/cooperatives").exits(0);
+    eventually("it sees the shard", || scrape().contains("shard_serving{shard=\"0\"} 1"));
+}
+
+#[test]
+fn a_restart_leaves_out_a_key_that_is_not_yet_or_no_longer_nominated() {
+    let scratch = Scratch::new();
+    let (_dev, ports) = (scratch.dev(TWO_SHARDS), Ports::reserve(2).unwrap());
+    scratch.replicas().kill(ShardId(1).replica(0)).unwrap();
+    move_to_machine(&scratch, "1-0");
+    let _supervisor = Service::start(&scratch, SUPERVISE);
+    all_vote_in_epoch(&scratch, 0);
+    let restart = || {
+        let ran = scratch.run("deploy restart --dir machine").exits(0);
+        ran.says("0-0 is left out").says("1-0 votes again").says("1 replica.");
+    };
+
+    party(&scratch, "other", 1);
+    let made = ["machine", "other"]
+        .map(|it| scratch.json(&format!("amend --dir {it} new-replica 0-0"), 0));
+    restart();
+    for (made, port) in made.iter().zip(ports.first()..) {
+        let key = made["key"].as_str().unwrap();
+        scratch.json(&format!("amend nominate 0-0 --key {key} --address 127.0.0.1:{port}"), 0);
+    }
+    restart();
 }

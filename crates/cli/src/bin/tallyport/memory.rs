@@ -9,9 +9,10 @@
 //! Any number of calls may use the folder at once, and one that is paused holds up no other.
 
 use std::{
-    fs,
+    fs::{self, File},
     io::{self, ErrorKind},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -23,6 +24,9 @@ use crate::filed::Filed;
 
 /// How many of the latest requests stay on file.
 const KEPT_REQUESTS: usize = 10_000;
+
+/// How long the holder of the folder's lock is waited for, before it is taken to be paused.
+const HOLDER_PATIENCE: Duration = Duration::from_millis(500);
 
 /// The folder `DIR/client/`, which is created when there is first something to remember.
 pub struct Memory {
@@ -36,6 +40,10 @@ impl Memory {
 
     /// Puts a request on file, and forgets the oldest ids beyond [`KEPT_REQUESTS`].
     pub fn keep(&self, signed: &SignedRequest) -> Result<()> {
+        self.keep_within(signed, HOLDER_PATIENCE)
+    }
+
+    fn keep_within(&self, signed: &SignedRequest, patience: Duration) -> Result<()> {
         let failure = || format!("cannot keep the request in {}", self.path.display());
         let (id, bytes) = (signed.request.key.id, encode(&Filed::from(signed.clone())));
         // Another call may take a place first.
@@ -49,6 +57,8 @@ impl Memory {
                 return durable::sync_folder_of(&path).with_context(failure);
             }
             durable::create_if_missing(&path, &bytes).with_context(failure)?;
+            // A command of 0.2.0 that has the lock may have chosen the same place, and will replace the file.
+            _ = File::open(&self.path).and_then(|it| durable::lock_within(&it, patience));
         }
     }
 
@@ -108,5 +118,38 @@ pub fn read_if_there(path: &Path) -> Result<Option<Vec<u8>>> {
     match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         read => read.map(Some).with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use tallyport_protocol::{Action, CooperativeId, Request, Transfer};
+
+    use super::*;
+
+    #[test]
+    fn a_request_is_filed_again_if_the_locks_holder_takes_its_place() {
+        let [own, other] = ["own", "other"].map(|it| {
+            let action = Action::Transfer(Transfer { reference: it.into(), ..Default::default() });
+            SignedRequest::new(
+                Request::new(CooperativeId(5), RequestId([1; 16]), 1, action),
+                Default::default(),
+            )
+        });
+        let folder = tempfile::tempdir().unwrap();
+        let (memory, id) = (Memory::new(folder.path().into()), own.request.key.id);
+        let (path, lock) = (memory.request_path(id, 0), File::open(&folder).unwrap());
+        lock.lock().unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| memory.keep_within(&own, Duration::from_secs(600)).unwrap());
+            while !path.exists() {
+                thread::sleep(Duration::from_millis(200));
+            }
+            durable::replace(&path, &encode(&Filed::from(other))).unwrap();
+            lock.unlock().unwrap();
+        });
+        assert_eq!(memory.requests(id).unwrap().len(), 2);
     }
 }

@@ -9,16 +9,15 @@ use anyhow::Result;
 use console::style;
 use futures::{
     StreamExt,
-    future::{join, join_all, ready},
+    future::{join, join_all},
     stream::FuturesUnordered,
 };
 use indicatif::HumanDuration;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tallyport::folder::news;
 use tallyport_client::{
-    Client, Pulse,
-    health::{ShardHealth, is_clock_wrong, is_date_wrong, survey, survey_shard},
+    Pulse,
+    health::{ShardHealth, TURNED_AWAY, is_clock_wrong, is_date_wrong, survey},
 };
 use tallyport_net::names;
 use tallyport_protocol::{FAULTS, Network, QUORUM, ReplicaId, ShardId, wire::Status};
@@ -31,9 +30,6 @@ use crate::{
     programs,
     session::{self, Session},
 };
-
-/// How long replicas that seem to be down have to show that they are not.
-const KEYLESS_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -102,7 +98,7 @@ pub async fn run(args: Args) -> Result<Answer> {
     }
 
     let is_unknown = |it @ (shard, _): (&ShardHealth, &Option<Pulse>)| {
-        cut_short.lock().contains(&shard.shard)
+        (cut_short.lock().contains(&shard.shard) || makes_blocks(network, it))
             && !is_serving(network, it)
             && may_serve(network, shard)
             && (shard.voting() >= QUORUM || !has_heard_all)
@@ -126,9 +122,8 @@ pub async fn run(args: Args) -> Result<Answer> {
     });
     let replicas = || shards.iter().flat_map(|shard| &shard.replicas);
     if unknown == 0 && replicas().all(|(_, status)| status.is_none()) {
-        if is_turned_away(&session, &client).await {
-            let why = "the replicas run, but turn this folder's key away. If it has been replaced, put the new one here";
-            return Ok(Answer::error(Verdict::Unknown, why));
+        if client.is_turned_away(session.patience()).await {
+            return Ok(Answer::error(Verdict::Unknown, TURNED_AWAY));
         }
         let headline = format!("{}  No replica answers.", keyword(verdict, "Down"));
         let hint = format!("To start the network:\n  {}", session.command("dev"));
@@ -173,16 +168,6 @@ async fn resolve_names(session: &Session) {
     _ = join(quorums, timeout(session.patience() / 2, resolve(usize::MAX))).await;
 }
 
-/// Whether some shard's replicas answer a question that needs no key, and then still none of this client's.
-async fn is_turned_away(session: &Session, client: &Client) -> bool {
-    let ask = async |shard| {
-        news::ask_shard(session.network(), shard, &[]).await.answers >= QUORUM
-            && survey_shard(client, shard).await.statuses().next().is_none()
-    };
-    let asking = FuturesUnordered::from_iter(session.network().shards().map(ask)).any(ready);
-    timeout(session.patience().min(KEYLESS_PATIENCE), asking).await.unwrap_or(false)
-}
-
 /// The latest epoch that any of its replicas proves.
 fn epoch(shard: &ShardHealth) -> Option<u32> {
     shard
@@ -199,6 +184,11 @@ fn stuck_in(network: &Network, shard: &ShardHealth) -> Option<u32> {
 
 /// Whether it decides, and can pay the other shards.
 fn is_serving(network: &Network, (shard, pulse): (&ShardHealth, &Option<Pulse>)) -> bool {
+    makes_blocks(network, (shard, pulse)) && !shard.may_be_out_of_room()
+}
+
+/// Whether it serves if those of its replicas that claim to have room are correct.
+fn makes_blocks(network: &Network, (shard, pulse): (&ShardHealth, &Option<Pulse>)) -> bool {
     pulse.is_some() && may_serve(network, shard) && stuck_in(network, shard).is_none()
 }
 
@@ -213,6 +203,9 @@ fn row(
 ) -> [String; 4] {
     let marks = shard.replicas.iter().map(|(_, status)| State::of(status.as_ref()).mark());
     let remark = match shard.voting().checked_sub(QUORUM) {
+        _ if is_unknown && shard.may_be_out_of_room() && shard.fork().is_none() => {
+            style("may be stalled: at most two have room for history".to_owned()).yellow()
+        }
         _ if shard.fork().is_some() => style("forked".to_owned()).red(),
         _ if network.is_halted(shard.shard) => {
             style("halted, until it is resumed".to_owned()).red()
@@ -229,6 +222,9 @@ fn row(
         None if pulse.is_none() => style(format!("stalled until {QUORUM} vote")).red(),
         Some(_) if pulse.is_none() => {
             style("stalled, though they say that they vote".to_owned()).red()
+        }
+        _ if shard.may_be_out_of_room() => {
+            style("may be stalled: at most two have room for history".to_owned()).yellow()
         }
         Some(FAULTS) => style("serving".to_owned()),
         None | Some(0) => style("serving, but cannot lose another".to_owned()).yellow(),

@@ -145,3 +145,45 @@ fn no_network_opens_with_a_suspension_or_a_reservation_that_nobody_has_seen_to()
     scratch.shell("sed -i /^2:7,/s/held/open/ out/closing.csv").exits(0);
     scratch.run(PLAN).exits(0);
 }
+
+#[test]
+fn a_freeze_or_a_suspension_hides_no_reservation() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    scratch.json("reservation make --from 1:7 --to 3:9 --amount 1.00 --seconds 86400", 0);
+    scratch.json("account freeze 1:7", 0);
+    scratch.json("amend suspend 1", 0);
+    scratch.json("archive export --balances-only --live --out out", 0);
+    scratch.shell(MACHINES).exits(0);
+    for restriction in ["frozen", "suspended", "held"] {
+        scratch.shell(&format!("grep ^1:7,.*{restriction} out/closing.csv")).exits(0);
+    }
+    scratch.shell("sed -i 's/frozen/open/; s/suspended/open/' out/closing.csv").exits(0);
+    scratch.run(PLAN).exits(2);
+}
+
+#[test]
+fn closing_balances_pass_for_major_units_only_with_their_total() {
+    let scratch = Scratch::new();
+    let file = "printf 'account,balance,tallyport_network\\n1:1,700,ab/1\\n' >out/closing.csv";
+    scratch.shell(&format!("{MACHINES}; mkdir out; {file}")).exits(0);
+    scratch.run(&format!("{PLAN} --units major")).exits(2).says("minor units");
+    scratch
+        .run(&format!("{PLAN} --units major --expect-total 700.00"))
+        .exits(0)
+        .says("2 cooperatives");
+}
+
+#[test]
+fn an_export_refuses_a_folder_that_another_is_writing_to() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([days_ago(1)]);
+    past.snapshot();
+    fs::create_dir(scratch.path("out")).unwrap();
+    let other = fs::File::open(scratch.path("out")).unwrap();
+    other.lock().unwrap();
+    scratch.run("archive export --balances-only --out out").exits(2).says("another export");
+    other.unlock().unwrap();
+    scratch.json("archive export --balances-only --out out", 0);
+}

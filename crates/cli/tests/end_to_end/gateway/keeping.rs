@@ -6,6 +6,7 @@ use std::{
 };
 
 use serde_json::Value;
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Certified, ShardId, decode, decode_first, encode};
 
 use super::{
@@ -136,4 +137,19 @@ fn commands_go_on_while_the_folder_is_locked_and_lose_no_height() {
     noted[0].1 = 1_000_000_000;
     fs::write(note, encode(&(noted, headers))).unwrap();
     scratch.json(&format!("{read} --timeout 1"), 3);
+}
+
+#[test]
+#[known_issue(W119)]
+fn a_payments_height_is_where_release_0_2_0_reads_it_although_the_folder_is_locked() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    new_folder(&scratch, "own");
+    scratch.json("balance 1:1 --dir own", 0);
+    let lock = fs::File::open(scratch.path("own/client")).unwrap();
+    lock.lock().unwrap();
+    let paid = scratch.json("transfer --from 1:1=7.00 --to 2:1=7.00 --dir own --timeout 30", 0);
+    let kept = fs::read(scratch.path("own/client/heights.json")).unwrap();
+    let kept: Value = serde_json::from_slice(&kept).unwrap();
+    assert!(kept["0"].as_u64() >= paid["heights"]["0"].as_u64(), "only a note has the height");
 }

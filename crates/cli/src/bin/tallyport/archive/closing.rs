@@ -112,11 +112,13 @@ impl Closing {
                 Cell::number(header.time_ms),
             ])?;
             let is_suspended = network.is_suspended(id.cooperative);
-            let restriction = match account.status {
-                AccountStatus::Open if is_suspended => "suspended",
-                AccountStatus::Open if account.held.0 > 0 => "held",
-                _ => status,
-            };
+            let restrictions = [
+                (account.status != AccountStatus::Open).then_some(status),
+                (is_suspended && account.status != AccountStatus::Closed).then_some("suspended"),
+                (account.held.0 > 0).then_some("held"),
+            ];
+            let all = Vec::from_iter(restrictions.into_iter().flatten()).join(" ");
+            let restriction = if all.is_empty() { status } else { &all };
             writeln!(self.csv, "{id},{balance},{restriction},{origin}")?;
             self.suspended.extend(is_suspended.then_some(id.cooperative));
             self.total += i128::from(balance);

@@ -6,12 +6,12 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     io::{self, Write},
     path::Path,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tallyport::durable::{self, Draft};
 use tallyport_protocol::{Digest, format};
 
@@ -39,13 +39,20 @@ const FILES: [&str; 6] = [
 pub struct Destination<'a> {
     pub folder: &'a Path,
     drafts: BTreeMap<String, Draft>,
+    _lock: File,
 }
 
 impl<'a> Destination<'a> {
-    /// Refuses a folder with an export of a later format, or in which another file has one of an export's names.
+    /// Refuses a folder that is in use, that has an export of a later format, or in which another file has one of an export's names.
     pub fn open(folder: &'a Path) -> Result<Self> {
         fs::create_dir_all(folder)
             .with_context(|| format!("cannot create {}", folder.display()))?;
+        let _lock = File::open(folder)?;
+        ensure!(
+            !matches!(_lock.try_lock(), Err(TryLockError::WouldBlock)),
+            "another export, or a running network, is using {}",
+            folder.display()
+        );
         for name in [extent::FILE].into_iter().chain(FILES) {
             let path = folder.join(name);
             kind_of(name).check(&path)?;
@@ -58,7 +65,7 @@ impl<'a> Destination<'a> {
                     .with_context(|| format!("cannot write an export to {}", path.display()))?;
             }
         }
-        Ok(Self { folder, drafts: BTreeMap::new() })
+        Ok(Self { folder, drafts: BTreeMap::new(), _lock })
     }
 
     /// Takes a file that is finished.

@@ -101,7 +101,14 @@ pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
             },
         ),
     };
-    let money = format!("It opens {}, with {total} in all.{advice}", count(accounts, "account"));
+    let mut money =
+        format!("It opens {}, with {total} in all.{advice}", count(accounts, "account"));
+    if listed > 0 {
+        let cooperatives = count(plan.cooperatives.len(), "cooperative");
+        money += &format!(
+            "\nIt has {cooperatives}. If later ones have no account, give --cooperatives."
+        );
+    }
     let json = json!({
         "plan": plan.digest(), "replicas": plan.replicas, "survives": survival,
         "accounts": accounts, "total": total, "dry_run": network.dry_run,

@@ -7,7 +7,7 @@
 //! must lead one, or be heard to vote by f + 1 that do, since a correct leader that has lost a turn sits out many more.
 
 use std::{
-    env,
+    env, fs,
     path::PathBuf,
     time::{Duration, Instant},
 };
@@ -26,7 +26,7 @@ use tokio::time::{sleep, timeout_at};
 
 use super::comeback::{self, ASKING_PAUSE, Sign, USUAL_TIMEOUT};
 use crate::{
-    answer::{Answer, Format, Verdict, keyword},
+    answer::{Answer, Format, Verdict, keyword, warn},
     deadline::parse_timeout,
     layout::count,
 };
@@ -59,7 +59,14 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
         args.dir.display()
     );
     folder.follow()?;
-    let (local, held) = (LocalNetwork::attach(&env::current_exe()?, &folder), folder.held());
+    let local = LocalNetwork::attach(&env::current_exe()?, &folder);
+    let (idle, held): (Vec<_>, Vec<_>) =
+        folder.held().into_iter().partition(|&it| has_no_role(&local, it));
+    for replica in idle {
+        warn(format!(
+            "{replica} is left out, since the key in its folder is neither seated nor nominated"
+        ));
+    }
     for &replica in &held {
         let nominee = folder.network().nominee(replica);
         let (restarted, event, does) =
@@ -86,6 +93,22 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     let word = keyword(Verdict::Success, "Restarted");
     let headline = format!("{word}  {}.", count(held.len(), "replica"));
     Ok(Answer::new(Verdict::Success, headline, json!({ "event": "restarted", "replicas": held })))
+}
+
+/// Whether it is a nominee that was dropped, or a new key that has yet to be nominated.
+fn has_no_role(local: &LocalNetwork, me: ReplicaId) -> bool {
+    let (folder, network) = (local.folder(), local.folder().network());
+    match folder.entry_of_held(me) {
+        None => {
+            let made = fs::read_to_string(folder.replica_path(me).join("key.pub")).ok();
+            let made = made.and_then(|it| it.trim().parse().ok());
+            made.is_some_and(|it| network.last_entry_of(&it).is_none()) && local.pid(me).is_none()
+        }
+        Some(entry) => {
+            network.nominee(me) != Some(entry)
+                && network.epochs().all(|it| it.replica_with_key(&entry.key).is_none())
+        }
+    }
 }
 
 /// Returns how long the replica was out.
