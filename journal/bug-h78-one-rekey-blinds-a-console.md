@@ -11,3 +11,5 @@ To start the program again would have been less code. But a rekey in the console
 **Test.** `operating::a_console_goes_on_without_a_key_that_was_replaced_elsewhere_and_takes_up_the_new_one`.
 
 **Cost.** A console that is watched during an outage also asks for amendments.
+
+An independent test, by a language model, replaced one key of a gateway of three elsewhere, restarted every replica, and then gave it the new key. Another cooperative paid throughout. The first got only 503 and 202, and its waiting transfers committed once it had the key.

@@ -9,3 +9,5 @@
 **Test.** `operating::a_supervisor_that_runs_starts_a_new_nominee`.
 
 **Cost.** A look at the folder every second. `deploy restart` leaves a supervisor of 0.2.0 running, and that needs `systemctl restart tallyport` once.
+
+An independent test, by a language model, saw a running supervisor start a second nominee, and `deploy restart` restart it. Beside that it found [H84](bug-h84-a-dropped-nominee-stops-a-restart.md).

@@ -16,3 +16,5 @@
 **Test.** `commands_go_on_while_the_folder_is_locked_and_lose_no_height` replaces H51's, which needed a command to wait for the lock. It was not run on the old code, but the script fails there and passes now.
 
 **Cost.** A command lists its folder at each write. One of 0.2.0 reads no notes, so in a folder that both versions share it may miss what a newer one has just seen.
+
+An independent test, by a language model, paused commands at random and with the lock, beside two replicas that were cut off. Each of 683 reads had its transfer. It found [W119](bug-w119-an-old-command-in-the-folder.md), with 0.2.0 in the folder. The new test no longer changes the files between a command's draft and its lock, as H51's did, so `a_command_loses_no_height_that_another_writes_between_its_draft_and_its_lock` now does.

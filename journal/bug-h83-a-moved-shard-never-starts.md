@@ -9,3 +9,5 @@
 **Test.** `operating::a_replica_whose_peers_are_all_down_hears_of_its_move_from_another_shard`.
 
 **Cost.** A start takes up to 1 s longer if its own shard and one of those others are both silent.
+
+An independent test, by a language model, moved six of the seven, so that one peer still answered. The shard started.

@@ -11,3 +11,5 @@ To withhold the pulse was the first idea. But `deploy restart`, which is the way
 **Test.** `operating::a_shard_without_room_for_its_history_is_not_called_serving`.
 
 **Cost.** None. Replicas of 0.2.0 do not set the bit. `/readyz` still asks only for votes and blocks, as the runbook says.
+
+An independent test, by a language model, found that this called a shard stalled in which two correct leaders had room: [W118](bug-w118-a-paying-shard-is-called-stalled.md), which changed the rule.

@@ -8,4 +8,6 @@
 
 **Test.** `operating::status_does_not_call_a_network_down_that_turns_its_key_away`.
 
-**Cost.** "Down" comes up to 2 s later where packets are dropped. A console whose only key, or whose auditor's key, was replaced elsewhere still says that no replica answers it, and raises `ShardStalled`, until it has the new one.
+**Cost.** "Down" comes up to 2 s later where packets are dropped.
+
+An independent test, by a language model, showed the same fault in a console whose only key was replaced: it raised `ShardStalled`. See [the script](scripts/operator/a-console-without-its-key.sh). Its `/metrics` now asks the same question, and answers 503 with the reason, so `NoMetrics` fires instead. The test is `operating::a_console_whose_only_key_is_turned_away_calls_no_shard_stalled`.

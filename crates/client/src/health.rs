@@ -4,18 +4,17 @@
 //! shows, are its own word, which is good enough to wait for or to show. None of it says whether a
 //! shard decides: only its [pulse](Client::pulse) does.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, pin::pin, time::Duration};
 
 use futures::{
     StreamExt,
-    future::{join_all, ready},
+    future::{Either, join_all, ready, select},
     stream::FuturesUnordered,
 };
 use tallyport_net::tcp::ask_for_news;
 use tallyport_protocol::{
     Equivocation, FAULTS, Fork, Network, QUORUM, ReplicaId, ShardId, wire::Status,
 };
-use tokio::time::timeout;
 
 use crate::Client;
 
@@ -38,8 +37,10 @@ impl Client {
                 && survey_shard(self, shard).await.statuses().next().is_none()
         };
         let asking = FuturesUnordered::from_iter(network.shards().map(ask)).any(ready);
+        let clock = &self.shared.clock;
+        let limit = clock.sleep_until(clock.elapsed() + patience.min(KEYLESS_PATIENCE));
         self.pass.is_some()
-            && timeout(patience.min(KEYLESS_PATIENCE), asking).await.unwrap_or(false)
+            && matches!(select(pin!(asking), pin!(limit)).await, Either::Left((true, _)))
     }
 }
 

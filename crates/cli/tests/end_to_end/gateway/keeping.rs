@@ -2,6 +2,9 @@
 
 use std::{
     fs,
+    io::Write,
+    path::Path,
+    process::Command,
     time::{Duration, Instant},
 };
 
@@ -137,6 +140,39 @@ fn commands_go_on_while_the_folder_is_locked_and_lose_no_height() {
     noted[0].1 = 1_000_000_000;
     fs::write(note, encode(&(noted, headers))).unwrap();
     scratch.json(&format!("{read} --timeout 1"), 3);
+}
+
+#[test]
+fn a_command_loses_no_height_that_another_writes_between_its_draft_and_its_lock() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    new_folder(&scratch, "own");
+    let (folder, read) = (scratch.path("own/client"), "balance 1:1 --dir own");
+    scratch.json(read, 0);
+    let heights = folder.join("heights.json");
+    // Each reading meets a pipe of its own, so the other's turn comes at just that moment.
+    let make_pipe = |path: &Path| {
+        fs::remove_file(path).unwrap();
+        assert!(Command::new("mkfifo").arg(path).status().unwrap().success());
+    };
+    make_pipe(&heights);
+    let path = heights.clone();
+    std::thread::spawn(move || {
+        loop {
+            let mut pipe = fs::File::options().write(true).open(&path).unwrap();
+            let is_draft = |it: fs::DirEntry| it.file_name().to_string_lossy().starts_with(".tmp");
+            if fs::read_dir(&folder).unwrap().flatten().any(is_draft) {
+                let others = br#"{"7": 5}"#;
+                tallyport::durable::replace(&path, others).unwrap();
+                return pipe.write_all(others).unwrap();
+            }
+            make_pipe(&path);
+            pipe.write_all(b"{}").unwrap();
+        }
+    });
+    let height = scratch.json(read, 0)["height"].as_u64();
+    let kept: Value = serde_json::from_slice(&fs::read(&heights).unwrap()).unwrap();
+    assert!(kept["0"].as_u64() >= height && kept["7"] == 5, "{kept}");
 }
 
 #[test]
