@@ -626,6 +626,12 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W121. `status` called a shard stalled that it had no time for](bug-w121-status-cut-short.md) | Fixed |
 | [H86. A date that three fast clocks had only supposed went round for ever](bug-h86-a-wrong-date-goes-round.md) | Fixed |
 | [W122. A gateway with a fast clock can abort a fresh key](bug-w122-a-fast-gateway-aborts-a-fresh-key.md) | Open |
+| [H84. A dropped nominee stopped `deploy restart`](bug-h84-a-dropped-nominee-stops-a-restart.md) | Fixed |
+| [L54. Two exports at once lost each other's files](bug-l54-two-exports-at-once.md) | Fixed |
+| [W116. A successor could open with a hundred times the money](bug-w116-closing-balances-times-100.md) | Fixed |
+| [W117. A freeze hid a reservation in `closing.csv`](bug-w117-a-freeze-hid-a-reservation.md) | Fixed |
+| [W118. A shard that paid was called stalled](bug-w118-a-paying-shard-is-called-stalled.md) | Fixed |
+| [W119. A command of 0.2.0 missed what a newer one had kept](bug-w119-an-old-command-in-the-folder.md) | Open |
 
 ### Other systems
 
