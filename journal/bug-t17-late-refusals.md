@@ -22,6 +22,17 @@ aged in the kernel may then be accepted too, and those are late as well.
 **The test.** `starved::a_gateway_that_is_starved…` has 80 loops. It passed one run of six while the machine had
 about six other runnable threads for each core, and took up to 17 s. So it keeps its mark.
 
+**A later attempt.** The guess was that formatting each refusal holds the door up. So a trial build answered with a copy of one ready-made response. The marked test ran three times with each variant, in turns,
+on three cores of a machine that had three to five runnable threads for each core. Each cell has the late calls of 80,000, and the longest wait.
+
+| Variant | First run | Second | Third |
+|---|---|---|---|
+| As it is | 1,839; 12.4 s | 0; 7.3 s | 399; 14.4 s |
+| A ready-made refusal | 1,833; 14.6 s | 722; 14.4 s | 130; 13.4 s |
+| A lookup before each refusal, for [T6](bug-t6-a-429-for-a-decided-key.md) | 12,276; 16.4 s | 10,512; 16.4 s | 13,151; 16.2 s |
+
+The ready-made refusal gained nothing that shows above the noise, so it was dropped. The door was not profiled.
+
 **The alert.** `GatewayShortOfCpu` fires at the first refusal for want of CPU, which comes when a call has waited 250 ms.
 
 **The cost.** While a gateway is behind, every call on a new connection gets a 429. That includes a signature and a lookup, which needed no turn before. [Repeats](bug-t6-a-429-for-a-decided-key.md) are spared.

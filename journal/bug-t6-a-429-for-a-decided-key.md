@@ -20,7 +20,10 @@ A gateway that has no room also looks such a key up for 6 s in place of one, and
 The 429 also said only to wait and repeat. Like a 503, it now says that it is no outcome, and that an earlier call may have paid.
 
 **What is left.** An abort and an account change make no entry, so their repeats can still get a 429. So can a payment through another gateway that this one has yet to see in its entries, and a repeat
-beyond the 1,024 that are spared at once. Without room, so can a key that is not among those ids, if its lookup takes over a second. Only a lookup for every refused call would close the first two, and that was not tried, for the reason above.
+beyond the 1,024 that are spared at once. Without room, so can a key that is not among those ids, if its lookup takes over a second. Only a lookup for every refused call would close the first two.
+
+**An attempt at that.** A trial build spared every key, up to the same 1,024 at once. The marked test then passed three times of three, and it failed in one run without the change.
+But in [T17's test](bug-t17-late-refusals.md) 10,512 to 13,151 of 80,000 calls were late, where 0 to 1,839 were without it, in three runs of each. So it was dropped: a prompt 429 that is no outcome is the lesser fault.
 
 **The tests.** `second_opinions::a_repeat_of_a_key_that_was_dated_a_little_ahead…`, `second_opinions::the_first_repeat_of_a_key_that_looks_new…` and
 `in_flight::a_repeat_of_a_transfer_in_flight…` pass. So do `crowds::a_gateway_that_is_short_of_cpu_gives_repeats…`, `crowds::so_it_does_for_keys_that_another_gateway…` and `second_opinions::a_key_that_the_entries_show_paid…`, which all failed before.
