@@ -632,6 +632,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W117. A freeze hid a reservation in `closing.csv`](bug-w117-a-freeze-hid-a-reservation.md) | Fixed |
 | [W118. A shard that paid was called stalled](bug-w118-a-paying-shard-is-called-stalled.md) | Fixed |
 | [W119. A command of 0.2.0 missed what a newer one had kept](bug-w119-an-old-command-in-the-folder.md) | Open |
+| [H87. A filed ISO 20022 payment waits for its date](bug-h87-a-filed-id-waits-for-its-date.md) | Open |
 
 ### Other systems
 

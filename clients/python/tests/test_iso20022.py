@@ -72,7 +72,7 @@ def balances(statement: Any) -> dict[str, Decimal]:
     return {it.tp.cd_or_prtry.cd: it.amt.value * 100 - OPENING for it in statement.bal}
 
 
-def in_minutes(minutes: int) -> str:
+def in_minutes(minutes: float) -> str:
     return (datetime.now(UTC) + timedelta(minutes=minutes)).isoformat()
 
 
@@ -284,6 +284,25 @@ def test_an_old_key_and_a_new_use_of_its_id_keep_their_own_outcomes(
             new = [it | {"AccptncDtTm": in_minutes(60 * 121)} for it in old]
             assert statuses(client, pacs008(*new)) == ["ACSC", "ACSC"]
             assert [client.account(it).balance for it in ["1:7", "1:8"]] == [OPENING - 200, 0]
+
+
+@pytest.mark.xfail(reason="known issue H87")
+def test_a_filed_payment_that_was_never_sent_ends_after_the_date_steps_back(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    preload_faketime(monkeypatch)
+    monkeypatch.setenv("FAKETIME", "-1h")
+    with Dev(tmp_path, f"--shards 1 --cooperatives 2 --currency EUR --port {free_ports(7)}"):
+        one = payment("1:7", "0:9", "1")
+    monkeypatch.setenv("FAKETIME", "+1h")
+    with Dev(tmp_path, "--gateways 1") as dev, dev.client(1) as client:
+        # The gateway holds it back until its time is near.
+        first_status(client, pacs008(one | {"AccptncDtTm": in_minutes(60.9)}))
+    shutil.rmtree(dev.dir / "gateways/1/data")
+    monkeypatch.setenv("FAKETIME", "+0h")
+    with Dev(tmp_path, "--gateways 1") as dev, dev.client(1) as client:
+        assert statuses(client, pacs008(payment("1:8", "0:9", "1"))) == ["ACSC"]
+        assert b"ahead of the network" not in client.send_iso20022(pacs008(restamped(one)))
 
 
 def send_unfiled(client: Client, one: Fields, payer: str, payee: str, amount: int = 100) -> None:
