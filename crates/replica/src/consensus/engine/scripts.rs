@@ -10,7 +10,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use tallyport_net::{Links, Peer, TokioClock};
 use tallyport_protocol::{Amount, Keyring, Manifest, Opening, Rules, ShardId, Signature, decode};
 use tallyport_store::{Log, LogConfig, MemoryDisk, Syncs, Writer};
-use tokio::time::{advance, timeout};
+use tokio::time::{advance, sleep, timeout};
 
 use super::*;
 use crate::storage::{marker::Marker, recovery::Record};
@@ -325,4 +325,28 @@ async fn it_is_saved_alone_if_no_other_follows() {
     assert_eq!(it.votes().await, [notarize(1, 0, 1)]);
     it.retry().await;
     assert_eq!(it.votes().await, [finalize(1, 0, 1)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn either_way_it_leaves_only_once_a_power_cut_cannot_take_it() {
+    for is_paired in [true, false] {
+        let mut it = Stage::new().await;
+        it.engine.pairing.saved(Syncs { count: 1, time: Duration::from_millis(200) });
+        it.hear(1..2, notarize(1, 0, 1));
+        assert_eq!(it.votes().await, [notarize(1, 0, 1)]);
+        it.disk.set_delay(|| sleep(Duration::from_secs(1)));
+        it.show(notarize(1, 0, 1));
+        assert_eq!(it.votes().await, []);
+        assert!(it.engine.calls.held_until().is_some());
+        if is_paired {
+            it.engine.take_proposal(1, Digest([2; 32]));
+        } else {
+            it.retry().await;
+        }
+        it.hear(1..5, finalize(1, 0, 1));
+        assert_eq!((it.votes().await, it.engine.voter.final_view()), (vec![], 0), "{is_paired}");
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!((it.votes().await[0], it.engine.voter.final_view()), (finalize(1, 0, 1), 1));
+        assert!(it.restarted(0).await.engine.setup.journal.cast(1, Phase::Finalize).is_some());
+    }
 }
