@@ -1,6 +1,9 @@
 # T27: with two replicas down, one slow disk breaks the 10 s
 
-**Status.** Causes 1, 2 and 4 are fixed, the first and last by [the pacemaker that followed](a-view-ends-by-agreement.md), and the test passes. Cause 3 remains, but no longer breaks the 10 s, since [two votes share a sync](two-votes-in-one-sync.md). Real processes were not measured again.
+**Status.** Causes 1, 2 and 4 are fixed, the first and last by [the pacemaker that followed](a-view-ends-by-agreement.md), and the test passes. Cause 3 remains, but no longer breaks the 10 s, since [two votes share a sync](two-votes-in-one-sync.md).
+
+An independent test, by a language model, confirmed that on real processes: the longest of 180 transfers took 8.5 s and none was aborted, against 13.3 s and 23 before.
+If both shards of a transfer are in that state, it still takes up to 17 s, and 51 of 180 were aborted. That is T60, which is open.
 
 `with_two_replicas_down_and_one_disk_that_takes_a_second_transfers_are_in_time` plays that, with the simulator's `--slow-disk-ms 1000`. On ten seeds without the fix the longest wait was 11.1 s, five seeds were late, among them the test's first, and 41 transfers were aborted. With it they were 9.0 s, none and one.
 

@@ -33,3 +33,6 @@ That looks like a backlog for which there was no room. Such a backlog still fail
 | While home lags, still send to three proposers if fewer than 64 requests are outstanding | 2% off the longest waits. But a slow shard started 19 payrolls where `so_they_are_if_the_clients_started_while_home_was_stopped` demands 20 |
 
 **Cost.** After an outage a replica may be sent a frame that it already has.
+
+An independent test, by a language model, could not confirm the fix on real processes either. At 1,000 a second and a round trip of 200 ms, the backlog of a 7 s pause was answered in 4.6 to 6.0 s, against 4.3 to 7.6 s before, and nothing lapsed in either.
+With kills in place of pauses, 3,700 to 9,300 of 17,000 expired or were refused, against at most 3,700 before, though the longest wait fell from 13.4 to 10.2 s. That is T59. It was not traced, and the two builds also differ in how a lapse ends.

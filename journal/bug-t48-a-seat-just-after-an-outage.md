@@ -31,7 +31,7 @@ The last two rows also had small changes that were not kept. T10 has a sweep of 
 
 **Not built.** To hold a change of seat until 10 s after any outage. An amendment would then miss its own 10 s, and a shard would have to learn of others' outages in a way that liars cannot fake. So a change still stops a distant shard's streams for about a second.
 
-**Tests.** `blocks_that_are_fetched_before_the_first_vote_begin_no_listening` scripts the cause. It was not run without the fix.
+**Tests.** `blocks_that_are_fetched_before_the_first_vote_begin_no_listening` scripts the cause. An independent test, by a language model, saw it fail without the fix: the listening ended two steps early.
 
 **What is left.** `the_load_that_waited_through_a_blackout_of_distant_sites_is_decided_in_time` plays eight such seeds, and is marked. In seed 0 home has its first block 4 s after the power is back and loses two more views to a twin, and another shard begins a term at 7.2 s.
 Two transfers that were sent well in time then miss the 10 s. The test of the three first seeds stays marked too, though they pass.

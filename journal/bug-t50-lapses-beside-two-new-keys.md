@@ -19,3 +19,5 @@ A frame that is signed again also counts as new now, so that its age is no sign 
 **Tests.** The client's `a_new_keys_frames_go_at_once_to_replicas_that_hung_up_on_the_old_key`, and the shard's `a_frame_of_the_new_key_starts_though_one_of_the_old_key_came_just_before`. Both failed with the fixes switched off.
 
 **Cost.** For 60 s after a change of key, each frame of that cooperative costs a signature check at each replica that gets it, charged to its sender.
+
+An independent test, by a language model, had the council replace a real gateway's key seven times, at 100 transfers a second and a round trip of 200 ms. All committed, both with the fix and before it. That run had no liars, so it shows only that the fix does no harm there.

@@ -39,3 +39,8 @@ Both rows also had a change to the client that [was not kept](bug-t40-lapses-aft
 - A lying leader can get votes from slow replicas without signing its own, so two blocks of one view need not leave a proof against it.
 - During a rolling upgrade on slow disks, the last one or two replicas of 0.2.0 may be too slow for the others' waits, and lose their turns. That was not measured.
 - With quick disks only a process's first view differs.
+
+## An independent test
+
+An independent test, by a language model, found no way for a vote to leave unsaved. The model check covers votes without the leader's, but not the holding of a vote, and the engine's scripts all passed with a held vote that left unsaved.
+`either_way_it_leaves_only_once_a_power_cut_cannot_take_it` now fails on that. Real processes with syncs of 200 to 250 ms were killed 137 times, with writes held back so that a kill could lose them, also beside 0.2.0. No peer saw a double vote, and the audits balanced.
