@@ -601,7 +601,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H76. Liars kept every correct leader gone after its link had closed once](bug-h76-gone-while-views-race.md) | Fixed |
 | [W107, W108 and T51: a gateway took what was pruned for what never was](bug-w107-answers-beside-a-prune.md) | Fixed |
 | [U21. A command said "timeout" of a commit that it knew to be in flight](bug-u21-in-flight-is-called-a-timeout.md) | Fixed |
-| [T57. With syncs of 200 ms and failing replicas, transfers take over 10 s](bug-t57-slower-disks-under-churn.md) | Fixed |
+| [T57. With syncs of 200 ms and failing replicas, transfers take over 10 s](bug-t57-slower-disks-under-churn.md) | Open |
 | [H81. A burst of ISO 20022 payments paid nothing](bug-h81-a-burst-of-iso-payments-starved.md) | Fixed |
 | [T55. A nearer gateway kept another's ISO 20022 payments pending](bug-t55-a-nearer-gateway-starved-another.md) | Fixed |
 | [W110. An old transaction and a new use of its id were mixed up](bug-w110-an-old-key-and-a-new-use-of-its-id.md) | Fixed |
@@ -633,6 +633,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W118. A shard that paid was called stalled](bug-w118-a-paying-shard-is-called-stalled.md) | Fixed |
 | [W119. A command of 0.2.0 missed what a newer one had kept](bug-w119-an-old-command-in-the-folder.md) | Open |
 | [H87. A filed ISO 20022 payment waits for its date](bug-h87-a-filed-id-waits-for-its-date.md) | Open |
+| [T59. More of an outage's backlog fails](bug-t59-a-backlog-is-aborted.md) | Open |
+| [T60. Two shards that each need a very slow disk take 17 s](bug-t60-two-slow-shards.md) | Open |
 
 ### Other systems
 

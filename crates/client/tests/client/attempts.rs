@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tallyport_client::Config;
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{
     FAULTS, Frame, REPLICAS, RequestId,
     wire::{ToClient, ToReplica},
@@ -113,6 +114,18 @@ async fn a_time_without_a_quorum_costs_no_request_though_all_that_was_sent_is_lo
         home.run(10, 0, &[]).await;
         assert_eq!(home.committed.len() as u64, 10 * (20 + blocks), "after {blocks} blocks' time");
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[known_issue(T59)]
+async fn a_backlog_that_takes_four_seconds_after_an_outage_commits_whole() {
+    let mut home = Home::new(17);
+    home.run(20, 10, &[1]).await;
+    home.speed = None;
+    home.run(70, 10, &[1]).await;
+    home.speed = Some(17);
+    home.finish().await;
+    assert_eq!(home.committed.len(), 900);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,9 @@
+# T60: two shards that each need a very slow disk take 17 s
+
+**This is open,** and has had no attempt. It is what [T27](bug-t27-one-slow-disk.md)'s fix has left.
+
+**Found by** an independent test, by a language model.
+
+**How it shows.** Two shards each have two replicas down, and one disk whose syncs take 1 s. On real processes, transfers between them took up to 17.3 s, and 51 of 180 were aborted.
+
+**Cause.** Not traced. Each block of either shard waits for its slow disk. No test in the project shows it yet.
