@@ -603,7 +603,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [U21. A command said "timeout" of a commit that it knew to be in flight](bug-u21-in-flight-is-called-a-timeout.md) | Fixed |
 | [T57. With syncs of 200 ms and failing replicas, transfers take over 10 s](bug-t57-slower-disks-under-churn.md) | Open |
 | [H81. A burst of ISO 20022 payments paid nothing](bug-h81-a-burst-of-iso-payments-starved.md) | Fixed |
-| [T55. A nearer gateway kept another's ISO 20022 payments pending](bug-t55-a-nearer-gateway-starved-another.md) | Fixed |
+| [T55. A nearer gateway kept another's ISO 20022 payments pending](bug-t55-a-nearer-gateway-starved-another.md) | Open |
 | [W110. An old transaction and a new use of its id were mixed up](bug-w110-an-old-key-and-a-new-use-of-its-id.md) | Fixed |
 | [W113. A pacs.028 about a return got the status of a payment](bug-w113-a-question-got-a-payments-status.md) | Fixed |
 | [T42. A transfer that could not start had no outcome](bug-t42-a-lapse-was-no-outcome.md) | Fixed |

@@ -29,3 +29,6 @@ The loser could ask for a pause through the ledger, which adds a lookup to every
 An independent test, by a language model, [raced whole messages at five gateways](scripts/iso-20022/batches-race-at-five-gateways.sh) beside one of 0.2.0, with kills, pauses and wiped folders. 7,942 `UETR`s paid once each, as their statuses said.
 So did the seven runs with stepping clocks that reached that check. Its first two such runs had failed, and neither was traced. One had a `RJCT` and an `ACSC`, which 0.2.0 causes by rejecting only a key, so the script now leaves those rejections out.
 In the other a payment stayed `PDNG`, as [H87](bug-h87-a-filed-id-waits-for-its-date.md) causes, so the script now ends by moving the date on. One more run was cut off at its time limit.
+
+**This is open again.** The test `test_a_nearer_gateway_does_not_keep_a_payment_pending` failed in one of two full runs of the tests: the payment was rejected, and not paid.
+It passed eight times by itself. The cause was not traced, so the test is marked, and otherwise unchanged.

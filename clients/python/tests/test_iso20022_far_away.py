@@ -113,6 +113,7 @@ def test_no_payment_of_a_burst_needs_a_resend(gateways: tuple[Client, Client]) -
     assert sum(it.count(b">PDNG<") for it in reports) == 0
 
 
+@pytest.mark.xfail(reason="known issue T55")
 def test_a_nearer_gateway_does_not_keep_a_payment_pending(gateways: tuple[Client, Client]) -> None:
     near, far = gateways
     message, is_over = pacs008(payment("1:8", "0:9", "0.01")), Event()
