@@ -625,7 +625,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W115. A joint transfer that all have signed is called unsigned](bug-w115-signed-and-called-unsigned.md) | Open |
 | [W121. `status` called a shard stalled that it had no time for](bug-w121-status-cut-short.md) | Fixed |
 | [H86. A date that three fast clocks had only supposed went round for ever](bug-h86-a-wrong-date-goes-round.md) | Fixed |
-| [W122. A gateway with a fast clock can abort a fresh key](bug-w122-a-fast-gateway-aborts-a-fresh-key.md) | Open |
+| [W122. A gateway with a fast clock can abort a fresh key](bug-w122-a-fast-gateway-aborts-a-fresh-key.md) | Fixed |
 | [H84. A dropped nominee stopped `deploy restart`](bug-h84-a-dropped-nominee-stops-a-restart.md) | Fixed |
 | [L54. Two exports at once lost each other's files](bug-l54-two-exports-at-once.md) | Fixed |
 | [W116. A successor could open with a hundred times the money](bug-w116-closing-balances-times-100.md) | Fixed |

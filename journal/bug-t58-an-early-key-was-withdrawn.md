@@ -12,5 +12,5 @@
 
 **Cost.** One pulse, for such a key only.
 
-A clock that is 16 to 30 s fast still has its own new ids aborted, where 0.2.0 let them lapse. To wait for home would take a pulse in every command, and up to 20 s.
+Until [W122's fix](bug-w122-a-fast-gateway-aborts-a-fresh-key.md), a clock that was 16 to 30 s fast still had its own new ids aborted, where 0.2.0 let them lapse. To wait for home would take a pulse in every command, and up to 20 s.
 The abort's words now name that cause too.

@@ -9,8 +9,11 @@ use tallyport_protocol::{AccountId, CooperativeId, Request, RequestKey};
 
 use crate::Client;
 
-/// Half of a request's life. Less than this costs an abort at worst, and is no reason to refuse.
+/// Half of a request's life. Less than this is no reason to refuse a request that home would take.
 const TOLERANCE_MS: u64 = 30_000;
+
+/// An id that home would take within this time is still sent again, before the client's patience ends in its withdrawal.
+const EARLINESS_MS: u64 = 4_000;
 
 /// A shard that proves no read in this time is no judge of clocks.
 const READ_PATIENCE: Duration = Duration::from_secs(3);
@@ -80,6 +83,26 @@ impl Client {
     /// Fails if a cooperative's shard proves that this machine's clock is wrong. It costs one read,
     /// unless that read's date is suspicious.
     pub async fn check_clock(&self, cooperative: CooperativeId) -> Result<(), WrongClock> {
+        self.judge_clock(cooperative, WrongClock::by).await
+    }
+
+    /// The same, and also if the clock is so fast that this id would be withdrawn before home takes it.
+    pub async fn check_clock_for(&self, key: RequestKey) -> Result<(), WrongClock> {
+        let lead_ms = u64::from(self.network.rules().id_lead_ms) + EARLINESS_MS;
+        let judge = |shard_ahead_ms| {
+            let now_ms = self.shared.clock.unix_ms();
+            let latest_ms = now_ms.saturating_add_signed(shard_ahead_ms).saturating_add(lead_ms);
+            let is_early = key.id.time_ms().min(now_ms) > latest_ms;
+            WrongClock::by(shard_ahead_ms).or(is_early.then_some(WrongClock { shard_ahead_ms }))
+        };
+        self.judge_clock(key.submitter, judge).await
+    }
+
+    async fn judge_clock(
+        &self,
+        cooperative: CooperativeId,
+        judge: impl Fn(i64) -> Option<WrongClock>,
+    ) -> Result<(), WrongClock> {
         let asked_ms = self.shared.clock.unix_ms();
         let clock = &self.shared.clock;
         let read = tokio::select! {
@@ -87,10 +110,10 @@ impl Client {
             Ok(read) = self.balance(AccountId { cooperative, member: 0 }) => read,
             () = clock.sleep_until(clock.elapsed() + READ_PATIENCE) => return Ok(()),
         };
-        if WrongClock::by(self.ahead_ms(read.proof.certified.header.time_ms, asked_ms)).is_none() {
+        if judge(self.ahead_ms(read.proof.certified.header.time_ms, asked_ms)).is_none() {
             return Ok(());
         }
         let pulse = self.pulse(read.shard).await.ok();
-        pulse.and_then(|pulse| WrongClock::by(pulse.ahead_ms)).map_or(Ok(()), Err)
+        pulse.and_then(|pulse| judge(pulse.ahead_ms)).map_or(Ok(()), Err)
     }
 }

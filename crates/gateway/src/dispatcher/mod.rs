@@ -454,6 +454,21 @@ impl Dispatcher {
         }
         let mut now =
             self.now_by(deadline.wait_ends.max(self.after(REPEAT_PATIENCE, deadline))).await;
+        if now.is_guess && Self::is_late(request, now) {
+            // Only the gateway's own clock says so, and a withdrawal would use the key up.
+            tokio::select! {
+                biased;
+                compared = self.timekeeper.compared(&*self.clock) => now = compared,
+                Ok(closed) = Box::pin(self.closed_case_of(key.id())) => {
+                    if let Some(case) = closed {
+                        return Ok((case, false));
+                    }
+                }
+                () = self.clock.sleep_until(deadline.history_ends()) => {
+                    return Err(client::Error::Unavailable(self.shard).into());
+                }
+            }
+        }
         if Self::untimely(request, now).is_some() {
             // The key may have been used at another gateway, or when the clocks were different. Finding
             // out can take long, and clocks can be put right meanwhile.
@@ -597,6 +612,18 @@ impl Dispatcher {
             Ok(found) => Ok(found.map(|it| Case::new(Record::decided(id.into(), it)))),
             Err(client::Error::NeverDecided(_)) => Err(Refusal::NeverDecided(id)),
             Err(error) => Err(error.into()),
+        }
+    }
+
+    /// The same, or `None` if home will never take the id. Fails if a withdrawal might still use it up.
+    async fn closed_case_of(&self, id: RequestId) -> Result<Option<Arc<Case>>, Refusal> {
+        match self.case_of(id).await {
+            Ok(None) => Err(client::Error::Unavailable(self.shard).into()),
+            Err(
+                Refusal::NeverDecided(_)
+                | Refusal::Client(client::Error::Unknown { too_old: true, .. }),
+            ) => Ok(None),
+            found => found,
         }
     }
 

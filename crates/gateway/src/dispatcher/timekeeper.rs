@@ -80,13 +80,22 @@ impl Timekeeper {
 
     /// Waits only while the clock, as it is now set, has never been compared.
     pub async fn now(&self, clock: &dyn Clock) -> Now {
+        self.read(clock, true).await
+    }
+
+    /// Waits until the date is no guess.
+    pub async fn compared(&self, clock: &dyn Clock) -> Now {
+        self.read(clock, false).await
+    }
+
+    async fn read(&self, clock: &dyn Clock, may_guess: bool) -> Now {
         let is_current = |latest: &Option<Comparison>| {
             let Some(latest) = latest else { return false };
             let has_stepped = latest.setting_ms.abs_diff(setting(clock)) > STEP_MS;
             if has_stepped {
                 self.stepped.notify_one();
             }
-            !has_stepped
+            !has_stepped && (may_guess || latest.ahead_ms.is_some())
         };
         let ahead_ms = self.latest.once(is_current).await.and_then(|latest| latest.ahead_ms);
         Now::by(clock, ahead_ms)

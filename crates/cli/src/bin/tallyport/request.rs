@@ -266,8 +266,9 @@ pub async fn sign_and_send(
         signed.signatures.push(supply::consent(session, &signed.request, consent)?);
     }
     let (request, taken_ms) = (&signed.request, unix_ms());
-    let checked =
-        Session::check_clock(&client, submitter, session.patience()).await.and_then(|()| {
+    let checked = Session::check_clock(client.check_clock_for(request.key), session.patience())
+        .await
+        .and_then(|()| {
             let ahead_ms = request.key.id.time_ms().saturating_sub(unix_ms());
             ensure!(
                 ahead_ms <= IdempotencyKey::LIFETIME_MS,

@@ -12,7 +12,7 @@ use futures::{
     future::{select_ok, try_join_all},
 };
 use tallyport::folder::NetworkFolder;
-use tallyport_client::{Client, Config, Credentials, Error, format_mark};
+use tallyport_client::{Client, Config, Credentials, Error, WrongClock, format_mark};
 use tallyport_protocol::{AccountId, CooperativeId, LiveNetwork, ShardId};
 use tokio::time::{sleep, timeout};
 
@@ -154,11 +154,10 @@ impl Session {
 
     /// Fails if this machine's clock is wrong, since ids made by it could never run.
     pub async fn check_clock(
-        client: &Client,
-        cooperative: CooperativeId,
+        check: impl Future<Output = Result<(), WrongClock>>,
         patience: Duration,
     ) -> Result<()> {
-        let checked = timeout(patience, client.check_clock(cooperative)).await;
+        let checked = timeout(patience, check).await;
         checked
             .unwrap_or(Ok(()))
             .map_err(|wrong| anyhow!("this machine's {wrong}. This call sent nothing"))

@@ -8,13 +8,11 @@ use std::{
     time::Duration,
 };
 
-use tallyport_known_issue::known_issue;
-
 use super::{
     caller::{Caller, Process, payment},
     keys::{new_folder, new_gateway, uuid},
 };
-use crate::harness::{ONE_SHARD, OPENING, Scratch, eventually};
+use crate::harness::{ONE_SHARD, OPENING, Ran, Scratch, eventually};
 
 #[test]
 fn a_gateway_with_a_wrong_clock_refuses_new_keys_and_answers_old_ones() {
@@ -59,7 +57,6 @@ fn a_shard_that_has_halted_is_not_a_wrong_clock() {
 }
 
 #[test]
-#[known_issue(W122)]
 fn a_fast_clock_that_has_yet_to_be_compared_aborts_no_fresh_key() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
@@ -72,6 +69,19 @@ fn a_fast_clock_that_has_yet_to_be_compared_aborts_no_fresh_key() {
     caller.post("/v1/transfers?wait=0", &key, &body);
     silent.iter().for_each(|&id| replicas.resume(id).unwrap());
     caller.post("/v1/transfers", &key, &body).is_problem(503, "clock_wrong");
+}
+
+#[test]
+fn a_command_whose_clock_is_too_fast_for_its_id_says_so_and_spends_nothing() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let pay = "transfer --from 1:1=1 --to 2:1=1 --timeout 120";
+    let fast = |arguments: &str| Ran::of(scratch.command_with_clock(arguments, "+27"));
+    fast(pay).exits(2).says("clock is wrong");
+    let keyed = format!("{pay} --key {}", uuid(27));
+    fast(&keyed).exits(3).says("clock is wrong");
+    fast(&format!("{pay} --key {}", uuid(0))).exits(0);
+    scratch.run(&keyed).exits(0);
 }
 
 /// A 400 says that the key is at fault, and its caller would make another. Both would pay.

@@ -195,7 +195,8 @@ async fn pay(
         |payer: &Payer<_>| payer.record.payments.iter().any(|it| it.progress.may_have_paid());
     if payer.paid_before().contains(&false) {
         let patience = shards.deadline().patience(session.timeout);
-        Session::check_clock(&client, plan.sheet.lines[0].from.cooperative, patience).await?;
+        let cooperative = plan.sheet.lines[0].from.cooperative;
+        Session::check_clock(client.check_clock(cooperative), patience).await?;
         let is_due = made_ms < Some(unix_ms() + KEY_MARGIN_MS / 2);
         is_due.then_some(()).context("by this machine's clock the key's time has yet to come")?;
     }
