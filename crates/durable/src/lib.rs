@@ -36,8 +36,17 @@ impl Draft {
 
     /// Begins a file with this mode, less what the process's mask takes away.
     pub fn with_mode(folder: &Path, mode: u32) -> io::Result<Self> {
+        Self::begin(folder, PARTIAL, mode)
+    }
+
+    /// Like [`Self::new`], under a name by whose beginning other processes know it.
+    pub fn with_prefix(folder: &Path, prefix: &str) -> io::Result<Self> {
+        Self::begin(folder, prefix, 0o600)
+    }
+
+    fn begin(folder: &Path, prefix: &str, mode: u32) -> io::Result<Self> {
         let mode = Permissions::from_mode(mode);
-        let file = Builder::new().prefix(PARTIAL).permissions(mode).tempfile_in(folder)?;
+        let file = Builder::new().prefix(prefix).permissions(mode).tempfile_in(folder)?;
         Ok(Self { file, is_expendable: false })
     }
 

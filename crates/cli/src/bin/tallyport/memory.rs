@@ -26,7 +26,7 @@ use crate::filed::Filed;
 const KEPT_REQUESTS: usize = 10_000;
 
 /// How long the holder of the folder's lock is waited for, before it is taken to be paused.
-const HOLDER_PATIENCE: Duration = Duration::from_millis(500);
+pub const HOLDER_PATIENCE: Duration = Duration::from_millis(500);
 
 /// The folder `DIR/client/`, which is created when there is first something to remember.
 pub struct Memory {
@@ -46,24 +46,44 @@ impl Memory {
     fn keep_within(&self, signed: &SignedRequest, patience: Duration) -> Result<()> {
         let failure = || format!("cannot keep the request in {}", self.path.display());
         let (id, bytes) = (signed.request.key.id, encode(&Filed::from(signed.clone())));
+        let mut copies = 1;
         // Another call may take a place first.
         loop {
-            let filed = self.requests(id)?;
+            let filed = self.places(id)?;
             if filed.is_empty() {
                 self.make_room().with_context(failure)?;
             }
             let path = self.request_path(id, filed.len());
-            if filed.iter().any(|it| it.request.action == signed.request.action) {
+            if filed.iter().filter(|it| it.request.action == signed.request.action).count()
+                >= copies
+            {
                 return durable::sync_folder_of(&path).with_context(failure);
             }
             durable::create_if_missing(&path, &bytes).with_context(failure)?;
-            // A command of 0.2.0 that has the lock may have chosen the same place, and will replace the file.
-            _ = File::open(&self.path).and_then(|it| durable::lock_within(&it, patience));
+            // A command of 0.2.0 that has the lock may have chosen the same place, and will replace that one file.
+            if copies == 1
+                && File::open(&self.path)
+                    .and_then(|it| durable::lock_within(&it, patience))
+                    .is_err()
+            {
+                copies = 2;
+            }
         }
     }
 
     /// The requests with this id that are on file, one for each body.
     pub fn requests(&self, id: RequestId) -> Result<Vec<SignedRequest>> {
+        let mut requests = Vec::<SignedRequest>::new();
+        for filed in self.places(id)? {
+            if requests.iter().all(|it| it.request != filed.request) {
+                requests.push(filed);
+            }
+        }
+        Ok(requests)
+    }
+
+    /// What each file of this id has.
+    fn places(&self, id: RequestId) -> Result<Vec<SignedRequest>> {
         let mut requests = Vec::new();
         loop {
             let path = self.request_path(id, requests.len());
@@ -129,15 +149,31 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_request_is_filed_again_if_the_locks_holder_takes_its_place() {
-        let [own, other] = ["own", "other"].map(|it| {
+    fn two_bodies() -> [SignedRequest; 2] {
+        ["own", "other"].map(|it| {
             let action = Action::Transfer(Transfer { reference: it.into(), ..Default::default() });
             SignedRequest::new(
                 Request::new(CooperativeId(5), RequestId([1; 16]), 1, action),
                 Default::default(),
             )
-        });
+        })
+    }
+
+    #[test]
+    fn a_request_stays_on_file_if_a_paused_holder_takes_its_place_later() {
+        let ([own, other], folder) = (two_bodies(), tempfile::tempdir().unwrap());
+        let (memory, id) = (Memory::new(folder.path().into()), own.request.key.id);
+        let lock = File::open(&folder).unwrap();
+        lock.lock().unwrap();
+        memory.keep_within(&own, Duration::ZERO).unwrap();
+        assert_eq!(memory.requests(id).unwrap().len(), 1);
+        durable::replace(&memory.request_path(id, 0), &encode(&Filed::from(other))).unwrap();
+        assert_eq!(memory.requests(id).unwrap().len(), 2);
+    }
+
+    #[test]
+    fn a_request_is_filed_again_if_the_locks_holder_takes_its_place() {
+        let [own, other] = two_bodies();
         let folder = tempfile::tempdir().unwrap();
         let (memory, id) = (Memory::new(folder.path().into()), own.request.key.id);
         let (path, lock) = (memory.request_path(id, 0), File::open(&folder).unwrap());

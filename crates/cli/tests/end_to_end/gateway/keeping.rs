@@ -9,7 +9,6 @@ use std::{
 };
 
 use serde_json::Value;
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Certified, ShardId, decode, decode_first, encode};
 
 use super::{
@@ -176,7 +175,6 @@ fn a_command_loses_no_height_that_another_writes_between_its_draft_and_its_lock(
 }
 
 #[test]
-#[known_issue(W119)]
 fn a_payments_height_is_where_release_0_2_0_reads_it_although_the_folder_is_locked() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
@@ -188,4 +186,23 @@ fn a_payments_height_is_where_release_0_2_0_reads_it_although_the_folder_is_lock
     let kept = fs::read(scratch.path("own/client/heights.json")).unwrap();
     let kept: Value = serde_json::from_slice(&kept).unwrap();
     assert!(kept["0"].as_u64() >= paid["heights"]["0"].as_u64(), "only a note has the height");
+}
+
+/// Each draft is that of a holder that was paused just before its rename: one of 0.2.0, and one of this release.
+#[test]
+fn a_holder_that_wakes_lowers_no_height_and_one_of_0_2_0_loses_none() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    new_folder(&scratch, "own");
+    scratch.json("balance 1:1 --dir own", 0);
+    let folder = scratch.path("own/client");
+    let (lock, heights) = (fs::File::open(&folder).unwrap(), folder.join("heights.json"));
+    lock.lock().unwrap();
+    for draft in [".tmpAbc123", ".tmp-seen-Abc123"].map(|it| folder.join(it)) {
+        fs::write(&draft, r#"{"0": 1, "7": 5}"#).unwrap();
+        let paid = scratch.json("transfer --from 1:1=7.00 --to 2:1=7.00 --dir own --timeout 30", 0);
+        _ = tallyport::durable::rename(&draft, &heights);
+        let kept: Value = serde_json::from_slice(&fs::read(&heights).unwrap()).unwrap();
+        assert!(kept["0"].as_u64() >= paid["heights"]["0"].as_u64() && kept["7"] == 5, "{kept}");
+    }
 }
