@@ -1,4 +1,4 @@
-//! A process's [marker](crate::storage::marker), as a file in memory that only its user can reach.
+//! A process's [marker](crate::storage::marker), as a file in memory that only its user can write.
 //!
 //! The file is named for the network and the key, so two folders with one key share it, and it names the log of
 //! whichever voted last. Its checksum also covers a *seal*, without which it reads as missing:
@@ -11,25 +11,39 @@
 //!
 //! A void marker can still show that a log has been rolled back. For that it is followed by its *owner*, which names the
 //! key if the folder has a [`LINEAGE`]. A folder of `dev` begins with none, and may be put back whole.
+//!
+//! Votes belong to a key, whichever user runs it. So a marker with an owner has a second name, in a folder that other
+//! users can enter but not list. That name is made from the secret key, so only who has the key can read the marker or
+//! offer one. A start takes over the latest that any user has.
 
 use std::{
-    fs::{self, DirBuilder, File},
+    fs::{self, DirBuilder, File, Permissions},
     io,
-    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     time::{Duration, UNIX_EPOCH},
 };
 
 use rustix::{
+    fs::{Mode, OFlags, fstat, openat},
     process::geteuid,
     time::{ClockId, clock_gettime},
 };
-use tallyport_protocol::{Digest, Domain, Network, PublicKey, decode_first, encode};
+use tallyport_protocol::{Digest, Domain, Network, SecretKey, decode_first, encode};
 
-use crate::{MarkerStore, storage::marker::LIFETIME};
+use crate::{
+    MarkerStore,
+    storage::marker::{LIFETIME, written_at},
+};
 
 const NAME: Domain = Domain::new("tallyport marker's name");
+const SECRET_NAME: Domain = Domain::new("tallyport marker's secret name");
 const CONTENTS: Domain = Domain::new("tallyport marker");
+
+const MEMORY: &str = "/dev/shm";
+
+/// The extension of the folder that has the second names of a user's markers.
+const SHARED: &str = "shared";
 
 /// The file beside a deployed replica's data that names the data it last ran with.
 pub const LINEAGE: &str = "lineage";
@@ -45,6 +59,8 @@ const FILE_BYTES: usize = 4_096;
 
 pub(super) struct MarkerFile {
     path: PathBuf,
+    /// Its name for other users.
+    shared: PathBuf,
     /// Its shared lock says that the file is in use.
     file: File,
     seal: Digest,
@@ -57,31 +73,92 @@ impl MarkerFile {
     pub fn open(
         folder: &Path,
         network: &Network,
-        key: &PublicKey,
+        key: &SecretKey,
         announce: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<Option<Self>> {
-        let opened = markers().and_then(|markers| {
+        Self::open_in(markers(), folder, network, key, announce)
+    }
+
+    fn open_in(
+        markers: io::Result<PathBuf>,
+        folder: &Path,
+        network: &Network,
+        secret: &SecretKey,
+        announce: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<Option<Self>> {
+        let key = &secret.public();
+        let name_in = |shared: &Path| {
+            let shared = shared.as_os_str().as_encoded_bytes();
+            SECRET_NAME.hash(&(secret.reveal(), network.id(), shared)).to_string()
+        };
+        let opened = markers.and_then(|markers| {
             let path = markers.join(NAME.hash(&(network.id(), key)).to_string());
             let mut options = File::options();
             let file = options.read(true).write(true).create(true).mode(0o600).open(&path)?;
             file.try_lock_shared()?;
             _ = remove_leftovers(&markers);
             let owner = folder.join(LINEAGE).exists().then(|| NAME.hash(key));
-            Ok(Self { path, file, seal: seal(folder).unwrap_or_default(), owner })
+            let shared = markers.with_extension(SHARED);
+            let shared = shared.join(name_in(&shared));
+            Ok(Self { path, shared, file, seal: seal(folder).unwrap_or_default(), owner })
         });
-        let found = opened.as_ref().ok().and_then(Self::read);
+        let later = opened.as_ref().ok().and_then(|it| it.later_of_another_user(name_in));
+        let found = opened.as_ref().ok().and_then(Self::read).filter(|_| later.is_none());
         announce()?;
         let resealed = opened.and_then(|opened| {
             let marker = Self { seal: seal(folder)?, ..opened };
             let void =
-                || Some(encode(&(Digest::default(), marker.read_for_any_disk()?, marker.owner)));
+                || Some(encode(&(Digest::default(), later.or_else(|| marker.read_for_any_disk())?, marker.owner)));
             let mut page =
                 found.map(|bytes| marker.sealed(&bytes)).or_else(void).unwrap_or_default();
             page.resize(FILE_BYTES, 0);
-            marker.file.write_all_at(&page, 0).map(|()| marker)
+            marker.file.write_all_at(&page, 0)?;
+            if marker.owner.is_some()
+                && let Err(error) = marker.share()
+            {
+                tracing::warn!(%error, "the marker cannot find out an old disk that another user starts");
+            }
+            Ok(marker)
         });
         let warn = |error: &_| tracing::warn!(%error, "no marker, so every restart will be slow");
         Ok(resealed.inspect_err(warn).ok())
+    }
+
+    /// Gives it its second name.
+    fn share(&self) -> io::Result<()> {
+        let folder = self.shared.parent().expect("it was joined to one");
+        own_folder(folder, 0o011)?;
+        fs::set_permissions(folder, Permissions::from_mode(0o711))?;
+        _ = remove_leftovers(folder);
+        self.file.set_permissions(Permissions::from_mode(0o644))?;
+        let own = self.file.metadata()?.ino();
+        if fs::metadata(&self.shared).is_ok_and(|it| it.ino() == own) {
+            return Ok(());
+        }
+        _ = fs::remove_file(&self.shared);
+        fs::hard_link(&self.path, &self.shared)
+    }
+
+    /// The contents of the latest marker that another user has for this key, if it is later than this one.
+    fn later_of_another_user(&self, name_in: impl Fn(&Path) -> String) -> Option<Vec<u8>> {
+        let (owner, memory) = (self.owner?, fstat(&self.file).ok()?.st_dev);
+        let read = |path: PathBuf| {
+            // A file system that a stranger has mounted, or linked to, would tell it the name.
+            let flags = OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            let folder = rustix::fs::open(&path, flags | OFlags::PATH, Mode::empty()).ok()?;
+            (fstat(&folder).ok()?.st_dev == memory).then_some(())?;
+            let file = File::from(openat(folder, name_in(&path), flags, Mode::empty()).ok()?);
+            let (_, bytes, its_owner) = parse(&file)?;
+            (its_owner? == owner && age(file.metadata()) <= KEPT).then_some(bytes)
+        };
+        let folders = fs::read_dir(MEMORY).ok()?.flatten().map(|it| it.path());
+        let is_anothers = |it: &PathBuf| {
+            it.extension().is_some_and(|it| it == SHARED) && !self.shared.starts_with(it)
+        };
+        let latest =
+            folders.filter(is_anothers).filter_map(read).max_by_key(|it| written_at(it))?;
+        let own = self.read_for_any_disk();
+        own.is_none_or(|it| written_at(&it) < written_at(&latest)).then_some(latest)
     }
 
     fn sealed(&self, bytes: &[u8]) -> Vec<u8> {
@@ -115,6 +192,7 @@ impl MarkerStore for MarkerFile {
 
     fn write(&self, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all_at(&self.sealed(bytes), 0).or_else(|error| {
+            _ = fs::remove_file(&self.shared);
             match fs::remove_file(&self.path) {
                 Err(gone) if gone.kind() == io::ErrorKind::NotFound => Ok(()),
                 removed => removed.map(|()| tracing::warn!(%error, "the marker was given up")),
@@ -123,16 +201,21 @@ impl MarkerStore for MarkerFile {
     }
 }
 
-/// This user's folder of markers. Anyone can make a folder of that name, so it is checked.
+/// This user's folder of markers.
 fn markers() -> io::Result<PathBuf> {
+    let path = Path::new(MEMORY).join(format!("tallyport-{}", geteuid().as_raw()));
+    own_folder(&path, 0).map(|()| path)
+}
+
+/// Makes a folder in which others have at most these rights. Anyone can make a folder of that name, so it is checked.
+fn own_folder(path: &Path, others: u32) -> io::Result<()> {
     let user = geteuid().as_raw();
-    let path = PathBuf::from(format!("/dev/shm/tallyport-{user}"));
-    _ = DirBuilder::new().mode(0o700).create(&path);
-    let is_fit = fs::symlink_metadata(&path)
-        .is_ok_and(|it| it.is_dir() && it.uid() == user && it.mode() & 0o077 == 0)
-        && rustix::fs::statfs(&path)?.f_type as u64 == TMPFS;
+    _ = DirBuilder::new().mode(0o700).create(path);
+    let is_fit = fs::symlink_metadata(path)
+        .is_ok_and(|it| it.is_dir() && it.uid() == user && it.mode() & 0o077 & !others == 0)
+        && rustix::fs::statfs(path)?.f_type as u64 == TMPFS;
     let problem = format!("{} is not a folder in memory for this user alone", path.display());
-    if is_fit { Ok(path) } else { Err(io::Error::other(problem)) }
+    if is_fit { Ok(()) } else { Err(io::Error::other(problem)) }
 }
 
 fn seal(folder: &Path) -> io::Result<Digest> {
@@ -147,12 +230,15 @@ fn seal(folder: &Path) -> io::Result<Digest> {
     )))
 }
 
-/// Removes the markers that have expired and that no process has open, such as those of deleted networks.
 #[expect(clippy::disallowed_methods, reason = "a file's age is by the system's date")]
+fn age(file: io::Result<fs::Metadata>) -> Duration {
+    file.and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok()).unwrap_or_default()
+}
+
+/// Removes the markers that have expired and that no process has open, such as those of deleted networks.
 fn remove_leftovers(markers: &Path) -> io::Result<()> {
     for entry in fs::read_dir(markers)?.flatten() {
-        let written = entry.metadata().and_then(|it| it.modified());
-        let age = written.ok().and_then(|it| it.elapsed().ok()).unwrap_or_default();
+        let age = age(entry.metadata());
         if age > LIFETIME
             && let Ok(file) = File::open(entry.path())
             && (age > KEPT || !matches!(parse(&file), Some((.., Some(_)))))
@@ -167,8 +253,7 @@ fn remove_leftovers(markers: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use rand::{SeedableRng, rngs::StdRng};
-    use tallyport_known_issue::known_issue;
-    use tallyport_protocol::{Amount, Manifest, Opening, Rules, SecretKey};
+    use tallyport_protocol::{Amount, Manifest, Opening, Rules};
 
     use super::*;
 
@@ -179,30 +264,43 @@ mod tests {
     }
 
     #[test]
-    #[known_issue(L50)]
-    fn a_marker_in_another_users_folder_speaks_too() {
-        let user = !std::process::id();
-        let rng = &mut StdRng::seed_from_u64(user.into());
-        let (network, key) = (network(rng), SecretKey::generate(rng).public());
+    fn a_marker_in_another_users_folder_speaks_too_if_it_is_the_latest_and_its_writer_had_the_key()
+    {
+        let rng = &mut StdRng::seed_from_u64((!std::process::id()).into());
+        let (network, key) = (network(rng), SecretKey::generate(rng));
         let folder = tempfile::tempdir().unwrap();
         fs::create_dir(folder.path().join("data")).unwrap();
         ["pid", LINEAGE].iter().for_each(|it| fs::write(folder.path().join(it), "").unwrap());
-        let open = || MarkerFile::open(folder.path(), &network, &key, || Ok(())).unwrap().unwrap();
-        let first = open();
-        first.write(b"votes").unwrap();
-        let theirs = PathBuf::from(format!("/dev/shm/tallyport-{user}"));
-        fs::create_dir_all(&theirs).unwrap();
-        fs::rename(&first.path, theirs.join(first.path.file_name().unwrap())).unwrap();
-        let found = open().read_for_any_disk();
-        fs::remove_dir_all(theirs).and(fs::remove_file(first.path)).unwrap();
-        assert_eq!(found, Some(b"votes".to_vec()));
+        let users = [(); 3].map(|()| tempfile::tempdir_in(MEMORY).unwrap());
+        let open = |user: usize| {
+            let markers = Ok(users[user].path().into());
+            MarkerFile::open_in(markers, folder.path(), &network, &key, || Ok(())).unwrap().unwrap()
+        };
+        for uptime_us in [255_u64, 256, 257] {
+            let (user, votes) = (uptime_us as usize % 2, encode(&uptime_us));
+            open(user).write(&votes).unwrap();
+            let other = open(1 - user);
+            assert_eq!((other.read(), other.read_for_any_disk()), (None, Some(votes.clone())));
+            assert_eq!(open(user).read(), Some(votes));
+        }
+
+        // A stranger cannot list the names, and even those of other folders are of no use to it.
+        let (own, stranger) = (open(1), open(2));
+        assert_eq!(own.shared.parent().unwrap().metadata().unwrap().mode() & 0o777, 0o711);
+        stranger.write(&encode(&u64::MAX)).unwrap();
+        for name in [&own.path, &own.shared].map(|it| it.file_name().unwrap()) {
+            fs::hard_link(&stranger.path, stranger.shared.with_file_name(name)).unwrap();
+        }
+        fs::remove_file(stranger.shared).unwrap();
+        assert_eq!(open(1).read(), Some(encode(&257_u64)));
+        users.iter().for_each(|it| fs::remove_dir_all(it.path().with_extension(SHARED)).unwrap());
     }
 
     #[test]
     fn a_deployed_replicas_marker_outlasts_a_change_of_disk_but_no_longer_vouches() {
         let rng = &mut StdRng::seed_from_u64(std::process::id().into());
         let network = network(rng);
-        let (key, other) = (SecretKey::generate(rng).public(), SecretKey::generate(rng).public());
+        let (key, other) = (SecretKey::generate(rng), SecretKey::generate(rng));
         let folder = tempfile::tempdir().unwrap();
         let path = |name| folder.path().join(name);
         let open = |key| {
@@ -230,6 +328,6 @@ mod tests {
         let marker =
             MarkerFile::open(elsewhere.path(), &network, &key, || Ok(())).unwrap().unwrap();
         assert_eq!(marker.read_for_any_disk(), Some(b"votes".to_vec()));
-        fs::remove_file(marker.path).unwrap();
+        fs::remove_file(marker.path).and(fs::remove_file(marker.shared)).unwrap();
     }
 }

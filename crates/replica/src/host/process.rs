@@ -226,7 +226,7 @@ impl Folder {
                     tcp::listen_at(&whereabouts.address, network.clone(), key.clone()).await?;
                 links.on_follow(move |network| whereabouts.follow(network));
                 let announce = || fs::write(path.join("pid"), format!("{}\n", std::process::id()));
-                let marker = MarkerFile::open(&path, &network, &key.public(), announce)?;
+                let marker = MarkerFile::open(&path, &network, &key, announce)?;
                 _ = coalescer.set(links.coalescer());
                 let tag_keys = TagKeys::new(network.clone(), id, key.clone());
                 tokio::spawn(end_huge_pages());

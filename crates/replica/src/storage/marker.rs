@@ -21,7 +21,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyport_net::Clock;
-use tallyport_protocol::{decode, encode, with_encoding};
+use tallyport_protocol::{decode, decode_first, encode, with_encoding};
 use tallyport_store::{Disk, Fingerprint, Log, Position, StoreError};
 
 use super::recovery::AMNESIA;
@@ -65,6 +65,11 @@ impl Mark {
     pub fn is_reached_by(&self, chain: &Chain) -> bool {
         !chain.is_behind() && self.floor <= chain.tip().view
     }
+}
+
+/// The uptime at which a marker was written, in microseconds.
+pub(crate) fn written_at(mut marker: &[u8]) -> Option<u64> {
+    decode_first(&mut marker).ok()
 }
 
 /// What the last log to vote on this machine held, for a replay to look for.
