@@ -321,6 +321,37 @@ def upgrade():
         whole(n)
 
 
+def rebuild():
+    """Shard 1 loses all seven disks while it is idle, and comes back from stores that the old release began."""
+    for n in 1, 2:
+        up(n)
+        whole(n)
+    if FORMAT == 1:
+        os.makedirs("auditor/council", exist_ok=True)
+        run(NEW, "amend keygen auditor/council/ann.key")
+        run(NEW, f"amend --dir auditor council --key {Path('auditor/council/ann.key.pub').read_text()} --propose council.toml")
+        for n in MACHINES:
+            run(NEW, f"amend --dir m{n} sign council.toml")
+        run(NEW, "amend --dir auditor submit council.toml --timeout 60")
+    time.sleep(20)
+    down(*gateways.values())
+    time.sleep(10)
+    down(*supervisors.values())
+    for n in MACHINES:
+        shutil.rmtree(next(Path(f"m{n}").glob("replicas/1-*/data")))
+        up(n)
+    run(NEW, "amend --dir auditor halt 1 --timeout 60")
+    out = run(NEW, "archive rebuild --dir auditor --shard 1 --out rebuilt --json " + " ".join(f"--archive store/{n}" for n in MACHINES))
+    for n in MACHINES:
+        down(supervisors[n])
+        shutil.rmtree(next(Path(f"m{n}").glob("replicas/1-*/data")))
+        run(NEW, f"archive resume --dir m{n} rebuilt/1.backup --accept-loss-after {json.loads(out)['shards'][0]['height']}")
+        up(n)
+    keys = " ".join(file.read_text() for file in Path().glob("m?/replicas/1-*/resume.pub"))
+    run(NEW, f"amend --dir auditor resume rebuilt/1.backup --timeout 60 --key {keys}")
+    serving(NEW)
+
+
 def main():
     say(f"from {run(OLD, '--version').splitlines()[0]} to {run(NEW, '--version').splitlines()[0]}, with {old.__file__}")
     threading.Thread(target=ThreadingHTTPServer(("127.0.0.1", 18020), Receiver).serve_forever, daemon=True).start()
@@ -372,6 +403,8 @@ def main():
     for worker in workers:
         worker.join()
     say(f"first answers: {Counter(getattr(it := call.get('outcome'), 'reason', type(it).__name__) for call in calls)}")
+    # After 130 s, keys and a payroll's attempts are too old to start, and must be found in history.
+    time.sleep(int(os.environ.get("PAUSE", 0)))
     repeat(calls)
     run_payrolls("bank", may_pay=["cut"])
     expect(NEW, f"{single} --dir bank")
@@ -445,6 +478,19 @@ def main():
         run_payrolls(folder)
         expect(NEW, f"{single} --dir {folder}")
         check(books() == entries, f"the books have changed after the restore of {backup}")
+
+    if os.environ.get("REBUILD"):
+        say("a shard is lost and rebuilt")
+        rebuild()
+        for c in COOPERATIVES:
+            gateway(NEW, c)
+        ready()
+        repeat(calls[::10])
+        run_payrolls("bank")
+        check(books() == entries, "the books have changed after the rebuild")
+        run(NEW, "archive export --dir m4 --out export.rebuilt")
+        check(exported("export.rebuilt") == entries, "the export after the rebuild differs")
+        expect(NEW, "archive verify --dir auditor --archive store/4 --live --timeout 60")
 
 
 scratch = tempfile.mkdtemp()
