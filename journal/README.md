@@ -623,6 +623,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W120. What 0.2.0 paid last week answered for this week's payment](bug-w120-last-weeks-payment-answered-for-this-weeks.md) | Fixed |
 | [T58. A command with a fast clock withdrew an early key](bug-t58-an-early-key-was-withdrawn.md) | Fixed |
 | [W115. A joint transfer that all have signed is called unsigned](bug-w115-signed-and-called-unsigned.md) | Open |
+| [W123. A gateway that was cut off rejects a copy of what paid five days ago](bug-w123-a-stale-date-rejects-what-paid.md) | Open |
 | [W121. `status` called a shard stalled that it had no time for](bug-w121-status-cut-short.md) | Fixed |
 | [H86. A date that three fast clocks had only supposed went round for ever](bug-h86-a-wrong-date-goes-round.md) | Fixed |
 | [W122. A gateway with a fast clock can abort a fresh key](bug-w122-a-fast-gateway-aborts-a-fresh-key.md) | Fixed |
@@ -671,4 +672,5 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [Whole runs of the planted bugs](runs/planted-bugs.md) | Record |
 | [The record, with payrolls, ISO 20022 and webhooks](runs/the-record-with-connectors.md) | Record |
 | [A rehearsal of four sites on one machine](runs/rehearsing-four-sites.md) | Record |
+| [Short waits, early keys and old ISO keys](runs/short-waits-and-old-keys.md) | Record |
 | [Runs of the first complete version, the baseline](runs/baseline.md) | Record |
