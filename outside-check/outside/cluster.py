@@ -626,7 +626,9 @@ class Cluster:
 
     def verify_archive(self):
         deadline = time.monotonic() + 45
-        while (result := self.command("archive", "verify", "--live"))[
+        # By default it leaves out a shard whose seats have all gone to other folders.
+        shards = [f"--shard={shard}" for shard in range(len(self.shards))]
+        while (result := self.command("archive", "verify", "--live", *shards))[
             "code"
         ] and time.monotonic() < deadline:
             time.sleep(2)
