@@ -649,6 +649,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | Entry | Status |
 |---|---|
 | [What the fixes after 0.2.0 cost the main job](runs/the-main-job-after-0.2.0.md) | Record |
+| [Upgrades of real networks](runs/upgrades-of-real-networks.md) | Record |
 | [Programs of the first release, against this one](runs/programs-of-the-first-release.md) | Record |
 | [The main job, in turn with `02298fda` and `8a362eb`](runs/the-main-job.md) | Record |
 | [Cost and faults in format 2, in turn with `02298fda`](runs/cost-and-faults-in-format-2.md) | Record |
