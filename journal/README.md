@@ -357,7 +357,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [H16. A full disk ended a gateway](bug-h16-a-gateways-full-disk.md) | Fixed |
 | [H17. A repeat of a transfer across many shards got its receipt late, or never](bug-h17-repeats-across-many-shards.md) | Fixed |
 | [H18. A busy account's statement stayed empty for minutes](bug-h18-empty-statements.md) | Fixed |
-| [H19. Three fast clocks stopped a shard that had two more faults](bug-h19-three-fast-clocks.md) | Open |
+| [H19. Three fast clocks stopped a shard that had two more faults](bug-h19-three-fast-clocks.md) | Fixed |
 | [H20. A bad sector in `history-loose` or `snapshot` stopped every start](bug-h20-unreadable-inventory.md) | Fixed |
 | [H21. A shard whose blocks were slower than its votes stopped for good](bug-h21-slow-blocks.md) | Fixed |
 | [H22. A power cut during a long write kept a gateway from ever starting again](bug-h22-torn-journal.md) | Fixed |
@@ -389,7 +389,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T5. A read at a second gateway got a 503 after 5 s, with no fault](bug-t5-displaced-pulses.md) | Fixed |
 | [T6. A repeat of a decided key got a 429](bug-t6-a-429-for-a-decided-key.md) | Open |
 | [T7. A transfer that had a 202 could end with no certified outcome](bug-t7-accepted-too-late.md) | Fixed |
-| [T8. With slow disks and liars, transfers across six shards took over 10 s](bug-t8-slow-disks.md) | Open |
+| [T8. With slow disks and liars, transfers across six shards took over 10 s](bug-t8-slow-disks.md) | Fixed |
 | [T9. After a long stall, the shard's return took over 10 s](bug-t9-long-stalls.md) | Fixed |
 | [T10. Refusals and aborts while every shard had its quorum and room](bug-t10-refusals-with-room.md) | Open |
 | [T11. One leader's date aborted a transfer that waited for a window](bug-t11-wait-for-a-window.md) | Fixed |
@@ -551,7 +551,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [L46. A very busy shard's backup had only snapshots](bug-l46-a-backup-of-snapshots-alone.md) | Fixed |
 | [U16. A newcomer could not follow a resume of every shard](bug-u16-a-newcomer-after-a-resume.md) | Fixed |
 | [U17. A new auditor could not rebuild](bug-u17-a-new-auditor-cannot-rebuild.md) | Fixed |
-| [H63. Python's statement of today never ended](bug-h63-a-statement-without-an-end.md) | Fixed |
+| [H63. Python's statement of today never ended](bug-h63-a-statement-without-an-end.md) | Open in part |
 | [U14. A gateway never caught up after a prune](bug-u14-never-caught-up.md) | Fixed |
 | [U15. Generated clients could not ask a gateway of several whether it is ready](bug-u15-no-token-for-readiness.md) | Fixed |
 | [W89, H55 and H61: a short retention let a prune delete what was in use](bug-w89-a-prune-deletes-what-is-in-use.md) | Fixed |
@@ -565,7 +565,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W94. `deploy restart` said "Restarted" with nothing restarted](bug-w94-restarted-with-no-restart.md) | Fixed |
 | [W95. A chain of exports kept payments that a resume had undone](bug-w95-a-chain-across-a-resume.md) | Fixed |
 | [T48. A change of seat just after an outage takes distant transfers past 10 s](bug-t48-a-seat-just-after-an-outage.md) | Open |
-| [T50. Distant requests lapsed while a cooperative's key was replaced twice](bug-t50-lapses-beside-two-new-keys.md) | Open |
+| [T50. Distant requests lapsed while a cooperative's key was replaced twice](bug-t50-lapses-beside-two-new-keys.md) | Fixed |
 | [H68. A sound backup "proved nothing"](bug-h68-a-backup-that-proves-nothing.md) | Fixed |
 | [T49. After a prune, a newcomer waited minutes for peers that were down](bug-t49-a-slow-newcomer-after-a-prune.md) | Fixed |
 | [H70. Nobody was left to tell a shard of its resume](bug-h70-nobody-tells-of-the-resume.md) | Open |
@@ -576,12 +576,12 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [L49. A rekey destroyed a key](bug-l49-a-rekey-destroys-a-key.md) | Fixed |
 | [W96. An old proposal was reported as the present state](bug-w96-an-old-submission.md) | Fixed |
 | [H72. Whole disks got amnesia when they came back from elsewhere](bug-h72-a-whole-disk-comes-home.md) | Open |
-| [L50. An image at another path passes its marker](bug-l50-an-image-at-another-path.md) | Open |
+| [L50. An image at another path passes its marker](bug-l50-an-image-at-another-path.md) | Fixed |
 | [L53. One lost segment kept every later open segment from being copied](bug-l53-one-lost-segment-loses-the-last.md) | Fixed |
 | [H69. A list of present balances needed the archive](bug-h69-the-present-needed-the-archive.md) | Fixed |
 | [W97. A first date that was far ahead closed every day until then](bug-w97-a-first-date-closed-the-future.md) | Fixed |
 | [W98. A resume with few stores left forgot the steps back of the date](bug-w98-a-resume-forgot-the-steps-back.md) | Fixed |
-| [W99. A currency in a title in capitals, or beside one odd cell, was passed over](bug-w99-a-title-in-capitals.md) | Fixed |
+| [W99. A currency in a title in capitals, or beside one odd cell, was passed over](bug-w99-a-title-in-capitals.md) | Open in part |
 | [H75. A statement of half-pruned history gets no answer](bug-h75-half-pruned-and-two-out.md) | Fixed |
 | [W103. What was seen under an overruled amendment passed for kept](bug-w103-seen-under-an-overruled-amendment.md) | Fixed |
 | [H73. Without the command's guard, changes of seat halted shards that still ran 0.2.0](bug-h73-seats-during-the-upgrade.md) | Fixed |
@@ -617,7 +617,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W114. `archive verify` called a sound backup spoiled after an amendment](bug-w114-a-backup-ahead-of-its-amendments.md) | Fixed |
 | [H80. A paused command hung every other in its folder](bug-h80-a-paused-transfer-hung-its-folder.md) | Fixed |
 | [T56. After a change of seat, older entries were read a turn at a time](bug-t56-old-entries-waited-for-turns.md) | Fixed |
-| [T38. Calls outlasted their timeouts on a stalled shard](bug-t38-timeouts-were-overrun.md) | Open |
+| [T38. Calls outlasted their timeouts on a stalled shard](bug-t38-timeouts-were-overrun.md) | Fixed |
 | [T40. Just after an outage, requests waited or lapsed although there was room](bug-t40-lapses-after-an-outage.md) | Fixed |
 | [H85. After a short retention, a quiet cooperative pays no ISO 20022](bug-h85-a-short-retention-stops-iso-payments.md) | Open |
 | [W120. What 0.2.0 paid last week answered for this week's payment](bug-w120-last-weeks-payment-answered-for-this-weeks.md) | Fixed |
@@ -632,7 +632,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W116. A successor could open with a hundred times the money](bug-w116-closing-balances-times-100.md) | Fixed |
 | [W117. A freeze hid a reservation in `closing.csv`](bug-w117-a-freeze-hid-a-reservation.md) | Fixed |
 | [W118. A shard that paid was called stalled](bug-w118-a-paying-shard-is-called-stalled.md) | Fixed |
-| [W119. A command of 0.2.0 missed what a newer one had kept](bug-w119-an-old-command-in-the-folder.md) | Open |
+| [W119. A command of 0.2.0 missed what a newer one had kept](bug-w119-an-old-command-in-the-folder.md) | Fixed, but for a paused command of 0.2.0 |
 | [H87. A filed ISO 20022 payment waits for its date](bug-h87-a-filed-id-waits-for-its-date.md) | Open |
 | [T59. More of an outage's backlog fails](bug-t59-a-backlog-is-aborted.md) | Open |
 | [T60. Two shards that each need a very slow disk take 17 s](bug-t60-two-slow-shards.md) | Open |

@@ -14,7 +14,16 @@ Comparing the path as it was typed would have covered only the link, and not ano
 
 **Cost.** A second copy of a deployed network, started on a machine where the first has voted since, gets amnesia until a reboot or for a week.
 
-**What is left.** Each user has markers of its own. So an image that another user starts is as after a reboot, which is L10. `a_marker_in_another_users_folder_speaks_too` is marked. It moves the marker, and runs no second user.
+## Another user
 
-Heeding other users' markers was rejected. Any local user could then write one and give a replica amnesia, or read when it votes. A signature by the replica's key would stop the first, but costs one before every vote,
-and 0.2.0 refuses a folder of markers that others can read. Root's commands already run as the folder's owner, so this takes an image whose owner has been changed.
+Each user has markers of its own. So after that fix, an image that another user started was still as after a reboot. Root's commands already run as the folder's owner, so this takes an image whose owner has been changed.
+
+Heeding other users' markers was first rejected. Any local user could then write one and give a replica amnesia, or read when it votes. A signature by the replica's key would stop the first, but costs one before every vote,
+and 0.2.0 refuses a folder of markers that others can read.
+
+**Fix.** A deployed replica's marker has a second name, in `/dev/shm/tallyport-UID.shared/`, which others can enter but not list. The name is made from the secret key and that folder's path, so only who has the key can read the marker or offer one.
+A start takes over the latest that any user has. That can speak against a disk, but never vouches for one.
+
+**Test.** `a_marker_in_another_users_folder_speaks_too_if_it_is_the_latest_and_its_writer_had_the_key`. It replaces a marked test that moved the marker. Neither runs a second user.
+
+**Cost.** One listing of `/dev/shm` at each start, and nothing for a vote.

@@ -13,8 +13,17 @@
 
 **Cost.** 0.5 s for each request while a paused command has the lock.
 
+## While the holder is paused
+
+That fix left both cases while the lock's holder was paused. To wait for the holder is H80 again. To replace `heights.json` without the lock was first rejected, since the holder renames its lower heights over it on waking.
+
+**Fix.** A command that has left a note now also replaces the files without the lock. Every writer first removes the others' drafts, and takes in the heights of those of 0.2.0. So a holder that wakes has nothing to rename.
+A request is filed twice if the lock stays taken, since the holder replaces only one file.
+
+**Tests.** `a_payments_height_is_where_release_0_2_0_reads_it_although_the_folder_is_locked`, which was marked, `a_holder_that_wakes_lowers_no_height_and_one_of_0_2_0_loses_none` and `a_request_stays_on_file_if_a_paused_holder_takes_its_place_later`.
+
+**Cost.** About 120 lines that matter only while both releases share a folder, and a second write when the lock is taken.
+
 ## What is left
 
-Both remain while the lock's holder is paused. The stale read ends once any newer command has had the lock. Its marked test is `a_payments_height_is_where_release_0_2_0_reads_it_although_the_folder_is_locked`.
-
-Two ways were weighed, and neither was built. To wait for the holder is H80 again. To replace `heights.json` without the lock does not last, since the holder renames its lower heights over it on waking, and it could lower another's heights for newer commands too.
+A holder of 0.2.0 that was paused between its reading and its draft still writes lower heights. The notes stay, so only commands of 0.2.0 are misled, until a newer one has had the lock.

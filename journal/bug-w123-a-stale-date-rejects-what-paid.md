@@ -10,7 +10,7 @@ The copy was `RJCT` with `NARR`, which says that it never paid. The first copy o
 
 **Failed attempt.** Pausing the whole shard did not show it.
 
-**A fix that is not in this release.** `judge` can call `of_old_key` again once the register has looked the names up, and before it files them. A fresh key pays no round trip for that.
+**[A fix](patches/w123.patch) that is not in this release.** `judge` can call `of_old_key` again once the register has looked the names up, and before it files them. A fresh key pays no round trip for that.
 With it the script, the test and `test_iso20022.py` passed. It was ready only after the code had been frozen.
 
 **Test.** `test_a_copy_of_what_paid_is_not_rejected_if_its_five_days_end_unseen`, which is marked.
