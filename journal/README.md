@@ -648,6 +648,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 
 | Entry | Status |
 |---|---|
+| [Generated clients, a gateway of several, and the console over HTTPS](runs/generated-clients-and-https.md) | Record |
 | [What the fixes after 0.2.0 cost the main job](runs/the-main-job-after-0.2.0.md) | Record |
 | [Upgrades of real networks](runs/upgrades-of-real-networks.md) | Record |
 | [Programs of the first release, against this one](runs/programs-of-the-first-release.md) | Record |
