@@ -624,6 +624,12 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T58. A command with a fast clock withdrew an early key](bug-t58-an-early-key-was-withdrawn.md) | Fixed |
 | [W115. A joint transfer that all have signed is called unsigned](bug-w115-signed-and-called-unsigned.md) | Open |
 | [W123. A gateway that was cut off rejects a copy of what paid five days ago](bug-w123-a-stale-date-rejects-what-paid.md) | Open |
+| [W125. A correction pays again what another name has paid](bug-w125-a-line-of-another-name.md) | Open |
+| [U11. Employers with a payee in common cannot share a name](bug-u11-a-common-payee.md) | Open |
+| [U22. A payroll that reaches no shard reports no lines](bug-u22-no-counts-without-a-shard.md) | Open |
+| [U23. A payroll can need keys beyond those of its payers](bug-u23-a-shared-name-needs-more-keys.md) | Open |
+| [N13. Transfers are refused while their shards have quorums](bug-n13-refusals-with-quorums.md) | Open |
+| [T61. Fewer of a burst commit if it has waited for its shard](bug-t61-a-stall-costs-commits.md) | Open |
 | [W121. `status` called a shard stalled that it had no time for](bug-w121-status-cut-short.md) | Fixed |
 | [H86. A date that three fast clocks had only supposed went round for ever](bug-h86-a-wrong-date-goes-round.md) | Fixed |
 | [W122. A gateway with a fast clock can abort a fresh key](bug-w122-a-fast-gateway-aborts-a-fresh-key.md) | Fixed |

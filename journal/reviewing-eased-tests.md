@@ -100,3 +100,22 @@ Another language model judged the edits that came with the second review and the
 | Full disks | Stricter: both old cases stay, and one must now fill its disks |
 | The replica's `backup` and `seats` | Only helpers were moved, and H42's mark went |
 | Payrolls and corrections | Those fixes changed none of their lines |
+
+## A fourth review
+
+Another language model restored the assertions that had been changed since, and ran them. Where one failed, today's test stays, and the strict one stands beside it with a mark.
+
+| Test | Verdict |
+|---|---|
+| `a_file_that_two_payrolls…` was deleted | **It hid a bug,** [W125](bug-w125-a-line-of-another-name.md). On real processes, following the refusal's advice paid a line twice |
+| `an_edit_a_copy…` no longer asks for two unknown lines | **Weaker.** Restored, it fails: [U22](bug-u22-no-counts-without-a-shard.md). The changelog lacked the step |
+| The random payrolls gave each machine every key | **Weaker.** Otherwise 278 and 281 of 1,000 seeds cannot finish: [U23](bug-u23-a-shared-name-needs-more-keys.md). A new test shows that nobody is then paid twice |
+| `most_of_a_lasting_surge…` | **Weaker.** Restored, it gets 3,980 commits of 4,000: [N13](bug-n13-refusals-with-quorums.md) |
+| T15's bound of 14 commits | **Weaker,** though the third review called it sound. 16 commit, so 20 fails: [T61](bug-t61-a-stall-costs-commits.md) |
+| The simulator's check of withdrawals | **Too lenient.** A refused call counts as an id's first sending. It is not tightened |
+| `employers_with_no_account_in_common…` had got `--as` | Restored, and it passes. Employers with a payee in common are [U11](bug-u11-a-common-payee.md) |
+| `what_was_paid_behind…` did not check `paid_before` | Tightened, and it passes |
+| `replicas_whose_tip_had_only_retired_signers…` | Tightened: their tips must be heard without a wait. It passes |
+| W100's two tests | As strict |
+| `only_a_resume…`, `way_back`, and the payroll's unit tests of corrections | They follow deliberate changes of behaviour. That is by reading |
+| The added `#[ignore]` | It is on a new test, so nothing was eased |

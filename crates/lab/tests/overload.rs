@@ -128,6 +128,14 @@ fn each_payroll_that_sixty_clients_send_to_a_slow_shard_is_decided_and_enough_co
     }
 }
 
+#[test]
+#[known_issue(T61)]
+fn as_many_of_them_commit_if_they_have_waited_for_home() {
+    let report = play_payrolls(180, "--speed 8000 --from 1 --stall-ms 2500", false);
+    let commits = 180 - report.latency_ms.failed;
+    assert!(commits >= 20, "{commits} commits: {report}");
+}
+
 /// That is three times what the shard starts in a client's patience.
 #[test]
 fn eighty_such_payrolls_are_decided_in_time() {

@@ -119,14 +119,44 @@ fn a_run_that_pays_only_the_new_lines_says_first_what_it_did_not_pay() {
 }
 
 #[test]
+#[known_issue(W125)]
+fn a_file_that_two_payrolls_have_paid_between_them_is_sent_to_neither() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let pay =
+        |name: &str| scratch.run(&format!("transfer --line-by-line --csv pay.csv --name {name}"));
+    write(&scratch, "pay.csv", "0:1,1:1,100\n0:1,1:99,20\n");
+    pay("july").exits(1);
+    write(&scratch, "pay.csv", "0:1,1:2,20\n");
+    pay("rest").exits(0);
+    write(&scratch, "pay.csv", "0:1,1:1,100\n0:1,1:2,20\n");
+    for name in ["july", "rest"] {
+        pay(name).exits(2).says("take out any line");
+    }
+    assert_eq!(scratch.balance("0:1"), (OPENING - 120, 0));
+}
+
+#[test]
+#[known_issue(U11)]
+fn employers_that_pay_one_person_different_amounts_can_share_a_name() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    for line in ["0:1,1:1,100\n", "0:2,1:1,20\n"] {
+        write(&scratch, "pay.csv", line);
+        scratch.run("transfer --csv pay.csv --name may").exits(0);
+    }
+    assert_eq!(scratch.balance("1:1"), (OPENING + 120, 0));
+}
+
+#[test]
 fn employers_with_no_account_in_common_can_share_a_name() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
     for round in 0..3 {
         for (member, payer) in ["0:1", "0:2", "2:1"].into_iter().enumerate() {
             write(&scratch, "pay.csv", &format!("{payer},1:{member},100\n"));
-            let pay = format!("transfer --csv pay.csv --name may --as {}", &payer[..1]);
-            assert_eq!(scratch.json(&pay, 0)["already_paid"], round > 0);
+            let pay = "transfer --csv pay.csv --name may";
+            assert_eq!(scratch.json(pay, 0)["already_paid"], round > 0);
             assert_eq!(scratch.balance(payer), (OPENING - 100, 0));
         }
         if round == 1 {

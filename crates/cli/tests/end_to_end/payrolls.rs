@@ -11,6 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tallyport::local::LocalNetwork;
 use tallyport_client::unix_ms;
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Digest, RequestId, ShardId, SignedRequest, decode, encode};
 
 use crate::{
@@ -152,7 +153,9 @@ fn what_was_paid_behind_a_killed_commands_back_is_not_paid_again() {
         assert!(run.wait().unwrap().success());
         scratch.shell("cp -r in-doubt/. tallyport-dev/client/payrolls").exits(0);
 
-        assert_eq!(scratch.json(pay, 0)["paid_now"], 0);
+        let again = scratch.json(pay, 0);
+        let transfers = if pay == AS_ONE { 1 } else { 2 };
+        assert_eq!([&again["paid_now"], &again["paid_before"]], [0, transfers]);
         assert_eq!(scratch.balance("0:1"), (OPENING - 120, 0));
     }
 }
@@ -354,6 +357,20 @@ fn an_edit_a_copy_and_a_damaged_record_are_noticed() {
     assert_eq!(scratch.run(&original).exits(3).says("is damaged").stdout, "");
     assert!(scratch.json(&original, 3)["error"].as_str().unwrap().contains("is damaged"));
     assert!(scratch.contents() == before, "a run with a damaged record changed a file");
+}
+
+#[test]
+#[known_issue(U22)]
+fn a_run_that_reaches_no_shard_still_counts_the_lines_in_doubt() {
+    let scratch = Scratch::new();
+    let mut dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    write(&scratch, "0:1,1:1,100\n0:1,1:2,20\n");
+    let stall = Stall::begin(&scratch);
+    scratch.json(&format!("{BY_LINE} --timeout 15"), 3);
+    drop(stall);
+    dev.end(Signal::TERM);
+    let answer = scratch.json(&format!("{BY_LINE} --timeout 0.01"), 3);
+    assert_eq!(answer["unknown"], 2, "{answer}");
 }
 
 #[test]

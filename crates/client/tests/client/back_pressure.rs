@@ -2,10 +2,14 @@
 
 use futures::FutureExt;
 use tallyport_client::{Config, Error};
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Outcome, SignedRequest, wire::ToReplica};
 use tokio::task::unconstrained;
 
-use crate::stage::{HOME, Stage, pass, payment, requests_in};
+use crate::{
+    home::Home,
+    stage::{HOME, Stage, pass, payment, requests_in},
+};
 
 fn stage_with_window(window: usize) -> Stage {
     Stage::with(Config { window, ..Config::default() })
@@ -128,4 +132,25 @@ async fn threads_that_submit_at_once_fill_the_window_exactly_and_all_of_that_is_
         refused += usize::from(is_refused);
     }
     assert_eq!(refused, 500);
+}
+
+/// A client that has refused so much that a block stays empty has refused with room.
+#[tokio::test(start_paused = true)]
+#[known_issue(N13)]
+async fn refusals_in_a_lasting_surge_leave_no_block_empty() {
+    for payees in [&[0], &[1]] {
+        let mut home = Home::new(20);
+        home.may_refuse = true;
+        home.run(200, 200, payees).await;
+        assert_eq!(home.committed.len(), 200 * 20);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[known_issue(N13)]
+async fn nothing_is_refused_while_home_has_a_quorum() {
+    let mut home = Home::new(20);
+    home.may_refuse = true;
+    home.run(200, 40, &[0]).await;
+    assert_eq!(home.refused, 0);
 }

@@ -226,6 +226,7 @@ async fn replicas_whose_tip_had_only_retired_signers_are_soon_heard_again() {
     for replica in HOME.replicas() {
         stage.client.status(replica).await.unwrap();
     }
+    assert!(began.elapsed().as_millis() < 2_100, "their tips were heard only after a wait");
     let call = tokio::spawn(stage.client.lookup(request.request.key));
     assert!(still_waits(&call).await);
     for replica in HOME.replicas() {

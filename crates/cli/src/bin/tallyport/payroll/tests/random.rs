@@ -16,6 +16,7 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use rand_chacha::ChaCha8Rng;
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{AccountChange, AccountId, Amount, CooperativeId, ShardId};
 use tokio::time::{sleep, timeout};
 
@@ -51,6 +52,22 @@ fn nor_does_that_keep_a_corrected_file_from_being_paid_in_full() {
 }
 
 #[test]
+fn no_payee_of_two_employers_is_paid_twice_where_a_machine_has_only_its_payers_keys() {
+    let draw =
+        |rng: &mut ChaCha8Rng| Files { complete: 0, has_all_keys: false, ..corrections(rng) };
+    assert_every_seed_holds(draw, |_| {});
+    assert_every_seed_holds(draw, |world| world.has_lapses = true);
+}
+
+#[test]
+#[known_issue(U23)]
+fn such_machines_can_finish_the_files_of_both_employers() {
+    let draw = |rng: &mut ChaCha8Rng| Files { has_all_keys: false, ..corrections(rng) };
+    assert_every_seed_holds(draw, |_| {});
+    assert_every_seed_holds(draw, |world| world.has_lapses = true);
+}
+
+#[test]
 fn no_payee_is_paid_twice_whoever_pays() {
     assert_every_seed_holds(other_payers, |world| world.has_lapses = true);
 }
@@ -76,14 +93,20 @@ fn other_payers(rng: &mut ChaCha8Rng) -> Files {
         plan("may", &lines, by_line)
     };
     let plans = (0..3).map(file).collect();
-    Files { payments, plans, complete: 3, may_have_key: true }
+    Files { payments, plans, complete: 3, may_have_key: true, has_all_keys: true }
 }
 
 fn edits(rng: &mut ChaCha8Rng) -> Files {
     let payments = payments(rng);
     let are_copies = rng.random_bool(0.4);
     let may_have_key = !are_copies && rng.random_bool(0.8);
-    Files { plans: plans(rng, &payments, are_copies), payments, complete: 0, may_have_key }
+    Files {
+        plans: plans(rng, &payments, are_copies),
+        payments,
+        complete: 0,
+        may_have_key,
+        has_all_keys: false,
+    }
 }
 
 struct Files {
@@ -92,6 +115,8 @@ struct Files {
     /// So many of the first plans lack nothing that another can pay, and so can always be finished.
     complete: usize,
     may_have_key: bool,
+    /// Whether a machine has every cooperative's key, and not only its file's payers'.
+    has_all_keys: bool,
 }
 
 fn assert_every_seed_holds(draw: fn(&mut ChaCha8Rng) -> Files, prepare: fn(&mut World)) {
@@ -118,11 +143,9 @@ async fn play(
 ) -> Result<(), String> {
     let (mut world, mut rng) = (World::new(seed), ChaCha8Rng::seed_from_u64(!seed));
     prepare(&mut world);
-    let Files { payments, plans, complete, may_have_key } = draw(&mut rng);
+    let Files { payments, plans, complete, may_have_key, has_all_keys } = draw(&mut rng);
     let has_key = may_have_key && rng.random();
     let since_ms = has_key.then(|| world.now_ms() - KEY_MARGIN_MS);
-    // A file is sure to be finished only where all that its name has paid can be read.
-    let has_all_keys = complete > 0;
     let office = Office { since_ms, has_all_keys, takes_advice: true, ..Office::new(&world) };
 
     let mut start = Duration::ZERO;
@@ -257,7 +280,7 @@ fn corrections(rng: &mut ChaCha8Rng) -> Files {
         draft[bad].1.member = 63;
         plans.push(plan("pay.csv", &draft, by_line));
     }
-    Files { payments: [own, others].concat(), plans, complete: 2, may_have_key }
+    Files { payments: [own, others].concat(), plans, complete: 2, may_have_key, has_all_keys: true }
 }
 
 /// For a while each, it may freeze a payee so that its line is declined, set every clock wrong, and
