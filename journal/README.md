@@ -624,6 +624,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T58. A command with a fast clock withdrew an early key](bug-t58-an-early-key-was-withdrawn.md) | Fixed |
 | [W115. A joint transfer that all have signed is called unsigned](bug-w115-signed-and-called-unsigned.md) | Open |
 | [W123. A gateway that was cut off rejects a copy of what paid five days ago](bug-w123-a-stale-date-rejects-what-paid.md) | Open |
+| [W126. A command in a crowd can fail to write its height for 0.2.0](bug-w126-a-crowd-warns-of-0-2-0.md) | Open |
 | [W125. A correction pays again what another name has paid](bug-w125-a-line-of-another-name.md) | Open |
 | [U11. Employers with a payee in common cannot share a name](bug-u11-a-common-payee.md) | Open |
 | [U22. A payroll that reaches no shard reports no lines](bug-u22-no-counts-without-a-shard.md) | Open |
@@ -681,4 +682,5 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [The record, with payrolls, ISO 20022 and webhooks](runs/the-record-with-connectors.md) | Record |
 | [A rehearsal of four sites on one machine](runs/rehearsing-four-sites.md) | Record |
 | [Short waits, early keys and old ISO keys](runs/short-waits-and-old-keys.md) | Record |
+| [Crowded folders, changing users and fast clocks](runs/folders-users-and-clocks.md) | Record |
 | [Runs of the first complete version, the baseline](runs/baseline.md) | Record |

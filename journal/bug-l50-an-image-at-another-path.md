@@ -27,3 +27,5 @@ A start takes over the latest that any user has. That can speak against a disk, 
 **Test.** `a_marker_in_another_users_folder_speaks_too_if_it_is_the_latest_and_its_writer_had_the_key`. It replaces a marked test that moved the marker. Neither runs a second user.
 
 **Cost.** One listing of `/dev/shm` at each start, and nothing for a vote.
+
+**Verdict.** [An independent test](runs/folders-users-and-clocks.md) found no fault in the fix for another user. Old images got amnesia, and whole disks got none in 144 starts as three users.

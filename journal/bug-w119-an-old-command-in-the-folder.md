@@ -27,3 +27,5 @@ A request is filed twice if the lock stays taken, since the holder replaces only
 ## What is left
 
 A holder of 0.2.0 that was paused between its reading and its draft still writes lower heights. The notes stay, so only commands of 0.2.0 are misled, until a newer one has had the lock.
+
+**Verdict.** [An independent test](runs/folders-users-and-clocks.md) found no stale answer and no failure in about 16,000 commands, with pauses and kills. The fix is a gain, but in a crowd a command can give up and warn: [W126](bug-w126-a-crowd-warns-of-0-2-0.md).

@@ -18,3 +18,5 @@ The command now says that the clock is wrong, and sends nothing, if both the clo
 **Cost.** In a stall, a late key with a short `wait` gets a 503 after 3 s, where it got a 202. A command whose clock is 14 to 15 s fast is refused, where it paid after 5 s.
 
 **Unchanged.** A request that a gateway has already taken is withdrawn once it has expired by either clock, as SECURITY.md promises.
+
+**Verdict.** [An independent test](runs/folders-users-and-clocks.md) found no fault in the fix. No fast command or gateway spent a key, and no right clock was blamed after a stall.

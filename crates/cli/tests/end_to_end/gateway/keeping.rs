@@ -9,6 +9,7 @@ use std::{
 };
 
 use serde_json::Value;
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Certified, ShardId, decode, decode_first, encode};
 
 use super::{
@@ -205,4 +206,29 @@ fn a_holder_that_wakes_lowers_no_height_and_one_of_0_2_0_loses_none() {
         let kept: Value = serde_json::from_slice(&fs::read(&heights).unwrap()).unwrap();
         assert!(kept["0"].as_u64() >= paid["heights"]["0"].as_u64() && kept["7"] == 5, "{kept}");
     }
+}
+
+#[test]
+#[known_issue(W126)]
+fn every_command_of_a_crowd_gets_its_height_to_where_release_0_2_0_reads_it() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    new_folder(&scratch, "own");
+    let (began, warning) = (std::time::Instant::now(), std::sync::OnceLock::new());
+    let call = |arguments: &str| {
+        while warning.get().is_none() && began.elapsed() < Duration::from_secs(60) {
+            let said = scratch.command(arguments).output().unwrap().stderr;
+            let said = String::from_utf8(said).unwrap();
+            if said.contains("release 0.2.0") {
+                _ = warning.set(said);
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| call("transfer --from 1:1=0.01 --to 2:1=0.01 --dir own"));
+            scope.spawn(|| call("balance 1:1 --dir own"));
+        }
+    });
+    assert_eq!(warning.get(), None);
 }
