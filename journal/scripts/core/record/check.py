@@ -9,7 +9,7 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from itertools import accumulate
 from pathlib import Path
-from check_connectors import Connectors
+from check_office import Office
 from tallyport import InvalidReceipt, Network, verify_absence, verify_receipt
 
 INF = float("inf")
@@ -27,6 +27,7 @@ def load(folder):
         "network": Network.load(folder / "network.toml"),
         "events": [json.loads(line) for line in open(folder / "events.jsonl")],
         "calls": defaultdict(list),
+        "folder": folder,
     }
     R["books"] = {c: numbered((folder / f"books-{c}.json").read_text()) for c in range(R["plan"]["coops"])}
     for file in sorted(folder.glob("calls-*.jsonl")):
@@ -117,7 +118,9 @@ def check(R):
     for a in accounts:
         must(a["balance"] == balance(a["account"], "height", INF), "PB2 a balance follows its entries", a)
         must(a["status"] != "closed" or a["balance"] == 0, "PC4 a closed account has no money", a)
-    total = sum(a["balance"] for a in accounts)
+    office = Office(R, must, calm, remarks, count)
+    office.check_all(R["folder"])
+    total = sum(a["balance"] for a in accounts) - office.issued()
     must(total == P["coops"] * P["accounts"] * P["opening"], "PB2 money is conserved", total)
 
     # One key, one outcome.
@@ -178,9 +181,8 @@ def check(R):
             qs,
             got,
         )
-    others = Connectors(R, must, calm, remarks, count).check()
     for name in applied:
-        must(name in by_name or name in old or name in others, "PS1 every entry was asked for", name, applied[name])
+        must(name in by_name or name in old or name in office.names, "PS1 every entry was asked for", name, applied[name])
 
     # Returns and reservations.
     answers, told = defaultdict(list), defaultdict(lambda: defaultdict(list))

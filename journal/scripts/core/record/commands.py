@@ -10,7 +10,8 @@ from cluster import T
 
 W = Path(sys.argv[1])
 P = json.loads((W / "record/plan.json").read_text())
-r, out, serial = random.Random(f"{P['seed']}/commands"), open(W / "record/calls-commands.jsonl", "w", buffering=1), itertools.count()
+ME = Path(sys.argv[0]).stem  # office.py runs its commands by this module too.
+r, out, serial = random.Random(f"{P['seed']}/{ME}"), open(W / f"record/calls-{ME}.jsonl", "w", buffering=1), itertools.count()
 MACHINES, Json = ["office0", "office1"], dict[str, Any]
 
 
@@ -88,4 +89,5 @@ async def main() -> None:
             await asyncio.sleep(r.expovariate(1.5))
 
 
-asyncio.run(main())
+if __name__ == "__main__":
+    asyncio.run(main())

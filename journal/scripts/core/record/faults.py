@@ -320,8 +320,7 @@ class Faults:
                         "--outage-grace-ms",
                         r.choice([10000, 600000]),
                     ],
-                    lambda: ["limits", r.randrange(6), "--issued", r.randrange(1, 10000)],
-                    lambda: ["agent", "--key", self.keygen()[1]],
+                    lambda: ["limits", r.randrange(6), "--issued", r.randrange(1, 100)],
                 ]
             )()
             c.note("fault", kind="amendment", nodes=list(map(str, words[:3])))

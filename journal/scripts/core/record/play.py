@@ -38,7 +38,7 @@ http.trust_env = False
 def audit(final=False):
     t0 = time.time()
     code, out = c.cli("audit", "--dir", "net", "--json")
-    c.note("audit", t0=t0, code=code, final=final, out=out[:1500])
+    c.note("audit", t0=t0, code=code, final=final, out=out)
 
 
 def audits():
@@ -91,6 +91,9 @@ try:
     past and past.age(c, get)
     receive(c, seed)
     plan["hooked"] = [(g.name, g.coop) for g in c.gateways]
+    agent, public = faults.keygen()
+    c.amend_together([("agent", "--key", public)] + [("limits", coop, "--issued", "100.00") for coop in range(3)]) or cannot("no agent")
+    agent.rename(W / "net/agent.key")
     for office in ("office0", "office1"):
         shutil.copytree(W / "net", W / office, ignore=shutil.ignore_patterns("client"))
     plan["began"] = time.time()
@@ -99,7 +102,7 @@ try:
     publish("gateways.json", [c.describe(g) for g in c.gateways])
     clients = [subprocess.Popen([sys.executable, Path(__file__).with_name("load.py"), W, str(n)]) for n in range(1 + int(env("CLIENTS", 3)))]
     # An office is not given new keys.
-    others = ["iso.py"] + ["commands.py"] * ("rekeys" not in kinds)
+    others = ["iso.py"] + ["commands.py", "office.py"] * ("rekeys" not in kinds)
     clients += [subprocess.Popen([sys.executable, Path(__file__).with_name(name), W]) for name in others]
     faults.begin()
     threading.Thread(target=audits, daemon=True).start()

@@ -2,7 +2,7 @@
 # run.sh [SEED]: loads a real network under faults, records every call, and checks the record.
 # Exits 1 on a broken promise, 0 if all held, and 2 if it could not try. It takes about 3 minutes.
 # Run it as root in a network namespace of its own: it uses fixed ports and nft.
-# It needs $TALLYPORT_BIN, and a python3 with aiohttp, h2, requests and the Tallyport client.
+# It needs $TALLYPORT_BIN, and a python3 with aiohttp, h2, requests, pyarrow and the Tallyport client.
 #   FAULTS=replicas,gateways,outages,liars,seats   the default. Also: long, blackout, colluders, sick, clocks, rotation, council (with seats)
 #                        And: rekeys, amendments, rolling, three_old, resumes, rot (with replicas or gateways), steps, machines, flapping, prunes, stores, edge, tail, upgrade (with OLD_BIN)
 #   RTT=60               delays every packet of a replica, for that round trip in ms
