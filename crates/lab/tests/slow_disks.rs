@@ -144,6 +144,17 @@ fn nor_is_one_at_four_times_that_rate() {
 /// Every quorum needs that disk, and a block outlasts a standing vote's lease. So each transfer across shards takes the full vote.
 #[test]
 fn with_two_replicas_down_and_one_disk_that_takes_a_second_transfers_are_in_time() {
+    assert_in_time_with_a_disk_that_takes_a_second(false);
+}
+
+#[test]
+#[known_issue(T60)]
+fn so_they_are_if_both_of_their_shards_are_in_that_state() {
+    assert_in_time_with_a_disk_that_takes_a_second(true);
+}
+
+#[track_caller]
+fn assert_in_time_with_a_disk_that_takes_a_second(slow_disk_in_each_shard: bool) {
     let geography = Geography {
         round_trip_ms: 0,
         sites: 1,
@@ -154,7 +165,8 @@ fn with_two_replicas_down_and_one_disk_that_takes_a_second_transfers_are_in_time
     for seed in 1..=3 {
         let trace = Workload::Uniform.generate(size(2, 4), 3.0, 90.0, seed).unwrap();
         let (faults, slow_disk_ms) = (Some(Faults::TwoDown), Some(1_000));
-        let trouble = Trouble { faults, slow_disk_ms, ..Trouble::default() };
+        let trouble =
+            Trouble { faults, slow_disk_ms, slow_disk_in_each_shard, ..Trouble::default() };
         let Timed { latency_ms, reasons, .. } = play(&trace, geography, trouble, seed);
         let is_kept = latency_ms.failed <= 1 && latency_ms.max < Some(10_000.0);
         assert!(is_kept, "seed {seed}: {latency_ms:?}, {reasons:?}");

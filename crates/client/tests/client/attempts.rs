@@ -10,12 +10,23 @@ use tallyport_protocol::{
 };
 
 use crate::{
-    home::Home,
+    home::{BLOCK_MS, Home},
     shards::Shards,
     stage::{HOME, Stage, frames_in},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
+
+/// Checks too that nothing was refused while less than a second of home's work was waiting.
+#[track_caller]
+fn assert_refused_at_most(most: usize, home: &Home) {
+    let Home { refused, least_backlog_refused, speed, .. } = *home;
+    let per_second = speed.unwrap() * (1_000 / BLOCK_MS) as usize;
+    assert!(
+        refused <= most && least_backlog_refused >= per_second,
+        "{refused} were refused, one with only {least_backlog_refused} calls open"
+    );
+}
 
 #[tokio::test(start_paused = true)]
 async fn twice_what_home_can_do_leaves_it_busy_draws_no_storm_and_is_over_when_it_ends() {
@@ -25,6 +36,8 @@ async fn twice_what_home_can_do_leaves_it_busy_draws_no_storm_and_is_over_when_i
         home.run(100, 100, &[0]).await;
         assert_eq!(home.committed.len(), 5_000);
         assert!(home.finish().await < 6 * SECOND && !home.lapsed.is_empty());
+        // Of the 5,000 too many, at least those of the first 2 s are sent.
+        assert_refused_at_most(4_000, &home);
         // Two attempts of f + 1 copies each, and what answers have earned.
         assert!(home.copies < 10_000 * 2 * (FAULTS + 1) + 5_000, "{} copies", home.copies);
         println!("{} copies, {} lapsed", home.copies, home.lapsed.len());
@@ -39,11 +52,13 @@ async fn twice_what_home_can_do_leaves_it_busy_draws_no_storm_and_is_over_when_i
 async fn a_surge_or_a_fall_to_a_tenth_of_the_speed_makes_no_wait_longer() {
     for (payees, is_stack) in [(&[0][..], false), (&[1, 2], false), (&[0], true)] {
         let mut home = Home::new(20);
-        (home.is_stack, home.may_refuse) = (is_stack, true);
+        home.is_stack = is_stack;
         home.run(30, 20, payees).await;
-        home.speed = Some(2);
+        (home.speed, home.may_refuse) = (Some(2), true);
         home.run(600, 20, payees).await;
         assert!(home.finish().await < 6 * SECOND && home.committed.len() >= 30 * 20 + 600 * 2);
+        // Home has no room for 10,800. The rest of those are aborted, or commit after the surge.
+        assert_refused_at_most(10_000, &home);
     }
 }
 

@@ -37,6 +37,8 @@ pub struct Home {
     pub lapsed: BTreeMap<RequestKey, Duration>,
     pub may_refuse: bool,
     pub refused: usize,
+    /// The fewest calls that were open when one was refused.
+    pub least_backlog_refused: usize,
     height: u64,
     used: BTreeSet<RequestKey>,
     started: VecDeque<(u64, SignedRequest)>,
@@ -59,6 +61,7 @@ impl Home {
             lapsed: BTreeMap::new(),
             may_refuse: false,
             refused: 0,
+            least_backlog_refused: usize::MAX,
             height: 0,
             used: BTreeSet::new(),
             started: VecDeque::new(),
@@ -108,6 +111,7 @@ impl Home {
                 }
             }
         }
+        let refused = self.refused;
         while let Some(Some((took, answer))) = unconstrained(self.calls.next()).now_or_never() {
             match answer {
                 Ok(it) if it.outcome() == EXPIRED => _ = self.lapsed.insert(it.request().key, took),
@@ -115,6 +119,9 @@ impl Home {
                 Err(Error::Refused) if self.may_refuse => self.refused += 1,
                 Err(error) => panic!("{error}"),
             }
+        }
+        if self.refused > refused {
+            self.least_backlog_refused = self.least_backlog_refused.min(self.calls.len());
         }
     }
 

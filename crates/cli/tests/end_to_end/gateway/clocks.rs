@@ -163,6 +163,22 @@ fn a_transfer_that_is_open_when_every_clock_steps_back_is_decided_within_ten_sec
     assert!(matches!(repeat.status, 200 | 402), "{}", repeat.text());
 }
 
+/// The key was made while every clock was ahead.
+#[test]
+#[known_issue(T24)]
+fn a_key_that_is_first_sent_after_every_clock_has_stepped_back_is_answered_within_ten_seconds() {
+    let scratch = Scratch::new();
+    scratch.set_clocks("+80");
+    let _dev = scratch.dev_with_set_clock(ONE_SHARD);
+    assert_eq!(Caller::spending(&scratch, 1).balance("1:1"), OPENING);
+
+    scratch.set_clocks("+0");
+    let (_other, other) = new_gateway(&scratch, "other");
+    eventually("the shard's date is right", || other.get("/readyz").status == 200);
+    let answer = other.post("/v1/transfers?wait=10", &uuid(50), &payment("1:1", "2:1", 100));
+    assert!(matches!(answer.status, 200 | 402), "{}", answer.text());
+}
+
 /// The error is an hour, so no wait here could outlast it. One transfer is in the store of a gateway that is down,
 /// one is on file for `retry`, and one is that of a command which still runs.
 #[test]

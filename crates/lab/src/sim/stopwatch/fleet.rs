@@ -113,11 +113,12 @@ impl<'a> Fleet<'a> {
         self.on_machine(id, |machine| machine.is_out = false);
     }
 
-    /// Waits until this time, and then gives the first replica that is not out a disk with such syncs.
-    pub async fn slow_one_disk(&self, at_us: u64, sync: Duration) {
+    /// Waits until this time, and then gives a shard's first replica that is not out a disk with such syncs.
+    pub async fn slow_one_disk(&self, shard: ShardId, at_us: u64, sync: Duration) {
         let time = self.sites.time.clone();
         time.sleep_until(WARMING + Duration::from_micros(at_us)).await;
-        if let Some(machine) = self.machines.borrow().values().find(|it| !it.is_out) {
+        let machines = self.machines.borrow();
+        if let Some(machine) = shard.replicas().map(|id| &machines[&id]).find(|it| !it.is_out) {
             machine.disk.set_delay(move || time.sleep(sync / 2));
         }
     }

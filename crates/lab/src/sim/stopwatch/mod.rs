@@ -39,7 +39,7 @@ use tallyport_client::{Client, Config, Credentials};
 use tallyport_net::{ClientId, Peer};
 use tallyport_protocol::{
     Amount, CooperativeId, Digest, Keyring, Manifest, Network, Opening, ReplicaId, Request,
-    RequestId, Rules, Timing,
+    RequestId, Rules, ShardId, Timing,
 };
 use tracing_subscriber::EnvFilter;
 
@@ -179,7 +179,10 @@ pub fn time_under(
         let clients =
             Vec::from_iter((0..size.cooperatives).map(|number| scene.connect(number, feeds)));
         let slow_sync = trouble.slow_disk_ms.map(|ms| Duration::from_millis(ms.into()));
-        let slowing = join_all(slow_sync.map(|sync| fleet.slow_one_disk(measured.end / 2, sync)));
+        let slowed = (0..size.shards).filter(|&it| it == 0 || trouble.slow_disk_in_each_shard);
+        let slowing = join_all(slowed.filter_map(|it| {
+            slow_sync.map(|sync| fleet.slow_one_disk(ShardId(it), measured.end / 2, sync))
+        }));
         let suffering =
             join3(join_all(blows.iter().map(|&it| fleet.suffer(it))), slowing, pending::<()>());
         let playing = join(scene.play(trace, &clients), count(&sites, &fleet, measured));

@@ -41,6 +41,10 @@ pub struct Trouble {
     #[arg(long, value_name = "MS")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub slow_disk_ms: Option<u32>,
+    /// Give every shard such a disk
+    #[arg(long, requires = "slow_disk_ms")]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub slow_disk_in_each_shard: bool,
 }
 
 /// Something that befalls many replicas at once.
