@@ -405,7 +405,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T21. One replica gave up on a view, and the others waited for it in vain](bug-t21-giving-up-alone.md) | Fixed |
 | [T22. At 50,000 a second under liars, some runs refuse over 0.01%](bug-t22-refusals-under-liars.md) | Fixed |
 | [T23. A surge of payments to one merchant took over 4.72 s at a steady speed](bug-t23-one-merchants-tail.md) | Fixed |
-| [T24. Keys of a wrong date waited for that date](bug-t24-keys-of-a-wrong-date.md) | Fixed |
+| [T24. Keys of a wrong date waited for that date](bug-t24-keys-of-a-wrong-date.md) | Open for a key that is first seen after the step |
 | [T25. At 50,000 a second among colluders and restarts, some transfers took over 10 s](bug-t25-colluders-and-restarts.md) | Fixed |
 | [T26. Links that take seconds break the 10 s, and liars can make that minutes](bug-t26-slow-links.md) | Open |
 | [T27. With two replicas down, one slow disk breaks the 10 s](bug-t27-one-slow-disk.md) | Fixed |
@@ -478,7 +478,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W74. A lookup aborted a transfer](bug-w74-a-lookup-aborted-a-transfer.md) | Fixed |
 | [W75. A webhook that was cut off reported no lag](bug-w75-a-cut-off-webhook-had-no-lag.md) | Fixed |
 | [W76. The audit called made money balanced](bug-w76-the-audit-passed-made-money.md) | Fixed |
-| [Bugs of 0.2.0 that have had no attempt yet](open-after-0.2.0.md) | Open |
+| [T41. A surge that saturates the replicas' machine takes over 10 s](bug-t41-a-lasting-surge.md) | Open |
 | [H35. A hot account's credits could never be returned](bug-h35-a-hot-account-could-not-return.md) | Fixed |
 | [H46. A shard that was lost for good blocked every later rebuild](bug-h46-a-lost-shard-blocks-rebuilds.md) | Fixed |
 | [H47. A credit whose proof is too long cannot be returned](bug-h47-a-proof-too-long-to-return.md) | Open |

@@ -59,3 +59,5 @@ With eight to a core, the wait that may take 10 s took at most 82 ms.
 
 It is still held for up to 50 s. Withdrawing it at once was considered, and not built. To the gateway it is the key of a caller whose clock is fast, and the documents promise that such a key is held and then paid.
 That caller would have every payment aborted.
+
+**This is open.** `gateway::clocks::a_key_that_is_first_sent_after_every_clock_has_stepped_back…` is marked. Its key is 50 s ahead, and is still `pending` after 10 s.

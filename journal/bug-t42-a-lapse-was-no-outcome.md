@@ -32,7 +32,7 @@ It found [T58](bug-t58-an-early-key-was-withdrawn.md) and [W115](bug-w115-signed
 | Both checkers | Stricter. But the outside check's `lapses` no longer has to show a refused key that pays later |
 | Proofs of lapses, in the client, Python, the simulator and the outside check | Rightly deleted with their code. Only `replica/tests/shard/lapses.rs` still asks replicas for what they sign for 0.2.0 |
 | `gateway/lapses.rs` | As strict, but `verify` of a stored lapse had lost its test. It has one again |
-| The two surges of the client's `attempts.rs` | The same waits and commits. They allow any number of refusals during the surge, and their home aborts at no cost |
+| The two surges of the client's `attempts.rs` | The same waits and commits. They allowed any number of refusals during the surge. They now allow 4,000 and 10,000, where up to 3,728 and 9,771 are made, and none while under a second of home's work waits. Their home aborts at no cost |
 | The two edited in `overload.rs` | As strict: a lapse was counted as a refusal before |
 | The three marked for T54 | Unchanged, and honestly marked. Their replacement keeps the commits, and excuses unknown outcomes after the long stall |
 | T31's marked test | As strict, since a withdrawal starts no payment |

@@ -6,4 +6,7 @@
 
 **How it shows.** Two shards each have two replicas down, and one disk whose syncs take 1 s. On real processes, transfers between them took up to 17.3 s, and 51 of 180 were aborted.
 
-**Cause.** Not traced. Each block of either shard waits for its slow disk. No test in the project shows it yet.
+**Cause.** Not traced. Each block of either shard waits for its slow disk.
+
+**Test.** `so_they_are_if_both_of_their_shards_are_in_that_state` is marked. It is T27's test with the simulator's `--slow-disk-in-each-shard`.
+On its first seed the longest wait is 14.6 s, and 6 of 266 transfers are aborted as `shard_unavailable`.

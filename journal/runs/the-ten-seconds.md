@@ -40,7 +40,7 @@ The first pair is T41. Nothing was withdrawn in its second run, so the gain may 
 The last pair withdrew nothing either. Its refusals may be the load generator's own.
 
 The final design was offered 330,000 for 8 s on the three seeds above. **Its longest waits were 11.0, 11.2 and 10.4 s,** with 1,976, 636 and 842 of about 1.5 million late.
-None went unanswered, and the whole runs committed 75,000 to 86,000 a second. That miss is kept under [T54](../bug-t54-a-burst-of-aborts.md).
+None went unanswered, and the whole runs committed 75,000 to 86,000 a second. That miss is kept under [T41](../bug-t41-a-lasting-surge.md).
 
 ## A fall of CPU
 
