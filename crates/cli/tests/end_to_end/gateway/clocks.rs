@@ -8,6 +8,8 @@ use std::{
     time::Duration,
 };
 
+use tallyport_known_issue::known_issue;
+
 use super::{
     caller::{Caller, Process, payment},
     keys::{new_folder, new_gateway, uuid},
