@@ -508,7 +508,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [W78. A stale read at a gateway of several cooperatives](bug-w78-stale-read-at-a-gateway-of-several.md) | Fixed |
 | [W79. Own transfers were called foreign in a crowd](bug-w79-own-transfers-were-foreign-in-a-crowd.md) | Fixed |
 | [W80. `1,250.755` paid 1.00](bug-w80-a-split-amount-with-more-decimals.md) | Fixed |
-| [W81, W82 and U11: whose payment it is](bug-w81-not-anothers.md) | Fixed |
+| [W81, W82 and U11: whose payment it is](bug-w81-not-anothers.md) | Fixed, but for U11 |
 | [W83. A machine with one key of two paid a payroll again](bug-w83-one-key-of-two.md) | Fixed |
 | [H50. After a fork, the runbook's steps no longer started the shard](bug-h50-a-store-kept-a-fork-alive.md) | Fixed |
 | [H51. A paused payroll blocked every command in its folder](bug-h51-a-paused-command-blocked-its-folder.md) | Fixed |
@@ -624,6 +624,8 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 | [T58. A command with a fast clock withdrew an early key](bug-t58-an-early-key-was-withdrawn.md) | Fixed |
 | [W115. A joint transfer that all have signed is called unsigned](bug-w115-signed-and-called-unsigned.md) | Open |
 | [W123. A gateway that was cut off rejects a copy of what paid five days ago](bug-w123-a-stale-date-rejects-what-paid.md) | Open |
+| [W124. A second correction overlooks a line that the first has paid](bug-w124-a-second-correction.md) | Open |
+| [H88. A replica was not ready a minute after its disk had room again](bug-h88-not-ready-after-a-full-disk.md) | Open |
 | [W126. A command in a crowd can fail to write its height for 0.2.0](bug-w126-a-crowd-warns-of-0-2-0.md) | Open |
 | [W125. A correction pays again what another name has paid](bug-w125-a-line-of-another-name.md) | Open |
 | [U11. Employers with a payee in common cannot share a name](bug-u11-a-common-payee.md) | Open |
@@ -655,6 +657,7 @@ Those that are open are the README's [known issues](../README.md#known-issues).
 
 | Entry | Status |
 |---|---|
+| [The last check of the fixes after 0.2.0](runs/the-last-check.md) | Record |
 | [Generated clients, a gateway of several, and the console over HTTPS](runs/generated-clients-and-https.md) | Record |
 | [What the fixes after 0.2.0 cost the main job](runs/the-main-job-after-0.2.0.md) | Record |
 | [Upgrades of real networks](runs/upgrades-of-real-networks.md) | Record |

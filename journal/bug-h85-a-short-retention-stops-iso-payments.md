@@ -18,3 +18,5 @@ A payment by any other route ends the wait, five days later.
 | Undo W107's fix | That paid twice |
 
 **Test.** `a_short_retention_does_not_stop_a_quiet_cooperatives_iso_payments` is expected to fail.
+
+**An attempt that is not in this release.** [A patch](patches/h85.patch) asks replicas, by a new message, whether the pruned entries are over five days old. Its test and script passed. It needs three upgraded replicas, and has not run against 0.2.0. It has had no independent test.

@@ -10,3 +10,5 @@ Resends with the right time were `PDNG`, "dated 1221 s ahead of the network", un
 **Not tried.** Withdrawing such a request, which would reject the transaction at once.
 
 **Test.** `test_a_filed_payment_that_was_never_sent_ends_after_the_date_steps_back` is expected to fail.
+
+**An attempt that is not in this release.** [A patch](patches/h87.patch) withdraws a filed id that is over 90 s ahead, so that payment needs new ids. Its test failed without it, and passed with it. It has had no independent test.

@@ -32,3 +32,5 @@ In the other a payment stayed `PDNG`, as [H87](bug-h87-a-filed-id-waits-for-its-
 
 **This is open again.** The test `test_a_nearer_gateway_does_not_keep_a_payment_pending` failed in one of two full runs of the tests: the payment was rejected, and not paid.
 It passed eight times by itself. The cause was not traced, so the test is marked, and otherwise unchanged.
+
+**An attempt that is not in this release.** [A patch](patches/t55.patch) reads and tries up to 256 places at once. The distant gateway reads about 26 pages a second, and the near one writes as many, so the key expired unfiled. Without it four runs of five failed. With it seven of seven paid, but in 12 to 29 s. It has had no independent test.

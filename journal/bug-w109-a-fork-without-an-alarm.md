@@ -17,3 +17,5 @@ It gave the commit up and voted, with only two lines in its log. On 0.2.0 it hal
 
 No rule can keep this branch and give up H42's. The tests of H42 make their false chain with unchanged replicas on three old disks, which is just how this true one is lost. In both, a replica has a tip that a retired key has signed, and sees a later term.
 They differ only in whether the key signed before its retirement, and a signature has no time. Halting in both would let two liars stop a shard. A copy of the state and history before the jump was not built: it needs room for a second disk's worth, and brings no commit back.
+
+**An attempt that is not in this release.** [A patch](patches/w109.patch) copies the state and history before they are given up. Its test fails, since a halted replica answers no lookups and nothing else reads the copy. It has had no independent test.

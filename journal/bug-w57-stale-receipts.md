@@ -16,3 +16,5 @@ Putting the payroll's name in each receipt's path would have needed no clearing,
 **The tests.** `corrections::a_rehearsals_receipts…` and `corrections::last_months_receipts…`.
 
 **The cost.** A repeat verifies each of its own receipts in the folder.
+
+**An attempt that is not in this release.** [A patch](patches/w57.patch) defers four signals while the folder is cleared, which leaves SIGKILL. It also corrects the marked test, whose last `grep` counts one file too many and so can never pass. It has had no independent test.

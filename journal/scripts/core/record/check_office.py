@@ -140,7 +140,10 @@ class Office(Connectors):
                 total, balances, in_flight = (cents(audit["details"][it]) for it in ("total", "balances", "in_flight"))
                 must(total == balances + in_flight, "PC12 the console's audit balances", audit)
             for shard in call["ans"]["picture"]["shards"]:
-                well, told = self.calm(call["t0"] - 15, call["t0"], shard["shard"]), (round(call["t0"] - self.plan["began"], 1), shard["shard"], shard["condition"])
+                well, told = (
+                    self.calm(call["t0"] - 15, call["t0"], shard["shard"]),
+                    (round(call["t0"] - self.plan["began"], 1), shard["shard"], shard["condition"]),
+                )
                 must(well >= 0 or shard["condition"] in ("stalled", "halted"), "PM3 the console shows a stalled shard", told)
                 must(well < 14.99 or shard["condition"] != "stalled", "PM3 the console calls no working shard stalled", told)
                 for replica in shard["replicas"]:
