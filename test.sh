@@ -78,8 +78,8 @@ lint_python() {
   (cd outside-check && ruff format --check && ruff check)
   ruff format --check journal/scripts
   ruff check journal/scripts
-  ruff format --check --line-length 100 crates clients/generated planted-bugs/run
-  ruff check --line-length 100 crates clients/generated planted-bugs/run
+  ruff format --check --line-length 100 crates clients/generated planted-bugs/run scripts/journal-index
+  ruff check --line-length 100 crates clients/generated planted-bugs/run scripts/journal-index
 }
 
 # It has a build folder of its own, so that it need not wait for the tests' build.

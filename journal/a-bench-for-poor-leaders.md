@@ -1,5 +1,7 @@
 # Leaders whose blocks are nearly empty or late lose most of their turns
 
+**Topic.** Consensus and the pacemaker.
+
 **Decision.** Each replica keeps a reputation score for every leader, and skips one whose score is bad: that leader is on the
 [*bench*](../crates/replica/src/pacemaker/reputation.rs). Blocks that are nearly empty or late now count against their leader,
 as wasted views already did. A benched leader that wastes its turns gets them ever more rarely.

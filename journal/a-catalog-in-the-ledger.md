@@ -1,5 +1,7 @@
 # All history goes to an archive, whose index is part of the certified state
 
+**Topic.** The archive.
+
 **Decision.** A shard's history is cut into *segments*, which go to an object store. The state machine decides where each
 segment ends, and keeps the top of their index, the *catalog*, in its certified state. So "this id was never decided" rests on a
 quorum's certificate, and on no single disk or store. A replica's local history is the same segments, as files.

@@ -1,4 +1,6 @@
-# A process that has lost no vote votes at once
+# A process that has lost no vote votes at once, by a marker in its machine's memory
+
+**Topic.** The log, and recovery.
 
 **Decision.** A replica keeps a *marker* in its machine's memory, which names the contents of its log and has the times at which recent views ended. A process that finds
 those contents in its own log goes on as if it had been paused. Any other start [rejoins as before](rejoining-among-liars.md).

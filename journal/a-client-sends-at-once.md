@@ -1,5 +1,7 @@
 # A client sends at once, and slows down only by what it sees
 
+**Topic.** Format 2.
+
 **Decision.** A client sends each request in a frame, to the next three leaders, and predicts nothing of a shard's speed. It makes new attempts for 5 s in which home makes blocks, and then
 gives up with a [lapse](a-quorum-signs-a-lapse.md). The later home's answers are, the fewer packets it sends. [The protocol](../docs/protocol.md#the-client) has the rules.
 

@@ -1,5 +1,7 @@
 # A client that is short of CPU asks again less often, and reads answers first
 
+**Topic.** Gateways and clients.
+
 **Decision.** A client spaces out its repeated reads and feed questions, and handles answers before new requests. Before, a
 client that was slow to read blamed the replicas, asked again, and fell further behind.
 

@@ -1,9 +1,11 @@
 # The command saves a signed request before it sends it
 
+**Topic.** Commands and operations.
+
 **Decision.** `tallyport transfer` writes the signed request to disk before sending it, so that a command which dies can be
 looked up or retried without paying twice. Exit code 2 always means that nothing was sent.
 
-**Status.** Partly superseded. The saved request, the two commands and the exit codes stand. An id alone now gets a receipt from
+**Status.** In force, but for [how a repeat is made safe](the-key-is-the-id.md). The saved request, the two commands and the exit codes stand. An id alone now gets a receipt from
 [the archive](a-catalog-in-the-ledger.md), and [an idempotency key](the-key-is-the-id.md) makes a repeat safe.
 
 **Key numbers.** Saving costs two fsyncs a call, and the latest 10,000 requests are kept. Nothing here was measured.

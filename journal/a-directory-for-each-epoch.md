@@ -1,5 +1,7 @@
 # A network is its genesis and a directory for each epoch
 
+**Topic.** Format 2.
+
 **Decision.** `Genesis` has what never changes: the id and the opening. A `Directory` has one epoch's members, placement and rules. A `Network` is a genesis and every
 directory up to one epoch, and dereferences to the last. Whoever acts goes by that one. Whoever checks a proof asks for `network.at(header.epoch)`.
 

@@ -1,5 +1,7 @@
 # A fair PostgreSQL
 
+**Topic.** Other systems.
+
 **Decision.** PostgreSQL gets batches, stripes for a hot account, and synchronous standbys. [At full size](#at-full-size), batches cut its CPU from 305 to 33 µs a transfer,
 or 54 µs with two standbys. Our replicas take [about 340](runs/one-machine.md), so PostgreSQL wins on CPU by a wide margin. With batches of 1,000
 it did not keep up with 50,000 a second. With stripes it carries `hot-merchant` in full.

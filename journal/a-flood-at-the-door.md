@@ -1,9 +1,11 @@
 # Each cooperative had a quota of reads, and a flooder's connections are read more slowly
 
+**Topic.** Overload and floods.
+
 **Decision.** Each replica rate-limited a cooperative's reads to 4,000 a second. A cooperative whose requests are repeats, or
 find no room, has its connections read more slowly, so that TCP holds the flood back.
 
-**Status.** Partly superseded. Reading a wasteful sender more slowly stands. The quotas were replaced by
+**Status.** In force, but for [the quotas](one-scheduler.md). Reading a wasteful sender more slowly stands. The quotas were replaced by
 [one scheduler](one-scheduler.md).
 
 **Key numbers.** During one cooperative's flood its neighbours' p99 fell from 2,139 ms to 689 ms with the quota. With slower

@@ -1,5 +1,7 @@
 # Format 1's state machine is kept as a frozen copy
 
+**Topic.** Format 2.
+
 **Decision.** [`crates/format-1`](../crates/format-1/src/lib.rs) is the old ledger without its proofs, forecasts and comments. Each type of the present ledger has its conversion beside it.
 
 **Status.** In force.

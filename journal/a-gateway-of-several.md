@@ -1,5 +1,7 @@
 # Cooperatives that share a gateway share only its door
 
+**Topic.** Gateways and clients.
+
 **Decision.** `gateway --as 1,2,3` runs a whole gateway for each cooperative, with its own threads, client and stores, behind one port. A call's token says whose it is.
 
 **Status.** In force. It has been tested with three cooperatives, and not measured with hundreds.

@@ -1,5 +1,7 @@
 # A gateway refuses new calls once its own queue is too slow
 
+**Topic.** Overload and floods.
+
 **Decision.** All new work at a gateway waits in one queue, called its *line*, and the delay in that queue decides what is
 refused. So a gateway that is short of CPU answers 429, and does not accept calls that it would answer late.
 

@@ -1,5 +1,7 @@
 # A gateway runs on one thread, and sleeps between its packets
 
+**Topic.** Gateways and clients.
+
 **Decision.** A gateway does all of a transfer's work on one thread, and starts more only when it has very many callers. Between
 sites it sleeps through new calls until just before its next packet of requests leaves. At its usual load, its CPU had gone on
 waking up with cold caches.

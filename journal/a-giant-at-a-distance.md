@@ -1,5 +1,7 @@
 # A stream's window borrows from its neighbours, and a distant shard stays on its timetable
 
+**Topic.** What a block costs.
+
 **Decision.** The window to a shard that is under a second behind borrows what home's other streams have earned, up to three times its own size. A slice carries all that is in flight, if that fits its frame.
 Between sites a block may execute for up to 100 ms, and comes early only for want of room. A cooperative's queue holds 98,304 legs. Operators declare the median round trip, and not the longest.
 

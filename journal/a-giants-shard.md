@@ -1,5 +1,7 @@
 # A busy shard's loop gets three workers, and a cooperative's share is a rate
 
+**Topic.** What a block costs.
+
 **Decision.** Three [workers](../crates/protocol/src/threads.rs) help the loop with a block of 2,500 legs or more. A block may grow to 32,768 legs as its predecessors do, and one cooperative may have 250 legs for each millisecond.
 
 **Status.** In force. It follows [the earlier ceiling](one-shards-ceiling.md).

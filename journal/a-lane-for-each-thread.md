@@ -1,5 +1,7 @@
 # A busy gateway keeps each request on its caller's thread
 
+**Topic.** Gateways and clients.
+
 **Decision.** Each worker has its own *lane* of the dispatcher: a line, and the pursuits of the requests that it took. The gateway's own thread keeps only the
 client's core. A gateway uses one worker for every 256 calls under way, so a quiet one stays on one thread.
 

@@ -1,5 +1,7 @@
 # A lapse ends in an abort, and a window narrows so that aborts stay few
 
+**Topic.** Gateways and clients.
+
 **Decision.** When a request's attempts have lapsed, the client's courier sends its withdrawal in the same call. Home aborts that as `expired`, unless the request was first.
 A withdrawal counts as a third to an eighth of its request in a block. Once a home has shown overload, a client refuses what is beyond 1.5 s of that home's recent speed.
 [The protocol](../docs/protocol.md#the-client) has the rules.

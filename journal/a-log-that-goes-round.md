@@ -1,5 +1,7 @@
 # The log is pruned as it grows and snapshots are compressed, to write fewer new disk blocks
 
+**Topic.** The log, and recovery.
+
 **Decision.** The write-ahead log is pruned a little at a time and reuses its files, and snapshots are compressed with zstd. The
 disk slowed down after a surge because of how many new disk blocks had been written, and not how many bytes.
 

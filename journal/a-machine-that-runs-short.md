@@ -1,5 +1,7 @@
 # The block interval jumps when CPU runs short, and leaders agree on it by a median
 
+**Topic.** Consensus and the pacemaker.
+
 **Decision.** When three round trips of votes in a row are slow, a replica lengthens the block interval at once, and not a
 little with each block. Leaders tell each other the interval that they want, and go by the median. Fewer and larger blocks cost
 less CPU.

@@ -1,5 +1,7 @@
 # A notice is an entry of a second series, and an expiry is the ledger's own request
 
+**Topic.** Format 2.
+
 **Decision.** [Reservations](../docs/reservations.md) add no proof, no wire message and no part of history. [The specification](format-2.md) had a type and a tree for notices, a message `Ended`, and a table of slots. None was needed.
 
 **Status.** In force. The options below were weighed by reasoning, and only those in bold were built.

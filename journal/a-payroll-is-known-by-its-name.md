@@ -1,5 +1,7 @@
 # A payroll is known by what its payer calls it
 
+**Topic.** Commands and operations.
+
 **Decision.** A payroll needs `--name` or `--key`. Within that occasion a payment is its payee, amount and reference, and pays once. Another file under a used name
 needs `--correction`. Nothing is inferred from a file's name, from its likeness to another payroll, or from how many days have passed.
 

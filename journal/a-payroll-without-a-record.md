@@ -1,5 +1,7 @@
 # A payroll finds its earlier runs in the ledger
 
+**Topic.** Commands and operations.
+
 **Decision.** A payroll's request ids encode its name, the line and the attempt. Each run reads the cooperative's certified
 entries, its *feed*, to see which lines have been paid. So any machine can finish a payroll, and the
 [record on disk](payroll-from-a-file.md) is only a cache.

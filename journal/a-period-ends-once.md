@@ -1,5 +1,7 @@
 # A period ends with the first block beyond it, and replicas keep the proofs
 
+**Topic.** Gateways and clients.
+
 **Decision.** An entry is booked at the furthest date that its shard has had. Replicas keep a *jump*, two linked and certified headers, for each step back and each leap of over two days.
 A leap that is taken back has closed nothing, and no reader calls a period final by a leap that its own clock has not made.
 

@@ -1,5 +1,7 @@
 # Each cooperative has one queue, and a shard drops what it cannot start
 
+**Topic.** Overload and floods.
+
 **Decision.** A replica keeps one bounded queue of frames for each cooperative, and a leader serves the queues in turn. What finds no room, or no block by its deadline, is dropped without a word, and [lapses](a-quorum-signs-a-lapse.md).
 [The protocol](../docs/protocol.md#ten-seconds-under-overload) has the rules. They replace [allowances](allowances.md), advice and turns, which are in `02298fda`.
 

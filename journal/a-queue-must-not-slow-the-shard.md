@@ -1,5 +1,7 @@
 # A queue of requests must not slow the shard that drains it
 
+**Topic.** Overload and floods.
+
 **Decision.** A client sends a request again only when the order of decisions suggests that it was lost, and not when it is
 merely late. A replica passes on no request that must queue, and waits longer for leaders while its own loop runs late. A full
 shard allows half a second of queue, and not a whole one. Before, a burst on a starved machine filled the replicas' time with

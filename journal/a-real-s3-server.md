@@ -1,5 +1,7 @@
 # The archive is tested against a real S3 server, Garage
 
+**Topic.** Testing and measuring.
+
 **Decision.** `./test.sh` builds Garage 2.5.0 from crates.io, unoptimized, once for each machine, and runs the archive's tests
 against it. The build goes on beside the lints, and is kept in `~/.cache/tallyport`.
 

@@ -1,5 +1,7 @@
 # What verifiers read does not change
 
+**Topic.** Format 2.
+
 **Decision.** [Format 2](format-2.md#the-header) keeps the header's 250 bytes, the vote, the decision and the receipt's file. It freezes the fields that a verifier names, and gives the
 rest to the format. A request is encoded as version 1 whenever that can express it.
 

@@ -1,5 +1,7 @@
 # A rekey proves itself, and travels like an amendment
 
+**Topic.** Format 2.
+
 **Decision.** A cooperative's recovery key signs a [`Rekey`](../crates/protocol/src/rekey.rs). Every program's `Network` keeps those that it has heard of, and every shard puts each in a block, as a step that begins no epoch.
 One function, `Network::signing_key`, says which key counts, for frames, co-signatures, links and key files.
 

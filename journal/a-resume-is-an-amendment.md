@@ -1,5 +1,7 @@
 # A resume is an amendment with fresh keys
 
+**Topic.** Format 2.
+
 **Decision.** The council halts a lost shard, and then resumes it from one block under seven fresh keys. Each key is made in the same command as its replica's log.
 Vouchers, the store's mark, `rebuild --confirm` and `join --accept-resumes` are deleted. [The protocol](../docs/protocol.md#a-resume) has the rules, and [the runbook](../docs/runbook.md#a-shard-that-lost-all-seven-disks) the steps.
 

@@ -1,5 +1,7 @@
 # Every decoding has a memory budget
 
+**Topic.** Connections.
+
 **Decision.** A decoded value may take twice its encoding plus 32 MiB of memory. Borsh's bounded decoder charges every
 allocation to that budget, called its *room* below, and our types have no other decoder. So a new kind of message is bounded by
 default.

@@ -1,5 +1,7 @@
 # A shard is up if three leaders make new final blocks
 
+**Topic.** Commands and operations.
+
 **Decision.** A health check asks each replica for the next block that it proposes and that becomes final. Three certified
 answers from three leaders are the shard's *pulse*: one of the three is correct, so the shard would decide a request. `status`,
 `dev`, the rolling restart, the gateway's `/readyz`, the console and the alerts all use it. A replica's own `/readyz` counts the

@@ -1,9 +1,11 @@
 # A slow shard is waited for, and not taken for a dead one
 
+**Topic.** Committing across shards.
+
 **Decision.** A replica that has just restarted or been paused uses long timeouts until it has timed real blocks. A transfer to
 a shard that has fallen silent waits, unstarted, for up to 2.5 s before it is aborted. The changes are `e1e0a21` and `3e07e18`.
 
-**Status.** In force, but for its timeouts: a view [now ends by agreement](a-view-ends-by-agreement.md).
+**Status.** In force, but for [its timeouts](a-view-ends-by-agreement.md). In force, but for its timeouts: a view [now ends by agreement](a-view-ends-by-agreement.md).
 
 **Key numbers.** In the simulator, with 60 ms for each fsync and leaders paused all the time, 24 of 71,443 transfers fail where
 572 did, and 5 of those are aborts. With 100 ms, 629 fail where 6,175 did. With 40 ms none did or does.

@@ -1,5 +1,7 @@
 # A term ends at one block, for seats, resumes and formats alike
 
+**Topic.** Format 2.
+
 **Decision.** When a shard's keys or format change, its run of Simplex ends at one block, and a new run begins there, in views of its own. Until that block is final, leaders may only propose it again.
 The upgrade from format 1 ends the same way. [Format 2](format-2.md#terms) has the rules.
 

@@ -1,5 +1,7 @@
 # A thousand shards would be limited by connections, and not by CPU
 
+**Topic.** What a block costs.
+
 **Finding.** On paper, the CPU for a transfer levels off as shards are added, because a block never sends more slices than it
 has messages. What would break first is that every replica has a connection to every other. Routing through a grid of shards
 would fix that, and was not built.

@@ -1,5 +1,7 @@
 # A verifier was written from the receipt's specification alone, to test that specification
 
+**Topic.** Gateways and clients.
+
 **Finding.** [docs/receipt.md](../docs/receipt.md) is enough to write a correct verifier. The Python one was deleted and written
 again from that page and the test vectors, with no Rust read.
 

@@ -1,5 +1,7 @@
 # A view ends by agreement, and its wait follows recent views
 
+**Topic.** Consensus and the pacemaker.
+
 **Decision.** One function says when a view ends. Plain mode, overtime, the onset, the loop's lag and starvation are gone. [docs/protocol.md](../docs/protocol.md#when-a-view-ends) has the rules.
 
 **Status.** In force.

@@ -1,5 +1,7 @@
 # Early votes are removed, because standing votes beat them
 
+**Topic.** Committing across shards.
+
 **Decision.** There were two ways to shorten a cross-shard commit: an early vote on each transfer, prompted by an unsigned
 notice, and [standing votes](standing-votes.md). Both were built and tuned, and only standing votes are kept. A pair of shards
 with no fresh standing vote therefore takes four blocks.

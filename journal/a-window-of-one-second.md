@@ -1,9 +1,11 @@
 # A stream's window is a second of what its receiver has acknowledged, and its last place goes in turn
 
+**Topic.** Committing across shards.
+
 **Decision.** Home alone sizes each stream's window: a base, plus what the receiver has acknowledged in the last half second. With reserves and one turn, that is about a second of the receiver's speed.
 One window counts credits, prepares and draws alike. [The protocol](../docs/protocol.md#room-in-a-stream) has the rules.
 
-**Status.** In force. It replaces the giver's fixed windows and [the second half of a stream](sharing-a-stream.md), and fixes [S14](bug-s14-cartels.md).
+**Status.** In force, but for [borrowing](a-giant-at-a-distance.md). In force. It replaces the giver's fixed windows and [the second half of a stream](sharing-a-stream.md), and fixes [S14](bug-s14-cartels.md).
 
 ## The problem
 

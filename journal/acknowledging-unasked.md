@@ -1,5 +1,7 @@
 # A shard with nothing to send acknowledges messages unasked
 
+**Topic.** Committing across shards.
+
 **Decision.** A shard that takes another's messages, and has sent that shard nothing for four block intervals, sends a bare
 acknowledgement at once. A busy pair of shards still piggybacks its acknowledgements. The change is `efe8b87`.
 

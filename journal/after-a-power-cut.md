@@ -1,5 +1,7 @@
 # Snapshots are closer together and clients resend at once, to recover sooner from a power cut
 
+**Topic.** The log, and recovery.
+
 **Decision.** A snapshot is saved after 16 MiB of log, where it was 28 MB at full size, so a restart replays less. A client
 sends everything again as soon as an outage ends, where it waited for its timers.
 

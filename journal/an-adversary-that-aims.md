@@ -1,5 +1,7 @@
 # Simulated liars collude, and the 10 s are checked during faults
 
+**Topic.** Testing and measuring.
+
 **Decision.** Lying replicas follow shared strategies, coordinated by a common seed and clock, and react to what they see. The
 simulator works out from its own schedule of faults when the promise of an outcome within 10 s applies, and asks no replica
 whether it is healthy.

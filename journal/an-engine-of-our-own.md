@@ -1,5 +1,7 @@
 # Simplex is one synchronous state machine of ours
 
+**Topic.** What a block costs.
+
 **Decision.** The engine is no longer commonware's three actors. It is [a state machine](../crates/replica/src/consensus/engine/mod.rs) that the replica's loop
 calls. The protocol, the bytes of votes and certificates, and the two fsyncs are the same.
 

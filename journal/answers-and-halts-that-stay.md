@@ -1,5 +1,9 @@
 # Answers and halts that stay as they are
 
+**Topic.** Gateways and clients.
+
+**Status.** In force.
+
 A review of 0.2.0's own documents listed each wrong answer and halt that they admitted. Most became bugs with files of their own, and the limits of the archive are [listed apart](what-the-tools-cannot-keep.md).
 The rest are here. Each was examined for a fix by reading the code, and none of these options was built.
 

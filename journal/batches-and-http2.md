@@ -1,9 +1,11 @@
 # A gateway takes batches, and HTTP/2 calls that each go where their token says
 
+**Topic.** Gateways and clients.
+
 **Decision.** A batch is an envelope for single calls: each of its transfers is a task that runs the single call's code. Each
 HTTP/2 stream is a task on the threads that its own token decides, and holds a place among its kind.
 
-**Status.** Partly superseded. [Lanes](a-lane-for-each-thread.md) now decide where a spender's calls run, a batch is one task, and strangers' memory is bounded.
+**Status.** In force, but for [where calls run](a-lane-for-each-thread.md). [Lanes](a-lane-for-each-thread.md) now decide where a spender's calls run, a batch is one task, and strangers' memory is bounded.
 
 **Key numbers.** At 4,000 a second a transfer costs the gateway 105 to 114 µs in batches, against 166 to 187 µs before. Singly, HTTP/2
 saves connections and memory, and no CPU: it costs 184 to 204 µs.

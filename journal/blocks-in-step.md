@@ -1,5 +1,7 @@
 # Between sites, all shards propose at the same moments, and every vote goes to everyone
 
+**Topic.** Consensus and the pacemaker.
+
 **Decision.** From a declared round trip of 8 ms, all shards propose *in step*: at the same moments, with one block every two
 round trips and 20 ms. One shard's messages then arrive just before the next shard's block. All votes go to everyone, and
 messages are sent from the site of the proposer that needs them. Leaders still change with every block. On one machine each

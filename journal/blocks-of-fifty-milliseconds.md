@@ -1,5 +1,7 @@
 # A block takes 50 ms to execute, and overload sheds what is too old
 
+**Topic.** Format 2.
+
 **Decision.** A leader sizes its block by the true weights and times of recent blocks, for 50 ms of execution. A standing queue passes over frames that slow blocks could not commit in their life.
 A client's packets are at most 0.2 s apart, and it renews no attempt into a queue that newer requests have joined. [The protocol](../docs/protocol.md#ten-seconds-under-overload) has the rules.
 

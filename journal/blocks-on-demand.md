@@ -1,5 +1,7 @@
 # A shard with little work makes its blocks on demand
 
+**Topic.** What a block costs.
+
 **Decision.** On one site, a block with fewer than eight transfers is followed only when there is more work, or a heartbeat is due. The leader waits three quarters of an interval from the first
 of that work. A replica whose work has waited longer *prompts* the others, and their wait for the leader starts then. The heartbeat stays 200 ms.
 

@@ -1,5 +1,7 @@
 # H1: two liars stopped their shard by choosing who saw their blocks
 
+**Status.** Fixed.
+
 **How it showed.** Two liars, three places apart, showed each of their blocks to three replicas and finalized it with them. The other two were the next
 leaders, who had to fetch it and proposed too late. Only the liars' blocks became final. A transfer had no outcome after 120 s.
 

@@ -1,5 +1,7 @@
 # H10: a replica could not start while its folder store hung
 
+**Status.** Fixed.
+
 **How it showed.** Three replicas were restarted, with their disks whole, while the mount of their store answered nothing, as NFS
 does when its server is gone. They never logged a line, and their shard had no quorum.
 

@@ -1,5 +1,7 @@
 # H11: the runbook's way out of three lost disks left the shard stalled
 
+**Status.** Fixed.
+
 **How it showed.** The chosen replica had caught up, and was restarted without its mark of amnesia. It recovered block 2 of 201, and marked amnesia again.
 
 **Cause.** Only votes synced the log, so the blocks that a replica fetched while it did not vote stayed in memory. After the restart it fetched them

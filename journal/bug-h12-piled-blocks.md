@@ -1,5 +1,7 @@
 # H12: blocks that were never notarized filled memory, and were written again and again
 
+**Status.** Fixed.
+
 **How it showed.** With one correct replica out, two liars showed a block of 5.6 MB in each of their views and nullified
 every view. A correct replica grew by 3.5 MiB a second, and wrote 62 GB in 285 s.
 

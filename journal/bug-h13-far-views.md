@@ -1,5 +1,7 @@
 # H13: proposals for far views leaked memory, and kept a repaired leader from leading
 
+**Status.** Fixed.
+
 **How it showed.** A liar that proposed the next height for views ages away left 32 entries behind for every block, or 8 GiB a
 day. And after 33 such proposals its peers refused all that it proposed, even once it was repaired.
 

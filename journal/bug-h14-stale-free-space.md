@@ -1,5 +1,7 @@
 # H14: a shard that ran out of room stayed shut after it was given more
 
+**Status.** Fixed.
+
 **How it showed.** The store was away until history had three quarters of every disk, and the leaders then proposed nothing, as they
 should. Every disk was then made larger. After 30 s a payment still had no outcome.
 

@@ -1,5 +1,7 @@
 # H15: a gateway that was killed in its first start could never start
 
+**Status.** Fixed.
+
 **How it showed.** After 7 of 200 kills within the 39 ms of a first start, every later start failed with "the gateway's store has failed".
 
 **The cause.** The request store was made in its place, file by file. With its lock or its journal there and its version not yet written, the

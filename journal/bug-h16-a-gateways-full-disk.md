@@ -1,5 +1,7 @@
 # H16: a full disk ended a gateway
 
+**Status.** Fixed.
+
 **How it showed.** On a full disk a gateway said that it was ready. Its first 202 then ended the process, with every call under way.
 
 **The cause.** A failed write stopped the request store for good, and the gateway ended with it. Readiness compared only the store's size with

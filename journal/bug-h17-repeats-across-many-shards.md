@@ -1,5 +1,7 @@
 # H17. A repeat of a transfer across many shards got its receipt late, or never
 
+**Status.** Fixed.
+
 **How it showed.** A gateway repeated a payroll whose commit had left the replicas' memory. With scripted replicas, in simulated time, the
 receipt took 12 to 17 s across 10 or 40 shards. Across 142 shards with two silent replicas each, it never came.
 

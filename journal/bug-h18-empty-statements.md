@@ -1,5 +1,7 @@
 # H18. A busy account's statement stayed empty for minutes
 
+**Status.** Fixed.
+
 **How it showed.** The first of an account's 1,000 entries came after 4.6 s when a read took 130 ms, and after 215 s when it took 200 ms.
 
 **Cause.** Each page began with 32 links backward. If those used up its 5 s, it ended before its read forward, so the reader walked the whole history from its end.

@@ -1,5 +1,7 @@
 # H2: a restarted replica waited for ever for a block that its peers no longer called final
 
+**Status.** Fixed.
+
 **How it showed.** A replica restarted and asked for its peers' latest final blocks. They answered, and were killed. With two others down, no payment was decided in ten minutes.
 
 **Cause.** A block's certificate reaches the disk only with the next vote, so a restart can take it back. The rejoining replica kept the first view that each

@@ -1,5 +1,7 @@
 # H20: a bad sector in `history-loose` or `snapshot` stopped every start
 
+**Status.** Fixed.
+
 **How it showed.** A disk answered reads of one of those files with an I/O error. The replica ended at each start, although it fetches either from its peers when the file is merely damaged.
 
 **Cause.** Any failed read at the start was fatal.

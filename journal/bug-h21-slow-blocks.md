@@ -1,5 +1,7 @@
 # H21: a shard whose blocks were slower than its votes stopped for good
 
+**Status.** Fixed.
+
 **How it showed.** Blocks took 1.2 s, and every other message a millisecond. A transfer had no outcome after 55 s. That was so with no faulty replica, with two down, and with two liars.
 With two down it was enough that each leader had one such link.
 

@@ -1,5 +1,7 @@
 # H22: a power cut during a long write kept a gateway from ever starting again
 
+**Status.** Fixed.
+
 **How it showed.** One sector in the middle of the journal's last write was set to zeros, as a power cut can leave it. The gateway ended at each start with `ChecksumMismatch`.
 
 **Cause.** `fjall` leaves out a last write that lacks its end. One that has its end and lacks its middle it takes for damage. It takes a request of over 512 bytes, such as a payroll.

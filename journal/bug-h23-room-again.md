@@ -1,5 +1,7 @@
 # H23: a replica died of a disk that had room again
 
+**Status.** Fixed.
+
 **How it showed.** `outside-check/run --scenario full-disks --seed 72` broke P5 once, with `205f152`. A replica's disk filled while it was starting. It exited with
 "cannot write history-000000000001: the disk is full", 0.68 s after that disk had been freed. It came back when it was started, and nothing else broke.
 

@@ -1,5 +1,7 @@
 # H27. Alerts did not fire when they should
 
+**Status.** Fixed.
+
 **Cause.** The only test of the rules checked that their metrics' names exist.
 
 | Alert | Why it was silent | Fix |

@@ -1,5 +1,7 @@
 # H3: one cooperative stopped any shard with forged grants
 
+**Status.** Fixed.
+
 **How it showed.** A cooperative dialled every replica of another shard again and again, with its one true grant and 398
 forged ones. At 190 dials a second, none of a victim's 150 payments committed.
 

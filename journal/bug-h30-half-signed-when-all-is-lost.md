@@ -1,5 +1,7 @@
 # H30. A half-signed proposal blocked the resume of every shard
 
+**Status.** Fixed.
+
 **Found** while the resume was built, and listed as a known issue of 0.2.0.
 
 **How it showed.** Two of four members had signed a proposal when every shard was lost. They could not sign the resume until they had moved their records away by hand.

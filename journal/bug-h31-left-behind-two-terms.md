@@ -1,5 +1,7 @@
 # H31. Replicas that have missed two changes of seat may never catch up
 
+**Status.** Fixed.
+
 **Found by** the simulator: `tallyport-lab sim --amendments --seed 944417` fails at `ea61109e`.
 
 | Simulated time | Shard 0 |

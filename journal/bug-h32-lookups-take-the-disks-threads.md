@@ -1,5 +1,7 @@
 # H32: lookups of a lost site's names stalled every shard
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** One site of four was lost, and lookups of its names got no answer. Every shard kept five good replicas, yet 10, 37 and 63 of 120 transfers had no commit in 10 s.

@@ -1,5 +1,7 @@
 # H33: with the first name server down, no connection was ever made
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** Names still resolved, in 5 s. `transfer --timeout 40` exited 3, a new gateway was not ready after 87 s, and `deploy probe` reached none of 14 replicas and did not mention names.

@@ -1,5 +1,7 @@
 # H34: only one of a name's addresses was served, or tried
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** Machines whose names had IPv4 and IPv6 addresses listened on IPv6 alone, so a cooperative without IPv6 could not pay. And where a firewall dropped the first address, no dial reached the second.

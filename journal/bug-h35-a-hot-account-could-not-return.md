@@ -1,5 +1,7 @@
 # H35: a hot account's credits could never be returned
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** An account got 2,500 credits a second, 40 or 50 ms from its gateway. Each return got a 503 after 8 s, and so did each repeat.

@@ -1,5 +1,7 @@
 # H36. A replica that was moved listened at its old address
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** The council moved a shard's seven replicas, one at a time, each with a restart. All listened where they had, and the shard answered nobody.

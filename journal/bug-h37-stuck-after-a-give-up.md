@@ -1,5 +1,7 @@
 # H37: after a give-up, the council could pass nothing
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, in three ways.
 
 | How it showed | Cause |

@@ -1,5 +1,7 @@
 # H38. After a prune, no replica with a new store could be seated
 
+**Status.** Fixed.
+
 **Found by** two independent tests, by language models. Every operator had pruned. A nominee counted the pruned segments as missing for good, so `amend seat` refused.
 
 **Cause.** A replica learnt what was pruned only from its own store, and a new one says nothing.

@@ -1,5 +1,7 @@
 # H39. A longer retention made an earlier prune a flaw
 
+**Status.** Fixed.
+
 **Found by** two independent tests, by language models. The operators pruned by one day, and the council then set 30. `verify` and `export` exited 1, replicas lacked the pruned segments for good, and statements hung.
 
 **Cause.** The commands, the replicas and the client each held an old prune to today's retention.

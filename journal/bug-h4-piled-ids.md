@@ -1,5 +1,7 @@
 # H4: one block had to forget millions of ids
 
+**Status.** Fixed.
+
 **How it showed.** A cooperative used one id that was dated 10 s ahead, and then millions of ancient ones. 70 s later its
 shard stopped for 12 s, and again each time that the grace after that outage ended.
 

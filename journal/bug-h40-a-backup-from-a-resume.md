@@ -1,5 +1,7 @@
 # H40. A backup from a resume gave a replica that never started
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. An operator backed up when `archive resume` said so. The restored replica ended at every start, as its key was in no manifest.
 
 **Cause.** `restore` left out `resume.pub`, without which a replica does not ask for the amendment that names its key.

@@ -1,5 +1,7 @@
 # H41. One command as root locked the service out
 
+**Status.** Fixed.
+
 **Found by** two independent tests, by language models. Root ran `balance`, `deploy join`, `webhook set` or `archive resume` in a service's folder. Each exited 0. The service then could not read `network.toml`, its key or its webhook.
 
 **Cause.** Every new file is its writer's, and private. Only `deploy archive` looked at who owned the folder.

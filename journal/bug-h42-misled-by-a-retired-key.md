@@ -1,5 +1,7 @@
 # H42. Two liars and a retired key stranded the replicas that had missed a change of seat
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** Two replicas were down while a seat changed hands. Two liars and the retired key then ran from copies of their earlier folders, and reached those two first.

@@ -1,5 +1,7 @@
 # H43: a gateway without `data/` did not start on a full disk
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** It exited 2, with "No such file or directory".

@@ -1,5 +1,7 @@
 # H44. A replica that was destroyed came back without its key
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. An operator destroyed a replaced replica's folder, as the runbook says. The supervisor made it again, and `deploy restart`, `archive verify` and `deploy restore` then failed for the whole machine.
 So did the restore of a backup in which only the key was destroyed.
 

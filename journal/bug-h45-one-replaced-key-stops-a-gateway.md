@@ -1,5 +1,7 @@
 # H45. One replaced key kept a gateway of several from starting
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** One cooperative replaced its key elsewhere. Its provider's gateway went on for the others, but never started again.

@@ -1,5 +1,7 @@
 # H46. A shard that was lost for good blocked every later rebuild
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. One shard had lost its disks and stores, and was halted. Another could then not be rebuilt.
 
 **Cause.** `rebuild` wanted a pulse or a backup of every shard.

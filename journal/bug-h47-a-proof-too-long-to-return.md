@@ -1,5 +1,7 @@
 # H47: a credit whose proof is too long cannot be returned
 
+**Status.** Open.
+
 **Open.** It needs format 3.
 
 **Found by** the design of returns, which accepted it. No run has shown it.

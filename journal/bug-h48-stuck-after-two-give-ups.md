@@ -1,5 +1,7 @@
 # H48: after two give-ups, the council could pass nothing
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, of the fix of [H37](bug-h37-stuck-after-a-give-up.md).
 
 | How it showed | Cause | Fix |

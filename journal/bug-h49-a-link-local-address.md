@@ -1,5 +1,7 @@
 # H49: a link-local address in its name stopped a replica from starting
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, of the fix of [H34](bug-h34-one-address-of-a-name.md), which caused it. No release has it.
 
 **How it showed.** Each machine's name had its IPv4 address and one in `fe80::/10`. `supervise` ended with "cannot listen: Invalid argument". Release 0.2.0 ran.

@@ -1,5 +1,7 @@
 # H5: liars with short links made every correct leader seem gone
 
+**Status.** Fixed.
+
 **How it showed.** While one replica restarted, two liars finalized only their own blocks, so the last header called every correct leader absent. They then
 completed each quorum to nullify over their short links. A transfer had no outcome after 15 s.
 

@@ -1,5 +1,7 @@
 # H50: after a fork, the runbook's steps no longer started the shard
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model, of the fix for [L23](bug-l23-witnesses-bring-their-amendments.md). No release had it.
 
 **How it showed.** A shard forked while its stores were away, and halted. After the runbook's steps three replicas halted again at once. With `390b6090` the shard went on.

@@ -1,5 +1,7 @@
 # H51: a paused payroll blocked every command in its folder
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model, of [keeping each header](no-answer-before-its-header.md). No release had it so often.
 
 **How it showed.** A payroll of 30,000 lines was paused 15 times, as by Ctrl-Z. Three times, `balance` in that folder then ran out of time on a healthy shard. With `390b6090` it never did.

@@ -1,5 +1,7 @@
 # H52. What root had run in a user's folder did not start after the upgrade
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model, before any release had it. A user made the keys, and root ran 0.2.0 in that folder, as under `sudo` or in a container. The new supervisor, gateway and `transfer` each ended with "Permission denied".
 
 **Cause.** The [fix of H41](bug-h41-root-locks-the-service-out.md) made root the folder's owner unless everything in it was root's. The keys were the user's, and the data was root's and private.

@@ -1,5 +1,7 @@
 # H54: a half-upgraded shard stalled on a proposal that was given up
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, of the fix of [L27](bug-l27-a-given-up-proposal.md), which caused it.
 
 **How it showed.** A shard that was left out of a give-up came back with four replicas of 0.2.0, and 0.2.0's command submitted the old proposal. It applied nowhere, but 26 of the next 30 transfers had no outcome in 15 s.

@@ -1,5 +1,7 @@
 # H56. A correct replica stopped an upgrade
 
+**Status.** Fixed.
+
 **Found** by [the test of the runbook's sequences](sequences-of-the-runbooks-steps.md), in 9 of its first 144 seeds, on a busy machine.
 
 **How it showed.** `deploy restart` exited 1 after 120 s with "replica 1-1 has not come back". The runbook then says to install the old binary again. In one run that passed, the command took 79 s for a replica whose disk had just been restored.

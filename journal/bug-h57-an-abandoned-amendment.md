@@ -1,5 +1,7 @@
 # H57. A program that followed an abandoned amendment followed no further
 
+**Status.** Open.
+
 **Found** by reading, when [the resume was designed](a-resume-is-an-amendment.md).
 
 **How it showed.** A shard alone executes an amendment, tells its clients, and is lost. The council gives that round up and halts the shard under the same number. Those clients' folders then refused every later amendment, and `deploy join` refused the true manifest.

@@ -1,5 +1,7 @@
 # H58. Two rekeys under one number locked their owner out
 
+**Status.** Fixed.
+
 **Found** by reading, when [rekeys were designed](a-rekey-proves-itself.md).
 
 **How it showed.** Two rekeys are signed in one second, or by a machine whose date is behind. Each replica keeps the first that it hears of. The loser's command exited 3 and advised running it again, which sent the same rekey for ever, even with a new consent.

@@ -1,5 +1,7 @@
 # H60. A nominee that got the oldest segment waited for the pruned ones
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model, in a recorded run with prunes and changes of seat. A nominee's store had segments 0 to 5, and 20 onward. It was never ready. [The script](scripts/core/nominee-waits-for-pruned-history.sh) needs only lookups of the first payment before the prune.
 
 **Cause.** A peer still had the oldest segments in memory, and gave them. By [H38's rule](bug-h38-a-new-store-after-a-prune.md), a store with its oldest segment is one whose operator keeps more, so it never noted the prune.

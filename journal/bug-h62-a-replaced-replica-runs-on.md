@@ -1,5 +1,7 @@
 # H62. A replaced replica ran for ever
 
+**Status.** Fixed.
+
 **Found** by [the test of the runbook's sequences](sequences-of-the-runbooks-steps.md), in 3 of its first 144 seeds.
 
 **How it showed.** The runbook says that a correct old replica stops once its shard has gone on. These were still running after 120 s, with their retired keys.

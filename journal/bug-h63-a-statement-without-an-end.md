@@ -1,5 +1,7 @@
 # H63: Python's statement of today never ended
 
+**Status.** Open in part.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** With no fault, and 1,500 entries a second, `client.statement(since=today, before=tomorrow)` had not ended after 60 s, and ended once the payments stopped.

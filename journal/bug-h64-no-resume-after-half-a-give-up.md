@@ -1,5 +1,7 @@
 # H64. Half a give-up blocked the resume of every shard
 
+**Status.** Fixed.
+
 **Found** by [the test of the runbook's sequences](sequences-of-the-runbooks-steps.md), in 1 of its first 144 seeds.
 
 **How it showed.** The council gave a round up without a shard that was down. That shard came back, and then every shard was lost. `amend resume` said to finish the give-up, which no shard was left to execute.

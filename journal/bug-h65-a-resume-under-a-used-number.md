@@ -1,5 +1,7 @@
 # H65. A resume overruled an amendment that its own backup had executed
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, of the fix of [H30](bug-h30-half-signed-when-all-is-lost.md), which caused it.
 
 **How it showed.** Every shard was lost after amendment 1. The resume was proposed from a folder that lacked it, and so as amendment 1 again. Members signed, `submit` exited 0, and the shard did not come back.

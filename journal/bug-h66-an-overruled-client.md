@@ -1,5 +1,7 @@
 # H66. A client never heard that a resume had overruled its amendment
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, of the fix of [H57](bug-h57-an-abandoned-amendment.md).
 
 **How it showed.** An amendment was executed, and all disks were lost before a store had it. The resume took its number. A gateway and a command that had followed it got no more answers.

@@ -1,5 +1,7 @@
 # H67. One moved replica kept a machine's others from starting
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, of the fix of [H36](bug-h36-a-moved-replica.md), which caused it.
 
 **How it showed.** One of a machine's two replicas was given another machine's address. At its next start the supervisor exited, "cannot listen", and ran neither.

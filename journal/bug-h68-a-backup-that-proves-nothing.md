@@ -1,5 +1,7 @@
 # H68. A sound backup "proved nothing"
 
+**Status.** Fixed.
+
 **Found** by [the test of the runbook's sequences](sequences-of-the-runbooks-steps.md).
 
 **How it showed.** A replica was replaced, and then the network's only shard lost its disks. Six operators ran `archive resume`. The seventh was told that the same file "proves nothing".

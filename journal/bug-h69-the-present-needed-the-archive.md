@@ -1,5 +1,7 @@
 # H69: a list of present balances needed the archive
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** With right clocks and the stores down, `accounts` of a quiet cooperative gave exit code 3. The command of 0.2.0 answered in half a second.

@@ -1,5 +1,7 @@
 # H7: a disk that filled while the store was away crash-looped after it was back
 
+**Status.** Fixed.
+
 **How it showed.** The store was away until other leaders' blocks had filled three small disks. With the store back, those replicas still stopped at every start, and their shard stayed stalled.
 
 **Cause.** A full disk ends the process, and the same write failed within moments of the next start. Only an upload frees room, and the process died before the first one had been verified.

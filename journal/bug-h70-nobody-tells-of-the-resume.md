@@ -1,5 +1,7 @@
 # H70. Nobody was left to tell a shard of its resume
 
+**Status.** Open.
+
 **Found** by [the test of the runbook's sequences](sequences-of-the-runbooks-steps.md).
 
 **How it showed.** A rebuilt shard's machines were down when the council resumed it. The only other shard then lost its disks. When the machines came back, their replicas waited for the amendment for good, and the council could not halt the other shard.

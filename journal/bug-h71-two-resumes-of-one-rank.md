@@ -1,5 +1,7 @@
 # H71. Neither of two resumes of every shard overruled the other
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, of the fix of [H30](bug-h30-half-signed-when-all-is-lost.md), which caused it.
 
 **How it showed.** A resume had all its signatures, and two machines started with it. Five operators made new keys, and members signed a second under the same number. Only the second had a quorum, and the audit balanced. But a folder that had the first was cut off, and `deploy join` refused the true manifest. In one run a transfer from a folder that had had neither got no answer.

@@ -1,5 +1,7 @@
 # H72: whole disks got amnesia when they came back from elsewhere
 
+**Status.** Open.
+
 **Found** by an independent test, by a language model, of [L45's fix](bug-l45-a-longer-old-log.md), which had listed it as a cost.
 
 **How it shows.** Three replicas ran with another `/dev/shm`, as on standby machines or under another user, and then came back together with the same disks. All three got amnesia, and seven whole disks decided nothing in 30 s.

@@ -1,5 +1,7 @@
 # H73. Without the command's guard, changes of seat halted shards that still ran 0.2.0
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. It came with [H31's fix](bug-h31-left-behind-two-terms.md), and was in no release.
 
 **How it showed.** Shard 1 was stalled, and the new command submitted up to three changes of its seats. [The script](scripts/core/seats-of-a-stalled-shard-before-the-upgrade.sh) writes those proposals itself, since `amend seat` found no nominee ready.

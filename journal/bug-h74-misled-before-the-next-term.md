@@ -1,5 +1,7 @@
 # H74. Replicas that are misled before the next term has a block halt the shard
 
+**Status.** Open.
+
 This is open. It is what is left of [H42](bug-h42-misled-by-a-retired-key.md).
 
 **Found by** an independent test, by a language model.

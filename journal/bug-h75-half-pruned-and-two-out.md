@@ -1,5 +1,7 @@
 # H75. A statement of half-pruned history gets no answer
 
+**Status.** Fixed.
+
 **Found** by [the test of the runbook's sequences](sequences-of-the-runbooks-steps.md). Its seed failed in three runs of three.
 
 **How it shows.** A shard was resumed with five keys, and three of those five then pruned. `statement` from the first entry exits 3 after its timeout, with "no verified answer". The other two stores have every segment.

@@ -1,5 +1,7 @@
 # H76: liars kept every correct leader gone after its link had closed once
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, which scripted the faults of [H1](bug-h1-late-parents.md) and [H5](bug-h5-racing-views.md). It was shown on whole replicas in simulated time, and not on real processes.
 
 **How it showed.** Every link in a shard closed once, and was back at once. Correct replicas had round trips of 40 ms. Two liars with 4 ms completed each quorum to nullify. A transfer had no outcome after 15 s. With 20 ms it had one in time.

@@ -1,5 +1,7 @@
 # H78. One cooperative's new key blinded a console that had several
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. A console had the auditor's key and some cooperatives'. One of those replaced its key in another folder. From then on the console called every shard stalled, and finished no audit. One that started later from such a folder did the same. See [the script](scripts/operator/one-rekey-blinds-a-console.sh). The first guess, that it took a new auditor's key as well, was wrong.
 
 **Cause.** One false grant closes a link, and rekeys are told only on a link. So the console could not even learn which key to leave out.

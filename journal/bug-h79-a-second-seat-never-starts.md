@@ -1,5 +1,7 @@
 # H79. A machine that ran already never started a new nominee
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. A new machine took over two seats of an old one, in turn, by the runbook. The second nominee never ran, so `amend seat` failed, and `deploy restart` said that it "has not come back". Only a restart of the supervisor helped, which stops all of the machine's replicas at once. See [the script](scripts/operator/a-second-seat-never-starts.sh).
 
 **Cause.** The supervisor listed its replicas only at its start, and `systemctl enable --now` leaves a running unit alone.

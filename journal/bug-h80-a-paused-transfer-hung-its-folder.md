@@ -1,5 +1,7 @@
 # H80: a paused command hung every other in its folder
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model, which paused payrolls during [a recorded load](runs/the-record-with-connectors.md). It is what [H51's fix](bug-h51-a-paused-command-blocked-its-folder.md) had left.
 
 **How it showed.** A dozen commands of one folder ended in the same second, when a paused one went on. Some had taken 23 s, with a timeout of 15 s.

@@ -1,5 +1,7 @@
 # H81: a burst of ISO 20022 payments paid nothing
 
+**Status.** Fixed.
+
 **Found by** an independent test of the clients and connectors, by a language model. It came with [W44's fix](bug-w44-a-resend-with-a-new-time-paid-again.md), so no release had it.
 
 **How it showed.** With no fault, a bank 50 ms from its shard sent 150 messages of 100 payments, and sent again what was `PDNG`. After 90 s none had paid.

@@ -1,5 +1,7 @@
 # H83. A shard that was moved while it was down never started
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. All seven replicas of a shard got new addresses while they were down, and another shard executed that amendment. Each then failed with "cannot listen" on its old address, without end. With three moved, they started. See [the script](scripts/operator/a-moved-shard-never-starts.sh).
 
 **Cause.** A replica asked only its own peers where it is to listen, at their old addresses.

@@ -1,5 +1,7 @@
 # H84. A dropped nominee stopped `deploy restart`
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. A machine had a seat, and the folder of a nominee that the council had dropped for another. `deploy restart` said "wrong key" and never reached the seated replica, so an upgrade stopped there. A key that awaited its nomination did the same. See [the script](scripts/operator/a-dropped-nominee-stops-a-restart.sh).
 
 **Cause.** Whatever was not the present nominee was taken for the seat's holder.

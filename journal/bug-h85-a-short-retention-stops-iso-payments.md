@@ -1,5 +1,7 @@
 # H85: after a short retention, a quiet cooperative pays no ISO 20022
 
+**Status.** Open.
+
 **Open. Found by** an independent test of [W107's fix](bug-w107-answers-beside-a-prune.md), by a language model. It is that fix's cost.
 
 **How it shows.** A network began with a retention of one day, and changed to 40. Two months later this release pruned all of a cooperative's entries.

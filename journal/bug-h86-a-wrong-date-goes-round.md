@@ -1,5 +1,7 @@
 # H86: a date that three fast clocks had only supposed went round for ever
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, of [H19's fifth fix](bug-h19-three-fast-clocks.md#the-fifth-fix), which brought it.
 
 **How it showed.** Three replicas with clocks two minutes fast, and one with a right clock, started 10 s before the other three. Nobody lied. With all seven up, the shard's date was 119 s ahead, and a transfer was refused.

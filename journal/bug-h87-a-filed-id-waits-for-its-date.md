@@ -1,5 +1,7 @@
 # H87: a filed ISO 20022 payment waits for its date
 
+**Status.** Open.
+
 **Open. Found by** an independent test of [T55's fix](bug-t55-a-nearer-gateway-starved-another.md), by a language model. No release had it.
 
 **How it shows.** A payment's id was filed, and its gateway was killed and wiped before sending it. All clocks then stepped back by 20 minutes.

@@ -1,5 +1,7 @@
 # H9: a shard that needed a vote which took over 3 s stopped for good
 
+**Status.** Fixed.
+
 **How it showed.** With two replicas down, and one whose messages took 3.1 s, no block became final in ten minutes.
 
 **Cause.** The wait for votes had a cap, so that liars could not make it grow and then spend it. The four prompt replicas gave up on every view before the fifth vote came.

@@ -1,5 +1,7 @@
 # L1: a replica vouched for history that it had only in memory
 
+**Status.** Fixed.
+
 **How it showed.** Two liars finalized a block with three correct voters, and showed it to nobody else. A fourth correct replica jumped over
 the block, refilled it from the liars, and claimed custody. With the liars' two claims that made three, so the voters jumped too.
 The fourth was restarted with its disk whole, and no correct replica had the transfer's outcome or entries.

@@ -1,5 +1,7 @@
 # L11: `supervise` took old data that was copied over the folder
 
+**Status.** Fixed.
+
 **How it showed.** A replica had reached block 54. After `cp -a backup/. replicas/0-0`, `supervise` started it from block 13, with no amnesia.
 
 **Cause.** The mark of original data is a file that holds its own time of creation. `cp` writes into a file that is there, so both the time and

@@ -1,5 +1,7 @@
 # L12: after `resume`, a slice kept from the lost blocks made money
 
+**Status.** Fixed. Old images remain, as L10.
+
 **State.** Fixed by [fresh keys](a-resume-is-an-amendment.md), which replaced the vouchers and most of the tests below. No copy or image can resume twice. Five images of disks that have resumed still do the same harm, as L10: see [the proof](#what-no-rule-can-prevent). It leaves out [a gateway that is up](bug-l10-the-client-is-a-witness.md).
 
 **How it showed.** Shard 0 committed a transfer to shard 1, whose leader kept the slice back. Shard 0 lost its seven disks, and went on from a backup

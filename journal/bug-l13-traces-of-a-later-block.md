@@ -1,5 +1,7 @@
 # L13: `rebuild` and `resume` went on past two traces of a later block
 
+**Status.** Fixed.
+
 **How it showed.** A store listed blocks up to 109 and a segment, all zeroed. `rebuild` exited 0 at block 30, and only warned on standard error.
 And `resume` took a disk that had lost its log but still had a snapshot of block 72. It reported block 37, and the shard then made no block.
 

@@ -1,5 +1,7 @@
 # L14: losing the segment that carried an index hid all the segments before it
 
+**Status.** Fixed.
+
 **How it showed.** A store lost segment 255 for good. A replica with a new disk could then prove nothing in any of the first 256 segments, though the store had the other 255.
 
 **Cause.** The only way from the catalog to a segment is through its indexes, and each index was kept only inside the last segment that it covers. One object could hide 15 segments, or 255, or years.

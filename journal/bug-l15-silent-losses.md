@@ -1,5 +1,7 @@
 # L15: the gauge of missing history read 0 for segments that a store had lost
 
+**Status.** Fixed.
+
 **How it showed.** A store lost one old segment. A replica with a new disk believed `verified/INDEX`, and reported that it lacked nothing. That is the operator's signal to replace the next disk, which may have the last copy.
 A running replica did not notice either.
 

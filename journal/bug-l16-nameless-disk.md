@@ -1,5 +1,7 @@
 # L16: a disk without its `identity` was taken for the replica's own
 
+**Status.** Fixed.
+
 **How it showed.** A shard resumed from a backup, and a replica was started on a disk from before the loss, whose `identity` could not be read. It ran, with a payment that the
 resume had voided. Another replica's disk was taken in the same way, with that one's votes. A damaged or missing `identity` did the same.
 

@@ -1,5 +1,7 @@
 # L17: after one failed sync, a power cut took what later syncs had confirmed
 
+**Status.** Fixed.
+
 **How it showed.** A gateway's data was on ext4, on a thin disk whose pool filled up for a moment. One sync failed, the gateway opened its store again, and gave ten more 202s.
 It was killed and the disk mounted again. A request that had one of those 202s was then a 404.
 

@@ -1,5 +1,7 @@
 # L18: replicas that share a store deleted each other's snapshot
 
+**Status.** Fixed.
+
 **How it showed.** A stalled shard's seven replicas shared a slow store that had no backup yet. A minute later the store had a head and no snapshot, and no replica meant to save one.
 
 **Cause.** Turns overlapped, so several replicas saved the same block under one name, each with its own certificate. One read back another's, took it for spoiled, and deleted it. The other had read it back, and wrote the head.

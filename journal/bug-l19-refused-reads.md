@@ -1,5 +1,7 @@
 # L19: an object that the store would not send was called spoiled
 
+**Status.** Fixed.
+
 **The bug.** Two failed reads with a good `HEAD` between them gave an empty object, and the error was dropped. That rule was made for
 [Garage](a-real-s3-server.md), which fails every read of an object that it finds damaged. But S3 does the same for an object in Glacier, and can
 when it throttles. `verify` then exited 1, and `rebuild` advised deleting what could be the only copy of a shard's last blocks.

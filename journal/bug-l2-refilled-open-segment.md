@@ -1,5 +1,7 @@
 # L2: a refilled open segment was lost in a restart of all
 
+**Status.** Fixed.
+
 **How it showed.** Seven disks were replaced, two at a time, within the 10 s for which a segment is open. Each pair was ready and reported no missing segment.
 Then all seven were killed, and nobody could prove a payment in that segment.
 

@@ -1,5 +1,7 @@
 # L23: after a change of seat, old disks ignored their witnesses
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model, on real processes of `390b6090`.
 
 **How it showed.** A seat changed hands, and a gateway confirmed a payment. Three replicas came back with disks from before the change, beside two that had missed it. They voted although the gateway, the store or the seat's new holder was up, and the same money paid twice.

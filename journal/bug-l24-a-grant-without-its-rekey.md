@@ -1,5 +1,7 @@
 # L24: after a rekey, old disks turned the gateway away
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model, on real processes of `390b6090`.
 
 **How it showed.** A cooperative replaced its key, and its running gateway confirmed a payment. Three replicas with disks from before the rekey refused every dial as forged, voted, and undid the payment.

@@ -1,5 +1,7 @@
 # L25: a gateway was no witness for what only its feed had served
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** A gateway served a credit in its feed, and restarted with its disk. Three replicas came back with old disks, and went on without that block although the gateway reached them.

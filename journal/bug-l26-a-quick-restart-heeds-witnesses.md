@@ -1,5 +1,7 @@
 # L26: a quick restart asked no witness
 
+**Status.** Fixed.
+
 **Found by** reading, and admitted in SECURITY.md. An independent test, by a language model, carried it out on real processes of `390b6090`.
 
 **How it showed.** One replica had an old disk, and two were put back with their markers. Two others had missed a commit, and restarted within 30 s. Their store had its block, yet all five voted, and the commit was undone. With three markers put back, a running gateway did not help either.

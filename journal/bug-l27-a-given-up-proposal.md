@@ -1,5 +1,7 @@
 # L27: a proposal that was given up applied on one shard
 
+**Status.** Open.
+
 **Found** by an independent test, by a language model. It is fixed wherever the shard or the submitter can learn of the give-up. [The rest](#what-is-left) is open, and has a marked test.
 
 **How it showed.** A signed proposal was given up `--without 1`, while shard 1 was down. Shard 1 came back, and someone submitted the old file. It applied there alone. Transfers between the shards aborted, one stayed half done, and `status` said "Up".

@@ -1,5 +1,7 @@
 # L28. `prune` deleted history within a retention that had been lengthened
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. The council set 30 days in place of one while shard 0 was down. `prune` deleted that shard's segments of 28 hours, and called them over 30 days old.
 
 **Cause.** It fixed each shard's cut by the amendments that it knew so far, and learnt this one only from the next shard's part of the store.

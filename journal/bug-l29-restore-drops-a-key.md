@@ -1,5 +1,7 @@
 # L29. `deploy restore` dropped a later member's key
 
+**Status.** Fixed.
+
 **Found by** two independent tests, by language models. A folder had the key of a cooperative that the council had admitted. `restore` exited 0 without it, and did not name it. The newcomer's own folder was refused as having no keys.
 
 **Cause.** It copied a list of known files, and took the keys from `part.toml`, which is written before genesis. [The tokens](what-a-party-keeps.md) had been lost in the same way, and that fix made the list longer.

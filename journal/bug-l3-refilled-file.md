@@ -1,5 +1,7 @@
 # L3: a refilled file was not synced, so a power cut lost it
 
+**Status.** Fixed.
+
 **How it showed.** With the stores down, seven disks were replaced in turn. After six of eight power cuts no replica could prove an earlier payment.
 
 **Cause.** A segment's file was synced with the next snapshot, which is safe only for blocks that are in the log. A restart also forgot which files were not

@@ -1,5 +1,7 @@
 # L30. `rebuild` passed over a store at a wrong path
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. Only two stores had a shard's last commit, and both were named one folder too deep. `rebuild` exited 0 without that commit.
 
 **Cause.** It pooled what the stores had, so an empty location looked like a store without a later block.

@@ -1,5 +1,7 @@
 # L31. An export that failed deleted the earlier one
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. On a disk with 16 KB free an export exited 2, and six of the earlier export's seven files were gone.
 
 **Cause.** It cleared the folder before it wrote each table's last rows and footer.

@@ -1,5 +1,7 @@
 # L32. An export deleted balances, and a user's own table
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. An export of shard 1's balances deleted shard 0's. One with `--until` deleted the balances and wrote none. A user's own `entries.parquet` went too.
 
 **Cause.** If the new period covered that in `export.json`, every file with an export's name was deleted, though that record says nothing of balances, or of who wrote a file.

@@ -1,5 +1,7 @@
 # L33: a webhook that was removed and set again skipped entries
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** A webhook had delivered five entries, and was put back with `--after-entry 2`. While its receiver was down it was removed, and later set again.

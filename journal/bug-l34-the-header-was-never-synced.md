@@ -1,5 +1,7 @@
 # L34: a gateway's header was never synced, and its only copy of a 202 was called a cache
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** By reading the documents. A power cut could take the header back by as much as the kernel had not written. The documents said that `data/` "may be lost".

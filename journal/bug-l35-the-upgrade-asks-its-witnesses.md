@@ -1,5 +1,7 @@
 # L35: old disks ended format 1 too early
 
+**Status.** Fixed.
+
 **Found by** reading, and admitted in docs/protocol.md.
 
 **How it showed.** Five replicas that are upgraded from old disks agree to end format 1 before a final block. Their witnesses stopped them afterwards, but an ending cannot be taken back, so the shard needed a resume.

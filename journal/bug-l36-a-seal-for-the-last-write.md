@@ -1,5 +1,7 @@
 # L36: damage to the log's last write passed for a torn write
 
+**Status.** Open.
+
 **Found by** reading, and admitted in [one-log.md](one-log.md).
 
 **How it showed.** One byte of the last synced write changes while the replica is down. The replay drops that write, with its votes, and calls the log whole. The replica can then vote against itself.

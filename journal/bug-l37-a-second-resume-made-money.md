@@ -1,5 +1,7 @@
 # L37: two shards that were resumed in turn made money
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** Shards 1 and 2 lost all disks after a payment of 500.00 from 1 to 2. Only one store of shard 2 had it, and that was away. Both were rebuilt, and shard 1 was resumed. The store turned up, and shard 2 was rebuilt again with it.

@@ -1,5 +1,7 @@
 # L38: a gateway that ran through a resume no longer wrote its header
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** After its restart, three old disks undid a payment that it had confirmed since the resume.

@@ -1,5 +1,7 @@
 # L39. A resume dropped history that every disk had
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. A shard lost its disks one after another, each with its store, and each replica was refilled. It was resumed at its last block. The last payment stood, but its outcome and entries were nowhere.
 
 **Cause.** A new store's backup begins with a snapshot, which has no history. A stalled shard never ends its open segment, so that was only on the disks, which a resume moves away.

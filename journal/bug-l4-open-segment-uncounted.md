@@ -1,5 +1,7 @@
 # L4: a replica said that it lacked nothing while it lacked the newest 10 s
 
+**Status.** Fixed.
+
 **How it showed.** Disks were replaced as soon as the replicas before them voted and reported no missing segment, while answers with history were late.
 A payment in the open segment was lost, with no restart.
 

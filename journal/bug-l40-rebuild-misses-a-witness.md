@@ -1,5 +1,7 @@
 # L40. `rebuild` missed later blocks that running replicas knew of
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. A gateway had shown a shard's seven empty replicas a later certificate, or a running nominee had the block itself. `rebuild` found "no trace of a later block".
 
 **Cause.** It read only the tips of the seven seats' holders.

@@ -1,5 +1,7 @@
 # L41: a gateway dropped its own header if its manifest lacked that term
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** Its `network.toml` was read-only while a seat changed hands. After a restart it was no witness, and three old disks undid its payment.

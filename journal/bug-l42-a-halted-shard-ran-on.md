@@ -1,5 +1,7 @@
 # L42: a halted shard that ran on was resumed with an undone credit
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, of the fix of [L37](bug-l37-a-second-resume-made-money.md).
 
 **How it showed.** Shards 1 and 2 went down after a payment of 500.00 from 1 to 2, which no store had. Both were halted, and shard 1 was resumed. Shard 2's disks turned up, and its replicas ran for half a minute.

@@ -1,5 +1,7 @@
 # L43: a give-up that left nobody out split the network
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, of the fix of [H37](bug-h37-stuck-after-a-give-up.md).
 
 **How it showed.** Shard 1 was left out of round 0 and came back, and the council gave up again, as documented. Round 1's proposal reached shard 1 while shard 0 was down. Then shard 1 was down, and another folder gave round 1 up, with no `--without`.

@@ -1,5 +1,7 @@
 # L44: three old disks undid a commit, although their markers knew better
 
+**Status.** Fixed.
+
 **Found by** an independent review of [L10's proof](bug-l10-silence-proves-nothing.md), by a language model, and then shown on real processes.
 
 **How it showed.** Three replicas' folders were put back without a reboot, beside two replicas that had missed a payment of 700. No witness was up. The five went on, and certified the payer's old balance.

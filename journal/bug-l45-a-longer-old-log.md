@@ -1,5 +1,7 @@
 # L45: an old disk with a longer log passes its marker
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, of [L44's fix](bug-l44-the-marker-knew.md).
 
 **How it shows.** Four replicas got new disks, one at a time. After a payment of 700, images from before that were put back without a reboot, beside a fifth replica that had been down. No witness was up. None got amnesia, and the payment was undone, in 2 of 2 runs.

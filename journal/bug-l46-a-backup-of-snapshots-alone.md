@@ -1,5 +1,7 @@
 # L46. A very busy shard's backup had only snapshots
 
+**Status.** Fixed.
+
 **Found** by [the test of the runbook's sequences](sequences-of-the-runbooks-steps.md), in 14 of its first 144 seeds. All were among those that set a small log.
 
 **How it showed.** After a shard had lost its disks, `archive rebuild` reached the last block, and said that no store had one segment. Those payments would stand without their outcomes and entries.

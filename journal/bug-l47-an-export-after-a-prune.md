@@ -1,5 +1,7 @@
 # L47. An export deleted the only copy of pruned rows
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model, from reading `Extent::covers`. One shard was pruned, the store was exported, the other shard was pruned, and the store was exported into the same folder. The folder went from 80,222 entries to 80,208, with no `.earlier` file: 2 of 2 runs of [the script](scripts/operator/export-after-a-prune-deletes-rows.sh).
 
 **Cause.** An export is whole from the latest date that any shard has pruned, but it also has the other shards' older rows. Two exports with the same such date were taken to begin alike.

@@ -1,5 +1,7 @@
 # L48. A stalled shard's last history reached its store too late
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model, in a recorded run with two resumes under load. Each shard lost three disks, and the other four 10 s later. The runbook asks for 7 s. Every balance was kept, but statements and lookups of the last seconds failed for good.
 
 **Cause.** [L39's fix](bug-l39-a-resume-drops-the-open-segment.md) copied the open segment 12 to 14 s after it stopped growing, since by then a shard that makes blocks has ended it. The backup usually has those blocks too. It lacks them if it began anew within that segment, which it does when the log no longer reaches back to the store's head.

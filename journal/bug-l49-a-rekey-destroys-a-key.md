@@ -1,5 +1,7 @@
 # L49. A rekey destroyed a key
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, of the fix of [S21](bug-s21-a-leftover-next-key.md).
 
 **How it showed.** An owner made `1.next.key`, got a consent for it, and ran `amend rekey 1` without `--consent`. That exited 2, and the key was gone. S21's fix caused this.

@@ -1,5 +1,7 @@
 # L5: a store that hung held up the refill, and disks that were replaced in turn lost history
 
+**Status.** Fixed.
+
 **How it showed.** With stores that took connections and never answered, a new disk still lacked 8 of 8 segments after 30 s. The runbook said to wait
 for `ArchiveIncomplete` to clear, which had not even fired. After seven disks, four of eight payments could not be looked up.
 

@@ -1,5 +1,7 @@
 # L50: an image at another path passes its marker
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, of [L45's fix](bug-l45-a-longer-old-log.md).
 
 **How it shows.** Three machines' images were attached at a new path, with no reboot, and the usual path became a link to it. Two other replicas had been down, and no witness was up. None of the three got amnesia, and a payment of 700 was undone.

@@ -1,5 +1,7 @@
 # L51. A rebuild took the false chain of misled replicas
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. The author of [H42's fix](bug-h42-misled-by-a-retired-key.md) had suspected it.
 
 **How it showed.** Two liars and a retired key went on with two lagging replicas for more blocks than the true chain had. The shard was then rebuilt from its five correct replicas' stores.

@@ -1,5 +1,7 @@
 # L52. A copied webhook skipped a successor's first entries
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model, from [another's lead](leads-about-operating.md). A webhook was set with `--after-entry 3`, and its files were copied to a successor network.
 Of entries 1 to 5 there, the receiver got 4 and 5, and the gateway ended with no lag and no error: 2 of 2 runs of [the script](scripts/leads/copied-webhook-skips-entries.sh).
 

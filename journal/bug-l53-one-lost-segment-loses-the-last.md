@@ -1,5 +1,7 @@
 # L53: one lost segment kept every later open segment from being copied
 
+**Status.** Fixed.
+
 **Found** as a limit of [L48's fix](bug-l48-a-copy-that-came-too-late.md), and shown by an independent test, by a language model.
 
 **How it shows.** A shard had lost one old segment from every store. Later it went through L48's scene: an outage of its stores, a stall, and the loss of its last disks 9 s after that.

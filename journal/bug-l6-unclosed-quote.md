@@ -1,5 +1,7 @@
 # L6: a quote that was never closed dropped the rest of a CSV file
 
+**Status.** Fixed.
+
 **How it showed.** A payroll of four lines, whose second reference began with `"`, paid two of them and exited 0. A file of 1,000
 opening balances with such a name in its first line opened a network of one account.
 

@@ -1,5 +1,7 @@
 # L7: `archive seed` dropped history that was only in the log
 
+**Status.** Fixed.
+
 **How it showed.** The backup began again with a snapshot just after a payment. All seven replicas were stopped and seeded, and the payment's id stayed unknown.
 
 **Cause.** Seeding is a jump. It replaced the snapshot, and the next start skipped the logged blocks below the new one, whose history had not been synced.

@@ -1,5 +1,7 @@
 # L8: a block with very many entries could not be refilled
 
+**Status.** Fixed.
+
 **How it showed.** Each of 38 homes had payrolls for one shard, which took all their commits in one block. That block's history did not fit a frame, so no peer could send it.
 A replica with a new disk and a store of its own never got that segment, and replacing the disks in turn would have lost it.
 

@@ -1,5 +1,7 @@
 # L9: a file of history that could not be read was never repaired or reported
 
+**Status.** Fixed.
+
 **How it showed.** A file with a bad sector was not in the store after an hour. No peer was asked, and every gauge was 0.
 
 **Cause.** A read error was taken for a passing one, for ever.

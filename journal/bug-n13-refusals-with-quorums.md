@@ -1,5 +1,7 @@
 # N13: transfers are refused while their shards have quorums
 
+**Status.** Open.
+
 **Found by** an independent listing of the promises, by a language model. A [review of changed tests](reviewing-eased-tests.md#a-fourth-review) found that it had no marked test. **It is open.**
 
 **How it showed.** The promise allows a refusal only before each shard has its quorum. A client that is offered ten times what a scripted, healthy shard starts refuses most of it.

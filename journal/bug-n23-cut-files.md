@@ -1,6 +1,6 @@
 # N23: a file that is cut at the end of a line pays short
 
-**Status.** Fixed for pipes, which now need `--expect-total` or `--expect-count`. Open for a file without either.
+**Status.** Open. Fixed for pipes, which now need `--expect-total` or `--expect-count`. Open for a file without either.
 
 **Shown by** an independent test, by a language model: three of five lines were paid, with exit 0.
 

@@ -1,5 +1,7 @@
 # N29: proofs of double votes vanished at a restart
 
+**Status.** Fixed.
+
 **Found by** reading, and admitted in the runbook.
 
 **Cause.** A replica had its proofs only in memory. A rolling restart ended the alert, and destroyed the evidence unless someone had saved it.

@@ -1,5 +1,7 @@
 # S1: whoever coordinated a deployment could take six of a shard's keys
 
+**Status.** Fixed.
+
 **How it showed.** With eight machines, one is left out of each shard. The coordinator sent each operator a plan of its own, in which that
 operator was the one left out of shard 0. So nobody made six of the shard's keys, and the coordinator did. All ten parties
 joined the same network id, and a receipt that the coordinator had forged verified.

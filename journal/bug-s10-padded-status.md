@@ -1,5 +1,7 @@
 # S10. Each liar cost a console 200 MiB
 
+**Status.** Fixed.
+
 **How it showed.** Four liars claimed to hold back 3.3 million cooperatives each. The console took 766 MiB, and 2.6 s for one scrape.
 
 **Cause.** Nothing bounded that list. The console kept it in every sample, and built three trees of it.

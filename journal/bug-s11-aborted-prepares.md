@@ -1,5 +1,7 @@
 # S11: one cooperative filled a stream with the prepares of aborted payrolls
 
+**Status.** Fixed.
+
 **How it showed.** While one shard was slow for 0.6 s, a cooperative sent it payrolls that a third shard refused. After four rounds the stream
 was full, and a neighbour's transfer was aborted.
 

@@ -1,5 +1,7 @@
 # S12: the coordinator chose the timing, and nobody checked it
 
+**Status.** Fixed.
+
 **How it showed.** A manifest with a `leader_timeout_ms` of 20,000 passed every `join` and `probe`. With one replica paused, a payment took 20 s.
 
 **Cause.** The timing is in neither the plan nor the id, and its values had no upper bounds.

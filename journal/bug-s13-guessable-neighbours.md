@@ -1,5 +1,7 @@
 # S13. The proof of one's own balance gave away a neighbour's payment
 
+**Status.** Fixed.
+
 **How it showed.** Cooperative 0 read its own balance. From one hash in that proof's path it found, in 0.9 s, which member of cooperative 2 had paid how much.
 
 **Cause.** That hash was the root of the neighbour's accounts, with nothing secret under it, so guesses could be checked offline. By reading, four more hashes were alike:

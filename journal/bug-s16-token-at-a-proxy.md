@@ -1,5 +1,7 @@
 # S16. The Python client gave its token to `HTTP_PROXY`
 
+**Status.** Fixed.
+
 **How it showed.** With `HTTP_PROXY` set, as on many company machines, a proxy on the loopback received the spending token in the clear, for a gateway at
 `http://127.0.0.1`.
 

@@ -1,5 +1,7 @@
 # S17: a TLS private key was written into the log
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** A key's file had lost its line ends. The gateway and the console refused it, with an error that had the whole key as decimal bytes.

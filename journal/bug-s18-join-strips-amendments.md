@@ -1,5 +1,7 @@
 # S18. `deploy join` stripped every amendment
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. A party joined the latest manifest after a resume. Its folder went back to genesis, and `verify` accepted a receipt that the resume had undone.
 
 **Cause.** `join` checks the manifest of genesis against the plan, and then wrote just that. Saving amendments had a writer of its own, without a lock, so by the code a slower process could also write an older epoch over a newer.

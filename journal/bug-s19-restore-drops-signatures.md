@@ -1,5 +1,7 @@
 # S19. A restored key signed a rival amendment
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. A machine signed a first council, was backed up and restored, and then signed another under the same number.
 
 **Cause.** Of a replica's folder, `restore` copied only `key` and `replica.toml`, and not `key.signed/`.

@@ -1,5 +1,7 @@
 # S2: `join` skipped the plan if the manifest was already in the folder
 
+**Status.** Fixed.
+
 **How it showed.** A manifest with other opening balances was refused, until the party saved it as `network.toml` in its own folder and joined it from there.
 
 **Cause.** That file counted as an earlier join, so it was compared with itself. Saved over a manifest that had been joined, it could replace any other party's key too.

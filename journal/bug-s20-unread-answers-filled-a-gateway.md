@@ -1,5 +1,7 @@
 # S20: answers that a reader left unread filled a gateway's memory
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** A holder of the read token asked 90 times for a list of 100,000 accounts, on one HTTP/2 connection, and read nothing. The gateway grew from 84 MB to 627 MB, and still had every answer after 125 s.

@@ -1,5 +1,7 @@
 # S21. A rekey took up a leftover key
 
+**Status.** Fixed.
+
 **Found** as a lead of an independent test, by a language model.
 
 **How it showed.** A folder had `cooperatives/1.next.key` from a rekey that was never signed. `amend rekey 1` made that the new key. A thief who had copied the folder had it too.

@@ -1,5 +1,7 @@
 # S3: every user of the machine could read the ledger from `DIR/archive`
 
+**Status.** Fixed.
+
 **How it showed.** Under the usual umask, `dev` left all history and every snapshot readable by all. A user with no key exported every entry.
 
 **Cause.** Each place that made a file chose its own mode, and the object store's library takes none. A payroll's `--receipts`, a store that was

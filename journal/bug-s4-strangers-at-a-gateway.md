@@ -1,5 +1,7 @@
 # S4: a stranger made a gateway refuse every payment
 
+**Status.** Fixed.
+
 **How it showed.** A stranger asked for `/metrics` without pause on 250 connections, with 0.5 MB/s. All 50 of the cooperative's payments got a 429.
 
 **The cause.** The first 256 connections ran on the thread that makes payments, whoever had opened them. A stranger's calls made each round of that thread so long

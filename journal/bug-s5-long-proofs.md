@@ -1,5 +1,7 @@
 # S5. One liar made a gateway keep megabytes for each repeated key
 
+**Status.** Fixed.
+
 **How it showed.** A liar proved 2,000 old decisions through every header since, some 4,000. A gateway at which their keys were repeated took 492 MiB, and refused most of them.
 
 **Cause.** A client took a true proof of any length from whoever was first. The gateway copied the headers into each receipt, and counted its receipts by their legs.

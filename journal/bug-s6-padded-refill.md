@@ -1,5 +1,7 @@
 # S6: one liar made a refilled history 320 times as large
 
+**Status.** Fixed.
+
 **How it showed.** A liar answered a refill with one true block at a time, each with a true proof of 2,048 headers. A segment of 270 KB took 86 MB, and filled the disk.
 
 **Cause.** The bound on headers was for an answer, and the liar chose how many blocks an answer had.

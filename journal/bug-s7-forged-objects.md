@@ -1,5 +1,7 @@
 # S7: one forged object in a store took a replica's memory, or a command's
 
+**Status.** Fixed.
+
 **How it showed.** A segment of 4 MiB took 600 MiB of each replica that a statement reached. A shipment of 64 MiB took 2 GiB of `archive verify`.
 
 **Cause.** What a store sent was expanded before anything about it was checked. Up to 128 proofs each got a copy of made-up headers, a segment's records were all decoded before its first

@@ -1,5 +1,7 @@
 # S8: a read token took all of a gateway's connections
 
+**Status.** Fixed.
+
 **How it showed.** A read token opened a feed in every place. No payment was then answered in 20 s, and the attack needed no further traffic.
 
 **The cause.** Any token kept a connection's place for ever, and nothing bounded how many one token had.

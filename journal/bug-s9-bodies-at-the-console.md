@@ -1,5 +1,7 @@
 # S9. A stranger held gigabytes of a console's memory
 
+**Status.** Fixed.
+
 **How it showed.** A stranger sent all but the last byte of a body on 2,000 connections. After 70 s all were open, and the console had grown from 17
 to 727 MiB.
 

@@ -1,6 +1,6 @@
 # T10: refusals and aborts while every shard had its quorum and room
 
-**Status.** The refusals are gone, since [a client sends at once](a-client-sends-at-once.md). It is open for [one narrow case](#the-load-that-waits-through-an-outage). The first part of this entry is about allowances.
+**Status.** Open. The refusals are gone, since [a client sends at once](a-client-sends-at-once.md). It is open for [one narrow case](#the-load-that-waits-through-an-outage). The first part of this entry is about allowances.
 
 **How it showed.** Two shards had 150 transfers a second. With syncs of 200 ms, 181 of 6,115 were refused. With syncs of 100 ms and `leader-churn`, 64 were refused and 2 aborted as `shard_unavailable`.
 

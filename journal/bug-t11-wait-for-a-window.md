@@ -1,5 +1,7 @@
 # T11: one leader's date aborted a transfer that waited for a window
 
+**Status.** Fixed.
+
 **How it showed.** With every shard healthy, a leader dated its block 1.5 s ahead. The lease seemed to have lapsed, so a transfer that
 was waiting for room in the window was aborted as `shard_unavailable`.
 

@@ -1,5 +1,7 @@
 # T12: closes that had waited made one light block take seconds
 
+**Status.** Fixed.
+
 **How it showed.** After another shard had stalled for 3 s, a block of weight 127 made 3,109 decisions in 2.4 s.
 
 **Cause.** One `Heeded` ended every close that waited for it, and each searched every undecided leg. Home's own undecided legs had no limit,

@@ -1,5 +1,7 @@
 # T13: a co-payer's money was held for a home that had stopped long before
 
+**Status.** Fixed.
+
 **How it showed.** 30 s after home lost its quorum, a co-payer's shard took a preview and held 90 of an account's 100. That stayed held until home was back.
 
 **Cause.** Only silence stopped pledges, and a stream is silent only while it has a batch that is not acknowledged. So the 1.5 s began with the first pledge, however late in the outage.

@@ -1,5 +1,7 @@
 # T14: a lookup dropped a proof that came before the request
 
+**Status.** Fixed.
+
 **How it showed.** A lookup that was waiting when its id was decided got its receipt a retry or a dial late.
 
 **The cause.** A followed replica announces a decision without the request, and the lookup asked for that only at its next retry, up to 1 s later. Until

@@ -1,6 +1,6 @@
 # T18: liars can spend waits that grew for a slow block or vote
 
-**Status.** Its three tests pass with [the pacemaker that followed](a-view-ends-by-agreement.md). Liars can still spend one wait each when slow links turn quick, which is now part of [T26](bug-t26-slow-links.md).
+**Status.** Fixed. Its three tests pass with [the pacemaker that followed](a-view-ends-by-agreement.md). Liars can still spend one wait each when slow links turn quick, which is now part of [T26](bug-t26-slow-links.md).
 
 **How it shows.** Two liars lead just as five correct replicas are connected and quick again, and each of their views lasts all of overtime.
 

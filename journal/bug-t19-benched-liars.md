@@ -1,5 +1,7 @@
 # T19: the test of lies about time waited for liars that were on the bench
 
+**Status.** Fixed.
+
 **How it showed.** `attack_18_block_time_stays_near_the_clock_and_never_goes_back` sometimes waited 60 s in vain.
 
 **Cause.** The test was wrong. It waits until a block dated ahead is final, and until 60 leaps have been told, which takes ten turns. Its liars drew one of three lies in each turn, and

@@ -1,5 +1,7 @@
 # T20: a shard whose blocks stayed slow stalled after every pulse
 
+**Status.** Fixed.
+
 **How it showed.** While blocks took 4 s to arrive, every third transfer took 38 s, or about 60 s with two replicas down. Nobody lied.
 
 **Cause.** A pulse took all overtime away, although its blocks had become final only thanks to it. The shard then lost 18 views or more while overtime grew again.

@@ -1,5 +1,7 @@
 # T21: one replica gave up on a view, and the others waited for it in vain
 
+**Status.** Fixed.
+
 **How it showed.** Two replicas were down, and poor links had left the other five with different overtimes. The one with the least gave up on a view just as the links healed.
 The rest waited all of theirs. A transfer took 42 s after a long run of views, and 48 s if the two had lost power during the stall. Nobody lied.
 

@@ -1,5 +1,7 @@
 # T24: keys of a wrong date waited for that date
 
+**Status.** Open for a key that is first seen after the step.
+
 **How it showed.** In the outside check's scenario `shared-date`, every clock is 80 s ahead for 15 s, and is then put right. Keys that were made meanwhile then lie in the future.
 
 - A repeat of a key that had already committed got a 202, `pending`, at the other gateway for up to 47 s, on seeds 62 and 63. **This is fixed.**

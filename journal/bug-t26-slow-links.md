@@ -1,6 +1,6 @@
 # T26: links that take seconds break the 10 s, and liars can make that minutes
 
-**Status.** Fixed for links of up to 1 s, and open for slower ones. [The last section](#with-the-present-pacemaker) has the present figures. The entries on [T18](bug-t18-spent-waits.md) and [T20](bug-t20-forgotten-overtime.md) had these stalls, and the known issues did not.
+**Status.** Open. Fixed for links of up to 1 s, and open for slower ones. [The last section](#with-the-present-pacemaker) has the present figures. The entries on [T18](bug-t18-spent-waits.md) and [T20](bug-t20-forgotten-overtime.md) had these stalls, and the known issues did not.
 
 **How it shows.** A shard has the timing of one site, and two replicas are down. Its links then turn slow. The table has eight transfers in a row, from one run each in simulated time.
 

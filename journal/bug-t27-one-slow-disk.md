@@ -1,6 +1,6 @@
 # T27: with two replicas down, one slow disk breaks the 10 s
 
-**Status.** Causes 1, 2 and 4 are fixed, the first and last by [the pacemaker that followed](a-view-ends-by-agreement.md), and the test passes. Cause 3 remains, but no longer breaks the 10 s, since [two votes share a sync](two-votes-in-one-sync.md).
+**Status.** Fixed. Causes 1, 2 and 4 are fixed, the first and last by [the pacemaker that followed](a-view-ends-by-agreement.md), and the test passes. Cause 3 remains, but no longer breaks the 10 s, since [two votes share a sync](two-votes-in-one-sync.md).
 
 An independent test, by a language model, confirmed that on real processes: the longest of 180 transfers took 8.5 s and none was aborted, against 13.3 s and 23 before.
 If both shards of a transfer are in that state, it still takes up to 17 s, and 51 of 180 were aborted. That is T60, which is open.

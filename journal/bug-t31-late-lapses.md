@@ -1,5 +1,7 @@
 # T31. A request that waits for room can take over 10 s
 
+**Status.** Open.
+
 **This is open.** It covers three findings, which may have three causes. The first is fixed, and the second went with the [questions about lapses](a-lapse-ends-in-an-abort.md). The third has the marked test, `no_attempt_can_start_later_than_the_sum_of_the_ten_seconds_allows`.
 
 | Finding | Evidence | Cause |

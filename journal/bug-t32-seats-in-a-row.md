@@ -1,5 +1,7 @@
 # T32. Changes of seat in quick succession stop a shard's streams
 
+**Status.** Fixed.
+
 **Found by** the simulator. It cost time, and lost nothing. `tallyport-lab sim --ground distant --amendments` failed in 3 of 60 seeds at `d69b6198`: 954024, 954038 and 954045.
 Each changes two or more seats of one shard, about 2 s apart. Their test is `seats_that_change_in_a_row_among_distant_sites_delay_no_transfer_past_ten_seconds`, in [simulator.rs](../crates/lab/tests/simulator.rs).
 

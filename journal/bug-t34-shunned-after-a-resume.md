@@ -1,5 +1,7 @@
 # T34. After a resume, a gateway shunned all seven replicas for ten seconds
 
+**Status.** Fixed.
+
 **This is fixed.** It cost time, and lost nothing. The outside check's `resume` found it on seed 9605 at `c33d91dd`: 30 transfers and 5 other calls took 10 to 11.9 s, although the shard was ready after 1.3 s.
 
 ## The cause

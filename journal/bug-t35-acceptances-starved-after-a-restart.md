@@ -1,5 +1,7 @@
 # T35: acceptances starved after a restart
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** A payee with 30,000 open reservations restarted its gateway, and accepted 300 a second. About 5,300 of 6,000 got a 503.

@@ -1,5 +1,7 @@
 # T36: returns starved after an outage
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** After an outage of 35 s under load, hundreds of returns got 503s for up to 92 s.

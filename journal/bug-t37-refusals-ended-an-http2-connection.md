@@ -1,5 +1,7 @@
 # T37: after 1,800 refusals, an HTTP/2 connection was ended with paid transfers unanswered
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** One connection carried transfers, and calls with undated keys. After about 1,800 of those the gateway ended it with `too_many_data_frames`, and 50 sound transfers got no answer.

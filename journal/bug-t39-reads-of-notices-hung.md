@@ -1,5 +1,7 @@
 # T39: reads of notices hung in an outage
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** With the shard paused, eight calls of `/v1/notices` got their 503s one at a time, 15 s apart.

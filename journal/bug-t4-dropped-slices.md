@@ -1,5 +1,7 @@
 # T4: at a distance, liars that dropped slices aborted healthy transfers
 
+**Status.** Fixed.
+
 **How it showed.** Two shards had two liars each, which voted and led on time and dropped every slice. At a round trip of 200 ms, 7 of 60 transfers were aborted as
 `shard_unavailable`. Where they also dated their blocks ahead and displaced slices, 28 were, and the longest took 11.4 s.
 

@@ -1,5 +1,7 @@
 # T41: a surge that saturates the replicas' machine takes over 10 s
 
+**Status.** Open.
+
 **This is open.** [Narrow windows](a-lapse-ends-in-an-abort.md) are all that has been tried.
 
 **Found by** an independent test, by a language model.

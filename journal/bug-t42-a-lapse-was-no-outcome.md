@@ -1,5 +1,7 @@
 # T42: a transfer that could not start had no outcome
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model, which held the documents against the requirements.
 
 **How it showed.** Under overload a transfer ended in a 429, exit code 3 or `Unknown`, with the proof of a lapse. The promise is a certified commit or abort.

@@ -1,5 +1,7 @@
 # T43: after 40 like debits, a payment whose time had nanoseconds stayed `PDNG`
 
+**Status.** Fixed.
+
 **Found by** an independent test of [W44's fix](bug-w44-a-resend-with-a-new-time-paid-again.md), by a language model. No release had it.
 
 **How it showed.** An account paid one amount to one payee 40 times, by JSON. A pacs.008 for the same, with nine decimals in its time, was `PDNG` at each of four sendings.

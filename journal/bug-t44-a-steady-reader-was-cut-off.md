@@ -1,5 +1,7 @@
 # T44: a caller that read slowly but steadily was cut off
 
+**Status.** Fixed.
+
 **Found by** an independent test of [S20's fix](bug-s20-unread-answers-filled-a-gateway.md), by a language model. No release had it.
 
 **How it showed.** Callers that read a list of 5.6 MB at 4 and at 8 KiB a second lost their connections. The stated limit is 16 KiB a minute.

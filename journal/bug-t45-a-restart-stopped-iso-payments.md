@@ -1,5 +1,7 @@
 # T45: a gateway's restart stopped its payments of ISO 20022
 
+**Status.** Fixed.
+
 **Found by** an independent test of [W44's fix](bug-w44-a-resend-with-a-new-time-paid-again.md), by a language model. No release had it.
 
 **How it showed.** After 4,305 single payments in 150 s, a restarted gateway's first outcome took 13 s. After 23,145 in eight minutes it took 41 s. Five days of that would take hours.

@@ -1,5 +1,7 @@
 # T46: a payment of ISO 20022 can wait for history to be read
 
+**Status.** Open.
+
 **Open. Found by** an independent test of [W44's fix](bug-w44-a-resend-with-a-new-time-paid-again.md), by a language model. It is that fix's cost.
 
 **How it shows.** A sound transaction is `PDNG`, and is not sent. If that lasts beyond its key's 60 s, it is rejected as `AB01`.

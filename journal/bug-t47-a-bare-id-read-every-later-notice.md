@@ -1,5 +1,7 @@
 # T47: an acceptance by a bare id read every later notice
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model, of [the one search](one-search.md).
 
 **How it showed.** A payee had 165,000 notices after a reservation, and was 150 ms from its shard. `reservation accept` with the id that the payer had got exited 3 after 10 s.

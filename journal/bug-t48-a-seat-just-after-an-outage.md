@@ -1,5 +1,7 @@
 # T48. A change of seat just after an outage takes distant transfers past 10 s
 
+**Status.** Open.
+
 **This is open,** though one cause is fixed. It costs time, and loses nothing. The simulator found it in [the sweep](runs/seeds-with-spaced-seats.md) that followed the fix of [T32](bug-t32-seats-in-a-row.md).
 
 **How it showed.** In distant seeds 2030217, 2031033 and 2031398, requests that had waited through an outage had no outcome 10 s after quorums were back. In each a term began 4 to 8 s into those 10 s. In 2031033 a second began at 9 s.

@@ -1,5 +1,7 @@
 # T49. After a prune, a newcomer waited minutes for peers that were down
 
+**Status.** Fixed.
+
 **Found** by [the test of the runbook's sequences](sequences-of-the-runbooks-steps.md).
 
 **How it showed.** The running replicas of a shard had pruned, and one or two others were down. A nominee had every segment that was kept, and after 120 s still said that some were missing. So it could not be seated.

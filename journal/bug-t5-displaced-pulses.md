@@ -1,5 +1,7 @@
 # T5: a read at a second gateway got a 503 after 5 s, with no fault
 
+**Status.** Fixed.
+
 **How it showed.** Of 19 simultaneous reads whose `Tallyport-Seen` was two blocks ahead, 8 were answered. A read token that sent a height
 which was too high, 100 times a second, made `/readyz` say that the shard decides nothing.
 

@@ -1,5 +1,7 @@
 # T52: a payroll spent its tries on minutes that were over
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, which undid [the easing of a test](tests-that-failed-now-and-then.md#a-minute-that-ended-during-a-stall).
 
 **How it showed.** With a vote deadline of 120 s, a payroll's payee's shard was paused over the end of a minute. The run exited with `expired`, within its timeout. That was true, and nobody was paid twice, but it took a second run.

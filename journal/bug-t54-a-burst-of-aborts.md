@@ -1,5 +1,7 @@
 # T54: a very large burst takes over 10 s to abort
 
+**Status.** Open.
+
 **This is open.** Three tests of `overload.rs` are marked, and unchanged otherwise. They passed only while the checker took a lapse for an outcome.
 
 **Found by** those tests, with the fix of [T42](bug-t42-a-lapse-was-no-outcome.md).

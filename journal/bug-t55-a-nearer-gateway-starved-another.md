@@ -1,5 +1,7 @@
 # T55: a nearer gateway kept another's ISO 20022 payments pending
 
+**Status.** Open.
+
 **Found by** an independent test of the clients and connectors, by a language model. It came with [W44's fix](bug-w44-a-resend-with-a-new-time-paid-again.md), so no release had it.
 
 **How it showed.** With no fault, a cooperative's gateway beside its shard got some 40 payments a second. Those at its other gateway, 80 ms away, waited up to 19 s in place of 0.9 s.

@@ -1,5 +1,7 @@
 # T56: after a change of seat, older entries were read a turn at a time
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. In [a recorded load](runs/the-record-with-connectors.md) that replaced machines, payrolls ran for up to 110 s after the last fault.
 
 **How it showed.** [A script](scripts/core/history-crawls-after-a-change-of-seat.sh) gives a cooperative three minutes of entries, and times a payroll of two lines.

@@ -1,5 +1,7 @@
 # T57. With syncs of 200 ms and failing replicas, transfers take over 10 s
 
+**Status.** Open.
+
 **This is open.** It costs time, and every audit balanced. An independent test, by a language model, found it while trying the fix of [T30](bug-t30-slow-disks-under-churn.md).
 
 **How it shows.** Two replicas of each of two shards are paused or restarting at any time, and none lies. That is [the script](scripts/core/churn-on-slow-disks.sh) with `SYNC=200`.

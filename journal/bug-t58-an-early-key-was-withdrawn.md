@@ -1,5 +1,7 @@
 # T58: a command with a fast clock withdrew an early key
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. It came with the fix of [T42](bug-t42-a-lapse-was-no-outcome.md), and was in no release.
 
 **How it showed.** A command whose clock was 7 s fast was given a key that was 20 s ahead. An idle shard aborted it as `expired`. The command of 0.2.0 paid it after 10 s.

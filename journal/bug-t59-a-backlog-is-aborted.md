@@ -1,5 +1,7 @@
 # T59: more of an outage's backlog fails
 
+**Status.** Open.
+
 **This is open,** and came with the fix of [T42](bug-t42-a-lapse-was-no-outcome.md) or beside it.
 
 **Found by** an independent test, by a language model.

@@ -1,5 +1,7 @@
 # T60: two shards that each need a very slow disk take 17 s
 
+**Status.** Open.
+
 **This is open,** and has had no attempt. It is what [T27](bug-t27-one-slow-disk.md)'s fix has left.
 
 **Found by** an independent test, by a language model.

@@ -1,5 +1,7 @@
 # T61: fewer of a burst commit if it has waited for its shard
 
+**Status.** Open.
+
 **Found by** an independent [review of changed tests](reviewing-eased-tests.md#a-fourth-review), by a language model. **It is open.**
 
 **How it showed.** In the simulator, sixty clients get 180 of the longest payrolls for a slow shard. At least 20 commit. If they come 1.5 s before a stall of that shard ends, 16 do.

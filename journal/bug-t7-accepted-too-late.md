@@ -1,5 +1,7 @@
 # T7: a transfer that had a 202 could end with no certified outcome
 
+**Status.** Fixed.
+
 **How it showed.** A gateway gave a 202, and was then down for 70 s while its cooperative's other gateway sent 17,000 transfers. The transfer ended as `too_late`,
 and its receipt was a 404. In the outside check's `long-cut` that befell 230 transfers.
 

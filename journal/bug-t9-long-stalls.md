@@ -1,5 +1,7 @@
 # T9: after a long stall, the shard's return took over 10 s
 
+**Status.** Fixed.
+
 **How it showed.** Two liars kept the views turning for an hour while a third replica was out. At a round trip of 200 ms, a transfer took 14 s after that replica's return.
 
 **Cause.** The engine votes for a block only when it has the certificate of every nullified view since the block's parent. It fetches them one to a question.

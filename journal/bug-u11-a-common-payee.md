@@ -1,5 +1,7 @@
 # U11: employers with a payee in common cannot share a name
 
+**Status.** Open.
+
 **Found by** an independent test, by a language model. A [review of changed tests](reviewing-eased-tests.md#a-fourth-review) reopened it. **It is open.**
 
 **How it showed.** Two employers of one cooperative each pay the same person, different amounts, under the name `may`. The second exits 2, and is told that its file was edited.

@@ -1,5 +1,7 @@
 # U12: a full message that repeated its namespaces was refused
 
+**Status.** Fixed.
+
 **Found by** an independent test of [W45's fix](bug-w45-malformed-xml-paid.md), by a language model. No release had it.
 
 **How it showed.** A pacs.008 of 100 payments declared three namespaces on every element. It got a 400, and 0.2.0 paid it.

@@ -1,5 +1,7 @@
 # U13. `deploy restore` brought back a replica whose key was shredded
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. A replica's key in a backup was empty, or overwritten by `shred`. `restore` listed the replica as restored.
 
 **Cause.** It asked only whether the file was there.

@@ -1,5 +1,7 @@
 # U14: a gateway never caught up after a prune
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** A gateway that was new, or had been away, counted the pruned entries that it lacked as `remaining`. So `caught_up` stayed false, and `tallyport_gateway_uncopied_entries` has the same count.

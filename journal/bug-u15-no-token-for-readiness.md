@@ -1,5 +1,7 @@
 # U15: generated clients could not ask a gateway of several whether it is ready
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** The Python, Java and TypeScript clients each had a token, and got 401 for `/readyz` and `/metrics`.

@@ -1,5 +1,7 @@
 # U16. A newcomer could not follow a resume of every shard
 
+**Status.** Fixed.
+
 **Found** by [the test of the runbook's sequences](sequences-of-the-runbooks-steps.md), in 3 of its first 144 seeds.
 
 **How it showed.** The manual says that any copy of the manifest will do for a new cooperative. After every shard had been resumed, its first command said "there is no cooperative 1".

@@ -1,5 +1,7 @@
 # U17. A new auditor could not rebuild
 
+**Status.** Fixed.
+
 **Found** by [the test of the runbook's sequences](sequences-of-the-runbooks-steps.md), in 1 of its first 144 seeds.
 
 **How it showed.** The council replaced the auditor's key, and a cooperative submitted that. Then every shard was lost. `archive rebuild` said that the auditor had the wrong key.

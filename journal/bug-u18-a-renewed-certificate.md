@@ -1,5 +1,7 @@
 # U18. A renewed certificate was not served
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model, from an earlier one's lead. A gateway and a console went on with the old certificate, and would have until it expired. No document said to restart them. See [the script](scripts/operator/renewed-certificate-is-not-served.sh).
 
 **Cause.** The files were read once.

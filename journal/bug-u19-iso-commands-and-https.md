@@ -1,5 +1,7 @@
 # U19. The commands of ISO 20022 could not reach a gateway over HTTPS
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. `iso20022 statement` failed with `certificate not valid for name "0.0.0.0"`, while `curl` reached the gateway by its name. See [the script](scripts/operator/iso-command-cannot-reach-https.sh).
 
 **Cause.** The commands call the address at which the gateway listens, and a certificate rarely has that.

@@ -1,5 +1,7 @@
 # U20. Another network's `client/` made reads time out
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model, from [another's lead](leads-about-operating.md). With a `client/` folder that was copied to a successor, `balance` exited 3, "shard 1 gave no verified answer in time": 2 of 2 runs of [the script](scripts/leads/copied-client-folder-stops-reads.sh).
 
 **Cause.** `heights.json` does not say whose blocks it counts, so every answer of the younger network seemed stale.

@@ -1,5 +1,7 @@
 # U21. A command said "timeout" of a commit that it knew to be in flight
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model, which undid [the easing of a test](reviewing-eased-tests.md#a-third-review). It was in no release.
 
 **How it showed.** Home committed a transfer just as the payee's shard stalled. The payer was debited, and `transfer` rightly exited 3, but said only that no outcome had come.

@@ -1,5 +1,7 @@
 # U22: a payroll that reaches no shard reports no lines
 
+**Status.** Open.
+
 **Found by** an independent [review of changed tests](reviewing-eased-tests.md#a-fourth-review), by a language model. **It is open.**
 
 **How it showed.** A machine's record had two lines in doubt, and the network was stopped. With `--line-by-line --json`, 0.2.0 exited 3 with `"unknown": 2`. The exit code is the same now,

@@ -1,5 +1,7 @@
 # U23: a payroll can need keys beyond those of its payers
 
+**Status.** Open.
+
 **Found by** an independent [review of changed tests](reviewing-eased-tests.md#a-fourth-review), by a language model. **It is open.**
 
 **How it showed.** Two random tests demand that two employers with one name, and no account in common, can both finish. They had been eased by giving each machine every cooperative's key.

@@ -1,5 +1,7 @@
 # U4. The console, tried in a browser
 
+**Status.** Fixed.
+
 | Fault | Fix | What lost |
 |---|---|---|
 | Each refresh replaced the replicas' table, which trapped the Tab key at 420 px and lost scrolling and selection. | Every live panel is drawn by `redraw`, which changes only the nodes that differ. | Saving and restoring the focus and the scrolling does not keep a selection, and each panel would need it. A library would be the page's first, for 15 lines. |

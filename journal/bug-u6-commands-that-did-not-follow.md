@@ -1,5 +1,7 @@
 # U6. Two commands did not follow amendments
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** `amend issue` called a new agent's key wrong. In a machine's folder, `archive export` said that an admitted cooperative did not exist.

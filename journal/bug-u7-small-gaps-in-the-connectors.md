@@ -1,5 +1,7 @@
 # U7: small gaps in the connectors
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 ## A `Retry-After` that is a date was ignored

@@ -1,5 +1,7 @@
 # U8: a payee's console could not look up its own credit
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** With `console --as 2`, following a payment from cooperative 1 gave "needs the key of cooperative 1". Returns and acceptances looked like payments, and a freeze was "a change to an account".

@@ -1,5 +1,7 @@
 # U9. Two tools failed an operator who came later
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. `deploy restart` called a nominee's key wrong. `tallyport replica` started on copied data in a later operator's folder.
 
 **Cause.** The first knew only seats' holders. The second knew a party's folder only by `part.toml`, which a later party lacks.

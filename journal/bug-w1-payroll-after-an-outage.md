@@ -1,5 +1,7 @@
 # W1: a payroll that was run again after an outage paid twice
 
+**Status.** Fixed.
+
 **How it showed.** Home stopped while a payroll's attempt waited for a vote, and came back for two blocks after that attempt's minute.
 A second machine read one of them, and sent the attempt of the new minute. Both committed, so a payroll of 100 paid 200.
 

@@ -1,5 +1,7 @@
 # W10: after a stall, one lying leader committed a key that "never pays"
 
+**Status.** Fixed.
+
 **How it showed.** After a stall of ten minutes, a liar dated its block just after the parent. A request that was first sent nine minutes after its
 expiry committed. In the same way a liar committed on a standing vote that had lapsed during the stall.
 

@@ -1,5 +1,7 @@
 # W100. A misled replica vouched for a commit that its shard never made
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. The author of [H42's fix](bug-h42-misled-by-a-retired-key.md) had suspected it.
 
 **How it showed.** Two liars and a retired key made a payment of 500.00 final with two replicas that had missed the change of seat. `lookup`, in a folder that knew of the change, said "Committed" and exited 0. The payer's certified balance lacked it.

@@ -1,5 +1,7 @@
 # W101. A payroll paid again under a single transfer's key
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. A single transfer paid 12.50 under a key. A file with that payment and the same `--key` paid it again, with exit 0: 2 of 2 runs of [the script](scripts/leads/payroll-pays-a-transfers-key-again.sh). In the other order the second command was refused.
 
 **Cause.** [W56's fix](bug-w56-lookup-denies-a-payroll.md) uses a payroll's key up with a placeholder. It sent that beside the payments, and never read the answer.

@@ -1,5 +1,7 @@
 # W102: `archive rebuild` called a segment lost that the stores had
 
+**Status.** Fixed.
+
 **Found** as a limit of [L48's fix](bug-l48-a-copy-that-came-too-late.md), and shown by an independent test, by a language model.
 
 **How it shows.** After L48's scene, `rebuild` counted one missing segment. The resumed replicas then restored it from those stores, with every receipt and entry. That is [the script](scripts/core/rebuild-overlooks-a-copy.sh).

@@ -1,5 +1,7 @@
 # W103. What was seen under an overruled amendment passed for kept
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, of the fix of [H30](bug-h30-half-signed-when-all-is-lost.md), which caused it.
 
 **How it showed.** A webhook posted a credit in epoch 1. All disks were lost before a store had either, and the resume became amendment 1. The receiver got no `entry.undone`, and not the next credit. The gateway also refused reads until the shard had regained the lost height.

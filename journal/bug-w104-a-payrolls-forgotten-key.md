@@ -1,5 +1,7 @@
 # W104. `lookup` denied a paid payroll whose key was old
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model, from what [W56's fix](bug-w56-lookup-denies-a-payroll.md) had left. A payroll was first run when its cooperative had made 300,000 requests since its key's time. It paid.
 On another machine a `lookup` of the key exited 1, "never applied, and never will. Make a new one". See [the script](scripts/leads/lookup-denies-a-payrolls-old-key.sh).
 A first try with 20,000 requests showed nothing, since home also keeps traces of 262,144 ids.

@@ -1,5 +1,7 @@
 # W105: a short fall of the date took back a true leap
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** A new shard's clocks were a year behind, and were put right before it was used. Later they fell three days behind for some seconds, and one payment was made.

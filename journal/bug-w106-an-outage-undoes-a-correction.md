@@ -1,5 +1,7 @@
 # W106: a long outage undoes a correction of the date
 
+**Status.** Open.
+
 **Found** by an independent test, by a language model. **Open.**
 
 **How it showed.** A new shard's clocks were three days ahead, and were put right. It made a payment, and was then off for 2.5 days. A final balance of 9999.00 was then 10000.00. After 1.9 days off it stayed.

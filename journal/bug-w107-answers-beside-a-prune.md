@@ -1,5 +1,7 @@
 # W107, W108 and T51: a gateway took what was pruned for what never was
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. The author of [W89's fix](bug-w89-a-prune-deletes-what-is-in-use.md) had expected the first two.
 
 | Id | How it showed | Cause | Fix |

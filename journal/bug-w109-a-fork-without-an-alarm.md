@@ -1,5 +1,7 @@
 # W109. A true fork was set aside with no alarm
 
+**Status.** Open.
+
 **Found by** an independent test, by a language model. It came with [H42's fix](bug-h42-misled-by-a-retired-key.md), and was in no release.
 
 **How it showed.** Three old disks undid a commit, as in [L10](bug-l10-silence-proves-nothing.md), while its other two signers were down. The council replaced one of those, and the other came back.

@@ -1,5 +1,7 @@
 # W11. The Python client raised from a call that paid
 
+**Status.** Fixed.
+
 **How it showed.** A program closed its client while another thread waited for an outcome. That call raised `RuntimeError`, which promises that no
 money moved, and it paid.
 

@@ -1,5 +1,7 @@
 # W110: an old transaction and a new use of its id were mixed up
 
+**Status.** Fixed.
+
 **Found by** an independent test of the clients and connectors, by a language model. No release had it.
 
 **How it showed.** With no fault, a bank used three `TxId`s again after a week, as it may. [The script](scripts/clients/an-old-key-takes-a-new-outcome.sh) saw three wrong answers.

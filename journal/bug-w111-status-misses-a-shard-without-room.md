@@ -1,5 +1,7 @@
 # W111. `status` called a shard serving that had no room for history
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. The stores were down until every replica of a shard had its `unarchived_bytes` waiting. Transfers there lapsed, and other shards aborted theirs to it. Yet `status` said "Up" and exited 0, and the console's `tallyport_shard_serving` was 1, so `ShardStalled` could not fire. See [the script](scripts/operator/status-misses-a-shard-without-room.sh).
 
 **Cause.** Such leaders propose empty blocks, and those make a pulse.

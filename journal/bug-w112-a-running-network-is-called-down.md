@@ -1,5 +1,7 @@
 # W112. `status` called a running network down
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. A cooperative had replaced its key in another folder, or the council the auditor's. `status` said "Down. No replica answers", exited 1, and advised starting the network. See [the script](scripts/operator/status-calls-a-running-network-down.sh).
 
 **Cause.** A replica gives no reason when it refuses a key, and a refused link counted as silence.

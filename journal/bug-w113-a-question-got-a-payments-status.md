@@ -1,5 +1,7 @@
 # W113: a pacs.028 about a return got the status of a payment
 
+**Status.** Fixed.
+
 **Found by** an independent test of the clients and connectors, by a language model. It is the rest of [W84](bug-w84-a-question-got-a-returns-status.md).
 
 **How it showed.** Payment 1001 paid, with a time in whole seconds. A question about return 1001 of the same second, which had never come, was `ACSC`. See [the script](scripts/iso-20022/a-question-gets-a-payments-status.sh).

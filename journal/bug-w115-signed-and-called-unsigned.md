@@ -1,5 +1,7 @@
 # W115: a joint transfer that all have signed is called unsigned
 
+**Status.** Open.
+
 **This is open.** It is what the fix of [T42](bug-t42-a-lapse-was-no-outcome.md) leaves. The abort, its receipt and `new_key` are right, and only the gateway's reason is not.
 
 **Found by** an independent test, by a language model.

@@ -1,5 +1,7 @@
 # W116. A successor could open with a hundred times the money
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. `deploy plan --opening-csv closing.csv --units major` made 40000.00 of 400.00, with exit 0. An operator whose first import needed that flag may well repeat it. See [the script](scripts/operator/a-closing-file-misleads.sh).
 
 **Cause.** The file's mark says that an export wrote it, and so that it is in minor units. The reader went by the flag alone.

@@ -1,5 +1,7 @@
 # W118. A shard that paid was called stalled
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. It came with [W111's fix](bug-w111-status-misses-a-shard-without-room.md). Five replicas' stores were down until they had no room. The other two led blocks with requests, and five transfers of five committed. Yet `status` said "stalled" and exited 1. The console went by the same rule. See [the script](scripts/operator/status-calls-a-paying-shard-stalled.sh).
 
 **Cause.** Two that claim to have room may be liars, and were taken for such.

@@ -1,5 +1,7 @@
 # W119. A command of 0.2.0 missed what a newer one had kept
 
+**Status.** Fixed, but for a paused command of 0.2.0.
+
 **Found by** an independent test, by a language model. Both cases came with [H80's fix](bug-h80-a-paused-transfer-hung-its-folder.md), and need both versions in one folder.
 
 - **A lost request.** Three commands of each version used one key with six bodies at once. In 12 rounds of 25, fewer than six were on file. With either version alone, none was lost.

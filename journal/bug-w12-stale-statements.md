@@ -1,5 +1,7 @@
 # W12: `statement` said "Certified complete" and left payments out
 
+**Status.** Fixed.
+
 **How it showed.** One replica was cut off from its peers and still reached clients. Twenty seconds after a period had ended, 3 of 30 statements
 from new folders listed nothing, and exited 0.
 

@@ -1,5 +1,7 @@
 # W120: what 0.2.0 paid last week answered for this week's payment
 
+**Status.** Fixed.
+
 **Found by** an independent test of [W110's fix](bug-w110-an-old-key-and-a-new-use-of-its-id.md), by a language model. No release had it.
 
 **How it showed.** With no fault, a gateway of 0.2.0 paid `TxId`s A and B, and was upgraded three days later. On the seventh day the bank used both again, for like payments.

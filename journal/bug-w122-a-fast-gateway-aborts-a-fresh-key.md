@@ -1,5 +1,7 @@
 # W122: a gateway with a fast clock can abort a fresh key
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, of [T38's fix](bug-t38-timeouts-were-overrun.md).
 
 **How it shows.** A gateway whose clock is two minutes fast starts in a stall of 2 s. A fresh key with `wait=0` gets a 202, and is then aborted for good as `expired`. No money moves, and the abort is certified.

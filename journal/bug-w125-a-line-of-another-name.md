@@ -1,5 +1,7 @@
 # W125: a correction pays again what another name has paid
 
+**Status.** Open.
+
 **Found by** an independent [review of changed tests](reviewing-eased-tests.md#a-fourth-review), by a language model. **It is open.**
 
 **How it showed.** The payroll `july` paid one line, and had one declined. That payee got the 0.20 under the name `rest`. The mended file was then run as `july`, and was refused with

@@ -1,5 +1,7 @@
 # W13: a CSV statement that was cut short looked whole over HTTP/1.0
 
+**Status.** Fixed.
+
 **How it showed.** Every replica was killed during a download in HTTP/1.0. The file ended cleanly, at the end of a line, after 2,000 of 50,000 entries.
 
 **The cause.** The only sign of failure was a missing last chunk, and HTTP/1.0 has no chunks.

@@ -1,5 +1,7 @@
 # W14: the feed "from now" began in the past
 
+**Status.** Fixed.
+
 **How it showed.** A new gateway that could reach only two replicas, both behind, said that its latest cursor was 0. Its feed from `start=now` then
 brought three payments from before it had started.
 

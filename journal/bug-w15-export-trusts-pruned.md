@@ -1,5 +1,7 @@
 # W15: `archive export` believed a store's `pruned`
 
+**Status.** Fixed.
+
 **How it showed.** With `2` written into a store's `pruned`, an export had one of that day's three outcomes, and said that nothing was left out.
 
 **Cause.** Nobody signs `pruned`. `verify` and the replicas hold it to the retention, and `export` did not. Nor did `rebuild`, when it counted the segments that no store has.

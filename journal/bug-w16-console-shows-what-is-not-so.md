@@ -1,5 +1,7 @@
 # W16. The console showed two false things as certified
 
+**Status.** Fixed.
+
 **How it showed.** It showed "Committed" under the id of a transfer that had aborted. And it said "Nothing is waiting" while money was in flight to a
 shard that was down.
 

@@ -1,5 +1,7 @@
 # W17: one lying leader committed on a lapsed standing vote
 
+**Status.** Fixed.
+
 **How it showed.** 50 s into a payee's outage, a leader put an old key in a block with the true date and an `ahead_ms` of 65,535.
 Home committed it on the standing vote, so the money was in flight until the outage ended.
 

@@ -1,5 +1,7 @@
 # W18: six small ones
 
+**Status.** Fixed.
+
 Each section has how one showed, its cause, its fix and its test. They cost one more line on standard error, and an exit code of 3 for lost output. Speed was not measured.
 
 ## Overwritten receipts

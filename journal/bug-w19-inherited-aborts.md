@@ -1,5 +1,7 @@
 # W19. A payroll could not be finished on another machine in the minute of its aborts
 
+**Status.** Fixed.
+
 **How it showed.** In [the outside check](runs/the-outside-check.md) of `a89dbf2`, `payroll-outages` on seed 31 broke P28. A payroll paid 11 of 14 lines while a
 shard was down. Four runs on new machines, 16 to 34 s after the shard was back, each exited 1 with the same 11. `a315713` does the same, and a run in the next minute pays.
 

@@ -1,5 +1,7 @@
 # W2: a payroll whose lines were sorted was paid again
 
+**Status.** Fixed.
+
 **How it showed.** A file with payers of two cooperatives was paid as one transfer, sorted, and run with the same key on another machine. Everyone was paid twice.
 
 **The cause.** The first line's payer submitted the transfer, and a run read only what its own submitter had submitted.

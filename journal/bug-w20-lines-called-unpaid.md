@@ -1,5 +1,7 @@
 # W20: a payroll that stopped called lines unpaid that had paid, or still might
 
+**Status.** Fixed.
+
 **How it showed.** A payroll of 300 lines had paid. It was run again without its record while the payees' shard was down, and interrupted. It said that an earlier run had paid all 300, and
 called 44 of them `unsent`. And a run that could not [fence](bug-w3-edited-while-in-doubt.md) an old decline still called that line `aborted`, though another machine may have been trying it again.
 Both exited 3. But a program that reads each line's `outcome`, and pays those some other way, pays twice.

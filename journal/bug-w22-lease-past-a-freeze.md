@@ -1,5 +1,7 @@
 # W22: a lease was renewed past a freeze that home had not been told of
 
+**Status.** Fixed.
+
 **How it showed.** In the outside check's `mayhem`, seed 91, a credit to a frozen account was first sent 2.65 s after the freeze was answered, and committed on a standing vote.
 The bound is 1.9 s. Home had been without a quorum for most of that time, and took the withdrawal one block after the credit. No money was lost or made.
 

@@ -1,5 +1,7 @@
 # W29, W30 and W31: an export claimed more than it had
 
+**Status.** Fixed.
+
 **W29.** The answer named the slowest shard's end, and the rows went on to each shard's own. Now every state is read before any row.
 Two tests had the bug in them: they counted a last block that was dated exactly at the end that the answer named.
 

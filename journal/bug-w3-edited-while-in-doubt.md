@@ -1,5 +1,7 @@
 # W3: a file that was edited while a run was in doubt paid a payee twice
 
+**Status.** Fixed.
+
 **How it showed.** A run's lines were sent and undecided. A line was added at the top, and the file was run on another machine. The first run won
 ids 0 and 1, and the second won id 2, which was now the old second line.
 

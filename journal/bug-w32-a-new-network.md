@@ -3,7 +3,7 @@
 **Finding.** A network that opened with another's closing balances said that an old key "never applied, and never will", and advised a new one. A key under a minute old
 was even paid again. Now its manifest has `opened_ms`, and the client neither sends nor looks up an earlier id. The gateway and the commands inherit that one check.
 
-**Status.** Fixed for keys. Fixed for payrolls on a network that is made from a `closing.csv`, or with `--successor`. If the planner cuts the file's mark out and gives no flag, an old file that was copied since the opening is still paid.
+**Status.** Fixed for keys, and for payrolls on a network that opens from a `closing.csv`. Fixed for keys. Fixed for payrolls on a network that is made from a `closing.csv`, or with `--successor`. If the planner cuts the file's mark out and gives no flag, an old file that was copied since the opening is still paid.
 
 ## Where the date comes from
 

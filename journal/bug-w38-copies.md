@@ -1,5 +1,7 @@
 # W38: a copy of a payroll paid twice, in five ways
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 | How it showed | Cause |

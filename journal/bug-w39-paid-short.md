@@ -1,5 +1,7 @@
 # W39: a payroll paid 400.00 of 2200.00, and exited 0
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** Next week's file had last week's name and a newcomer. Only the newcomer was paid.

@@ -1,5 +1,7 @@
 # W4: two kinds of copy of a payroll were paid
 
+**Status.** Fixed.
+
 **How it showed.** A payroll was aborted on one machine, its copy was paid on another, and the first was then run again and paid too. Also, the copy of a file that
 had been paid as one transfer was paid again with `--line-by-line`.
 

@@ -1,5 +1,7 @@
 # W40: a new end-to-end id paid a declined payroll
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** A payroll was declined, and its people were paid in another way. The same file was exported again with a new `end_to_end`, and paid without `--retry-declined`.

@@ -1,5 +1,7 @@
 # W41: amounts in a foreign currency were paid one for one
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** On a network of euros, `9000.00 HUF` paid 9000.00, with exit 0. So did `£1250.00`, `USD` under `currency`, and a marked amount below an unmarked one.

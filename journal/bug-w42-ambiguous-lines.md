@@ -1,5 +1,7 @@
 # W42: ambiguous lines were paid
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** An unquoted `2,000` before a `paid` column paid 2.00. `1250,5000` paid 1250.00. A line that was `cancelled` under `PaymentStatus` was paid, as were files with `NetAmount`, or with two currencies under `CurrencyCode`.

@@ -1,5 +1,7 @@
 # W43. A successor network paid a key again
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. A payroll's key was made on a clock 4 minutes ahead, or the planner's clock was 10 minutes slow. Both networks paid it.
 
 **Cause.** A successor doubts keys from before its `opened_ms`. That was the planner's clock alone, and allowed nothing for keys that are paid before their time.

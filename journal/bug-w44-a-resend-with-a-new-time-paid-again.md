@@ -1,5 +1,7 @@
 # W44: a pacs.008 that was resent with a new time paid again
 
+**Status.** Open in part.
+
 **Found by** an independent test, by a language model. The page on ISO 20022 had warned of it.
 
 **How it showed.** One payment of 12.50 was sent twice, with one `TxId` and one `UETR`, and times 2 s apart. Both paid. A third copy, whose time had no zone, got `RJCT`.

@@ -1,5 +1,7 @@
 # W45: XML that was not well formed paid
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** Eleven files that libxml2 refuses got `ACSC`. An amount of `1`, a stray declaration and `00.00` paid 100.00. Of two joined files, one was dropped without a word.

@@ -1,5 +1,7 @@
 # W46: a console's tab that outlived its network paid twice
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** A network was deleted and made anew, and the new link was opened in the old tab. The page still showed an old balance as certified. A transfer that was left unsettled was forgotten when the tab was reopened, and was sent again.

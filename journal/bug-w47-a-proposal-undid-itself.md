@@ -1,5 +1,7 @@
 # W47: a proposal undid one of its own changes
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** `limits 1 --issued 100.00` and then `limits 1 --accounts 50000` were added to one proposal. Signers read "100.00 issued". Afterwards an issue of 5,000,000.00 committed. `rules` and `timing` did the same.

@@ -1,5 +1,7 @@
 # W48: a stale read after a payee's lookup
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** With one replica cut off, `lookup` showed a payee its credit, and the next `balance` in that folder lacked it.

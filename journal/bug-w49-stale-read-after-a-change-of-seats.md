@@ -1,5 +1,7 @@
 # W49: a stale read after a change of seats
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** `lookup` gave a commit at height 29, and the next `balance` was of height 22.

@@ -1,5 +1,7 @@
 # W5: `retry` and `lookup` meant the first body that was tried with a key
 
+**Status.** Fixed.
+
 **How it showed.** With the network down, `transfer --key K` was run for 500.00 and then, corrected, for 5.00. The `retry` that the second
 printed paid 500.00. And after a refused body, `lookup` exited 2 for the body that had paid.
 

@@ -1,5 +1,7 @@
 # W50: after a resume, an undone payroll exited 0 as paid
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** A shard lost its disks and was resumed from before a payroll. The same command said that an earlier run had paid, and wrote a receipt that `verify` refused.

@@ -1,5 +1,7 @@
 # W51: statements kept entries that a resume had undone
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** A gateway that ran through a resume listed an undone credit, and gave positions and balances that were "final" and wrong. A new gateway was right.

@@ -1,5 +1,7 @@
 # W52: notices kept reservations that a resume had undone
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** An acceptance that was undone was still shown as paid, and a new reservation was a 404.

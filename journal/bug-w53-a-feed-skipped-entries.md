@@ -1,5 +1,7 @@
 # W53: a feed skipped entries after a resume
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** An open feed had sent two entries that were then undone. It left out the next two, and its cursors had no gap.

@@ -1,5 +1,7 @@
 # W54: a webhook posted a credit that the gateway knew to be undone
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** A receiver was down while a credit committed and was undone. When it came back, it was sent that credit.

@@ -1,5 +1,7 @@
 # W55: a slow clock hid a reservation
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** With the payee's shard 15 s behind, its notices listed a reservation, but reading or accepting it got a 404. The money stayed held.

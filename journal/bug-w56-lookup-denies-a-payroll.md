@@ -1,5 +1,7 @@
 # W56: `lookup` told a payer who had paid "Aborted. Make a new one"
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** Accounts on two shards paid a payroll as one transfer. The second payer's cooperative looked up its id, and got exit 1 with a valid receipt of an abort.

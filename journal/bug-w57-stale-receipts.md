@@ -1,5 +1,7 @@
 # W57: receipts of another network or month stood for this run's
 
+**Status.** Open.
+
 **Found by** an independent test, by a language model.
 
 | How it showed | Cause | Fix |

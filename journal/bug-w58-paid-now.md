@@ -1,5 +1,7 @@
 # W58: `paid_now` was 3000 for a run that paid nothing
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** A payroll was interrupted on one machine and finished on another. The first then counted every line as paid now.

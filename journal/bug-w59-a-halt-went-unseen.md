@@ -1,5 +1,7 @@
 # W59: `status` and the alerts missed a halted shard
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** A shard was halted, its disks turned up, and its replicas started. Every transfer into or out of it aborted. `status` said "Up", and `tallyport_shard_serving` was 1.

@@ -1,5 +1,7 @@
 # W6. A double click on the console's Send paid twice
 
+**Status.** Fixed.
+
 **How it showed.** Two clicks 100 to 300 ms apart paid twice, and the page showed one "Committed". It took no fault.
 
 **Cause.** The form was shut only until the outcome, which can come in 10 ms. It then opened with the same payment in it, and the second click signed

@@ -1,5 +1,7 @@
 # W60: a POST ignored `Tallyport-Seen`
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** A caller repeated a committed transfer at a second gateway, with `wait=0` and that header. It was told `pending` 20 times of 20.

@@ -1,5 +1,7 @@
 # W61: an own reservation was called another's, or lost its id
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** The payer looked its reservation up by the alias in the payee's notice, and got `foreign_request`. And once another payer had used the same key, the own id got a 400, as did the repeat of a committed acceptance.

@@ -1,5 +1,7 @@
 # W62: a late acceptance was `unsigned`, and a stalled shard was bad input
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** An acceptance with a key of 65 s was aborted as `unsigned`, with advice to collect signatures. With the shard paused, `reservation accept`, `reject` and `return` exited 2, and `return --timeout 60` gave up after 8 s.

@@ -1,5 +1,7 @@
 # W63: the console called an accepted reservation unpaid, and a settled transfer in flight
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** Following a reservation that had been accepted gave "Reserved: nothing was paid", marked as certified. The notice of an unsettled transfer said "In flight" for ever.

@@ -1,5 +1,7 @@
 # W64. A successor network lifted a suspension
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. `closing.csv` called a suspended cooperative's accounts open, and it paid at once on the new network.
 
 **Cause.** The export read only each account's own status. A suspension is the council's, and is in the directory.

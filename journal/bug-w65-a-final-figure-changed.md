@@ -1,5 +1,7 @@
 # W65: a figure that was called final changed when the date stepped back
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model. The documents had admitted it.
 
 **How it showed.** With a shard's clocks an hour ahead, a balance at a cut-off in that hour was `is_final`. The clocks were put right, a transfer was made, and the same question gave another balance.

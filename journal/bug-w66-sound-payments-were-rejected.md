@@ -1,5 +1,7 @@
 # W66: sound payments of ISO 20022 were rejected, with false reasons
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # W67: a final camt.053 had a new id each time, and yen had decimals
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **The id.** An importer that knows a line by its statement's id booked one payment twice, from two downloads of one closed day. `Stmt/Id` was random.

@@ -1,5 +1,7 @@
 # W68: `DecisionsSlow` counted a key's age, and a restart ended `MoneyNotConserved`
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** Forty transfers with keys that were 5 s old each took under 80 ms, and the alert's metric had all forty waits over 1 s. A console that restarted had no `tallyport_audit_balanced` until its next audit.

@@ -1,5 +1,7 @@
 # W69: closing balances had a payment that a resume had undone
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** One operator's store had a snapshot of a lost block. After the resume, `archive export --balances-only` from that store exited 0, with the undone payment in `closing.csv`. `archive verify` took the snapshot for its anchor.

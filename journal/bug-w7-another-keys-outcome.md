@@ -1,5 +1,7 @@
 # W7. The Python client took another key's outcome for its own
 
+**Status.** Fixed.
+
 **How it showed.** Behind a proxy that repeated an earlier answer to the same body, a rent that was never sent was `Committed`, and a wage that had
 paid was `Aborted`. A new key then paid it again.
 

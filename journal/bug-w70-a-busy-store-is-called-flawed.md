@@ -1,5 +1,7 @@
 # W70. A sound store of a busy shard was called flawed
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. During a payroll, with no fault, 5 of 41 runs of `archive verify` said that a segment was missing.
 
 **Cause.** Replicas take turns to upload, so segments reach a store out of order. The commands waited only for the state's last segment, and for none beyond it.

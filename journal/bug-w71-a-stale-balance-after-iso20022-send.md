@@ -1,5 +1,7 @@
 # W71: a balance was stale after `iso20022 send` had confirmed a payment
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** One replica of seven was cut off. `iso20022 send` exited 0, and in 9 of 60 copies of that folder the next `balance` lacked the payment.

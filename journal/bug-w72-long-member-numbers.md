@@ -1,5 +1,7 @@
 # W72: a generated client threw at member numbers of over ten digits
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** Account `1:98765432101` reserved money. The payee's generated Python client threw at every page of notices. Its acceptance paid, and then threw the same error as a call that had sent nothing.

@@ -1,5 +1,7 @@
 # W73: a command that was killed in its search left an earlier receipt
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** A `return`, `reservation accept` or `reject` was interrupted or killed while its shard stalled. It had sent nothing, but its `--receipt` file still verified as an earlier payment.

@@ -1,5 +1,7 @@
 # W74: a lookup aborted a transfer
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** Under overload, a `GET` with the read token ended 52 of 60 transfers as `expired`. Without it they lapsed, were repeated, and committed.

@@ -1,5 +1,7 @@
 # W75: a webhook that was cut off reported no lag
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** A gateway was cut off with one replica. Five credits stayed undelivered for 110 s, and the lag stayed near 0.

@@ -1,5 +1,7 @@
 # W76: the audit called made money balanced
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, after [L37](bug-l37-a-second-resume-made-money.md).
 
 **How it showed.** An idle network had 500.00 too much. `audit` exited 0, with -500.00 in flight, and said that a payee's shard had been read later than the payer's.

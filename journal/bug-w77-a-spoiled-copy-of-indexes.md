@@ -1,5 +1,7 @@
 # W77. `archive verify` passed a spoiled copy of indexes
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. With junk in `indexes/`, it said "Whole".
 
 **Cause.** A walk falls back on the segment that carries an index, and said nothing of that.

@@ -1,5 +1,7 @@
 # W78: a stale read at a gateway of several cooperatives
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** It confirmed a payment between two of its cooperatives. 41 of 400 of the payee's next balances lacked it.

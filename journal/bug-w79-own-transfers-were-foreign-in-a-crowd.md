@@ -1,5 +1,7 @@
 # W79: own transfers were called foreign in a crowd
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** 200 calls at once asked for own transfers by alias, 40 ms from the replicas. 167 got `foreign_request`.

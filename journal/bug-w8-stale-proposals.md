@@ -1,5 +1,7 @@
 # W8: a joint transfer that had paid was called unsent
 
+**Status.** Fixed.
+
 **How it showed.** A transfer with a co-payer was completed at one gateway. The other had only the proposal. While a payee's shard was down, or
 while it could not reach home, that one answered `awaiting_signatures`, and gave the receipt a 409 with `"retry": "never"`.
 

@@ -1,5 +1,7 @@
 # W80: `1,250.755` paid 1.00
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, of the fixes of [W41](bug-w41-a-foreign-currency.md) and [W42](bug-w42-ambiguous-lines.md).
 
 **How it showed.** Before a further column, an unquoted `1,250.755`, `1,250.00 CR` or `1,250.-` paid 1.00. `HUF` under `CcyCode` or `PaymentCcy` was paid in euros.

@@ -1,5 +1,7 @@
 # W81, W82 and U11: whose payment it is
 
+**Status.** Fixed, but for U11.
+
 **Found by** an independent test, by a language model, of [the payrolls' redesign](a-payroll-is-known-by-its-name.md).
 
 | | How it showed |

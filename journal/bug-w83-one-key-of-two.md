@@ -1,5 +1,7 @@
 # W83: a machine with one key of two paid a payroll again
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model, of [the payrolls' redesign](a-payroll-is-known-by-its-name.md).
 
 **How it showed.** A payroll had payers at cooperatives 1 and 3. The clerk at 3, with only that key, moved every line to 3, and was told to add `--correction`. That paid 1's line again, with exit 0.

@@ -1,5 +1,7 @@
 # W84: a pacs.028 about a payment got the status of a return
 
+**Status.** Fixed.
+
 **Found by** an independent test of [W44's fix](bug-w44-a-resend-with-a-new-time-paid-again.md), by a language model. No release had it.
 
 **How it showed.** A cooperative numbered its payments and its returns alike. Returns 1001 and 1002 had been paid and rejected, and payments 1001 and 1002 had not come.

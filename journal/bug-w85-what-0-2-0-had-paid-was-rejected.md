@@ -1,5 +1,7 @@
 # W85: what a gateway of 0.2.0 had paid was said to be unpaid
 
+**Status.** Fixed.
+
 **Found by** an independent test of [W44's fix](bug-w44-a-resend-with-a-new-time-paid-again.md), by a language model.
 
 **How it showed.** With a gateway of 0.2.0 beside a new one, in two ways.

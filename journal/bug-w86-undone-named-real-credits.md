@@ -1,5 +1,7 @@
 # W86: `entry.undone` made a receiver lose real credits
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** A gateway of 0.2.0 ran through a resume, and posted two new credits as cursors 2 and 3. A gateway of this release then announced that all between 1 and 10¹³ was undone, and posted both again with their new cursors.

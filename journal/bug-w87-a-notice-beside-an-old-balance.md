@@ -1,5 +1,7 @@
 # W87: the console said "Committed" beside a balance without the transfer
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** In Chromium, an unsettled transfer's notice turned to "Committed", and the payee's certified balance stayed as it was.

@@ -1,5 +1,7 @@
 # W88: a pruned entry hid what a resume had undone
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model.
 
 **How it showed.** A cooperative's only entry was pruned, and a resume undid its second. The webhook announced the cursors after 10¹³ + 1 and before 10¹³, which is none, and a 410 had that `resume_after`. So readers kept the undone credit.

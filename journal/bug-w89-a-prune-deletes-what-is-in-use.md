@@ -1,5 +1,7 @@
 # W89, H55 and H61: a short retention let a prune delete what was in use
 
+**Status.** Fixed.
+
 **Found by** two independent tests, by a language model. H61 is the second one's id for H55.
 
 **How it showed.** A network had a retention of one day, and was pruned after 28 hours.

@@ -1,5 +1,7 @@
 # W9: a key that was refused as premature later paid
 
+**Status.** Fixed.
+
 **How it showed.** A gateway whose clock was 75 s fast took a key while its shard had no pulse, and held it. The cooperative's other gateway
 answered the repeat with a 400 and `"retry": "never"`. A minute later the key paid. On a slow machine the command exited 2 with "the key is
 dated in the future", for a key that was pending and for a payroll's key that had paid.

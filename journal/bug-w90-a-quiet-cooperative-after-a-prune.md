@@ -1,5 +1,7 @@
 # W90: after a prune, a quiet cooperative's last hour was "too old"
 
+**Status.** Fixed.
+
 **Found by** two independent tests, by a language model.
 
 **How it showed.** All of a cooperative's entries from before a period had been pruned. Its statement of the last hour got 410, a payroll with a new key exited 3 and asked for a new key, and its first pacs.008 was `PDNG`.

@@ -1,5 +1,7 @@
 # W91. A repeated `amend submit` exited 2
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, whose fault program then stopped a replica that had been seated.
 
 **How it showed.** With a shard down, `submit` exited 3. Run again, it exited 2, "in force already". That code stands for a refusal.

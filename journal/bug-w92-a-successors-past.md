@@ -1,5 +1,7 @@
 # W92. A successor network gave final figures for times before its opening
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. An earlier one had seen it once. An account had 10000.00, paid 500.00, and moved to a new network. Asked about a time before the payment, that said "had 9500.00. This is final", and gave a final net of 0.00 for the payment's period. See [the script](scripts/operator/successor-answers-for-the-past.sh).
 
 **Cause.** Any date before the first entry stood for cursor 0. That is right only for generated balances, which have no past.

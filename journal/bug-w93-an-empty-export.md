@@ -1,5 +1,7 @@
 # W93. A pruned period was exported as empty
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. After a prune, `archive export --until` an earlier time exited 0 with no rows, and "nothing left out from 14:24 until 11:44". See [the script](scripts/operator/export-of-a-pruned-period-is-empty.sh).
 
 **Cause.** Without `--from`, the start moves past what was pruned. Nothing compared it with the end.

@@ -1,5 +1,7 @@
 # W95. A chain of exports kept payments that a resume had undone
 
+**Status.** Fixed.
+
 **Found by** an independent test, by a language model. Six stores were down. The seventh was exported, and then lost with the shard's disks. After the resume, `--after` exited 0. The chain had debits of 1.00, 7.00 and 2.00, the last two under one number, for an account that had paid 3.00: 2 of 2 runs of [the script](scripts/operator/export-goes-on-after-undone-rows.sh).
 
 **Cause.** `--after` compared networks and shards, and never asked about resumes.

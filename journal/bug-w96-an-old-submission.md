@@ -1,5 +1,7 @@
 # W96. An old proposal was reported as the present state
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model, of the fix of [W91](bug-w91-a-repeated-submit.md), which caused it.
 
 **How it showed.** A suspension was submitted again after the reinstatement. It said that the network was in epoch 1 and the cooperative suspended. Neither was true.

@@ -1,5 +1,7 @@
 # W97: a first date that was far ahead closed every day until then
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** A new shard's clocks were a year ahead, and were put right before it was used. After a payment, today's positions were empty and "final", and so was next month's balance. Release 0.2.0 gave the right figures.

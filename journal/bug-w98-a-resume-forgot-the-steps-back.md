@@ -1,5 +1,7 @@
 # W98: a resume with few stores left forgot the steps back of the date
 
+**Status.** Fixed.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** A shard's clocks had been an hour ahead. It lost all disks and five stores, and was resumed with every payment. A final balance of 9999.00 was then 9998.00.

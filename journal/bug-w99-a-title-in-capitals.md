@@ -1,5 +1,7 @@
 # W99: a currency in a title in capitals, or beside one odd cell, was passed over
 
+**Status.** Open in part.
+
 **Found** by an independent test, by a language model.
 
 **How it showed.** A network of euros paid payrolls under `PAYROLL IN HUF`, `CURRENCY: USD` and `Payroll [USD]`, with no warning. It paid a column `Währung` of `EUR`, `USD` and `n/a` with only the usual one.

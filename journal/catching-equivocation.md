@@ -1,5 +1,7 @@
 # A leader's vote is passed on only when peers disagree, which catches equivocation for free
 
+**Topic.** Consensus and the pacemaker.
+
 **Decision.** A replica that hears a vote for another block than the one that the leader showed it sends that voter the leader's
 signed vote. The voter then holds two conflicting votes of the leader, which prove equivocation.
 

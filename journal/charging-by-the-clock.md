@@ -1,9 +1,11 @@
 # Senders were rate-limited by the time that their work took
 
+**Topic.** Overload and floods.
+
 **Decision.** A replica timed the work that each sender caused, and ignored a sender that had used its share of time. The links
 also time long reads, since a frame is read and decrypted before anything can drop it.
 
-**Status.** Partly superseded. The timing of reads stands. The replica's own rate limits, called *meters* below, were replaced
+**Status.** In force, but for [the replica's own limits](one-scheduler.md). The timing of reads stands. The replica's own rate limits, called *meters* below, were replaced
 by [one scheduler](one-scheduler.md).
 
 **Key numbers.** Under a flood of huge proposals, timing the reads took the longest wait for a view from 2.8 s to 0.3 s. No

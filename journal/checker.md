@@ -1,5 +1,7 @@
 # The history checker rebuilds each account from block heights, and searches for no order
 
+**Topic.** Testing and measuring.
+
 **Decision.** The checker judges a run by what clients sent and got back. Every commit names its block on each shard, and
 amounts commute, so it computes each account's balance after each block as a sum. It needs no search for a linearization, and
 none of the ledger's code.

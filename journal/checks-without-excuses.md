@@ -1,5 +1,7 @@
 # The simulator and the checker excuse less
 
+**Topic.** Testing and measuring.
+
 **Decision.** A review of `a315713` listed what the checks let pass, and the tests that had been fitted to their results. Each excuse
 is gone, or has a reason below. [What is still excused](an-adversary-that-aims.md#what-is-excused) is listed in one place.
 

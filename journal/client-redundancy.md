@@ -1,9 +1,11 @@
 # The client follows two replicas and sends to two
 
+**Topic.** Gateways and clients.
+
 **Decision.** A client sends each request to the next two proposers of the payer's shard, and subscribes to, or *follows*, two
 replicas of every shard for decisions. It replaces a followed replica that falls behind the others.
 
-**Status.** Partly superseded. It holds for the auditor, and for a client whose cooperatives are on several shards. A gateway
+**Status.** In force, but for [gateways](only-home.md). It holds for the auditor, and for a client whose cooperatives are on several shards. A gateway
 [talks only to its own shard](only-home.md), and sends [one frame for each block](just-in-time.md).
 
 **Key numbers.** With two bad replicas in seven, one replica chosen blindly is bad 29% of the time, and two are both bad 4.8% of

@@ -1,10 +1,12 @@
 # Blocks are made cheaper by collected votes, MACs and fewer wake-ups
 
+**Topic.** What a block costs.
+
 **Decision.** Latency is a multiple of the block interval, and the interval is limited by what a block costs in CPU. Five
 changes cut that cost: votes go only to the leader, followers check MACs in place of signatures, messages to another shard are
 sent once, proposers sleep until their turn, and the log is written on the main thread. The interval went from 160 ms to 60 ms.
 
-**Status.** Partly superseded. Between sites votes [now go to everyone](blocks-in-step.md), and a leader now
+**Status.** In force, but for [votes between sites](blocks-in-step.md). Between sites votes [now go to everyone](blocks-in-step.md), and a leader now
 [trusts MACs on other shards' messages too](the-fixed-cost.md#what-was-kept). The rest stands.
 
 **Key numbers.** A block first cost each replica 6.7 ms, against a budget of 2.2 ms. At 40 shards and equal intervals, replica

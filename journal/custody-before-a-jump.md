@@ -1,5 +1,7 @@
 # A replica skips a logged block only if three peers hold its history
 
+**Topic.** The log, and recovery.
+
 **Decision.** A replica that catches up from a snapshot *jumps* over blocks. It does not jump over a block that it has logged,
 unless three peers say that they have that block's history.
 

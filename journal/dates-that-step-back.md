@@ -1,5 +1,7 @@
 # Block time may step back, and forgotten ids are spans of dates
 
+**Topic.** The ledger.
+
 **Decision.** A block may be dated before its parent if its voters' clocks contradict the parent. Deadlines go by a timer that
 only adds up forward steps. A shard records which of a cooperative's request ids it has forgotten as up to 16 spans of dates, in
 place of one watermark. So wrong clocks do no lasting harm.

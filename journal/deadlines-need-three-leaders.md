@@ -1,5 +1,7 @@
 # A deadline passes only when three different leaders say so
 
+**Topic.** Committing across shards.
+
 **Decision.** A transfer is aborted for late votes only once blocks of three different leaders show that its deadline has
 passed. One of the three is correct, so liars cannot abort a healthy transfer by dating their blocks ahead. The leases of
 [standing votes](standing-votes.md#what-fresh-means) use the same rule.

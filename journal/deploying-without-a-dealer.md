@@ -1,5 +1,7 @@
 # A network is deployed with no trusted dealer of keys
 
+**Topic.** Commands and operations.
+
 **Decision.** Each operator makes its own keys, and the manifest is assembled from public parts. Every party checks that its own
 keys are in it, and all compare the network's id. A replica's empty log is only ever made together with a new key, so that a
 lost disk cannot pass for a new replica.

@@ -1,5 +1,7 @@
 # A block that is not final is an overlay on a flat table of accounts
 
+**Topic.** The ledger.
+
 **Decision.** Final state is one flat table of accounts. Executing a block returns a *draft*, an overlay of what the block
 changed, which is applied to the table only when the block is final. Reads and forks then need no undo log and no persistent
 tree.

@@ -1,10 +1,12 @@
 # Each cooperative's entries are numbered, and certified in one leaf for each block
 
+**Topic.** The ledger.
+
 **Decision.** Every applied debit or credit is an *entry* with its cooperative's next number. The state keeps only each
 cooperative's count, and a block certifies each cooperative's new entries in one Merkle leaf. A reader can therefore tell when a
 replica leaves an entry out. Entries are stored beside their block's decisions.
 
-**Status.** Partly superseded. The numbers and the leaves stand. Entries and outcomes no longer share a cap on disk, since both
+**Status.** In force, but for [the hashing](hashing-in-groups.md) and [the cap on disk](a-catalog-in-the-ledger.md). The numbers and the leaves stand. Entries and outcomes no longer share a cap on disk, since both
 are [archived](a-catalog-in-the-ledger.md). A feed that is up to date now gets its entries
 [with the decisions](only-home.md#smaller-choices).
 

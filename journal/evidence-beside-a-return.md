@@ -1,5 +1,7 @@
 # A return's evidence is unsigned, and a credit has no digest
 
+**Topic.** Format 2.
+
 **Decision.** A return's frame is invalid unless the proof of its credit is true. Nobody signs that proof, and history drops it. Only a debit's entry has its request's digest. Every entry shows who paid.
 
 **Status.** In force. [Why the ledger enforces returns at all](what-a-payment-needs-of-the-ledger.md#returns).

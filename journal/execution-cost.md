@@ -1,5 +1,7 @@
 # Execution uses flat tables and hashes in SIMD batches, since it mostly waits for memory
 
+**Topic.** The ledger.
+
 **Decision.** The ledger hashes 16 values at once with vector instructions, keeps no persistent collections, and gathers its
 cache misses into short loops. Other allocators and memory layouts gained nothing.
 

@@ -1,5 +1,7 @@
 # Under amendments and liars, the tail came from wasted CPU
 
+**Topic.** What a block costs.
+
 **Decision.** Only the shard whose header proves an epoch tells the other shards of it. Keys for tags are agreed again only with a seat's new holder.
 A final block's slices wait up to 5 ms for the tags of five replicas that are not absent from their turns. The pacemaker is unchanged.
 

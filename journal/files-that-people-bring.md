@@ -1,4 +1,6 @@
-# One reader takes files as spreadsheets save them, and refuses what has two readings
+# One reader takes files as spreadsheets save them, and refuses what has two readings (W25, W26, U1)
+
+**Topic.** Commands and operations.
 
 **Decision.** Payrolls, openings and lists of machines go through [one reader](../crates/cli/src/spreadsheet/mod.rs). The way a file was saved
 makes no difference. Whatever could mean two things refuses the whole file, with every bad line. The unit comes from a flag, and never from the values.

@@ -1,5 +1,7 @@
 # The API's schemas are flat, so that generated clients can read them
 
+**Topic.** Gateways and clients.
+
 **Decision.** The gateway's OpenAPI document has no `oneOf`, `anyOf` or `allOf`, and a test keeps it so. Metrics are served in
 Prometheus's own text format. In both cases we follow what the common tools really read.
 

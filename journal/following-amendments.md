@@ -1,9 +1,11 @@
 # A program follows only what a shard has executed, and is told before it needs to know
 
+**Topic.** Format 2.
+
 **Decision.** A ledger holds the `Network` of its own block. Everything else in a program shares one `LiveNetwork`, which moves only on an *enactment*: amendments, with any shard's certified header that names the last of them.
 A replica sends that on every link ahead of any proof of the new epoch. [The protocol](../docs/protocol.md#amendments) has the rules.
 
-**Status.** In force, but replicas [no longer tell all other replicas](faults-cost-cpu.md).
+**Status.** In force, but for [who is told](faults-cost-cpu.md). In force, but replicas [no longer tell all other replicas](faults-cost-cpu.md).
 
 **Key numbers.** An amendment is in force on four shards 0.15 to 0.40 s after its command starts. Ten under load failed none of 7,413 transfers. Each epoch costs a program 118 KB at 40 shards and 400 cooperatives.
 

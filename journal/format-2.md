@@ -1,9 +1,11 @@
 # Format 2: one change for lapses, epochs, sparse accounts and richer payments
 
+**Topic.** Format 2.
+
 **Decision.** This is the specification of format 2. Whatever it does not name is as in format 1, which
 [docs/protocol.md](../docs/protocol.md) and [docs/receipt.md](../docs/receipt.md) describe. It uses the latter's notation.
 
-**Status.** In force, and [modelled](../crates/protocol/tests/models/main.rs) where a race decides. A part's text moves into those two documents when it is built.
+**Status.** In force. Adding a shard and moving a cooperative are not built. In force, and [modelled](../crates/protocol/tests/models/main.rs) where a race decides. A part's text moves into those two documents when it is built.
 Not built, and not planned: notices of changes to accounts, `seal`, and the amendments that add shards or move cooperatives.
 
 **Key numbers.** A follower's evidence for one slice falls from 1,124–1,238 bytes to 81–97. A receipt keeps its layout, so a verifier of format 1

@@ -1,5 +1,9 @@
 # Five bugs that a review of frames found, and the tests that frames loosened
 
+**Topic.** Testing and measuring.
+
+**Status.** Record.
+
 Frames, lapses, the client's core and the pacemaker replaced much code, and many tests with it. A reader who wrote none of it compared the tests with those of `bb36da81`,
 and then looked for wrong answers in the new code. The reader found no double payment, false lapse or debit without consent.
 

@@ -1,5 +1,7 @@
 # A council gives a proposal up by fencing every shard
 
+**Topic.** Format 2.
+
 **Decision.** A member signs one amendment for each number and round. The next round opens when every shard has certified that it will not take the last one's.
 A cooperative's own change of key, and issuing money, are not amendments. [The protocol](../docs/protocol.md#amendments) has the rules.
 

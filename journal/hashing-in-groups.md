@@ -1,5 +1,7 @@
 # Decisions and entries are hashed in groups
 
+**Topic.** Format 2.
+
 **Decision.** A block's decisions and entries lie in [groups](../docs/protocol.md#groups), as [planned](proofs-for-one-reader.md). All of a block's groups are hashed together, level by level, and the tree above them has no blinds.
 
 **Status.** In force. Groups are ordered by cooperative, and then by their number, which counts from 0 for each cooperative in each tree.

@@ -1,10 +1,12 @@
 # Hyperscale is limited by a timer, cryptography and locks, and not by its threads
 
+**Topic.** Other systems.
+
 **Finding.** Hyperscale, an earlier sharded ledger, was suspected of being capped by its blocking threads and one gossip lock.
 Measured, its limits were a gossip timer, cryptography in pure Java, and locks that are held over three blocks. So Tallyport has
 no gossip, one certificate a block, and holds on amounts in place of locks.
 
-**Status.** In force. The figures are of two other projects, and the commits cited are theirs.
+**Status.** Record. In force. The figures are of two other projects, and the commits cited are theirs.
 
 **Key numbers.** Hyperscale did 713 transfers a second, and 1,482 with only that timer shortened. With one hot payee, 3 of 500
 transfers committed. hyperscale-rs did 1,299 a second, with a p99 of 4.3 s.

@@ -1,5 +1,7 @@
 # A payroll's ids are valid only until block time next steps back
 
+**Topic.** Commands and operations.
+
 **Decision.** The ledger counts the times that its block time has stepped back, and calls the blocks between two such steps an
 *era*. A payroll's request ids carry that count, and commit only in their own era. So an attempt that was made under wrong
 clocks cannot be replayed when its date comes.

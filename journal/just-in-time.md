@@ -1,5 +1,7 @@
 # A gateway sends its requests in one packet for each block, just in time
 
+**Topic.** Gateways and clients.
+
 **Decision.** Between sites a gateway holds its requests back, and sends each proposer of its shard one frame that arrives 5 ms
 before that proposer's slot. A request rides in up to three such frames, until it is decided. A replica passes work on only to
 proposers that it can still reach in time.

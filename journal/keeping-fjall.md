@@ -1,5 +1,7 @@
 # The gateway keeps its requests in fjall, since redb and SQLite need help too
 
+**Topic.** Gateways and clients.
+
 **Decision.** The request store stays in `fjall`, with [`journal.rs`](../crates/gateway/src/journal.rs).
 
 **Status.** In force.

@@ -1,5 +1,7 @@
 # The leader changes with every block, since stable leaders lengthen the tail
 
+**Topic.** Consensus and the pacemaker.
+
 **Decision.** Each block has a new leader. Stable leaders, with terms of four views, were built, measured and removed.
 
 **Status.** In force. Terms were [tried again between sites](blocks-in-step.md), and lost again.

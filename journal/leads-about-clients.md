@@ -1,5 +1,9 @@
 # Leads about clients, and their verdicts
 
+**Topic.** Gateways and clients.
+
+**Status.** In force.
+
 Earlier independent tests of payrolls, the gateway, its connectors, the core and a record under faults left leads that they had no time for. Another, also by a language model, took them up after most redesigns had landed.
 "Run" means on real processes, once unless its bug's file says more.
 

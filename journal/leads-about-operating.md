@@ -1,5 +1,9 @@
 # Leads about operating, and their verdicts
 
+**Topic.** Commands and operations.
+
+**Status.** In force.
+
 Earlier independent tests of the operator's tools and of a machine's surroundings left leads that they had no time for. Another, also by a language model, tried them on real processes.
 
 | Lead | Verdict |

@@ -1,5 +1,7 @@
 # Leads about the council
 
+**Topic.** Commands and operations.
+
 **Finding.** Of the leads that independent tests of 0.2.0 left, two were bugs still, and two had been fixed. One admitted limit has no fix.
 
 **Status.** In force.

@@ -1,9 +1,11 @@
 # Five bugs that the first review of the ledger found
 
+**Topic.** Testing and measuring.
+
 **Finding.** Reading the ledger found five bugs that its tests had missed. None moved money wrongly, but two let a lying leader
 stop a replica.
 
-**Status.** A record. All five are fixed. [Later bugs](bugs.md) have a list of their own.
+**Status.** Record. All five are fixed. [Later bugs](bugs.md) have a list of their own.
 
 **Key numbers.** Each of the five was confirmed by a test that failed before its fix. Scripts, random schedules, the model check
 and the fuzzers found no more.

@@ -1,5 +1,7 @@
 # A sender of false signatures is remembered, so that it cannot spoil every batch
 
+**Topic.** What a block costs.
+
 **Decision.** A replica that sends a false certificate is a suspect for two minutes, and a peer's queue of requests that held a
 false signature is closed for a minute. Before, liars spoiled nearly every leader's batch of signatures, and the search for the
 bad one took CPU that the machine did not have.

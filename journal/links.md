@@ -1,5 +1,7 @@
 # All connections use our own links, and not the consensus library's p2p layer
 
+**Topic.** Connections.
+
 **Decision.** Replicas and clients use one kind of authenticated TCP connection, built from commonware's handshake, AES-256-GCM
 and framing of our own. The consensus library's p2p layer is not used.
 

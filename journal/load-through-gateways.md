@@ -1,5 +1,7 @@
 # The lab plays its load through real gateways, over HTTP
 
+**Topic.** Testing and measuring.
+
 **Decision.** With `--gateways` every cooperative is a gateway process, and the lab plays its banking system over HTTP. The lab
 knows the gateway's JSON and nothing else, so the same load can drive an older build.
 

@@ -1,5 +1,7 @@
 # A long lookup keeps a bookmark, so that it ends
 
+**Topic.** The archive.
+
 **Decision.** A lookup of an id in the archive that reaches its bounds leaves a bookmark, and the next goes on from there. Every
 read of an object store has a bound. While every store is away, the gateway calls an old key unavailable after 8 s.
 

@@ -1,5 +1,7 @@
 # A lost gateway is a drill inside an ordinary run
 
+**Topic.** Testing and measuring.
+
 **Decision.** `run --drill` gives the busiest cooperative real gateways, and kills and wipes them while pooled clients carry the
 rest of the load. Whatever the drill sends joins the run's trace and history, so the one checker judges it.
 

@@ -1,5 +1,9 @@
 # A client asks again for news that it has lost
 
+**Topic.** Format 2.
+
+**Status.** In force.
+
 **Decision.** A replica tells a client of an epoch or a rekey once. The client asks again whenever it can see that it is behind.
 
 ## The problem

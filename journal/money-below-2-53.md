@@ -1,5 +1,7 @@
 # A network holds at most 2⁵³ − 1 minor units, so that JSON numbers are exact
 
+**Topic.** The ledger.
+
 **Decision.** A network has at most 2⁵³ − 1 minor units, and a transfer of more is malformed. The manifest, the ledger and both
 verifiers enforce that. So every amount in the API is a plain JSON number that JavaScript reads exactly.
 

@@ -1,5 +1,9 @@
 # Stored data names its format, and a test holds each version to its bytes
 
+**Topic.** The archive.
+
+**Status.** In force.
+
 **The problem.** Three fixes changed the certified state while the wire version stayed 5. A replica that was upgraded as documented said that more than f replicas had lied,
 and `verify` called sound snapshots spoiled. No folder named its format, so other data was "damaged" or "another network's", which invites deleting it.
 

@@ -1,5 +1,9 @@
 # No answer before its header is kept
 
+**Topic.** Gateways and clients.
+
+**Status.** In force.
+
 ## The problem
 
 A client that has told of a commit must refuse older reads, and must be able to show the header to replicas that have lost it. Both need that header on disk.

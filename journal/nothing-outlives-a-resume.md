@@ -1,5 +1,9 @@
 # Nothing outlives a resume
 
+**Topic.** Gateways and clients.
+
+**Status.** In force.
+
 ## The problem
 
 A resume undoes a shard's last blocks. Each cache had to notice that by itself, in four ways: a count in the dispatcher, a polled digest in the cache of entries, an epoch in the webhook, and a list in the client's core.

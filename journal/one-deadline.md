@@ -1,6 +1,8 @@
-# `--timeout` bounds what a stalled network can take
+# `--timeout` bounds what a stalled network can take (T29)
 
-**Decision.** A `--timeout` that is typed is one deadline for a command that asks one thing. A long job has none while it gets answers. **Status:** in force, as [the review](#an-independent-review) left it. **Key numbers:** on a stalled shard `transfer --timeout 5` took 10 s, and takes 5.
+**Topic.** Commands and operations.
+
+**Decision.** A `--timeout` that is typed is one deadline for a command that asks one thing. A long job has none while it gets answers. **Status.** In force, as [the review](#an-independent-review) left it. **Key numbers:** on a stalled shard `transfer --timeout 5` took 10 s, and takes 5.
 
 ## The problem (T29)
 

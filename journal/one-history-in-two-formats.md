@@ -1,9 +1,11 @@
 # One history has blocks of two formats
 
+**Topic.** Format 2.
+
 **Decision.** Each block is hashed and stored in the format that its header names, wherever it is kept. The upgrade converts no history and closes no segment.
 Every reader sees one type, `BlockDecisions`, and only [`Roots`](../crates/protocol/src/history/roots.rs) and the segment's codec ask which format a block has.
 
-**Status.** Built. [One test file](../crates/archive/tests/archive/format_1.rs) runs format 1's frozen machine for 19 segments, upgrades with transfers in flight, and goes on to 36.
+**Status.** In force. Built. [One test file](../crates/archive/tests/archive/format_1.rs) runs format 1's frozen machine for 19 segments, upgrades with transfers in flight, and goes on to 36.
 
 **Key numbers.** Format 1's hashing and layout are [one file](../crates/protocol/src/format_1.rs) of about 150 lines. Lookups, feeds, refill, scrub, prune, `archive verify` and `export` have no line about formats.
 

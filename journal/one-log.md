@@ -1,5 +1,7 @@
 # Votes and blocks share one write-ahead log, with a header on every sector
 
+**Topic.** The log, and recovery.
+
 **Decision.** The consensus library's records and our blocks go into one write-ahead log, with direct I/O and two syncs a block.
 Every 4 KiB sector has a header, so that recovery can tell a torn last write from damage, whatever an attacker puts in the
 payload.

@@ -1,5 +1,7 @@
 # A window fades by the time since its last acknowledgement, however rare those are
 
+**Topic.** Committing across shards.
+
 **Decision.** An acknowledgement replaces as much of a [window's](a-window-of-one-second.md) half second as it took to earn, and the window counts the other shard's views by itself.
 Under overload a client gives up on a frame at its deadline, even if the frame has copies to come.
 

@@ -1,5 +1,7 @@
 # Each replica keeps a process of its own
 
+**Topic.** The code.
+
 **Decision.** A machine runs one process for each replica. One process for all of them was built as a prototype (`b37fbc0d`), saved no CPU at full size, and was removed.
 
 **Status.** In force.

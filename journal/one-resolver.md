@@ -1,5 +1,7 @@
 # One resolver, on the system's C library
 
+**Topic.** Connections.
+
 **Decision.** Every name of a replica, a metrics port or a webhook goes through [`names.rs`](../crates/net/src/names.rs). It calls `getaddrinfo` on a thread of its own, once at a time for each host, and keeps the last good answer.
 Listeners and dials take a name's whole set of addresses.
 

@@ -1,5 +1,7 @@
 # One fair-queueing scheduler shares a replica's time among all senders
 
+**Topic.** Overload and floods.
+
 **Decision.** Every sender has one queue at a replica, and one account of the time that its work has taken. Consensus is served
 first, and then the sender that has had least. A sender that is over its share waits.
 

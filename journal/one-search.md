@@ -1,5 +1,9 @@
 # One search, which ends as found, proved absent or unfinished
 
+**Topic.** Gateways and clients.
+
+**Status.** In force.
+
 ## The problem
 
 Reservations, aliases and returned credits each had a search. Each guessed a window of dates from the id, and read until a budget ended. Two gave the same empty list for "absent" and "gave up".

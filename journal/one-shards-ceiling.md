@@ -1,5 +1,7 @@
 # All seven replicas execute a block at once, to raise one shard's ceiling
 
+**Topic.** What a block costs.
+
 **Decision.** A leader sends a block's inputs, its *plan*, before it checks or executes them, so that followers execute
 speculatively while it does. When blocks are nearly full, the next leader builds on one without waiting for its votes. Large
 batches of signatures are checked on four threads.

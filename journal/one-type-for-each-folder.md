@@ -1,5 +1,7 @@
 # Each of the replica's folders is one type with private state
 
+**Topic.** The code.
+
 **Decision.** The replica's state is split among ten types, one for each folder. Only the event loop, in `node/`, knows them all.
 
 **Status.** In force, since `9eac164`. It is not finished: see [what is left](#what-is-left).

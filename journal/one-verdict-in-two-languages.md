@@ -1,5 +1,7 @@
 # The Python verifier checks signatures by ZIP-215, as replicas do
 
+**Topic.** Gateways and clients.
+
 **Decision.** The Python client uses the bindings of `ed25519-zebra`, so that it accepts exactly the signatures that replicas
 accept. Shared test vectors state each verdict, and hold both verifiers to it.
 

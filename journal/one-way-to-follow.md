@@ -1,5 +1,7 @@
 # A folder follows amendments in one way
 
+**Topic.** Commands and operations.
+
 **Decision.** [`folder/news.rs`](../crates/cli/src/folder/news.rs) is the only place where a command, a supervisor or a starting replica asks for amendments. It needs no key.
 Whoever would refuse a key, a cooperative or an address by the manifest asks first, and then judges again.
 

@@ -1,5 +1,9 @@
 # One way to replace a file
 
+**Topic.** Commands and operations.
+
+**Status.** In force.
+
 **Problem.** A review of the code, by a language model, found that each writer replaced files its own way. A search for renames and syncs showed where
 they differed: an export never synced its folder, a gateway's new token could replace one that another process had just made, and so could a new key for an amendment.
 

@@ -1,5 +1,7 @@
 # A gateway talks only to its own shard, which relays the other shards' proofs
 
+**Topic.** Gateways and clients.
+
 **Decision.** A gateway makes the nearest replica of its own shard its *relay*. The relay subscribes to one replica of every
 other shard, its *source* there, in its own site, and passes their proofs on. The gateway still checks every certificate.
 [The protocol](../docs/protocol.md#relayed-proofs) has the rules.

@@ -1,6 +1,8 @@
-# An output replaces only its own kind, and a run first clears its receipt files
+# An output replaces only its own kind, and a run first clears its receipt files (L20, W33)
 
-**Decision.** What a file holds decides whether an output may take its place, and an earlier one is kept as `FILE.ID.earlier`. **Status:** in force. It replaces the rules
+**Topic.** Commands and operations.
+
+**Decision.** What a file holds decides whether an output may take its place, and an earlier one is kept as `FILE.ID.earlier`. **Status.** In force. It replaces the rules
 for receipts in [W20](bug-w20-lines-called-unpaid.md).
 
 ## The problem (L20, W33)

@@ -1,10 +1,12 @@
 # The first rules for overload: refuse by measured delay, and protect the busiest shard
 
+**Topic.** Overload and floods.
+
 **Decision.** A client refused new requests once those outstanding were both old and more than its shard had lately decided.
 Replicas fitted a block's size to their own speed, sent a slow shard only a window of messages, and stopped feeding a shard that
 was far behind.
 
-**Status.** Partly superseded. The [rules for replicas](#the-busiest-shard) and the
+**Status.** In force, but for [the client's rules](a-client-sends-at-once.md). The [rules for replicas](#the-busiest-shard) and the
 [one deadline](#one-deadline-for-the-whole-path) stand, with other constants. The client's rules were replaced by
 [a queue](a-queue-in-the-client.md), then by [allowances](allowances.md), and now by [sending at once](a-client-sends-at-once.md).
 

@@ -1,5 +1,7 @@
 # A gateway's patience follows its shard's real block interval
 
+**Topic.** Gateways and clients.
+
 **Decision.** A gateway reads from certified headers by how much its home has slowed down: the *drag*. It waits two drags longer before it sends a frame again, and four before it asks for a proof.
 A relay gives its sources three times its own shard's drag. Pooled clients are unchanged.
 

@@ -1,5 +1,9 @@
 # The drill's 20 and 70 violations fit a stall of ten seconds
 
+**Topic.** Testing and measuring.
+
+**Status.** Record.
+
 **Finding.** A pause of about 10 s gives that many violations, and all are `late`. None of twelve pauses, of up to 65 s, showed a false answer. The first 20 were not kept, so this is evidence and no proof.
 
 **The problem.** `a_new_gateway_has_the_whole_past…` [once had 20 and 70 violations](tests-that-failed-now-and-then.md) on a busy machine. The 70 were late transfers. Sixteen plain reruns had none.

@@ -1,9 +1,11 @@
 # A payroll has a name and a record on disk, so that it can be run again
 
+**Topic.** Commands and operations.
+
 **Decision.** A payroll is known by its name, its contents are checked against that name, and every request is recorded on disk
 before it is sent. Running the same payroll again pays nobody twice.
 
-**Status.** Partly superseded. The name and its check stand. Request ids are [now derived](a-payroll-without-a-record.md), and
+**Status.** In force, but for [the record](a-payroll-without-a-record.md). The name and its check stand. Request ids are [now derived](a-payroll-without-a-record.md), and
 the record is only a cache.
 
 **Key numbers.** Requests are recorded and sent in waves of 256. Nothing here was measured.

@@ -1,5 +1,7 @@
 # A co-payer's shard pledges before it is asked, and home answers every pledge
 
+**Topic.** Committing across shards.
+
 **Decision.** A shard that is debited for another shard's transfer checks the signed request itself, holds the money, and votes
 yes while the coordinator makes its first block. The coordinator counts that *pledge* or releases it, in the block that takes
 it. A transfer with several payers then takes three blocks and not four.

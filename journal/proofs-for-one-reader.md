@@ -1,9 +1,11 @@
 # Each reader gets only the proof that it needs
 
+**Topic.** Format 2.
+
 **Decision.** In [format 2](format-2.md#slices) replicas tag a stream's head itself, so a follower needs no header, path or certificate for a slice. A submitter signs one frame, and not each request.
 A block's decisions lie in groups by submitter, so a gateway gets one path for all of its own.
 
-**Status.** Frames and [groups](hashing-in-groups.md) are built, and so are [tags on a stream's head](what-crossing-costs.md). Every figure is counted from the encodings, or is from the profile of `02298fda`. None is a measured gain.
+**Status.** In force. Frames and [groups](hashing-in-groups.md) are built, and so are [tags on a stream's head](what-crossing-costs.md). Every figure is counted from the encodings, or is from the profile of `02298fda`. None is a measured gain.
 
 **Key numbers.** About 3,300 of the 7,100 bytes that a transfer costs on 40 shards would go.
 

@@ -1,5 +1,7 @@
 # History is pruned by an age that wrong clocks cannot inflate
 
+**Topic.** The archive.
+
 **Decision.** Only `tallyport archive prune` deletes history. A segment's age is the sum of the small steps in block time after
 it, so a leap of the clocks counts as no time. The segment must also be old by the dates themselves, and by the operator's
 clock.

@@ -1,8 +1,10 @@
 # Builds skip link-time optimization, and nextest runs real networks side by side
 
+**Topic.** The code.
+
 **Decision.** Only the `dist` profile has link-time optimization. cargo-nextest runs the Rust tests in [four sets](../.config/nextest.toml), and the three longest model checks are `./test.sh --long`.
 
-**Status.** In force for the tests. [The profiles have changed](the-build.md): `dist` is gone.
+**Status.** In force, but for [the profiles](the-build.md). In force for the tests. [The profiles have changed](the-build.md): `dist` is gone.
 
 **Key numbers.** On 32 cores a release build takes 2.5 minutes, and `./test.sh` from a fresh clone 14.0, with nextest and Garage already built. They took 15 on a busy machine, and 35.
 

@@ -1,5 +1,7 @@
 # Blocks that are rare for want of CPU must be large
 
+**Topic.** Format 2.
+
 **Decision.** A block may take [50 ms](blocks-of-fifty-milliseconds.md) to execute, and also half of the time by which the interval has grown beyond a block's latency (`dea1c873`).
 
 **Status.** In force. By itself it removes about two thirds of the failures on 20 cores, and not all. The one rule that removed them all loses a surge.

@@ -1,5 +1,7 @@
 # A replica copies from its peers all history that three of them have not archived
 
+**Topic.** The archive.
+
 **Decision.** A replica that lacks some history *refills* it from its peers. While its own object store is down, it refills all
 that three peers have not archived, and not only as much as fits a fixed part of its disk.
 

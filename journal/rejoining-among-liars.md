@@ -1,5 +1,7 @@
 # A restarted replica waits a fixed time for its nonce, whatever the shard is doing
 
+**Topic.** The log, and recovery.
+
 **Decision.** A restarted replica normally votes once its nonce is in a final block, which liars can prevent. So a replica with
 an intact log also votes once four peers have each named their latest final block twice, two leader timeouts apart, and it has
 those blocks. It no longer asks that the shard stand still. In return it looks for its own signature in the certificates that it

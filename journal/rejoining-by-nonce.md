@@ -1,9 +1,11 @@
 # A restarted replica votes again once a fresh nonce of its own is in a final block
 
+**Topic.** The log, and recovery.
+
 **Decision.** On every start a replica assumes that it may have forgotten votes. It asks its peers to put a fresh random number
 in a block, and votes only in the views after that block. So a wiped or rolled-back disk cannot make it vote twice in one view.
 
-**Status.** Partly superseded. The nonce stands. The rule for a shard that cannot finalize the nonce
+**Status.** In force, but for [a shard that cannot finalize it](rejoining-among-liars.md). The nonce stands. The rule for a shard that cannot finalize the nonce
 [was replaced](rejoining-among-liars.md).
 
 **Key numbers.** Rejoining costs one block of delay. Without the rule, a wiped replica voted again within a second.

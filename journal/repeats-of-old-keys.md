@@ -1,5 +1,7 @@
 # Lookups of old ids share their reads of history
 
+**Topic.** The archive.
+
 **Decision.** A replica keeps an in-memory index, a *roster*, of the ids in each segment of history that it has read. Lookups
 that it has no room or time for wait in a queue, and are then served together. A gateway that has no room to send a repeated
 request looks its id up meanwhile.

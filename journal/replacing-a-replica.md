@@ -1,5 +1,7 @@
 # A nominee is a guest of its seat, and retired keys are taken to be stolen
 
+**Topic.** Format 2.
+
 **Decision.** A replacement takes two amendments. The nominee follows as a *guest* of the seat, and then [a term ends](a-term-ends-at-one-block.md).
 Nobody who has heard of a retirement acts on a certificate that retired keys and two liars could have made.
 

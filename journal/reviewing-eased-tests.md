@@ -1,5 +1,9 @@
 # A review of tests that were eased, or fail now and then
 
+**Topic.** Testing and measuring.
+
+**Status.** In force.
+
 **Decision.** A language model that wrote none of these changes reviewed them. It changed no assertion, and added three marked tests. A second one then mended what the first had named. Each row says how far they got.
 
 The runs had 100 to 375 threads waiting for 32 cores. In the first review, all 1,475 tests of the profile `simulated` passed. Of the tests of real processes, only those below were run.

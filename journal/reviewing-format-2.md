@@ -1,5 +1,9 @@
 # A second reading of format 2: old bytes made money, and one fence could end all amendments
 
+**Topic.** Bugs.
+
+**Status.** Fixed.
+
 An independent review, by a language model, read the upgrade, amendments, sparse accounts, groups and the gateway's lanes. It showed two faults with tests.
 
 ## A slice of format 1 was read as format 2

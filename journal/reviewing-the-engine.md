@@ -1,4 +1,8 @@
-# A second reading of the engine and of tags on heads
+# A second reading of the engine and of tags on heads: an absent leader could be fooled in every turn
+
+**Topic.** Bugs.
+
+**Status.** Fixed.
 
 [Our own Simplex](the-fixed-cost.md) replaced a library, and followers began to take slices on [tags alone](../crates/protocol/src/evidence.rs).
 The model checks only `rules.rs`. So the rest was read against the library's specification, for what the model takes for granted:

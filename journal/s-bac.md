@@ -1,5 +1,7 @@
 # One shard decides, on numbered streams, which closes the replay attacks on S-BAC
 
+**Topic.** Committing across shards.
+
 **Decision.** A transfer across shards is a two-phase commit with one coordinator, the payer's shard. Each attempt has a number
 that is never used again, and each pair of shards takes messages once and in order. That closes the published replay attacks on
 S-BAC, Chainspace's atomic commit.

@@ -1,5 +1,7 @@
 # Random sequences of the runbook's steps
 
+**Topic.** Testing and measuring.
+
 **Decision.** A seeded test takes real processes through the documents' procedures in random order, with a small model that says which step the documents allow.
 
 **Status.** In force. [CONTRIBUTING.md](../CONTRIBUTING.md#sequences-of-the-runbooks-steps) says how to run it.

@@ -1,5 +1,7 @@
 # Real replicas and clients run in a deterministic simulator
 
+**Topic.** Testing and measuring.
+
 **Decision.** `tallyport-lab sim` runs the real replica and client on one thread, with the network, clocks and disks drawn from
 a seed. It watches replicas only from outside, through their keys, links and disks.
 

@@ -1,5 +1,7 @@
 # A snapshot is read from the live table, and mended from what was overwritten
 
+**Topic.** What a block costs.
+
 **Decision.** The loop only [freezes](../crates/ledger/src/snapshot.rs) the state, which copies no account. Another thread encodes it, for the disk, the backup, a peer or an auditor. The bytes are what they were.
 
 **Status.** In force.

@@ -1,5 +1,7 @@
 # Accounts lie in rows under an index, so they cost by their count
 
+**Topic.** Format 2.
+
 **Decision.** A member number has 64 bits. Accounts lie in rows, in the order of opening, eight to a leaf. A second tree, the [index](../docs/protocol.md#accounts), leads from numbers to rows and proves that a number has no account.
 
 **Status.** In force. It fixes H25. Pages by range were specified first, and were dropped before they were built.

@@ -1,5 +1,7 @@
 # Standing votes see through check digits
 
+**Topic.** Format 2.
+
 **Decision.** A standing vote's runs may be of serial numbers, under a Luhn digit or two digits of MOD 97-10. The giver infers which, so nobody declares anything.
 
 **Status.** In force. Random numbers, and check digits of other schemes, still take the full vote.

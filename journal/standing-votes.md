@@ -1,5 +1,7 @@
 # A shard votes in advance on credits, so a cross-shard transfer takes two blocks
 
+**Topic.** Committing across shards.
+
 **Decision.** Each shard tells the others in advance which of its accounts may be credited. This *standing vote* lets the
 payer's shard commit in its first block, with no hold, and the payee's shard applies the credit in its next. Whatever is not
 covered takes the ordinary two-phase commit. [The protocol](../docs/protocol.md#standing-votes) has the rules and the argument.

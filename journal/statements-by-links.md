@@ -1,5 +1,7 @@
 # Each entry points to its account's previous one, so that a statement is provably complete
 
+**Topic.** Gateways and clients.
+
 **Decision.** Each entry has a certified *link* to its account's previous entry, and says how far back entries are in order of
 date. With those two numbers a client finds an account's entries, or a period's, and knows that none is missing. Replicas keep
 no index for it, and a gateway's store is a cache that may have any holes.

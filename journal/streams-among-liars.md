@@ -1,5 +1,7 @@
 # A stream is repeated to a random replica once its oldest batch is overdue
 
+**Topic.** Committing across shards.
+
 **Decision.** When a batch of messages to another shard has waited twice the usual time for its acknowledgement, it is sent to a
 replica of that shard chosen at random. If nothing at all was acknowledged in that time, it also goes to that shard's likely
 proposer. New batches renew neither wait, so liars cannot put the repeat off.

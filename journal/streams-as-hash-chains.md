@@ -1,5 +1,7 @@
 # Streams are hash chains, and a slice repeats all that is unacknowledged
 
+**Topic.** Committing across shards.
+
 **Decision.** The messages from one shard to another form a hash chain, whose head is in every header of the sender. Any later
 certificate therefore proves every earlier batch of messages, and each packet repeats all batches that are unacknowledged.
 

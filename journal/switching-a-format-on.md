@@ -1,5 +1,7 @@
 # A version is installed first, and its format switched on later
 
+**Topic.** The archive.
+
 **Decision.** A program knows a range of formats and of wires. It runs the format that its epoch names, so installing it changes no byte, and can be undone.
 An amendment then ends every shard's [term](a-term-ends-at-one-block.md), and the next block converts the state. A *trial format* tests all of this with real processes.
 

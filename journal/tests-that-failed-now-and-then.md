@@ -1,5 +1,7 @@
 # Tests that failed now and then
 
+**Topic.** Testing and measuring.
+
 **Decision.** Each took for granted something that no promise says, and now makes sure of it. All their assertions stay.
 
 **Status.** In force.

@@ -1,5 +1,7 @@
 # A release has thin link-time optimization, and the package a profile-guided build
 
+**Topic.** The code.
+
 **Decision.** `release` has thin link-time optimization (LTO). [`scripts/optimize`](../scripts/optimize) adds profile-guided optimization (PGO), and the package has its result.
 The `dist` profile is gone. The allocator, the use of huge pages, the links and the log stay as they were.
 

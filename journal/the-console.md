@@ -1,5 +1,7 @@
 # The console believes no replica
 
+**Topic.** Commands and operations.
+
 **Decision.** The operators' console is one more client. It verifies what can be verified, and marks each figure as certified or
 as the replicas' word. It rebuilds a transfer's path from certified blocks, so replicas trace nothing.
 

@@ -1,5 +1,9 @@
 # Each side dates a transfer by its own entry, and the auditor by its submitter's
 
+**Topic.** Format 2.
+
+**Status.** In force.
+
 **Decision.** [Positions and dated balances](../docs/end-of-day.md) are worked out by the client from certified entries, when they are asked for. The ledger's state, the stored formats and the path of a transfer are unchanged.
 The wire gains one question, for a list of accounts.
 

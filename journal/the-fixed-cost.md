@@ -1,10 +1,12 @@
 # A shard makes a block in every slot, and bears each block's fixed cost
 
+**Topic.** What a block costs.
+
 **Decision.** A shard with any work goes on making a block in every slot, with the library's consensus engine. Leaving slots
 empty saved few blocks, and lengthened the tail. We removed only the work that could go without adding any wait, and that is
 little.
 
-**Status.** Partly superseded, by [an engine of our own](an-engine-of-our-own.md) and [blocks on demand](blocks-on-demand.md). **The aims for CPU are missed.**
+**Status.** In force, but for [quiet shards](blocks-on-demand.md). Partly superseded, by [an engine of our own](an-engine-of-our-own.md) and [blocks on demand](blocks-on-demand.md). **The aims for CPU are missed.**
 
 **Key numbers.** Each replica pays a fixed 2.4 ms for each block, which is three fifths of all CPU at full load. Against
 `1a76bef` on one machine, replicas at `d58d38e` take 0.91 of the CPU at 50,000 transfers a second, where the aim was 0.6, and

@@ -3,7 +3,7 @@
 **Decision.** The first gateway made its own request ids, and stored each caller's idempotency key and each outcome in an
 embedded database, with two syncs for each transfer.
 
-**Status.** Partly superseded. Only the status codes, and what co-payers sign, stand. A gateway now
+**Status.** Superseded by [the key is the id](the-key-is-the-id.md). Partly superseded. Only the status codes, and what co-payers sign, stand. A gateway now
 [stores no keys or outcomes](the-key-is-the-id.md), and its entries are [only a cache](statements-by-links.md). All figures are
 of the old design.
 

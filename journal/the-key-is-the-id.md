@@ -1,5 +1,7 @@
 # The caller's idempotency key is the request's id, so a gateway is only a cache
 
+**Topic.** Gateways and clients.
+
 **Decision.** An idempotency key carries a time, and the key and the body decide the whole signed request. The ledger decides
 each id once, so any number of gateways can serve one cooperative. A gateway keeps no key, outcome or receipt on disk, and syncs
 only before it answers 202.

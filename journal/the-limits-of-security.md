@@ -1,8 +1,10 @@
 # Which of the admitted limits of security can be lifted
 
+**Topic.** The code.
+
 **Finding.** Of the limits that [SECURITY.md](../SECURITY.md#known-limits) admits, those about faulty majorities and retired keys follow from what is trusted. Two could be narrowed, and have been.
 
-**Status.** A record. All but the last section is reasoning, of which nothing was built or run.
+**Status.** In force. A record. All but the last section is reasoning, of which nothing was built or run.
 
 ## No rule can work
 

@@ -1,5 +1,7 @@
 # The archive costs about 12% of a replica's CPU
 
+**Topic.** The archive.
+
 **Finding.** The archive was allowed 5% more CPU and 5% more p99 than `1a76bef`, and missed both aims when it was added. On a
 full machine the added work showed as fewer blocks and a longer wait, and hardly as CPU. Two thirds of it is on threads other
 than the replica's main loop.

@@ -1,5 +1,7 @@
 # The ledger keeps a register of `TxId`s, in withdrawals
 
+**Topic.** Gateways and clients.
+
 **Decision.** Before a gateway sends or rejects a transaction of ISO 20022, it files the `TxId` or `RtrId`, and the `UETR`, under the transaction's key. The filings are a log that the ledger orders.
 Every later copy is sent under that same key, so the ledger's rule of one outcome for an id does the rest.
 

@@ -1,10 +1,12 @@
 # A shard restarts from its backup only if nothing shows a later block
 
+**Topic.** The archive.
+
 **Decision.** An object store holds two snapshots of a shard and every final block since the older. One replica may always be
 seeded from that backup. A whole shard may go on from it only if nothing shows a later block, and only once each operator has
 typed the height after which loss is accepted.
 
-**Status.** In force. [Heartbeats](standing-votes.md#what-went-wrong) between shards now keep a shard busy for up to 6 s after
+**Status.** In force, but for [how it resumes](a-resume-is-an-amendment.md). In force. [Heartbeats](standing-votes.md#what-went-wrong) between shards now keep a shard busy for up to 6 s after
 its last transfer, and a rebuild is refused for that time too.
 A resume is now [an amendment](a-resume-is-an-amendment.md), which voids the lost blocks.
 

@@ -1,6 +1,8 @@
-# A shard is spread over regions and sites first, and load comes second
+# A shard is spread over regions and sites first, and load comes second (H26, W37)
 
-**Decision.** `deploy plan` first decides how many replicas each machine gets in all, and then deals them out to the shards. **Status:** in force.
+**Topic.** Commands and operations.
+
+**Decision.** `deploy plan` first decides how many replicas each machine gets in all, and then deals them out to the shards. **Status.** In force.
 **Key numbers:** of 200 random lists with 7 to 12 sites, every shard had seven sites in 200, against 0 before. The busiest machine has 1.69 times the mean load, against 1.17.
 
 ## The problem (H26)

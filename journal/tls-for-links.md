@@ -1,5 +1,7 @@
 # The links keep their own record layer, since TLS costs more
 
+**Topic.** Connections.
+
 **Decision.** Connections between replicas, and from clients, keep commonware's handshake and our own AES-GCM records. TLS 1.3
 through rustls was built in `9c82920`, measured, and removed.
 

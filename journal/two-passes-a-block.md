@@ -1,5 +1,7 @@
 # A quiet gateway can work in about two passes a block
 
+**Topic.** Gateways and clients.
+
 **Decision.** With two settings, a gateway on one site reads its callers and sends one frame just before each block. Its relay holds the other shards'
 proofs until home's next block. So it wakes about twice a block, and not for each call, frame and proof. **They stay off by default, because they lengthen p99.** A busy gateway sends full packets though its home lags, and halves a standing queue of batches.
 

@@ -1,5 +1,9 @@
 # On a slow disk, two votes share one sync
 
+**Topic.** Gateways and clients.
+
+**Status.** In force.
+
 **Decision.** A replica whose syncs take 50 ms or more [holds its vote to finalize](../crates/replica/src/consensus/engine/pairing.rs) for up to a quarter of a sync, so that its next vote is saved with it.
 As leader it sends its block before its own vote is saved, and as follower it does not wait for the leader's vote.
 

@@ -1,5 +1,7 @@
 # Shards on one machine take turns, since a block mostly waited for a core
 
+**Topic.** What a block costs.
+
 **Decision.** Each shard has its own slot in the block interval, and keeps to that timetable. Replicas of a local network run
 without preemption on waking, and use huge pages only while their accounts are loaded. The time that a block took had been
 waiting for a core, and not work.

@@ -1,10 +1,12 @@
 # Our own pacemaker decides when a view ends, and slows blocks when CPU is short
 
+**Topic.** Consensus and the pacemaker.
+
 **Decision.** The consensus library's fixed timeouts are switched off, and one pacemaker decides when to give up on a leader:
 50 ms plus the usual commit time after its block was due, or at once if it is known to be gone. The same pacemaker lengthens the
 block interval when votes come back slowly, and skips leaders that keep wasting their views.
 
-**Status.** Partly superseded. The design stands. A view [now ends by agreement](a-view-ends-by-agreement.md), and a peer that
+**Status.** In force, but for [its timeouts](a-view-ends-by-agreement.md). The design stands. A view [now ends by agreement](a-view-ends-by-agreement.md), and a peer that
 only seems gone no longer counts as leaving a view. The interval [reacts sooner](a-machine-that-runs-short.md), and
 [more kinds of poor leader are skipped](a-bench-for-poor-leaders.md).
 

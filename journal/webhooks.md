@@ -1,5 +1,7 @@
 # A webhook is a cursor on the network's history, and only the operator aims it
 
+**Topic.** Gateways and clients.
+
 **Decision.** A gateway posts entries and notices from a cursor, one message at a time. It keeps no queue. Each event's id is a hash of certified data, and the URL is a file in the gateway's folder.
 
 **Status.** In force. [docs/webhooks.md](../docs/webhooks.md) is its manual.

@@ -1,6 +1,8 @@
-# Restoring, retiming and choosing a store keep what a party has
+# Restoring, retiming and choosing a store keep what a party has (L21, L22, H29)
 
-**Finding.** Three commands worked from less than the party had. **Status:** in force, but `restore` now [copies everything that it does not name](bug-l29-restore-drops-a-key.md), and root [becomes the folder's owner](bug-h41-root-locks-the-service-out.md).
+**Topic.** Commands and operations.
+
+**Finding.** Three commands worked from less than the party had. **Status.** In force, but `restore` now [copies everything that it does not name](bug-l29-restore-drops-a-key.md), and root [becomes the folder's owner](bug-h41-root-locks-the-service-out.md).
 
 ## `restore` dropped the tokens (L21)
 

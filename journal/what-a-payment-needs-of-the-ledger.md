@@ -1,8 +1,10 @@
 # The ledger enforces returns and reservations, and little else of a payment
 
+**Topic.** Format 2.
+
 **Decision.** In [format 2](format-2.md#entries-and-notices) a return, a reservation and its acceptance are transfers with a *purpose*, and take the commit protocol as it is. Positions, closing balances and webhooks are the gateway's.
 
-**Status.** Issuing, redeeming, [returns](evidence-beside-a-return.md) and [reservations](a-notice-is-an-entry.md) are built. So are [positions](the-end-of-the-day.md) and [webhooks](../docs/webhooks.md). A reservation's end is [modelled](../crates/protocol/tests/models/reservations.rs), in 6,130 states with three broken twins.
+**Status.** In force. Issuing, redeeming, [returns](evidence-beside-a-return.md) and [reservations](a-notice-is-an-entry.md) are built. So are [positions](the-end-of-the-day.md) and [webhooks](../docs/webhooks.md). A reservation's end is [modelled](../crates/protocol/tests/models/reservations.rs), in 6,130 states with three broken twins.
 
 ## Returns
 

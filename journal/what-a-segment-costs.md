@@ -1,5 +1,7 @@
 # Every replica writes whole segments of history, in a compact encoding
 
+**Topic.** The archive.
+
 **Decision.** Every replica writes whole segments of history to its own disk, signed requests included, in a compact encoding of
 our own. The object store gets the same bytes, so verifying an upload is a comparison.
 

@@ -1,5 +1,7 @@
 # Followers get only their own tags, and a home's clients share one relay
 
+**Topic.** Format 2.
+
 **Decision.** Replicas tag a stream's head, and a leader sends each follower an *excerpt* of 95 to 111 bytes in place of a slice's proof. On one site with many
 shards, a home's clients share a relay. A lone transfer causes no heartbeat. A leader passes on a slice that has crossed its block.
 

@@ -1,5 +1,9 @@
 # What only a program of 0.2.0 still does
 
+**Topic.** Gateways and clients.
+
+**Status.** In force.
+
 Each of these bugs is fixed in this release. A later program cannot tell what 0.2.0 has written here from a right file, so no test shows the case without that release's binary.
 The [changelog](../CHANGELOG.md#steps-from-020) has the step that avoids each.
 

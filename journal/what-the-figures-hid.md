@@ -1,5 +1,7 @@
 # Headline figures are measured through 400 gateways, since pooled clients flattered them
 
+**Topic.** Testing and measuring.
+
 **Decision.** The README's first figures are those that a cooperative would see, through a gateway of its own. Every other
 figure says how many clients it had.
 

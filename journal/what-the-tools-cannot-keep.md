@@ -1,5 +1,9 @@
 # What the operator's tools cannot keep
 
+**Topic.** Gateways and clients.
+
+**Status.** In force.
+
 These limits of the archive and of a move to a new network were each examined for a fix, by reading the code. None of the options here was built.
 
 | Limit | Option | Why it fails |

@@ -1,5 +1,7 @@
 # A transfer's latency is traced backwards from the frames of a simulated run
 
+**Topic.** Testing and measuring.
+
 **Decision.** `tallyport-lab latency` runs real replicas and clients in simulated time, and says where each millisecond of a
 transfer went. It reads only the frames between them, so the product has no code for it.
 

@@ -1,9 +1,11 @@
 # The payer's shard decides, and early votes cut four blocks to three
 
+**Topic.** Committing across shards.
+
 **Decision.** The payer's shard alone decides a transfer, because all-to-all voting cannot release a hold during another shard's
 outage. To save a block, a shard that was only credited voted early, on an unsigned hint from the client.
 
-**Status.** Partly superseded. The payer's shard still decides. Early votes [lost](a-vote-on-each-transfer.md) to
+**Status.** In force, but for [early votes](a-vote-on-each-transfer.md). The payer's shard still decides. Early votes [lost](a-vote-on-each-transfer.md) to
 [standing votes](standing-votes.md) and were removed. A debited shard now does vote early, by a [pledge](pledges.md).
 
 **Key numbers.** Three blocks had a lower p99 than four in all eight pairs of runs that were kept: by a fifth with 160 ms

@@ -1,5 +1,7 @@
 # Why the replicas' cost did not halve
 
+**Topic.** Format 2.
+
 **Finding.** At 40 shards and 50,000 transfers a second, the aim was 200 µs a transfer. The designs that were kept took it from 415 µs to 360 (one run each, in turn, on a quiet machine), and a profile-guided build takes off another tenth.
 
 **Status.** A record of what is left. [The runs](runs/) have the later figures.

@@ -1,5 +1,7 @@
 # The workload generator tracks balances, so that the share of declines stays constant
 
+**Topic.** Testing and measuring.
+
 **Decision.** The generator applies each transfer to a table of its own, and chooses amounts so that no account drains. Every
 decline is planted, so a run of any length has the same mix.
 

@@ -1,5 +1,7 @@
 # The write-ahead log writes zeros ahead of itself
 
+**Topic.** The log, and recovery.
+
 **Decision.** The log keeps 256 KiB of zeros written ahead of its end, so that a sync writes only to disk blocks that have been
 written before. The change is `c9977a0`.
 

@@ -1,4 +1,4 @@
-# The commands and routes, timed on small and large inputs
+# The commands and routes, timed on small and large inputs, and the memory for an account
 
 `scripts/time-commands KIND` runs the same steps on a fresh network that is large in one way. All binaries are release builds, on a shared 32-core machine with a load of 40 to 400. Steal was not recorded.
 So compare CPU times, and take wall times only as a sign of fixed waits. "Before" is `c33d91dd`, and "after" is `a3ad50a3`.

@@ -1,4 +1,4 @@
-# Sweeps of the simulator on format 2
+# Sweeps of the simulator on format 2, with lapses and amendments
 
 These are the first sweeps since lapses, the new client, amendments and the new pacemaker were built. Of 3,390 runs, 8 failed, and **one of those failures is open**. 1,110 of the runs had amendments.
 None showed a lost transfer, a double payment, a fork or a wrong answer. The goal was 5,000 runs, and a busy machine did not reach it.

@@ -5,7 +5,7 @@ This is what the README of `02298fda` said. Each figure holds for the commit tha
 ## Measured
 
 [On one machine](what-the-fixes-cost.md#all-the-fixes-at-1f6e2cb8-in-turn-with-a315713), with 40 shards and no gateways, `1f6e2cb8` was offered 50,000 transfers a second for 20 s, twice under each schedule of faults.
-It has the [fixes](../README.md#bugs-by-id) that were made after `a315713`, but for [W22's](../bug-w22-lease-past-a-freeze.md), and took turns with that commit, whose figures are in brackets. Both were built without link-time optimization. Every answer was checked, and no run had a violation.
+It has the [fixes](../index.md#bugs) that were made after `a315713`, but for [W22's](../bug-w22-lease-past-a-freeze.md), and took turns with that commit, whose figures are in brackets. Both were built without link-time optimization. Every answer was checked, and no run had a violation.
 
 | Faults | Failed | p99 | Longest | CPU per transfer, replicas |
 |---|---|---|---|---|
@@ -52,7 +52,7 @@ Where it did less well:
 ## Known issues
 
 These bugs are open, and each breaks a promise made above or in the documents. Each has a test that shows it, which is
-[marked with its id](../../CONTRIBUTING.md#known-issues) as expected to fail. The [journal](../README.md#bugs-by-id) has a file for each, and for those that are fixed.
+[marked with its id](../../CONTRIBUTING.md#known-issues) as expected to fail. The [journal](../index.md#bugs) has a file for each, and for those that are fixed.
 A line's figures are of the code as it was when the commit that it names recorded them.
 
 ### Records that can be lost

@@ -10,10 +10,8 @@ HERE = Path(__file__).parents[1]
 
 
 def open_issues():
-    """The entries of known-issues.toml whose ids the project's README still lists as open."""
-    readme = (HERE.parent / "README.md").read_text()
-    section = re.search(r"(?ms)^## Known issues$(.*?)(?=^## |\Z)", readme)
-    listed = re.findall(r"\*\*([A-Z]\d+)\b", section[1] if section else "")
+    """The entries of known-issues.toml whose ids docs/known-issues.md still lists as open."""
+    listed = re.findall(r"\*\*([A-Z]\d+)\b", (HERE.parent / "docs/known-issues.md").read_text())
     issues = tomllib.loads((HERE / "known-issues.toml").read_text()).get("issue", [])
     return [issue for issue in issues if issue["id"] in listed]
 

@@ -108,12 +108,16 @@ fn every_link_leads_to_a_file_and_a_heading_that_exist() {
 }
 
 #[test]
-fn the_journals_index_lists_every_entry() {
-    let (journal, index) = (ROOT.join("journal"), ROOT.join("journal/README.md"));
-    let listed =
-        BTreeSet::from_iter(Document::read(&index).links.iter().map(|it| journal.join(it)));
+fn every_journal_entry_has_what_the_index_needs() {
+    let made = Command::new(ROOT.join("scripts/journal-index")).arg("--print").output().unwrap();
+    assert!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr));
+
+    let (journal, index) = (ROOT.join("journal"), String::from_utf8(made.stdout).unwrap());
     let is_unlisted = |path: &PathBuf| {
-        path.parent() == Some(&journal) && *path != index && !listed.contains(path)
+        let name = path.file_name().unwrap().to_str().unwrap();
+        path.parent() == Some(&journal)
+            && !["README.md", "index.md"].contains(&name)
+            && !index.contains(&format!("]({name}) |"))
     };
     let unlisted = Vec::from_iter(documents().into_iter().filter(is_unlisted));
     assert!(unlisted.is_empty(), "{unlisted:#?}");
@@ -134,7 +138,7 @@ fn ids_after(mark: &str, paths: Vec<PathBuf>) -> BTreeSet<String> {
 fn the_known_issues_are_those_whose_tests_are_expected_to_fail() {
     let mut marked = ids_after("#[known_issue(", files(".rs"));
     marked.extend(ids_after("@pytest.mark.xfail(reason=\"known issue ", files(".py")));
-    assert_eq!(ids_after("- **", vec![ROOT.join("README.md")]), marked);
+    assert_eq!(ids_after("- **", vec![ROOT.join("docs/known-issues.md")]), marked);
 }
 
 #[test]
