@@ -1,6 +1,6 @@
 # H72: whole disks got amnesia when they came back from elsewhere
 
-**Status.** Open.
+**Status.** A [limit](../SECURITY.md#limits-of-the-fault-model).
 
 **Found** by an independent test, by a language model, of [L45's fix](bug-l45-a-longer-old-log.md), which had listed it as a cost.
 

@@ -1,6 +1,6 @@
 # H74. Replicas that are misled before the next term has a block halt the shard
 
-**Status.** Open.
+**Status.** A [limit](../SECURITY.md#limits-of-the-fault-model).
 
 This is open. It is what is left of [H42](bug-h42-misled-by-a-retired-key.md).
 

@@ -1,6 +1,6 @@
 # H8: clocks that were put right kept a cooperative from paying
 
-**Status.** Open. This bug is narrowed, and what is left of it [has no fix in format 2](#a-second-look-at-no-fix).
+**Status.** A [limit](../SECURITY.md#limits-of-the-fault-model). This bug is narrowed, and what is left of it [has no fix in format 2](#a-second-look-at-no-fix).
 
 **How it showed.** A shard and a cooperative shared a date that was an hour ahead. Once the clocks were right, and that date truly came, every new id was "forgotten", and got no certified outcome.
 

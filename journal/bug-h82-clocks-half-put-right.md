@@ -1,6 +1,6 @@
 # H82: clocks that are half put right halt a shard that has two more faults
 
-**Status.** Open. It is what the second fix of [H19](bug-h19-three-fast-clocks.md) left. It had no test until random liars met it.
+**Status.** A [limit](../SECURITY.md#limits-of-the-fault-model). It is what the second fix of [H19](bug-h19-three-fast-clocks.md) left. It had no test until random liars met it.
 
 **How it shows.** Two replicas are down, and the other five have clocks that are two minutes fast. An operator puts three right. The next transfer takes 125.5 s, until the true date has caught up. Putting the other two right ends the halt.
 Two liars can do the same with three clocks that are fast by different amounts: they help the date ahead, and then bear it out to only some replicas.

@@ -1,6 +1,6 @@
 # L10 and L12: what the proof did not cover
 
-**Status.** Open where no witness is heard within 1.5 s. [Not all of that](#what-the-proof-leaves-out) is covered by the two proofs, [L10's](bug-l10-witnesses.md#what-no-rule-can-tell) and [L12's](bug-l12-void-after-a-resume.md#what-no-rule-can-prevent).
+**Status.** A [limit](../SECURITY.md#limits-of-the-fault-model) where no witness is heard within 1.5 s. [Not all of that](#what-the-proof-leaves-out) is covered by the two proofs, [L10's](bug-l10-witnesses.md#what-no-rule-can-tell) and [L12's](bug-l12-void-after-a-resume.md#what-no-rule-can-prevent).
 
 **Problem.** The proof says that five replicas must go on within 10 s if nothing that they can hear tells old disks from intact ones. The product took more from that than it says.
 

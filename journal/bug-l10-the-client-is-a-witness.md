@@ -1,6 +1,6 @@
 # L10 and L12: the client is a witness
 
-**Status.** Open where every witness is silent. Fixed where a gateway that knows of the lost block is up and can reach the replicas. [The rest](#what-is-left) is still L10, and [has since been narrowed](bug-l10-silence-proves-nothing.md).
+**Status.** A [limit](../SECURITY.md#limits-of-the-fault-model) where every witness is silent. Fixed where a gateway that knows of the lost block is up and can reach the replicas. [The rest](#what-is-left) is still L10, and [has since been narrowed](bug-l10-silence-proves-nothing.md).
 
 **Problem.** [The proof](bug-l10-witnesses.md#what-no-rule-can-tell) that no rule can tell old disks from a restart dismissed the client in one line: it "may never call again".
 But a commit is *confirmed* only if a client has its certificate, and that client is usually a gateway, which is up. With `02298fda` on real processes, eight callers paid through

@@ -1,6 +1,6 @@
 # L10: three old disks undid a confirmed commit
 
-**Status.** Open. It is fixed where a witness knows of the lost block. Where none does, no rule can help: see [the proof](#what-no-rule-can-tell). [Clients](bug-l10-the-client-is-a-witness.md) have since become witnesses too.
+**Status.** A [limit](../SECURITY.md#limits-of-the-fault-model). It is fixed where a witness knows of the lost block. Where none does, no rule can help: see [the proof](#what-no-rule-can-tell). [Clients](bug-l10-the-client-is-a-witness.md) have since become witnesses too.
 
 **How it showed.** Replicas 3 and 4 were down while the other five committed a payment. Then 5 and 6 went down, 0 to 2 came back with disks from before the payment, and
 3 and 4 came back. Those five went on without the commit. With real processes and `a315713` they did so although the store had the block, and although another shard had taken its credit.

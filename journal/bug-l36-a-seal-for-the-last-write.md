@@ -1,6 +1,6 @@
 # L36: damage to the log's last write passed for a torn write
 
-**Status.** Open.
+**Status.** A [limit](../SECURITY.md#limits-of-the-fault-model).
 
 **Found by** reading, and admitted in [one-log.md](one-log.md).
 

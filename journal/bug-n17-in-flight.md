@@ -2,7 +2,7 @@
 
 **Found by** an independent review of the promises, by a language model. The requirements say that a transfer "may be delayed or refused, never half-done".
 
-**Status.** Open. One attempt narrowed it and was not kept. No protocol can end it.
+**Status.** A [limit](../SECURITY.md#limits-of-the-fault-model). One attempt narrowed it and was not kept. No protocol can end it.
 
 **How it shows.** Home commits a transfer, and the payee's shard loses its quorum before it applies the credit. The payer's certified balance is then lower, and the payee's is not higher, for the whole outage.
 Nobody is told that the transfer is committed. The gateway and the command call it in flight, the audit counts its money, and it completes when the shard is back.
