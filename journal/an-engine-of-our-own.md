@@ -45,7 +45,7 @@ No run had steal. The fourth took 22 s and not 12, and we did not establish why.
 - All of its safety is [one file](../crates/replica/src/consensus/engine/rules.rs) without signatures or I/O. [The model](../crates/replica/src/consensus/engine/model.rs) runs that very code with three correct replicas and a liar,
   lying leaders and restarts: 48,164 states for two views with rival blocks, and 859,594 for three views. A restart that forgets any one kind of vote forks the chain in it.
 - The model says nothing of liveness, the tally or the journal. Those have the shard's tests and the simulator, with its twins, liars and power cuts.
-- It [reads the library's journal](../crates/replica/src/consensus/engine/format_1.rs), so an upgrade keeps its votes.
+- It [reads the library's journal](../crates/replica/src/votes/format_1.rs), so an upgrade keeps its votes.
 - Nobody outside this project has reviewed it. That is the price.
 
 It differs from the library in that it votes to finalize a notarized block whose leader has equivocated, and asks for 64 missing certificates at once.

@@ -9,7 +9,7 @@ With the images at the old path, all three did. That is [the script](scripts/mar
 
 **Cause.** [L44's fix](bug-l44-the-marker-knew.md) held a marker against a folder only at the same resolved path, and otherwise erased it. But votes belong to a key, wherever its folder is.
 
-**Fix.** The path is gone from the [marker](../crates/replica/src/host/marker_file.rs). It speaks against any deployed folder with that key.
+**Fix.** The path is gone from the [marker](../crates/replica/src/process/marker_file.rs). It speaks against any deployed folder with that key.
 Comparing the path as it was typed would have covered only the link, and not another `--dir`. That was not built.
 
 **Test.** `a_deployed_replicas_marker_outlasts_a_change_of_disk_but_no_longer_vouches` now also moves the folder, and failed before.

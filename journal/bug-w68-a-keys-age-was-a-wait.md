@@ -8,7 +8,7 @@
 
 **Cause.** A wait was counted from the time in the id, which the caller chooses. An audit's finding was only in memory.
 
-**Fix.** A wait begins when the request's frame was signed, which its deadline shows on the ledger's own clock (`replica/src/host/inspection/stopwatches.rs`).
+**Fix.** A wait begins when the request's frame was signed, which its deadline shows on the ledger's own clock (`replica/src/inspection/stopwatches.rs`).
 That alone would hide a stall, since a client signs again while it waits. So a replica that heard an earlier attempt counts from then. Arrival alone would not do either, since only three leaders are sent a frame.
 The console writes a violation to `violation.json` in its folder, and removes that when an audit balances.
 

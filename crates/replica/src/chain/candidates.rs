@@ -13,7 +13,10 @@ use tallyport_protocol::{
 use tallyport_store::{Log, Position};
 
 use super::{Chain, WORKING_DEPTH};
-use crate::{chain::pending::footprint, mempool::work_of, storage::recovery::Record};
+use crate::{
+    chain::{pending::footprint, work::work_of},
+    records::Record,
+};
 
 pub(super) struct Candidate {
     pub block: Arc<Block>,

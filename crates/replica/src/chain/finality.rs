@@ -12,7 +12,7 @@ use tallyport_protocol::{
 use tallyport_store::{Log, Position};
 
 use super::{Candidate, Chain, Finalization, Gap, Proved, needs_finality, prove};
-use crate::storage::recovery::Record;
+use crate::records::Record;
 
 /// How many certificates may wait for their blocks. The newest implies the rest.
 const WAITING_CERTIFICATES: usize = 4_096;

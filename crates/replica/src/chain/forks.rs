@@ -10,7 +10,7 @@ use tallyport_protocol::{Block, Certificate, Certified, Finality, Fork, Header, 
 use tallyport_store::Log;
 
 use super::{Chain, Gap, Logged};
-use crate::{Error, storage::recovery::Record};
+use crate::{Error, records::Record};
 
 impl Chain {
     /// Whether a header of this shard is known not to be on the final chain.

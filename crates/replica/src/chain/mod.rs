@@ -11,6 +11,7 @@
 //! | [`forks`] | Is held against the final chain, if another says that it is final |
 //! | [`reach`] | Is notarized, and accounts for what other shards have seen of this one |
 //! | [`terms`] | Is the last of its term, and the genesis of the next |
+//! | [`work`] | Costs so many legs to execute |
 
 mod candidates;
 mod execution;
@@ -21,6 +22,7 @@ mod piles;
 mod reach;
 mod speculation;
 mod terms;
+pub(crate) mod work;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -33,6 +35,7 @@ use tallyport_protocol::{
     REPLICAS,
 };
 
+pub use self::reach::Reach;
 use self::{candidates::Candidate, pending::PendingProposals, speculation::Speculations};
 pub(crate) use self::{
     candidates::Sighting,
@@ -40,10 +43,7 @@ pub(crate) use self::{
     speculation::Speculated,
     terms::{Floor, Proved, TermStart, Unproved, prove},
 };
-pub use self::{
-    reach::{Notarization, Reach},
-    terms::Finalization,
-};
+use crate::votes::{Finalization, Notarization};
 
 /// How far beyond the final tip a block with any work or nonce in it may be. While more than f replicas fail,
 /// blocks can be notarized and not finalized, and the proof of each needs the headers of all after it.

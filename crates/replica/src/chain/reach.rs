@@ -3,11 +3,11 @@
 //! A block that is merely in the log does not count, since the replica would give up on its view.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{Certificate, Digest, Header, ShardId, StreamHead, Vote, VoteKind};
+use tallyport_protocol::{ShardId, StreamHead};
 use tallyport_store::Log;
 
 use super::Chain;
-use crate::storage::recovery::Record;
+use crate::{records::Record, votes::Notarization};
 
 /// How far one shard has got with another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -24,23 +24,6 @@ pub struct Reach {
 impl Reach {
     pub(crate) fn covers(self, other: Self) -> bool {
         self.sent >= other.sent && self.received >= other.received && self.view >= other.view
-    }
-}
-
-/// A quorum's votes to notarize a block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
-pub struct Notarization {
-    pub(crate) view: u64,
-    pub(crate) parent_view: u64,
-    pub(crate) block: Digest,
-    pub(crate) certificate: Certificate,
-}
-
-impl Notarization {
-    /// What they have signed, if they are of this header's shard and epoch.
-    pub(crate) fn vote(&self, &Header { shard, zero, .. }: &Header) -> Vote {
-        let kind = VoteKind::Notarize { parent_view: self.parent_view, block: self.block };
-        Vote { shard, zero: zero.into(), view: self.view, kind }
     }
 }
 

@@ -6,56 +6,14 @@
 //!
 //! Only the upgrade applies such blocks at once, since it converts the state. They then wait here, *unproved*.
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
-use rand::CryptoRng;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    BlockDecisions, Certificate, Certified, Digest, Finality, Header, Network, ShardId,
-    SignatureBatch, Vote, VoteKind, catalog::Filing, term,
+    BlockDecisions, Certified, Digest, Finality, Header, Network, catalog::Filing, term,
 };
 use tallyport_store::Log;
 
 use super::Chain;
-use crate::storage::recovery::Record;
-
-/// A quorum's votes to finalize a block, or a repeat of it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
-pub struct Finalization {
-    pub(crate) view: u64,
-    pub(crate) parent_view: u64,
-    pub(crate) block: Digest,
-    pub(crate) certificate: Certificate,
-}
-
-impl Finalization {
-    /// What they have signed, if they are of this shard.
-    pub(crate) fn vote(&self, shard: ShardId) -> Vote {
-        let kind = VoteKind::Finalize { parent_view: self.parent_view, block: self.block };
-        Vote { shard, zero: 0, view: self.view, kind }
-    }
-
-    /// Whether a quorum of this shard has signed it, by the keys of its term.
-    pub(crate) fn is_signed(
-        &self,
-        network: &Network,
-        shard: ShardId,
-        rng: &mut impl CryptoRng,
-    ) -> bool {
-        let mut batch = SignatureBatch::default();
-        self.certificate.check(network, &self.vote(shard), &mut batch).is_ok() && batch.verify(rng)
-    }
-}
-
-impl From<Certified> for Finalization {
-    fn from(Certified { header, certificate }: Certified) -> Self {
-        Self {
-            view: header.view,
-            parent_view: header.parent_view,
-            block: header.digest(),
-            certificate,
-        }
-    }
-}
+use crate::{records::Record, votes::Finalization};
 
 /// The block above which a replica votes.
 #[derive(Clone)]

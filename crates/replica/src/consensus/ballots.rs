@@ -29,10 +29,11 @@ use std::{collections::VecDeque, mem, time::Duration};
 
 use tallyport_protocol::{FAULTS, REPLICAS, Vote, VoteKind, Voting, leaders};
 
-use super::{Consensus, Context, engine::Phase, resending::send_tip};
+use super::{Consensus, Context, resending::send_tip};
 use crate::{
     messages::{Channel, PeerMessage, Waiting},
     relay::Turnout,
+    votes::Phase,
 };
 
 /// How many certificates are kept for peers that may lack them.

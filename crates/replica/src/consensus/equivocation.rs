@@ -12,10 +12,11 @@ use tallyport_protocol::{
     Certified, Equivocation, Header, Network, REPLICAS, ReplicaId, SignedVote, VoteKind, leaders,
 };
 
-use super::{Consensus, Context, engine::Phase};
+use super::{Consensus, Context};
 use crate::{
     host::Host,
     messages::{Envelope, PeerMessage},
+    votes::Phase,
 };
 
 /// Votes are kept for this many views either side of the present one.

@@ -5,7 +5,11 @@ use std::sync::Arc;
 use tallyport_protocol::{Evidence, Header, SliceProof, leaders};
 
 use super::{Consensus, Context};
-use crate::{Plan, chain::Speculated, mempool::work_of, messages::PeerMessage};
+use crate::{
+    Plan,
+    chain::{Speculated, work::work_of},
+    messages::PeerMessage,
+};
 
 impl Consensus {
     pub fn on_plan(&self, cx: &mut Context<'_>, peer: u8, plan: Arc<Plan>, frame_bytes: usize) {

@@ -38,7 +38,7 @@ use tallyport_protocol::{Digest, SignedVote, VoteKind, leaders, term};
 use self::{
     ballots::Ballots,
     briefing::Briefing,
-    engine::{Call, Engine, read_vote},
+    engine::{Call, Engine},
     equivocation::Watch,
     proposing::{Built, Turn},
     resending::Resending,
@@ -46,13 +46,14 @@ use self::{
 };
 use crate::{
     Proposer, Signer,
-    chain::{Chain, Finalization, Gap},
+    chain::{Chain, Gap},
     host::Host,
     mempool::Mempool,
     messages::{Channel, PeerMessage, Post},
     pacemaker::{Pacemaker, Progress, Schedule, Verdict, ViewNotes},
     relay::Relay,
     storage::Storage,
+    votes::{Finalization, wire::read_vote},
 };
 
 /// This replica's part in consensus.

@@ -12,10 +12,9 @@ use super::{Consensus, Context};
 use crate::{
     Plan,
     admission::Throttle,
-    chain::WORKING_DEPTH,
+    chain::{WORKING_DEPTH, work::work_of},
     host::{Host, chores::yield_now},
     mempool::Filling,
-    mempool::work_of,
     messages::PeerMessage,
 };
 

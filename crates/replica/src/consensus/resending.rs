@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use tallyport_protocol::{REPLICAS, Vote, VoteKind, leaders};
 
-use super::{
-    Consensus, Context,
-    engine::{Phase, write_finalization},
+use super::{Consensus, Context};
+use crate::{
+    messages::{Channel, PeerMessage},
+    votes::{Phase, wire::write_finalization},
 };
-use crate::messages::{Channel, PeerMessage};
 
 /// No peer is sent a copy more often.
 const PAUSE: Duration = Duration::from_secs(1);

@@ -1,25 +1,12 @@
-//! Where a replica meets the world.
+//! What every part of a replica may use.
 //!
 //! | File | Is about |
 //! |---|---|
-//! | `parts` | What a replica is given: links, a disk, a clock, randomness and keys |
-//! | `process` | The real ones, for a replica that runs as a process |
-//! | `marker_file` | Where a process keeps its marker |
-//! | `whereabouts` | Where a process listens |
+//! | `parts` | The signer, the marker's store, the limits and the errors |
 //! | `chores` | Work that goes on beside the loop |
-//! | `messages` | What replicas say to each other |
-//! | `inspection`, `monitor` | What a replica says about itself, and the HTTP port on which it does |
 
 pub(crate) mod chores;
-pub(crate) mod inspection;
-pub(crate) mod marker_file;
-pub mod messages;
-#[expect(clippy::disallowed_methods, reason = "only a real process has a monitor")]
-mod monitor;
 pub(crate) mod parts;
-#[expect(clippy::disallowed_methods, reason = "this plugs the real world in")]
-pub(crate) mod process;
-pub(crate) mod whereabouts;
 
 use std::sync::Arc;
 

@@ -1,103 +1,20 @@
-//! What a replica is given, and how it can fail.
+//! The traits and limits among a replica's [`Parts`](crate::Parts), and how it can fail.
 
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyport_archive::Store;
 use tallyport_ledger::GenesisError;
-use tallyport_net::{Clock, Events, tcp::ListenError};
+use tallyport_net::{Clock, tcp::ListenError};
 use tallyport_protocol::{
     Absence, Digest, Evidence, Inputs, LapseQuestion, Network, OpeningBalances, Places, ReplicaId,
-    RequestKey, SecretKey, Signature, TagKeys, Vote,
+    RequestKey, SecretKey, Signature, Vote,
 };
-use tallyport_store::{Disk, StoreError};
-use tokio::runtime::Handle;
-
-use crate::Probes;
+use tallyport_store::StoreError;
 
 /// Reads the imported balances. They are the whole network's, so only a replica that has no later state calls it.
 pub type OpeningFile = Arc<dyn Fn() -> Result<OpeningBalances, crate::Error> + Send + Sync>;
-
-/// All that a replica knows of the world.
-pub struct Parts<L> {
-    /// The manifest.
-    pub network: Arc<Network>,
-    /// Which replica this is.
-    pub id: ReplicaId,
-    /// The opening balances, if the manifest's are imported.
-    pub opening: Option<OpeningFile>,
-    /// Its bounds.
-    pub limits: Limits,
-    /// What signs its votes.
-    pub signer: Arc<dyn Signer>,
-    /// What makes and checks its tags.
-    pub tag_keys: TagKeys,
-    /// What has the last word on its proposals.
-    pub proposer: Box<dyn Proposer>,
-    /// Its links, outward.
-    pub links: L,
-    /// Its links, inward.
-    pub events: Events,
-    /// Questions about its health.
-    pub probes: Probes,
-    /// Its disk.
-    pub disk: Arc<dyn Disk>,
-    /// Where its machine keeps its marker. Without this, it takes every start for a reboot.
-    pub marker: Option<Arc<dyn MarkerStore>>,
-    /// The object store that has its archive.
-    pub store: Arc<dyn Store>,
-    /// Where it keeps and reads its history. Without this, that too is part of its one future.
-    pub background: Option<Handle>,
-    /// Its clock.
-    pub clock: Arc<dyn Clock>,
-    /// Its only randomness. It must be secret, and new on every start.
-    pub seed: [u8; 32],
-}
-
-impl<L> Parts<L> {
-    /// The same parts, with what `wrap` makes of the links.
-    pub fn map_links<M>(self, wrap: impl FnOnce(L) -> M) -> Parts<M> {
-        let Self {
-            network,
-            id,
-            opening,
-            limits,
-            signer,
-            tag_keys,
-            proposer,
-            links,
-            events,
-            probes,
-            disk,
-            marker,
-            store,
-            background,
-            clock,
-            seed,
-        } = self;
-        let links = wrap(links);
-        Parts {
-            network,
-            id,
-            opening,
-            limits,
-            signer,
-            tag_keys,
-            proposer,
-            links,
-            events,
-            probes,
-            disk,
-            marker,
-            store,
-            background,
-            clock,
-            seed,
-        }
-    }
-}
 
 /// A few bytes of a machine's memory, which outlast a process and not a boot. They are for one replica's key, and
 /// nothing that puts back an old disk may put them back.

@@ -8,7 +8,6 @@
 //! | `submissions` | Which frames are taken in |
 //! | `queues` | Their queues, one for each cooperative |
 //! | `serving` | Which of them go into a block |
-//! | `work` | What they cost a replica |
 //! | `inbox` | Slices of other shards' streams |
 //! | `previews` | Copies of requests that will debit another shard, or this one |
 //! | `steps` | The council's amendments and fences |
@@ -24,7 +23,6 @@ mod seating;
 mod serving;
 mod steps;
 mod submissions;
-mod work;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -35,7 +33,7 @@ use tallyport_protocol::{
     threads::Threads, wire::Hindrance,
 };
 
-pub(crate) use self::{inbox::Arrived, submissions::Submitted, work::work_of};
+pub(crate) use self::{inbox::Arrived, submissions::Submitted};
 use self::{
     inbox::Inbox,
     queues::{Queues, Via},

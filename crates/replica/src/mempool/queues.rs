@@ -14,12 +14,11 @@ use std::{
     time::Duration,
 };
 
+use crate::chain::work::withdraws;
 use tallyport_ledger::Branch;
 use tallyport_protocol::{
     CooperativeId, Frame, Item, Network, PublicKey, RequestId, wire::Hindrance,
 };
-
-use super::work::withdraws;
 
 /// For how long a sender of a false signature is a suspect.
 const SUSPICION: Duration = Duration::from_secs(60);

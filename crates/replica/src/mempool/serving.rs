@@ -13,11 +13,8 @@ use foldhash::HashSet;
 use tallyport_ledger::Forecast;
 use tallyport_protocol::{Frame, MAX_LEGS, Network, Places, Request, RequestId};
 
-use super::{
-    Via,
-    queues::first_id,
-    work::{weight_per_leg, withdraws},
-};
+use super::{Via, queues::first_id};
+use crate::chain::work::{weight_per_leg, withdraws};
 
 /// A cooperative gets no more of a block once its frames there [cost](Pick::cost) this, given the block's room and the
 /// time since its parent. Without it one flood would fill every block, and have them follow each other without a pause.

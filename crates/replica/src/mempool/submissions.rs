@@ -9,9 +9,9 @@ use tallyport_protocol::{CooperativeId, Frame, RequestKey, wire::MAX_ITEMS};
 use super::{
     Mempool, Via, are_signed,
     queues::{Arrival, has_unused},
-    work::withdraws,
 };
 use crate::{
+    chain::work::withdraws,
     host::Host,
     messages::{Envelope, PeerMessage},
     pacemaker::Schedule,

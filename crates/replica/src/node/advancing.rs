@@ -7,7 +7,11 @@ use tallyport_ledger::Branch;
 use tallyport_protocol::{Digest, ShardId};
 
 use super::{Done, Node};
-use crate::{chain::Finalized, mempool::work_of, messages::PeerMessage, storage::marker::Mark};
+use crate::{
+    chain::{Finalized, work::work_of},
+    messages::PeerMessage,
+    storage::marker::Mark,
+};
 
 /// How often the slow timers are looked at.
 const TICK: Duration = Duration::from_millis(100);

@@ -7,7 +7,7 @@ use tallyport_protocol::{
 };
 
 use super::Node;
-use crate::{admission::Throttle, host::inspection::Vitals};
+use crate::{admission::Throttle, inspection::Vitals};
 
 impl Node {
     pub(super) fn status(&self, asker: &Rights) -> Box<Status> {

@@ -15,9 +15,10 @@ use tallyport_protocol::{Contacts, REPLICAS, ReplicaId, ShardId, term};
 
 use super::Node;
 use crate::{
-    chain::{Chain, Finalization},
+    chain::Chain,
     host::Host,
     messages::{Envelope, PeerMessage},
+    votes::Finalization,
 };
 
 const REMINDER: Duration = Duration::from_secs(1);

@@ -44,8 +44,8 @@ use crate::{
     chain::{Chain, Finalized},
     host::{Host, parts::Signer},
     messages::{Envelope, Post},
+    records::Record,
     relay::Relay,
-    storage::recovery::Record,
 };
 
 /// How many of one client's reads may wait for a block.

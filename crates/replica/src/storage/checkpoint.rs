@@ -13,9 +13,11 @@ use tallyport_store::Position;
 
 use super::{
     Storage,
-    recovery::{AMNESIA, OWN_ROOM_BYTES, Record, SNAPSHOT, load_snapshot, save_snapshot_aside},
+    recovery::{AMNESIA, OWN_ROOM_BYTES, SNAPSHOT, load_snapshot, save_snapshot_aside},
 };
-use crate::{Error, Limits, chain::Chain, host::Host, upgrade::disk::HANDOVER};
+use crate::{
+    Error, Limits, chain::Chain, host::Host, records::Record, storage::format_1::disk::HANDOVER,
+};
 
 /// The log is pruned this many times in a stretch.
 const PRUNINGS: u64 = 8;

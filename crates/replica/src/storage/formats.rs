@@ -22,11 +22,11 @@ use tallyport_protocol::{
     wire::{ToClient, ToReplica},
 };
 
-use super::{
-    backup::Head,
-    recovery::{Identity, Record, save_snapshot},
+use super::{backup::Head, recovery::save_snapshot};
+use crate::{
+    messages::PeerMessage,
+    records::{Identity, Record},
 };
-use crate::host::messages::PeerMessage;
 
 /// For each format: the digests of headers, snapshots, the log's records, segments, and the backup's head.
 const STORED: &[(u32, [&str; 5])] = &[

@@ -5,17 +5,21 @@
 //! | File | Is about |
 //! |---|---|
 //! | `recovery` | The write-ahead log and the other files, and how a replica starts from them |
+//! | `journal` | The engine's part of the log |
 //! | `checkpoint` | Snapshots, which let the log be pruned |
 //! | `marker` | What the machine's memory keeps, to show that the log has lost no vote |
 //! | `accusations` | The proofs of equivocation |
 //! | `jumps` | The proofs of where the date has jumped |
 //! | `backup` | The copy of the state in the archive |
+//! | `format_1` | What format 1 has left on a disk |
 
 pub(crate) mod accusations;
 pub mod backup;
 mod checkpoint;
+pub(crate) mod format_1;
 #[cfg(test)]
 mod formats;
+mod journal;
 mod jumps;
 pub(crate) mod marker;
 pub(crate) mod recovery;
@@ -32,20 +36,20 @@ use tallyport_archive::{
 };
 use tallyport_store::{Disk, Log, Writer};
 
-pub(crate) use self::checkpoint::Saved;
 use self::{
     backup::{Found, Look, Shipper, Step},
     checkpoint::Checkpoints,
+    format_1::Aftercare,
     jumps::{JUMPS, JumpCopies},
     marker::{Mark, Marker},
-    recovery::{AMNESIA, Identity, Record, Recovered},
+    recovery::{AMNESIA, Recovered},
 };
+pub(crate) use self::{checkpoint::Saved, journal::Journal};
 use crate::{
     Error, MarkerStore, OpeningFile,
     chain::{Chain, Finalized},
-    consensus::engine::Journal,
     host::Host,
-    upgrade::Aftercare,
+    records::{Identity, Record},
 };
 
 pub(crate) struct Storage {

@@ -7,7 +7,7 @@
 //! | `log*` | [`Record`]s: blocks, certificates, and the engine's journal | Amnesia |
 //! | `snapshot` | A certified header, and the state after it | Fetched from peers, or read again if it could not be |
 //! | `history*` | The newest segments of history | Read from the archive, or refilled from peers |
-//! | `handover`, `ending` | What [the upgrade](mod@crate::upgrade) has left | The state is fetched from peers |
+//! | `handover`, `ending` | What [the upgrade](super::format_1) has left | The state is fetched from peers |
 //! | `equivocations` | The [proofs against peers](super::accusations) | Peers may have them too |
 //! | `jumps` | [Where the date has jumped](super::jumps) | Fetched from peers, or from the store |
 //! | `rolled-back` | Which [marker](super::marker) has given it amnesia | That marker may do so again |
@@ -15,80 +15,36 @@
 
 use std::{sync::Arc, time::Duration};
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use rand::{CryptoRng, RngExt};
 use tallyport_archive::{
     Archive,
-    history::{History, Setup, Wants, read_replaceable},
+    history::{History, Setup, Wants},
 };
 use tallyport_ledger::Ledger;
 use tallyport_net::Clock;
 use tallyport_protocol::{
-    Block, Certificate, Certified, Digest, Domain, Header, Network, ReplicaId, ShardId, decode,
-    decode_first, decode_within, encode, format, with_encoding,
+    Certificate, Certified, Header, Network, ReplicaId, ShardId, decode_first, decode_within,
+    format,
 };
 use tallyport_store::{Disk, Fingerprint, Log, LogConfig, Position, Replay, StoreError, Writer};
 
 use crate::{
     Error, Limits, OpeningFile,
-    chain::{Chain, Finalization, Finalized, Notarization, Proved, TermStart},
-    consensus::engine::{Entries, Entry, format_1},
+    chain::{Chain, Finalized, Proved, TermStart},
     host::chores::Aside,
-    upgrade::{Aftercare, OldChain},
+    records::{BLOCK, Identity, Record},
+    storage::format_1::{Aftercare, OldChain},
+    votes::{Entries, format_1},
 };
 
 /// What this replica once held in memory is never too large to load. Whoever else can write to its
 /// disk has its key as well.
 pub(crate) const OWN_ROOM_BYTES: usize = usize::MAX;
 
-pub(crate) const IDENTITY: &str = "identity";
 pub(crate) const SNAPSHOT: &str = "snapshot";
 pub(crate) const AMNESIA: &str = "amnesia";
-
-/// Tells a damaged identity from a foreign one.
-const IDENTITY_DOMAIN: Domain = Domain::new("tallyport data folder");
-
-/// Makes a disk of format 2 another's, to a program that knows only format 1.
-const OWNER_DOMAIN: Domain = Domain::new("tallyport data folder 2");
-
-/// What the log holds. Format 1's records differ only in their blocks and their journal, and an upgraded log begins with those.
-#[derive(BorshSerialize, BorshDeserializeBounded)]
-pub(crate) enum Record {
-    /// A block that this replica may vote for, or that a quorum has.
-    Block(Arc<Block>),
-    /// An earlier block is final.
-    Final { view: u64, block: Digest, certificate: Certificate },
-    /// Part of the engine's journal, as format 1 wrote it.
-    OldJournal(format_1::Files),
-    /// The [landmark](Chain::landmark) of the snapshot that follows.
-    Landmark(Arc<Block>, Certificate),
-    /// The latest notarization. It comes before any vote to finalize its block, and can be read without the engine.
-    Notarized(Notarization),
-    /// Whose log this is. It is logged at each start and with each snapshot.
-    Owner(Identity),
-    /// An entry of the engine's journal.
-    Journal(Entry),
-    /// A term has ended at an earlier block, which has no certificate of its own here.
-    Repeat(Finalization),
-}
-
-/// The first byte of a [`Record::Block`], and of a [`Record::Landmark`].
-pub(crate) const BLOCK: u8 = 0;
-const LANDMARK: u8 = 3;
-
-impl Record {
-    pub fn append_to(&self, log: &Log) -> Position {
-        with_encoding(self, |bytes| log.append(bytes))
-    }
-
-    /// The header of the block in an encoded record of either format, without decoding its inputs.
-    pub fn header(bytes: &[u8]) -> Option<Header> {
-        let [BLOCK | LANDMARK, block @ ..] = bytes else { return None };
-        decode_first(&mut &*block).ok()
-    }
-}
 
 /// What a replica knows when it starts.
 pub(crate) struct Recovered {
@@ -137,51 +93,6 @@ pub(crate) async fn mark_format(disk: &Arc<dyn Disk>, in_force: u32) -> Result<(
         }
     }
     Ok(())
-}
-
-/// Whose a disk is: a shard's signing id or the amendment that last resumed it, and one of its replicas.
-///
-/// So a disk from before its shard's resume is another's, since it may have the lost blocks. So is
-/// one from after a resume that the manifest lacks.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
-pub(crate) struct Identity(Digest, ReplicaId);
-
-impl Identity {
-    pub fn of(network: &Network, me: ReplicaId) -> Self {
-        let origin = network.last_resume(me.shard).unwrap_or(Self::of_format_1(network, me).0);
-        Self(OWNER_DOMAIN.hash(&origin), me)
-    }
-
-    pub fn of_format_1(network: &Network, me: ReplicaId) -> Self {
-        Self(network.signing_id(me.shard, u64::MAX), me)
-    }
-
-    /// Whom a disk's `identity` file names, if anyone.
-    pub async fn read(disk: &dyn Disk, clock: &dyn Clock) -> Result<Option<Self>, Error> {
-        let found: Option<(Self, Digest)> =
-            read_replaceable(disk, clock, IDENTITY).await?.and_then(|bytes| decode(&bytes).ok());
-        Ok(found.filter(|(identity, seal)| IDENTITY_DOMAIN.hash(identity) == *seal).map(|it| it.0))
-    }
-
-    pub async fn write(self, disk: &dyn Disk) -> Result<(), Error> {
-        Ok(disk.replace(IDENTITY, encode(&(self, IDENTITY_DOMAIN.hash(&self))).into()).await?)
-    }
-
-    /// Refuses a disk whose `identity` file names another. Returns whether it names anyone.
-    pub async fn check(self, disk: &dyn Disk, clock: &dyn Clock) -> Result<bool, Error> {
-        match Self::read(disk, clock).await? {
-            Some(found) if found != self => Err(Error::ForeignData),
-            found => Ok(found.is_some()),
-        }
-    }
-
-    /// Writes that file, unless the history is another's. The log must have been [replayed](replay), since it may name another.
-    pub async fn claim(self, disk: &dyn Disk, history: &History) -> Result<(), Error> {
-        if history.has_foreign_blocks().await {
-            return Err(Error::ForeignData);
-        }
-        self.write(disk).await
-    }
 }
 
 /// Opens the history that is on the disk, or an empty one.

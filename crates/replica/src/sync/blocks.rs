@@ -13,10 +13,11 @@ use super::{Synchronizer, next_peer};
 use crate::{
     Error,
     chain::{Chain, WORKING_DEPTH, pending},
-    consensus::engine::write_finalization,
     host::Host,
     messages::{Channel, Envelope, PeerMessage, Post},
-    storage::{Storage, recovery::Record},
+    records::Record,
+    storage::Storage,
+    votes::wire::write_finalization,
 };
 
 /// How long a block may be missing before it is asked for. Usually it is on its way.

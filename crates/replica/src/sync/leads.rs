@@ -7,7 +7,10 @@
 use tallyport_protocol::{Digest, REPLICAS};
 use tallyport_store::Log;
 
-use crate::chain::{Chain, Gap, Notarization};
+use crate::{
+    chain::{Chain, Gap},
+    votes::Notarization,
+};
 
 /// By the replica that named it. A lead stays until its block is here, so that new blocks cannot put that off.
 #[derive(Default)]

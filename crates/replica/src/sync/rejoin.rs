@@ -50,11 +50,14 @@ use super::{
     witnesses::{PATIENCE, Witnesses},
 };
 use crate::{
-    chain::{Chain, Notarization, Reach},
-    consensus::engine::{MAX_MESSAGE_BYTES, write_notarization},
+    chain::{Chain, Reach},
     host::Host,
     messages::{Channel, Envelope, PeerMessage},
     storage::backup::Look,
+    votes::{
+        Notarization,
+        wire::{MAX_MESSAGE_BYTES, write_notarization},
+    },
 };
 
 /// How many leader timeouts a nonce is given: a faulty leader's, and a correct one's. With a second

@@ -9,8 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use tallyport_protocol::{FAULTS, REPLICAS};
 
-use super::messages::{Message, Offer};
-use crate::messages::{Envelope, Post};
+use crate::messages::{
+    Envelope, Post,
+    upgrade::{Message, Offer},
+};
 
 const FIRST_TIME_BUDGET: Duration = Duration::from_secs(4);
 const FIRST_BYTE_BUDGET: u64 = 64 << 20;

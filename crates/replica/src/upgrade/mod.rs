@@ -6,7 +6,7 @@
 //! 1. `tallyport upgrade` [marks](disk) a stopped replica's disk, which keeps its votes and blocks.
 //! 2. The replica goes on in format 1's run of Simplex, and [votes](voting) only for a *repeat* of the parent.
 //! 3. Format 1 is over when a quorum finalizes a repeat. Its block, the *last block*, extends every final one.
-//! 4. A replica that has the last block and its ancestors makes a [*handover*](handover) of them.
+//! 4. A replica that has the last block and its ancestors makes a [*handover*](Handover) of them.
 //!    At least three correct replicas can. The others [download](download) one.
 //! 5. The ordinary node starts. It takes the converted state as the genesis of a new term.
 //!
@@ -16,22 +16,14 @@
 //! | File | Is about |
 //! |---|---|
 //! | This one | The loop that runs before the node |
-//! | `disk` | Format 1's files, and the marks |
-//! | `chain` | Format 1's blocks and state |
 //! | `hearing` | The store, other shards and clients, as witnesses |
 //! | `voting` | Rejoining, and voting for repeats |
-//! | `handover` | The proof that format 1 is over, and what format 2 begins from |
 //! | `download` | Fetching a peer's handover |
-//! | `messages` | What replicas say to each other about all this |
-//! | `aftercare` | What the node answers to peers that are not done yet |
+//!
+//! Its files are in [`storage::format_1`](crate::storage::format_1), and its messages in [`messages::upgrade`](crate::messages::upgrade).
 
-mod aftercare;
-mod chain;
-pub(crate) mod disk;
 mod download;
-mod handover;
 mod hearing;
-pub mod messages;
 mod voting;
 
 use std::{mem, pin::pin, sync::Arc, time::Duration};
@@ -44,25 +36,20 @@ use tallyport_net::{Event, Events, Links, Peer};
 use tallyport_protocol::{Certificate, Certified, FAULTS, REPLICAS, Vote, decode};
 use tallyport_store::{Disk, Replay};
 
-pub(crate) use self::{
-    aftercare::Aftercare,
-    chain::{OldBlock, OldChain},
-};
-use self::{
-    download::Download,
-    handover::Handover,
-    hearing::Hearing,
-    messages::{Ending, Message, Offer, Standing},
-    voting::Voting,
-};
+use self::{download::Download, hearing::Hearing, voting::Voting};
 use crate::{
     Error, MarkerStore, OpeningFile, Signer,
-    consensus::engine::Journal,
     host::{Host, chores::yield_now},
-    messages::{Envelope, PeerMessage, Post},
+    messages::{
+        Envelope, PeerMessage, Post,
+        upgrade::{Ending, Message, Offer, Standing},
+    },
+    records::Identity,
     storage::{
+        Journal,
+        format_1::{OldChain, disk, handover::Handover},
         marker::{self, Marker},
-        recovery::{self, AMNESIA, Identity},
+        recovery::{self, AMNESIA},
     },
 };
 

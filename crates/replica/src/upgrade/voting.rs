@@ -17,18 +17,20 @@ use std::{
 use rand::CryptoRng;
 use tallyport_protocol::{Certificate, Certified, REPLICAS, Vote};
 
-use super::{
-    OldChain,
-    disk::LoggedVotes,
-    handover::{Ending, is_certified},
-    messages::Message,
-};
 use crate::{
     Signer,
     chain::Floor,
-    consensus::engine::{Call, Engine, Journal, Setup, write_finalization},
+    consensus::engine::{Call, Engine, Setup},
     host::Host,
-    messages::{Channel, PeerMessage, Post},
+    messages::{
+        Channel, PeerMessage, Post,
+        upgrade::{Ending, Message},
+    },
+    storage::{
+        Journal,
+        format_1::{OldChain, disk::LoggedVotes, handover::is_certified},
+    },
+    votes::wire::write_finalization,
 };
 
 /// The first views last so many leader timeouts.

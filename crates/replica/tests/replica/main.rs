@@ -3,6 +3,7 @@
 mod backup;
 mod clocks;
 mod downloads;
+mod layers;
 mod lookups;
 mod lost_history;
 mod lost_snapshot;

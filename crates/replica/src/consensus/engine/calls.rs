@@ -8,10 +8,9 @@ use std::{
 };
 
 use futures::{FutureExt, future::BoxFuture};
-use strum::FromRepr;
-use tallyport_protocol::{Certificate, Digest, Vote, VoteKind};
+use tallyport_protocol::{Certificate, Digest, Vote};
 
-use crate::chain::Notarization;
+use crate::votes::{Notarization, Phase};
 
 /// A question or a report from the engine. A question may wait as long as it must, and
 /// [lapses](super::Engine::has_lapsed) when the engine moves on.
@@ -32,24 +31,6 @@ pub(crate) enum Call {
     Passed { view: u64 },
     /// This block is final, and so are its ancestors.
     Finalized { view: u64, parent_view: u64, block: Digest, certificate: Box<Certificate> },
-}
-
-/// Which of a view's three votes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, FromRepr)]
-pub(crate) enum Phase {
-    Notarize,
-    Nullify,
-    Finalize,
-}
-
-impl Phase {
-    pub fn of(vote: &Vote) -> Self {
-        match vote.kind {
-            VoteKind::Notarize { .. } => Self::Notarize,
-            VoteKind::Nullify => Self::Nullify,
-            VoteKind::Finalize { .. } => Self::Finalize,
-        }
-    }
 }
 
 /// Calls in order. A vote waits until it is saved, and so does all that follows it.

@@ -7,16 +7,14 @@
 //! |---|---|
 //! | `rules`, `model` | Which votes may be cast, and the check that they are safe. Start here |
 //! | `tally` | Signatures, and certificates |
-//! | `journal`, `format_1` | What is kept on disk |
 //! | `calls` | Questions and reports, in order |
 //! | `pairing` | Two votes in one sync, on a slow disk |
 //! | `fetching` | Certificates that were missed |
-//! | `wire` | The bytes of votes and certificates |
+//!
+//! What it must not forget goes into the [`Journal`].
 
 mod calls;
 mod fetching;
-pub(crate) mod format_1;
-mod journal;
 #[cfg(test)]
 mod model;
 mod pairing;
@@ -26,7 +24,6 @@ mod scripts;
 mod tally;
 #[cfg(test)]
 mod tests;
-mod wire;
 
 use std::{
     mem,
@@ -40,7 +37,7 @@ use tallyport_protocol::{
     Certificate, Digest, Network, REPLICAS, ReplicaId, SignedVote, Vote, VoteKind, leaders, term,
 };
 
-pub use self::wire::{read_vote, write_vote};
+pub(crate) use self::calls::Call;
 use self::{
     calls::Calls,
     fetching::Fetching,
@@ -48,15 +45,15 @@ use self::{
     rules::{Proposal, Voter},
     tally::{Ballot, Tally},
 };
-pub(crate) use self::{
-    calls::{Call, Phase},
-    journal::{Entries, Entry, Journal},
-    wire::{MAX_MESSAGE_BYTES, write_finalization, write_notarization},
-};
 use crate::{
     Signer,
-    chain::{Floor, Notarization},
+    chain::Floor,
     messages::{Channel, PeerMessage, Post},
+    storage::Journal,
+    votes::{
+        Entry, Notarization, Phase,
+        wire::{self, read_vote, write_vote},
+    },
 };
 
 /// Votes are counted for this many views either side of the present one.

@@ -13,7 +13,7 @@ use tallyport_store::{Log, LogConfig, MemoryDisk, Syncs, Writer};
 use tokio::time::{advance, sleep, timeout};
 
 use super::*;
-use crate::storage::{marker::Marker, recovery::Record};
+use crate::{records::Record, storage::marker::Marker, votes::Entries};
 
 /// Replica `n` leads view `n`, so this one leads view 7.
 const ME: ReplicaId = ReplicaId { shard: ShardId(0), index: 0 };

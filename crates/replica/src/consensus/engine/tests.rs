@@ -72,24 +72,3 @@ fn a_replica_wants_the_certificates_that_the_offered_block_rests_on() {
     voter.certify(13);
     assert_eq!(voter.best_parent(), Some((13, Digest([13; 32]))));
 }
-
-/// The file is that of view 1 in a log that release 0.1.0 wrote.
-#[test]
-fn a_journal_of_format_1_gives_its_votes_and_certificates() {
-    let files = [(1_u64.to_be_bytes().into(), include_bytes!("format_1.bin").into())].into();
-    let mut entries = Entries::default();
-    format_1::read(ShardId(0), &files, &mut entries).unwrap();
-    let describe = |entry| match entry {
-        Entry::Cast(SignedVote { vote, .. }) => (vote.view, Phase::of(&vote), 1),
-        Entry::Quorum(vote, it) => (vote.view, Phase::of(&vote), it.signers.count_ones()),
-    };
-    assert_eq!(
-        Vec::from_iter(entries.all().map(describe)),
-        [
-            (1, Phase::Notarize, 5),
-            (1, Phase::Finalize, 5),
-            (1, Phase::Notarize, 1),
-            (1, Phase::Finalize, 1)
-        ]
-    );
-}

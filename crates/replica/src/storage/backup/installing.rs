@@ -21,11 +21,12 @@ use tallyport_store::Disk;
 use super::{Backup, replaying::AnyChain};
 use crate::{
     Error, Limits, OpeningFile,
+    records::{IDENTITY, Identity},
     storage::{
+        format_1::disk::{self as old, DUE, HANDOVER},
         jumps::JUMPS,
-        recovery::{self, AMNESIA, IDENTITY, Identity, OWN_ROOM_BYTES, SNAPSHOT},
+        recovery::{self, AMNESIA, OWN_ROOM_BYTES, SNAPSHOT},
     },
-    upgrade::disk::{self as old, DUE, HANDOVER},
 };
 
 /// Why a replica is given a backup.

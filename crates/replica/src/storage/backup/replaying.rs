@@ -12,8 +12,11 @@ use tallyport_store::Position;
 
 use crate::{
     chain::{Chain, Finalized, Proved},
-    storage::recovery::{Record, is_of_format_1, load_snapshot, save_snapshot},
-    upgrade::{OldBlock, OldChain},
+    records::Record,
+    storage::{
+        format_1::{OldBlock, OldChain},
+        recovery::{is_of_format_1, load_snapshot, save_snapshot},
+    },
 };
 
 /// A block with the inputs that its header names.

@@ -1,5 +1,7 @@
 //! What replicas say to each other. Only slices, previews, relayed proofs and what is said of amendments, terms and [`Reach`] may come from another shard.
 
+pub mod upgrade;
+
 use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -20,9 +22,11 @@ use tallyport_protocol::{
 
 use crate::Plan;
 pub use crate::{
-    chain::{Finalization, Notarization, Reach},
-    consensus::engine::{read_vote, write_vote},
-    upgrade::messages as upgrade,
+    chain::Reach,
+    votes::{
+        Finalization, Notarization,
+        wire::{read_vote, write_vote},
+    },
 };
 
 /// How a replica waits for the view that it is in.

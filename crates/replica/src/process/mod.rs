@@ -1,4 +1,14 @@
 //! A replica as a process: its folder, real sockets, a real disk and the system's clock.
+//!
+//! | File | Is about |
+//! |---|---|
+//! | `marker_file` | Where it keeps its marker |
+//! | `whereabouts` | Where it listens |
+//! | `monitor` | The HTTP port on which it reports on itself |
+
+mod marker_file;
+mod monitor;
+mod whereabouts;
 
 use std::{
     fmt::Display,
@@ -21,13 +31,13 @@ use tallyport_protocol::{Network, Opening, OpeningBalances, ReplicaId, SecretKey
 use tallyport_store::{Disk, FileDisk};
 use tokio::signal::unix::{SignalKind, signal};
 
+pub use self::{marker_file::LINEAGE, whereabouts::Whereabouts};
+use self::{marker_file::MarkerFile, monitor::Monitor};
 use crate::{
     Error, Honest, Limits, OpeningFile, Parts, Probes,
     backup::{Installer, Purpose},
-    format,
-    host::{marker_file::MarkerFile, monitor::Monitor, whereabouts::Whereabouts},
-    serve,
-    upgrade::disk::needs_upgrade,
+    format, serve,
+    storage::format_1::disk::needs_upgrade,
 };
 
 /// An empty file in the folder of a replica that [is retired](is_retired).

@@ -14,12 +14,14 @@ use tallyport_store::Disk;
 use super::{
     disk::{HANDOVER, read_ending},
     handover::Handover,
-    messages::{Ending, Message, Offer, Standing},
 };
 use crate::{
     Error, OpeningFile,
     chain::{Chain, TermStart},
-    messages::Envelope,
+    messages::{
+        Envelope,
+        upgrade::{Ending, Message, Offer, Standing},
+    },
 };
 
 pub(crate) struct Aftercare {

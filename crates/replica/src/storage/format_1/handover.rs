@@ -6,40 +6,27 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use rand::CryptoRng;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Certificate, Header, Network, ShardId, SignatureBatch, Vote, VoteKind, decode, decode_first,
-    encode, term,
+    Certificate, Network, ShardId, SignatureBatch, Vote, VoteKind, decode, decode_first, encode,
+    term,
 };
 
 use super::{OldBlock, OldChain};
 use crate::{
     Error, OpeningFile,
     chain::{TermStart, WORKING_DEPTH},
+    messages::upgrade::Ending,
 };
 
 /// No correct replica has logged a block with decisions so far beyond its last certificate. Each such
 /// block is proved by all the headers after it, so a liar's handover could take memory by the square.
 const MAX_DECIDING_DEPTH: usize = 4 * WORKING_DEPTH as usize;
 
-/// A quorum's votes to finalize a repeat of a block of format 1.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
-pub struct Ending {
-    /// That block, which is format 1's last.
-    pub last: Header,
-    /// The repeat's view.
-    pub view: u64,
-    /// The view of what it repeats: the block, or an earlier repeat.
-    pub parent_view: u64,
-    /// The votes.
-    pub certificate: Certificate,
-}
-
 impl Ending {
-    pub(super) fn holds(
+    pub(crate) fn holds(
         &self,
         network: &Network,
         shard: ShardId,
@@ -53,7 +40,7 @@ impl Ending {
     }
 }
 
-pub(super) fn is_certified(
+pub(crate) fn is_certified(
     network: &Network,
     vote: &Vote,
     certificate: &Certificate,
@@ -64,7 +51,7 @@ pub(super) fn is_certified(
 }
 
 /// A handover that has been checked.
-pub(super) struct Handover {
+pub(crate) struct Handover {
     pub ending: Ending,
     /// The state after the last certificate. `None` if that is genesis.
     pub base: Option<OldChain>,

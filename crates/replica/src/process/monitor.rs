@@ -43,7 +43,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{admission::Usage, host::inspection::Vitals};
+use crate::{admission::Usage, inspection::Vitals};
 
 /// How many connections are served at once. The rest wait in the kernel.
 const CONNECTIONS: usize = 8;

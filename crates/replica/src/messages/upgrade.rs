@@ -1,10 +1,9 @@
 //! What replicas say to each other while format 1 ends. Nothing in it is believed unless it proves itself.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{Certificate, Certified, Vote};
+use tallyport_protocol::{Certificate, Certified, Header, Vote};
 
-pub use super::handover::Ending;
-use crate::messages::{Channel, PeerMessage};
+use super::{Channel, PeerMessage};
 
 /// From one replica to another of its shard.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
@@ -25,6 +24,19 @@ impl From<Message> for PeerMessage {
     fn from(message: Message) -> Self {
         Self::Upgrade(message)
     }
+}
+
+/// A quorum's votes to finalize a repeat of a block of format 1.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
+pub struct Ending {
+    /// That block, which is format 1's last.
+    pub last: Header,
+    /// The repeat's view.
+    pub view: u64,
+    /// The view of what it repeats: the block, or an earlier repeat.
+    pub parent_view: u64,
+    /// The votes.
+    pub certificate: Certificate,
 }
 
 /// How far a replica has got with ending format 1.

@@ -7,12 +7,12 @@ use tallyport_protocol::{Frame, Inputs};
 const PARTS: u32 = 8;
 const DECISION_PARTS: u32 = 4;
 
-pub(super) fn withdraws(frame: &Frame) -> bool {
+pub(crate) fn withdraws(frame: &Frame) -> bool {
     frame.requests().all(|signed| signed.request.is_withdrawal())
 }
 
 /// How much of a frame's weight is one leg of work.
-pub(super) fn weight_per_leg(frame: &Frame) -> u32 {
+pub(crate) fn weight_per_leg(frame: &Frame) -> u32 {
     if !withdraws(frame) {
         return 1;
     }

@@ -22,11 +22,13 @@ use tallyport_protocol::{
 };
 use tallyport_store::{Disk, Fingerprint, Log, Replay};
 
-use super::{OldChain, handover::Ending};
+use super::OldChain;
 use crate::{
     Error, Limits, OpeningFile,
-    consensus::engine::{self, Entries},
-    storage::recovery::{self, Identity, OWN_ROOM_BYTES, Record, SNAPSHOT, log_config},
+    messages::upgrade::Ending,
+    records::{Identity, Record},
+    storage::recovery::{self, OWN_ROOM_BYTES, SNAPSHOT, log_config},
+    votes::{self, Entries},
 };
 
 /// Says that format 1 has yet to be ended on this disk.
@@ -113,7 +115,7 @@ pub(crate) async fn mark_done(disk: &dyn Disk) -> Result<(), Error> {
 }
 
 /// Saves what the node needs, and [marks the disk as done](mark_done).
-pub(super) async fn finish(
+pub(crate) async fn finish(
     disk: &dyn Disk,
     ending: (Option<Certified>, Option<Ending>),
     handover: Option<Bytes>,
@@ -126,7 +128,7 @@ pub(super) async fn finish(
 }
 
 /// Unchecked. Peers have it too, so a file that cannot be read counts as none.
-pub(super) async fn read_ending(disk: &dyn Disk) -> (Option<Certified>, Option<Ending>) {
+pub(crate) async fn read_ending(disk: &dyn Disk) -> (Option<Certified>, Option<Ending>) {
     let bytes = disk.read(ENDING).await.ok().flatten();
     bytes.and_then(|bytes| decode(&bytes).ok()).unwrap_or_default()
 }
@@ -217,7 +219,7 @@ pub(crate) async fn replay(
             Record::Notarized(it) => votes.note(it.vote(chain.tip()), &it.certificate),
             Record::Journal(entry) => entries.add(entry),
             Record::OldJournal(files) => {
-                engine::format_1::read(me.shard, &files, &mut entries).ok_or(Error::ForeignData)?
+                votes::format_1::read(me.shard, &files, &mut entries).ok_or(Error::ForeignData)?
             }
             Record::Owner(owner) if !owners.contains(&owner) => return Err(Error::ForeignData),
             Record::Owner(_) | Record::Block(_) | Record::Landmark(..) | Record::Repeat(_) => {}

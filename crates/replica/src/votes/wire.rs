@@ -9,8 +9,7 @@ use tallyport_protocol::{
     Certificate, Header, ShardId, Signature, Vote, VoteKind, decode, decode_first,
 };
 
-use super::Phase;
-use crate::chain::Notarization;
+use super::{Notarization, Phase};
 
 /// No message of the engine's is longer.
 pub(crate) const MAX_MESSAGE_BYTES: usize = 384;
@@ -37,7 +36,7 @@ pub(crate) fn write_notarization(tip: &Header, it: &Notarization) -> Vec<u8> {
     write(&it.vote(tip), &it.certificate)
 }
 
-pub(super) fn write(vote: &Vote, signed: &impl BorshSerialize) -> Vec<u8> {
+pub(crate) fn write(vote: &Vote, signed: &impl BorshSerialize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(MAX_MESSAGE_BYTES);
     bytes.push(Phase::of(vote) as u8);
     UInt(vote.zero).write(&mut bytes);
@@ -52,7 +51,7 @@ pub(super) fn write(vote: &Vote, signed: &impl BorshSerialize) -> Vec<u8> {
     bytes
 }
 
-pub(super) fn read<T: BorshDeserializeBounded>(shard: ShardId, bytes: &[u8]) -> Option<(Vote, T)> {
+pub(crate) fn read<T: BorshDeserializeBounded>(shard: ShardId, bytes: &[u8]) -> Option<(Vote, T)> {
     let (&phase, rest) = bytes.split_first()?;
     read_after(shard, Phase::from_repr(phase.into())?, rest)
 }

@@ -13,7 +13,7 @@ use tallyport_protocol::{
 use crate::{
     Error, OpeningFile,
     chain::{Proved, Reach, Unproved, prove},
-    storage::recovery::BLOCK,
+    records::BLOCK,
 };
 
 /// A final state of format 1, and blocks that may follow it.
