@@ -2,7 +2,7 @@
 
 **Status.** Open.
 
-**Open. Found by** an independent test of [W107's fix](bug-w107-answers-beside-a-prune.md), by a language model. It is that fix's cost.
+**Found by** an independent test of [W107's fix](bug-w107-answers-beside-a-prune.md), by a language model. It is that fix's cost.
 
 **How it shows.** A network began with a retention of one day, and changed to 40. Two months later this release pruned all of a cooperative's entries.
 Its payments were `PDNG`, and still were six days later. See [the script](scripts/clients/a-quiet-cooperative-never-pays-again.sh).
@@ -21,4 +21,4 @@ A payment by any other route ends the wait, five days later.
 
 **Test.** `a_short_retention_does_not_stop_a_quiet_cooperatives_iso_payments` is expected to fail.
 
-**An attempt that is not in this release.** [A patch](patches/h85.patch) asks replicas, by a new message, whether the pruned entries are over five days old. Its test and script passed. It needs three upgraded replicas, and has not run against 0.2.0. It has had no independent test.
+**An attempt that was dropped.** A patch of 414 lines, which commit 76339acc has as `journal/patches/h85.patch`, asks replicas, by a new message, whether the pruned entries are over five days old. Its test and script passed. It needs three upgraded replicas, and has not run against 0.2.0. It has had no independent test.

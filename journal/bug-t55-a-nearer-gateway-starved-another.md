@@ -1,6 +1,6 @@
 # T55: a nearer gateway kept another's ISO 20022 payments pending
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent test of the clients and connectors, by a language model. It came with [W44's fix](bug-w44-a-resend-with-a-new-time-paid-again.md), so no release had it.
 
@@ -32,7 +32,7 @@ An independent test, by a language model, [raced whole messages at five gateways
 So did the seven runs with stepping clocks that reached that check. Its first two such runs had failed, and neither was traced. One had a `RJCT` and an `ACSC`, which 0.2.0 causes by rejecting only a key, so the script now leaves those rejections out.
 In the other a payment stayed `PDNG`, as [H87](bug-h87-a-filed-id-waits-for-its-date.md) causes, so the script now ends by moving the date on. One more run was cut off at its time limit.
 
-**This is open again.** The test `test_a_nearer_gateway_does_not_keep_a_payment_pending` failed in one of two full runs of the tests: the payment was rejected, and not paid.
-It passed eight times by itself. The cause was not traced, so the test is marked, and otherwise unchanged.
+**That was not enough.** The test `test_a_nearer_gateway_does_not_keep_a_payment_pending` failed in one of two full runs of the tests: the payment was rejected, and not paid.
+It passed eight times by itself.
 
-**An attempt that is not in this release.** [A patch](patches/t55.patch) reads and tries up to 256 places at once. The distant gateway reads about 26 pages a second, and the near one writes as many, so the key expired unfiled. Without it four runs of five failed. With it seven of seven paid, but in 12 to 29 s. It has had no independent test.
+**The second fix.** A gateway reads and tries up to 256 places at once. The distant gateway reads about 26 pages a second, and the near one writes as many, so the key expired unfiled. Without it four runs of five failed. With it seven of seven paid, but in 12 to 29 s.

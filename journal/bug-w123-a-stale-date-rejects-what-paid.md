@@ -1,6 +1,6 @@
 # W123: a gateway that was cut off rejects a copy of what paid five days ago
 
-**Status.** Open. **Found by** an independent test, by a language model, of [W120's fix](bug-w120-last-weeks-payment-answered-for-this-weeks.md).
+**Status.** Fixed. **Found by** an independent test, by a language model, of [W120's fix](bug-w120-last-weeks-payment-answered-for-this-weeks.md).
 
 **How it showed.** Two payments of ISO 20022, and a copy of one with a new time, were `ACSC`. The gateway was cut off while their five days ended, and they were sent again just before its link came back.
 The copy was `RJCT` with `NARR`, which says that it never paid. The first copy of the other was `AM05`. A day later, new payments with those ids were rejected.
@@ -10,7 +10,6 @@ The copy was `RJCT` with `NARR`, which says that it never paid. The first copy o
 
 **Failed attempt.** Pausing the whole shard did not show it.
 
-**[A fix](patches/w123.patch) that is not in this release.** `judge` can call `of_old_key` again once the register has looked the names up, and before it files them. A fresh key pays no round trip for that.
-With it the script, the test and `test_iso20022.py` passed. It was ready only after the code had been frozen.
+**Fix in format 2.** `judge` asks again whether the key is old once the register has looked the names up, and before it files them. A fresh key pays no round trip for that.
 
-**Test.** `test_a_copy_of_what_paid_is_not_rejected_if_its_five_days_end_unseen`, which is marked.
+**Test.** `test_a_copy_of_what_paid_is_not_rejected_if_its_five_days_end_unseen`.

@@ -80,7 +80,23 @@ def pacs028(about: Fields, **more: Any) -> bytes:
 
 
 def read_pacs002(file: bytes) -> Any:
-    return _read(pacs_002_001_10.Document, file).fito_fipmt_sts_rpt
+    """Checks the rules of the message's definition too, which no schema has."""
+    report = _read(pacs_002_001_10.Document, file).fito_fipmt_sts_rpt
+    groups, transactions = report.orgnl_grp_inf_and_sts, report.tx_inf_and_sts
+    allowed = {
+        "ACSC": {"ACSC"},
+        "PDNG": {"ACSC", "PDNG"},
+        "RJCT": {"RJCT"},
+        "PART": {"ACSC", "RJCT"},
+    }
+    for group in groups:
+        assert not group.grp_sts or {it.tx_sts for it in transactions} <= allowed[group.grp_sts]
+    for transaction in transactions:
+        named = transaction.orgnl_grp_inf
+        assert (named is None) == (len(groups) == 1)
+        assert named is None or named.orgnl_msg_id in [it.orgnl_msg_id for it in groups]
+        assert all(it.addtl_inf for it in transaction.sts_rsn_inf)
+    return report
 
 
 def read_camt053(file: bytes) -> Any:

@@ -133,6 +133,23 @@ def test_a_payment_a_rejection_a_return_and_a_statement(client: Client, third: C
     assert [it.bk_tx_cd.domn.fmly.cd for it in statement.ntry] == ["ICDT", "ICDT"]
 
 
+def test_a_group_that_is_partly_pending_and_partly_rejected_has_no_status(client: Client) -> None:
+    early = payment(fresh(1), "3:1", "1") | {"AccptncDtTm": in_minutes(600)}
+    faulty = payment(fresh(1), "3:1", "0")
+    assert statuses(client, pacs008(faulty)) == ["RJCT AM01"]
+    for others, expected in [([], "PDNG"), ([faulty], None)]:
+        report = read_pacs002(client.send_iso20022(pacs008(early, *others)))
+        assert [it.grp_sts for it in report.orgnl_grp_inf_and_sts] == [expected]
+
+
+def test_the_answer_to_a_question_lists_each_group_that_it_names(client: Client) -> None:
+    question = pacs028(payment(fresh(1), "3:1", "1"))
+    bare = re.sub(b"<ns0:OrgnlGrpInf>.*</ns0:OrgnlGrpInf>", b"", question, flags=re.DOTALL)
+    for message, expected in [(question, ["pacs.028", "pacs.008"]), (bare, ["pacs.028"])]:
+        groups = read_pacs002(client.send_iso20022(message)).orgnl_grp_inf_and_sts
+        assert [it.orgnl_msg_nm_id[:8] for it in groups] == expected
+
+
 def restamped(one: Fields, **ids: str | None) -> Fields:
     return one | {"AccptncDtTm": in_minutes(0), "PmtId": one["PmtId"] | ids}
 
@@ -286,7 +303,6 @@ def test_an_old_key_and_a_new_use_of_its_id_keep_their_own_outcomes(
             assert [client.account(it).balance for it in ["1:7", "1:8"]] == [OPENING - 200, 0]
 
 
-@pytest.mark.xfail(reason="known issue H87")
 def test_a_filed_payment_that_was_never_sent_ends_after_the_date_steps_back(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -297,12 +313,19 @@ def test_a_filed_payment_that_was_never_sent_ends_after_the_date_steps_back(
     monkeypatch.setenv("FAKETIME", "+1h")
     with Dev(tmp_path, "--gateways 1") as dev, dev.client(1) as client:
         # The gateway holds it back until its time is near.
-        first_status(client, pacs008(one | {"AccptncDtTm": in_minutes(60.9)}))
+        first = pacs008(one | {"AccptncDtTm": in_minutes(60.9)})
+        first_status(client, first)
     shutil.rmtree(dev.dir / "gateways/1/data")
     monkeypatch.setenv("FAKETIME", "+0h")
     with Dev(tmp_path, "--gateways 1") as dev, dev.client(1) as client:
         assert statuses(client, pacs008(payment("1:8", "0:9", "1"))) == ["ACSC"]
         assert b"ahead of the network" not in client.send_iso20022(pacs008(restamped(one)))
+        assert statuses(client, pacs008(restamped(one))) == ["RJCT NARR"]
+    shutil.rmtree(dev.dir / "gateways/1/data")
+    monkeypatch.setenv("FAKETIME", "+1h")
+    with Dev(tmp_path, "--gateways 1") as dev, dev.client(1) as client:
+        assert statuses(client, first) == ["RJCT NARR"]
+        assert client.account("1:7").balance == OPENING
 
 
 def send_unfiled(client: Client, one: Fields, payer: str, payee: str, amount: int = 100) -> None:

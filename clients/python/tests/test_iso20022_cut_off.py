@@ -31,7 +31,6 @@ class Link(Distance):
             writer.close()
 
 
-@pytest.mark.xfail(reason="known issue W123")
 def test_a_copy_of_what_paid_is_not_rejected_if_its_five_days_end_unseen(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

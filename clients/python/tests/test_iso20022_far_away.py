@@ -51,8 +51,13 @@ class Distance:
 
 
 @pytest.fixture
-def gateways(tmp_path: Path) -> Iterator[tuple[Client, Client]]:
-    """One beside its shard, and one 300 ms away. Both have read the register."""
+def one_way_s() -> float:
+    return 0.15
+
+
+@pytest.fixture
+def gateways(tmp_path: Path, one_way_s: float) -> Iterator[tuple[Client, Client]]:
+    """One beside its shard, and one far away. Both have read the register."""
     with ExitStack() as stack:
         port, folder = free_ports(7), tmp_path / "far"
         flags = f"--shards 1 --cooperatives 2 --currency EUR --gateways 1 --port {port}"
@@ -73,7 +78,7 @@ def gateways(tmp_path: Path) -> Iterator[tuple[Client, Client]]:
         near = stack.enter_context(dev.client(1))
         for client in near, far:
             settle(client, pacs008(payment("1:1", "0:1", "1")))
-        distance.one_way_s = 0.15
+        distance.one_way_s = one_way_s
         yield near, far
 
 
@@ -113,7 +118,7 @@ def test_no_payment_of_a_burst_needs_a_resend(gateways: tuple[Client, Client]) -
     assert sum(it.count(b">PDNG<") for it in reports) == 0
 
 
-@pytest.mark.xfail(reason="known issue T55")
+@pytest.mark.parametrize("one_way_s", [0.15, 0.3])
 def test_a_nearer_gateway_does_not_keep_a_payment_pending(gateways: tuple[Client, Client]) -> None:
     near, far = gateways
     message, is_over = pacs008(payment("1:8", "0:9", "0.01")), Event()

@@ -382,6 +382,12 @@ impl Dispatcher {
         wrong.map_or(Ok(shard_ms), |wrong| Err(Refusal::WrongClock(wrong)))
     }
 
+    /// The same, once it is no guess.
+    pub(crate) async fn compared_date_ms(&self) -> Result<u64, Refusal> {
+        let Now { shard_ms, wrong, .. } = self.timekeeper.compared(&*self.clock).await;
+        wrong.map_or(Ok(shard_ms), |wrong| Err(Refusal::WrongClock(wrong)))
+    }
+
     /// Stands in a lane's line for a call that waits to be served there, unless that lane is behind.
     pub(crate) fn stand_in_line(&self, lane: LaneId) -> Option<line::Waiting> {
         let (line, now) = (&self.lanes.get(lane).line, self.clock.elapsed());

@@ -28,6 +28,10 @@ use crate::{
 /// The reference of the withdrawal that stands for a transaction which was not sent.
 const NOT_SENT: &str = "ISO 20022 transaction, not sent";
 
+/// No id is filed this far ahead, and clocks that are not [wrong](Refusal::WrongClock) cannot make it seem so.
+/// So the date has stepped back, and the id would wait for as long as that step was.
+const STRANDED_MS: u64 = KEY_LEAD_MS + 30_000;
+
 /// One message's call, at a gateway that has caught up with what the caller has `seen`.
 pub struct Call<'a> {
     pub gateway: &'a Gateway,
@@ -59,7 +63,12 @@ impl Call<'_> {
         if let Some(verdict) = self.of_old_key(own).await? {
             return Ok(of_copy(verdict, transfer));
         }
-        let filing = self.file(transaction, names, transfer.or(legs.as_ref()));
+        let known = self.in_time(self.gateway.register.find(names)).await?;
+        // The register may have gone by a far later block than any that the gateway had seen.
+        if let Some(verdict) = self.of_old_key(own).await? {
+            return Ok(of_copy(verdict, transfer));
+        }
+        let filing = self.file(transaction, names, &known, transfer.or(legs.as_ref()));
         let (filings, is_first) = self.in_time(filing).await?;
         // What a key has paid stays paid, even once its name stands for another.
         if let Some(own) = own.filter(|&own| own != filings[0].id)
@@ -76,6 +85,7 @@ impl Call<'_> {
             match self.gateway.dispatcher.submit(id.into(), action, self.deadline, self.seen).await
             {
                 Err(Refusal::KeyReused(_)) => {}
+                Err(Refusal::KeyPremature { ahead_ms }) if ahead_ms > STRANDED_MS => {}
                 sent => return Ok(self.verdict(&sent?.record)),
             }
         }
@@ -120,8 +130,9 @@ impl Call<'_> {
             // It may have been sent without being filed. Its rejection is final only once it is.
             Some(Verdict { transfer: Some(transfer), .. }) => {
                 let name = names[usize::from(transfer.purpose.as_return().is_some())];
+                let known = self.in_time(register.find(&[name])).await?;
                 let (filings, _) =
-                    self.in_time(self.file(question, &[name], Some(&transfer))).await?;
+                    self.in_time(self.file(question, &[name], &known, Some(&transfer))).await?;
                 self.report(filings[0]).await?
             }
             // A `TxId` and an `RtrId` may be alike. If a question does not say which it has, only its very key does.
@@ -170,15 +181,16 @@ impl Call<'_> {
         Ok(if self.is_of_copies(filing) { verdict } else { of_copy(verdict, None) })
     }
 
-    /// The filing of each of a transaction's names, and whether this call has made them.
+    /// The filing of each of a transaction's names, and whether this call has made them. The register has just found the `known` ones.
     async fn file(
         &self,
         Transaction { carried, key, .. }: &Transaction,
         names: &[Name],
+        known: &[Filing],
         transfer: Option<&Transfer>,
     ) -> Result<(Vec<Filing>, bool), Refusal> {
         let register = &self.gateway.register;
-        match register.find(names).await?[..] {
+        match *known {
             [] => {}
             ref all if all.len() == names.len() => return Ok((all.into(), false)),
             [known, ..] => return Ok((register.file(names, known.id).await?, false)),
@@ -204,7 +216,7 @@ impl Call<'_> {
     }
 
     /// How a filed id stands, for a call that sends no payment under it. An unused one is withdrawn if it
-    /// `is_own`, or if it has expired: whoever filed it may have died.
+    /// `is_own`, or if it has expired or is [stranded](STRANDED_MS): whoever filed it may have died.
     async fn conclude(&self, id: RequestId, is_own: bool) -> Result<Verdict, Refusal> {
         if let Some(verdict) = self.look_up(id).await? {
             return Ok(verdict);
@@ -215,8 +227,10 @@ impl Call<'_> {
         let body = Transfer::between(payer, payee, Amount(1), Purpose::Payment);
         let body = Action::Transfer(Transfer { reference: NOT_SENT.to_owned(), ..body });
         let request = IdempotencyKey::from(id).request(cooperative, body);
+        let is_untimely =
+            |date_ms| request.has_expired(date_ms) || id.time_ms() > date_ms + STRANDED_MS;
         // Whatever comes of these, the lookup below has the ledger's word.
-        if is_own || request.has_expired(self.in_time(dispatcher.date_ms()).await?) {
+        if is_own || is_untimely(self.in_time(dispatcher.compared_date_ms()).await?) {
             let withdrawal = dispatcher.client.decide(request.withdrawal().into());
             _ = dispatcher.by(self.deadline.ends, withdrawal).await;
         } else {

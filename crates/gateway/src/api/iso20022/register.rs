@@ -52,11 +52,14 @@ const MAX_NAMES: usize = 1 << 24;
 /// How many minutes are looked up at once.
 const LOOKUPS: usize = 128;
 
-/// How many pages of a minute are, once it has shown as many.
-const PAGE_LOOKUPS: u32 = 16;
+/// How many pages are, of all those minutes together. A minute gets its share once it has shown as many.
+const PAGE_LOOKUPS: u32 = 2_048;
 
-/// In how many places a page is tried, each time that other gateways were first.
-const PLACES_AT_ONCE: [u32; 7] = [1, 2, 4, 8, 16, 32, 64];
+/// The most that one minute gets. It must be far more than a nearer gateway writes in a round trip, or no reading ends.
+const MOST_OF_A_MINUTE: u32 = 256;
+
+/// In how many places a page is tried, each time that other gateways were first. These too must outrun a nearer gateway.
+const PLACES_AT_ONCE: [u32; 10] = [1, 2, 4, 8, 16, 32, 64, 128, 256, 256];
 
 /// The pause after the shard has failed to answer.
 const PAUSE: Duration = Duration::from_millis(200);
@@ -220,6 +223,7 @@ impl Clerk {
     async fn write(&mut self, page: &Page) -> Result<(), Error> {
         for count in PLACES_AT_ONCE {
             let (Place { minute, number: first }, mut is_over) = (self.copy.next, false);
+            tracing::debug!(minute, first, count, "trying places in the register of ISO 20022");
             let places = (first..first + count).map(|number| Place { minute, number });
             for sheet in join_all(places.map(|it| self.ledger.write(it, page))).await {
                 let sheet = sheet?;
@@ -279,6 +283,8 @@ impl Clerk {
         kept: Option<Minutes>,
     ) -> Result<(), Error> {
         let ledger = self.ledger.clone();
+        let minutes_at_once = (last.saturating_sub(from.minute) + 1).min(LOOKUPS as u64);
+        let share = (PAGE_LOOKUPS / minutes_at_once as u32).min(MOST_OF_A_MINUTE);
         let read = move |minute| {
             let (ledger, kept) = (ledger.clone(), kept.clone().filter(|_| minute < last));
             async move {
@@ -288,7 +294,7 @@ impl Clerk {
                 {
                     return Ok((minute, (sheets, Place::first_of(minute + 1), false), None));
                 }
-                ledger.read(start).await.map(|read| (minute, read, kept))
+                ledger.read(start, share).await.map(|read| (minute, read, kept))
             }
         };
         let mut minutes = stream::iter(from.minute..=last).map(read).buffered(LOOKUPS);
@@ -354,12 +360,16 @@ struct Ledger {
 
 impl Ledger {
     /// One minute's pages from a place on, the first place that a quorum says has none, and whether that one may be pruned.
-    async fn read(self, mut place: Place) -> Result<(Vec<Sheet>, Place, bool), Error> {
+    async fn read(
+        self,
+        mut place: Place,
+        at_once: u32,
+    ) -> Result<(Vec<Sheet>, Place, bool), Error> {
         let (first, mut sheets) = (place, Vec::new());
         let key =
             |number| RequestKey { submitter: self.cooperative, id: Place { number, ..first }.id() };
         loop {
-            let count = (place.number - first.number).clamp(1, PAGE_LOOKUPS);
+            let count = (place.number - first.number).clamp(1, at_once);
             let lookups = (place.number..place.number + count).map(|it| self.client.find(key(it)));
             for found in join_all(lookups).await {
                 match found {

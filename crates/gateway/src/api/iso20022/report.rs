@@ -1,4 +1,7 @@
 //! Writing a pacs.002: a status for each transaction of a message, in its order.
+//!
+//! The message has rules that no XSD checks. A pending group has no rejected transaction, so a group with both has no
+//! status. A transaction names its original group only if the report lists several, and then every transaction does.
 
 use tallyport_protocol::{Parties, RequestKey, Transfer};
 
@@ -45,25 +48,45 @@ impl Status {
 }
 
 pub fn write(message: &Message, verdicts: &[Verdict], currency: &str) -> Vec<u8> {
-    let has = |status| verdicts.iter().any(|it| it.status == status);
-    let status = match [Status::Pending, Status::Settled, Status::Rejected].map(has) {
-        [true, _, _] => Status::Pending.code(),
-        [_, true, true] => "PART",
-        _ => verdicts[0].status.code(),
-    };
-    let group = [
+    let ids = [
         leaf("OrgnlMsgId", &message.id),
         leaf("OrgnlMsgNmId", &message.name),
         leaf("OrgnlCreDtTm", &message.created),
-        leaf("GrpSts", status).filter(|_| !message.only_asks()),
     ];
-    let each = message.transactions.iter().zip(verdicts);
-    let each = each.map(|(it, verdict)| transaction(&it.carried, verdict, currency));
-    let parts = [header(), branch("OrgnlGrpInfAndSts", group)].into_iter().chain(each);
+    let status = group_status(verdicts).filter(|_| !message.only_asks());
+    let own = ids.iter().cloned().chain([status.and_then(|it| leaf("GrpSts", it))]);
+    let mut groups = vec![branch("OrgnlGrpInfAndSts", own)];
+    for asked_about in message.transactions.iter().flat_map(|it| &it.carried.group) {
+        let group = Some(Element { name: "OrgnlGrpInfAndSts".to_owned(), ..asked_about.clone() });
+        if !groups.contains(&group) {
+            groups.push(group);
+        }
+    }
+    let has_several = groups.len() > 1;
+    let each = message.transactions.iter().zip(verdicts).map(|(it, verdict)| {
+        let group = it.carried.group.clone().or_else(|| branch("OrgnlGrpInf", ids.clone()));
+        transaction(&it.carried, group.filter(|_| has_several), verdict, currency)
+    });
+    let parts = [header()].into_iter().chain(groups).chain(each);
     xml::write("pacs.002.001.10", branch("FIToFIPmtStsRpt", parts))
 }
 
-fn transaction(carried: &Carried, verdict: &Verdict, currency: &str) -> Option<Element> {
+fn group_status(verdicts: &[Verdict]) -> Option<&'static str> {
+    let has = |status| verdicts.iter().any(|it| it.status == status);
+    match [Status::Pending, Status::Settled, Status::Rejected].map(has) {
+        [true, _, true] => None,
+        [true, _, false] => Some(Status::Pending.code()),
+        [false, true, true] => Some("PART"),
+        _ => Some(verdicts[0].status.code()),
+    }
+}
+
+fn transaction(
+    carried: &Carried,
+    group: Option<Element>,
+    verdict: &Verdict,
+    currency: &str,
+) -> Option<Element> {
     let copy = |path, text: &Option<String>| leaf(path, text.as_ref()?);
     let transfer = verdict.transfer.as_ref();
     let Parties { payer, payee } = transfer.map(Parties::of).unwrap_or_default();
@@ -77,7 +100,7 @@ fn transaction(carried: &Carried, verdict: &Verdict, currency: &str) -> Option<E
     ];
     let parts = [
         copy("StsId", &carried.question),
-        carried.group.clone(),
+        group,
         copy("OrgnlInstrId", &carried.instruction),
         copy("OrgnlEndToEndId", &carried.end_to_end),
         copy("OrgnlTxId", &carried.id),
