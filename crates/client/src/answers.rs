@@ -27,7 +27,7 @@ impl Evidence {
 }
 
 /// A request's outcome, certified by every shard involved if it is a commit, and by home if it is
-/// an abort.
+/// not.
 #[derive(Clone, Debug)]
 pub struct Decided {
     pub(crate) request: Request,

@@ -246,11 +246,15 @@ impl Client {
 
     /// Makes a request with a fresh id, checks it, and signs it for every co-payer. Sends nothing.
     pub fn sign(&self, action: Action) -> Result<SignedRequest, Error> {
+        self.sign_request(self.new_request(action)?, &BTreeMap::new())
+    }
+
+    /// A request with a fresh id, which is neither checked nor signed.
+    pub fn new_request(&self, action: Action) -> Result<Request, Error> {
         let own = action.first_account()?;
         let now_ms = self.shared.clock.unix_ms();
         let id = self.shared.with_core(|core, _| core.new_id(now_ms));
-        let request = Request::new(own.cooperative, id, self.lifetime_ms, action);
-        self.sign_request(request, &BTreeMap::new())
+        Ok(Request::new(own.cooperative, id, self.lifetime_ms, action))
     }
 
     /// Checks a request, and signs it for every co-payer whose signature is not among `consents`.
@@ -464,7 +468,7 @@ impl Client {
         }
     }
 
-    fn answered<T>(
+    pub(crate) fn answered<T>(
         &self,
         asked: Result<(ShardId, Answer<T>), Error>,
     ) -> impl Future<Output = Result<T, Error>> + use<T> {

@@ -32,8 +32,8 @@
 //!
 //! # Promises
 //!
-//! - A commit is reported only when every shard involved has certified it, and an abort only when
-//!   home has.
+//! - A commit is reported only when every shard involved has certified it, and an abort or a
+//!   void request only when home has.
 //! - A balance is certified, and no older than any block of its shard that this client had seen
 //!   when the read began. A [`Keeper`] carries that across restarts: no answer is given before it has its block.
 //! - A [`Feed`] gives a cooperative's debits and credits certified, in order, with none left out.
@@ -66,6 +66,7 @@ pub mod health;
 mod heights;
 mod keeping;
 mod key;
+mod once;
 pub mod payrolls;
 mod pulse;
 mod reservations;
@@ -84,6 +85,7 @@ pub use feed::Feed;
 pub use heights::Heights;
 pub use keeping::Keeper;
 pub use key::{IdempotencyKey, KeyError};
+pub use once::OnceRecords;
 pub use pulse::{PULSE_PATIENCE, Pulse, PulseWatch};
 pub use reservations::Reservations;
 pub use resumes::Remembered;

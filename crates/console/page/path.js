@@ -27,10 +27,11 @@ const called = ({ name, of, account } = {}) => KINDS[name] && [KINDS[name], of &
 
 const quoted = (reference) => reference && [" · ", html("q", html("bdi", reference))];
 
-export function outcome({ outcome, state, reason, account }) {
+export function outcome({ outcome, state, reason, account, explanation }) {
   if (outcome === "committed") return html("b.good", "Committed");
   if (outcome === "unpaid") return html("b.warn", UNPAID[state]);
   if (outcome === "never_decided") return html("b.bad", "Too late: it never applied, and never will");
+  if (outcome === "void") return html("b.warn", `Void: it moved nothing, but the payment may have been made. ${explanation}`);
   return html("b.bad", `Aborted: ${reason.replaceAll("_", " ")}`, account && ` (${account})`);
 }
 
@@ -90,7 +91,7 @@ function download(hex, id) {
 }
 
 function deed({ kind, from }, { shard }, { home, outcome }) {
-  const decision = shard !== home ? "Home's commit, applied." : outcome === "aborted" ? "The decision: abort." : "The decision: commit.";
+  const decision = shard !== home ? "Home's commit, applied." : outcome === "aborted" ? "The decision: abort." : outcome === "void" ? "The decision: void." : "The decision: commit.";
   return {
     request: "The signed request.",
     preview: "A preview of the request, to hold and vote on early.",

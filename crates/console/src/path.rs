@@ -50,6 +50,10 @@ pub enum Verdict {
         reason: Reason,
         account: Option<AccountId>,
     },
+    /// It did not get its once-key, so another request may have made the payment.
+    Void {
+        explanation: String,
+    },
     /// It came too late for any block, and a quorum of its home says so.
     NeverDecided,
     InFlight {
@@ -325,6 +329,7 @@ impl Verdict {
                 let account = request.account_of(leg).filter(|_| reason != Reason::Expired);
                 Self::Aborted { reason, account }
             }
+            Outcome::Void(void) => Self::Void { explanation: void.explanation() },
         }
     }
 }

@@ -127,6 +127,7 @@ impl Metrics {
     pub(crate) fn count_outcome(&self, record: &Record) {
         let outcome = match (record.outcome(), &record.stage) {
             (Some(Outcome::Committed), _) => "committed".into(),
+            (Some(Outcome::Void(_)), _) => "void".into(),
             (Some(_), _) if record.is_unsigned() => "unsigned".into(),
             (Some(Outcome::Aborted { reason, .. }), _) => reason.to_string().into(),
             (None, Stage::TooLate) => "too_late".into(),

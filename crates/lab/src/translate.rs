@@ -98,6 +98,7 @@ pub fn with_outcome(
     let (outcome, reason, leg) = match outcome {
         protocol::Outcome::Committed => (Outcome::Committed, None, None),
         protocol::Outcome::Aborted { reason, leg } => (Outcome::Aborted, name(reason), Some(leg)),
+        protocol::Outcome::Void(_) => (Outcome::Unknown, None, None),
     };
     Record { outcome, reason, leg, heights, ..record }
 }

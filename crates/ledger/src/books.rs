@@ -217,6 +217,7 @@ impl Books {
             era: self.era,
             holds: self.holds[slot],
             backdated: self.backdated[slot],
+            once: None,
         }
     }
 

@@ -13,9 +13,7 @@ use std::{
 };
 
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
-use tallyport_protocol::{Digest, Domain, RequestId, merkle};
-
-const RECORDS: Domain = Domain::new("tallyport records");
+use tallyport_protocol::{Digest, RECORDS, RequestId, merkle};
 
 const LEAF_RECORDS: usize = 8;
 

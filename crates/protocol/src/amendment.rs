@@ -14,9 +14,9 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bounds, CertifiedBooks, CooperativeId, Council, Digest, Domain, Limits, Network, Pacing,
-    ProofError, PublicKey, QUORUM, REPLICAS, Rekey, RekeyError, ReplicaId, Resume, SecretKey,
-    ShardId, Signature,
+    Bounds, CertifiedBooks, CooperativeId, Council, Digest, Domain, Limits, Network, OnceTable,
+    Pacing, ProofError, PublicKey, QUORUM, REPLICAS, Rekey, RekeyError, ReplicaId, Resume,
+    SecretKey, ShardId, Signature,
 };
 
 const AMENDMENT: Domain = Domain::new("tallyport amendment");
@@ -88,6 +88,8 @@ pub enum Change {
     Resume(Box<Resume>) = 15,
     /// Switches the next format on, which begins a [term](crate::term) of every shard.
     Format { format: u32 } = 16,
+    /// States the most once-keys that one of a cooperative's tables may have. It needs format 3.
+    KeyLimit { cooperative: CooperativeId, table: OnceTable, keys: u64 } = 17,
 }
 
 impl Change {
@@ -106,6 +108,10 @@ impl Change {
             | (Limits { cooperative: one, .. }, Limits { cooperative: other, .. })
             | (Suspend { cooperative: one }, Reinstate { cooperative: other })
             | (Reinstate { cooperative: one }, Suspend { cooperative: other }) => one == other,
+            (
+                KeyLimit { cooperative, table, .. },
+                KeyLimit { cooperative: whose, table: which, .. },
+            ) => (cooperative, table) == (whose, which),
             _ => false,
         }
     }

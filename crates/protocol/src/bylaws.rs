@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Amount, Change, Charter, Cooperative, CooperativeId, Council, Directory, Limits, Manifest,
-    PublicKey, REPLICAS, Replica, ReplicaId, Resume, Roster, ShardId, format::FORMAT,
+    OnceTable, PublicKey, REPLICAS, Replica, ReplicaId, Resume, Roster, ShardId, format::FORMAT,
 };
 
 /// The longest address or site that an amendment can give.
@@ -38,6 +38,8 @@ pub struct Membership {
     pub recovery: Option<PublicKey>,
     /// What it may have. They are stated for every cooperative once there is a council.
     pub limits: Option<Limits>,
+    /// The most once-keys in each of its tables, where the council has stated that.
+    pub key_limits: [Option<u64>; 2],
     /// Whether its accounts can neither pay, be paid nor change.
     pub is_suspended: bool,
     /// The highest limits that it has had. A lower limit takes nothing away, so it may still have this much.
@@ -49,9 +51,15 @@ impl Membership {
         Self {
             recovery: Some(recovery),
             limits: Some(limits),
+            key_limits: [None; 2],
             is_suspended: false,
             highest: limits,
         }
+    }
+
+    /// The most once-keys in one of its tables, on a shard with so many cooperatives.
+    pub(crate) fn key_limit(&self, table: OnceTable, residents: usize) -> u64 {
+        self.key_limits[table.index()].unwrap_or(table.shared_keys() / residents as u64)
     }
 }
 
@@ -149,6 +157,9 @@ impl Bylaws {
                 membership.limits = Some(limits);
                 membership.highest = membership.highest.max(limits);
             }
+            Change::KeyLimit { cooperative, table, keys } => {
+                self.of(cooperative)?.key_limits[table.index()] = Some(keys);
+            }
         }
         Ok(())
     }
@@ -216,7 +227,33 @@ impl Bylaws {
                 "shard {shard}'s limits add up to over {most} accounts and records"
             ));
         }
+        self.check_key_limits(manifest)?;
         require(money <= Amount::MAX, "the limits let the money grow beyond 2^53 - 1 minor units")
+    }
+
+    fn check_key_limits(&self, manifest: &Manifest) -> Result<(), String> {
+        if self.memberships.iter().all(|it| it.key_limits == [None; 2]) {
+            return Ok(());
+        }
+        if self.format < 3 {
+            return Err("a limit of once-keys needs format 3".to_owned());
+        }
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        for (cooperative, membership) in manifest.cooperatives.iter().zip(&self.memberships) {
+            shards.entry(cooperative.shard).or_default().push(membership);
+        }
+        for (shard, residents) in shards {
+            for table in OnceTable::ALL {
+                let limits = residents.iter().map(|it| it.key_limit(table, residents.len()));
+                let most = table.shard_keys();
+                if limits.fold(0, u64::saturating_add) > most {
+                    return Err(format!(
+                        "shard {shard}'s limits add up to over {most} once-keys of {table}"
+                    ));
+                }
+            }
+        }
+        Ok(())
     }
 }
 

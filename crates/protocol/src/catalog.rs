@@ -168,7 +168,8 @@ impl<'a> Filed<'a> {
         let request = |signed: &SignedRequest| {
             let body =
                 |it: &Transfer| 8 * it.legs().count() + it.reference.len() + it.end_to_end.len();
-            signed.request.transfer().map_or(0, body) + 64 * signed.signatures.len()
+            let once = signed.request.once.as_ref().map_or(0, |_| 64);
+            signed.request.transfer().map_or(0, body) + once + 64 * signed.signatures.len()
         };
         let frames = self.frames.iter().map(|frame| 80 + 32 * frame.items.len());
         // A segment names an item by its decision, where the block has one.

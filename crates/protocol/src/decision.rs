@@ -6,7 +6,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CooperativeId, Digest, Domain, GROUP_LEAVES, Header, ProofError, RequestKey, Salt, Seed,
+    CooperativeId, Digest, Domain, GROUP_LEAVES, Header, ProofError, RequestKey, Salt, Seed, Void,
     group::{self, Groups, Kind},
     merkle::{self, Path, Tree},
 };
@@ -48,6 +48,13 @@ pub enum Reason {
     NotSigned,
 }
 
+impl Reason {
+    /// Whether it comes of the moment alone, and declines nothing: the same transfer may commit if it is tried again.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Self::Expired | Self::ShardUnavailable | Self::FundsHeld)
+    }
+}
+
 impl fmt::Display for Reason {
     /// Writes the name that files and APIs use, such as `funds_held`.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -68,6 +75,8 @@ pub enum Outcome {
         /// that waited in vain for another shard has the number of that shard here.
         leg: u16,
     },
+    /// It applies on none, because it did not get its once-key. That is no abort: the payment may have been made under another id.
+    Void(Void),
 }
 
 /// A shard's record of an outcome. Home records every outcome; the other shards record commits.
@@ -79,7 +88,7 @@ pub struct Decision {
     pub request: Digest,
     /// How it ended.
     pub outcome: Outcome,
-    /// How many shards record it: all that a commit involves, and home alone for an abort. So
+    /// How many shards record it: all that a commit involves, and home alone for any other outcome. So
     /// whoever has only the id can tell when no certificate is missing.
     pub shards: u16,
 }

@@ -3,8 +3,8 @@
 use std::{collections::HashMap, sync::Arc};
 
 use crate::{
-    AmendmentError, Bylaws, Cooperative, CooperativeId, Limits, Manifest, Membership, PublicKey,
-    REPLICAS, Replica, ReplicaId, Rules, ShardId, Timing,
+    AmendmentError, Bylaws, Cooperative, CooperativeId, Limits, Manifest, Membership, OnceTable,
+    PublicKey, REPLICAS, Replica, ReplicaId, Rules, ShardId, Timing,
 };
 
 /// One epoch's manifest, checked and indexed.
@@ -93,6 +93,17 @@ impl Directory {
     /// A cooperative's limits, if the charter or an amendment states them.
     pub fn limits(&self, id: CooperativeId) -> Option<Limits> {
         self.membership(id)?.limits
+    }
+
+    /// Whether its transfers may have once-keys.
+    pub fn has_once_keys(&self) -> bool {
+        self.format() >= 3
+    }
+
+    /// The most once-keys in one of a cooperative's tables: what the council has stated, or else an equal share of its shard's.
+    pub fn key_limit(&self, id: CooperativeId, table: OnceTable) -> u64 {
+        let member = self.membership(id).zip(self.shard_of(id));
+        member.map_or(0, |(it, shard)| it.key_limit(table, self.residents(shard).len()))
     }
 
     /// Whether the council has suspended a cooperative.

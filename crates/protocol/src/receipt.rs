@@ -27,7 +27,7 @@ pub struct ShardProof {
 pub struct Receipt {
     /// What was asked for.
     pub request: Request,
-    /// For a commit, one proof from each shard involved, ascending. For an abort, home's.
+    /// For a commit, one proof from each shard involved, ascending. For any other outcome, home's.
     pub proofs: Vec<ShardProof>,
 }
 
@@ -79,7 +79,7 @@ impl Receipt {
         let outcome = self.claimed_outcome().ok_or(ReceiptError::Shards)?;
         let shards = match outcome {
             Outcome::Committed => self.request.shards(then),
-            Outcome::Aborted { .. } => vec![home],
+            Outcome::Aborted { .. } | Outcome::Void(_) => vec![home],
         };
         if shards.len() != self.proofs.len() {
             return Err(ReceiptError::Shards);

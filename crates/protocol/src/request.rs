@@ -7,8 +7,8 @@ use smallvec::SmallVec;
 
 use crate::{
     AccountId, Amount, CooperativeId, Digest, Domain, Few, MAX_END_TO_END_CHARS, MAX_RESERVATION_S,
-    Network, Posting, Purpose, RequestId, RequestKey, ReturnEvidence, SecretKey, ShardId, Side,
-    Signature, returns::RETURN_WEIGHT,
+    Network, Once, Posting, Purpose, RequestId, RequestKey, ReturnEvidence, SecretKey, ShardId,
+    Side, Signature, returns::RETURN_WEIGHT,
 };
 
 const REQUEST: Domain = Domain::new("tallyport request");
@@ -156,6 +156,8 @@ pub struct Request {
     pub expires_ms: u64,
     /// What it asks for.
     pub action: Action,
+    /// What keeps its transfer from being made again under another id.
+    pub once: Option<Box<Once>>,
 }
 
 /// Why a request can never be valid. A malformed request has no outcome and does not use its id.
@@ -202,6 +204,10 @@ pub enum Malformed {
     NoPayer,
     #[error("a return needs a short, true proof of the credit that it pays back")]
     Evidence,
+    #[error("only a transfer can have a once-key, and its two names must differ")]
+    Once,
+    #[error("once-keys need format 3, which the council has not switched on")]
+    OnceKeysOff,
     #[error("the frame is malformed: {0}")]
     Frame(&'static str),
 }
@@ -221,7 +227,7 @@ impl Action {
         }
     }
 
-    /// The [weight](Request::weight) of a request for it.
+    /// The [weight](Request::weight) of a request for it that has no once-key.
     pub fn weight(&self) -> u32 {
         match self {
             Self::Transfer(Transfer {
@@ -244,7 +250,13 @@ impl Request {
     /// A request that expires `lifetime_ms` after its id's time.
     pub fn new(submitter: CooperativeId, id: RequestId, lifetime_ms: u64, action: Action) -> Self {
         let expires_ms = id.time_ms().saturating_add(lifetime_ms);
-        Self { key: RequestKey { submitter, id }, expires_ms, action }
+        Self { key: RequestKey { submitter, id }, expires_ms, action, once: None }
+    }
+
+    /// The same request, under a once-key.
+    #[must_use]
+    pub fn with_once(self, once: Once) -> Self {
+        Self { once: Some(Box::new(once)), ..self }
     }
 
     /// What a ledger records in a block of this date, as it ends a reservation whose time is up. Its id is
@@ -320,6 +332,13 @@ impl Request {
             return Err(Malformed::Lifetime);
         }
         self.transfer().map_or(Ok(()), Transfer::check)?;
+        match &self.once {
+            Some(_) if !network.has_once_keys() => return Err(Malformed::OnceKeysOff),
+            Some(once) if self.transfer().is_none() || once.also == Some(once.name) => {
+                return Err(Malformed::Once);
+            }
+            _ => {}
+        }
         let own = self.action.first_account()?;
         if own.cooperative != submitter {
             return Err(Malformed::ForeignAccount(own));
@@ -404,7 +423,7 @@ impl Request {
 
     /// What it costs a shard, in legs.
     pub fn weight(&self) -> u32 {
-        self.action.weight()
+        self.action.weight().max(if self.once.is_some() { Once::WEIGHT } else { 0 })
     }
 
     /// Signs with every co-payer's key. Fails with the first cooperative whose key is not at hand.

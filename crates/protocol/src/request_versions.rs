@@ -1,7 +1,8 @@
-//! A request has one encoding: version 1 if that can express it, and otherwise version 2.
+//! A request has one encoding: that of the oldest version that can express it.
 //!
 //! Version 2 has member numbers of 64 bits, an end-to-end id and a purpose. A request that needs none of
 //! them has the bytes that it had in format 1, and so the same digest, signatures and receipt.
+//! Version 3 is version 2 followed by a [once-key](crate::Once).
 
 use std::io;
 
@@ -15,7 +16,11 @@ const ACCOUNT: u8 = 1;
 impl Request {
     /// The oldest version that can express it.
     pub fn version(&self) -> u8 {
-        if self.action.is_wide() { 2 } else { 1 }
+        match self.once {
+            Some(_) => 3,
+            None if self.action.is_wide() => 2,
+            None => 1,
+        }
     }
 }
 
@@ -89,7 +94,8 @@ impl BorshSerialize for Request {
     fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
         let version = self.version();
         (version, self.key, self.expires_ms).serialize(out)?;
-        self.action.write(version == 2, out)
+        self.action.write(version > 1, out)?;
+        self.once.iter().try_for_each(|once| once.serialize(out))
     }
 }
 
@@ -99,12 +105,13 @@ impl BorshDeserializeBounded for Request {
         budget: &mut Budget,
     ) -> io::Result<Self> {
         let version = u8::deserialize_bounded_alloc(reader, budget)?;
-        if !matches!(version, 1 | 2) {
+        if !matches!(version, 1..=3) {
             return Err(invalid(format!("request version {version} is not supported")));
         }
-        let mut from = Reader { reader, budget, is_wide: version == 2 };
-        let request =
-            Self { key: from.value()?, expires_ms: from.value()?, action: from.action()? };
+        let mut from = Reader { reader, budget, is_wide: version > 1 };
+        let (key, expires_ms, action) = (from.value()?, from.value()?, from.action()?);
+        let once = (version == 3).then(|| from.value()).transpose()?;
+        let request = Self { key, expires_ms, action, once };
         if request.version() != version {
             return Err(invalid("a request that version 1 can express is in version 2".to_owned()));
         }

@@ -2,18 +2,20 @@
 //!
 //! The leaf names its cooperative, so no proof depends on where in the tree it lies.
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
+use std::io;
+
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 
 use crate::{
     Amount, Backdated, Certified, CooperativeId, Digest, Domain, Era, Header, Holds, Network,
-    ProofError, Salt, Series,
+    OnceSummary, OnceTable, ProofError, Salt, Series,
     merkle::{Place, Tree},
 };
 
 const RESIDENT: Domain = Domain::new("tallyport resident");
 
 /// What a shard certifies of one cooperative.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Resident {
     /// Which one.
     pub cooperative: CooperativeId,
@@ -39,12 +41,66 @@ pub struct Resident {
     pub holds: Option<Holds>,
     /// Its debits for such ids that a search by date would miss, if there have ever been any.
     pub backdated: Option<Backdated>,
+    /// Its two tables of once-keys, if it has ever had such a key.
+    pub once: Option<[OnceSummary; 2]>,
+}
+
+/// One byte says which of the last two fields follow. So a leaf without once-keys has the bytes of format 2.
+impl BorshSerialize for Resident {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        let Self { cooperative, index, accounts, account_count, total, issued, .. } = self;
+        let Self { entries, notices, reservations, era, holds, backdated, once, .. } = self;
+        let flags = u8::from(backdated.is_some()) | u8::from(once.is_some()) << 1;
+        (cooperative, index, accounts, account_count, total, issued).serialize(out)?;
+        (entries, notices, reservations, era, holds, flags).serialize(out)?;
+        backdated.iter().try_for_each(|it| it.serialize(out))?;
+        once.iter().try_for_each(|it| it.serialize(out))
+    }
+}
+
+impl BorshDeserializeBounded for Resident {
+    fn deserialize_bounded_alloc<R: io::Read>(
+        reader: &mut R,
+        budget: &mut Budget,
+    ) -> io::Result<Self> {
+        let (cooperative, index, accounts, account_count, total, issued) =
+            BorshDeserializeBounded::deserialize_bounded_alloc(reader, budget)?;
+        let (entries, notices, reservations, era, holds, flags @ 0..4_u8) =
+            BorshDeserializeBounded::deserialize_bounded_alloc(reader, budget)?
+        else {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a leaf has unknown parts"));
+        };
+        let backdated =
+            (flags & 1 != 0).then(|| Backdated::deserialize_bounded_alloc(reader, budget));
+        let backdated = backdated.transpose()?;
+        let once = (flags & 2 != 0).then(|| <[_; 2]>::deserialize_bounded_alloc(reader, budget));
+        Ok(Self {
+            cooperative,
+            index,
+            accounts,
+            account_count,
+            total,
+            issued,
+            entries,
+            notices,
+            reservations,
+            era,
+            holds,
+            backdated,
+            once: once.transpose()?,
+        })
+    }
 }
 
 impl Resident {
     /// The latest number in one of its two series.
     pub fn count(&self, series: Series) -> u64 {
         if series.has_notices() { self.notices } else { self.entries }
+    }
+
+    /// One of its tables of once-keys.
+    pub fn once_table(&self, table: OnceTable) -> OnceSummary {
+        self.once.unwrap_or_default()[table.index()]
     }
 
     /// The tree under [`Header::residents`].

@@ -10,8 +10,9 @@ use crate::{
     AccountId, BalanceProof, Block, BookRoots, Certified, CertifiedBooks, CooperativeId,
     CountProof, DecisionGroup, DecisionProof, DecodeError, Digest, Enactment, Equivocation,
     ExtractProof, Finality, Fork, Frame, Item, Jump, LapseAnswer, LapseQuestion, ListingProof,
-    Network, Program, ProofError, REPLICAS, Rekey, RekeyNews, RequestKey, Series, Signature,
-    SignedRequest, Step, StreamHead, Work, decode, decode_within, merkle::Tree, with_encoding,
+    Network, OnceProof, OnceRange, Program, ProofError, REPLICAS, Rekey, RekeyNews, RequestKey,
+    Series, Signature, SignedRequest, Step, StreamHead, Work, decode, decode_within, merkle::Tree,
+    with_encoding,
 };
 
 /// The most requests or keys in one message.
@@ -106,6 +107,15 @@ pub enum ToReplica {
     Shown,
     /// Asks for the shard's [jumps](crate::Jumps), given the digest of those that the client has.
     Jumps(Serial, Digest),
+    /// Like [`Self::Read`], for the records of some of a cooperative's once-keys.
+    OnceKeys {
+        /// Repeated in the answer.
+        serial: Serial,
+        /// Which records.
+        range: OnceRange,
+        /// The oldest block that the client will accept.
+        min_height: u64,
+    },
 }
 
 impl ToReplica {
@@ -184,6 +194,8 @@ pub enum ToClient {
     Shown(Box<Certified>),
     /// The replica's height, and all the jumps that it knows of, or none if the [asker](ToReplica::Jumps) has the same.
     Jumps(Serial, u64, Vec<Jump>),
+    /// The answer to a [question about once-keys](ToReplica::OnceKeys).
+    OnceKeys(Serial, Box<OnceProof>),
 }
 
 impl ToClient {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! record   = position outcome shards id (0 request | 1 mention) count movement*
-//! request  = version expiry action count signature*      in its submitter's part
+//! request  = version expiry action once? count signature*      in its submitter's part
 //! mention  = submitter digest reference flags payer? payee? (end_to_end purpose)?      in any other
 //! ```
 //!
@@ -143,7 +143,7 @@ fn read_sequel(reference: String, from: &mut Reader<'_>) -> Result<(Memo, Partie
     Ok((memo.map_err(|_| Flaw::Malformed)?, parties))
 }
 
-/// Writes what only a request of version 2 has.
+/// Writes what only a request of version 2 or later has.
 fn write_purpose(out: &mut Writer, end_to_end: &str, purpose: Purpose) {
     out.bytes(end_to_end.as_bytes());
     out.value(&purpose);
@@ -175,7 +175,7 @@ fn write_request(out: &mut Writer, SignedRequest { request, signatures, .. }: &S
             }
             out.bytes(reference.as_bytes());
             out.value(full_vote);
-            if request.version() == 2 {
+            if request.version() > 1 {
                 write_purpose(out, end_to_end, *purpose);
             }
         }
@@ -184,6 +184,7 @@ fn write_request(out: &mut Writer, SignedRequest { request, signatures, .. }: &S
             out.value(change);
         }
     }
+    request.once.iter().for_each(|once| out.value(once));
     out.count(signatures.len());
     signatures.iter().for_each(|signature| out.value(signature));
 }
@@ -199,12 +200,13 @@ fn read_request(key: RequestKey, from: &mut Reader<'_>) -> Result<SignedRequest,
             (from.list(leg)?, from.list(leg)?, from.text(MAX_REFERENCE_BYTES)?);
         let full_vote = from.value()?;
         let (end_to_end, purpose) =
-            if version == 2 { read_purpose(from)? } else { Default::default() };
+            if version > 1 { read_purpose(from)? } else { Default::default() };
         Action::Transfer(Transfer { debits, credits, reference, full_vote, end_to_end, purpose })
     } else {
         Action::Account(read_account(from)?, from.value()?)
     };
-    let request = Request { key, expires_ms, action };
+    let once = (version == 3).then(|| from.value()).transpose()?;
+    let request = Request { key, expires_ms, action, once };
     if request.version() != version {
         return Err(Flaw::Malformed);
     }

@@ -1,20 +1,34 @@
-//! Asking for a list of accounts, and for the requests behind some digests.
+//! Asking for a list of accounts or of once-keys, and for the requests behind some digests.
 
 use std::collections::BTreeMap;
 
 use tallyport_protocol::{
-    AccountId, Digest, ListingProof, ReplicaId, Request, RequestKey, ShardId, wire::Serial,
+    AccountId, Digest, ListingProof, OnceKey, OnceProof, OnceRange, ReplicaId, Request, RequestKey,
+    ShardId, wire::Serial,
 };
 use tokio::sync::oneshot;
 
 use super::{Answer, Core, hearing::Lie, questions::Question};
-use crate::{answers::Listing, clock::Moment};
+use crate::{OnceRecords, answers::Listing, clock::Moment};
 
 impl Core {
     pub fn list(&mut self, now: Moment, shard: ShardId, first: AccountId) -> Answer<Listing> {
         let (reply, answer) = oneshot::channel();
         let min_height = self.sightings.height(shard);
         let question = Question::List { shard, first, min_height, reply };
+        self.ask(now, question, now.saturating_add(self.deadline));
+        answer
+    }
+
+    pub fn once_keys(
+        &mut self,
+        now: Moment,
+        shard: ShardId,
+        range: OnceRange,
+    ) -> Answer<(OnceRecords, Option<OnceKey>)> {
+        let (reply, answer) = oneshot::channel();
+        let min_height = self.sightings.height(shard);
+        let question = Question::OnceKeys { shard, range, min_height, reply };
         self.ask(now, question, now.saturating_add(self.deadline));
         answer
     }
@@ -45,6 +59,35 @@ impl Core {
             let accounts = proof.check(&self.network, first)?;
             if let Some(Question::List { reply, .. }) = self.questions.close(serial) {
                 let _ = reply.send(Listing { resident: proof.count.resident, accounts });
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_once_keys(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        serial: Serial,
+        mut proof: OnceProof,
+    ) -> Result<(), Lie> {
+        if let Some(&Question::OnceKeys { range, min_height, .. }) =
+            self.questions.awaiting(serial, from)
+            && self.accept_read(now, from, serial, min_height, &mut proof.count.certified)?
+        {
+            let page = proof.check(&self.network, range)?;
+            let (table, header) =
+                (proof.count.resident.once_table(range.table), &proof.count.certified.header);
+            let found = OnceRecords {
+                records: page.records.into_iter().collect(),
+                floor_ms: table.floor_ms,
+                count: table.count,
+                limit: self.network.key_limit(range.cooperative, range.table),
+                date_ms: header.time_ms,
+                height: header.height,
+            };
+            if let Some(Question::OnceKeys { reply, .. }) = self.questions.close(serial) {
+                let _ = reply.send((found, page.next));
             }
         }
         Ok(())

@@ -53,7 +53,7 @@ impl Shards {
         let (key, request) = (signed.request.key, signed.request.digest(&self.network));
         let shards = match outcome {
             Outcome::Committed => signed.request.shards(&self.network).len() as u16,
-            Outcome::Aborted { .. } => 1,
+            Outcome::Aborted { .. } | Outcome::Void(_) => 1,
         };
         Decision { key, request, outcome, shards }
     }

@@ -286,8 +286,11 @@ impl Request {
 
     fn end(self, network: &Network, record: &Record, outcome: Outcome) -> Self {
         let request = &record.request;
-        let Outcome::Aborted { reason, leg } = outcome else {
-            return Self { status: Status::Committed, ..self };
+        let (reason, leg) = match outcome {
+            Outcome::Committed => return Self { status: Status::Committed, ..self },
+            Outcome::Aborted { reason, leg } => (reason, leg),
+            // Another request may have made the payment.
+            Outcome::Void(_) => return Self { status: Status::Unknown, ..self },
         };
         let at_fault = request.account_of(leg).filter(|_| reason != Reason::Expired);
         let silent = request.unavailable_shard(network, leg);

@@ -75,6 +75,7 @@ impl Liar {
             | ToReplica::Epoch(_)
             | ToReplica::Rekeys(_)
             | ToReplica::List { .. }
+            | ToReplica::OnceKeys { .. }
             | ToReplica::Block(..) => true,
         }
     }

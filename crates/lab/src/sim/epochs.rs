@@ -91,6 +91,7 @@ impl Epochs {
         let mut since = self.latest.epochs().take_while(|then| then.epoch() >= *epoch);
         let is_true = match *outcome {
             Outcome::Committed => !since.last().is_some_and(is_suspended),
+            Outcome::Void(_) => copies[0].request.once.is_some(),
             Outcome::Aborted { reason, .. } => match reason {
                 Reason::CooperativeSuspended => since.any(is_suspended),
                 Reason::NotSigned => since.any(is_unsigned),

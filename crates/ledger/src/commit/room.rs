@@ -272,7 +272,7 @@ impl Waiting {
     }
 
     fn legs(signed: &SignedRequest) -> u32 {
-        signed.request.weight().saturating_sub(2)
+        signed.request.action.weight().saturating_sub(2)
     }
 }
 

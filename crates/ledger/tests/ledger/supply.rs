@@ -36,6 +36,7 @@ fn send(world: &mut World, signed: SignedRequest) -> Result<(), Reason> {
     match world.outcome(key).unwrap() {
         Outcome::Committed => Ok(()),
         Outcome::Aborted { reason, .. } => Err(reason),
+        Outcome::Void(void) => panic!("it has no once-key, and is {void}"),
     }
 }
 

@@ -20,7 +20,7 @@ mod signatures;
 use std::{collections::BTreeMap, env, fs};
 
 use serde_json::{Value, json};
-use tallyport_protocol::{Action, Leg, Network, Outcome, ProofError, Receipt, ReceiptError};
+use tallyport_protocol::{Action, Leg, Network, Outcome, ProofError, Receipt, ReceiptError, Void};
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors");
 
@@ -79,6 +79,10 @@ fn proved(Receipt { request, proofs }: &Receipt) -> Value {
     json["outcome"] = match proofs[0].decision.decision.outcome {
         Outcome::Committed => json!(request.purpose().commit_name()),
         Outcome::Aborted { reason, leg } => json!({ "aborted": reason, "leg": leg }),
+        Outcome::Void(void @ Void::Held { holder }) => {
+            json!({ "void": void.to_string(), "holder": holder })
+        }
+        Outcome::Void(void) => json!({ "void": void.to_string() }),
     };
     let legs = |legs: &[Leg]| {
         let legs = legs.iter().map(|leg| format!("{}={}", leg.account, leg.amount.0));

@@ -99,6 +99,7 @@ impl Node {
             }
             ToReplica::Read { serial, .. }
             | ToReplica::List { serial, .. }
+            | ToReplica::OnceKeys { serial, .. }
             | ToReplica::Jumps(serial, _)
             | ToReplica::AskLapse(serial, _)
             | ToReplica::Snapshot(serial, _)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::{Value, json};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Leg, Network, Outcome, Purpose, QUORUM, REPLICAS, Reason,
-    Receipt, Request, RequestKey, Return, ShardId, Transfer,
+    Receipt, Request, RequestKey, Return, ShardId, Transfer, Void,
 };
 
 use crate::{
@@ -44,6 +44,7 @@ impl Decided<'_> {
         let (verdict, name) = match self.outcome {
             Outcome::Committed => (Verdict::Success, self.request.purpose().commit_name()),
             Outcome::Aborted { .. } => (Verdict::Negative, "aborted"),
+            Outcome::Void(_) => (Verdict::Unknown, "void"),
         };
         let word = &(name[..1].to_uppercase() + &name[1..]);
         let mut answer =
@@ -55,6 +56,16 @@ impl Decided<'_> {
             answer = answer.field("reason", json!(reason)).field("leg", leg);
             answer = answer.field("account", json!(account)).field("explanation", explanation);
         }
+        if let Outcome::Void(void) = self.outcome {
+            let explanation = void.explanation();
+            answer = answer.paragraph(format!(
+                "  {void}: {explanation}\n  This request has moved nothing, but another may have made the payment."
+            ));
+            answer = answer.field("reason", void.to_string()).field("explanation", explanation);
+            if let Void::Held { holder } = void {
+                answer = answer.field("holder", json!(holder));
+            }
+        }
         match &self.request.action {
             Action::Transfer(transfer) => self.with_transfer(answer, network, transfer),
             &Action::Account(account, change) => self.with_change(answer, account, change),
@@ -64,7 +75,9 @@ impl Decided<'_> {
 
     fn with_transfer(&self, answer: Answer, network: &Network, transfer: &Transfer) -> Answer {
         let at_fault = match self.outcome {
-            Outcome::Committed | Outcome::Aborted { reason: Reason::Expired, .. } => None,
+            Outcome::Committed
+            | Outcome::Void(_)
+            | Outcome::Aborted { reason: Reason::Expired, .. } => None,
             Outcome::Aborted { leg, .. } => Some(usize::from(leg)),
         };
         let row = |(number, Leg { account, amount }): (usize, &Leg)| {

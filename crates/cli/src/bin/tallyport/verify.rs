@@ -161,6 +161,9 @@ fn receipt(network: &Network, bytes: &[u8], file: &impl Display) -> Result<Answe
         Outcome::Aborted { .. } => {
             (Verdict::Negative, "It proves an abort, so it is no proof of payment:")
         }
+        Outcome::Void(_) => {
+            (Verdict::Unknown, "It proves a void request, which says nothing of the payment:")
+        }
     };
     let preface = format!("{file} is a valid receipt. {meaning}");
     Ok(outcome::of_receipt(network, &receipt).preface(preface).with_verdict(verdict))

@@ -184,6 +184,7 @@ fn outcome_text(outcome: Option<Outcome>) -> String {
         None => "undecided".to_owned(),
         Some(Outcome::Committed) => "committed".to_owned(),
         Some(Outcome::Aborted { reason, leg }) => format!("{reason} at leg {leg}"),
+        Some(Outcome::Void(void)) => format!("void: {void}"),
     }
 }
 

@@ -101,6 +101,9 @@ fn of_changes(changes: &[Change], network: &Network) -> String {
         Change::Limits { cooperative, limits } => {
             format!("Cooperative {cooperative} may have {}.", most(limits))
         }
+        Change::KeyLimit { cooperative, table, keys } => {
+            format!("Cooperative {cooperative} may have at most {keys} once-keys of {table}.")
+        }
     };
     changes.iter().map(line).map(|line| format!("  - {line}\n")).collect()
 }

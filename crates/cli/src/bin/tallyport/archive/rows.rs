@@ -179,6 +179,7 @@ impl Tables {
         let (outcome, reason, leg) = match decision.outcome {
             Outcome::Committed => ("committed", Cell::Null, Cell::Null),
             Outcome::Aborted { reason, leg } => ("aborted", Cell::text(reason), Cell::number(leg)),
+            Outcome::Void(void) => ("void", Cell::text(void), Cell::Null),
         };
         let (action, account, reference) = match &request.action {
             Action::Transfer(transfer) => {

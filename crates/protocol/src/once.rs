@@ -1,0 +1,265 @@
+//! Once-keys: the ledger's "insert if absent".
+//!
+//! A request's id names one attempt. A [`Once`] names the payment itself, by any key that its submitter chooses. Home keeps a
+//! [record](OnceRecord) of each key, which says what request *holds* it and how that ended. Any other request with the key is
+//! [void](Void): it moves nothing, and says nothing of the payment. The ledger's `commit/once.rs` has the rule.
+
+use std::fmt;
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Domain, Outcome, Reason, RequestId};
+
+const ONCE: Domain = Domain::new("tallyport once");
+
+/// One of a cooperative's two tables. Each has its own keys, limit and floor, so that other payments never stop wages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OnceTable {
+    /// Single payments, such as ISO 20022 transactions.
+    Payments,
+    /// The lines of payrolls.
+    Payrolls,
+}
+
+impl OnceTable {
+    /// Both, in the order of their [indexes](Self::index).
+    pub const ALL: [Self; 2] = [Self::Payments, Self::Payrolls];
+
+    /// Its place in a pair of tables.
+    pub fn index(self) -> usize {
+        self as usize
+    }
+
+    /// The keys that a shard's cooperatives share equally, unless the council states a limit.
+    pub fn shared_keys(self) -> u64 {
+        match self {
+            Self::Payments => 10_000_000,
+            Self::Payrolls => 5_000_000,
+        }
+    }
+
+    /// The most keys of all of a shard's cooperatives. With its accounts they fit a snapshot.
+    pub fn shard_keys(self) -> u64 {
+        match self {
+            Self::Payments => 30_000_000,
+            Self::Payrolls => 10_000_000,
+        }
+    }
+}
+
+impl fmt::Display for OnceTable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Serialize::serialize(self, f)
+    }
+}
+
+/// The first part of a key. A name's lines can be listed together.
+#[derive(
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserializeBounded
+)]
+pub struct OnceName(pub [u8; 16]);
+
+impl OnceName {
+    /// The name of anything. Callers begin it with a word of their own, so that their names never meet.
+    pub fn of(value: &impl BorshSerialize) -> Self {
+        Self(*ONCE.hash(value).0.first_chunk().expect("a digest is longer"))
+    }
+
+    /// The key of one of its lines.
+    pub fn line(self, line: u64) -> OnceKey {
+        OnceKey { name: self, line }
+    }
+}
+
+impl fmt::Display for OnceName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for OnceName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// What at most one request holds at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
+pub struct OnceKey {
+    /// Its name.
+    pub name: OnceName,
+    /// Its line under that name, which is 0 for a single payment.
+    pub line: u64,
+}
+
+impl OnceKey {
+    /// The key that sorts next, unless this is the last of all.
+    pub fn following(self) -> Option<Self> {
+        let Self { name, line } = self;
+        line.checked_add(1).map(|line| name.line(line)).or_else(|| {
+            Some(OnceName(u128::from_be_bytes(name.0).checked_add(1)?.to_be_bytes()).line(0))
+        })
+    }
+}
+
+/// What makes a transfer happen at most once, under whatever ids it is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+pub struct Once {
+    /// Which of the submitter's tables has its keys.
+    pub table: OnceTable,
+    /// Its key's name.
+    pub name: OnceName,
+    /// Its key's line.
+    pub line: u64,
+    /// The name of a second key, which has the same line.
+    pub also: Option<OnceName>,
+    /// The submitter's own summary of the payment. The ledger only keeps it.
+    pub tag: u64,
+    /// The date until which its keys are remembered, and from which it is void.
+    pub until_ms: u64,
+    /// An aborted holder whose keys it takes over.
+    pub after: Option<RequestId>,
+    /// The request that must hold line 0 of its name.
+    pub under: Option<RequestId>,
+}
+
+impl Once {
+    /// How far `until_ms` may be ahead of home's date.
+    pub const MAX_AHEAD_MS: u64 = 400 * 24 * 3_600_000;
+
+    /// The least that a request with a once-key weighs, in legs.
+    pub const WEIGHT: u32 = 8;
+
+    /// Line 0 of one name.
+    pub fn new(table: OnceTable, name: OnceName, tag: u64, until_ms: u64) -> Self {
+        Self { table, name, line: 0, also: None, tag, until_ms, after: None, under: None }
+    }
+
+    /// A tag or a line for anything.
+    pub fn hash(value: &impl BorshSerialize) -> u64 {
+        u64::from_le_bytes(*ONCE.hash(value).0.last_chunk().expect("a digest is longer"))
+    }
+
+    /// Its first key.
+    pub fn key(&self) -> OnceKey {
+        self.name.line(self.line)
+    }
+
+    /// That key, and then its second if it has one.
+    pub fn keys(&self) -> impl Iterator<Item = OnceKey> + Clone + use<> {
+        [self.key()].into_iter().chain(self.also.map(|name| name.line(self.line)))
+    }
+}
+
+/// Why a request did not get its once-key. It has moved nothing, and **the payment may have been made** by another request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+pub enum Void {
+    /// Its `until_ms` is not beyond both the date and the table's floor.
+    TooOld,
+    /// Its `until_ms` is more than [`Once::MAX_AHEAD_MS`] ahead.
+    TooFar,
+    /// The request that it is `under` does not hold line 0 of its name.
+    Superseded,
+    /// Another request of the same submitter holds one of its keys.
+    Held {
+        /// That request, whose outcome is the payment's. It is never void itself.
+        holder: RequestId,
+    },
+    /// The table has no room for its keys.
+    Full,
+}
+
+impl Void {
+    /// What it means, as a sentence for people.
+    pub fn explanation(self) -> String {
+        match self {
+            Self::TooOld => "The ledger no longer answers for once-keys of its date.".to_owned(),
+            Self::TooFar => "Its once-key would be kept for more than 400 days.".to_owned(),
+            Self::Superseded => "A later run has taken its payroll over.".to_owned(),
+            Self::Held { holder } => {
+                format!("Request {holder} holds its once-key, and has the payment's outcome.")
+            }
+            Self::Full => {
+                "The cooperative has as many once-keys as its limit allows. The council can raise that."
+                    .to_owned()
+            }
+        }
+    }
+}
+
+impl fmt::Display for Void {
+    /// Writes the name that files and APIs use, such as `too_old`.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::TooOld => "too_old",
+            Self::TooFar => "too_far",
+            Self::Superseded => "superseded",
+            Self::Held { .. } => "held",
+            Self::Full => "full",
+        })
+    }
+}
+
+/// What home knows of one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+pub struct OnceRecord {
+    /// The request that holds it.
+    pub holder: RequestId,
+    /// What has become of that request.
+    pub state: OnceState,
+    /// The holder's [`Once::tag`].
+    pub tag: u64,
+    /// The holder's [`Once::until_ms`].
+    pub until_ms: u64,
+    /// The latest `until_ms` of any request that has met this record. It is kept until the date has passed that.
+    pub kept_until_ms: u64,
+    /// It is also kept until home's steady clock has passed this.
+    pub steady_until_ms: u64,
+}
+
+/// What has become of a key's holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+pub enum OnceState {
+    /// It waits for votes, and may commit.
+    Undecided,
+    /// Home has committed it.
+    Committed,
+    /// It has moved nothing, and a request may take the key over [after](Once::after) it.
+    Aborted(Reason),
+    /// A request came with this key and with another that the holder had. The holder's receipt says how it ended.
+    Alias,
+}
+
+impl OnceState {
+    /// The state of a holder that has this outcome. A void request is no holder.
+    pub fn of(outcome: Outcome) -> Option<Self> {
+        match outcome {
+            Outcome::Committed => Some(Self::Committed),
+            Outcome::Aborted { reason, .. } => Some(Self::Aborted(reason)),
+            Outcome::Void(_) => None,
+        }
+    }
+}
+
+/// What a cooperative's [leaf](crate::Resident) says of one of its tables.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct OnceSummary {
+    /// The root over its records, which is zero if it has none.
+    pub root: Digest,
+    /// How many records it has.
+    pub count: u64,
+    /// The latest [`OnceRecord::kept_until_ms`] of any record that has been dropped, or 0.
+    pub floor_ms: u64,
+}
