@@ -1,6 +1,6 @@
 # W99: a currency in a title in capitals, or beside one odd cell, was passed over
 
-**Status.** Open in part.
+**Status.** Fixed.
 
 **Found** by an independent test, by a language model.
 
@@ -12,5 +12,10 @@
 
 **Tests.** More cases in `a_currency_or_a_direction_counts_under_any_name_and_in_a_title`, and `one_odd_cell_hides_no_currency_or_direction`. The real command had paid such files.
 
-**Left.** Under an unknown name, `huf`, `Ft`, `kr`, `C` and `D`, or a `Debit` among blanks get only the warning. A title's `usd`, `(Ft)` or `thousands` gets none.
+**What that left.** Under an unknown name, `huf`, `Ft`, `kr`, `C` and `D`, or a `Debit` among blanks get only the warning. A title's `usd`, `(Ft)` or `thousands` gets none.
 `Payroll for ALL staff`, or a department `CAD`, refuses a sound file, and the message names that word.
+
+**How it ended.** No list of words can be complete, so the rule was turned round. A further column whose cells mostly have at most three letters refuses the file, unless `--ignore-column` names it.
+Headings with `name` in them are exempt, since a short list of first names would otherwise be refused. In a title, a currency that looks like a word counts in brackets, or at the end after `in` or `currency`.
+What no reader can see, such as `thousands`, is caught by `--expect-total`, which may name its currency. A payroll must give both.
+The tests are `a_column_of_short_marks_is_passed_over_only_if_it_is_named`, `a_total_in_another_currency_is_refused` and `a_currency_that_looks_like_a_word_counts_in_a_title`.

@@ -3,8 +3,6 @@
 //! Only a listed one is taken off. Other letters may be a scale, as in `5 K€` or `5 MIO`, or a
 //! direction, as in `5 DR`.
 
-use std::mem;
-
 /// ISO 4217's codes of national currencies.
 const CODES: &str = "AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BRL \
     BSD BTN BWP BYN BZD CAD CDF CHF CLP CNY COP CRC CUP CVE CZK DJF DKK DOP DZD EGP ERN ETB EUR FJD \
@@ -57,22 +55,28 @@ pub fn stands_alone(text: &str) -> bool {
 }
 
 /// The currencies that a cell of a title names. Among other words in capitals, as in `ALL STAFF`, a code needs
-/// brackets, or `IN` or `CURRENCY` before it.
+/// brackets, or `IN` or `CURRENCY` before it. So does one that looks like a word, as `Ft` and `usd` do,
+/// and it must then be in brackets or end the cell.
 pub fn named_in(title: &str) -> impl Iterator<Item = &str> {
     let (is_prose, mut before) = (title.contains(char::is_lowercase), "");
     let parts = title.split(|it: char| it.is_whitespace() || ",:;/='’".contains(it));
     parts.filter(|it| !it.is_empty()).filter_map(move |part| {
         let word = part.trim_matches(['(', ')', '[', ']', '.']);
         let is_bare = part.bytes().all(|it| it.is_ascii_uppercase()) && part != title;
-        let is_announced = matches!(mem::replace(&mut before, word), "IN" | "CURRENCY");
-        (stands_alone(word) && (is_prose || !is_bare || is_announced)).then_some(word)
+        let is_announced = ["in", "currency"].iter().any(|it| before.eq_ignore_ascii_case(it));
+        before = word;
+        let is_set_off = part.starts_with(['(', '[']) && part.ends_with([')', ']']);
+        let is_plain = stands_alone(word) && (is_prose || !is_bare || is_announced);
+        let is_wordlike = (is_set_off || (is_announced && title.ends_with(part)))
+            && (is_currency(word) || is_currency(&format!("{word}.")));
+        (is_plain || is_wordlike).then_some(word)
     })
 }
 
 /// Whether a sign or a code can stand for the currency that has `code`.
 pub fn can_mean(text: &str, code: &str) -> bool {
-    text.eq_ignore_ascii_case(code)
-        || codes_of_sign(text).is_some_and(|codes| codes.split(',').any(|it| it == code))
+    let codes = codes_of_sign(text).or_else(|| codes_of_sign(&format!("{text}.")));
+    text.eq_ignore_ascii_case(code) || codes.is_some_and(|it| it.split(',').any(|it| it == code))
 }
 
 fn codes_of_sign(text: &str) -> Option<&'static str> {

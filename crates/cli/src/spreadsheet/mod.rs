@@ -5,8 +5,8 @@
 //! further columns are passed over. A [`Layout`] says what one kind of file has.
 //!
 //! **What has two readings refuses the whole file**, with every bad line. Nothing is guessed from the
-//! values. Some faults are only doubts about an amount, such as a comma that may have split it, or a
-//! last line that may be cut. The expected total of the [`Flags`] settles those.
+//! values. Some faults are only doubts about an amount, such as a comma that may have split it, a row
+//! of totals, or a last line that may be cut. The expected total of the [`Flags`] settles those.
 
 mod cells;
 mod currency;
@@ -29,7 +29,7 @@ use tallyport_protocol::Amount;
 pub use self::{
     faults::Fault,
     rows::Row,
-    values::{Units, is_account},
+    values::{Total, Units, is_account},
 };
 use self::{faults::Faults, heading::Heading};
 
@@ -80,12 +80,16 @@ pub struct Flags {
     /// Whether the file writes 12.50 as 1250 (minor, the default), or as 12.50 or 12,50 (major)
     #[arg(long, value_enum)]
     pub units: Option<Units>,
-    /// Refuse the file unless its amounts add up to this, such as 2230.50, whatever its units
+    /// Refuse the file unless its amounts add up to this, such as "2230.50 EUR", whatever its units
     #[arg(long, value_name = "AMOUNT")]
-    pub expect_total: Option<Amount>,
+    pub expect_total: Option<Total>,
     /// Refuse the file unless it has this many payments or accounts
     #[arg(long, value_name = "N")]
     pub expect_count: Option<usize>,
+    /// A further column that says nothing of the amounts, though its cells look like currencies
+    /// or like marks of debit and credit. It may be repeated
+    #[arg(long, value_name = "HEADING")]
+    pub ignore_column: Vec<String>,
     /// The code of the network's currency, if it has named one.
     #[arg(skip)]
     pub currency: Option<String>,
@@ -115,6 +119,10 @@ pub struct Reading<'a> {
     suspicions: Faults,
     count: usize,
     total: u128,
+    /// The sum of the rows above the latest row of totals.
+    subtotalled: u128,
+    /// The rows of totals that do not sum up the rows above them, each with its amount.
+    early_totals: Vec<(u64, Amount)>,
     /// The optional column in which the file stops without a line end, if it does.
     pub stops_in: Option<&'static str>,
     /// What the file's owner should know, though it is no fault.
@@ -130,11 +138,15 @@ impl<'a> Reading<'a> {
         take: impl FnMut(&mut Row),
     ) -> Result<Self> {
         let (text, _, is_malformed) = encoding_rs::UTF_8.decode(bytes);
-        let heading = Heading::find(&text, layout).map_err(|why| match is_malformed {
-            true => {
-                anyhow!("it is not text in UTF-8 or UTF-16, but perhaps a workbook. {SAVE_AS_CSV}")
+        let heading = Heading::find(&text, layout, &flags.ignore_column).map_err(|why| {
+            match is_malformed {
+                true => {
+                    anyhow!(
+                        "it is not text in UTF-8 or UTF-16, but perhaps a workbook. {SAVE_AS_CSV}"
+                    )
+                }
+                false => why,
             }
-            false => why,
         })?;
         let mut reading = Self {
             layout,
@@ -145,10 +157,12 @@ impl<'a> Reading<'a> {
             suspicions: Faults::default(),
             count: 0,
             total: 0,
+            subtotalled: 0,
+            early_totals: Vec::new(),
             stops_in: None,
             warnings: Vec::new(),
         };
-        heading.check(layout, &mut reading.faults);
+        heading.check(layout, &mut reading.faults, &mut reading.suspicions);
         let ignored = heading.ignored();
         if !ignored.is_empty() {
             reading.warnings.push(format!("these columns are not read: {}", ignored.join(", ")));
@@ -177,9 +191,15 @@ impl<'a> Reading<'a> {
             ensure!(count > 0, "it has no {}", layout.rows);
             let total = total.context("its amounts add up to more than 2^53 - 1 minor units")?;
             surprises = flags.surprises(layout, count, total);
+            for (line, _) in self.early_totals.into_iter().filter(|it| it.1 != total) {
+                let cause = "it looks like a total row, but its amount is not the other rows' sum";
+                let way_on = "If it is a payment or a balance, give it its accounts. If it is a \
+                              total, compare the file with your books, and remove the row.";
+                faults.add(line, Fault::new(cause, way_on));
+            }
         }
         faults.append(self.suspicions);
-        if flags.expect_total.is_none_or(|it| !surprises.is_empty() && Some(it) != total) {
+        if flags.expected().is_none_or(|it| !surprises.is_empty() && Some(it) != total) {
             faults.append(self.doubts);
         }
         ensure!(
@@ -191,6 +211,10 @@ impl<'a> Reading<'a> {
 }
 
 impl Flags {
+    fn expected(&self) -> Option<Amount> {
+        self.expect_total.as_ref().map(|it| it.amount)
+    }
+
     /// How a file departs from what was expected, as further lines of a message.
     fn surprises(&self, layout: &Layout, count: usize, total: Amount) -> String {
         let mut text = String::new();
@@ -199,7 +223,14 @@ impl Flags {
             text +=
                 &format!("\n  its count of {rows} is {count}, but --expect-count is {expected}");
         }
-        let expected = self.expect_total.filter(|&it| it != total);
+        let named = self.expect_total.as_ref().and_then(|it| it.currency.as_ref());
+        if let Some((named, code)) = named.zip(self.currency.as_ref()).filter(|it| it.0 != it.1) {
+            return format!(
+                "\n  --expect-total is in {named}, but the network's currency is {code}\n    \
+                 Nothing is converted."
+            );
+        }
+        let expected = self.expected().filter(|&it| it != total);
         if let Some(expected) = expected {
             text += &format!("\n  its total is {total}, but --expect-total is {expected}");
         }

@@ -58,33 +58,51 @@ impl<'a> Row<'a, '_> {
         self.reading.refuse(self.number, fault);
     }
 
-    /// Why the row is not one of the file's kind at all.
-    fn as_stranger(&self) -> Option<Fault> {
+    /// Whether it is no row of the file's kind, and either says that it is a total or has only money.
+    fn is_total(&self) -> bool {
         let layout = self.reading.layout;
-        let is_total = |cell: &Cell| {
+        let says_total = |cell: &Cell| {
             TOTALS.iter().any(|word| {
                 let (start, rest) = cell.text.split_at_checked(word.len()).unwrap_or_default();
                 let rest = rest.trim_start_matches(['s', 'S']);
                 start.eq_ignore_ascii_case(word) && !rest.starts_with(char::is_alphabetic)
             })
         };
-        let is_only_money =
-            layout.amount.is_some_and(|it| self.text(it).contains(char::is_numeric))
-                && layout.keys.iter().all(|key| self.text(key).is_empty());
-        let width = self.heading.names.len();
+        let has_money = layout.amount.is_some_and(|it| self.text(it).contains(char::is_numeric));
+        let mut keys = layout.keys.iter().map(|key| self.text(key));
+        !is_row(self.cells, self.heading, layout)
+            && !self.heading.is_repeated_in(self.cells, layout)
+            && (layout.amount.is_none() || !keys.clone().any(layout.is_key))
+            && (self.cells.iter().any(says_total)
+                || (has_money && keys.all(|it| !it.contains(char::is_numeric))))
+    }
+
+    /// Passes over a row of totals, if the expected total shows that no payment is lost with it.
+    fn take_total(&mut self) {
+        let cause = "it looks like a total row";
+        let Some(column) = self.reading.layout.amount else {
+            return self.refuse(Fault::new(cause, "Remove the row."));
+        };
+        let (text, reading) = (self.text(column), &mut *self.reading);
+        let way_on = "Remove the row, or give the total in your books as --expect-total.";
+        reading.doubts.add(self.number, Fault::new(cause, way_on));
+        let sums = [reading.total, reading.total - reading.subtotalled];
+        reading.subtotalled = reading.total;
+        if let Ok((amount, _)) = values::amount(text, reading.flags.units.unwrap_or_default())
+            && !sums.contains(&amount.0.into())
+        {
+            reading.early_totals.push((self.number, amount));
+        }
+    }
+
+    /// Why the row is not one of the file's kind at all.
+    fn as_stranger(&self) -> Option<Fault> {
+        let (layout, width) = (self.reading.layout, self.heading.names.len());
         if self.heading.is_repeated_in(self.cells, layout) {
             Some(Fault::new(
                 "it repeats the heading",
                 "Keep one table in a file, with one heading.",
             ))
-        } else if !is_row(self.cells, self.heading, layout)
-            && (is_only_money || self.cells.iter().any(is_total))
-        {
-            let way_on = match layout.amount {
-                Some(_) => "Remove the row. To have the total checked, give it as --expect-total.",
-                None => "Remove the row.",
-            };
-            Some(Fault::new("it looks like a total row", way_on))
         } else if let [only] = self.cells {
             let cause = format!("is one cell, without the heading's {:?}", self.heading.separator);
             let way_on = "Give the line the heading's separators, or remove it if it is no row.";
@@ -225,7 +243,7 @@ pub fn read(
     mut take: impl FnMut(&mut Row),
 ) -> Result<()> {
     let (layout, separator) = (reading.layout, heading.separator);
-    let (mut lines, mut kinds) = (cells::lines(text), BTreeMap::new());
+    let (mut lines, mut kinds, mut filled) = (cells::lines(text), BTreeMap::new(), 0);
     while let Some(mut line) = lines.next() {
         let number = line.number;
         let joined;
@@ -255,17 +273,20 @@ pub fn read(
         if cells.as_ref().is_ok_and(|cells| cells.iter().all(|cell| cell.text.is_empty())) {
             continue;
         }
-        reading.count += 1;
-        ensure!(
-            reading.count <= layout.max_rows,
-            "it has more than {} {}",
-            layout.max_rows,
-            layout.rows
-        );
+        // Each row may have a subtotal.
+        let Layout { max_rows, rows, .. } = layout;
+        filled += 1;
+        ensure!(filled <= 2 * max_rows + 1, "it has more than {max_rows} {rows}");
         let Ok(cells) = cells.map_err(|broken| reading.refuse(number, fault_of(broken))) else {
             continue;
         };
         let mut row = Row { number, amount: None, cells: &cells, heading, reading };
+        if row.is_total() {
+            row.take_total();
+            continue;
+        }
+        row.reading.count += 1;
+        ensure!(row.reading.count <= *max_rows, "it has more than {max_rows} {rows}");
         if let Some(fault) = row.as_stranger() {
             row.refuse(fault);
         } else {

@@ -3,9 +3,7 @@
 use proptest::prelude::*;
 use tallyport_protocol::{Amount, OpeningBalances};
 
-use tallyport_known_issue::known_issue;
-
-use super::{Flags, Units, cells, values};
+use super::{Flags, Total, Units, cells, values};
 use crate::{deploy::Machine, opening};
 
 const CLEAN: &str = "account,balance\n0:3,125000\n1:17,50\n";
@@ -19,7 +17,10 @@ fn clean() -> OpeningBalances {
 }
 
 fn expecting(total: u64) -> Flags {
-    Flags { expect_total: Some(Amount(total)), ..Flags::default() }
+    Flags {
+        expect_total: Some(Total { amount: Amount(total), currency: None }),
+        ..Flags::default()
+    }
 }
 
 #[test]
@@ -314,9 +315,9 @@ fn a_currency_or_a_direction_counts_under_any_name_and_in_a_title() {
         ("", "Curr.", ["€", "£"], false),
         ("", "Devise", ["EUR", ""], true),
         ("", "Team", ["TOP", "Sales"], true),
-        ("", "Grade", ["R", "Q"], true),
+        ("", "Grade", ["R", "Q"], false),
         ("", "CdtDbtInd", ["CRDT", "DBIT"], false),
-        ("", "Title", ["Dr", ""], true),
+        ("", "Title", ["Dr", ""], false),
         ("", "IsFrozen", ["no", "yes"], false),
         ("All amounts in HUF.", "", ["", ""], false),
         ("BALANCES (USD)", "", ["", ""], false),
@@ -346,9 +347,54 @@ fn one_odd_cell_hides_no_currency_or_direction() {
 }
 
 #[test]
-#[known_issue(W99)]
 fn a_currency_that_looks_like_a_word_counts_in_a_title() {
-    assert!(open("Egyenlegek (Ft)\naccount,balance\n0:1,5\n", &major(Some("EUR"))).is_err());
+    let read = |title, code| open(format!("{title}\naccount,balance\n0:1,5\n"), &major(Some(code)));
+    for title in ["Egyenlegek (Ft)", "Balances [usd]", "Balances in usd", "Saldi (Fr.)"] {
+        assert!(read(title, "EUR").unwrap_err().contains("in the title"), "{title}");
+    }
+    for (title, code) in
+        [("Egyenlegek (Ft)", "HUF"), ("Saldi (Fr.)", "CHF"), ("Balances in all branches", "EUR")]
+    {
+        assert!(read(title, code).is_ok(), "{title}");
+    }
+}
+
+#[test]
+fn a_column_of_short_marks_is_passed_over_only_if_it_is_named() {
+    for [a, b] in [["huf", "huf"], ["Ft", "kr."], ["C", "D"], ["", "Debit"], ["CAD", "CAD"]] {
+        let text = format!("account,balance,Art\n0:1,5,{a}\n0:2,5,{b}\n");
+        assert!(open(&text, &major(Some("EUR"))).unwrap_err().contains("\"Art\""), "{text}");
+        let named = Flags { ignore_column: vec!["art".to_owned()], ..major(Some("EUR")) };
+        assert!(open(&text, &named).is_ok(), "{text}");
+    }
+}
+
+#[test]
+fn a_total_in_another_currency_is_refused() {
+    for (total, is_read) in [("5 EUR", true), ("eur5.00", true), ("5", true), ("5 HUF", false)] {
+        let flags = Flags { expect_total: Some(total.parse().unwrap()), ..major(Some("EUR")) };
+        assert_eq!(open("account,balance\n0:1,5\n", &flags).is_ok(), is_read, "{total}");
+    }
+    assert!(["5 k", "5 EURO", "EUR", "1E5 UR"].iter().all(|it| it.parse::<Total>().is_err()));
+}
+
+#[test]
+fn rows_of_totals_are_passed_over_if_they_and_the_expected_total_agree_with_the_others() {
+    let with_count = Flags { expect_count: Some(2), ..expecting(125_050) };
+    for rows in [
+        "0:3,125000\n1:17,50\nTotal,125050\n",
+        "0:3,125000\n1:17,50\n,125050",
+        "Summe,125050\n0:3,125000\n1:17,50\n",
+        "0:3,125000\nSubtotal,125000\n1:17,50\nSubtotal,50\nGrand total,125050\n",
+    ] {
+        let text = format!("account,balance\n{rows}");
+        assert_eq!(open(&text, &with_count), Ok(clean()), "{rows}");
+        assert!(open(&text, &Flags::default()).unwrap_err().contains("as --expect-total"));
+    }
+    for row in [",70", "Total,125120"] {
+        let message = open(format!("{CLEAN}{row}\n"), &with_count).unwrap_err();
+        assert!(message.contains("line 4: it looks like a total row, but"), "{message}");
+    }
 }
 
 #[test]

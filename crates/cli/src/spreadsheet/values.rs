@@ -1,5 +1,7 @@
 //! Amounts and accounts, as spreadsheets write them.
 
+use std::str::FromStr;
+
 use tallyport_protocol::{AccountId, Amount};
 
 use super::{Fault, currency};
@@ -11,6 +13,30 @@ pub enum Units {
     #[default]
     Minor,
     Major,
+}
+
+/// A sum as someone's books have it, such as `2230.50 EUR`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Total {
+    /// How much.
+    pub amount: Amount,
+    /// The code of its currency, in capitals.
+    pub currency: Option<String>,
+}
+
+impl FromStr for Total {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let is_letter = |it: char| it.is_ascii_alphabetic();
+        let code = String::from_iter(text.matches(is_letter)).to_ascii_uppercase();
+        let amount = text.trim().trim_matches(is_letter).trim().parse()?;
+        anyhow::ensure!(
+            matches!(code.len(), 0 | 3),
+            "expected an amount and its currency's code, such as \"2230.50 EUR\""
+        );
+        Ok(Self { amount, currency: Some(code).filter(|it| !it.is_empty()) })
+    }
 }
 
 /// What may stand between thousands, besides a point or a comma.
