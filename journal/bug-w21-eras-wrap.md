@@ -7,7 +7,7 @@ When the attempt's minute truly came, the liar proposed it, and the payee was pa
 
 **Cause.** An id has 12 bits for its [era](ids-bound-to-an-era.md), so the count of eras starts again.
 
-**Fix.** The books keep the furthest date from which block time has stepped back (`begin_era`, in `crates/ledger/src/books.rs`). When the count starts again, the shard closes every date up to that one, and `id_lead_ms` and a minute beyond, to bound ids.
+**Fix.** The books keep the furthest date from which block time has stepped back (`begin_era`, in `crates/ledger/src/books/mod.rs`). When the count starts again, the shard closes every date up to that one, and `id_lead_ms` and a minute beyond, to bound ids.
 Home aborts such an id as `expired`, and a co-payer's shard takes no permit for it. Both dates are under the header's digest of the books, so a snapshot cannot lie about them.
 
 That is far enough. A run sends an attempt or a permit only once each payer's shard has decided its claim of that minute, and it reads the era after that. A shard decides no claim that is over `id_lead_ms` ahead of its date.

@@ -133,9 +133,9 @@ impl Ledger {
         }
         let mut reserved = 0;
         for (&cooperative, own) in
-            self.network.residents(self.header.shard).iter().zip(&self.books.reservations)
+            self.network.residents(self.header.shard).iter().zip(&self.books.cooperatives)
         {
-            for (member, Amount(amount)) in own.holds() {
+            for (member, Amount(amount)) in own.reservations.holds() {
                 *owed.entry(AccountId { cooperative, member }).or_default() += i128::from(amount);
                 reserved += i128::from(amount);
             }
@@ -154,7 +154,7 @@ impl Ledger {
             return Err(AuditError::Hold(unheld));
         }
         let is_counted =
-            |request| self.books.returns.covers(&self.network, self.header.shard, request);
+            |request| self.books.counts_return(&self.network, self.header.shard, request);
         if let Some(it) = self.books.undecided.values().find(|it| !is_counted(&it.signed.request)) {
             return Err(AuditError::Return(it.key));
         }
@@ -169,11 +169,9 @@ impl Ledger {
             balances,
             held,
             reserved,
-            issued: self.books.issued.iter().copied().map(i128::from).sum(),
+            issued: self.books.cooperatives.iter().map(|own| i128::from(own.issued)).sum(),
             outflow: self.books.streams.iter().map(Stream::outflow).sum(),
-            returned_credits: (0..self.books.entry_counts.len())
-                .map(|slot| self.books.returns.count(slot))
-                .sum(),
+            returned_credits: self.books.cooperatives.iter().map(|own| own.returns.count()).sum(),
             undecided: (self.books.undecided.len() + self.books.yeses().count()) as u64,
         })
     }

@@ -12,7 +12,7 @@ use crate::{
     accounts::Workspace,
     amending::after_resume,
     books::Books,
-    commit::{Claim, Closes, Closing, Execution, Reservations},
+    commit::{Claim, Closes, Closing, Execution},
     decisions::{Decided, Hashed},
     entries::Daybook,
     ids::{self, Ids, Turnover},
@@ -111,7 +111,7 @@ impl<'a> Branch<'a> {
 
     /// The earliest time of that clock at which a reservation will expire.
     pub fn next_expiry_ms(&self) -> Option<u64> {
-        self.books.reservations.iter().filter_map(Reservations::next_deadline_ms).min()
+        self.books.cooperatives.iter().filter_map(|own| own.reservations.next_deadline_ms()).min()
     }
 
     /// The elapsed time that a block at this date would have.

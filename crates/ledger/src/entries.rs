@@ -10,7 +10,7 @@ use tallyport_protocol::{
     PackedExtract, Posting, Series,
 };
 
-use crate::books::Books;
+use crate::{books::Books, cooperative::Numbering};
 
 /// The entries that a block has made so far.
 pub(crate) struct Daybook<'a> {
@@ -46,7 +46,7 @@ impl<'a> Daybook<'a> {
     ) {
         let &Posting { leg, side, account, amount } = posting;
         let slot = self.residents.binary_search(&account.cooperative).expect("it was applied here");
-        let number = books.entry_counts[slot] + self.movements[slot].len() as u64 + 1;
+        let number = books.cooperatives[slot].entries.count + self.movements[slot].len() as u64 + 1;
         let link = EntryLink::to(number).expect("entries are counted one by one");
         let previous = mem::replace(&mut after.last_entry, link);
         let movement = Movement {
@@ -79,20 +79,20 @@ impl<'a> Daybook<'a> {
     /// Numbers the entries and the notices.
     pub fn close(self, books: &mut Books) -> (Vec<PackedExtract>, Memos) {
         let mut extracts = Vec::new();
-        let mut number = |series, count: &mut u64, era, movements: &[_]| {
+        let mut number = |series, Numbering { count, era }: &mut Numbering, movements: &[_]| {
             for movements in movements.chunks(GROUP_LEAVES).map(<[_]>::to_vec) {
                 let first = *count + 1;
                 *count += movements.len() as u64;
-                extracts.push(PackedExtract { series, first, era, movements });
+                extracts.push(PackedExtract { series, first, era: *era, movements });
             }
         };
         for (slot, entries) in self.movements.iter().enumerate() {
             let series = Series::from(self.residents[slot]);
-            number(series, &mut books.entry_counts[slot], books.eras[slot], entries);
+            number(series, &mut books.cooperatives[slot].entries, entries);
         }
         for (&slot, notices) in &self.notices {
             let series = Series::notices(self.residents[slot]);
-            number(series, &mut books.notice_counts[slot], books.notice_eras[slot], notices);
+            number(series, &mut books.cooperatives[slot].notices, notices);
         }
         (extracts, self.memos)
     }

@@ -16,10 +16,11 @@ mod batch_queue;
 mod books;
 mod branch;
 pub mod commit;
-mod converting;
+mod cooperative;
 mod decisions;
 mod entries;
 mod forecast;
+mod format_3;
 mod ids;
 pub mod records;
 mod roster;
@@ -141,7 +142,7 @@ impl Ledger {
             absent: 0,
             beat_ms: 0,
             decided: 0,
-            stamp: Stamp::new(0),
+            stamp: Stamp::under(&network),
             parent: network.id(),
             inputs: Digest::ZERO,
             residents: residents.root(),
@@ -272,9 +273,10 @@ impl Ledger {
 
     /// The number of a cooperative's latest entry or notice, if it is on this shard.
     pub fn entry_count(&self, series: impl Into<Series>) -> Option<u64> {
-        let (series, books) = (series.into(), &self.books);
-        let counts = if series.has_notices() { &books.notice_counts } else { &books.entry_counts };
-        Some(counts[self.network.slot(self.header.shard, series.cooperative())?])
+        let series = series.into();
+        let own =
+            &self.books.cooperatives[self.network.slot(self.header.shard, series.cooperative())?];
+        Some(if series.has_notices() { own.notices.count } else { own.entries.count })
     }
 
     /// The proof of that, given the latest block's certificate.

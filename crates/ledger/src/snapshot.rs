@@ -13,8 +13,7 @@ use crate::{
     Ledger,
     accounts::{FrozenRegister, Register, Table},
     amending::after_resume,
-    books::Books,
-    converting::TrialState,
+    books::{Books, Stored},
     ids::{self, Queue, Used},
 };
 
@@ -56,7 +55,7 @@ impl Frozen {
         let is_executed = |it: &&Network| it.amendment_digest() == self.books.amending.next;
         let executed = self.next_network.epochs().find(is_executed).expect("a resume continues it");
         let last = (&self.books, &self.ids, rekeys, executed.amendments_after(0));
-        let last = (last, self.books.trial);
+        let last = (last, self.books.additions());
         let lengths = self.registers.iter().map(FrozenRegister::encoded_bytes);
         let lengths = lengths.chain([borsh::object_length(&(first, &last))]);
         let mut bytes = Vec::with_capacity(lengths.sum::<io::Result<_>>()?);
@@ -109,23 +108,22 @@ impl Ledger {
         room_bytes: usize,
     ) -> Result<Self, SnapshotError> {
         format::check(header.format())?;
-        let (snapshot, trial) =
-            TrialState::split_off(&header, snapshot).ok_or(SnapshotError::Mismatch)?;
-        let (registers, mut books, ids, amendments): (
+        let (state, additions) = match header.has_format_3() {
+            true => decode_within(snapshot, room_bytes).map(|(it, added)| (it, Some(added)))?,
+            false => (decode_within(snapshot, room_bytes)?, None),
+        };
+        let (registers, stored, ids, amendments): (
             Vec<Register>,
-            Books,
+            Stored,
             Vec<Vec<RequestId>>,
             _,
-        ) = decode_within(snapshot, room_bytes)?;
-        books.trial = trial;
+        ) = state;
         let [network, next_network] =
-            books.amending.restore(&known, amendments).ok_or(SnapshotError::Mismatch)?;
+            stored.books.amending.restore(&known, amendments).ok_or(SnapshotError::Mismatch)?;
         // Hashing takes memory too, so the lengths that the manifest fixes come first.
         let residents = network.residents(header.shard).len();
-        if [registers.len(), books.entry_counts.len(), books.holds.len()] != [residents; 3]
-            || [books.backdated.len(), books.issued.len()] != [residents; 2]
-            || [books.notice_counts.len(), books.notice_eras.len()] != [residents; 2]
-            || books.reservations.len() != residents
+        let books = stored.finish(residents, additions).ok_or(SnapshotError::Mismatch)?;
+        if registers.len() != residents
             || [ids.len(), books.ids.len()] != [ids::slots(&network, header.shard); 2]
             || books.catalog.summaries().count() > catalog::MAX_SUMMARIES
             || books.streams.len() != network.shards().len()

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Amount, Change, Charter, Cooperative, CooperativeId, Council, Directory, Limits, Manifest,
-    OnceTable, PublicKey, REPLICAS, Replica, ReplicaId, Resume, Roster, ShardId, format::FORMAT,
+    OnceTable, PublicKey, REPLICAS, Replica, ReplicaId, Resume, Roster, ShardId,
 };
 
 /// The longest address or site that an amendment can give.
@@ -77,7 +77,7 @@ impl Bylaws {
                 halted: BTreeSet::new(),
                 resumes: Vec::new(),
                 nominees,
-                format: FORMAT,
+                format: manifest.first_format(),
             });
         };
         if charter.cooperatives.len() != manifest.cooperatives.len() {
@@ -91,7 +91,7 @@ impl Bylaws {
             nominees: BTreeMap::new(),
             halted: BTreeSet::new(),
             resumes: Vec::new(),
-            format: FORMAT,
+            format: manifest.first_format(),
             memberships: founders.map(|it| Membership::new(it.recovery, it.limits)).collect(),
         })
     }

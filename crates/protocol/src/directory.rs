@@ -61,6 +61,11 @@ impl Directory {
         self.bylaws.format
     }
 
+    /// Whether the rules of format 3 hold in this epoch.
+    pub fn has_format_3(&self) -> bool {
+        self.format() >= 3
+    }
+
     /// The manifest as it stands in this epoch.
     pub fn manifest(&self) -> &Manifest {
         &self.manifest

@@ -9,15 +9,22 @@
 //! Whatever names none is of format 1. A mark is a name and not contents, so no damage to a file can change it.
 //! Whoever converts a folder adds the later mark first. Nothing of a later format is read, repaired or replaced.
 //!
-//! A network begins in [`FORMAT`], and an [amendment](crate::Change::Format) switches each later one on. So a
-//! block's format is that of [its epoch](crate::Directory::format), whatever else the program knows.
+//! A network begins in the format that [its genesis states](crate::Manifest::first_format), and an
+//! [amendment](crate::Change::Format) switches each later one on. So a block's format is that of
+//! [its epoch](crate::Directory::format), whatever else the program knows.
+//!
+//! Format 3 is a superset of format 2, in the same state machine. Each rule that differs asks
+//! [`Directory::has_format_3`](crate::Directory::has_format_3) or [`Header::has_format_3`](crate::Header::has_format_3).
 
 use crate::Versions;
 
-/// The format in which a network begins. A test holds each format to its bytes.
-pub const FORMAT: u32 = 2;
+/// The earliest format in which this program runs a shard. The upgrade from format 1 ends in it.
+pub const FIRST: u32 = 2;
 
-/// The name of the empty file which says that a folder is of [`FORMAT`].
+/// The format in which a new network begins. A test holds each format to its bytes.
+pub const NEWEST: u32 = 3;
+
+/// The name of the empty file which says that a folder is of format [`FIRST`] or later.
 pub const MARK: &str = "format-2";
 
 /// The last format that a header can name.
@@ -28,7 +35,7 @@ pub fn mark(format: u32) -> String {
     format!("format-{format}")
 }
 
-/// The latest format that this program knows.
+/// The latest format that this program knows. That is [`NEWEST`], unless a test has taught it the [trial](crate::trial) one.
 pub fn newest() -> u32 {
     Versions::of_formats().newest.into()
 }

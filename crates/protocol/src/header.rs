@@ -91,6 +91,11 @@ impl Header {
         self.stamp.format.checked_sub(Stamp::FORMAT_BASE).map_or(1, u32::from)
     }
 
+    /// Whether the block was executed by the rules of format 3.
+    pub fn has_format_3(&self) -> bool {
+        self.format() >= 3
+    }
+
     /// How many amendments earlier blocks have executed. That epoch's [`Directory`] lists the
     /// block's signers, and the cooperatives that it speaks of.
     pub fn epoch(&self) -> u32 {

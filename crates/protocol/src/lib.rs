@@ -158,12 +158,9 @@ pub use tags::{TagKeys, Tagger, Tags};
 pub use tuning::{Bounds, Pacing};
 pub use work::Work;
 
-/// The version of manifests. That of stored data is [`format::FORMAT`].
-pub const VERSION: u8 = 1;
-
 /// The *wire*: the version of all that is said on links. Programs run side by side if they have one
-/// [in common](Versions::of_wires), and refuse each other if not. Unlike [`VERSION`], it is no part of the network id.
-pub const WIRE_VERSION: u8 = 8;
+/// [in common](Versions::of_wires), and refuse each other if not. Unlike [`Manifest::version`], it is no part of the network id.
+pub const WIRE_VERSION: u8 = 9;
 
 /// The oldest wire that this program speaks. Later ones only add messages, which a program of this one drops.
 pub const OLDEST_WIRE_VERSION: u8 = 7;

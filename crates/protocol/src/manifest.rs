@@ -6,14 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     COMMIT_BLOCKS, Charter, Digest, Header, MAX_LEGS, OldResume, Opening, PAGE_ACCOUNTS, PROMISE,
-    PublicKey, REPLICAS, ReplicaId, Roster, SecretKey, ShardId, VERSION,
+    PublicKey, REPLICAS, ReplicaId, Roster, SecretKey, ShardId, format,
 };
 
 /// A manifest as written. A [`Directory`](crate::Directory) is one that has been checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Manifest {
-    /// The format's version.
+    /// The format in which the network begins, or 1 for a network from before format 3. It is part of the id.
     pub version: u8,
     /// The digest of the charter. Without one it is that of the [deployment's plan](Self::deployment_plan),
     /// which says which machine holds each seat. So equal network ids mean that all agree on those too.
@@ -315,6 +315,25 @@ pub struct Keyring {
 }
 
 impl Manifest {
+    /// The version of a new network's manifest.
+    pub const VERSION: u8 = format::NEWEST as u8;
+
+    /// Whether this program reads manifests of this version. Format 2 kept format 1's, so none is of version 2.
+    pub fn is_known_version(version: u8) -> bool {
+        version == 1 || (3..=Self::VERSION).contains(&version)
+    }
+
+    /// The format of its epoch 0.
+    pub fn first_format(&self) -> u32 {
+        format::FIRST.max(self.version.into())
+    }
+
+    /// The same members in a network that begins in this format, which makes it another network.
+    #[must_use]
+    pub fn in_format(self, format: u32) -> Self {
+        Self { version: if format <= format::FIRST { 1 } else { format as u8 }, ..self }
+    }
+
     /// A network on this machine's loopback, with consecutive ports and fresh keys. Cooperative `c`
     /// is on shard `c mod shards`.
     pub fn generate(
@@ -333,7 +352,7 @@ impl Manifest {
         };
         let replica_ids = (0..shards).flat_map(|shard| ShardId(shard).replicas());
         let manifest = Self {
-            version: VERSION,
+            version: Self::VERSION,
             plan: None,
             opened_ms: None,
             successor: false,

@@ -13,7 +13,7 @@ use crate::{
     Amendment, AmendmentError, Bylaws, CertifiedBooks, Change, CooperativeId, Digest, Directory,
     Enactment, Endorsement, Genesis, MAX_AMENDED_BYTES, MAX_AMENDMENTS, MAX_LIFETIME_MS, Manifest,
     Motion, ProofError, PublicKey, Rekey, RekeyError, RekeyNews, Rekeys, Replica, RequestId,
-    ShardId, Signed, VERSION, decode, encode, format::MAX_FORMAT, with_encoding,
+    ShardId, Signed, decode, encode, format::MAX_FORMAT, with_encoding,
 };
 
 /// Why a manifest cannot be used.
@@ -23,7 +23,10 @@ pub enum ManifestError {
     #[error("the manifest cannot be read: {0}")]
     Syntax(#[from] crate::TomlError),
     /// It was written for another version of the formats.
-    #[error("the manifest is of version {0}, and this program reads only version {VERSION}")]
+    #[error(
+        "the manifest is of version {0}, and this program reads only versions 1 and {newest}",
+        newest = Manifest::VERSION
+    )]
     Version(u8),
     /// It contradicts itself or a limit.
     #[error("the manifest is broken: {0}")]
@@ -96,7 +99,7 @@ struct Heading {
 }
 
 fn check_version(version: u8) -> Result<(), ManifestError> {
-    if version == VERSION { Ok(()) } else { Err(ManifestError::Version(version)) }
+    if Manifest::is_known_version(version) { Ok(()) } else { Err(ManifestError::Version(version)) }
 }
 
 impl Network {
@@ -359,7 +362,7 @@ impl Network {
     pub fn from_toml(text: &str) -> Result<Self, ManifestError> {
         // Another version may have other fields, and a complaint about those would mislead.
         let file: File = crate::parse_toml(text).or_else(|error| {
-            check_version(toml::from_str::<Heading>(text).map_or(VERSION, |it| it.version))?;
+            toml::from_str::<Heading>(text).map_or(Ok(()), |it| check_version(it.version))?;
             Err(ManifestError::Syntax(error))
         })?;
         let network = Self::new(file.manifest)?;

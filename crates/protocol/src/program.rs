@@ -61,16 +61,16 @@ pub struct Versions {
 impl Versions {
     /// The formats in which this program can run a shard.
     pub fn of_formats() -> Self {
-        Self::from_oldest(format::FORMAT as u8)
+        Self::between(format::FIRST as u8, format::NEWEST as u8)
     }
 
     /// The wires that this program speaks.
     pub fn of_wires() -> Self {
-        Self { oldest: OLDEST_WIRE_VERSION, ..Self::from_oldest(WIRE_VERSION) }
+        Self::between(OLDEST_WIRE_VERSION, WIRE_VERSION)
     }
 
-    fn from_oldest(oldest: u8) -> Self {
-        Self { oldest, newest: oldest + u8::from(trial::is_known()) }
+    fn between(oldest: u8, newest: u8) -> Self {
+        Self { oldest, newest: newest + u8::from(trial::is_known()) }
     }
 
     /// Whether this is one of them.

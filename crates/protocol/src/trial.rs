@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 pub const IS_BUILT: bool = cfg!(all(feature = "trial-format", debug_assertions));
 
 /// Its number, which follows the last real one.
-pub const FORMAT: u32 = crate::format::FORMAT + 1;
+pub const FORMAT: u32 = crate::format::NEWEST + 1;
 
 static IS_LEARNT: AtomicBool = AtomicBool::new(false);
 

@@ -8,9 +8,9 @@ import tomllib
 from dataclasses import dataclass, field, replace
 from os import PathLike
 from pathlib import Path
-from typing import Literal, Self
+from typing import Annotated, Literal, Self
 
-from pydantic import Field, ValidationError
+from pydantic import AfterValidator, Field, ValidationError
 
 from . import _arguments
 from ._amendments import Amendment, directories
@@ -189,9 +189,16 @@ class _Resume(Table):
         return numbers + bytes.fromhex(self.block) + vouchers
 
 
+def _known_version(version: int) -> int:
+    """Format 2 kept format 1's manifests. A later version is the format of its genesis."""
+    if version not in (1, 3):
+        raise ValueError("this package reads only versions 1 and 3")
+    return version
+
+
 class _Manifest(Table):
     id: Hex
-    version: int = Field(ge=1, le=1)
+    version: Annotated[int, AfterValidator(_known_version)]
     plan: Hex | None = None
     opened_ms: U64 | None = None
     auditor: Hex
@@ -271,6 +278,7 @@ def _first_directory(manifest: _Manifest) -> Directory:
         stream_weight=manifest.rules.stream_weight,
         auditor=manifest.auditor,
         members=tuple(Member(it.shard, it.key) for it in manifest.cooperatives),
+        format=max(manifest.version, 2),
     )
     if manifest.charter is not None:
         if manifest.charter.digest() != bytes.fromhex(manifest.plan or ""):

@@ -11,7 +11,7 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use tallyport_protocol::{
     Charter, Cooperative, CooperativeId, Council, Digest, Domain, Founder, Manifest, Network,
-    PublicKey, Replica, ReplicaId, SecretKey, Signature, Timing, VERSION,
+    PublicKey, Replica, ReplicaId, SecretKey, Signature, Timing,
 };
 
 use super::{Plan, Seat, read_toml};
@@ -109,12 +109,12 @@ struct Claim {
 
 impl Part {
     pub(super) fn new(plan: &Plan, keys: &BTreeMap<Holder, SecretKey>) -> Self {
-        let plan = plan.digest();
+        let (version, plan) = (Some(plan.version), plan.digest());
         let claim = |(&holder, secret): (&Holder, &SecretKey)| {
             let key = secret.public();
             Claim { holder, key, proof: secret.sign(&holder.statement(plan, key)).0 }
         };
-        Self { version: Some(VERSION), plan, keys: keys.iter().map(claim).collect() }
+        Self { version, plan, keys: keys.iter().map(claim).collect() }
     }
 
     /// Reads a part, and checks its proofs.

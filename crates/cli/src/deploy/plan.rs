@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_client::unix_ms;
 use tallyport_protocol::{
     Amount, Charter, Council, Digest, Domain, Limits, MAX_LIFETIME_MS, Manifest, Opening, REPLICAS,
-    Rules, ShardId, VERSION,
+    Rules, ShardId,
 };
 
 use super::{Machine, Seat, placement, read_toml, rules};
@@ -20,7 +20,7 @@ const PLAN: Domain = Domain::new("tallyport plan");
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
-    /// The version of the formats.
+    /// The [version](Manifest::version) of its manifest.
     pub version: u8,
     /// When the opening balances were taken over, if they come from a file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -87,7 +87,7 @@ impl Plan {
         let cooperatives = (0..shards).cycle().take(cooperatives as usize).map(ShardId).collect();
         placement::check(&replicas)?;
         Ok(Self {
-            version: VERSION,
+            version: Manifest::VERSION,
             opened_ms,
             successor,
             cooperatives,
@@ -127,7 +127,11 @@ impl Plan {
     /// Checks the version, the rules and the placement.
     pub fn check(&self) -> Result<()> {
         let version = self.version;
-        ensure!(version == VERSION, "it is of version {version}, and this program of {VERSION}");
+        ensure!(
+            Manifest::is_known_version(version),
+            "it is of version {version}, and this program reads only versions 1 and {}",
+            Manifest::VERSION
+        );
         let ids = (0..self.shards()).flat_map(|shard| ShardId(shard).replicas());
         let is_whole = ids.eq(self.replicas.iter().map(|seat| seat.id));
         ensure!(is_whole, "each shard needs {REPLICAS} replicas, in order");

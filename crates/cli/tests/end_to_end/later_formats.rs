@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use tallyport_protocol::{WIRE_VERSION, format::FORMAT};
+use tallyport_protocol::{WIRE_VERSION, format::NEWEST};
 
 use crate::{format_1::unpack, harness::Scratch};
 
@@ -14,8 +14,8 @@ fn data_of_a_later_format_is_named_as_that_and_never_touched() {
     let (dev, shard) = ("tallyport-dev", "$(echo tallyport-dev/archive/*/0)");
     // Whatever a later format has in its files, this one cannot read it.
     let later =
-        |folder: &str, file: &str| format!("touch {folder}/format-3; echo new >{folder}/{file}");
-    let renumber = |file: &str| format!("sed -i '1s/ 1$/ 3/' {file}");
+        |folder: &str, file: &str| format!("touch {folder}/format-5; echo new >{folder}/{file}");
+    let renumber = |file: &str| format!("sed -i '1s/ 1$/ 5/' {file}");
     let cases = [
         (
             later(&format!("{dev}/replicas/0-0/data"), "snapshot"),
@@ -30,19 +30,19 @@ fn data_of_a_later_format_is_named_as_that_and_never_touched() {
         ),
         (renumber("commit.receipt"), "verify commit.receipt"),
         ("true".to_owned(), "archive rebuild --shard 0 --out rebuilt --receipt commit.receipt"),
-        // Its checksum covers that number. With the old checksum, a 3 would be a flipped bit.
-        (format!("sed -i '1s/ 1$/ 3\\nnew/' {shard}/segments/000000/000/000"), "archive verify"),
+        // Its checksum covers that number. With the old checksum, a 5 would be a flipped bit.
+        (format!("sed -i '1s/ 1$/ 5\\nnew/' {shard}/segments/000000/000/000"), "archive verify"),
         ("true".to_owned(), "archive export --out ."),
         (later(&format!("{shard}/backup"), "head"), "archive rebuild --shard 0 --out rebuilt"),
         ("true".to_owned(), "archive seed 0-1"),
         (later(&format!("{dev}/client"), "heights.json"), "balance 1:1"),
-        ("printf 'version = 3\\nnew = 1' >plan.toml".to_owned(), "deploy keygen --dir k --auditor"),
+        ("printf 'version = 5\\nnew = 1' >plan.toml".to_owned(), "deploy keygen --dir k --auditor"),
     ];
     let files = || scratch.shell("find . -type f ! -name pid -printf '%p %s %T@\\n' | sort").stdout;
     for (change, command) in cases {
         scratch.shell(&change).exits(0);
         let before = files();
-        let ran = scratch.shell(&format!("timeout 60 tallyport {command}")).says("is of format 3");
+        let ran = scratch.shell(&format!("timeout 60 tallyport {command}")).says("is of format 5");
         assert!(matches!(ran.code, Some(2 | 3)), "{ran:#?}");
         assert!(
             !["damaged", "spoiled", "another network"].iter().any(|it| ran.stderr.contains(it))
@@ -62,8 +62,8 @@ fn a_part_names_its_format_and_one_that_names_none_is_of_the_first() {
     let (path, assemble) =
         (scratch.path("a/part.toml"), "deploy assemble --round-trip-ms 1 a/part.toml");
     let part = fs::read_to_string(&path).unwrap();
-    let rest = part.strip_prefix("version = 1\n").unwrap();
-    for (start, answer) in [("", "no part has a key"), ("version = 3\nnew = 1\n", "is of format 3")]
+    let rest = part.strip_prefix("version = 3\n").unwrap();
+    for (start, answer) in [("", "no part has a key"), ("version = 5\nnew = 1\n", "is of format 5")]
     {
         fs::write(&path, format!("{start}{rest}")).unwrap();
         scratch.run(assemble).exits(2).says(answer);
@@ -73,5 +73,6 @@ fn a_part_names_its_format_and_one_that_names_none_is_of_the_first() {
 #[test]
 fn the_version_names_the_commit_and_the_formats() {
     let ran = Scratch::new().run("--version").exits(0).says("(commit ");
-    ran.says(&format!("data format {FORMAT},")).says(&format!("wire format 7 to {WIRE_VERSION})"));
+    ran.says(&format!("data format 2 to {NEWEST},"))
+        .says(&format!("wire format 7 to {WIRE_VERSION})"));
 }

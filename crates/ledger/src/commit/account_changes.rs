@@ -156,7 +156,7 @@ impl Execution<'_> {
     fn may_open(&self, cooperative: CooperativeId) -> bool {
         let slot = self.network.slot(self.shard, cooperative).expect("inputs are verified");
         let stated = self.network.limits(cooperative).map(|limits| limits.accounts);
-        self.accounts.count(slot) < stated.unwrap_or_else(|| self.books.default_limits[slot])
+        Some(self.accounts.count(slot)) < stated.or(self.books.cooperatives[slot].default_limit)
     }
 
     /// Whether a yes vote names this account.

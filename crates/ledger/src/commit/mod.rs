@@ -77,7 +77,7 @@ pub(crate) use self::{
     home::Undecided,
     participant::Promise,
     reservations::Reservations,
-    returns::Returns,
+    returns::{Payee, ReturnWindow},
     room::{Room, Turns, Waiting, Window, demands},
     standing::Standing,
 };
@@ -133,7 +133,7 @@ impl<'a> Execution<'a> {
         }
         self.books.timers.witness(leader, inputs.ahead_ms, self.now_ms != parent_ms);
         self.books.streams.iter_mut().for_each(|it| it.wait(step_ms));
-        self.books.returns.age(self.books.timers.elapsed_ms(), &self.books.entry_counts);
+        self.books.age_returns(self.books.timers.elapsed_ms());
         if parent.height == 0 {
             self.begin_leases();
         }
@@ -310,7 +310,8 @@ impl<'a> Execution<'a> {
     fn has_room_for_record(&self, cooperative: CooperativeId) -> bool {
         let limit = self.network.limits(cooperative).map_or(DEFAULT_RECORDS, |it| it.records);
         let slot = self.slot(cooperative);
-        self.books.reservations[slot].count() as u64 + self.books.returns.count(slot) < limit
+        let own = &self.books.cooperatives[slot];
+        own.reservations.count() as u64 + own.returns.count() < limit
     }
 
     fn slot(&self, resident: CooperativeId) -> usize {

@@ -109,8 +109,9 @@ impl Execution<'_> {
         }
         let debits = postings.iter().filter(|posting| posting.side == Side::Debit);
         for slot in debits.flat_map(|it| self.network.slot(self.shard, it.account.cooperative)) {
-            let first = Backdated { after: self.books.entry_counts[slot], latest_ms: time_ms };
-            let Backdated { latest_ms, .. } = self.books.backdated[slot].get_or_insert(first);
+            let own = &mut self.books.cooperatives[slot];
+            let first = Backdated { after: own.entries.count, latest_ms: time_ms };
+            let Backdated { latest_ms, .. } = own.backdated.get_or_insert(first);
             *latest_ms = time_ms.max(*latest_ms);
         }
     }

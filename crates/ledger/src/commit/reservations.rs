@@ -169,7 +169,8 @@ impl Execution<'_> {
         memo: &Memo,
     ) -> Result<(), Reason> {
         let slot = self.network.slot(self.shard, of.submitter);
-        let found = slot.and_then(|slot| self.books.reservations[slot].by_id.get(of.id));
+        let found =
+            slot.and_then(|slot| self.books.cooperatives[slot].reservations.by_id.get(of.id));
         let is_meant = |it: &&Reservation| {
             debit.account == AccountId { cooperative: of.submitter, member: it.member }
                 && payee == Some(it.payee)
@@ -244,10 +245,18 @@ impl Execution<'_> {
     pub(super) fn expire_reservations(&mut self) {
         let (residents, clock_ms) =
             (self.network.residents(self.shard), self.books.timers.witnessed_ms());
-        let due = self.books.reservations.iter().filter_map(|it| it.first_due(clock_ms)).count();
+        let due = self
+            .books
+            .cooperatives
+            .iter()
+            .filter_map(|own| own.reservations.first_due(clock_ms))
+            .count();
         for (slot, &submitter) in residents.iter().enumerate().filter(|_| due > 0) {
             for _ in 0..EXPIRIES_PER_BLOCK.div_ceil(due) {
-                let Some(id) = self.books.reservations[slot].first_due(clock_ms) else { break };
+                let Some(id) = self.books.cooperatives[slot].reservations.first_due(clock_ms)
+                else {
+                    break;
+                };
                 self.expire(RequestKey { submitter, id });
             }
         }
@@ -288,6 +297,6 @@ impl Execution<'_> {
 
     fn reservations(&mut self, payer: CooperativeId) -> &mut Reservations {
         let slot = self.slot(payer);
-        &mut self.books.reservations[slot]
+        &mut self.books.cooperatives[slot].reservations
     }
 }

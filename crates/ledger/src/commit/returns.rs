@@ -19,7 +19,7 @@ use tallyport_protocol::{
 };
 
 use super::Execution;
-use crate::records::Records;
+use crate::{books::Books, cooperative::CooperativeState, records::Records};
 
 const RETURNS: Domain = Domain::new("tallyport returns");
 
@@ -28,19 +28,19 @@ const DAY_MS: u64 = 86_400_000;
 /// The most records that one block drops.
 const DROPS_PER_BLOCK: usize = 256;
 
-/// What a shard remembers of returns. Most blocks change none of it, and neither copy it nor hash it.
-#[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
-pub(crate) struct Returns {
+/// What the cooperatives' windows have in common.
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) struct ReturnWindow {
     /// Whole days of elapsed time.
     day: u64,
-    /// By the cooperative's slot.
-    payees: Arc<Vec<Payee>>,
+    /// That of every [`Payee`]. Most blocks change none, and neither copy them nor hash them.
     #[borsh(skip)]
     digest: OnceLock<Digest>,
 }
 
+/// What a shard remembers of one cooperative's returns.
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
-struct Payee {
+pub(crate) struct Payee {
     /// What its committed and undecided returns add up to, by the number of their credit.
     returned: Records<u64, Amount>,
     /// How many entries it had as each day of the window began, oldest first.
@@ -64,79 +64,80 @@ impl Portion {
     }
 }
 
-impl Returns {
-    pub fn new(residents: usize) -> Self {
-        Self { day: 0, payees: vec![Payee::default(); residents].into(), digest: OnceLock::new() }
-    }
-
-    /// Adds the slot of a new resident.
-    pub fn admit(&mut self) {
-        self.edit().push(Payee::default());
-    }
-
-    /// How many credits of a slot's cooperative have a record.
-    pub fn count(&self, slot: usize) -> u64 {
-        self.payees[slot].returned.len() as u64
-    }
-
-    pub fn digest(&self) -> Digest {
+impl ReturnWindow {
+    pub fn digest(&self, cooperatives: &[CooperativeState]) -> Digest {
         *self.digest.get_or_init(|| {
-            let each = self
-                .payees
-                .iter()
-                .map(|it| (it.returned.digest(), &it.daily_counts, it.returnable_after));
+            let payees = cooperatives.iter().map(|own| &own.returns);
+            let each =
+                payees.map(|it| (it.returned.digest(), &it.daily_counts, it.returnable_after));
             RETURNS.hash(&(self.day, Vec::from_iter(each)))
         })
     }
 
+    /// Whoever adds or changes a [`Payee`] calls this.
+    pub fn forget_digest(&mut self) {
+        self.digest.take();
+    }
+}
+
+impl Payee {
+    /// How many of its credits have a record.
+    pub fn count(&self) -> u64 {
+        self.returned.len() as u64
+    }
+
+    fn returned(&self, entry: u64) -> Amount {
+        self.returned.get(entry).copied().unwrap_or(Amount::ZERO)
+    }
+
+    fn set(&mut self, entry: u64, total: Amount) {
+        if total == Amount::ZERO {
+            self.returned.remove(entry);
+        } else {
+            self.returned.insert(entry, total);
+        }
+    }
+}
+
+impl Books {
     /// Whether an undecided request counts against its credit, if it must.
-    pub fn covers(&self, network: &Network, home: ShardId, request: &Request) -> bool {
+    pub fn counts_return(&self, network: &Network, home: ShardId, request: &Request) -> bool {
         Portion::of(network, home, request).is_none_or(|Portion { slot, entry, amount }| {
-            entry <= self.payees[slot].returnable_after || amount <= self.returned(slot, entry)
+            let payee = &self.cooperatives[slot].returns;
+            entry <= payee.returnable_after || amount <= payee.returned(entry)
         })
     }
 
     /// Moves the window at the start of a block, and drops some of the records that have left it.
-    pub(super) fn age(&mut self, elapsed_ms: u64, entry_counts: &[u64]) {
-        let days = elapsed_ms / DAY_MS - self.day;
-        self.day += days;
+    pub(super) fn age_returns(&mut self, elapsed_ms: u64) {
+        let days = elapsed_ms / DAY_MS - self.return_window.day;
+        self.return_window.day += days;
         for _ in (0..days).take(RETURN_WINDOW_DAYS + 1) {
-            for (payee, &count) in self.edit().iter_mut().zip(entry_counts) {
-                payee.daily_counts.push_back(count);
+            self.return_window.forget_digest();
+            for own in &mut self.cooperatives {
+                let payee = Arc::make_mut(&mut own.returns);
+                payee.daily_counts.push_back(own.entries.count);
                 if payee.daily_counts.len() > RETURN_WINDOW_DAYS {
                     payee.returnable_after = payee.daily_counts.pop_front().expect("it has some");
                 }
             }
         }
         for _ in 0..DROPS_PER_BLOCK {
-            let Some((slot, entry)) = self.first_outdated() else { break };
-            self.set(slot, entry, Amount::ZERO);
+            let Some((slot, entry)) = self.first_outdated_return() else { break };
+            self.edit_payee(slot).set(entry, Amount::ZERO);
         }
     }
 
-    fn first_outdated(&self) -> Option<(usize, u64)> {
-        self.payees.iter().enumerate().find_map(|(slot, payee)| {
-            let entry = payee.returned.first()?;
-            (entry <= payee.returnable_after).then_some((slot, entry))
+    fn first_outdated_return(&self) -> Option<(usize, u64)> {
+        self.cooperatives.iter().enumerate().find_map(|(slot, own)| {
+            let entry = own.returns.returned.first()?;
+            (entry <= own.returns.returnable_after).then_some((slot, entry))
         })
     }
 
-    fn returned(&self, slot: usize, entry: u64) -> Amount {
-        self.payees[slot].returned.get(entry).copied().unwrap_or(Amount::ZERO)
-    }
-
-    fn set(&mut self, slot: usize, entry: u64, total: Amount) {
-        let returned = &mut self.edit()[slot].returned;
-        if total == Amount::ZERO {
-            returned.remove(entry);
-        } else {
-            returned.insert(entry, total);
-        }
-    }
-
-    fn edit(&mut self) -> &mut Vec<Payee> {
-        self.digest.take();
-        Arc::make_mut(&mut self.payees)
+    fn edit_payee(&mut self, slot: usize) -> &mut Payee {
+        self.return_window.forget_digest();
+        Arc::make_mut(&mut self.cooperatives[slot].returns)
     }
 }
 
@@ -149,9 +150,9 @@ impl Execution<'_> {
             return Ok(());
         };
         let credited = signed.evidence.as_ref().expect("inputs are verified").credited();
-        let returns = &self.books.returns;
-        let before = returns.returned(slot, entry);
-        if entry <= returns.payees[slot].returnable_after || before.0 + amount.0 > credited.0 {
+        let payee = &self.books.cooperatives[slot].returns;
+        let before = payee.returned(entry);
+        if entry <= payee.returnable_after || before.0 + amount.0 > credited.0 {
             return Err(Refusal { reason: Reason::NotReturnable, leg: 0 });
         }
         if before == Amount::ZERO && !self.has_room_for_record(signed.request.key.submitter) {
@@ -162,22 +163,22 @@ impl Execution<'_> {
 
     /// Counts a return that nothing can now keep from starting.
     pub(super) fn count_return(&mut self, request: &Request) {
-        let returns = &mut self.books.returns;
         if let Some(Portion { slot, entry, amount }) =
             Portion::of(self.network, self.shard, request)
         {
-            returns.set(slot, entry, returns.returned(slot, entry) + amount);
+            let payee = self.books.edit_payee(slot);
+            payee.set(entry, payee.returned(entry) + amount);
         }
     }
 
     /// Gives an aborted return's part back to its credit, unless that has left the window.
     pub(super) fn discount_return(&mut self, request: &Request) {
-        let returns = &mut self.books.returns;
         if let Some(Portion { slot, entry, amount }) =
             Portion::of(self.network, self.shard, request)
-            && entry > returns.payees[slot].returnable_after
+            && entry > self.books.cooperatives[slot].returns.returnable_after
         {
-            returns.set(slot, entry, returns.returned(slot, entry) - amount);
+            let payee = self.books.edit_payee(slot);
+            payee.set(entry, payee.returned(entry) - amount);
         }
     }
 }

@@ -13,7 +13,7 @@ impl Execution<'_> {
         let &Posting { leg, side, account, amount } = posting;
         let slot = self.network.slot(self.shard, account.cooperative).expect("this is its home");
         let limit = self.network.limits(account.cooperative).map_or(0, |it| it.issued.0);
-        let issued = &mut self.books.issued[slot];
+        let issued = &mut self.books.cooperatives[slot].issued;
         *issued = match side {
             Side::Debit => issued.saturating_sub_unsigned(amount.0),
             Side::Credit => {

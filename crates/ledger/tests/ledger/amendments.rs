@@ -24,10 +24,15 @@ pub fn key(number: u64) -> SecretKey {
 
 /// The usual world, with standing votes and a council of four.
 pub fn chartered() -> World {
+    chartered_in(tallyport_protocol::format::NEWEST)
+}
+
+/// The same, for a network that begins in this format.
+pub fn chartered_in(format: u32) -> World {
     World::with(|manifest| {
         with_standing_votes(manifest);
         let founder = |number| Founder { recovery: key(number).public(), limits: LIMITS };
-        *manifest = manifest.clone().with_charter(Charter {
+        *manifest = manifest.clone().in_format(format).with_charter(Charter {
             plan: None,
             council: Council::new((0..4).map(|it| key(it).public()).collect()),
             agent: None,

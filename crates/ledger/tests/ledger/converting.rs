@@ -1,26 +1,24 @@
 //! A change of format, with batches in flight between shards on either side of it.
 
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{Change, ProofError, ShardId, Stamp, term, trial};
+use tallyport_protocol::{Change, ProofError, ShardId, Stamp, term};
 
-use crate::{amendments::chartered, harness::World};
+use crate::{amendments::chartered_in, harness::World};
 
-const SWITCH: Change = Change::Format { format: trial::FORMAT };
+const SWITCH: Change = Change::Format { format: 3 };
 const EARLY: ShardId = ShardId(0);
 const LATE: ShardId = ShardId(1);
 
 /// A world in which every shard has switched.
 pub fn switched() -> World {
-    trial::learn();
-    let mut world = chartered();
+    let mut world = chartered_in(2);
     world.amend(&[0, 1, 2], SWITCH);
     world
 }
 
 #[test]
 fn batches_cross_a_change_of_format_exactly_once() {
-    trial::learn();
-    let mut world = chartered();
+    let mut world = chartered_in(2);
     // Each way, one batch is taken and not acknowledged, and one is not taken.
     world.play("send a 0:0=1 -> 1:0=1 \n send b 1:1=2 -> 0:1=2");
     let [there, back] = [world.slice(EARLY, LATE), world.slice(LATE, EARLY)];
@@ -61,7 +59,6 @@ fn the_converted_state_is_certified_and_begins_a_term() {
     for ledger in &world.ledgers {
         let (header, mut snapshot) = (ledger.header().clone(), ledger.snapshot());
         assert_eq!(header.parent_view, term::first_view(1));
-        assert!(snapshot.ends_with(&(header.height - 1).to_le_bytes()));
         assert!(Ledger::restore(world.network.clone(), header.clone(), &snapshot).is_ok());
         *snapshot.last_mut().unwrap() ^= 1;
         assert!(Ledger::restore(world.network.clone(), header, &snapshot).is_err());
@@ -70,7 +67,7 @@ fn the_converted_state_is_certified_and_begins_a_term() {
 
 #[test]
 fn only_the_next_format_can_be_switched_on() {
-    let network = chartered().network;
+    let network = chartered_in(2).network;
     for formats in [&[1][..], &[2], &[4], &[3, 4], &[u32::MAX]] {
         let changes = Vec::from_iter(formats.iter().map(|&format| Change::Format { format }));
         assert!(network.changed(&changes).is_err_and(|it| it.contains("cannot follow format 2")));

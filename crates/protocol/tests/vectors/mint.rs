@@ -48,7 +48,7 @@ impl Mint {
             least_legs_per_s: Some(8_000),
             ..Timing::local(3)
         };
-        Self { network: Network::new(manifest).unwrap(), keyring }
+        Self { network: Network::new(manifest.in_format(2)).unwrap(), keyring }
     }
 
     /// The same replicas, under an edited manifest.

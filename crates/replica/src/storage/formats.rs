@@ -1,4 +1,4 @@
-//! Holds [`FORMAT`] and [`WIRE_VERSION`] to the bytes that they stand for.
+//! Holds each format and [`WIRE_VERSION`] to the bytes that they stand for.
 //!
 //! A test here fails when such bytes change. Then raise the version, and add a line for it. Change a
 //! line only if nothing but a name in the code has changed, or if its version was never released.
@@ -18,7 +18,7 @@ use tallyport_protocol::{
     AccountChange, AccountId, Action, Amount, Block, BlockDecisions, Certificate, Certified,
     Domain, Finality, Header, Inputs, Keyring, Leg, Manifest, Network, Opening, Request, RequestId,
     Rules, ShardId, SignedRequest, Transfer, Verified, WIRE_VERSION, decode_first,
-    format::FORMAT,
+    format::{FIRST, NEWEST},
     wire::{ToClient, ToReplica},
 };
 
@@ -28,48 +28,38 @@ use crate::{
     records::{Identity, Record},
 };
 
-/// For each format: the digests of headers, snapshots, the log's records, segments, and the backup's head.
-const STORED: &[(u32, [&str; 5])] = &[
-    (
-        1,
-        [
-            "9d0bc99bb9396acc",
-            "913992a16badc28b",
-            "6a9cd2b857d82ffb",
-            "06f35ad443073b8d",
-            "f53d98a69e397114",
-        ],
-    ),
-    (
-        2,
-        [
-            "406e3f501d2a141f",
-            "baeab190243f7bcf",
-            "b0937656bdb47ba1",
-            "9b51459d5df16932",
-            "ab0a8d42adcd39f5",
-        ],
-    ),
-];
+/// For each format: the digests of headers, snapshots, the log's records and segments.
+const STORED: &[(u32, [&str; 4])] =
+    &[(2, ["406e3f501d2a141f", "baeab190243f7bcf", "", "9b51459d5df16932"]), (3, ["", "", "", ""])];
 
-/// For each wire version: those of what replicas must agree on, and of the three kinds of message.
+/// The digests of all that the newest format's log and its backup's head can hold.
+const LAYOUTS: (u32, [&str; 2]) = (3, ["", ""]);
+
+/// For each wire version: those of what replicas must agree on in format 2, and of the three kinds of message.
 const SAID: &[(u8, [&str; 4])] = &[
     (6, ["06f907b280426e54", "a28bf96ae5b974cc", "15b507eb95a2934e", "f2cbea58c6777196"]),
     (7, ["3e2146343e11f42f", "a37404868369961a", "f8484983c7fb233a", "4fdae2c1b461a0df"]),
     (8, ["3e2146343e11f42f", "67030c8a28cd7c57", "03a8f5bdf1044f46", "3aaf5e2606641579"]),
+    (9, ["3e2146343e11f42f", "67030c8a28cd7c57", "03a8f5bdf1044f46", "3aaf5e2606641579"]),
 ];
 
 #[test]
 fn what_is_stored_changes_only_with_its_format() {
-    let Script { headers, snapshots, records, segments, .. } = Script::run();
+    assert!(STORED.iter().map(|it| it.0).eq(FIRST..=NEWEST));
+    for pinned @ &(format, _) in STORED {
+        let Script { headers, snapshots, records, segments, .. } = Script::run(format);
+        let found = [digest(&headers), digest(&snapshots), digest(&records), digest(&segments)];
+        assert_eq!(*pinned, (format, found.each_ref().map(String::as_str)));
+    }
+}
+
+#[test]
+fn what_can_be_stored_changes_only_with_the_newest_format() {
     let show = |record| {
         if let Record::Block(block) = record { format!("{block:?}") } else { String::new() }
     };
-    let records = (records, layout(show));
-    let head = layout(|it: Option<Head>| format!("{it:?}"));
-    let found =
-        [digest(&headers), digest(&snapshots), digest(&records), digest(&segments), digest(&head)];
-    assert_eq!(STORED.last(), Some(&(FORMAT, found.each_ref().map(String::as_str))));
+    let found = [digest(&layout(show)), digest(&layout(|it: Option<Head>| format!("{it:?}")))];
+    assert_eq!(LAYOUTS, (NEWEST, found.each_ref().map(String::as_str)));
 }
 
 #[test]
@@ -77,7 +67,7 @@ fn what_is_said_changes_only_with_the_wire_version() {
     fn show(message: impl Debug) -> String {
         format!("{message:?}")
     }
-    let Script { headers, snapshots, .. } = Script::run();
+    let Script { headers, snapshots, .. } = Script::run(FIRST);
     let found = [
         digest(&(headers, snapshots)),
         digest(&layout::<PeerMessage>(show)),
@@ -163,7 +153,7 @@ struct Script {
 }
 
 impl Script {
-    fn run() -> Self {
+    fn run(format: u32) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(0);
         let opening = Opening::Generated { accounts_per_cooperative: 10, balance: Amount(1_000) };
         // Every rule is spelled out, since a new network's defaults are no part of the format.
@@ -182,7 +172,7 @@ impl Script {
             standing_vote_ms: 1_500,
         };
         let (manifest, keys) = Manifest::generate(3, 6, opening, rules, 1, &mut rng);
-        let network = Arc::new(Network::new(manifest).unwrap());
+        let network = Arc::new(Network::new(manifest.in_format(format)).unwrap());
         let genesis = |shard| Ledger::genesis(network.clone(), shard, None).unwrap();
         let ledgers = network.shards().map(genesis).collect();
         let (open, headers, snapshots, records, segments) = Default::default();

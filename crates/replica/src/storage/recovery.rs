@@ -87,7 +87,7 @@ pub(crate) fn check_in_force(in_force: u32) -> Result<(), Error> {
 pub(crate) async fn mark_format(disk: &Arc<dyn Disk>, in_force: u32) -> Result<(), Error> {
     check_in_force(in_force)?;
     let files = disk.list().await?;
-    for mark in (format::FORMAT..=in_force).rev().map(format::mark) {
+    for mark in (format::FIRST..=in_force).rev().map(format::mark) {
         if files.iter().all(|(name, _)| *name != mark) {
             disk.replace(&mark, Bytes::new()).await?;
         }

@@ -8,7 +8,7 @@ use tallyport::{
     folder::NetworkFolder,
     upgrade::{Upgraded, upgrade},
 };
-use tallyport_protocol::format::FORMAT;
+use tallyport_protocol::format::FIRST;
 
 use crate::{
     answer::{Answer, Verdict, keyword},
@@ -26,13 +26,13 @@ pub struct Args {
 pub async fn run(Args { dir }: Args) -> Result<Answer> {
     let Upgraded { replicas, folders } = upgrade(&NetworkFolder::open(&dir)?).await?;
     let names = Vec::from_iter(folders.iter().map(|path| path.to_string_lossy()));
-    let json = json!({ "format": FORMAT, "replicas": replicas, "folders": names });
+    let json = json!({ "format": FIRST, "replicas": replicas, "folders": names });
     if replicas.is_empty() && folders.is_empty() {
         let text = format!("{} needs no upgrade. Nothing was changed.", dir.display());
         return Ok(Answer::new(Verdict::Success, text, json));
     }
     let headline = format!(
-        "{}  {} and {} for format {FORMAT}.",
+        "{}  {} and {} for format {FIRST}.",
         keyword(Verdict::Success, "Prepared"),
         count(replicas.len(), "replica"),
         count(folders.len(), "other folder"),

@@ -4,7 +4,7 @@
 
 use std::{env, path::Path};
 
-use tallyport_protocol::{Program, VERSION, trial};
+use tallyport_protocol::{Manifest, Program, trial};
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
@@ -33,7 +33,8 @@ pub fn introduce() {
 pub fn text() -> &'static str {
     let (commit, Program { formats, wires, .. }) = (commit(), Program::own());
     format!(
-        "{RELEASE} (commit {commit}, data format {formats}, manifest version {VERSION}, wire format {wires})"
+        "{RELEASE} (commit {commit}, data format {formats}, manifest version {}, wire format {wires})",
+        Manifest::VERSION
     )
     .leak()
 }

@@ -104,7 +104,7 @@ impl Installer {
         }
         let Certified { header: base, certificate } =
             backup.base(network, rng).ok_or(Error::ForeignData)?;
-        recovery::mark_format(disk, base.format().max(format::FORMAT)).await?;
+        recovery::mark_format(disk, base.format().max(format::FIRST)).await?;
         recovery::record(&history, own.finalize(base.view, base.digest(), certificate));
         let chain = backup.replay(network, rng, |block| recovery::record(&history, [block]));
         let chain = chain.ok_or(Error::ForeignData)?;

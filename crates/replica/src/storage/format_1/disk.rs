@@ -52,7 +52,7 @@ pub async fn upgrade(
     if is_needed {
         mark_due(&**disk).await?;
         Identity::of(network, me).write(&**disk).await?;
-        recovery::mark_format(disk, tallyport_protocol::format::FORMAT).await?;
+        recovery::mark_format(disk, tallyport_protocol::format::FIRST).await?;
     }
     Ok(is_needed)
 }

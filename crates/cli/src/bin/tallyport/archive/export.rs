@@ -18,7 +18,7 @@ use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     CooperativeId, Network, ShardId,
     catalog::{Catalog, Summary},
-    format::FORMAT,
+    format,
 };
 
 use super::{
@@ -136,7 +136,7 @@ async fn period(
     let (network, out) = (source.session.network(), &args.out);
     let earlier = args.after.as_deref().map(Extent::read).transpose()?;
     let mut extent = Extent {
-        format: FORMAT,
+        format: format::FIRST,
         network: network.id(),
         cooperative: only,
         from_ms: args.from.or(earlier.as_ref().map(|it| it.from_ms)).unwrap_or(0),

@@ -15,7 +15,7 @@ use parquet::{
     schema::parser::parse_message_type,
 };
 use tallyport::durable::Draft;
-use tallyport_protocol::format::FORMAT;
+use tallyport_protocol::format;
 
 use super::destination::Destination;
 
@@ -123,7 +123,8 @@ impl<const COLUMNS: usize> Table<COLUMNS> {
         if !self.rows.is_multiple_of(GROUP_ROWS) {
             self.write_group()?;
         }
-        self.writer.append_key_value_metadata(KeyValue::new(FORMAT_KEY.into(), FORMAT.to_string()));
+        self.writer
+            .append_key_value_metadata(KeyValue::new(FORMAT_KEY.into(), format::FIRST.to_string()));
         out.add(format!("{}.parquet", self.name), self.writer.into_inner()?)?;
         Ok((self.name, self.rows as u64))
     }

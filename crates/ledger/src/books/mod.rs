@@ -3,19 +3,22 @@
 //! Each draft has a copy of its own. That is cheap, because the undecided transfers are as few as
 //! arrive during one commit, and they lie flat, with no pointer to follow for each.
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
+mod stored;
+
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
-    Amount, Backdated, BookRoots, CooperativeId, Digest, Domain, Era, Holds, KeptFrame,
-    MAX_LIFETIME_MS, Network, Posting, Resident, Rest, Rules, Salt, ShardId, Side, StreamHead,
-    Ticket, catalog::Catalog, merkle::Tree,
+    Amount, BookRoots, CooperativeId, Digest, Domain, Era, Holds, KeptFrame, MAX_LIFETIME_MS,
+    Network, Posting, Resident, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket,
+    catalog::Catalog, merkle::Tree,
 };
 
+pub(crate) use self::stored::Stored;
 use crate::{
     accounts::{Summary, Table},
     amending::Amending,
-    commit::{Closing, Promise, Reservations, Returns, Standing, Turns, Undecided, Waiting},
-    converting::TrialState,
+    commit::{Closing, Promise, ReturnWindow, Standing, Turns, Undecided, Waiting},
+    cooperative::{CooperativeState, Numbering},
+    format_3::ShardAdditions,
     ids::{self, Tally},
     roster::Roster,
     stream::Stream,
@@ -25,7 +28,7 @@ use crate::{
 const BOOKS: Domain = Domain::new("tallyport books");
 const WORKING: Domain = Domain::new("tallyport working books");
 
-#[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone)]
 pub(crate) struct Books {
     tickets_issued: u64,
     /// Transfers whose home is here.
@@ -47,32 +50,15 @@ pub(crate) struct Books {
     /// By [slot](ids::slots).
     pub ids: Vec<Tally>,
     pub timers: Timers,
-    /// The most accounts of each cooperative that has no stated limits, by slot. No admitted one is such.
-    pub default_limits: Vec<u64>,
-    /// Each cooperative's [`Resident::issued`], by its slot.
-    pub issued: Vec<i64>,
-    /// Each cooperative's reservations, by its slot.
-    pub reservations: Vec<Reservations>,
-    /// What has been paid back of recent credits.
-    pub returns: Returns,
-    /// How many entries each cooperative has had, by its slot.
-    pub entry_counts: Vec<u64>,
-    /// How many it had had when block time last stepped back.
-    pub eras: Vec<u64>,
-    /// The same two numbers for its notices.
-    pub notice_counts: Vec<u64>,
-    pub notice_eras: Vec<u64>,
+    /// By the cooperative's slot.
+    pub cooperatives: Vec<CooperativeState>,
+    pub return_window: ReturnWindow,
     /// How often block time has stepped back.
     pub era: Era,
     /// The latest date from which block time has stepped back.
     pub furthest_ms: u64,
     /// A bound id that is dated before this may be from before the count of eras last started again.
     pub ambiguous_until_ms: u64,
-    /// What the transfers above hold for bound ids, by slot. It is noted once in each block, so that
-    /// no cooperative can make another's proofs dear.
-    pub holds: Vec<Option<Holds>>,
-    /// The debits for bound ids that are dated before their ids, by slot.
-    pub backdated: Vec<Option<Backdated>>,
     /// The root over the latest block's entries, which the state does not keep.
     pub extracts: Digest,
     /// The digest of the frames and signatures that the latest block left to history.
@@ -84,8 +70,9 @@ pub(crate) struct Books {
     pub catalog: Catalog,
     /// The latest salt that a block has had.
     pub salt: Salt,
-    #[borsh(skip)]
-    pub trial: TrialState,
+    /// Whether they are in format 3. They are converted a block later than the network's next epoch is known.
+    pub has_format_3: bool,
+    pub added: ShardAdditions,
 }
 
 impl Books {
@@ -102,41 +89,27 @@ impl Books {
             streams: vec![Stream::default(); network.shards().len()],
             ids: vec![Tally::default(); ids::slots(network, shard)],
             timers: Timers::default(),
-            default_limits: accounts.default_limits(network),
-            issued: vec![0; network.residents(shard).len()],
-            returns: Returns::new(network.residents(shard).len()),
-            entry_counts: vec![0; network.residents(shard).len()],
-            eras: vec![0; network.residents(shard).len()],
-            reservations: vec![Reservations::default(); network.residents(shard).len()],
-            notice_counts: vec![0; network.residents(shard).len()],
-            notice_eras: vec![0; network.residents(shard).len()],
+            cooperatives: CooperativeState::founders(network, accounts),
+            return_window: ReturnWindow::default(),
             era: Era::default(),
             furthest_ms: 0,
             ambiguous_until_ms: 0,
-            holds: vec![None; network.residents(shard).len()],
-            backdated: vec![None; network.residents(shard).len()],
             extracts: Digest::ZERO,
             signatures: Digest::ZERO,
             frames: Vec::new(),
             amending: Amending::new(network),
             catalog: Catalog::default(),
             salt: Salt::default(),
-            trial: TrialState::default(),
+            has_format_3: network.has_format_3(),
+            added: ShardAdditions::default(),
         }
     }
 
     /// Begins the books of each cooperative that is new in `network`. Residents are only ever appended.
     pub fn admit(&mut self, network: &Network, shard: ShardId) {
-        for &cooperative in &network.residents(shard)[self.entry_counts.len()..] {
-            self.entry_counts.push(0);
-            self.eras.push(0);
-            self.notice_counts.push(0);
-            self.notice_eras.push(0);
-            self.reservations.push(Reservations::default());
-            self.issued.push(0);
-            self.returns.admit();
-            self.holds.push(None);
-            self.backdated.push(None);
+        for &cooperative in &network.residents(shard)[self.cooperatives.len()..] {
+            self.cooperatives.push(CooperativeState::default());
+            self.return_window.forget_digest();
             self.standing.admit(cooperative);
         }
         self.ids.resize_with(ids::slots(network, shard), Tally::default);
@@ -150,8 +123,9 @@ impl Books {
 
     /// Notes that block time has stepped back from `parent_ms`, so that later entries are dated before earlier ones.
     pub fn begin_era(&mut self, parent_ms: u64, rules: &Rules) {
-        self.eras.clone_from(&self.entry_counts);
-        self.notice_eras.clone_from(&self.notice_counts);
+        for own in &mut self.cooperatives {
+            (own.entries.era, own.notices.era) = (own.entries.count, own.notices.count);
+        }
         self.era = self.era.next();
         self.furthest_ms = self.furthest_ms.max(parent_ms);
         if self.era == Era::default() {
@@ -185,38 +159,40 @@ impl Books {
         heads.zip(sealed).map(|(head, link)| StreamHead { link, ..head })
     }
 
-    /// Brings [`Self::holds`] up to date, at the end of a block.
+    /// Brings each [`CooperativeState::holds`] up to date, at the end of a block.
     pub fn note_holds(&mut self, residents: &[CooperativeId]) {
         let own = self.undecided.values().map(|undecided| (undecided.key.id, &undecided.postings));
-        let held = own.chain(self.yeses().map(|promise| (promise.key.id, &promise.postings)));
-        let mut holds = vec![None; residents.len()];
+        let yeses = self.promises.values().chain(self.pledges.values());
+        let held = own.chain(yeses.map(|promise| (promise.key.id, &promise.postings)));
+        self.cooperatives.iter_mut().for_each(|own| own.holds = None);
         for (id, postings) in held.filter(|(id, _)| id.era().is_some()) {
             let debits = postings.iter().filter(|posting| posting.side == Side::Debit);
             for slot in debits.flat_map(|it| residents.binary_search(&it.account.cooperative)) {
-                let Holds { earliest_ms, latest_ms } =
-                    holds[slot].get_or_insert(Holds { earliest_ms: u64::MAX, latest_ms: 0 });
+                let Holds { earliest_ms, latest_ms } = self.cooperatives[slot]
+                    .holds
+                    .get_or_insert(Holds { earliest_ms: u64::MAX, latest_ms: 0 });
                 *earliest_ms = id.time_ms().min(*earliest_ms);
                 *latest_ms = id.time_ms().max(*latest_ms);
             }
         }
-        self.holds = holds;
     }
 
     /// The leaf of the cooperative in a slot.
     pub fn resident(&self, slot: usize, cooperative: CooperativeId, summary: &Summary) -> Resident {
+        let own = &self.cooperatives[slot];
         Resident {
             cooperative,
             index: summary.index,
             accounts: summary.accounts,
             account_count: summary.account_count.into(),
             total: Amount(summary.total),
-            issued: self.issued[slot],
-            entries: self.entry_counts[slot],
-            notices: self.notice_counts[slot],
-            reservations: self.reservations[slot].digest(),
+            issued: own.issued,
+            entries: own.entries.count,
+            notices: own.notices.count,
+            reservations: own.reservations.digest(),
             era: self.era,
-            holds: self.holds[slot],
-            backdated: self.backdated[slot],
+            holds: own.holds,
+            backdated: own.backdated,
             once: None,
         }
     }
@@ -243,7 +219,7 @@ impl Books {
                 others,
                 &self.frames,
                 self.salt,
-                self.trial,
+                self.additions_digest(),
             )),
         };
         BookRoots { entries: self.extracts, rest }
@@ -258,10 +234,13 @@ impl Books {
     /// The digest of all that the commit protocol goes by, but for the leases.
     fn working_digest(&self) -> Digest {
         let streams = Vec::from_iter(self.streams.iter().map(Stream::summary));
-        let Self { tickets_issued, undecided, promises, ids, timers, eras, era, .. } = self;
+        let Self { tickets_issued, undecided, promises, ids, timers, cooperatives, era, .. } = self;
         let ids = Vec::from_iter(ids.iter().map(Tally::summary));
         let standing = (self.standing.summary(), &self.closings);
-        let notice_eras = Vec::from_iter((0_u32..).zip(&self.notice_eras).filter(|it| *it.1 > 0));
+        let eras = Vec::from_iter(cooperatives.iter().map(|own| own.entries.era));
+        let notice_eras = (0_u32..).zip(cooperatives.iter().map(|own| own.notices.era));
+        let notice_eras = Vec::from_iter(notice_eras.filter(|&(_, era)| era > 0));
+        let default_limits = Vec::from_iter(cooperatives.iter().map_while(|own| own.default_limit));
         BOOKS.hash(&(
             tickets_issued,
             (undecided, &self.waiting, &self.turns),
@@ -270,14 +249,14 @@ impl Books {
             streams,
             ids,
             timers,
-            (eras, notice_eras, &self.default_limits, self.returns.digest()),
+            (eras, notice_eras, default_limits, self.return_window.digest(cooperatives)),
             (era, self.furthest_ms, self.ambiguous_until_ms),
         ))
     }
 }
 
 impl Books {
-    /// The same books in the present format.
+    /// The same books in format 2.
     pub fn from_format_1(
         old: &format_1::books::Books,
         network: &Network,
@@ -295,27 +274,24 @@ impl Books {
             streams: old.streams.iter().map(From::from).collect(),
             ids: ids::from_format_1(&old.ids),
             timers: format_1::recode(&old.timers),
-            default_limits: accounts.default_limits(network),
-            issued: vec![0; old.entry_counts.len()],
-            returns: Returns::new(old.entry_counts.len()),
-            entry_counts: old.entry_counts.clone(),
-            eras: old.eras.clone(),
-            reservations: vec![Reservations::default(); old.eras.len()],
-            notice_counts: vec![0; old.eras.len()],
-            notice_eras: vec![0; old.eras.len()],
+            cooperatives: CooperativeState::founders(network, accounts),
+            return_window: ReturnWindow::default(),
             era: old.era,
             furthest_ms: old.furthest_ms,
             ambiguous_until_ms: old.ambiguous_until_ms,
-            holds: old.holds.clone(),
-            backdated: old.backdated.clone(),
             extracts: old.extracts,
             signatures: old.signatures,
             frames: Vec::new(),
             amending: Amending::new(network),
             catalog: format_1::recode(&old.catalog),
             salt: old.salt,
-            trial: TrialState::default(),
+            has_format_3: false,
+            added: ShardAdditions::default(),
         };
+        for (slot, own) in books.cooperatives.iter_mut().enumerate() {
+            own.entries = Numbering { count: old.entry_counts[slot], era: old.eras[slot] };
+            (own.holds, own.backdated) = (old.holds[slot], old.backdated[slot]);
+        }
         books.undecided.values().for_each(|undecided| books.waiting.add(&undecided.signed));
         for ((home, _), pledge) in books.pledges.iter() {
             books.streams[home.index()].reserve(pledge.weight());

@@ -1,0 +1,75 @@
+//! The state that format 3 adds, and what the switch to it does.
+//!
+//! In format 2 this state takes no bytes and is not hashed, so it must keep its default there. From format 3 on it is
+//! [certified](Books::roots), and ends each snapshot. A network that begins in format 3 begins with the default.
+//!
+//! The conversion comes first in the new term's first block. The last block's header commits to the old state, and its
+//! child's to the new. So a replay, a snapshot and a rebuild need nothing of their own to cross the boundary.
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_protocol::{Digest, Domain, Header, format};
+
+use crate::{books::Books, stream::Stream};
+
+const ADDITIONS: Domain = Domain::new("tallyport additions");
+
+/// What format 3 adds to a shard's books.
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) struct ShardAdditions {
+    /// The height of the last block of format 2, or 0.
+    pub began_after: u64,
+}
+
+/// What it adds to each cooperative's.
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) struct CooperativeAdditions {
+    /// The number of its last entry from before format 3, or 0.
+    pub earlier_entries: u64,
+    /// The date of its shard's last block of format 2, or 0 if it had none.
+    pub switched_ms: u64,
+}
+
+impl CooperativeAdditions {
+    /// What each block hashes of it. Anything large is here by its digest.
+    fn summary(&self) -> impl BorshSerialize {
+        (self.earlier_entries, self.switched_ms)
+    }
+}
+
+/// All of it, as a snapshot has it.
+pub(crate) type Additions = (ShardAdditions, Vec<CooperativeAdditions>);
+
+/// A value that takes no bytes at all in format 2.
+pub(crate) struct InFormat3<T>(Option<T>);
+
+impl<T: BorshSerialize> BorshSerialize for InFormat3<T> {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        self.0.iter().try_for_each(|value| value.serialize(writer))
+    }
+}
+
+impl Books {
+    /// Converts the state after `last` to the format that follows its own.
+    pub fn convert(&mut self, last: &Header, to: u32) {
+        format::check(to).expect("no replica begins a term of a format that it does not know");
+        self.streams.iter_mut().for_each(Stream::restart_chain);
+        if !self.has_format_3 {
+            self.has_format_3 = true;
+            self.added.began_after = last.height;
+            for own in &mut self.cooperatives {
+                own.added.earlier_entries = own.entries.count;
+                own.added.switched_ms = last.time_ms;
+            }
+        }
+    }
+
+    pub fn additions(&self) -> InFormat3<Additions> {
+        let each = self.cooperatives.iter().map(|own| own.added.clone());
+        InFormat3(self.has_format_3.then(|| (self.added.clone(), each.collect())))
+    }
+
+    pub fn additions_digest(&self) -> InFormat3<Digest> {
+        let each = self.cooperatives.iter().map(|own| own.added.summary());
+        InFormat3(self.has_format_3.then(|| ADDITIONS.hash(&(&self.added, Vec::from_iter(each)))))
+    }
+}
