@@ -112,12 +112,8 @@ impl Ledger {
             true => decode_within(snapshot, room_bytes).map(|(it, added)| (it, Some(added)))?,
             false => (decode_within(snapshot, room_bytes)?, None),
         };
-        let (registers, stored, ids, amendments): (
-            Vec<Register>,
-            Stored,
-            Vec<Vec<RequestId>>,
-            _,
-        ) = state;
+        let (registers, stored, ids, amendments): (Vec<Register>, Stored, Vec<Vec<RequestId>>, _) =
+            state;
         let [network, next_network] =
             stored.books.amending.restore(&known, amendments).ok_or(SnapshotError::Mismatch)?;
         // Hashing takes memory too, so the lengths that the manifest fixes come first.

@@ -16,7 +16,7 @@ pub const SHARD: ShardId = ShardId(0);
 pub const START_MS: u64 = 1_800_000_000_000;
 
 /// The even ones are on [`SHARD`].
-const COOPERATIVES: u32 = 6;
+pub const COOPERATIVES: u32 = 6;
 const MEMBERS: u32 = 1_000;
 
 pub fn rng() -> ChaCha8Rng {
@@ -45,12 +45,16 @@ impl Books {
     }
 
     pub fn on(shards: u16, cooperatives: u32, segment_bytes: u32) -> Self {
+        Self::in_format(tallyport_protocol::format::NEWEST, shards, cooperatives, segment_bytes)
+    }
+
+    pub fn in_format(format: u32, shards: u16, cooperatives: u32, segment_bytes: u32) -> Self {
         let opening =
             Opening::Generated { accounts_per_cooperative: MEMBERS, balance: Amount(1_000_000) };
         let rules = Rules { segment_bytes, ..Rules::new(shards, MEMBERS) };
         let (manifest, keys) =
             Manifest::generate(shards, cooperatives, opening, rules, 20_000, &mut rng());
-        let network = Arc::new(Network::new(manifest).unwrap());
+        let network = Arc::new(Network::new(manifest.in_format(format)).unwrap());
         let genesis = |shard| Ledger::genesis(network.clone(), shard, None).unwrap();
         let ledgers = network.shards().map(genesis).collect();
         Self {

@@ -33,7 +33,7 @@ struct Past {
 
 impl Past {
     fn new(segment_bytes: u32) -> Self {
-        let books = Books::new(segment_bytes);
+        let books = Books::in_format(2, 2, crate::books::COOPERATIVES, segment_bytes);
         let genesis =
             |shard| format_1::Ledger::genesis(books.network.clone(), shard, None).unwrap();
         Self { ledgers: books.network.shards().map(genesis).collect(), books, rng: rng() }

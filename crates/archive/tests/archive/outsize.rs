@@ -81,7 +81,7 @@ fn forge(books: &Books, whose: CooperativeId) -> Segment {
     let names = (head.network, head.shard, head.number);
     let head = encode(&(names, &head.decisions, head.dates, Vec::from_iter(places)));
     let magic = padded.bytes().split_inclusive(|&byte| byte == b'\n').next().unwrap();
-    let mut checksum = crc32fast::Hasher::new_with_initial(1);
+    let mut checksum = crc32fast::Hasher::new_with_initial(books.network.format() - 1);
     checksum.update(&head);
     let prelude = encode(&(head.len() as u32, checksum.finalize()));
     let bytes = [magic, &prelude, &head, &parts[0].1, &parts[1].1].concat();

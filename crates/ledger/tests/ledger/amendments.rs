@@ -222,12 +222,14 @@ fn a_snapshot_has_its_amendments_and_no_others_pass_for_them() {
     world.try_step(1, step(&signed)).unwrap();
     let (ledger, first) = (&world.ledgers[1], world.network.amendment().unwrap());
     let snapshot = ledger.snapshot();
-    let state = snapshot.strip_suffix(&encode(&vec![first, &signed])[..]).unwrap();
+    let listed = encode(&vec![first, &signed]);
+    let start = snapshot.windows(listed.len()).position(|it| it == listed).unwrap();
+    let (state, rest) = (&snapshot[..start], &snapshot[start + listed.len()..]);
     let restore = |amendments: Vec<&Arc<_>>| {
         Ledger::restore(
             genesis.clone(),
             ledger.header().clone(),
-            &[state, &encode(&amendments)].concat(),
+            &[state, &encode(&amendments), rest].concat(),
         )
     };
     assert!(restore(vec![first, &signed]).unwrap().network().is_suspended(ONE));

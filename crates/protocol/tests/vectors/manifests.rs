@@ -17,6 +17,7 @@ pub fn all(plain: &Network, odd: &Network, resumed: &Network) -> Vec<Value> {
     let refused = |name, edit: fn(&mut Manifest)| case(name, with_true_id(plain, edit), None);
     let planned = |plan| Network::new(Manifest { plan: Some(plan), ..plain.manifest().clone() });
     let planned = planned(Digest([7; 32])).unwrap();
+    let newer = Network::new(plain.manifest().clone().in_format(3)).unwrap();
     let zeros = Digest::ZERO.to_string();
     vec![
         case(PLAIN, plain.to_toml(), Some(plain.id())),
@@ -65,6 +66,9 @@ pub fn all(plain: &Network, odd: &Network, resumed: &Network) -> Vec<Value> {
         refused("a key of small order, not canonical", |manifest| {
             manifest.auditor = PublicKey(UNREDUCED[4]);
         }),
+        case("one that begins in format 3", newer.to_toml(), Some(newer.id())),
+        case("its version put back", newer.to_toml().replace("version = 3", "version = 1"), None),
+        refused("a later version", |manifest| manifest.version = 4),
     ]
 }
 

@@ -29,18 +29,20 @@ use crate::{
 };
 
 /// For each format: the digests of headers, snapshots, the log's records and segments.
-const STORED: &[(u32, [&str; 4])] =
-    &[(2, ["406e3f501d2a141f", "baeab190243f7bcf", "", "9b51459d5df16932"]), (3, ["", "", "", ""])];
+const STORED: &[(u32, [&str; 4])] = &[
+    (2, ["406e3f501d2a141f", "baeab190243f7bcf", "68af902d951260f1", "9b51459d5df16932"]),
+    (3, ["814f468c88d3c81a", "28d801460473de80", "61a940e84438187f", "253745598e05c37d"]),
+];
 
 /// The digests of all that the newest format's log and its backup's head can hold.
-const LAYOUTS: (u32, [&str; 2]) = (3, ["", ""]);
+const LAYOUTS: (u32, [&str; 2]) = (3, ["b5ff7f0c511525c2", "ab0a8d42adcd39f5"]);
 
 /// For each wire version: those of what replicas must agree on in format 2, and of the three kinds of message.
 const SAID: &[(u8, [&str; 4])] = &[
     (6, ["06f907b280426e54", "a28bf96ae5b974cc", "15b507eb95a2934e", "f2cbea58c6777196"]),
     (7, ["3e2146343e11f42f", "a37404868369961a", "f8484983c7fb233a", "4fdae2c1b461a0df"]),
     (8, ["3e2146343e11f42f", "67030c8a28cd7c57", "03a8f5bdf1044f46", "3aaf5e2606641579"]),
-    (9, ["3e2146343e11f42f", "67030c8a28cd7c57", "03a8f5bdf1044f46", "3aaf5e2606641579"]),
+    (9, ["3e2146343e11f42f", "2ae12d5fd7bcabac", "37fc3ae3d2d2099c", "5ed96f1a31a61cfe"]),
 ];
 
 #[test]
