@@ -11,6 +11,7 @@ For a closed period it is now a hash of the network, the account, the period, th
 it now rejects a fraction as `CH20`, and writes whole amounts without a point.
 
 We did not make the ledger's unit a yen: every stored balance would then mean a hundred times as much. So a JSON call can still pay half a yen, and a statement shows that exactly, since rounding would be a wrong figure.
+That still holds for a network with two decimals. A new one [has its currency's](bug-w127-minor-units-were-hundredths.md).
 
 **Tests.** `test_a_payment_a_rejection_a_return_and_a_statement`, and `yen_have_no_decimals_unless_the_ledger_has_them`. Neither fix has a cost.
 

@@ -3,10 +3,10 @@
 //! A network's folder keeps them in [one plain form](OpeningBalances::to_csv), so a replica needs
 //! neither this reader nor its flags.
 
-use std::{path::Path, time::UNIX_EPOCH};
+use std::{collections::BTreeSet, path::Path, time::UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
-use tallyport_protocol::{Network, Opening, OpeningBalances};
+use anyhow::{Context, Result, bail, ensure};
+use tallyport_protocol::{Exponent, Network, Opening, OpeningBalances};
 
 use crate::spreadsheet::{self, Checked, Fault, Flags, Layout, Reading, Units};
 
@@ -45,9 +45,12 @@ const LAYOUT: Layout = Layout {
 };
 
 /// The start of a network's id, and a time after that of every id which one of its shards had decided by `decided_ms`.
+/// Its exponent follows, unless that is the default.
 pub fn origin(network: &Network, decided_ms: u64) -> String {
     let closed_ms = decided_ms + u64::from(network.rules().id_lead_ms) + 1;
-    format!("{:.8}/{closed_ms}", network.id().to_string())
+    let exponent =
+        Some(network.exponent()).filter(|it| !it.is_default()).map(|it| format!("/{it}"));
+    format!("{:.8}/{closed_ms}{}", network.id().to_string(), exponent.unwrap_or_default())
 }
 
 /// What a file has.
@@ -58,6 +61,8 @@ pub struct Books {
     pub are_closing: bool,
     /// A time after that of every id which that network decided, as far as the file shows.
     pub closed_ms: Option<u64>,
+    /// That network's exponent, or else the one that the file was read with.
+    pub exponent: Exponent,
     /// What the file's owner should know, though it is no fault.
     pub warnings: Vec<String>,
 }
@@ -81,14 +86,30 @@ pub fn read(path: &Path, flags: &Flags, known: Option<&Opening>) -> Result<Books
 }
 
 pub(crate) fn parse(bytes: &[u8], flags: &Flags, known: Option<&Opening>) -> Result<Books> {
-    let (mut rows, mut are_closing, mut closed_ms) = (Vec::new(), false, None);
+    let (mut rows, mut closed_ms) = (Vec::new(), None);
+    let mut exponents = BTreeSet::new();
     let mut reading = Reading::new(bytes, &LAYOUT, flags, |row| {
-        are_closing |= !row.text(ORIGIN).is_empty();
-        let time = row.text(ORIGIN).split_once('/').and_then(|(_, it)| it.parse::<u64>().ok());
-        closed_ms = closed_ms.max(time.filter(|&it| it < 1 << 48));
+        if !row.text(ORIGIN).is_empty() {
+            let mut parts = row.text(ORIGIN).splitn(3, '/').skip(1);
+            let time = parts.next().and_then(|it| it.parse::<u64>().ok());
+            closed_ms = closed_ms.max(time.filter(|&it| it < 1 << 48));
+            exponents.insert(parts.next().map_or(Ok(Exponent::default()), str::parse).ok());
+        }
         let (line, balance) = (row.number, row.amount.unwrap_or_default());
         rows.extend(row.account("account").map(|account| (account, line, balance)));
     })?;
+    let (are_closing, exponent) = (!exponents.is_empty(), flags.exponent);
+    match Vec::from_iter(exponents)[..] {
+        [] => {}
+        [Some(theirs)] if theirs == exponent => {}
+        [Some(exponent)] => {
+            drop(rows);
+            return parse(bytes, &Flags { exponent, ..flags.clone() }, known);
+        }
+        _ => bail!(
+            "its column {ORIGIN} does not give one number of decimals for all balances, so they cannot open one network"
+        ),
+    }
     let is_checked = known.is_some() || flags.expect_total.is_some();
     ensure!(
         !are_closing || flags.units != Some(Units::Major) || is_checked,
@@ -110,5 +131,5 @@ pub(crate) fn parse(bytes: &[u8], flags: &Flags, known: Option<&Opening>) -> Res
         reading.confirm();
     }
     let warnings = reading.finish()?;
-    Ok(Books { balances: balances?, are_closing, closed_ms, warnings })
+    Ok(Books { balances: balances?, are_closing, closed_ms, exponent, warnings })
 }

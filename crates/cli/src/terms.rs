@@ -1,7 +1,7 @@
 //! What a new network is, before anyone has a key or an address in it.
 
 use anyhow::{Context, Result, ensure};
-use tallyport_protocol::{Amount, Limits, Opening, OpeningBalances, Rules, ShardId};
+use tallyport_protocol::{Amount, Exponent, Limits, Opening, OpeningBalances, Rules, ShardId};
 
 use crate::{council::limits, folder::Size};
 
@@ -22,6 +22,8 @@ pub struct Terms {
     accounts: Vec<u64>,
     /// The currency's ISO 4217 code.
     pub currency: Option<String>,
+    /// How many decimals its amounts have.
+    pub exponent: Exponent,
     /// How many accounts that file lists.
     pub listed: usize,
     /// Whether that file is known to have another network's closing balances.
@@ -121,6 +123,7 @@ impl Terms {
             cooperatives,
             accounts: accounts_by_cooperative(&opening, cooperatives as usize, None),
             currency: None,
+            exponent: Exponent::default(),
             opening,
             rules: Rules::new(shards, members),
             csv: None,

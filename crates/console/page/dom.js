@@ -64,7 +64,7 @@ export const count = (value, one, many = `${one}s`) => `${number(value)} ${value
 export const list = (items) => new Intl.ListFormat("en-GB").format(items.map(String));
 
 /** Groups the digits of an amount, which is a string because it may not fit a double. */
-export const money = (amount) => amount.replace(/\B(?=(\d{3})+\.)/g, ",");
+export const money = (amount) => amount.replace(/\d+/, (whole) => whole.replace(/\B(?=(\d{3})+$)/g, ","));
 
 export function duration(ms) {
   if (ms == null) return "–";

@@ -34,7 +34,7 @@ async function refresh() {
     drawAccess(access);
     if (access && !hasForms) {
       hasForms = true;
-      startForms(picture.network);
+      startForms(picture.network, picture.charter.exponent);
     }
   } catch (error) {
     // An old picture must never pass for a healthy network.
@@ -51,13 +51,13 @@ function startOver() {
   location.reload();
 }
 
-function drawCharter({ shards, charter: { epoch, format, currency, members, pending_on } }) {
+function drawCharter({ shards, charter: { epoch, format, currency, exponent, members, pending_on } }) {
   const name = (member) => `${member.cooperative}${member.is_suspended ? " (suspended)" : ""}`;
   const residents = (shard) => list(members.filter((member) => member.shard === shard).map(name));
   const pending = list(pending_on.map((shard) => `shard ${shard}`));
   redraw(
     byId("charter"),
-    html("p", `Epoch ${epoch} · ${count(members.length, "cooperative")} · ${currency ?? "no currency named"} · format ${format}`),
+    html("p", `Epoch ${epoch} · ${count(members.length, "cooperative")} · ${currency ?? "no currency named"} · ${count(exponent, "decimal")} · format ${format}`),
     pending && html("p", html("strong", `Amendment ${epoch} is pending on ${pending}.`)),
     shards.map(({ shard }) => html("p.quiet", `On shard ${shard}: ${residents(shard) || "none"}`)),
   );

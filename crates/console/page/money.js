@@ -25,8 +25,12 @@ const WATCH_MS = 5_000;
 
 let isSending = false;
 
-export function startForms(id) {
+/** An amount with the network's decimals, to show their number. */
+let zero = null;
+
+export function startForms(id, decimals) {
   openRecords(id);
+  zero = (0).toFixed(decimals);
   for (const [button, side, word] of [["add-payer", "debits", "From"], ["add-payee", "credits", "To"]]) {
     addLeg(side, word);
     byId(button).addEventListener("click", () => addLeg(side, word).querySelector("input").focus());
@@ -60,7 +64,7 @@ async function answerIn(panel, meanwhile, answer) {
 
 function addLeg(side, word) {
   const input = (what, placeholder) => html("input", { "aria-label": `${word} ${what}`, placeholder });
-  return byId(side).appendChild(html("div.leg", html("span", word), input("account", "COOP:MEMBER"), input("amount", "0.00")));
+  return byId(side).appendChild(html("div.leg", html("span", word), input("account", "COOP:MEMBER"), input("amount", zero)));
 }
 
 /** Rows that are left empty do not count. */

@@ -1,13 +1,14 @@
 //! Who is in the network, as the council has amended it. All of it is in the manifest or in headers.
 
 use serde::Serialize;
-use tallyport_protocol::{CooperativeId, Network, ShardId};
+use tallyport_protocol::{CooperativeId, Exponent, Network, ShardId};
 
 #[derive(Serialize)]
 pub struct Charter {
     epoch: u32,
     format: u32,
     currency: Option<String>,
+    exponent: Exponent,
     members: Vec<Member>,
     /// The shards that have yet to show the latest amendment in force.
     pending_on: Vec<ShardId>,
@@ -33,6 +34,7 @@ impl Charter {
             epoch,
             format: network.format(),
             currency: network.bylaws().currency.clone(),
+            exponent: network.exponent(),
             members: members.collect(),
             pending_on: network.shards().filter(|&it| epoch_of(it).unwrap_or(0) < epoch).collect(),
         }

@@ -16,8 +16,8 @@ use serde_json::{Value, json};
 use tallyport_client::{Balance, Client, Error};
 use tallyport_gateway::Scope;
 use tallyport_protocol::{
-    Action, CooperativeId, Digest, Leg, RequestId, RequestKey, SignedRequest, Transfer, decode,
-    encode,
+    Action, CooperativeId, Digest, Exponent, Leg, RequestId, RequestKey, SignedRequest, Transfer,
+    decode, encode,
 };
 use tokio::time::timeout;
 
@@ -58,8 +58,9 @@ pub async fn balance(
 ) -> Answer<Value> {
     caller.needs(Scope::Read)?;
     let Balance { account, shard, height, .. } = console.client.balance(parse(&account)?).await?;
+    let exponent = console.client.network().exponent();
     let (balance, held, status) =
-        (account.balance.to_string(), account.held.to_string(), account.status);
+        (exponent.show(account.balance), exponent.show(account.held), account.status);
     Ok(Json(json!({
         "balance": balance, "held": held, "status": status, "shard": shard, "height": height
     })))
@@ -72,12 +73,14 @@ pub async fn sign(
     if network.is_some_and(|it| it != console.client.network().id()) {
         return Err(Refusal::bad_input("this console now serves another network"));
     }
+    let exponent = console.client.network().exponent();
     let transfer = Transfer {
-        debits: legs(&debits)?.into(),
-        credits: legs(&credits)?.into(),
+        debits: legs(&debits, exponent)?.into(),
+        credits: legs(&credits, exponent)?.into(),
         reference,
         ..Default::default()
     };
+    transfer.check().map_err(|it| Refusal::bad_input(it.shown(exponent)))?;
     let signed = console.client.sign(Action::Transfer(transfer))?;
     let RequestKey { submitter, id } = signed.request.key;
     Ok(Json(Signed { submitter, id, request: encode(&signed) }))
@@ -166,9 +169,12 @@ fn not_found(why: &str) -> Refusal {
     Refusal(StatusCode::NOT_FOUND, why.into())
 }
 
-fn legs(typed: &[(String, String)]) -> Result<Vec<Leg>, Refusal> {
+fn legs(typed: &[(String, String)], exponent: Exponent) -> Result<Vec<Leg>, Refusal> {
     let leg = |(account, amount): &(String, String)| {
-        Ok(Leg { account: parse(account)?, amount: parse(amount)? })
+        Ok(Leg {
+            account: parse(account)?,
+            amount: exponent.parse(amount.trim()).map_err(Refusal::bad_input)?,
+        })
     };
     typed.iter().map(leg).collect()
 }

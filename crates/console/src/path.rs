@@ -14,9 +14,9 @@ use futures::future::join_all;
 use serde::Serialize;
 use tallyport_client::{Client, Decided, Error};
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, Block, CooperativeId, Decision, Digest, Header, Leg, Message,
-    Network, Outcome, Purpose, Reason, Receipt, Refusal, Request, RequestId, RequestKey,
-    RequestName, ShardId, ShardProof, SignedRequest, Ticket, leaders,
+    AccountChange, AccountId, Action, Block, CooperativeId, Decision, Digest, Exponent, Header,
+    Leg, Message, Network, Outcome, Purpose, Reason, Receipt, Refusal, Request, RequestId,
+    RequestKey, RequestName, ShardId, ShardProof, SignedRequest, Ticket, leaders,
 };
 
 /// How far back a walk goes. It covers the vote deadline at the quickest beat.
@@ -148,7 +148,7 @@ pub async fn trace(client: &Client, found: Decided) -> Result<Path, Error> {
     steps.sort_by_key(|step| step.time_ms);
     let receipt = found.receipt();
     let verdict = Verdict::new(found.decision().outcome, &receipt.request);
-    let body = Body::new(&receipt);
+    let body = Body::new(&receipt, network.exponent());
     let RequestKey { submitter, id } = key;
     Ok(Path { verdict, submitter, id, home, made_ms: id.time_ms(), body, steps, is_whole })
 }
@@ -301,10 +301,10 @@ impl Kind {
 }
 
 impl Body {
-    fn new(receipt: &Receipt) -> Self {
+    fn new(receipt: &Receipt, exponent: Exponent) -> Self {
         let transfer = receipt.request.transfer();
         let shown = |legs: &[Leg]| {
-            Vec::from_iter(legs.iter().map(|leg| (leg.account, leg.amount.to_string())))
+            Vec::from_iter(legs.iter().map(|leg| (leg.account, exponent.show(leg.amount))))
         };
         Self {
             kind: Kind::new(&receipt.request.action),

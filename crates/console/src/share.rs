@@ -44,7 +44,7 @@ pub async fn find(
     let own_legs = Vec::from_iter(entries.iter().map(|it| OwnLeg {
         account: it.account,
         is_credit: it.side == Side::Credit,
-        amount: it.amount.to_string(),
+        amount: client.network().exponent().show(it.amount),
         other: it.other,
         height: it.height,
     }));

@@ -204,9 +204,3 @@ pub fn reconcile(network: &Network, positions: &[Position]) -> Result<Totals, Au
     let reserved = sum(|p| p.reserved);
     Ok(Totals { total, issued, accounts, balances, held, reserved, in_flight, positions })
 }
-
-/// One of these sums as people see it. Unlike an [`Amount`], it may be negative.
-pub fn money(minor_units: i128) -> String {
-    let (sign, units) = (if minor_units < 0 { "-" } else { "" }, minor_units.unsigned_abs());
-    format!("{sign}{}.{:02}", units / 100, units % 100)
-}

@@ -31,6 +31,6 @@ impl Genesis {
         let total = opening.total(cooperatives.len()).ok_or_else(|| {
             ManifestError::Invalid("its opening balances add up to more than 2^53 - 1".to_owned())
         })?;
-        Ok(Self { id, opening: opening.clone(), total })
+        Ok(Self { id: manifest.exponent.bind(id), opening: opening.clone(), total })
     }
 }

@@ -25,6 +25,7 @@ mod encoding;
 mod entry;
 mod equivocation;
 mod evidence;
+mod exponent;
 mod extract;
 mod few;
 mod fork;
@@ -106,6 +107,7 @@ pub use encoding::{
 pub use entry::{Backdated, Entry, Holds};
 pub use equivocation::{Equivocation, EquivocationError, SignedVote};
 pub use evidence::{Evidence, Excerpt, TaggedHead};
+pub use exponent::{AmountError, Decimal, Exponent};
 pub use extract::{Binding, Extract, ExtractLine, ExtractProof, Movement};
 pub use few::Few;
 pub use fork::{Fork, ForkError};

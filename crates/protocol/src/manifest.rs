@@ -5,8 +5,8 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    COMMIT_BLOCKS, Charter, Digest, Header, MAX_LEGS, OldResume, Opening, PAGE_ACCOUNTS, PROMISE,
-    PublicKey, REPLICAS, ReplicaId, Roster, SecretKey, ShardId, format,
+    COMMIT_BLOCKS, Charter, Digest, Exponent, Header, MAX_LEGS, OldResume, Opening, PAGE_ACCOUNTS,
+    PROMISE, PublicKey, REPLICAS, ReplicaId, Roster, SecretKey, ShardId, format,
 };
 
 /// A manifest as written. A [`Directory`](crate::Directory) is one that has been checked.
@@ -27,6 +27,9 @@ pub struct Manifest {
     /// Whether those books are known to be another network's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub successor: bool,
+    /// How many decimals its amounts have.
+    #[serde(default, skip_serializing_if = "Exponent::is_default")]
+    pub exponent: Exponent,
     /// The key that may read every account.
     pub auditor: PublicKey,
     /// The opening balances.
@@ -356,6 +359,7 @@ impl Manifest {
             plan: None,
             opened_ms: None,
             successor: false,
+            exponent: Exponent::default(),
             auditor: keyring.auditor.public(),
             opening,
             rules,

@@ -1,16 +1,14 @@
 //! Money is a whole number of minor units.
 
-use std::{fmt, iter::Sum, ops, str::FromStr};
+use std::{iter::Sum, ops};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::ParseError;
-
 /// A double holds every whole number up to this one, and no other number rounds to it.
 pub const MAX_EXACT: u64 = (1 << 53) - 1;
 
-/// Minor units. Files and APIs carry the number; people see and type `12.50`.
+/// Minor units. Files and APIs carry the number; people see and type it with the network's [decimals](crate::Exponent).
 ///
 /// All money exists from genesis and its total fits, so `+` and `-` on the ledger's own amounts
 /// can only fail on a broken invariant, and panic. Amounts from outside use [`Self::checked_add`].
@@ -71,20 +69,8 @@ impl Sum for Amount {
     }
 }
 
-impl fmt::Display for Amount {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&format!("{}.{:02}", self.0 / 100, self.0 % 100))
-    }
-}
-
-impl FromStr for Amount {
-    type Err = ParseError;
-
-    fn from_str(text: &str) -> Result<Self, ParseError> {
-        let (major, minor) = text.split_once('.').unwrap_or((text, "0"));
-        let digits = |part: &str| !part.is_empty() && part.bytes().all(|b| b.is_ascii_digit());
-        let valid = digits(major) && digits(minor) && minor.len() <= 2;
-        let units = format!("{major}{minor:0<2}").parse().ok().filter(|_| valid);
-        units.map(Self).ok_or_else(|| ParseError::new(text, "an amount such as 12.50"))
+impl From<Amount> for i128 {
+    fn from(amount: Amount) -> Self {
+        amount.0.into()
     }
 }

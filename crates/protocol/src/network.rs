@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amendment, AmendmentError, Bylaws, CertifiedBooks, Change, CooperativeId, Digest, Directory,
-    Enactment, Endorsement, Genesis, MAX_AMENDED_BYTES, MAX_AMENDMENTS, MAX_LIFETIME_MS, Manifest,
-    Motion, ProofError, PublicKey, Rekey, RekeyError, RekeyNews, Rekeys, Replica, RequestId,
-    ShardId, Signed, decode, encode, format::MAX_FORMAT, with_encoding,
+    Enactment, Endorsement, Exponent, Genesis, MAX_AMENDED_BYTES, MAX_AMENDMENTS, MAX_LIFETIME_MS,
+    Manifest, Motion, ProofError, PublicKey, Rekey, RekeyError, RekeyNews, Rekeys, Replica,
+    RequestId, ShardId, Signed, decode, encode, format::MAX_FORMAT, with_encoding,
 };
 
 /// Why a manifest cannot be used.
@@ -126,6 +126,7 @@ impl Network {
         edit(&mut manifest, &mut bylaws)?;
         if (manifest.plan, manifest.opened_ms, manifest.successor, &manifest.opening)
             != (before.plan, before.opened_ms, before.successor, &before.opening)
+            || manifest.exponent != before.exponent
         {
             return Err("it alters the opening".to_owned());
         }
@@ -465,6 +466,11 @@ impl Network {
     pub fn predates(&self, id: RequestId) -> bool {
         let backdated_ms = if id.era().is_some() { 2 * MAX_LIFETIME_MS } else { 0 };
         Some(id.time_ms() + backdated_ms) < self.manifest().opened_ms
+    }
+
+    /// How many decimals its amounts have, in every epoch.
+    pub fn exponent(&self) -> Exponent {
+        self.manifest().exponent
     }
 
     /// What never changes.

@@ -194,7 +194,7 @@ pub enum Malformed {
     RepeatedAccount(AccountId),
     #[error("the amounts add up to more than there can be, which is 2^53 - 1 minor units")]
     Overflow,
-    #[error("the transfer does not balance: {debits} is debited and {credits} credited")]
+    #[error("the transfer does not balance: {} minor units are debited and {} credited", debits.0, credits.0)]
     Unbalanced { debits: Amount, credits: Amount },
     #[error(
         "it needs exactly one signature from each co-payer's cooperative, or the settlement agent's"
@@ -210,6 +210,15 @@ pub enum Malformed {
     OnceKeysOff,
     #[error("the frame is malformed: {0}")]
     Frame(&'static str),
+}
+
+impl Malformed {
+    /// Its message for people who type amounts with decimals.
+    pub fn shown(&self, exponent: crate::Exponent) -> String {
+        let &Self::Unbalanced { debits, credits } = self else { return self.to_string() };
+        let [debits, credits] = [debits, credits].map(|it| exponent.show(it));
+        format!("the transfer does not balance: {debits} is debited and {credits} credited")
+    }
 }
 
 impl Action {

@@ -164,5 +164,5 @@ def _legs(name: str, value: object) -> dict[str, int]:
             raise _wrong_type(name, wanted, value)
         if (named := account(pair[0])) in legs:
             raise ValueError(must_be(name, "of different accounts", f"of {named} twice"))
-        legs[named] = integer("amount", pair[1], "whole minor units, such as 1250 for 12.50")
+        legs[named] = integer("amount", pair[1], "whole minor units, such as 1250 for 12.50 euros")
     return legs

@@ -22,6 +22,7 @@ from ._tables import REPLICAS_PER_SHARD, U16, U32, U64, Hex, Table, listed, uint
 from .errors import InvalidManifest, InvalidReceipt
 
 _MAX_SHARDS = 4_096
+_DEFAULT_EXPONENT = 2
 
 
 @dataclass(frozen=True)
@@ -37,6 +38,8 @@ class Network:
     """The shard, the view and the encoding of each of format 1's, oldest first."""
     opened_ms: int | None = None
     """When it took its balances over from earlier books, if it did. It knows no earlier key."""
+    exponent: int = _DEFAULT_EXPONENT
+    """How many decimals its amounts have, for good: 1250 minor units are 12.50 if it is 2."""
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> Self:
@@ -55,6 +58,8 @@ class Network:
         manifest = _parse(_arguments.of_type("text", text, str, "the text of a network.toml"))
         _check_shards(manifest)
         network_id = keyed_hash("tallyport genesis", manifest.genesis())
+        if manifest.exponent != _DEFAULT_EXPONENT:
+            network_id = keyed_hash("tallyport exponent", network_id + uint(8, manifest.exponent))
         if network_id != bytes.fromhex(manifest.id):
             raise InvalidManifest("the manifest's id is not that of its contents")
         network = cls(
@@ -63,6 +68,7 @@ class Network:
             replica_keys=tuple(bytes.fromhex(replica.key) for replica in manifest.replicas),
             resumes=tuple((it.shard, it.view, it.encode()) for it in manifest.resumes),
             opened_ms=manifest.opened_ms,
+            exponent=manifest.exponent,
         )
         network._take_amendments(manifest)
         return network
@@ -71,6 +77,11 @@ class Network:
     def epoch(self) -> int:
         """How many amendments it has."""
         return len(self._epochs) - 1
+
+    @property
+    def currency(self) -> str | None:
+        """The currency's ISO 4217 code, once it has been named."""
+        return self._epochs[-1].currency
 
     @property
     def cooperative_shards(self) -> tuple[int, ...]:
@@ -201,6 +212,7 @@ class _Manifest(Table):
     version: Annotated[int, AfterValidator(_known_version)]
     plan: Hex | None = None
     opened_ms: U64 | None = None
+    exponent: int = Field(default=_DEFAULT_EXPONENT, ge=0, le=4)
     auditor: Hex
     opening: _Generated | _Imported = Field(discriminator="kind")
     rules: _Rules

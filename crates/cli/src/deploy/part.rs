@@ -157,6 +157,7 @@ pub fn assemble(plan: &Plan, parts: &[impl AsRef<Path>], timing: Timing) -> Resu
         plan: Some(plan.digest()),
         opened_ms: plan.opened_ms,
         successor: plan.successor,
+        exponent: plan.exponent,
         auditor: keys[&Holder::Auditor],
         opening: plan.opening.clone(),
         rules: plan.rules.clone(),

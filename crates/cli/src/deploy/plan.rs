@@ -7,8 +7,8 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use tallyport_client::unix_ms;
 use tallyport_protocol::{
-    Amount, Charter, Council, Digest, Domain, Limits, MAX_LIFETIME_MS, Manifest, Opening, REPLICAS,
-    Rules, ShardId,
+    Amount, Charter, Council, Digest, Domain, Exponent, Limits, MAX_LIFETIME_MS, Manifest, Opening,
+    REPLICAS, Rules, ShardId,
 };
 
 use super::{Machine, Seat, placement, read_toml, rules};
@@ -30,6 +30,10 @@ pub struct Plan {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[borsh(skip)]
     pub successor: bool,
+    /// How many decimals its amounts have.
+    #[serde(default, skip_serializing_if = "Exponent::is_default")]
+    #[borsh(skip)]
+    pub exponent: Exponent,
     /// Each cooperative's shard, in order from 0.
     pub cooperatives: Vec<ShardId>,
     /// The opening balances.
@@ -82,7 +86,7 @@ impl Plan {
     /// Places a network on these machines, or says why that cannot be done.
     pub fn new(terms: Terms, machines: &[Machine], first_port: u16) -> Result<Self> {
         let opened_ms = terms.opened_ms();
-        let Terms { shards, cooperatives, opening, rules, successor, .. } = terms;
+        let Terms { shards, cooperatives, opening, rules, successor, exponent, .. } = terms;
         let replicas = placement::place(machines, shards, first_port)?;
         let cooperatives = (0..shards).cycle().take(cooperatives as usize).map(ShardId).collect();
         placement::check(&replicas)?;
@@ -90,6 +94,7 @@ impl Plan {
             version: Manifest::VERSION,
             opened_ms,
             successor,
+            exponent,
             cooperatives,
             opening,
             rules,
@@ -109,6 +114,7 @@ impl Plan {
             version: manifest.version,
             opened_ms: manifest.opened_ms,
             successor: manifest.successor,
+            exponent: manifest.exponent,
             cooperatives: manifest.cooperatives.iter().map(|entry| entry.shard).collect(),
             opening: manifest.opening.clone(),
             rules: manifest.rules.clone(),
@@ -162,11 +168,11 @@ impl Plan {
 
     /// What parts name it by.
     pub fn digest(&self) -> Digest {
-        match (self.opened_ms, self.successor) {
+        self.exponent.bind(match (self.opened_ms, self.successor) {
             past if self.charter.is_some() => PLAN.hash(&(self, Some(past), &self.charter)),
             (None, false) => PLAN.hash(self),
             past => PLAN.hash(&(self, Some(past))),
-        }
+        })
     }
 
     /// How many shards it has.

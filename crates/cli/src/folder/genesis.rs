@@ -32,7 +32,9 @@ impl Genesis {
     /// Makes the keys, and gives the replicas consecutive ports on the loopback.
     pub fn new(terms: Terms, first_port: u16) -> Result<Self> {
         let (opened_ms, limits) = (terms.opened_ms(), terms.limits());
-        let Terms { shards, cooperatives, opening, rules, csv, successor, currency, .. } = terms;
+        let Terms {
+            shards, cooperatives, opening, rules, csv, successor, currency, exponent, ..
+        } = terms;
         let ports = usize::from(shards) * REPLICAS;
         ensure!(
             first_port > 0 && usize::from(first_port) + ports <= 1 << 16,
@@ -53,7 +55,7 @@ impl Genesis {
                 .map(|(key, limits)| Founder { recovery: key.public(), limits })
                 .collect(),
         });
-        let network = Network::new(Manifest { opened_ms, successor, ..manifest })
+        let network = Network::new(Manifest { opened_ms, successor, exponent, ..manifest })
             .context("there can be no such network")?;
         Ok(Self { network, keyring, council, recovery, agent, csv })
     }

@@ -24,7 +24,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tallyport_protocol::Amount;
+use tallyport_protocol::{Amount, Exponent};
 
 pub use self::{
     faults::Fault,
@@ -67,7 +67,8 @@ pub struct Checked {
 
 impl Checked {
     fn allows(&self, text: &str) -> bool {
-        let is_zero = || values::amount(text, Units::Major).is_ok_and(|it| it.0 == Amount(0));
+        let major = Flags::major(Exponent::default());
+        let is_zero = || values::amount(text, &major).is_ok_and(|it| it.0 == Amount(0));
         let is = |it: &&str| text.eq_ignore_ascii_case(it) || (*it == "0" && is_zero());
         text.is_empty() || self.harmless.iter().any(is)
     }
@@ -93,6 +94,9 @@ pub struct Flags {
     /// The code of the network's currency, if it has named one.
     #[arg(skip)]
     pub currency: Option<String>,
+    /// How many decimals the network's amounts have.
+    #[arg(skip)]
+    pub exponent: Exponent,
 }
 
 /// The bytes of a file, or of standard input if the path is `-`.
@@ -185,12 +189,15 @@ impl<'a> Reading<'a> {
     pub fn finish(self) -> Result<Vec<String>> {
         let Self { layout, flags, mut faults, count, total, .. } = self;
         let total = u64::try_from(total).ok().map(Amount).filter(|&total| total <= Amount::MAX);
+        let expected =
+            flags.expect_total.as_ref().map(|it| flags.exponent.amount(it.amount)).transpose();
+        let expected = expected.context("--expect-total")?;
         // Sums say nothing while some line cannot be read.
         let mut surprises = String::new();
         if faults.is_empty() {
             ensure!(count > 0, "it has no {}", layout.rows);
             let total = total.context("its amounts add up to more than 2^53 - 1 minor units")?;
-            surprises = flags.surprises(layout, count, total);
+            surprises = flags.surprises(layout, count, total, expected);
             for (line, _) in self.early_totals.into_iter().filter(|it| it.1 != total) {
                 let cause = "it looks like a total row, but its amount is not the other rows' sum";
                 let way_on = "If it is a payment or a balance, give it its accounts. If it is a \
@@ -199,7 +206,7 @@ impl<'a> Reading<'a> {
             }
         }
         faults.append(self.suspicions);
-        if flags.expected().is_none_or(|it| !surprises.is_empty() && Some(it) != total) {
+        if expected.is_none_or(|it| !surprises.is_empty() && Some(it) != total) {
             faults.append(self.doubts);
         }
         ensure!(
@@ -211,13 +218,19 @@ impl<'a> Reading<'a> {
 }
 
 impl Flags {
-    fn expected(&self) -> Option<Amount> {
-        self.expect_total.as_ref().map(|it| it.amount)
+    fn major(exponent: Exponent) -> Self {
+        Self { units: Some(Units::Major), exponent, ..Self::default() }
     }
 
     /// How a file departs from what was expected, as further lines of a message.
-    fn surprises(&self, layout: &Layout, count: usize, total: Amount) -> String {
-        let mut text = String::new();
+    fn surprises(
+        &self,
+        layout: &Layout,
+        count: usize,
+        total: Amount,
+        expected: Option<Amount>,
+    ) -> String {
+        let (mut text, exponent) = (String::new(), self.exponent);
         if let Some(expected) = self.expect_count.filter(|&it| it != count) {
             let rows = layout.rows;
             text +=
@@ -230,19 +243,25 @@ impl Flags {
                  Nothing is converted."
             );
         }
-        let expected = self.expected().filter(|&it| it != total);
+        let expected = expected.filter(|&it| it != total);
         if let Some(expected) = expected {
+            let [total, expected] = [total, expected].map(|it| exponent.show(it));
             text += &format!("\n  its total is {total}, but --expect-total is {expected}");
         }
         // Whoever copies the figure from a total row in minor units must not be led to pay it in major.
         let (minor, major) = match self.units.unwrap_or_default() {
-            Units::Minor => (total, Amount(total.0 * 100)),
-            Units::Major => (Amount(total.0 / 100), total),
+            Units::Minor => (total, Amount(total.0.saturating_mul(exponent.scale()))),
+            Units::Major => (Amount(total.0 / exponent.scale()), total),
         };
         if expected.is_some_and(|it| it == minor || it == major) {
+            let scale = exponent.scale();
+            let times =
+                ["one", "ten", "a hundred", "a thousand", "ten thousand"][exponent.decimals()];
+            let [small, large, minor, major] =
+                [1250, 1250 * scale, minor.0, major.0].map(|it| exponent.show(it));
             text += &format!(
-                "\n    One is a hundred times the other. If 1250 in the file means 12.50, give \
-                 --expect-total {minor} and no --units. Only if it means 1250.00, give \
+                "\n    One is {times} times the other. If 1250 in the file means {small}, give \
+                 --expect-total {minor} and no --units. Only if it means {large}, give \
                  --expect-total {major} and --units major."
             );
         } else if !text.is_empty() {

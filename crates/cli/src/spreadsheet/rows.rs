@@ -88,7 +88,7 @@ impl<'a> Row<'a, '_> {
         reading.doubts.add(self.number, Fault::new(cause, way_on));
         let sums = [reading.total, reading.total - reading.subtotalled];
         reading.subtotalled = reading.total;
-        if let Ok((amount, _)) = values::amount(text, reading.flags.units.unwrap_or_default())
+        if let Ok((amount, _)) = values::amount(text, reading.flags)
             && !sums.contains(&amount.0.into())
         {
             reading.early_totals.push((self.number, amount));
@@ -177,7 +177,7 @@ impl<'a> Row<'a, '_> {
 
     fn read_amount(&mut self, place: usize, kinds: &mut BTreeMap<usize, String>) {
         let cell = &self.cells[place];
-        match values::amount(&cell.text, self.reading.flags.units.unwrap_or_default()) {
+        match values::amount(&cell.text, self.reading.flags) {
             Ok((amount, currency)) => {
                 self.check_currency(place, currency, kinds);
                 self.reading.total += u128::from(amount.0);
@@ -191,7 +191,7 @@ impl<'a> Row<'a, '_> {
             && self.heading.separator == ','
             && !cell.is_quoted
             && (!is_checked || next.text.starts_with("00"))
-            && values::is_one_amount(&cell.text, next.raw.trim_end())
+            && values::is_one_amount(&cell.text, next.raw.trim_end(), self.reading.flags.exponent)
         {
             let text = format!("{},{}", cell.text, next.text);
             let cause = "is ambiguous: it could be one amount with a comma, or two cells";

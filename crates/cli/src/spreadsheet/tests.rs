@@ -1,7 +1,7 @@
 //! The reader, through the two kinds of file that this library knows. Payrolls are tested end to end.
 
 use proptest::prelude::*;
-use tallyport_protocol::{Amount, OpeningBalances};
+use tallyport_protocol::{Exponent, OpeningBalances};
 
 use super::{Flags, Total, Units, cells, values};
 use crate::{deploy::Machine, opening};
@@ -17,10 +17,7 @@ fn clean() -> OpeningBalances {
 }
 
 fn expecting(total: u64) -> Flags {
-    Flags {
-        expect_total: Some(Total { amount: Amount(total), currency: None }),
-        ..Flags::default()
-    }
+    Flags { expect_total: Exponent::default().show(total).parse().ok(), ..Flags::default() }
 }
 
 #[test]
@@ -47,7 +44,11 @@ fn how_a_file_was_saved_makes_no_difference() {
 
 #[test]
 fn an_amount_has_one_reading_or_is_refused() {
-    let read = |text, units| values::amount(text, units).ok().map(|it| it.0.0);
+    let read = |text, units| {
+        values::amount(text, &Flags { units: Some(units), ..Flags::default() })
+            .ok()
+            .map(|it| it.0.0)
+    };
     for (text, minor, major) in [
         ("1250", Some(1_250), Some(125_000)),
         ("+007", Some(7), Some(700)),
@@ -79,7 +80,7 @@ fn an_amount_has_one_reading_or_is_refused() {
 
 #[test]
 fn a_currency_is_read_as_each_locale_writes_it() {
-    let read = |text| values::amount(text, Units::Major).ok().map(|it| it.0.0);
+    let read = |text| values::amount(text, &major(None)).ok().map(|it| it.0.0);
     let cells = "1\u{a0}250,50 zł|1 250,50 Kč|kr. 1.250,50|1 250,50 kr|R 1 250,50|R$ 1.250,50|\
                  S/1,250.50|1250,50 лв.|\u{200e}₪ 1,250.50|฿1,250.50|￥1,250.50|TSh1,250.50|\
                  Php1,250.50|Rs.1250.50|Fr. 1’250.50|US$1,250.50|1250.50 eur";
@@ -92,7 +93,7 @@ fn a_currency_is_read_as_each_locale_writes_it() {
 #[test]
 fn a_scale_is_not_taken_for_a_currency() {
     for text in "5 K€|5 M$|T€ 5|5 £K|5 $MM|5 MIO|5 TSD|5 HRS|5¢|5 CR|$5 €".split('|') {
-        assert!(values::amount(text, Units::Major).is_err(), "{text}");
+        assert!(values::amount(text, &major(None)).is_err(), "{text}");
     }
 }
 
@@ -431,4 +432,44 @@ fn a_columns_name_means_the_same_however_its_words_are_joined() {
             assert!(open(text, &major(None)).is_err_and(|it| it.contains(&name)), "{name}");
         }
     }
+}
+
+#[test]
+fn amounts_have_the_networks_decimals() {
+    let read = |code, units, cell: &str, total: &str| {
+        let (exponent, expect_total) = (Exponent::of_currency(code).unwrap(), total.parse().ok());
+        let flags = Flags { units, exponent, expect_total, ..major(Some(code)) };
+        let file = open(format!("account,balance\n0:1,\"{cell}\"\n"), &flags);
+        file.map(|it| it.balances()[0].1.0)
+    };
+    let (minor, major) = (None, Some(Units::Major));
+    for (code, units, cell, total, amount) in [
+        ("KWD", minor, "1250", "1.250", 1_250),
+        ("KWD", major, "1250.125", "", 1_250_125),
+        ("KWD", major, "1,250.5 KWD", "", 1_250_500),
+        ("KWD", major, "12,345", "12.345", 12_345),
+        ("KWD", major, "1.250E+00", "", 1_250),
+        ("JPY", minor, "1250", "1250", 1_250),
+        ("JPY", minor, "¥250,000", "250000", 250_000),
+        ("JPY", major, "1,250,000.00", "", 1_250_000),
+    ] {
+        assert_eq!(read(code, units, cell, total), Ok(amount), "{cell}");
+    }
+    for (code, units, cell, total, refusal) in [
+        ("KWD", minor, "1.25", "", "such as 1250 for 1.250"),
+        ("KWD", minor, "1250", "1250", "a thousand times"),
+        ("KWD", major, "1.2505", "", "more than the network's 3 decimals"),
+        ("KWD", major, "1,250", "", "is ambiguous"),
+        ("KWD", major, "1,250", "1250", "its total is 1.250"),
+        ("JPY", major, "12.50", "", "more than the network's 0 decimals"),
+        ("JPY", major, "1.250", "", "is ambiguous"),
+        ("JPY", minor, "1250", "12.50", "--expect-total"),
+        ("EUR", major, "1.250", "1.25", "is ambiguous"),
+    ] {
+        let message = read(code, units, cell, total).unwrap_err();
+        assert!(message.contains(refusal), "{cell}: {message}");
+    }
+    let exponent = Exponent::of_currency("KWD").unwrap();
+    let split = open("account,balance,note\n0:1,1250,125\n", &Flags::major(exponent));
+    assert!(split.unwrap_err().contains("one amount with a comma"));
 }

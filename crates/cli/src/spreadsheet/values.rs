@@ -2,9 +2,9 @@
 
 use std::str::FromStr;
 
-use tallyport_protocol::{AccountId, Amount};
+use tallyport_protocol::{AccountId, Amount, Decimal, Exponent};
 
-use super::{Fault, currency};
+use super::{Fault, Flags, currency};
 
 /// What the numbers in a file count. The values never decide that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
@@ -19,7 +19,7 @@ pub enum Units {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Total {
     /// How much.
-    pub amount: Amount,
+    pub amount: Decimal,
     /// The code of its currency, in capitals.
     pub currency: Option<String>,
 }
@@ -42,15 +42,18 @@ impl FromStr for Total {
 /// What may stand between thousands, besides a point or a comma.
 const GAPS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’'];
 
-const SAY_UNITS: &str = "If the file's amounts are such as 12.50, give --units major. If not, \
-                         write whole minor units, such as 1250 for 12.50.";
+const SAY_UNITS: &str = "If the file's amounts are in the currency's main unit, give --units major. \
+                         If not, write whole minor units.";
 const PLAIN: &str = "Write the amount in digits, with no separator between thousands: whole minor \
-                     units, or with --units major at most two decimals.";
+                     units, or with --units major no more decimals than the network has.";
 
 /// A cell's amount, and the currency's sign or code if it has one.
-pub fn amount(text: &str, units: Units) -> Result<(Amount, &str), Fault> {
+pub fn amount<'a>(text: &'a str, flags: &Flags) -> Result<(Amount, &'a str), Fault> {
     let (figures, currency) = currency::split(text);
-    let fault = |cause, way_on| Err(Fault::of(text, cause, way_on));
+    let (exponent, places) = (flags.exponent, flags.exponent.decimals());
+    // Without decimals the two are the same.
+    let units = if places == 0 { Units::Major } else { flags.units.unwrap_or_default() };
+    let fault = |cause: &str, way_on| Err(Fault::of(text, cause, way_on));
     // An accountant's format shows zero as a dash, and a debt in brackets.
     if figures == "-" && !currency.is_empty() {
         return Ok((Amount(0), currency));
@@ -58,12 +61,12 @@ pub fn amount(text: &str, units: Units) -> Result<(Amount, &str), Fault> {
         return fault("is ambiguous: it could be zero, or missing", "Write 0, or the amount.");
     } else if figures.starts_with(['-', '−', '(']) && figures.contains(char::is_numeric) {
         let way_on = "No balance or payment can be below zero. Remove the line, or write what it \
-                      should have: whole minor units, or with --units major such as 12.50.";
+                      should have.";
         return fault("is negative", way_on);
     }
     if let Some((digits, power)) = with_exponent(text) {
         // A spreadsheet saves only the digits that it shows.
-        let power = power + if units == Units::Major { 2 } else { 0 };
+        let power = power + if units == Units::Major { places as i64 } else { 0 };
         let Ok(spare) = usize::try_from(-power) else {
             return fault("is ambiguous: its exponent may hide digits that were rounded", PLAIN);
         };
@@ -73,38 +76,54 @@ pub fn amount(text: &str, units: Units) -> Result<(Amount, &str), Fault> {
             _ => fault("is not whole minor units", PLAIN),
         };
     }
-    let Some(Number { whole, decimals, may_be_thousands }) = Number::parse(figures) else {
+    let Some(Number { mut whole, mut decimals, may_be_thousands }) = Number::parse(figures) else {
         return fault("is not an amount", PLAIN);
     };
-    let cents = match units {
-        _ if may_be_thousands => {
-            return fault("is ambiguous: it could have thousands, or decimals", PLAIN);
+    if may_be_thousands {
+        // Yen and dinars are usually written so. The other reading would have another total.
+        let cause = "is ambiguous: it could have thousands, or decimals";
+        if units == Units::Minor || matches!(places, 1 | 2) {
+            return fault(cause, PLAIN);
+        } else if flags.expect_total.is_none() {
+            return fault(
+                cause,
+                "Give the total in your books as --expect-total, which settles that.",
+            );
+        } else if places == 0 {
+            whole += std::mem::take(&mut decimals);
         }
+    }
+    let minor_units = || format!("whole minor units, such as 1250 for {}", exponent.show(1250));
+    let fraction = match units {
         Units::Minor if !decimals.is_empty() => {
-            return fault("has decimals, and is not whole minor units", SAY_UNITS);
+            return fault(&format!("has decimals, and is not {}", minor_units()), SAY_UNITS);
         }
         Units::Minor if !currency.is_empty() => {
-            return fault("names a currency, so it may not be minor units", SAY_UNITS);
+            return fault(
+                &format!("names a currency, so it may not be {}", minor_units()),
+                SAY_UNITS,
+            );
         }
         Units::Minor => String::new(),
-        Units::Major => format!("{:0<2}", decimals.trim_end_matches('0')),
+        Units::Major => format!("{:0<places$}", decimals.trim_end_matches('0')),
     };
-    if cents.len() > 2 {
-        return fault("has more than two decimals", PLAIN);
+    if fraction.len() > places {
+        return fault(&format!("has more than the network's {exponent} decimals"), PLAIN);
     }
-    match (whole + &cents).parse() {
+    match (whole + &fraction).parse() {
         Ok(units) => Ok((Amount(units), currency)),
         Err(_) => fault("is more money than a network can have", PLAIN),
     }
 }
 
 /// Whether two cells are one amount if the comma between them is no separator.
-pub fn is_one_amount(first: &str, second: &str) -> bool {
+pub fn is_one_amount(first: &str, second: &str, exponent: Exponent) -> bool {
+    let major = Flags::major(exponent.max(Exponent::default()));
     let joined = |rest: &str| format!("{first},{rest}");
     // Thousands are thousands whatever follows the point, though the whole might be refused.
     let whole = second.split_once('.').map_or(second, |(whole, _)| whole);
     second.starts_with(|letter: char| letter.is_ascii_digit())
-        && (amount(&joined(second), Units::Major).is_ok()
+        && (amount(&joined(second), &major).is_ok()
             || [second, whole].into_iter().any(|rest| {
                 Number::parse(currency::split(&joined(rest)).0)
                     .is_some_and(|it| it.may_be_thousands)

@@ -109,7 +109,7 @@ pub enum Malformed {
     RepeatedAccount(AccountId),
     #[error("the amounts add up to more than there can be, which is 2^53 - 1 minor units")]
     Overflow,
-    #[error("the transfer does not balance: {debits} is debited and {credits} credited")]
+    #[error("the transfer does not balance: {} minor units are debited and {} credited", debits.0, credits.0)]
     Unbalanced { debits: Amount, credits: Amount },
     #[error("it needs exactly one signature from each payer's cooperative")]
     Signatures,

@@ -77,8 +77,8 @@ struct Front {
 #[openapi(
     info(
         title = "Tallyport gateway",
-        description = "A cooperative's door to the ledger. Amounts are whole minor units, and \
-            times are milliseconds since 1970. Every integer is below 2^53, so JavaScript reads it \
+        description = "A cooperative's door to the ledger. Amounts are whole minor units, whose \
+            number of decimals is the `exponent` of `/v1/network`, and times are milliseconds since 1970. Every integer is below 2^53, so JavaScript reads it \
             exactly. If a request that has an `Idempotency-Key` gets no \
             answer, or a 202, a 429 or a 5xx, repeat it with the same key: it never applies twice. \
             A parameter or a field that is not described here is a 400."

@@ -26,6 +26,14 @@ pub struct Network {
     network: String,
     cooperative: u32,
     shard: u16,
+    /// The currency's ISO 4217 code, once it has been named.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    currency: Option<String>,
+    /// The number of decimals, which never changes. An amount of 1250 is 12.50 with 2, 1.250 with 3 and 1250 with 0.
+    /// It is the one to go by, even where ISO 4217 gives the currency another.
+    #[schema(maximum = 4)]
+    exponent: u8,
     /// The text of `network.toml`.
     manifest: String,
 }
@@ -41,6 +49,8 @@ pub async fn get_network(gateway: Shared) -> Json<Network> {
         network: network.id().to_string(),
         cooperative: gateway.dispatcher.cooperative.0,
         shard: gateway.shard.0,
+        currency: network.bylaws().currency.clone(),
+        exponent: network.exponent().decimals() as u8,
         manifest: network.to_toml(),
     })
 }

@@ -89,7 +89,8 @@ impl Council<'_> {
         };
         let seats =
             (0..self.size.shards.min(RENEWED_SHARDS)).map(|shard| format!(" {shard}-{round}"));
-        let [issued, paid] = [ISSUED, PAID].map(tallyport_protocol::Amount);
+        let [issued, paid] =
+            [ISSUED, PAID].map(|it| tallyport_protocol::Exponent::default().show(it));
         commands.extend([
             format!("amend replace-replica{}", String::from_iter(seats)),
             format!("amend issue {payer}:0={issued}"),

@@ -1,20 +1,45 @@
 //! What people type: amounts, names and files of opening balances.
 
 use proptest::prelude::*;
-use tallyport_protocol::{AccountId, Amount, OpeningBalances, ReplicaId, RequestId};
+use tallyport_protocol::{
+    AccountId, Amount, Decimal, Exponent, OpeningBalances, ReplicaId, RequestId,
+};
 
 use crate::rng;
 
 #[test]
 fn an_amount_is_read_exactly_or_not_at_all() {
+    let read = |text| Exponent::default().parse(text);
     for (text, units) in [("12.50", 1_250), ("12.5", 1_250), ("12", 1_200), ("0.07", 7)] {
-        assert_eq!(text.parse(), Ok(Amount(units)));
+        assert_eq!(read(text), Ok(Amount(units)));
     }
-    assert_eq!("184467440737095516.15".parse(), Ok(Amount(u64::MAX)));
+    assert_eq!(read("184467440737095516.15"), Ok(Amount(u64::MAX)));
     for text in ["", ".5", "5.", "1.005", "-1", "+1", "1e3", "1,00", " 1", "184467440737095516.16"]
     {
-        assert!(text.parse::<Amount>().is_err(), "{text}");
+        assert!(read(text).is_err(), "{text}");
     }
+}
+
+#[test]
+fn an_amount_has_the_decimals_of_its_currency() {
+    for (code, shown, finer) in [
+        ("JPY", "1250", "1250.0"),
+        ("EUR", "12.50", "1.250"),
+        ("KWD", "1.250", "0.1250"),
+        ("CLF", "0.1250", "0.01250"),
+    ] {
+        let exponent = Exponent::of_currency(code).unwrap();
+        assert_eq!(exponent.show(Amount(1_250)), shown);
+        assert_eq!(exponent.show(-1_250), format!("-{shown}"));
+        assert_eq!(exponent.parse(shown), Ok(Amount(1_250)));
+        let refusal = exponent.parse(finer).unwrap_err().to_string();
+        assert!(
+            refusal.starts_with(&format!("`{finer}` is not an amount such as {shown}")),
+            "{refusal}"
+        );
+    }
+    assert_eq!(["XAU", "QQQ"].map(Exponent::of_currency), [None, None]);
+    assert!("1.2.3".parse::<Decimal>().is_err());
 }
 
 #[test]
@@ -62,7 +87,9 @@ proptest! {
     #[test]
     fn what_is_printed_reads_back(units: u64, cooperative: u32, member: u64, id: [u8; 16]) {
         let account = AccountId::new(cooperative, member);
-        prop_assert_eq!(Amount(units).to_string().parse(), Ok(Amount(units)));
+        for exponent in (0..=Exponent::MAX).flat_map(Exponent::try_from) {
+            prop_assert_eq!(exponent.parse(&exponent.show(Amount(units))), Ok(Amount(units)));
+        }
         prop_assert_eq!(account.to_string().parse(), Ok(account));
         prop_assert_eq!(RequestId(id).to_string().parse(), Ok(RequestId(id)));
     }

@@ -19,6 +19,9 @@ pub fn all(plain: &Network, odd: &Network, resumed: &Network) -> Vec<Value> {
     let planned = planned(Digest([7; 32])).unwrap();
     let newer = Network::new(plain.manifest().clone().in_format(3)).unwrap();
     let zeros = Digest::ZERO.to_string();
+    let exponent = 3.try_into().unwrap();
+    let dinars = Network::new(Manifest { exponent, ..plain.manifest().clone() }).unwrap();
+    let with_exponent = |line| dinars.to_toml().replace("exponent = 3", line);
     vec![
         case(PLAIN, plain.to_toml(), Some(plain.id())),
         case(ODD, odd.to_toml(), Some(odd.id())),
@@ -38,6 +41,11 @@ pub fn all(plain: &Network, odd: &Network, resumed: &Network) -> Vec<Value> {
             format!("opened_ms = 1800000000000\nsuccessor = true\n{}", plain.to_toml()),
             Some(plain.id()),
         ),
+        case("three decimals", dinars.to_toml(), Some(dinars.id())),
+        case("another exponent", with_exponent("exponent = 0"), None),
+        case("an exponent taken out", with_exponent(""), None),
+        case("an exponent put in", format!("exponent = 3\n{}", plain.to_toml()), None),
+        case("the usual exponent", format!("exponent = 2\n{}", plain.to_toml()), Some(plain.id())),
         case("an altered balance", edited("balance = 900", "balance = 901"), None),
         case("a negative number", edited("balance = 900", "balance = -900"), None),
         case("replicas out of order", edited("\"0-1\"", "\"0-2\""), None),

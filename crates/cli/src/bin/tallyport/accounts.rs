@@ -51,13 +51,19 @@ pub async fn run(args: Args) -> Result<Answer> {
         let text = csv("account,status,balance,cursor,is_final", &json);
         return Ok(Answer::new(Verdict::Success, text, json));
     }
+    let exponent = session.network().exponent();
     let row = |it: &ListedAccount| {
-        [it.account.to_string(), format!("{:?}", it.status).to_lowercase(), it.balance.to_string()]
+        [
+            it.account.to_string(),
+            format!("{:?}", it.status).to_lowercase(),
+            exponent.show(it.balance),
+        ]
     };
     let heading = ["account", "status", "balance"].map(str::to_owned);
     let rows = Vec::from_iter([heading].into_iter().chain(accounts.iter().map(row)));
     Ok(Answer::new(Verdict::Success, table("llr", &rows), json).paragraph(format!(
-        "The total is {total} in {}, after entry {cursor}. {}",
+        "The total is {} in {}, after entry {cursor}. {}",
+        exponent.show(total),
         count(accounts.len(), "account"),
         period::finality(is_final)
     )))

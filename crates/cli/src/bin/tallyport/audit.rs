@@ -4,7 +4,8 @@ use anyhow::Result;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde_json::json;
 use tallyport_client::Error;
-use tallyport_ledger::audit::{Position, Totals, money};
+use tallyport_ledger::audit::{Position, Totals};
+use tallyport_protocol::Exponent;
 
 use crate::{
     answer::{Answer, Verdict, keyword},
@@ -33,15 +34,17 @@ pub async fn run(args: Args) -> Result<Answer> {
         session.unless_silent(&client, session.network().shards(), client.audit(note)).await;
     bar.finish_and_clear();
     match audited {
-        Ok(totals) => balanced(&totals),
+        Ok(totals) => balanced(&totals, session.network().exponent()),
         Err(Error::Audit(violation)) => Ok(Answer::new(
             Verdict::Negative,
             format!("{}  {violation}.", keyword(Verdict::Negative, "Violation")),
             json!({ "balanced": false, "violation": violation.to_string() }),
         )),
         Err(error @ Error::Unavailable(out)) if !positions.is_empty() => {
-            let in_flight = positions.iter().filter_map(|it| it.in_flight_to.get(&out)).sum();
-            let (answered, amount) = (count(positions.len(), "shard"), money(in_flight));
+            let in_flight =
+                positions.iter().filter_map(|it| it.in_flight_to.get(&out)).sum::<i128>();
+            let (answered, amount) =
+                (count(positions.len(), "shard"), session.network().exponent().show(in_flight));
             let text = format!(
                 "In flight to shard {out} from the {answered} that answered: {amount}.\n\
                  It is committed, and has yet to be acknowledged there."
@@ -53,7 +56,8 @@ pub async fn run(args: Args) -> Result<Answer> {
     }
 }
 
-fn balanced(totals: &Totals) -> Result<Answer> {
+fn balanced(totals: &Totals, exponent: Exponent) -> Result<Answer> {
+    let money = |sum: i128| exponent.show(sum);
     let Totals { total, issued, accounts, balances, held, reserved, in_flight, positions } = totals;
     let (opening, total) = (money(total - issued), money(*total));
     let headline = format!("{}  All {total} is there.", keyword(Verdict::Success, "Balanced"));
@@ -70,7 +74,8 @@ fn balanced(totals: &Totals) -> Result<Answer> {
         sums.push(["issued since, less redeemed".to_owned(), money(*issued)]);
     }
     let heading = ["shard", "block", "accounts", "balances", "held"].map(str::to_owned);
-    let shards = Vec::from_iter([heading].into_iter().chain(positions.iter().map(row)));
+    let shards =
+        Vec::from_iter([heading].into_iter().chain(positions.iter().map(|it| row(it, exponent))));
     let note = if *in_flight < 0 {
         " Money in flight is\nnegative because a payee's shard was read later than the payer's."
     } else {
@@ -83,8 +88,8 @@ fn balanced(totals: &Totals) -> Result<Answer> {
         .paragraph(format!("Every account was checked against a certified block.{note}")))
 }
 
-fn row(position: &Position) -> [String; 5] {
+fn row(position: &Position, exponent: Exponent) -> [String; 5] {
     let Position { shard, height, accounts, balances, held, .. } = *position;
     let accounts = HumanCount(accounts).to_string();
-    [shard.to_string(), height.to_string(), accounts, money(balances), money(held)]
+    [shard.to_string(), height.to_string(), accounts, exponent.show(balances), exponent.show(held)]
 }

@@ -5,7 +5,7 @@ use std::{num::NonZero, path::PathBuf};
 use anyhow::Result;
 use serde_json::json;
 use tallyport_client::Error;
-use tallyport_protocol::{AccountId, CooperativeId, CreditProof, Unprovable};
+use tallyport_protocol::{AccountId, CooperativeId, CreditProof, Exponent, Unprovable};
 
 use crate::{
     answer::{Answer, Verdict, keyword},
@@ -57,11 +57,12 @@ pub async fn run(Args { cooperative, entry, out, session }: Args) -> Result<Answ
         Err(error) => return session.unanswered(error),
     };
     Kind::Credit.write(&out, &proof.to_file())?;
-    Ok(answer(&proof).paragraph(format!("Its proof is in {}.", out.display())))
+    Ok(answer(&proof, session.network().exponent())
+        .paragraph(format!("Its proof is in {}.", out.display())))
 }
 
 /// What a verified proof says.
-pub fn answer(CreditProof { finality, line, .. }: &CreditProof) -> Answer {
+pub fn answer(CreditProof { finality, line, .. }: &CreditProof, exponent: Exponent) -> Answer {
     let (header, name) = (finality.header(), line.key.name());
     let json = json!({ "credit": {
         "number": line.number,
@@ -79,7 +80,8 @@ pub fn answer(CreditProof { finality, line, .. }: &CreditProof) -> Answer {
     }});
     let from = line.other.map_or_else(String::new, |payer| format!(" from {payer}"));
     let credited = keyword(Verdict::Success, "Credited");
-    let headline = format!("{credited}  {} to {}{from}.", line.amount, line.account());
+    let headline =
+        format!("{credited}  {} to {}{from}.", exponent.show(line.amount), line.account());
     // The payer chose it, so it must not reach the terminal as it is.
     let reference = Some(&line.memo.reference).filter(|it| !it.is_empty());
     let reference = reference.map_or_else(String::new, |it| format!(", for {it:?}"));

@@ -21,7 +21,7 @@ use tallyport::{
     local::{Exit, LocalNetwork},
     ports,
 };
-use tallyport_protocol::{Amount, Network, REPLICAS, ShardId};
+use tallyport_protocol::{Network, REPLICAS, ShardId};
 use tallyport_replica::default_monitor;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -107,11 +107,17 @@ fn dry_run(args: &Args, matches: &ArgMatches) -> Result<Answer> {
         Some(_) => terms.listed,
         None => size.cooperatives as usize * size.accounts_per_cooperative as usize,
     };
+    let exponent = terms.exponent;
     let total = Genesis::new(terms, args.port)?.network().genesis().total;
     let opens = count(accounts, "account");
-    let text =
-        format!("{word}  This would open {opens}, with {total} in all. Nothing was written.");
-    Ok(answer(text).field("accounts", accounts).field("total", total.0))
+    let text = format!(
+        "{word}  This would open {opens}, with {} in all. Nothing was written.",
+        exponent.show(total)
+    );
+    Ok(answer(text)
+        .field("accounts", accounts)
+        .field("total", total.0)
+        .field("exponent", exponent.decimals()))
 }
 
 async fn create(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
@@ -173,8 +179,13 @@ fn reopen(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
         args.network.currency.is_none() || args.network.currency == network.bylaws().currency,
         "the network in {dir} does not have that currency: {remedy}"
     );
+    ensure!(
+        args.network.exponent.is_none_or(|it| it == network.exponent()),
+        "the network in {dir} has {} decimals: {remedy}",
+        network.exponent()
+    );
     let opening = &network.genesis().opening;
-    if let Some(books) = args.network.opening.read(Some(opening))? {
+    if let Some(books) = args.network.opening.read(network.exponent(), Some(opening))? {
         ensure!(
             books.balances.opening() == *opening,
             "the network in {dir} did not open with the balances in that file: {remedy}"
@@ -265,7 +276,8 @@ fn suggestions(folder: &NetworkFolder) -> [(&'static str, String); 5] {
     let fits = |size: Size| size.cooperatives > 3 && size.accounts_per_cooperative > 9;
     let [payer, first, second] =
         if folder.size().is_some_and(fits) { ["1:7", "2:9", "3:4"] } else { ["COOP:MEMBER"; 3] };
-    let legs = format!("--from {payer}=30.00 --to {first}=12.50 --to {second}=17.50");
+    let [sum, less, more] = [3_000, 1_250, 1_750].map(|it| folder.network().exponent().show(it));
+    let legs = format!("--from {payer}={sum} --to {first}={less} --to {second}={more}");
     [
         ("Pay two members at once", format!("transfer{dir} {legs} --receipt payroll.receipt")),
         ("Check the receipt offline", format!("verify{manifest} payroll.receipt")),
@@ -284,10 +296,13 @@ fn describe(folder: &NetworkFolder) -> String {
             format!(
                 "{} that opened with {} each",
                 count(accounts, "account"),
-                Amount(size.opening_balance)
+                network.exponent().show(size.opening_balance)
             )
         }
-        None => format!("imported accounts that hold {} in all", network.genesis().total),
+        None => format!(
+            "imported accounts that hold {} in all",
+            network.exponent().show(network.genesis().total)
+        ),
     };
     let (shards, cooperatives) =
         (count(network.shards().len(), "shard"), count(cooperatives, "cooperative"));

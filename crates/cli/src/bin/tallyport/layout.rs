@@ -5,6 +5,7 @@ use std::{borrow::Cow, env, path::Path};
 use console::{Alignment, measure_text_width, pad_str};
 use indicatif::HumanCount;
 use jiff::Timestamp;
+use tallyport_protocol::Exponent;
 
 /// An answer's `data` as CSV. A column that its rows lack is the answer's own field. No cell may have users' text.
 pub fn csv(heading: &str, answer: &serde_json::Value) -> String {
@@ -33,6 +34,19 @@ pub fn table<const COLUMNS: usize>(alignments: &str, rows: &[[String; COLUMNS]])
 /// `1 shard`, `40,000 accounts`.
 pub fn count(number: usize, noun: &str) -> String {
     format!("{} {noun}{}", HumanCount(number as u64), if number == 1 { "" } else { "s" })
+}
+
+/// Says how many decimals a network's amounts have, and whether ISO 4217 gives its currency another number.
+pub fn decimals(currency: Option<&str>, exponent: Exponent) -> String {
+    let listed = currency.and_then(|code| Some((code, Exponent::of_currency(code)?)));
+    let other = listed.filter(|it| it.1 != exponent);
+    let other = other.map(|(code, listed)| format!(", although ISO 4217 gives {code} {listed}"));
+    format!(
+        "Its amounts always have {}{}: 1250 minor units are {}.",
+        count(exponent.decimals(), "decimal"),
+        other.unwrap_or_default(),
+        exponent.show(1250)
+    )
 }
 
 /// `2027-05-31T09:00:00Z`.

@@ -37,7 +37,7 @@ pub async fn run(AgainArgs { mut name, body, ending }: AgainArgs) -> Result<Answ
         })?;
         if key.submitter != own {
             let entries = timeout_at(deadline, statements.glance(key.name())).await;
-            return Ok(foreign(key, &entries.unwrap_or_default()));
+            return Ok(foreign(session, key, &entries.unwrap_or_default()));
         }
         name = key.name();
     }
@@ -52,7 +52,7 @@ pub async fn run(AgainArgs { mut name, body, ending }: AgainArgs) -> Result<Answ
 
     if let Some(own) = outsider(session, key.submitter)? {
         let client = session.connect_as(own)?;
-        return Ok(foreign(key, &entries(&client, own, name, deadline).await));
+        return Ok(foreign(session, key, &entries(&client, own, name, deadline).await));
     }
     let client = session.connect_to_read(AccountId { cooperative: key.submitter, member: 0 })?;
     // A payer may have passed on a bare id. An own request with that id comes first.
@@ -70,12 +70,12 @@ pub async fn run(AgainArgs { mut name, body, ending }: AgainArgs) -> Result<Answ
     let found = tokio::select! {
         biased;
         found = client.lookup_within(key, deadline.duration_since(Instant::now())) => found,
-        Some((theirs, entries)) = credited.clone() => return Ok(foreign(theirs, &entries)),
+        Some((theirs, entries)) = credited.clone() => return Ok(foreign(session, theirs, &entries)),
     };
     if let Err(Error::NeverDecided(_)) = found
         && let Ok(Some((theirs, entries))) = timeout_at(deadline, credited).await
     {
-        return Ok(foreign(theirs, &entries));
+        return Ok(foreign(session, theirs, &entries));
     }
     let is_of_payroll = match &found {
         Ok(found) => found.request().is_placeholder(),
@@ -91,7 +91,9 @@ pub async fn run(AgainArgs { mut name, body, ending }: AgainArgs) -> Result<Answ
         let entries =
             entries(&client, key.submitter, RequestName { submitter: None, ..name }, deadline)
                 .await;
-        return Ok(entries.first().map_or_else(|| of_payroll(key), |it| foreign(it.key, &entries)));
+        return Ok(entries
+            .first()
+            .map_or_else(|| of_payroll(key), |it| foreign(session, it.key, &entries)));
     }
     let decided = match &found {
         Ok(found) => Some(Body::of(&found.request().action)),
@@ -155,7 +157,7 @@ async fn entries(
 }
 
 /// It is no success, since the caller may have meant a request of its own that has the same id.
-fn foreign(key: RequestKey, entries: &[Entry]) -> Answer {
+fn foreign(session: &Session, key: RequestKey, entries: &[Entry]) -> Answer {
     let submitter = key.submitter;
     let answer = outcome::about(key, Verdict::Unknown, "Another's", "foreign")
         .field("entries", statement::to_json(entries))
@@ -166,7 +168,7 @@ fn foreign(key: RequestKey, entries: &[Entry]) -> Answer {
         [] => answer.paragraph("  If it has moved any of your money, it is in your statement."),
         _ => answer
             .paragraph("  It has committed, as these certified entries of yours show:")
-            .paragraph(statement::to_table(entries)),
+            .paragraph(statement::to_table(entries, session.network().exponent())),
     }
 }
 

@@ -1,9 +1,9 @@
 //! The flags that say what a new network is, for `dev` and `deploy plan` alike.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{ArgMatches, parser::ValueSource};
 use tallyport::{folder::Size, terms::Terms};
-use tallyport_protocol::Charter;
+use tallyport_protocol::{Charter, Exponent};
 
 use crate::opening_file::OpeningFile;
 
@@ -21,6 +21,10 @@ pub struct NewNetwork {
     /// The currency's ISO 4217 code, such as EUR [default: none, until the council names it]
     #[arg(long, value_name = "CODE", value_parser = parse_currency)]
     pub currency: Option<String>,
+    /// How many decimals its amounts have, for good
+    /// [default: those of the network that it succeeds, or the currency's in ISO 4217, or 2]
+    #[arg(long, value_name = "0..4")]
+    pub exponent: Option<Exponent>,
     /// Check the files and flags and say what they come to, but write and start nothing
     #[arg(long)]
     pub dry_run: bool,
@@ -33,12 +37,27 @@ impl NewNetwork {
     /// `matches` are those that these flags were parsed from.
     pub fn terms(&self, matches: &ArgMatches) -> Result<Terms> {
         let cooperatives = is_given(matches, "cooperatives").then_some(self.size.cooperatives);
-        let books = self.opening.read_in(self.currency.clone(), None)?;
+        let listed = self.currency.as_deref().and_then(Exponent::of_currency);
+        let chosen = self.exponent.or(listed).unwrap_or_default();
+        let books = self.opening.read_in(self.currency.clone(), chosen, None)?;
+        let exponent = books.as_ref().map_or(chosen, |it| it.exponent);
+        ensure!(
+            self.exponent.is_none_or(|it| it == exponent),
+            "those balances are of a network with {exponent} decimals, which its successor keeps: leave out --exponent"
+        );
+        // A network may have been made before its currency was named, and then has 2.
+        let is_unmarked = self.successor && books.as_ref().is_some_and(|it| !it.are_closing);
+        ensure!(
+            !is_unmarked || self.exponent.is_some() || exponent.is_default(),
+            "the file does not say how many decimals its network had: give --exponent, as that network's network.toml \
+             has it, or 2 if it has none"
+        );
         let mut terms = match &books {
             Some(books) => Terms::import(&books.balances, self.size.shards, cooperatives)?,
             None => Terms::generate(&self.size)?,
         };
         terms.currency.clone_from(&self.currency);
+        terms.exponent = exponent;
         terms.closed_ms = books.as_ref().and_then(|it| it.closed_ms);
         terms.successor = self.successor || books.is_some_and(|it| it.are_closing);
         Ok(self.retention_days.into_iter().fold(terms, Terms::with_retention))

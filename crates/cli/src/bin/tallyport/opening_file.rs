@@ -7,7 +7,7 @@ use tallyport::{
     opening::{self, Books},
     spreadsheet::Flags,
 };
-use tallyport_protocol::Opening;
+use tallyport_protocol::{Exponent, Opening};
 
 use crate::answer::warn;
 
@@ -22,14 +22,15 @@ pub struct OpeningFile {
 
 impl OpeningFile {
     /// The balances, if a file was given. `known` are those that they are about to be compared with.
-    pub fn read(&self, known: Option<&Opening>) -> Result<Option<Books>> {
-        self.read_in(None, known)
+    pub fn read(&self, exponent: Exponent, known: Option<&Opening>) -> Result<Option<Books>> {
+        self.read_in(None, exponent, known)
     }
 
     /// The same, for a network of this currency.
     pub fn read_in(
         &self,
         currency: Option<String>,
+        exponent: Exponent,
         known: Option<&Opening>,
     ) -> Result<Option<Books>> {
         let Some(path) = &self.opening_csv else {
@@ -37,7 +38,8 @@ impl OpeningFile {
             ensure!(is_bare, "--units, --expect-total and --expect-count go with --opening-csv");
             return Ok(None);
         };
-        let books = opening::read(path, &Flags { currency, ..self.flags.clone() }, known)?;
+        let books =
+            opening::read(path, &Flags { currency, exponent, ..self.flags.clone() }, known)?;
         books.warnings.iter().for_each(|it| warn(format_args!("{}: {it}", path.display())));
         Ok(Some(books))
     }

@@ -84,7 +84,7 @@ impl Decided<'_> {
             let side = if number < transfer.debits.len() { "from" } else { "to" };
             let shard = network.shard_of(account.cooperative).map(|s| format!("shard {s}"));
             let mark = if at_fault == Some(number) { "<- at fault" } else { "" };
-            let (account, amount) = (account.to_string(), amount.to_string());
+            let (account, amount) = (account.to_string(), network.exponent().show(*amount));
             [side.to_owned(), account, amount, shard.unwrap_or_default(), mark.to_owned()]
         };
         let shown = |&(number, _): &(usize, _)| number < SHOWN_LEGS || at_fault == Some(number);

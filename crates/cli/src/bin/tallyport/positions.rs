@@ -6,8 +6,7 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use tallyport_client::{Client, Error, Flow, MatrixRow, Period, Positions};
-use tallyport_ledger::audit::money;
-use tallyport_protocol::{AccountId, CooperativeId};
+use tallyport_protocol::{AccountId, CooperativeId, Exponent};
 
 use crate::{
     answer::{Answer, Verdict},
@@ -46,7 +45,7 @@ pub async fn run(args: Args) -> Result<Answer> {
         Some(cooperative) => {
             let client = session.connect_to_read(AccountId { cooperative, member: 0 })?;
             let read = read(&session, &client, cooperative, &dates_ms).await;
-            read.map(|(period, positions)| of_one(period, &positions))
+            read.map(|(period, positions)| of_one(period, &positions, session.network().exponent()))
         }
         None => {
             let client = session.connect_as_auditor()?;
@@ -79,7 +78,12 @@ async fn read(
     session.unless_silent(client, client.network().shard_of(cooperative), reading).await
 }
 
-fn of_one(period: Period, Positions { against, supply, turnover, .. }: &Positions) -> Report {
+fn of_one(
+    period: Period,
+    Positions { against, supply, turnover, .. }: &Positions,
+    exponent: Exponent,
+) -> Report {
+    let cells = |flow| cells(flow, exponent);
     let net: i64 = against.values().map(|flow| flow.net()).sum();
     let json = json!({
         "data": Value::from_iter(against.iter().map(|(&other, &flow)| object(other, flow))),
@@ -101,7 +105,7 @@ fn of_one(period: Period, Positions { against, supply, turnover, .. }: &Position
     let text = format!(
         "{}\n\nThe net is {}. With {issued} issued and {redeemed} redeemed, the accounts' total changed by {change}.\n{}",
         table("rrrr", &Vec::from_iter([heading].into_iter().chain(rows))).trim_end(),
-        money(net.into()),
+        exponent.show(net),
         period::finality(period.is_over)
     );
     Report { json, columns: "cooperative,paid,received,net,is_final", text }
@@ -125,10 +129,10 @@ async fn of_all(
             all.insert(cooperative, positions);
         }
     }
-    Ok(matrix(&MatrixRow::all(&all), is_final))
+    Ok(matrix(&MatrixRow::all(&all), is_final, session.network().exponent()))
 }
 
-fn matrix(rows: &[MatrixRow], is_final: bool) -> Report {
+fn matrix(rows: &[MatrixRow], is_final: bool, exponent: Exponent) -> Report {
     let sums = |rows: &[MatrixRow]| {
         let sum = |part: fn(&MatrixRow) -> i64| rows.iter().map(part).fold(0, i64::wrapping_add);
         [sum(|it| it.flow.net()), sum(MatrixRow::in_flight), sum(|it| it.settlement)]
@@ -151,7 +155,7 @@ fn matrix(rows: &[MatrixRow], is_final: bool) -> Report {
     let each = rows.chunk_by(|a, b| a.cooperative == b.cooperative);
     let each = each.map(|rows| (rows[0].cooperative.to_string(), rows));
     let lines = each.chain([("all".to_owned(), rows)]).map(|(name, rows)| {
-        let [net, in_flight, settlement] = sums(rows).map(|it| money(it.into()));
+        let [net, in_flight, settlement] = sums(rows).map(|it| exponent.show(it));
         [name, net, in_flight, settlement]
     });
     let heading = ["cooperative", "net", "in flight", "settlement"].map(str::to_owned);
@@ -171,6 +175,6 @@ fn object(cooperative: CooperativeId, flow: Flow) -> Value {
     json!({ "cooperative": cooperative, "paid": flow.paid, "received": flow.received, "net": flow.net() })
 }
 
-fn cells(flow: Flow) -> [String; 3] {
-    [flow.paid.into(), flow.received.into(), flow.net().into()].map(money)
+fn cells(flow: Flow, exponent: Exponent) -> [String; 3] {
+    [exponent.show(flow.paid), exponent.show(flow.received), exponent.show(flow.net())]
 }

@@ -9,8 +9,8 @@ use clap::{
 };
 use tallyport_client::{Client, Error, IdempotencyKey, KeyError, unix_ms};
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, Leg, Receipt, RequestKey, RequestName, Signature,
-    SignedRequest, Transfer,
+    AccountChange, AccountId, Action, Decimal, Exponent, Leg, Receipt, RequestKey, RequestName,
+    Signature, SignedRequest, Transfer,
 };
 use tokio::time::{sleep, timeout};
 
@@ -33,11 +33,11 @@ pub struct TransferArgs {
     /// A payer and what it pays, such as 1:7=30.00. The first one's cooperative submits
     #[arg(long, value_name = "ACCOUNT=AMOUNT", value_parser = parse_leg)]
     #[arg(required_unless_present = "csv", conflicts_with = "payroll")]
-    from: Vec<Leg>,
+    from: Vec<TypedLeg>,
     /// A payee and what it gets, such as 2:9=12.50. Either flag may be repeated
     #[arg(long, value_name = "ACCOUNT=AMOUNT", value_parser = parse_leg)]
     #[arg(required_unless_present = "csv", conflicts_with = "payroll")]
-    to: Vec<Leg>,
+    to: Vec<TypedLeg>,
     /// What the payment is for
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
@@ -118,9 +118,22 @@ impl AgainArgs {
     }
 }
 
-pub fn parse_leg(text: &str) -> Result<Leg> {
+/// A leg before the network, and so its number of decimals, is known.
+#[derive(Clone, Copy)]
+pub struct TypedLeg {
+    account: AccountId,
+    amount: Decimal,
+}
+
+impl TypedLeg {
+    pub fn read(self, exponent: Exponent) -> Result<Leg> {
+        Ok(Leg { account: self.account, amount: exponent.amount(self.amount)? })
+    }
+}
+
+pub fn parse_leg(text: &str) -> Result<TypedLeg> {
     let (account, amount) = text.split_once('=').context("expected a leg such as 1:7=12.50")?;
-    Ok(Leg { account: account.parse()?, amount: amount.parse()? })
+    Ok(TypedLeg { account: account.parse()?, amount: amount.parse()? })
 }
 
 /// Whether arguments that cannot be parsed still name a request: they have a key, an id or a payroll's
@@ -158,17 +171,46 @@ pub async fn transfer(args: TransferArgs) -> Result<Answer> {
     if let Some(payroll) = args.payroll {
         return payroll::run(payroll, &args.file, args.key, &reference, args.ending).await;
     }
-    let transfer = Transfer {
-        debits: args.from.into(),
-        credits: args.to.into(),
-        reference,
-        full_vote: args.full_vote,
-        end_to_end: args.end_to_end.unwrap_or_default(),
-        ..Default::default()
+    send_typed(args.ending, args.key, None, |exponent| {
+        let read =
+            |legs: &[TypedLeg]| legs.iter().map(|it| it.read(exponent)).collect::<Result<_>>();
+        Ok(Transfer {
+            debits: read(&args.from)?,
+            credits: read(&args.to)?,
+            reference,
+            full_vote: args.full_vote,
+            end_to_end: args.end_to_end.unwrap_or_default(),
+            ..Default::default()
+        })
+    })
+    .await
+}
+
+/// [Sends](send_new) the transfer that `read` makes of typed amounts, with the network's number of decimals.
+pub async fn send_typed(
+    ending: ending::Args,
+    key: Option<IdempotencyKey>,
+    consent: Option<Signature>,
+    read: impl FnOnce(Exponent) -> Result<Transfer>,
+) -> Result<Answer> {
+    let exponent = match Session::open(&ending.session).map(|it| it.network().exponent()) {
+        Ok(exponent) => exponent,
+        Err(error) => {
+            let mut clearing = Clearing::default();
+            let failed = ending.clear(&mut clearing, |_| false).and(Err(error));
+            return clearing.end(if key.is_some() {
+                failed.or_else(ending::leave_open)
+            } else {
+                failed
+            });
+        }
     };
-    transfer.check()?;
-    let payers = Vec::from_iter(transfer.debits.iter().map(|leg| leg.account));
-    send_new(args.ending, args.key, Action::Transfer(transfer), &payers, None).await
+    let transfer = read(exponent)?;
+    transfer.check().map_err(|it| anyhow!(it.shown(exponent)))?;
+    // An issue has no payer.
+    let own = if transfer.debits.is_empty() { &transfer.credits } else { &transfer.debits };
+    let own = Vec::from_iter(own.iter().map(|leg| leg.account));
+    send_new(ending, key, Action::Transfer(transfer), &own, consent).await
 }
 
 pub async fn account(AccountArgs { change, account, key, ending }: AccountArgs) -> Result<Answer> {

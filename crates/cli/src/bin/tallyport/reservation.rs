@@ -4,15 +4,15 @@ use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
 use tallyport_client::{Client, Error, IdempotencyKey, Reservations, cursor_of};
 use tallyport_protocol::{
-    AccountId, Action, Amount, CooperativeId, Notice, NoticeKind, Purpose, RequestName, Series,
-    Side, Transfer,
+    AccountId, Amount, CooperativeId, Decimal, Exponent, Notice, NoticeKind, Purpose, RequestName,
+    Series, Side, Transfer,
 };
 
 use crate::{
     answer::{Answer, Verdict, keyword},
     ending,
     layout::{date, table},
-    request::send_new,
+    request::send_typed,
     searching::{find_and_send, until_deadline},
     session::{self, Session},
 };
@@ -32,7 +32,7 @@ pub enum Command {
         to: AccountId,
         /// The most that the payee may take, such as 12.50
         #[arg(long)]
-        amount: Amount,
+        amount: Decimal,
         /// For how long, up to the 2592000 seconds of 30 days
         #[arg(long)]
         seconds: u32,
@@ -51,7 +51,7 @@ pub enum Command {
         which: Which,
         /// How much, if it is less than all
         #[arg(long)]
-        amount: Option<Amount>,
+        amount: Option<Decimal>,
         #[command(flatten)]
         sending: Sending,
     },
@@ -109,13 +109,23 @@ pub async fn run(command: Command) -> Result<Answer> {
     match command {
         Command::Make { from, to, amount, seconds, reference, end_to_end, sending } => {
             let [reference, end_to_end] = [reference, end_to_end].map(Option::unwrap_or_default);
-            let legs = Transfer::between(from, to, amount, Purpose::Reserve { seconds });
-            sending.send(Transfer { reference, end_to_end, ..legs }).await
+            send_typed(sending.ending, sending.key, None, |exponent| {
+                let legs = Transfer::between(
+                    from,
+                    to,
+                    exponent.amount(amount)?,
+                    Purpose::Reserve { seconds },
+                );
+                Ok(Transfer { reference, end_to_end, ..legs })
+            })
+            .await
         }
         Command::Accept { which, amount, sending } => {
-            sending.answer(which, |made| made.acceptance(amount)).await
+            sending.answer(which, amount, Notice::acceptance).await
         }
-        Command::Reject { which, sending } => sending.answer(which, Notice::rejection).await,
+        Command::Reject { which, sending } => {
+            sending.answer(which, None, |made, _| made.rejection()).await
+        }
         Command::Show { which, session } => show(&Session::open(&session)?, which).await,
         Command::Notices { cooperative, after, session } => {
             list(&Session::open(&session)?, cooperative, after).await
@@ -124,27 +134,22 @@ pub async fn run(command: Command) -> Result<Answer> {
 }
 
 impl Sending {
-    async fn send(self, transfer: Transfer) -> Result<Answer> {
-        transfer.check()?;
-        let action = Action::Transfer(transfer);
-        let own = [action.first_account()?];
-        send_new(self.ending, self.key, action, &own, None).await
-    }
-
     async fn answer(
         self,
         which: Which,
-        answer: impl FnOnce(&Notice) -> Transfer,
+        amount: Option<Decimal>,
+        answer: impl FnOnce(&Notice, Option<Amount>) -> Transfer,
     ) -> Result<Answer> {
         let Which { cooperative, name } = which;
         let find = async |session: &Session, client: Client| {
+            let amount = amount.map(|it| session.network().exponent().amount(it)).transpose()?;
             let reader = client.reservations(CooperativeId(cooperative))?;
             let mut found =
                 until_deadline(session, async || reader.find_to_answer(name).await).await?;
             found.retain(|it| it.payee.cooperative.0 == cooperative);
             let missing =
                 || format!("no reservation {name} was made for cooperative {cooperative}");
-            Ok(answer(&only(found)?.with_context(missing)?))
+            Ok(answer(&only(found)?.with_context(missing)?, amount))
         };
         find_and_send(self.ending, self.key, AccountId::new(cooperative, 0), find).await
     }
@@ -194,13 +199,15 @@ async fn show(session: &Session, Which { cooperative, name }: Which) -> Result<A
         Some((NoticeKind::Expired, _)) => ("Expired", Amount::ZERO),
     };
     let name = made.reservation.name();
-    let headline =
-        format!("{}  {name} has paid {paid} of {}.", keyword(Verdict::Success, word), made.amount);
+    let exponent = session.network().exponent();
+    let [part, all] = [paid, made.amount].map(|it| exponent.show(it));
+    let headline = format!("{}  {name} has paid {part} of {all}.", keyword(Verdict::Success, word));
     let json =
         json!({ "name": name, "status": word.to_lowercase(), "amount": made.amount, "paid": paid });
     Ok(with_notices(
         Answer::new(Verdict::Success, headline, json),
         &with_cursors(session, cooperative, [made].into_iter().chain(end)),
+        exponent,
     ))
 }
 
@@ -222,7 +229,7 @@ async fn list(session: &Session, cooperative: u32, after: u64) -> Result<Answer>
     let answer = Answer::new(Verdict::Success, headline, json!({ "next": next, "latest": latest }));
     let again = session.command(&format!("reservation notices {cooperative} --after {next}"));
     let more = if next < latest { format!("For the next:\n  {again}") } else { String::new() };
-    Ok(with_notices(answer, &notices).paragraph(more))
+    Ok(with_notices(answer, &notices, session.network().exponent()).paragraph(more))
 }
 
 /// The notices as they are shown, each with its cursor for a number.
@@ -237,7 +244,7 @@ fn with_cursors(
     notices.into_iter().map(|it| Notice { number: cursor(&it), ..it }).collect()
 }
 
-fn with_notices(answer: Answer, notices: &[Notice]) -> Answer {
+fn with_notices(answer: Answer, notices: &[Notice], exponent: Exponent) -> Answer {
     let shown = Vec::from_iter(notices.iter().map(|it| {
         json!({
             "number": it.number,
@@ -263,7 +270,7 @@ fn with_notices(answer: Answer, notices: &[Notice]) -> Answer {
             &kind,
             &it.payer,
             &it.payee,
-            &it.amount,
+            &exponent.show(it.amount),
             &it.reservation.name(),
         ];
         cells.map(ToString::to_string)

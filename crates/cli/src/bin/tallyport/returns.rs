@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use tallyport_client::IdempotencyKey;
-use tallyport_protocol::{AccountId, Amount, RequestName, Transfer};
+use tallyport_protocol::{AccountId, Decimal, RequestName, Transfer};
 
 use crate::{
     answer::Answer,
@@ -21,7 +21,7 @@ pub struct Args {
     reason: String,
     /// How much to pay back, such as 12.50, if not the whole credit
     #[arg(long)]
-    amount: Option<Amount>,
+    amount: Option<Decimal>,
     /// As for `transfer`
     #[arg(long, value_name = "KEY")]
     key: Option<IdempotencyKey>,
@@ -31,6 +31,7 @@ pub struct Args {
 
 pub async fn run(Args { account, transfer, reason, amount, key, ending }: Args) -> Result<Answer> {
     find_and_send(ending, key, account, async |session, client| {
+        let amount = amount.map(|it| session.network().exponent().amount(it)).transpose()?;
         let entries = client.statements(account.cooperative, ())?;
         let credit =
             until_deadline(session, async || entries.credit(account.member, transfer).await)

@@ -9,7 +9,9 @@ use anyhow::Result;
 use jiff::Timestamp;
 use serde_json::{Value, json};
 use tallyport_client::{Client, Error, Page, PeriodStatement, Selection, check_opened, cursor_of};
-use tallyport_protocol::{AccountId, AccountStatus, CooperativeId, Entry, Particulars, Side};
+use tallyport_protocol::{
+    AccountId, AccountStatus, CooperativeId, Entry, Exponent, Particulars, Side,
+};
 use tokio::time::Instant;
 
 use crate::{
@@ -100,7 +102,7 @@ pub async fn run(Args { whose, after, dates, balances, limit, session }: Args) -
     if whose.member.is_some() && entries.is_empty() && is_fresh {
         match client.balance(account).await {
             Ok(read) if read.account.status == AccountStatus::Unknown => {
-                return Ok(balance::answer(account, read));
+                return Ok(balance::answer(account, read, session.network().exponent()));
             }
             Ok(_) => {}
             Err(error) => return session.unanswered(error),
@@ -110,7 +112,7 @@ pub async fn run(Args { whose, after, dates, balances, limit, session }: Args) -
     let json = json!({ "entries": to_json(&entries), "through": through, "latest": latest });
     let text = match entries[..] {
         [] => "There are no such entries.".to_owned(),
-        _ => to_table(&entries),
+        _ => to_table(&entries, client.network().exponent()),
     };
     if !is_fresh {
         let doubt = format!(
@@ -161,8 +163,14 @@ async fn with_balances(
         "closing_balance": closing,
         "is_final": period.is_over,
     });
+    let exponent = client.network().exponent();
+    let [opening, closing] = [opening, closing].map(|it| exponent.show(it));
     Ok(Answer::new(Verdict::Success, format!("The opening balance is {opening}."), json)
-        .paragraph(if entries.is_empty() { String::new() } else { to_table(&entries) })
+        .paragraph(if entries.is_empty() {
+            String::new()
+        } else {
+            to_table(&entries, client.network().exponent())
+        })
         .paragraph(format!(
             "The closing balance is {closing}. {}",
             period::finality(period.is_over)
@@ -203,14 +211,15 @@ pub fn with_cursors(client: &Client, mut entries: Vec<Entry>) -> Vec<Entry> {
     entries
 }
 
-pub fn to_table(entries: &[Entry]) -> String {
+pub fn to_table(entries: &[Entry], exponent: Exponent) -> String {
     let heading =
         ["entry", "time", "account", "amount", "balance", "transfer", "from or to", "for"];
-    let rows = [heading.map(str::to_owned)].into_iter().chain(entries.iter().map(row));
+    let rows =
+        [heading.map(str::to_owned)].into_iter().chain(entries.iter().map(|it| row(it, exponent)));
     table("rllrrlll", &Vec::from_iter(rows))
 }
 
-fn row(entry: &Entry) -> [String; 8] {
+fn row(entry: &Entry, exponent: Exponent) -> [String; 8] {
     let time =
         i64::try_from(entry.time_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
     let sign = if entry.side == Side::Credit { '+' } else { '-' };
@@ -218,8 +227,8 @@ fn row(entry: &Entry) -> [String; 8] {
         entry.number.to_string(),
         time.map_or_else(String::new, |time| format!("{time:.0}")),
         entry.account.to_string(),
-        format!("{sign}{}", entry.amount),
-        entry.balance.to_string(),
+        format!("{sign}{}", exponent.show(entry.amount)),
+        exponent.show(entry.balance),
         entry.key.name().to_string(),
         entry.other.map_or_else(|| "-".to_owned(), |other| other.to_string()),
         what_for(&entry.memo),

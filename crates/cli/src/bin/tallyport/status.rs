@@ -116,6 +116,8 @@ pub async fn run(args: Args) -> Result<Answer> {
     let json = json!({
         "network": network.id(),
         "epoch": network.epoch(),
+        "currency": network.bylaws().currency,
+        "exponent": network.exponent(),
         "format": network.format(),
         "serving": (unknown == 0 || !may_all_serve).then_some(may_all_serve),
         "shards": Value::from_iter(zip(&shards, &pulses).map(|it| to_json(network, it, is_unknown(it)))),

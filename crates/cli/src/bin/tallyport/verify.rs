@@ -144,7 +144,8 @@ fn credit(network: &Network, bytes: &[u8], file: &impl Display) -> Result<Answer
         proof => proof?,
     };
     proof.verify(network, &mut rand::rng())?;
-    Ok(credit::answer(&proof).preface(format!("{file} is a valid proof of a credit:")))
+    Ok(credit::answer(&proof, network.exponent())
+        .preface(format!("{file} is a valid proof of a credit:")))
 }
 
 fn receipt(network: &Network, bytes: &[u8], file: &impl Display) -> Result<Answer> {

@@ -73,7 +73,8 @@ fn an_export_names_its_format_and_leaves_alone_a_later_one_and_other_peoples_bal
         assert_eq!(files(), before, "{change}");
     }
     scratch.shell(&format!("rm -r out && {export} && {export}")).exits(0);
-    let sql = "select decode(value) from parquet_kv_metadata('*.parquet')";
+    let sql = "select decode(value) from parquet_kv_metadata('*.parquet') \
+        where decode(key) = 'tallyport_format'";
     assert_eq!(query(&scratch, "out", sql), json!([["2"], ["2"], ["2"], ["2"], ["2"]]));
 }
 

@@ -7,7 +7,7 @@
 
 use tallyport_client::IdempotencyKey;
 use tallyport_protocol::{
-    AccountId, Action, Amount, Entry, Purpose, RequestId, RequestKey, Transfer,
+    AccountId, Action, Amount, Entry, Exponent, Purpose, RequestId, RequestKey, Transfer,
 };
 
 use super::{
@@ -50,7 +50,7 @@ impl Call<'_> {
                 let credit =
                     find_credit(self.gateway, order.account.member, order.of, own, self.deadline)
                         .await?;
-                returning(credit, order, carried)
+                returning(credit, order, carried, self.gateway.dispatcher.network().exponent())
             }
             Ok(Order::Ask) => unreachable!("only a pacs.028 asks"),
             Err(fault) => Err(fault.clone()),
@@ -330,13 +330,19 @@ fn forgotten() -> Verdict {
     Status::Pending.because(NARRATIVE.because(words))
 }
 
-fn returning(credit: Option<Entry>, order: &Return, carried: &Carried) -> Read<Transfer> {
+fn returning(
+    credit: Option<Entry>,
+    order: &Return,
+    carried: &Carried,
+    exponent: Exponent,
+) -> Read<Transfer> {
     let Return { account, of, credited, amount, reason, words } = order;
     let missing = || NO_ORIGINAL.because(format!("account {account} has no credit by {of}"));
     let credit = credit.ok_or_else(missing)?;
     check_end_to_end(carried, &credit.memo.end_to_end)?;
     let is_right = credited.is_none_or(|it| it == credit.amount);
-    WRONG_AMOUNT.unless(is_right, format_args!("the credit was of {}", credit.amount))?;
+    WRONG_AMOUNT
+        .unless(is_right, format_args!("the credit was of {}", exponent.show(credit.amount)))?;
     let bare = Transfer::returning(&credit, Some(*amount), &reason.to_string())?;
     let transfer = Transfer { reference: words.clone(), ..bare };
     transfer.check()?;

@@ -13,7 +13,7 @@ use tallyport_protocol::{
 use super::{
     pages::Name,
     reasons::*,
-    values::{NOT_PROVIDED, NOTE, Read, TEXT, date, instant, number},
+    values::{Currency, NOT_PROVIDED, NOTE, Read, TEXT, date, instant, number},
     xml::{self, Element, branch, leaf},
 };
 
@@ -77,7 +77,7 @@ pub struct Return {
 #[derive(Clone, Copy)]
 pub struct Reader<'a> {
     pub cooperative: CooperativeId,
-    pub currency: &'a str,
+    pub currency: Currency<'a>,
 }
 
 impl Carried {

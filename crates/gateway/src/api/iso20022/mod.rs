@@ -32,7 +32,7 @@ use axum::{
 };
 use futures::future::join_all;
 
-pub use self::{iban::Iban, register::Register};
+pub use self::{iban::Iban, register::Register, values::Currency};
 use self::{judging::Call, messages::Reader, reasons::*, report::Status};
 use super::{
     Shared,
@@ -96,9 +96,14 @@ pub async fn send_message(
     Ok((status, [(CONTENT_TYPE, MEDIA_TYPE)], report).into_response())
 }
 
-fn currency(gateway: &Gateway) -> Answer<&str> {
+fn currency(gateway: &Gateway) -> Answer<Currency<'_>> {
     let unnamed =
         "ISO 20022 needs a currency. The council names one with `tallyport amend currency`";
-    let currency = gateway.dispatcher.network().bylaws().currency.as_deref();
-    currency.ok_or_else(|| Kind::InvalidRequest.because(unnamed))
+    let network = gateway.dispatcher.network();
+    let code = network
+        .bylaws()
+        .currency
+        .as_deref()
+        .ok_or_else(|| Kind::InvalidRequest.because(unnamed))?;
+    Ok(Currency { code, exponent: network.exponent() })
 }

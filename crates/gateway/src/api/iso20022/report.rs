@@ -8,7 +8,7 @@ use tallyport_protocol::{Parties, RequestKey, Transfer};
 use super::{
     messages::{Carried, Message},
     reasons::Fault,
-    values::{NOTE, account, header, money, reference},
+    values::{Currency, NOTE, account, header, money, reference},
     xml::{self, Element, branch, leaf},
 };
 
@@ -47,7 +47,7 @@ impl Status {
     }
 }
 
-pub fn write(message: &Message, verdicts: &[Verdict], currency: &str) -> Vec<u8> {
+pub fn write(message: &Message, verdicts: &[Verdict], currency: Currency) -> Vec<u8> {
     let ids = [
         leaf("OrgnlMsgId", &message.id),
         leaf("OrgnlMsgNmId", &message.name),
@@ -85,7 +85,7 @@ fn transaction(
     carried: &Carried,
     group: Option<Element>,
     verdict: &Verdict,
-    currency: &str,
+    currency: Currency,
 ) -> Option<Element> {
     let copy = |path, text: &Option<String>| leaf(path, text.as_ref()?);
     let transfer = verdict.transfer.as_ref();

@@ -12,7 +12,7 @@ use utoipa::IntoParams;
 
 use super::{
     Iban, MEDIA_TYPE, currency,
-    values::{account, created, end_to_end, header, money, new_id, reference},
+    values::{Currency, account, created, end_to_end, header, money, new_id, reference},
     xml::{self, Element, branch, leaf},
 };
 use crate::api::{
@@ -78,7 +78,7 @@ pub async fn export_camt053(
         if period.is_over { leaf("Id", id) } else { new_id("Id") },
         created(),
         branch("FrToDt", [time("FrDtTm", first_ms), time("ToDtTm", last_ms)]),
-        branch("Acct", [leaf("Id/IBAN", Iban(owner)), leaf("Ccy", currency)]),
+        branch("Acct", [leaf("Id/IBAN", Iban(owner)), leaf("Ccy", currency.code)]),
         balance("OPBD", opening, first_ms, currency),
         balance(kind, closing, last_ms, currency),
     ];
@@ -89,12 +89,12 @@ pub async fn export_camt053(
     Ok(([(CONTENT_TYPE, MEDIA_TYPE)], xml::write("camt.053.001.08", body)).into_response())
 }
 
-fn balance(kind: &str, amount: Amount, time_ms: u64, currency: &str) -> Option<Element> {
+fn balance(kind: &str, amount: Amount, time_ms: u64, currency: Currency) -> Option<Element> {
     let (kind, amount) = (leaf("Tp/CdOrPrtry/Cd", kind), money("Amt", amount, currency));
     branch("Bal", [kind, amount, leaf("CdtDbtInd", "CRDT"), time("Dt/DtTm", time_ms)])
 }
 
-fn entry(network: &Network, entry: &Entry, currency: &str) -> Option<Element> {
+fn entry(network: &Network, entry: &Entry, currency: Currency) -> Option<Element> {
     let Entry { memo, key, .. } = entry;
     let returned = memo.purpose.as_return();
     let (side, mut parties) = match entry.side {

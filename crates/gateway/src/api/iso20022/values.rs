@@ -9,7 +9,7 @@ use jiff::{
     fmt::temporal::Pieces,
     tz::Offset,
 };
-use tallyport_protocol::{AccountId, Amount, RequestId};
+use tallyport_protocol::{AccountId, Amount, Exponent, RequestId};
 
 use super::{
     iban::Iban,
@@ -30,6 +30,20 @@ pub const NOTE: usize = 105;
 pub const NOT_PROVIDED: &str = "NOTPROVIDED";
 
 pub type Read<T> = Result<T, Fault>;
+
+/// What a network's amounts count.
+#[derive(Clone, Copy)]
+pub struct Currency<'a> {
+    pub code: &'a str,
+    pub exponent: Exponent,
+}
+
+impl Currency<'_> {
+    /// The most that a message may have. A network can count more finely than ISO 4217 does, as in hundredths of a yen.
+    fn decimals(self) -> Exponent {
+        Exponent::of_currency(self.code).map_or(self.exponent, |it| it.min(self.exponent))
+    }
+}
 
 impl Element {
     /// Fails if anything is left in it.
@@ -102,7 +116,8 @@ impl Element {
     }
 
     /// The text of an amount in this currency.
-    pub fn money_text(&mut self, path: &str, currency: &str) -> Read<Option<String>> {
+    pub fn money_text(&mut self, path: &str, currency: Currency) -> Read<Option<String>> {
+        let currency = currency.code;
         let Some(mut element) = self.take(path) else { return Ok(None) };
         let named = element.attributes.extract_if(.., |(name, _)| name == "Ccy").next();
         let is_ours = named.is_some_and(|(_, code)| code == currency);
@@ -111,10 +126,8 @@ impl Element {
         element.finish().map(|()| Some(text))
     }
 
-    pub fn money(&mut self, path: &str, currency: &str) -> Read<Option<Amount>> {
-        let amount = self.money_text(path, currency)?.as_deref().map(decimal).transpose()?;
-        let fits = has_decimals(currency) || amount.is_none_or(|it| it.0 % 100 == 0);
-        TOO_MANY_DECIMALS.unless(fits, format_args!("{currency} has no decimals")).map(|()| amount)
+    pub fn money(&mut self, path: &str, currency: Currency) -> Read<Option<Amount>> {
+        self.money_text(path, currency)?.map(|text| decimal(&text, currency)).transpose()
     }
 
     /// The account at `path`. A wrong one has this code.
@@ -126,12 +139,6 @@ impl Element {
         self.parsed(&format!("{path}/Id/Othr/Id"), (code, "COOP:MEMBER"), |it| it.parse().ok())?
             .ok_or_else(|| code.because(format!("{path}/Id/IBAN is missing")))
     }
-}
-
-/// Whether ISO 4217 gives a currency any. The ledger counts hundredths even of one that has none.
-fn has_decimals(currency: &str) -> bool {
-    let none = "BIF CLP DJF GNF ISK JPY KMF KRW PYG RWF UGX UYI VND VUV XAF XOF XPF";
-    !none.split(' ').any(|it| it == currency)
 }
 
 /// XML Schema's date. Its zone does not change which day it names.
@@ -180,20 +187,31 @@ pub fn number(text: &str) -> Option<i128> {
 }
 
 /// Nothing is rounded.
-fn decimal(text: &str) -> Read<Amount> {
-    let no_decimal = || INVALID_AMOUNT.because("an amount is a decimal such as 12.50");
+fn decimal(text: &str, currency: Currency) -> Read<Amount> {
+    let (Currency { code, exponent }, most) = (currency, currency.decimals());
+    let no_decimal =
+        || INVALID_AMOUNT.because(format!("an amount is a decimal such as {}", most.show(1250)));
     let (whole, fraction) = digits(text.trim_ascii()).ok_or_else(no_decimal)?;
-    TOO_MANY_DECIMALS.unless(fraction.len() <= 2, "an amount is whole hundredths")?;
-    let amount = format!("0{whole}.{fraction:0<2}").parse().ok().filter(|&it| it <= Amount::MAX);
-    amount.ok_or_else(|| AMOUNT_TOO_LARGE.because(format!("an amount is at most {}", Amount::MAX)))
+    TOO_MANY_DECIMALS.unless(
+        fraction.len() <= most.decimals(),
+        format_args!("an amount in {code} has {most} decimals here"),
+    )?;
+    let amount = exponent.parse(format!("0{whole}.{fraction}").trim_end_matches('.'));
+    let too_large = || format!("an amount is at most {}", exponent.show(Amount::MAX));
+    amount.ok().filter(|&it| it <= Amount::MAX).ok_or_else(|| AMOUNT_TOO_LARGE.because(too_large()))
 }
 
-pub fn money(name: &str, amount: Amount, currency: &str) -> Option<Element> {
-    let attributes = vec![("Ccy".to_owned(), currency.to_owned())];
+pub fn money(name: &str, amount: Amount, currency: Currency) -> Option<Element> {
+    let attributes = vec![("Ccy".to_owned(), currency.code.to_owned())];
+    let (exponent, most) = (currency.exponent, currency.decimals());
+    let step = exponent.scale() / most.scale();
     // Another route may have paid a part of a yen, and nothing is rounded.
-    let is_whole = !has_decimals(currency) && amount.0.is_multiple_of(100);
-    let element = if is_whole { leaf(name, amount.0 / 100) } else { leaf(name, amount) };
-    Some(Element { attributes, ..element? })
+    let text = if amount.0.is_multiple_of(step) {
+        most.show(amount.0 / step)
+    } else {
+        exponent.show(amount)
+    };
+    Some(Element { attributes, ..leaf(name, text)? })
 }
 
 pub fn account(name: &str, account: Option<AccountId>) -> Option<Element> {
@@ -242,20 +260,39 @@ mod tests {
         }
     }
 
+    fn in_hundredths(code: &str) -> Currency<'_> {
+        Currency { code, exponent: Exponent::default() }
+    }
+
+    #[test]
+    fn amounts_have_the_networks_decimals() {
+        for (code, text, finer) in [("KWD", "12.345", "12.3451"), ("JPY", "12345", "12345.5")] {
+            let currency = Currency { code, exponent: Exponent::of_currency(code).unwrap() };
+            assert_eq!(money("Amt", Amount(12_345), currency).unwrap().text, text);
+            assert_eq!(decimal(text, currency).unwrap(), Amount(12_345));
+            assert_eq!(decimal(finer, currency).unwrap_err().code, TOO_MANY_DECIMALS);
+        }
+        let dinars = in_hundredths("KWD");
+        assert_eq!(decimal("12.340", dinars).unwrap(), Amount(1_234));
+        assert_eq!(decimal("12.345", dinars).unwrap_err().code, TOO_MANY_DECIMALS);
+    }
+
     #[test]
     fn yen_have_no_decimals_unless_the_ledger_has_them() {
-        let written = |amount, currency| money("Amt", Amount(amount), currency).unwrap();
+        let written = |amount, code| money("Amt", Amount(amount), in_hundredths(code)).unwrap();
         let texts = [(10_000, "JPY"), (10_050, "JPY"), (10_000, "EUR")];
         assert_eq!(texts.map(|(amount, it)| written(amount, it).text), ["100", "100.50", "100.00"]);
-        let read =
-            |amount| branch("A", [Some(written(amount, "JPY"))]).unwrap().money("Amt", "JPY");
+        let read = |amount| {
+            branch("A", [Some(written(amount, "JPY"))]).unwrap().money("Amt", in_hundredths("JPY"))
+        };
         assert_eq!(read(10_000).unwrap(), Some(Amount(10_000)));
         assert_eq!(read(10_050).unwrap_err().code, TOO_MANY_DECIMALS);
     }
 
     #[test]
     fn a_decimal_is_exact_or_is_refused() {
-        let read = |text| decimal(text).map(|it| it.0).map_err(|fault| fault.code);
+        let read =
+            |text| decimal(text, in_hundredths("EUR")).map(|it| it.0).map_err(|fault| fault.code);
         for text in ["12.5", "12.50000", "+012.50", " 12.5\n"] {
             assert_eq!(read(text), Ok(1250));
         }

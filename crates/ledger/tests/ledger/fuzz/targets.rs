@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, Amount, BalanceProof, Block, BlockDecisions, Certified, CooperativeId, CountProof,
+    AccountId, BalanceProof, Block, BlockDecisions, Certified, CooperativeId, CountProof,
     DecisionProof, Evidence, ExtractProof, Finality, Frame, Manifest, Network, OpeningBalances,
     Receipt, ReplicaId, Request, RequestId, SecretKey, ShardId, SignatureBatch, SignedRequest,
     Slice, decode, encode,
@@ -215,7 +215,7 @@ pub fn names(bytes: &[u8]) -> bool {
             .is_some()
     }
     let text = String::from_utf8_lossy(bytes);
-    reads_back::<Amount>(&text)
+    reads_back::<tallyport_protocol::Decimal>(&text)
         | reads_back::<AccountId>(&text)
         | reads_back::<ReplicaId>(&text)
         | reads_back::<RequestId>(&text)

@@ -6,8 +6,8 @@ use tallyport::{
     folder::{COUNCIL_MEMBERS, NetworkFolder},
 };
 use tallyport_protocol::{
-    Amount, Bounds, Change, CooperativeId, Council, Limits, Network, Pacing, PublicKey, Replica,
-    ReplicaId, ShardId, Timing,
+    Bounds, Change, CooperativeId, Council, Decimal, Exponent, Limits, Network, Pacing, PublicKey,
+    Replica, ReplicaId, ShardId, Timing,
 };
 
 use super::{formats::Readiness, resumes, seats::await_nominee};
@@ -182,16 +182,16 @@ pub struct LimitFlags {
     records: Option<u64>,
     /// The most money that may be issued to it, less what it has redeemed
     #[arg(long, value_name = "AMOUNT")]
-    issued: Option<Amount>,
+    issued: Option<Decimal>,
 }
 
 impl LimitFlags {
-    fn or(&self, usual: Limits) -> Limits {
-        Limits {
+    fn or(&self, usual: Limits, exponent: Exponent) -> Result<Limits> {
+        Ok(Limits {
             accounts: self.accounts.unwrap_or(usual.accounts),
             records: self.records.unwrap_or(usual.records),
-            issued: self.issued.unwrap_or(usual.issued),
-        }
+            issued: self.issued.map_or(Ok(usual.issued), |it| exponent.amount(it))?,
+        })
     }
 }
 
@@ -262,7 +262,7 @@ impl Wish {
                     .min_by_key(|&it| (network.is_halted(it), network.residents(it).len()));
                 let shard = shard.map(ShardId).or(emptiest).expect("a network has a shard");
                 let ((key, recovery), limits) =
-                    (both(keys)?, limits.or(limits::of_newcomer(network)));
+                    (both(keys)?, limits.or(limits::of_newcomer(network), network.exponent())?);
                 Change::Admit { shard, key, recovery, limits }
             }
             Self::Suspend { cooperative } => {
@@ -285,7 +285,7 @@ impl Wish {
                     Some(stated) => stated,
                     None => first_limits(folder)?[cooperative.0 as usize],
                 };
-                Change::Limits { cooperative, limits: limits.or(present) }
+                Change::Limits { cooperative, limits: limits.or(present, network.exponent())? }
             }
             Self::Council { keys, threshold } => {
                 let least = Council::new(keys.clone());

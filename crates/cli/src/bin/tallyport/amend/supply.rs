@@ -14,7 +14,7 @@ use crate::{
     answer::{Answer, Verdict, keyword},
     ending,
     layout::date,
-    request::{parse_leg, send_new},
+    request::{TypedLeg, parse_leg, send_typed},
     session::{self, Session},
 };
 
@@ -22,7 +22,7 @@ use crate::{
 pub struct Args {
     /// The account and the amount, such as 1:7=500.00
     #[arg(value_name = "ACCOUNT=AMOUNT", value_parser = parse_leg)]
-    leg: Leg,
+    leg: TypedLeg,
     /// What it is for
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
@@ -46,14 +46,16 @@ fn parse_consent(text: &str) -> Result<Signature> {
 
 pub async fn run(session: session::Args, args: Args, of: fn(Leg) -> Transfer) -> Result<Answer> {
     let Args { leg, reference, key, sign_only, consent: given, receipt } = args;
-    let transfer = Transfer { reference: reference.unwrap_or_default(), ..of(leg) };
-    transfer.check()?;
-    let action = Action::Transfer(transfer);
+    let read = |exponent| {
+        Ok(Transfer { reference: reference.unwrap_or_default(), ..of(leg.read(exponent)?) })
+    };
     match key {
         Some(key) if sign_only => {
-            sign(&Session::open(&session)?, &key.request(leg.account.cooperative, action))
+            let session = Session::open(&session)?;
+            let action = Action::Transfer(read(session.network().exponent())?);
+            sign(&session, &key.request(action.first_account()?.cooperative, action))
         }
-        _ => send_new(ending::Args { receipt, session }, key, action, &[leg.account], given).await,
+        _ => send_typed(ending::Args { receipt, session }, key, given, read).await,
     }
 }
 

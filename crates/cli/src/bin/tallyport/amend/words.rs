@@ -9,13 +9,14 @@ use tallyport_protocol::{
 
 use crate::{
     answer::{Answer, Verdict, keyword},
-    layout::count,
+    layout::{count, decimals},
 };
 
 /// A line for each change of the amendment that follows `network`.
 fn of_changes(changes: &[Change], network: &Network) -> String {
     let mut numbers = network.manifest().cooperatives.len()..;
     let most = |Limits { accounts, records, issued }: &Limits| {
+        let issued = network.exponent().show(*issued);
         format!(
             "at most {accounts} accounts, {records} returns and reservations, and {issued} issued"
         )
@@ -36,7 +37,8 @@ fn of_changes(changes: &[Change], network: &Network) -> String {
         }
         Change::Agent { key } => format!("The settlement agent's key becomes {key}."),
         Change::Currency { code } => {
-            format!("The currency is {}, for good.", code.escape_default())
+            let decimals = decimals(Some(code), network.exponent());
+            format!("The currency is {}, for good. {decimals}", code.escape_default())
         }
         Change::Rules(bounds) => {
             format!("The rules change.{}", figures(Bounds::of(network.rules()), *bounds))
@@ -213,10 +215,12 @@ pub fn of_network(network: &Network) -> Answer {
     let suspended = bylaws.memberships.iter().enumerate().filter(|(_, it)| it.is_suspended);
     let json = json!({
         "network": network.id(), "epoch": network.epoch(), "council": bylaws.council,
-        "agent": bylaws.agent, "currency": bylaws.currency, "amendments": Value::from_iter(amendments),
+        "agent": bylaws.agent, "currency": bylaws.currency, "exponent": network.exponent(),
+        "amendments": Value::from_iter(amendments),
         "suspended": Value::from_iter(suspended.map(|(number, _)| number)),
     });
-    let text = format!("The network is in epoch {}. {council}", network.epoch());
+    let decimals = decimals(bylaws.currency.as_deref(), network.exponent());
+    let text = format!("The network is in epoch {}. {council}\n{decimals}", network.epoch());
     epochs.iter().fold(Answer::new(Verdict::Success, text, json), |answer, it| {
         answer.paragraph(format!("Amendment {}:\n{}", it.epoch(), of_epoch(it)))
     })

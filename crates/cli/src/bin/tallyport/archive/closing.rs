@@ -23,7 +23,7 @@ use tallyport::{
 };
 use tallyport_ledger::{
     Ledger,
-    audit::{Position, money, reconcile},
+    audit::{Position, reconcile},
 };
 use tallyport_protocol::{AccountStatus, CooperativeId, Network, ShardId, StreamHead};
 
@@ -138,6 +138,7 @@ impl Closing {
     ) -> Result<Answer> {
         let (is_all, is_one_moment) = (self.is_all(network), self.is_one_moment());
         let Self { table, csv, states, total, not_open, suspended, .. } = self;
+        let money = |sum: i128| network.exponent().show(sum);
         let positions = Vec::from_iter(states.values().map(|it| it.position.clone()));
         let totals = is_all.then(|| reconcile(network, &positions)).transpose()?;
         let (_, rows) = table.finish(out)?;
@@ -176,7 +177,7 @@ impl Closing {
             }
         };
         if is_written && network.epoch() > 0 {
-            text += "\nA new network has its own plan's limits, rules and currency, and none of this one's amendments.";
+            text += "\nA new network keeps this one's number of decimals. It has its own plan's limits, rules and currency, and none of this one's amendments.";
         }
         let states = states.iter().map(|(shard, State { time_ms, position, .. })| {
             json!({ "shard": shard, "height": position.height, "time_ms": time_ms })

@@ -13,6 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tallyport::durable::{self, Draft};
+use tallyport_protocol::Exponent;
 use tallyport_protocol::{Digest, format};
 
 use super::{
@@ -38,13 +39,15 @@ const FILES: [&str; 6] = [
 /// The folder, and the finished files that are to go in it.
 pub struct Destination<'a> {
     pub folder: &'a Path,
+    /// That of the network, which each table states.
+    pub exponent: Exponent,
     drafts: BTreeMap<String, Draft>,
     _lock: File,
 }
 
 impl<'a> Destination<'a> {
     /// Refuses a folder that is in use, that has an export of a later format, or in which another file has one of an export's names.
-    pub fn open(folder: &'a Path) -> Result<Self> {
+    pub fn open(folder: &'a Path, exponent: Exponent) -> Result<Self> {
         fs::create_dir_all(folder)
             .with_context(|| format!("cannot create {}", folder.display()))?;
         let _lock = File::open(folder)?;
@@ -65,7 +68,7 @@ impl<'a> Destination<'a> {
                     .with_context(|| format!("cannot write an export to {}", path.display()))?;
             }
         }
-        Ok(Self { folder, drafts: BTreeMap::new(), _lock })
+        Ok(Self { folder, exponent, drafts: BTreeMap::new(), _lock })
     }
 
     /// Takes a file that is finished.

@@ -88,7 +88,7 @@ pub async fn run(args: Args) -> Result<Answer> {
             "{dir} has no replica of shard {home}: give --archive"
         );
     }
-    let out = Destination::open(&args.out)?;
+    let out = Destination::open(&args.out, source.session.network().exponent())?;
     let answer = if args.balances_only {
         balances(&source, out, only).await?
     } else {
@@ -122,7 +122,11 @@ async fn balances(
     }
     let headline = format!("{}  to {}.", keyword(Verdict::Success, "Exported"), out.display());
     let shards = Vec::from_iter(source.archives.iter().map(Archive::shard));
-    let answer = Answer::new(Verdict::Success, headline, json!({ "shards": shards }));
+    let answer = Answer::new(
+        Verdict::Success,
+        headline,
+        json!({ "shards": shards, "exponent": files.exponent }),
+    );
     let answer = closing.finish(&mut files, network, answer)?;
     files.publish(None).map(|()| Ok(answer))
 }
@@ -226,7 +230,7 @@ async fn period(
     let counts = tables.finish(&mut files)?;
 
     let shards = Vec::from_iter(source.archives.iter().map(Archive::shard));
-    let json = json!({ "shards": shards, "whole_from_ms": whole_from_ms, "whole_until_ms": extent.until_ms });
+    let json = json!({ "shards": shards, "exponent": files.exponent, "whole_from_ms": whole_from_ms, "whole_until_ms": extent.until_ms });
     let is_cut = args.from.is_none() && whole_from_ms > 0;
     let from = if is_cut { format!(" from {}", date(whole_from_ms)) } else { String::new() };
     let whose = only.map_or_else(|| source.of_which(), |id| format!(" of cooperative {id}"));

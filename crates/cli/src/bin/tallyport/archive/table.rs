@@ -25,6 +25,9 @@ const GROUP_ROWS: usize = 65_536;
 /// The key of a file's format in its metadata.
 const FORMAT_KEY: &str = "tallyport_format";
 
+/// The key of the number of decimals that its minor units stand for.
+const EXPONENT_KEY: &str = "tallyport_exponent";
+
 /// The format that a file names, if it is such a table. One of format 1 names only itself.
 pub fn format_of(path: &Path) -> Option<u32> {
     let metadata = ParquetMetaDataReader::new().parse_and_finish(&File::open(path).ok()?).ok()?;
@@ -125,6 +128,10 @@ impl<const COLUMNS: usize> Table<COLUMNS> {
         }
         self.writer
             .append_key_value_metadata(KeyValue::new(FORMAT_KEY.into(), format::FIRST.to_string()));
+        self.writer.append_key_value_metadata(KeyValue::new(
+            EXPONENT_KEY.into(),
+            out.exponent.to_string(),
+        ));
         out.add(format!("{}.parquet", self.name), self.writer.into_inner()?)?;
         Ok((self.name, self.rows as u64))
     }

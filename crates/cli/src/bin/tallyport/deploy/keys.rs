@@ -13,7 +13,7 @@ use tallyport::{
 };
 use tallyport_protocol::CooperativeId;
 
-use super::manifest::{council, seating};
+use super::manifest::{council, decimals_of, seating};
 use crate::{
     answer::{Answer, Verdict, keyword},
     layout::{count, table},
@@ -129,7 +129,10 @@ pub fn keygen(args: &KeygenArgs) -> Result<Answer> {
 pub fn join(args: &JoinArgs) -> Result<Answer> {
     let amended = read_manifest(&args.network)?;
     let network = amended.at_genesis();
-    let balances = args.opening.read(Some(&network.genesis().opening))?.map(|it| it.balances);
+    let balances = args
+        .opening
+        .read(network.exponent(), Some(&network.genesis().opening))?
+        .map(|it| it.balances);
     let Joined { holders, changes, has_unchecked_balances } =
         party::join(&args.dir, &amended, balances.as_ref(), args.accept_moves)?;
     let (plan, fingerprint) = (Plan::of(network.manifest()), fingerprint(&network));
@@ -140,7 +143,7 @@ pub fn join(args: &JoinArgs) -> Result<Answer> {
         "network": network.id(), "fingerprint": fingerprint, "holders": holders,
         "timing": network.timing(), "changes": changes, "edits": edits,
         "retention_days": retention_days, "has_unchecked_balances": has_unchecked_balances,
-        "survives": survival,
+        "survives": survival, "exponent": network.exponent(),
     });
     let unchecked = "The opening balances were not checked, and the total does not show who has it. \
                      Find your own accounts in the plan's file, and give that with --opening-csv.";
@@ -151,11 +154,11 @@ pub fn join(args: &JoinArgs) -> Result<Answer> {
              Its timing is for round trips of up to {} ms.\n\
              {survival}\n\
              The keys here are those of {holders}.",
-            network.genesis().total,
+            network.exponent().show(network.genesis().total),
             count(retention_days as usize, "day"),
             network.timing().round_trip_ms
         ))
-        .paragraph(council(&plan))
+        .paragraph(format!("{}\n{}", council(&plan), decimals_of(&plan)))
         .paragraph(if has_unchecked_balances { unchecked } else { "" })
         .paragraph(listed("It was edited by hand:", &edits))
         .paragraph(format!(

@@ -14,7 +14,7 @@ use tallyport_protocol::{Amount, Council, Opening, Timing};
 use super::keys::listed;
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
-    layout::{count, table},
+    layout::{count, decimals, table},
     new_network::NewNetwork,
     output::Kind,
 };
@@ -101,8 +101,11 @@ pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
             },
         ),
     };
-    let mut money =
-        format!("It opens {}, with {total} in all.{advice}", count(accounts, "account"));
+    let mut money = format!(
+        "It opens {}, with {} in all.{advice}",
+        count(accounts, "account"),
+        plan.exponent.show(total)
+    );
     if listed > 0 {
         let cooperatives = count(plan.cooperatives.len(), "cooperative");
         money += &format!(
@@ -111,13 +114,18 @@ pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
     }
     let json = json!({
         "plan": plan.digest(), "replicas": plan.replicas, "survives": survival,
-        "accounts": accounts, "total": total, "dry_run": network.dry_run,
+        "accounts": accounts, "total": total, "exponent": plan.exponent, "dry_run": network.dry_run,
     });
     Ok(Answer::new(Verdict::Success, headline, json)
-        .paragraph(format!("{money}\n{survival}"))
+        .paragraph(format!("{money}\n{}\n{survival}", decimals_of(&plan)))
         .paragraph(council(&plan))
         .paragraph(overload(&plan, &list).unwrap_or_default())
         .paragraph(table("lll", &hosts)))
+}
+
+/// Says how many decimals the network's amounts will have.
+pub fn decimals_of(plan: &Plan) -> String {
+    decimals(plan.charter.as_ref().and_then(|it| it.currency.as_deref()), plan.exponent)
 }
 
 /// Says who can amend the network.

@@ -10,12 +10,13 @@ use crate::{
 };
 
 pub fn answer(plan: &Plan) -> Answer {
-    let lines = &plan.sheet.lines;
+    let (lines, exponent) = (&plan.sheet.lines, plan.sheet.exponent);
     let total: Amount = lines.iter().map(|line| line.amount).sum();
     let headline = format!(
-        "{}  The file has {} of {total} in all, as {}. Nothing was sent.",
+        "{}  The file has {} of {} in all, as {}. Nothing was sent.",
         keyword(Verdict::Success, "Dry run"),
         count(lines.len(), "payment"),
+        exponent.show(total),
         count(plan.transfers.len(), "transfer"),
     );
     let (mut rows, mut json) = (Vec::new(), Vec::new());
@@ -26,7 +27,7 @@ pub fn answer(plan: &Plan) -> Answer {
             number.to_string(),
             from.to_string(),
             to.to_string(),
-            amount.to_string(),
+            exponent.show(*amount),
             shown,
         ]);
         json.push(json!({

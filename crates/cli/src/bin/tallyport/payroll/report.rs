@@ -4,7 +4,7 @@ use std::path::Path;
 
 use indicatif::HumanCount;
 use serde_json::{Value, json};
-use tallyport_protocol::{AccountId, Amount, Outcome};
+use tallyport_protocol::{AccountId, Amount, Exponent, Outcome};
 
 use super::{
     record::{Payment, Progress, Record},
@@ -57,16 +57,18 @@ impl Run<'_> {
         let [committed, aborted, unknown, unsent] = RESULTS.map(|name| with(name).count());
         let paid = with("committed").map(|(line, ..)| line.amount);
         let paid = paid.fold(Amount::ZERO, Amount::saturating_add);
+        let exponent = self.ending.session.network().exponent();
         let (verdict, word) = match (unknown + unsent, aborted) {
             (0, 0) => (Verdict::Success, "Paid"),
             (0, _) => (Verdict::Negative, "Incomplete"),
             _ => (Verdict::Unknown, "Unfinished"),
         };
         let summary = format!(
-            "{}  {} of {} committed, {paid} in all. {} aborted, {} unknown, {} unsent.",
+            "{}  {} of {} committed, {} in all. {} aborted, {} unknown, {} unsent.",
             keyword(verdict, word),
             HumanCount(committed as u64),
             count(sheet.lines.len(), "line"),
+            exponent.show(paid),
             HumanCount(aborted as u64),
             HumanCount(unknown as u64),
             HumanCount(unsent as u64),
@@ -76,7 +78,10 @@ impl Run<'_> {
             "paid": paid, "lines": Value::from_iter(lines().map(line_json)),
         });
         // The summary comes last, where a long table cannot push it off the screen.
-        let rows = table("rllrll", &Vec::from_iter(lines().zip(&self.paid_before).map(row)));
+        let rows = table(
+            "rllrll",
+            &Vec::from_iter(lines().zip(&self.paid_before).map(|it| row(it, exponent))),
+        );
         let mut answer = Answer::new(verdict, summary, json).preface(rows);
         if verdict == Verdict::Unknown {
             answer = self.unfinished(answer);
@@ -174,7 +179,7 @@ fn payer(line: &Line, progress: &Progress) -> AccountId {
     progress.request().and_then(|it| it.transfer()).map_or(line.from, |it| it.debits[0].account)
 }
 
-fn row(((line, progress, result), &was_paid): (Row, &bool)) -> [String; 6] {
+fn row(((line, progress, result), &was_paid): (Row, &bool), exponent: Exponent) -> [String; 6] {
     let result = match progress.outcome() {
         Some(Outcome::Aborted { reason, leg }) if result == "aborted" => {
             format!("aborted: {reason} ({})", if leg == 0 { line.from } else { line.to })
@@ -184,7 +189,14 @@ fn row(((line, progress, result), &was_paid): (Row, &bool)) -> [String; 6] {
     };
     let id = progress.id().map(|id| id.to_string()).unwrap_or_default();
     let (Line { number, to, amount, .. }, from) = (line, payer(line, progress));
-    [format!("line {number}"), from.to_string(), format!("-> {to}"), amount.to_string(), id, result]
+    [
+        format!("line {number}"),
+        from.to_string(),
+        format!("-> {to}"),
+        exponent.show(*amount),
+        id,
+        result,
+    ]
 }
 
 fn line_json((line, progress, result): Row) -> Value {

@@ -4,7 +4,9 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use tallyport::spreadsheet::{self, Checked, Fault, Flags, Layout, Reading, Row};
-use tallyport_protocol::{AccountId, Amount, Few, Leg, MAX_LEGS, Malformed, Network, Transfer};
+use tallyport_protocol::{
+    AccountId, Amount, Exponent, Few, Leg, MAX_LEGS, Malformed, Network, Transfer,
+};
 
 use crate::answer::warn;
 
@@ -54,7 +56,11 @@ impl FileArgs {
     /// How a file is read for this network.
     pub fn flags_for(&self, network: Option<&Network>) -> Flags {
         let currency = network.and_then(|it| it.bylaws().currency.clone());
-        Flags { currency, ..self.flags.clone() }
+        Flags {
+            currency,
+            exponent: network.map(Network::exponent).unwrap_or_default(),
+            ..self.flags.clone()
+        }
     }
 }
 
@@ -69,6 +75,8 @@ pub struct Sheet {
     pub bytes: Vec<u8>,
     /// Never empty.
     pub lines: Vec<Line>,
+    /// What its amounts were read with.
+    pub exponent: Exponent,
 }
 
 /// One payment.
@@ -104,7 +112,7 @@ impl Sheet {
             line.check_unended_reference(&last.1, others, &mut reading);
         }
         reading.finish()?.iter().for_each(|it| warn(format_args!("{}: {it}", path.display())));
-        Ok(Self { bytes, lines })
+        Ok(Self { bytes, lines, exponent: flags.exponent })
     }
 
     /// Refuses the file if other flags would have.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use tallyport_protocol::{CooperativeId, Request, RequestKey};
+use tallyport_protocol::{CooperativeId, Exponent, Request, RequestKey};
 
 use super::plan::Plan;
 use crate::{ending::Doubt, layout::date};
@@ -31,7 +31,7 @@ impl<E: Into<anyhow::Error>> From<E> for Stop {
 /// Why the same command can never go on.
 pub enum Refusal {
     /// The payroll's name has made a payment that its plan lacks, by this request.
-    Lacks { request: Box<Request>, may_be_anothers: bool },
+    Lacks { request: Box<Request>, may_be_anothers: bool, exponent: Exponent },
     /// The name was used with another file, and nobody has said that this one corrects it.
     OtherFile,
     /// It is said to be a correction, and the name has neither paid nor been declined.
@@ -59,18 +59,18 @@ impl Refusal {
     pub fn lacks(plan: &Plan, request: Request) -> Self {
         let mut debits = request.transfer().into_iter().flat_map(|it| &it.debits);
         let may_be_anothers = !debits.any(|leg| plan.payers.contains(&leg.account));
-        Self::Lacks { request: request.into(), may_be_anothers }
+        Self::Lacks { request: request.into(), may_be_anothers, exponent: plan.sheet.exponent }
     }
 }
 
 impl fmt::Display for Refusal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Lacks { request, may_be_anothers } => {
+            Self::Lacks { request, may_be_anothers, exponent } => {
                 let (key, legs) = (request.key, request.transfer());
                 let what = match legs.map(|it| (&it.debits[..], &it.credits[..])) {
                     Some(([from], [to])) => {
-                        format!(" of {} from {} to {}", to.amount, from.account, to.account)
+                        format!(" of {} from {} to {}", exponent.show(to.amount), from.account, to.account)
                     }
                     Some(([from, ..], _)) => format!(" from {}", from.account),
                     _ => String::new(),

@@ -36,7 +36,11 @@ fn plan(name: &str, payments: &[Payment], by_line: bool) -> Plan {
         reference: String::new(),
         end_to_end: String::new(),
     };
-    let sheet = Sheet { bytes: Vec::new(), lines: (2..).zip(payments).map(line).collect() };
+    let sheet = Sheet {
+        bytes: Vec::new(),
+        exponent: Default::default(),
+        lines: (2..).zip(payments).map(line).collect(),
+    };
     Plan::new(name.into(), false, sheet, by_line).unwrap()
 }
 
