@@ -5,7 +5,7 @@
 **Decision.** A frame has a deadline by home's witnessed time, and a shard may drop it. A client that gives up asks home's replicas, and five of them sign that its ids are unused in a final block past that deadline.
 The ledger keeps nothing for this. [The protocol](../docs/protocol.md#frames-and-lapses) has the rules.
 
-**Status.** In force. Clients now [withdraw instead](a-lapse-ends-in-an-abort.md). The deadline is in force, replicas still sign for clients of 0.2.0, and both are [modelled](../crates/protocol/tests/models/lapses.rs). The costs below are counted or estimated.
+**Status.** In force, but for [the signing](no-code-for-old-programs.md). Clients now [withdraw instead](a-lapse-ends-in-an-abort.md). The deadline is in force. The signing and its model are in `76339acc`. The costs below are counted or estimated.
 
 **Key numbers.** The model has 9,963 states, and each of its six broken twins shows its harm. A proof has at most 4.6 KB, where a bucket of ids could have 128 MB.
 

@@ -1,6 +1,6 @@
 # W119. A command of 0.2.0 missed what a newer one had kept
 
-**Status.** Fixed, but for a paused command of 0.2.0.
+**Status.** Fixed, and then [no longer supported](no-code-for-old-programs.md). A command of 0.2.0 may not share a folder with a later one.
 
 **Found by** an independent test, by a language model. Both cases came with [H80's fix](bug-h80-a-paused-transfer-hung-its-folder.md), and need both versions in one folder.
 

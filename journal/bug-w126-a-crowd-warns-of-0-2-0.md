@@ -1,6 +1,6 @@
 # W126: a command in a crowd can fail to write its height for 0.2.0
 
-**Status.** Open. **Found** by an independent test, by a language model, of [W119's fix](bug-w119-an-old-command-in-the-folder.md).
+**Status.** Fixed, by [deleting the writes without the lock](no-code-for-old-programs.md). **Found** by an independent test, by a language model, of [W119's fix](bug-w119-an-old-command-in-the-folder.md).
 
 **How it shows.** Twenty commands ran at once in one folder, on a busy machine, with no fault. Of 4,419, 42 warned that "a later call of release 0.2.0 may accept a balance older than this answer", though none was of 0.2.0.
 After 33 of those, `heights.json` did lack the height. All exited 0, and none gave a stale answer, since this release reads the notes. No stale read by 0.2.0 was staged: that also takes a replica that is behind.

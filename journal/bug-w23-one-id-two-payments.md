@@ -2,7 +2,7 @@
 
 **Decision.** A request's name is `SUBMITTER.ID`. At a gateway a bare id means the cooperative's own request, so an entry has an alias for any other's: a UUID that hashes both parts.
 
-**Status.** Fixed. The tests are in `gateway/names.rs`, among the end-to-end tests, and the clients of 0.1.0 are run by `test_first_release.py` and `test_clients.py`.
+**Status.** Fixed. The tests are in `gateway/names.rs`, among the end-to-end tests, and the clients of 0.1.0 were run by `test_first_release.py` and `test_clients.py`.
 
 ## The problem
 

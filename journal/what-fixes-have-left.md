@@ -13,4 +13,3 @@ The [changelog](../CHANGELOG.md#steps-from-020) has the step that avoids each.
 | [W103](bug-w103-seen-under-an-overruled-amendment.md) | A webhook misses a resume that overrules an amendment, if its gateway has run 0.2.0 until then |
 | [W104](bug-w104-a-payrolls-forgotten-key.md) | A lookup denies the key of a payroll that only 0.2.0 has run |
 | [H65](bug-h65-a-resume-under-a-used-number.md) | Members sign a stale resume that 0.2.0's command has proposed |
-| [W119](bug-w119-an-old-command-in-the-folder.md#what-is-left) | A command of 0.2.0 that was paused before its draft can lower a height, for other commands of 0.2.0 |

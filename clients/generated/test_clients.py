@@ -3,10 +3,6 @@
 Each language's program in `programs/` takes the gateway's address, a token, a payer, a payee and
 some keys. It makes a transfer that commits and one that aborts, and saves the receipt of each. It
 then freezes the payer's account, and reads its statement, which begins with another's transfer.
-
-So do the clients that were made from the document of 0.1.0, with that release's programs.
-But its Java client throws at an entry's new fields, so that one reads no statement until the
-changelog's step has been taken.
 """
 
 import json
@@ -20,13 +16,11 @@ from uuid import UUID
 
 import httpx
 import pytest
-from harness import BINARY, OPENING, Dev, first_release, fresh
+from harness import BINARY, OPENING, Dev, fresh
 from tallyport import new_key
 from tools import GENERATOR, HERE, NODE_MODULES, run
 
 Command = list[object]
-
-FIRST_DOCUMENT = HERE / "openapi-0.1.0.json"
 
 
 def credited(dev: Dev) -> str:
@@ -34,13 +28,6 @@ def credited(dev: Dev) -> str:
     account = fresh(2)
     run(dev.folder, BINARY, "transfer", "--from", f"{fresh(1)}=0.05", "--to", f"{account}=0.05")
     return account
-
-
-def edit(program: Path, pattern: str, replacement: str) -> None:
-    """Changes a program in exactly one place."""
-    text, count = re.subn(pattern, replacement, program.read_text())
-    assert count == 1
-    program.write_text(text)
 
 
 def build_python(folder: Path, programs: Path) -> Command:
@@ -69,26 +56,14 @@ BUILDS: dict[str, Callable[[Path, Path], Command]] = {
 }
 
 
-@pytest.fixture(scope="module", params=["today", "0.1.0"])
-def release(request: pytest.FixtureRequest, dev: Dev) -> Path:
-    """A folder for one release's clients."""
-    folder = dev.folder / str(request.param)
-    folder.mkdir()
-    return folder
-
-
 @pytest.fixture(scope="module")
-def programs(release: Path, document: Path) -> Iterator[dict[str, Future[Command]]]:
+def programs(dev: Dev, document: Path) -> Iterator[dict[str, Future[Command]]]:
     """How to run each language's program. All are generated and built at once."""
-    sources = HERE
-    if release.name == "0.1.0":
-        document, sources = FIRST_DOCUMENT, first_release(release) / "generated"
-        edit(sources / "programs/Pay.java", r".*getStatement.*\n.*getBalance.*\n", "")
 
     def make(language: str) -> Command:
         generate = ["generate", "-i", document, "-g", language, "-o", language]
-        run(release, "java", "-jar", GENERATOR, *generate)
-        return BUILDS[language](release / language, sources / "programs")
+        run(dev.folder, "java", "-jar", GENERATOR, *generate)
+        return BUILDS[language](dev.folder / language, HERE / "programs")
 
     with ThreadPoolExecutor(len(BUILDS)) as pool:
         yield {language: pool.submit(make, language) for language in BUILDS}
@@ -96,24 +71,9 @@ def programs(release: Path, document: Path) -> Iterator[dict[str, Future[Command
 
 @pytest.mark.parametrize("language", BUILDS)
 def test_a_generated_client_makes_a_transfer_an_abort_and_their_receipts(
-    dev: Dev, release: Path, programs: dict[str, Future[Command]], language: str
+    dev: Dev, programs: dict[str, Future[Command]], language: str
 ) -> None:
-    reads = (release.name, language) != ("0.1.0", "java")
-    check_program(dev, programs[language].result(), release / language, reads_statement=reads)
-
-
-@pytest.mark.parametrize("release", ["today"], indirect=True)
-def test_the_first_releases_java_program_reads_a_statement_after_the_changelogs_step(
-    dev: Dev, release: Path, programs: dict[str, Future[Command]], tmp_path: Path
-) -> None:
-    *java, _ = programs["java"].result()
-    source = first_release(tmp_path) / "generated/programs/Pay.java"
-    edit(source, r"(getStatement\(.*)\)", r"\1, null, null)")
-    check_program(dev, [*java, source], release / "java", reads_statement=True)
-
-
-def check_program(dev: Dev, program: Command, folder: Path, *, reads_statement: bool) -> None:
-    """Runs it in the folder of its language's client."""
+    program, folder = programs[language].result(), dev.folder / language
     gateway = [dev.gateway_file(2, name) for name in ("url", "spend.token")]
     keys = [new_key() for _ in range(4)]
     payer = credited(dev)
@@ -121,21 +81,15 @@ def check_program(dev: Dev, program: Command, folder: Path, *, reads_statement: 
 
     expected = ["committed 1250", f"insufficient_funds {2**53 - 1}", "committed freeze"]
     rounded = ["invalid_request"] if folder.name == "typescript-fetch" else []
-    balance = [str(OPENING + 5)] if reads_statement else []
-    assert said.splitlines() == [*expected, *balance, *rounded]
+    assert said.splitlines() == [*expected, str(OPENING + 5), *rounded]
     for outcome, code in [("committed", 0), ("aborted", 1)]:
         verify = ["verify", "--json", "--network", dev.dir / "network.toml", f"{outcome}.receipt"]
         verdict = json.loads(run(folder, BINARY, *verify, exits=code))
         assert (verdict["valid"], verdict["outcome"]) == (True, outcome)
-        (folder / f"{outcome}.receipt").unlink()
 
 
-def test_answers_have_only_the_fields_that_the_changelog_adds_and_may_have_more_by_todays(
-    dev: Dev, document: Path
-) -> None:
-    first, today = (
-        json.loads(it.read_text())["components"]["schemas"] for it in (FIRST_DOCUMENT, document)
-    )
+def test_answers_have_the_documents_fields_and_it_allows_more(dev: Dev, document: Path) -> None:
+    schemas = json.loads(document.read_text())["components"]["schemas"]
     headers = {"Authorization": f"Bearer {dev.gateway_file(2, 'spend.token')}"}
     with httpx.Client(base_url=dev.gateway_file(2, "url"), headers=headers, timeout=120) as gateway:
         leg = {"account": credited(dev), "amount": 1}
@@ -144,12 +98,10 @@ def test_answers_have_only_the_fields_that_the_changelog_adds_and_may_have_more_
         page = gateway.get(f"/v1/accounts/{leg['account']}/statement").json()
     credit, debit = page["data"]
     assert UUID(credit["transfer"]).version == 5
-    for added in ["payer", "payee", "end_to_end", "return_of", "return_reason"]:
-        del credit[added], debit[added]
     answers = [("Request", paid.json()), ("Statement", page), ("Entry", credit), ("Entry", debit)]
     for name, answer in answers:
-        assert set(first[name]["required"]) <= answer.keys() <= first[name]["properties"].keys()
-        assert today[name]["additionalProperties"] is True
+        assert set(schemas[name]["required"]) <= answer.keys() <= schemas[name]["properties"].keys()
+        assert schemas[name]["additionalProperties"] is True
 
 
 def test_the_document_allows_the_greatest_member_number(document: Path) -> None:

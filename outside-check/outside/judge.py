@@ -60,7 +60,6 @@ PROMISES = {
     89: "A suspension stops a cooperative's accounts, and no others",
     90: "A key that was replaced starts nothing",
     91: "`upgrade` takes any stopped folder of release 0.1.0",
-    93: "The verifier of release 0.1.0 accepts today's ordinary receipts",
     94: "An entry says who paid, and a payee can prove a credit",
     95: "No more of a credit is returned than was received",
     96: "A return names its payment, and is refused only for a true reason",

@@ -23,7 +23,7 @@ LIES = {
         "withhold-proofs,spoil-proofs,garbage"
     ),
     "answers": (
-        "swallow-receipts,false-receipts,false-lapses,false-too-old,stale-balances,false-balances,"
+        "swallow-receipts,false-receipts,false-too-old,stale-balances,false-balances,"
         "hide-entries,forge-entries,stall-feeds,false-snapshot,endless-snapshot,inflated-view,"
         "nothing-new,reversed-history,altered-history"
     ),
@@ -36,7 +36,7 @@ PLOTS = {
     "misdating droppers": ("--lies", "swallow-slices,time-forward,withhold-proofs"),
     "chokers": ("--strategies", "choke,swallow,push-time"),
     "deniers": ("--lies", "nothing-new,false-snapshot,false-too-old,hide-entries,altered-history"),
-    "false witnesses": ("--lies", "false-lapses,false-receipts,false-too-old,swallow-requests"),
+    "false witnesses": ("--lies", "false-receipts,false-too-old,swallow-requests"),
 }
 STRATEGIES = (
     "dawdle,swallow,keep-back,filibuster,stall,trickle,push-time,hold-time,starve,choke,mislead"

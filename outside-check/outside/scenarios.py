@@ -99,7 +99,7 @@ UPGRADED = {
     "rate": 200,
     "upgraded": True,
     "mix": {"walk_away": 150, "co_pay": 150, "ask_about_an_old_key": 100, "life_of_an_account": 8},
-    "shows": ("202s carried over", "new receipts for the old verifier"),
+    "shows": ("202s carried over",),
 }
 
 

@@ -922,11 +922,6 @@ def a_folder_cannot_be_upgraded(p):
     p.happen(p.record.plan["end"], "upgrade", folder="net", code=2, output="")
 
 
-@breaks(93)
-def the_old_verifier_refuses_a_receipt(p):
-    p.happen(p.record.plan["end"], "old verifier", new=1, refused=["00"])
-
-
 def feed_an_id_for_an_alias(p, upgraded):
     payments = {it for it, key in p.truth.key_of.items() if key.purpose == "payment"}
     part, entry = next(

@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import amendments, payrolls, upgrade
+from . import amendments, payrolls
 from .clerk import Clerk
 from .closing import close
 from .cluster import ATTACKER, CannotRun, Cluster, faketime_library
@@ -142,8 +142,6 @@ def conduct(cluster, plan):
     finish(feeds + library)
     cluster.audit(final=True)
     cluster.verify_archive()
-    if cluster.scenario.upgraded:
-        upgrade.ask_the_old_verifier(cluster)
     if cluster.scenario.amended:
         amendments.update_manifest(cluster)
     forge(cluster, plan["seed"])

@@ -1,32 +1,12 @@
 """The runbook's upgrade from release 0.1.0, in the middle of the load, and its judge. What must
 carry over is judged by every other rule, since one record spans both versions."""
 
-import io
-import os
 import subprocess
-import sys
-import tarfile
 import time
 from contextlib import ExitStack
-from pathlib import Path
 
 from .amendments import govern
-from .cluster import CannotRun
-from .record import Record, keys_of
-from .recorder import reason_in_receipt, request_in
-
-RELEASE, LIBRARY = "02298fda", "clients/python/src"
-OLD_VERIFIER = """
-import sys, tallyport
-assert tallyport.__file__.startswith(sys.argv[2])
-network = tallyport.Network.load(sys.argv[1])
-for file in map(bytes.fromhex, sys.stdin):
-    absence = file.startswith(b"tallyport absence")
-    try:
-        (tallyport.verify_absence if absence else tallyport.verify_receipt)(file, network)
-    except tallyport.InvalidReceipt:
-        print(file.hex())
-"""
+from .recorder import request_in
 
 
 def upgrade_folder(cluster, folder):
@@ -82,36 +62,6 @@ def upgrade_and_govern(nemesis):
     govern(nemesis)
 
 
-def ask_the_old_verifier(cluster):
-    """The Python library of the release comes from this checkout's history. It has the manifest
-    that the release made, and knows no abort that an amendment causes."""
-    words = "git", "-C", Path(__file__).parents[2], "archive", RELEASE, LIBRARY
-    archive = subprocess.run(words, capture_output=True)
-    if archive.returncode:
-        raise CannotRun(f"it needs the commit {RELEASE} in this checkout's history")
-    with tarfile.open(fileobj=io.BytesIO(archive.stdout)) as files:
-        files.extractall(cluster.work)
-    record, library = Record(cluster.record, "calls-[!f]*.jsonl"), cluster.work / LIBRARY
-    upgraded = next(event["at"] for event in record.events if event["event"] == "upgraded")
-    is_new = {
-        call["answer"]["hex"]: key.first_call > upgraded
-        for key in keys_of(record.calls)
-        if reason_in_receipt(key.outcome) not in ("cooperative_suspended", "not_signed")
-        for call in key.calls
-        if "receipt" in call["kind"] and call["status"] == 200
-    }
-    verifier = subprocess.run(
-        [sys.executable, "-c", OLD_VERIFIER, cluster.record / "network.toml", library],
-        env=os.environ | {"PYTHONPATH": str(library)},
-        input="\n".join(is_new),
-        capture_output=True,
-        text=True,
-    )
-    if verifier.returncode:
-        raise CannotRun(f"the release's verifier failed: {verifier.stderr[-300:]}")
-    cluster.note("old verifier", new=sum(is_new.values()), refused=verifier.stdout.split())
-
-
 # The judge
 
 
@@ -129,10 +79,6 @@ def check(judge):
     for event in judge.events("upgrade"):
         if event["code"]:
             judge.broken(91, f"`upgrade` of {event['folder']} failed: {event['output']}", [event])
-    for event in judge.events("old verifier"):
-        judge.figures["new receipts for the old verifier"] += event["new"]
-        if event["refused"]:
-            judge.broken(93, f"the old verifier refused {len(event['refused'])} receipts", [event])
     for event in judge.events("upgraded"):
         judge.figures["largest snapshot, KiB"] = event["snapshot_bytes"] >> 10
         judge.figures["pause for the upgrade, ms"] = int(1000 * pause_after(judge, event["at"]))

@@ -17,7 +17,6 @@ from threading import Thread
 from typing import Self
 
 import httpx
-import pytest
 
 from tallyport import Client, Network, new_key
 
@@ -34,17 +33,6 @@ _members = count(100)
 def fresh(cooperative: int) -> str:
     """An account that no other test has used."""
     return f"{cooperative}:{next(_members)}"
-
-
-def first_release(folder: Path) -> Path:
-    """Puts `clients/` of 0.1.0 there. The test is skipped in a checkout that has no history."""
-    archive = subprocess.run(
-        ["git", "-C", ROOT, "archive", "02298fda", "clients"], capture_output=True
-    )
-    if archive.returncode:
-        pytest.skip("this checkout lacks the first release's commit")
-    subprocess.run(["tar", "-x", "-C", folder], input=archive.stdout, check=True)
-    return folder / "clients"
 
 
 def eventually(claim: str, holds: Callable[[], bool]) -> None:

@@ -10,7 +10,6 @@
 //! `unknown_account`. One that no shard could answer, because the account can have no place on any,
 //! is `refused` for that reason. One that got no proof in time is `unknown`.
 //!
-//! A lapse is `refused` as `overloaded`, with `"lapsed":true`. It was sent and has no outcome, which breaks the promise of 10 s.
 //! A transfer that is `refused` as `expired` has its gateway's word that it never paid, and never will.
 
 use std::{
@@ -31,7 +30,7 @@ pub enum Outcome {
     Committed,
     /// Home certified the abort.
     Aborted,
-    /// The client never sent it, or its attempts lapsed.
+    /// The client never sent it.
     Refused,
     /// It was sent, and no certified answer came.
     Unknown,
@@ -123,30 +122,14 @@ pub struct Record {
     /// Whether it was part of a flood, and so went round its cooperative's client.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub flood: bool,
-    /// Whether it is refused because its attempts had lapsed, as a gateway of 0.2.0 says.
-    #[serde(default, skip_serializing_if = "Not::not")]
-    pub lapsed: bool,
 }
 
 impl Record {
     /// A record with nothing but its times and outcome.
     pub fn new(op: Op, sent_us: u64, done_us: u64, outcome: Outcome) -> Self {
         let heights = Vec::new();
-        let (reason, leg, balance, held, away_us, flood, lapsed) = Default::default();
-        Self {
-            op,
-            sent_us,
-            done_us,
-            outcome,
-            reason,
-            leg,
-            heights,
-            balance,
-            held,
-            away_us,
-            flood,
-            lapsed,
-        }
+        let (reason, leg, balance, held, away_us, flood) = Default::default();
+        Self { op, sent_us, done_us, outcome, reason, leg, heights, balance, held, away_us, flood }
     }
 
     /// Whether it has a gateway's word that the transfer never paid, and never will.
@@ -167,7 +150,7 @@ impl Record {
 
     /// Whether it may have reached the network.
     pub fn was_sent(&self) -> bool {
-        self.outcome != Outcome::Refused || self.lapsed
+        self.outcome != Outcome::Refused
     }
 
     /// Whether it is a certified commit or abort.

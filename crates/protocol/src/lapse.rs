@@ -1,7 +1,7 @@
 //! Proof that attempts on some ids never started and never will, checkable offline with only the manifest.
 //!
-//! A shard does no work for a [frame](crate::Frame) that it drops, so no block has this outcome. Instead each
-//! replica waits for a final block whose clock is past the deadline, and signs which ids are unused there.
+//! Release 0.2.0 gave these out, and they are still read. Each of its replicas waited for a final block
+//! whose clock was past a [frame's](crate::Frame) deadline, and signed which ids were unused there.
 //! At least three of the five signers are correct, and the clock never falls.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};

@@ -85,8 +85,7 @@ pub enum ToReplica {
     SpareFrames(Vec<Frame>),
     /// Like [`Self::Frames`], for frames that have only withdrawals. They wait behind no other frame.
     Withdrawals(Vec<Frame>),
-    /// Asks for this replica's part of a [`crate::Lapse`], which it gives once its final block's clock is past
-    /// the question's time. It also answers like a lookup for the ids that are used.
+    /// Only release 0.2.0 sent this, and it is declined. It keeps the later variants' numbers.
     AskLapse(Serial, LapseQuestion),
     /// The client's epoch. It opens each link with this, unless that is 0.
     Epoch(u32),
@@ -175,7 +174,7 @@ pub enum ToClient {
     Absent(Serial, Signature),
     /// This replica has been [shown a block](ToReplica::Witness), and votes. One that does not vote says nothing.
     Witnessed,
-    /// The answer to a [question about a lapse](ToReplica::AskLapse).
+    /// Only release 0.2.0 sent this. It keeps the later variants' numbers.
     Lapsed(Serial, LapseAnswer),
     /// The amendments that the client lacks. They come before any proof that needs them.
     Amended(Box<Enactment>),

@@ -55,7 +55,7 @@ pub fn check(case: &Case, quorums: &Quorums, has_room: bool, verdict: &mut Verdi
         let due_us = case.trace.operations()[record.op as usize].at_us;
         let start_us = if has_room { due_us } else { record.sent_us };
         let waited_us = record.done_us.saturating_sub(start_us);
-        let unknown = record.outcome == Outcome::Unknown || record.lapsed;
+        let unknown = record.outcome == Outcome::Unknown;
         if record.is_void()
             && let Some((first, _)) = case.trace.transfer(record.op)
             && record.done_us < case.trace.operations()[first as usize].at_us + LEAST_VOID_AGE_US
@@ -76,7 +76,6 @@ pub fn check(case: &Case, quorums: &Quorums, has_room: bool, verdict: &mut Verdi
             if !is_flooded && deadline_us < if unknown { u64::MAX } else { record.done_us } {
                 let how = match record.outcome {
                     Outcome::Unknown => "was still unknown",
-                    Outcome::Refused if record.lapsed => "lapsed with no outcome",
                     Outcome::Refused => "was called never paid",
                     _ => "was certified only",
                 };

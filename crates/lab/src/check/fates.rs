@@ -1,8 +1,7 @@
 //! Matches the history with the trace, and settles what became of each transfer.
 //!
 //! A transfer and its retries share one fate. Any of them may be the one that was really sent, and
-//! any may be the one that heard the outcome. One that lapsed never started, so unless another was sent the
-//! transfer has no fate, and the balances must show that it moved nothing.
+//! any may be the one that heard the outcome.
 
 use std::collections::BTreeMap;
 
@@ -65,11 +64,6 @@ impl<'a> Case<'a> {
         }
         let voids = evidence.history.iter().filter(|record| record.is_void());
         voids.for_each(|record| case.add_void(record, verdict));
-        evidence
-            .history
-            .iter()
-            .filter(|record| record.lapsed)
-            .for_each(|record| case.add_lapse(record));
         case
     }
 
@@ -140,13 +134,6 @@ impl<'a> Case<'a> {
         let is_in = |flood: Flood| (flood.from_us..flood.drained_us()).contains(&record.sent_us);
         let may_be_flood = self.flood_by(op).is_some_and(is_in);
         require(!record.flood || may_be_flood, Kind::BadHistory, "is of a flood that never was")?;
-        let is_overload =
-            (record.outcome, record.reason) == (Outcome::Refused, Some(Reason::Overloaded));
-        require(
-            is_overload || !record.lapsed,
-            Kind::BadHistory,
-            "lapsed, and is not refused as overloaded",
-        )?;
         let unexplained = matches!(record.outcome, Outcome::Aborted | Outcome::Refused);
         require(!unexplained || record.reason.is_some(), Kind::BadHistory, "has no reason")?;
         match (&operation.action, self.trace.transfer(op)) {
@@ -222,23 +209,6 @@ impl<'a> Case<'a> {
             Some(known) if known.done_us <= record.done_us => {}
             _ => fate.decision = Some(record),
         }
-    }
-
-    /// Allows for what a lapsed attempt can have done: its co-payers' shards may have pledged.
-    fn add_lapse(&mut self, record: &'a Record) {
-        let Some((first, transfer)) =
-            self.trace.transfer(record.op).filter(|it| it.1.debits.len() > 1)
-        else {
-            return;
-        };
-        let lapsed = Fate { transfer, sent_us: record.sent_us, decision: Some(record) };
-        let fate = self.fates[first as usize].as_mut().unwrap_or_else(|| {
-            let void = self.voids.entry(first).or_insert(lapsed);
-            void.decision =
-                void.decision.filter(|known| record.done_us <= known.done_us).or(Some(record));
-            void
-        });
-        fate.sent_us = fate.sent_us.min(record.sent_us);
     }
 
     /// Holds a transfer to the word that it would never have an outcome, whatever else was heard.

@@ -81,8 +81,6 @@ pub enum Lie {
     SwallowReceipts,
     /// Tells clients the opposite of each decision, and of decisions that nobody made.
     FalseReceipts,
-    /// Signs at once that every id which it is asked about has lapsed.
-    FalseLapses,
     /// Says that every id and every entry is too old to be known, and that no id was ever decided.
     FalseTooOld,
     /// Answers a read with the first proof that it had of that account.

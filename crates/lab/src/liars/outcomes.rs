@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use tallyport_net::ClientId;
 use tallyport_protocol::{
-    AccountId, BalanceProof, Decision, DecisionProof, Finality, Frame, LapseAnswer, LapseQuestion,
-    Outcome, Page, Reason, RequestKey, Signature, SignedRequest,
+    AccountId, BalanceProof, Decision, DecisionProof, Finality, Frame, Outcome, Page, Reason,
+    RequestKey, Signature, SignedRequest,
     wire::{Serial, ToClient, ToReplica},
 };
 
@@ -35,16 +35,10 @@ impl Liar {
                 let requests = Vec::from_iter(frames.iter().flat_map(Frame::requests).cloned());
                 self.claim_too_old(client, requests.iter().map(|it| it.request.key).collect());
                 self.invent_decisions(client, &requests);
-                if let Some(&Frame { submitter, home, start_by_ms: until_ms, .. }) = frames.first()
-                {
-                    let ids = frames[0].requests().map(|signed| signed.request.key.id).collect();
-                    self.claim_lapse(client, 1, &LapseQuestion { submitter, home, until_ms, ids });
-                }
                 self.keep_frames(&frames);
                 self.hear_frames(&frames)
             }
             ToReplica::Step(step) => self.hear_step(&step),
-            ToReplica::AskLapse(serial, question) => !self.claim_lapse(client, serial, &question),
             ToReplica::Lookup(keys) => !self.claim_too_old(client, keys),
             ToReplica::Read { serial, account, .. } => self.hear_read(client, serial, account),
             ToReplica::Snapshot(serial, request) => {
@@ -63,6 +57,7 @@ impl Liar {
             }
             ToReplica::Follow(_)
             | ToReplica::AttestAbsence(..)
+            | ToReplica::AskLapse(..)
             | ToReplica::Relay(_)
             | ToReplica::Distrust
             | ToReplica::Ping(_)
@@ -126,16 +121,6 @@ impl Liar {
             _ => {}
         }
         self.answer(client, &message);
-    }
-
-    fn claim_lapse(&mut self, client: ClientId, serial: Serial, question: &LapseQuestion) -> bool {
-        let claims = self.tells(Lie::FalseLapses);
-        if claims {
-            let unused = (0..LapseQuestion::MAX_IDS).collect();
-            let signature = self.key.sign(&question.digest(&self.network, &unused));
-            self.answer(client, &ToClient::Lapsed(serial, LapseAnswer { unused, signature }));
-        }
-        claims
     }
 
     fn claim_too_old(&mut self, client: ClientId, keys: Vec<RequestKey>) -> bool {

@@ -51,10 +51,6 @@ pub struct Chains {
     nonces: BTreeMap<Nonce, u64>,
     /// The first decision on each id, by any shard, and when it became final.
     decisions: BTreeMap<RequestKey, (Decision, Duration)>,
-    /// The deadline of the attempt that started each id. If its block had several, the latest.
-    starts_ms: BTreeMap<RequestKey, u64>,
-    /// The deadline up to which a proof or a correct replica has said that each id's attempts have lapsed.
-    lapses_ms: BTreeMap<RequestKey, u64>,
 }
 
 struct Chain {
@@ -99,8 +95,6 @@ impl Chains {
             positions,
             nonces,
             decisions,
-            starts_ms: BTreeMap::new(),
-            lapses_ms: BTreeMap::new(),
         }
     }
 
@@ -211,14 +205,8 @@ impl Chains {
         if draft.header() != header {
             return Err(format!("shard {shard}'s final block {height} has wrong roots"));
         }
-        let mut fresh = BTreeMap::new();
-        for frame in &inputs.frames {
-            let keys = frame.requests().map(|signed| signed.request.key);
-            for key in keys.filter(|&key| ledger.settled().is_unused(key)) {
-                let start_by_ms = fresh.entry(key).or_insert(0);
-                *start_by_ms = frame.start_by_ms.max(*start_by_ms);
-            }
-        }
+        let keys = inputs.frames.iter().flat_map(|it| it.requests()).map(|it| it.request.key);
+        let mut fresh = BTreeSet::from_iter(keys.filter(|&key| ledger.settled().is_unused(key)));
         let network = ledger.settled().next_network().clone();
         let decisions = ledger.finalize(draft).list;
         if ledger.settled().next_term().is_some() {
@@ -236,12 +224,12 @@ impl Chains {
         }
         let undecided = ledger.settled().undecided();
         let started = BTreeSet::from_iter(decisions.iter().map(|it| it.key).chain(undecided));
-        fresh.retain(|key, _| started.contains(key));
+        fresh.retain(|key| started.contains(key));
         if !fresh.is_empty() {
             starts.push(self.time.now());
         }
         finals.push(header.digest());
-        let started = inputs.requests().filter(|signed| fresh.contains_key(&signed.request.key));
+        let started = inputs.requests().filter(|signed| fresh.contains(&signed.request.key));
         self.epochs.follow(shard, [&network, ledger.settled().next_network()], inputs, started)?;
         if let Some(Step::Amendment { executed_by: Some(_), .. }) = inputs.amendment.as_deref() {
             self.findings.reached(RarePath::FenceOverridden);
@@ -251,28 +239,12 @@ impl Chains {
         let unsound = |error| format!("the audit fails after shard {shard}'s {height}: {error}");
         self.positions[shard.index()] = ledger.position().map_err(unsound)?;
         audit::reconcile(&self.network, &self.positions).map_err(unsound)?;
-        self.starts_ms.extend(&fresh);
-        fresh.keys().for_each(|key| self.check_lapse(key));
-        decisions.into_iter().try_for_each(|d| self.record(shard, d, fresh.contains_key(&d.key)))
+        decisions.into_iter().try_for_each(|d| self.record(shard, d, fresh.contains(&d.key)))
     }
 
     /// How much time had passed at a final block, by its shard's dates.
     pub fn age_ms(&self, shard: ShardId, height: u64) -> u64 {
         self.shards[shard.index()].ages_ms[height as usize]
-    }
-
-    /// Holds a shard to its word that no attempt on this id with a deadline up to `until_ms` ever starts.
-    pub fn lapsed(&mut self, key: RequestKey, until_ms: u64) {
-        let known_ms = self.lapses_ms.entry(key).or_insert(0);
-        *known_ms = until_ms.max(*known_ms);
-        self.check_lapse(&key);
-    }
-
-    fn check_lapse(&self, key: &RequestKey) {
-        if self.starts_ms.get(key).is_some_and(|it| Some(it) <= self.lapses_ms.get(key)) {
-            self.findings
-                .violation(format_args!("an attempt on {} has both lapsed and started", key.id));
-        }
     }
 
     fn record(&mut self, shard: ShardId, decision: Decision, at_once: bool) -> Result<(), String> {

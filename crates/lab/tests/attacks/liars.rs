@@ -205,7 +205,7 @@ async fn attack_19_slices_and_acknowledgements_are_forged_and_requests_spoiled()
 
 #[tokio::test]
 async fn attack_19_receipts_are_swallowed_and_a_refused_request_is_passed_on() {
-    let lies = [Lie::SwallowReceipts, Lie::FalseLapses, Lie::FalseTooOld, Lie::StaleBalances];
+    let lies = [Lie::SwallowReceipts, Lie::FalseTooOld, Lie::StaleBalances];
     withstand_at_the_counter(&lies).await;
 }
 

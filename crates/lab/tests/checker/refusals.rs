@@ -56,14 +56,6 @@ fn the_ten_seconds_count_from_when_a_transfer_was_due() {
 }
 
 #[test]
-fn a_lapse_is_late_however_soon_it_comes() {
-    let mut story = Story::new();
-    let lapse = story.refuse(PAYMENT, Overloaded);
-    story.line(lapse).lapsed = true;
-    story.assert_finds(&[Late]);
-}
-
-#[test]
 fn a_withdrawal_needs_a_lack_of_room_and_is_counted_as_refusals_are() {
     let mut story = with_room(0, 0, 0);
     story.abort(PAYMENT, Expired, (0, 5));

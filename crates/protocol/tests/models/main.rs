@@ -5,7 +5,6 @@
 //! `--nocapture` shows the counts, and each twin's shortest way to its harm.
 
 mod council;
-mod lapses;
 mod reservations;
 mod resumes;
 mod terms;

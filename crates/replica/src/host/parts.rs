@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use tallyport_ledger::GenesisError;
 use tallyport_net::{Clock, tcp::ListenError};
 use tallyport_protocol::{
-    Absence, Digest, Evidence, Inputs, LapseQuestion, Network, OpeningBalances, Places, ReplicaId,
-    RequestKey, SecretKey, Signature, Vote,
+    Absence, Digest, Evidence, Inputs, Network, OpeningBalances, ReplicaId, RequestKey, SecretKey,
+    Signature, Vote,
 };
 use tallyport_store::StoreError;
 
@@ -69,10 +69,6 @@ pub trait Signer: Send + Sync + 'static {
 
     /// Signs that an id was never decided, and never will be.
     fn sign_absence(&self, network: &Network, key: RequestKey) -> Signature;
-
-    /// Signs that these of a question's ids are unused, in a final block that is past its time.
-    fn sign_lapse(&self, network: &Network, question: &LapseQuestion, unused: &Places)
-    -> Signature;
 }
 
 impl Signer for SecretKey {
@@ -82,15 +78,6 @@ impl Signer for SecretKey {
 
     fn sign_absence(&self, network: &Network, key: RequestKey) -> Signature {
         self.sign(&Absence::digest(network, key))
-    }
-
-    fn sign_lapse(
-        &self,
-        network: &Network,
-        question: &LapseQuestion,
-        unused: &Places,
-    ) -> Signature {
-        self.sign(&question.digest(network, unused))
     }
 }
 

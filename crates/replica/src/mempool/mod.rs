@@ -55,8 +55,6 @@ pub(crate) struct Mempool {
     nonces: [Option<Nonce>; CONTACTS],
     /// The first view whose inputs are not known to be chosen, and since when that is so.
     open_view: (u64, Duration),
-    /// The earliest time that a question about a lapse waits for the ledger's clock to pass.
-    awaited_clock_ms: Option<u64>,
 }
 
 /// How a leader wants its plan filled.
@@ -85,7 +83,6 @@ impl Mempool {
             outgoing_previews: Default::default(),
             nonces: [None; CONTACTS],
             open_view: Default::default(),
-            awaited_clock_ms: None,
         }
     }
 
@@ -96,11 +93,6 @@ impl Mempool {
     /// Those that go into any block that is near the final tip, however little room it has.
     pub fn nonces(&self) -> impl Iterator<Item = Nonce> {
         self.nonces.iter().flatten().copied().take(REPLICAS)
-    }
-
-    /// Notes the earliest time that a question about a lapse waits for. Only blocks move the ledger's clock.
-    pub fn await_clock(&mut self, until_ms: Option<u64>) {
-        self.awaited_clock_ms = until_ms;
     }
 
     /// See [`Queues::overloaded`].
@@ -120,13 +112,10 @@ impl Mempool {
             !parent.has_passed(frame.start_by_ms)
                 && frame.requests().any(|signed| is_fresh(parent, &signed.request, time_ms))
         };
-        let has_come =
-            |until_ms| (parent.clock_ms()..parent.elapsed_ms(time_ms)).contains(&until_ms);
         self.queues.frames().any(is_alive)
             || self.inbox.has_batches(parent, is_idle)
             || self.previews.any(parent, time_ms, now)
             || self.steps.has_work(parent)
-            || self.awaited_clock_ms.is_some_and(has_come)
             || parent.next_expiry_ms().is_some_and(|it| it <= parent.elapsed_ms(time_ms))
     }
 

@@ -276,7 +276,6 @@ impl Node {
             self.send_slices();
         }
         self.with_service(|service, cx| service.answer_waiting(cx));
-        self.mempool.await_clock(self.service.awaited_clock_ms());
         self.mempool.sweep(&self.host, self.chain.ledger().settled());
     }
 }

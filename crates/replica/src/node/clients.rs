@@ -44,11 +44,6 @@ impl Node {
                 self.with_service(|it, cx| it.look_up(cx, client, old, Bodies::Known));
             }
             ToReplica::SpareFrames(frames) => _ = self.submit(client, frames),
-            ToReplica::AskLapse(serial, question) if is_voting => {
-                let date_ms = self.schedule().date_ms();
-                self.with_service(|it, cx| it.ask_lapse(cx, (client, serial), question, date_ms));
-                self.mempool.await_clock(self.service.awaited_clock_ms());
-            }
             ToReplica::Witness(certified) => self.on_witness(client, certified),
             ToReplica::Lookup(mut keys) => {
                 keys.truncate(MAX_ITEMS);
@@ -101,12 +96,12 @@ impl Node {
             | ToReplica::List { serial, .. }
             | ToReplica::OnceKeys { serial, .. }
             | ToReplica::Jumps(serial, _)
-            | ToReplica::AskLapse(serial, _)
             | ToReplica::Snapshot(serial, _)
             | ToReplica::Entries(serial, _)
             | ToReplica::Block(serial, _) => {
                 self.decline(client, serial, if is_voting { "not_permitted" } else { "not_voting" })
             }
+            ToReplica::AskLapse(serial, _) => self.decline(client, serial, "malformed"),
             // This is an answer, and no refusal.
             ToReplica::IsUnused(serial, _) => {
                 self.post.to_client(client, &ToClient::Unavailable(serial));

@@ -7,11 +7,9 @@
 //! |---|---|
 //! | This one | Reads of balances and of blocks, and those who follow decisions |
 //! | `lookups` | Questions about a request's id |
-//! | `lapses` | Whether attempts have lapsed |
 //! | `statements` | Questions about entries |
 //! | `pulse` | Whether the shard would decide a request |
 
-mod lapses;
 mod lookups;
 mod pulse;
 mod statements;
@@ -27,7 +25,7 @@ use tallyport_archive::history::{Entries, History, Lookup, Reach};
 use tallyport_ledger::Decisions;
 use tallyport_net::{ClientId, Rights, Setbacks};
 use tallyport_protocol::{
-    AccountId, Certified, Finality, LapseQuestion, Network, RequestKey, decode,
+    AccountId, Certified, Finality, Network, RequestKey, decode,
     wire::{MAX_ITEMS, Serial, ToClient},
 };
 use tallyport_store::Log;
@@ -98,8 +96,6 @@ struct Session {
     attestations: VecDeque<(RequestKey, Serial)>,
     reads: Vec<Read>,
     readers: Readers,
-    /// Its questions that wait for the ledger's clock.
-    lapses: BTreeMap<Serial, LapseQuestion>,
 }
 
 /// Which accounts a read is of.
@@ -151,7 +147,7 @@ impl Service {
     }
 
     pub fn joined(&mut self, client: ClientId, rights: Rights) {
-        let (waiting, attestations, reads, readers, lapses) = Default::default();
+        let (waiting, attestations, reads, readers) = Default::default();
         let session = Session {
             rights,
             epoch: None,
@@ -161,7 +157,6 @@ impl Service {
             attestations,
             reads,
             readers,
-            lapses,
         };
         self.sessions.insert(client, session);
     }
@@ -220,7 +215,6 @@ impl Service {
             });
         }
         self.answer_waiting_readers(cx);
-        self.answer_waiting_lapses(cx);
     }
 
     /// Whether the client may have one more read with the disk.

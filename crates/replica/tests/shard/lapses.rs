@@ -1,40 +1,24 @@
-//! What a shard drops, and what its replicas then sign.
+//! What a shard drops, and in which order it serves the rest.
 
 use std::{sync::Arc, time::Duration};
 
-use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::MemoryStore;
 use tallyport_protocol::{
-    CooperativeId, Frame, Lapse, LapseQuestion, QUORUM, RequestKey, SignedRequest, VoteKind,
+    CooperativeId, Frame, SignedRequest,
     wire::{Hindrance, ToReplica},
 };
 use tallyport_replica::Limits;
 use tokio::time::sleep;
 
-use crate::{
-    puppets::MS,
-    shard::Shard,
-    wires::{SHARD, vote_in},
-};
+use crate::{puppets::MS, shard::Shard};
 
-fn question(shard: &Shard, requests: &[&SignedRequest]) -> LapseQuestion {
-    let until_ms = shard.wires.elapsed_ms() + Frame::START_WITHIN_MS;
-    let ids = requests.iter().map(|signed| signed.request.key.id).collect();
-    LapseQuestion { submitter: CooperativeId(0), home: SHARD, until_ms, ids }
+fn deadline_ms(shard: &Shard) -> u64 {
+    shard.wires.elapsed_ms() + Frame::START_WITHIN_MS
 }
 
 fn attempt(shard: &Shard, signed: &SignedRequest, start_by_ms: u64) {
     let frames = shard.wires.keyring.frames(&shard.wires.network, start_by_ms, [signed.clone()]);
     shard.ask_all(&ToReplica::Frames(frames));
-}
-
-/// What the answers of the first five replicas prove, if they have all answered.
-fn lapsed(shard: &Shard, question: &LapseQuestion) -> Option<Vec<RequestKey>> {
-    let answers = Option::<Vec<_>>::from_iter(shard.wires.state().lapses[..QUORUM].to_vec())?;
-    let (question, answers) = (question.clone(), answers.try_into().unwrap());
-    let lapse = Lapse { question, epoch: 0, signers: (1 << QUORUM) - 1, answers };
-    lapse.verify(&shard.wires.network, &mut StdRng::seed_from_u64(0)).unwrap();
-    Some(lapse.lapsed().collect())
 }
 
 fn is_decided(shard: &Shard, signed: &SignedRequest) -> bool {
@@ -44,54 +28,18 @@ fn is_decided(shard: &Shard, signed: &SignedRequest) -> bool {
 #[tokio::test(start_paused = true)]
 async fn a_lost_attempt_lapses_at_its_deadline_and_only_a_later_one_can_start() {
     let mut shard = Shard::new(0).await;
-    let [sent, lost] = [(); 2].map(|()| shard.transfer(shard.wires.true_date_ms(), 1));
-    let question = question(&shard, &[&sent, &lost]);
-    attempt(&shard, &sent, question.until_ms);
-    shard.ask_all(&ToReplica::AskLapse(0, question.clone()));
-    sleep(MS * 2_900).await;
-    assert_eq!(shard.wires.state().lapses, [None; 7], "the attempt could still start");
-    assert!(!is_decided(&shard, &sent), "the client does not follow");
-
-    sleep(MS * 600).await;
-    assert_eq!(lapsed(&shard, &question), Some(vec![lost.request.key]));
-    assert!(is_decided(&shard, &sent), "the question is a lookup too");
-
     shard.ask_all(&ToReplica::Follow(true));
+    let [sent, lost] = [(); 2].map(|()| shard.transfer(shard.wires.true_date_ms(), 1));
+    let start_by_ms = deadline_ms(&shard);
+    attempt(&shard, &sent, start_by_ms);
+    sleep(MS * 3_500).await;
+    assert!(is_decided(&shard, &sent));
+
     for (later_ms, starts) in [(0, false), (5_000, true)] {
-        attempt(&shard, &lost, question.until_ms + later_ms);
+        attempt(&shard, &lost, start_by_ms + later_ms);
         sleep(MS * 1_000).await;
         assert_eq!(is_decided(&shard, &lost), starts);
     }
-}
-
-/// The attempt starts in one of those blocks, which become final later.
-#[tokio::test(start_paused = true)]
-async fn no_lapse_is_signed_while_the_blocks_past_its_time_are_only_notarized() {
-    let mut shard = Shard::new(0).await;
-    let signed = shard.transfer(shard.wires.true_date_ms(), 1);
-    let question = question(&shard, &[&signed]);
-    shard.wires.tap(|_, _, _, message| {
-        !vote_in(message).is_some_and(|(vote, _)| matches!(vote.kind, VoteKind::Finalize { .. }))
-    });
-    attempt(&shard, &signed, question.until_ms);
-    shard.ask_all(&ToReplica::AskLapse(0, question.clone()));
-    sleep(MS * 15_000).await;
-    assert_eq!(shard.wires.state().lapses, [None; 7]);
-
-    shard.wires.untap();
-    sleep(MS * 5_000).await;
-    assert_eq!(lapsed(&shard, &question), Some(Vec::new()));
-    assert!(is_decided(&shard, &signed));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_question_about_a_distant_time_is_not_kept() {
-    let shard = Shard::new(0).await;
-    let mut question = question(&shard, &[]);
-    question.until_ms += Frame::MAX_LEAD_MS;
-    shard.ask_all(&ToReplica::AskLapse(0, question));
-    sleep(MS * 20_000).await;
-    assert_eq!(shard.wires.state().lapses, [None; 7]);
 }
 
 /// A distant shard with small blocks, which takes about a quarter of a [flood].
@@ -107,7 +55,7 @@ async fn flood(shard: &mut Shard, length: Duration) -> Vec<SignedRequest> {
     let mut firsts = Vec::new();
     for _ in 0..length.as_millis() / 100 {
         let payrolls = [(); 20].map(|()| shard.transfer(shard.wires.true_date_ms(), 99));
-        let (wires, start_by_ms) = (&shard.wires, question(shard, &[]).until_ms);
+        let (wires, start_by_ms) = (&shard.wires, deadline_ms(shard));
         firsts.push(payrolls[0].clone());
         shard.ask_all(&ToReplica::Frames(wires.keyring.frames(
             &wires.network,

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tallyport_net::{Clock, Event, Links, Peer, TokioClock};
 use tallyport_protocol::{
-    Decision, Digest, Frame, Inputs, Keyring, LapseAnswer, Network, REPLICAS, ReplicaId, ShardId,
-    Signature, SignedRequest, Slice, Step, Vote, VoteKind, decode, encode, leaders,
+    Decision, Digest, Frame, Inputs, Keyring, Network, REPLICAS, ReplicaId, ShardId, Signature,
+    SignedRequest, Slice, Step, Vote, VoteKind, decode, encode, leaders,
     wire::{Status, ToClient},
 };
 use tallyport_replica::{
@@ -77,8 +77,6 @@ pub struct State {
     pub decisions: Vec<Decision>,
     /// The blocks of the entries that clients have been sent.
     pub excerpted: Vec<Digest>,
-    /// Each replica's latest answer to a question about a lapse.
-    pub lapses: [Option<LapseAnswer>; REPLICAS],
     /// The date and the elapsed time of each block that was proposed, and the true date at which it was.
     proposed: BTreeMap<Digest, [u64; 3]>,
     /// The parent of the latest.
@@ -247,9 +245,6 @@ impl Links for End {
                 ToClient::Witnessed => wires.state().witnessed += 1,
                 ToClient::Amended(it) if it.amendments.is_empty() => {
                     wires.state().named_epochs.push(it.epoch())
-                }
-                ToClient::Lapsed(_, answer) => {
-                    wires.state().lapses[usize::from(*index)] = Some(answer)
                 }
                 ToClient::Pong(_, _, Some(books)) => {
                     let (header, mut state) = (&books.certified.header, wires.state());

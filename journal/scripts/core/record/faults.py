@@ -6,7 +6,7 @@ import json, os, random, shutil, signal, subprocess, threading, time
 LIES = """equivocate invalid-block wrong-roots split-by-tags withhold-block dawdle empty-blocks censor-cooperative censor-stream
 junk-previews time-forward time-leap time-back plan-alone two-plans stray-plan stray-header far-plans vote-for-all selective-votes
 swallow-slices forge-slices forge-acknowledgements false-tags selective-tags spoil-excerpts swallow-requests spoil-requests
-withhold-proofs spoil-proofs swallow-receipts false-receipts false-lapses false-too-old stale-balances false-balances hide-entries
+withhold-proofs spoil-proofs swallow-receipts false-receipts false-too-old stale-balances false-balances hide-entries
 forge-entries stall-feeds false-snapshot endless-snapshot inflated-view nothing-new reversed-history altered-history garbage
 hide-amendments forge-amendments revive""".split()
 STRATEGIES = "dawdle swallow keep-back filibuster stall trickle push-time hold-time starve choke mislead eclipse ration race straggle smear hold-out".split()

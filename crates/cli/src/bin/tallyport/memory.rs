@@ -9,10 +9,9 @@
 //! Any number of calls may use the folder at once, and one that is paused holds up no other.
 
 use std::{
-    fs::{self, File},
+    fs,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -24,9 +23,6 @@ use crate::filed::Filed;
 
 /// How many of the latest requests stay on file.
 const KEPT_REQUESTS: usize = 10_000;
-
-/// How long the holder of the folder's lock is waited for, before it is taken to be paused.
-pub const HOLDER_PATIENCE: Duration = Duration::from_millis(500);
 
 /// The folder `DIR/client/`, which is created when there is first something to remember.
 pub struct Memory {
@@ -40,13 +36,8 @@ impl Memory {
 
     /// Puts a request on file, and forgets the oldest ids beyond [`KEPT_REQUESTS`].
     pub fn keep(&self, signed: &SignedRequest) -> Result<()> {
-        self.keep_within(signed, HOLDER_PATIENCE)
-    }
-
-    fn keep_within(&self, signed: &SignedRequest, patience: Duration) -> Result<()> {
         let failure = || format!("cannot keep the request in {}", self.path.display());
         let (id, bytes) = (signed.request.key.id, encode(&Filed::from(signed.clone())));
-        let mut copies = 1;
         // Another call may take a place first.
         loop {
             let filed = self.places(id)?;
@@ -54,20 +45,10 @@ impl Memory {
                 self.make_room().with_context(failure)?;
             }
             let path = self.request_path(id, filed.len());
-            if filed.iter().filter(|it| it.request.action == signed.request.action).count()
-                >= copies
-            {
+            if filed.iter().any(|it| it.request.action == signed.request.action) {
                 return durable::sync_folder_of(&path).with_context(failure);
             }
             durable::create_if_missing(&path, &bytes).with_context(failure)?;
-            // A command of 0.2.0 that has the lock may have chosen the same place, and will replace that one file.
-            if copies == 1
-                && File::open(&self.path)
-                    .and_then(|it| durable::lock_within(&it, patience))
-                    .is_err()
-            {
-                copies = 2;
-            }
         }
     }
 
@@ -160,32 +141,16 @@ mod tests {
     }
 
     #[test]
-    fn a_request_stays_on_file_if_a_paused_holder_takes_its_place_later() {
-        let ([own, other], folder) = (two_bodies(), tempfile::tempdir().unwrap());
-        let (memory, id) = (Memory::new(folder.path().into()), own.request.key.id);
-        let lock = File::open(&folder).unwrap();
-        lock.lock().unwrap();
-        memory.keep_within(&own, Duration::ZERO).unwrap();
-        assert_eq!(memory.requests(id).unwrap().len(), 1);
-        durable::replace(&memory.request_path(id, 0), &encode(&Filed::from(other))).unwrap();
-        assert_eq!(memory.requests(id).unwrap().len(), 2);
-    }
-
-    #[test]
-    fn a_request_is_filed_again_if_the_locks_holder_takes_its_place() {
-        let [own, other] = two_bodies();
-        let folder = tempfile::tempdir().unwrap();
-        let (memory, id) = (Memory::new(folder.path().into()), own.request.key.id);
-        let (path, lock) = (memory.request_path(id, 0), File::open(&folder).unwrap());
-        lock.lock().unwrap();
-        thread::scope(|scope| {
-            scope.spawn(|| memory.keep_within(&own, Duration::from_secs(600)).unwrap());
-            while !path.exists() {
-                thread::sleep(Duration::from_millis(200));
-            }
-            durable::replace(&path, &encode(&Filed::from(other))).unwrap();
-            lock.unlock().unwrap();
-        });
-        assert_eq!(memory.requests(id).unwrap().len(), 2);
+    fn two_bodies_that_race_for_one_id_are_both_filed_although_the_folder_is_locked() {
+        for _ in 0..20 {
+            let (bodies, folder) = (two_bodies(), tempfile::tempdir().unwrap());
+            let (memory, lock) =
+                (Memory::new(folder.path().into()), fs::File::open(&folder).unwrap());
+            lock.lock().unwrap();
+            thread::scope(|scope| {
+                bodies.iter().for_each(|it| _ = scope.spawn(|| memory.keep(it).unwrap()));
+            });
+            assert_eq!(memory.requests(bodies[0].request.key.id).unwrap().len(), 2);
+        }
     }
 }

@@ -7,16 +7,12 @@
 //!
 //! Those two files are replaced under the folder's lock, whose holder may be paused. A call that cannot get its turn
 //! leaves a *note* instead, `client/headers-note-ID`. Every call reads the notes too, and the next to write takes them in.
-//!
-//! Release 0.2.0 reads no notes, so that call then replaces the files without the lock. Every writer first removes all
-//! others' drafts, so one that was paused has nothing left to rename over a later one's files.
 
 use std::{
     fs::{self, File},
     io::{ErrorKind, Write},
     path::{Path, PathBuf},
     sync::{Arc, Once},
-    thread,
     time::Duration,
 };
 
@@ -28,10 +24,7 @@ use tallyport_client::{Config, Heights, Keeper, Seen, format_mark};
 use tallyport_protocol::{Certified, ShardId, decode, encode};
 use tokio::task::spawn_blocking;
 
-use crate::{
-    answer::warn,
-    memory::{HOLDER_PATIENCE, read_if_there},
-};
+use crate::{answer::warn, memory::read_if_there};
 
 const HEIGHTS: &str = "heights.json";
 const HEADERS: &str = "headers";
@@ -42,17 +35,6 @@ const DRAFT: &str = ".tmp-seen-";
 /// How often a call tries to replace the files, and how long it waits for the lock each time.
 const TRIES: usize = 3;
 const LOCK_PATIENCE: Duration = Duration::from_millis(30);
-
-/// How often it then tries without the lock.
-const UNLOCKED_TRIES: usize = 20;
-
-/// How a call gets to replace the files.
-#[derive(Clone, Copy)]
-enum Turn<'a> {
-    Locked,
-    /// Out of turn. It brings along the heights of these drafts of 0.2.0, which does not try again.
-    Taken(&'a [(PathBuf, Heights)]),
-}
 
 /// What the folder had at one reading.
 struct OnFile {
@@ -144,16 +126,6 @@ impl Sightings {
         Ok(found.map(|it| it.path()).collect())
     }
 
-    /// The heights that a command of 0.2.0 has written, but not yet renamed.
-    fn old_drafts(&self) -> Result<Vec<(PathBuf, Heights)>> {
-        let read = |path: PathBuf| {
-            path.file_name()?.to_str().filter(|it| !it.starts_with(DRAFT))?;
-            let heights = serde_json::from_slice(&fs::read(&path).ok()?).ok()?;
-            Some((path, heights))
-        };
-        Ok(self.list(durable::PARTIAL)?.into_iter().filter_map(read).collect())
-    }
-
     /// In the reverse order of their writing. Headers that are damaged prove nothing, and are replaced.
     fn read(&self) -> Result<(Heights, Vec<Certified>)> {
         let headers = read_if_there(&self.path(HEADERS))?.and_then(|it| decode(&it).ok());
@@ -178,7 +150,7 @@ impl Sightings {
         let forget = |notes: &[PathBuf]| notes.iter().for_each(|it| _ = fs::remove_file(it));
         for _ in 0..TRIES {
             let all = self.read_with(seen)?;
-            if self.try_to_replace(&all, Turn::Locked)? {
+            if self.try_to_replace(&all)? {
                 forget(&all.notes);
                 return Ok(());
             }
@@ -186,44 +158,7 @@ impl Sightings {
         let all = self.read_with(seen)?;
         self.leave_note(all.seen)?;
         forget(&all.notes);
-        if !self.add_out_of_turn(seen).unwrap_or(false) {
-            let fault = "a later call of release 0.2.0 may accept a balance older than this answer";
-            self.warning.call_once(|| warn(fault));
-        }
         Ok(())
-    }
-
-    /// The notes stay, since a holder of 0.2.0 may have been paused between its reading and its draft.
-    fn add_out_of_turn(&self, seen: &Seen) -> Result<bool> {
-        let mut taken = Vec::new();
-        for _ in 0..UNLOCKED_TRIES {
-            let mut drafts = self.old_drafts()?;
-            for _ in 0..HOLDER_PATIENCE.as_millis() / LOCK_PATIENCE.as_millis() {
-                if !drafts.is_empty() {
-                    thread::sleep(LOCK_PATIENCE);
-                    drafts.retain(|(path, _)| path.exists());
-                }
-            }
-            taken.extend(drafts);
-            let mut all = self.read_with(seen)?;
-            // Less than it has seen is due if a resume has undone that.
-            let is_on_file =
-                |(shard, height)| all.seen.heights.get(shard).min(height) <= all.files.0.get(shard);
-            if taken.is_empty() && seen.heights.iter().all(is_on_file) {
-                return Ok(durable::sync_folder_of(&self.path(HEIGHTS)).is_ok());
-            }
-            for (_, heights) in taken.clone() {
-                all.seen.merge(&Seen::restored(
-                    self.folder.network(),
-                    heights,
-                    all.files.1.clone(),
-                ));
-            }
-            if self.try_to_replace(&all, Turn::Taken(&taken))? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     fn leave_note(&self, Seen { heights, headers }: Seen) -> Result<()> {
@@ -234,7 +169,7 @@ impl Sightings {
     }
 
     /// Returns false if another call keeps the lock, or has come in between. Nothing is synced under the lock.
-    fn try_to_replace(&self, on_file: &OnFile, turn: Turn) -> Result<bool> {
+    fn try_to_replace(&self, on_file: &OnFile) -> Result<bool> {
         let (OnFile { files: before, notes, seen: all }, network) =
             (on_file, self.folder.network());
         let headers = Vec::from_iter(all.headers.values().cloned());
@@ -253,18 +188,16 @@ impl Sightings {
         }
         if !drafts.is_empty() || !notes.is_empty() {
             let lock = File::open(self.folder.client_path())?;
-            if let Turn::Locked = turn {
-                match durable::lock_within(&lock, LOCK_PATIENCE) {
-                    Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
-                    locked => locked?,
-                }
+            match durable::lock_within(&lock, LOCK_PATIENCE) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                locked => locked?,
             }
-            let own = Vec::from_iter(drafts.iter().map(|(it, _)| it.path()));
             // The first reading keeps a call that has lost its turn from spoiling another's.
-            if self.read()? != *before
-                || !self.remove_drafts(&own, turn)?
-                || self.read()? != *before
-            {
+            if self.read()? != *before {
+                return Ok(false);
+            }
+            self.remove_drafts(&Vec::from_iter(drafts.iter().map(|(it, _)| it.path())))?;
+            if self.read()? != *before {
                 return Ok(false);
             }
             match drafts.into_iter().try_for_each(|(draft, path)| draft.rename(&path)) {
@@ -277,20 +210,16 @@ impl Sightings {
         Ok(true)
     }
 
-    /// Removes every other call's drafts. Returns false if that would lose a height.
-    fn remove_drafts(&self, own: &[&Path], turn: Turn) -> Result<bool> {
-        let old = self.old_drafts()?;
-        if matches!(turn, Turn::Taken(taken) if old.iter().any(|it| !taken.contains(it))) {
-            return Ok(false);
-        }
-        let all = self.list(DRAFT)?.into_iter().chain(old.into_iter().map(|(path, _)| path));
-        for path in all.filter(|path| own.iter().all(|it| it.file_name() != path.file_name())) {
+    /// Removes every other call's drafts, which are outdated, or were left by a call that was killed.
+    fn remove_drafts(&self, own: &[&Path]) -> Result<()> {
+        let is_foreign = |path: &PathBuf| own.iter().all(|it| it.file_name() != path.file_name());
+        for path in self.list(DRAFT)?.into_iter().filter(is_foreign) {
             match fs::remove_file(path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 removed => removed?,
             }
         }
-        Ok(true)
+        Ok(())
     }
 
     fn write(&self, seen: Seen) -> Result<()> {

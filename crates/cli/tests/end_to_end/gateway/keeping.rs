@@ -9,7 +9,6 @@ use std::{
 };
 
 use serde_json::Value;
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Certified, ShardId, decode, decode_first, encode};
 
 use super::{
@@ -176,59 +175,52 @@ fn a_command_loses_no_height_that_another_writes_between_its_draft_and_its_lock(
 }
 
 #[test]
-fn a_payments_height_is_where_release_0_2_0_reads_it_although_the_folder_is_locked() {
+fn a_command_removes_a_draft_that_another_has_left() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
     new_folder(&scratch, "own");
     scratch.json("balance 1:1 --dir own", 0);
-    let lock = fs::File::open(scratch.path("own/client")).unwrap();
-    lock.lock().unwrap();
-    let paid = scratch.json("transfer --from 1:1=7.00 --to 2:1=7.00 --dir own --timeout 30", 0);
-    let kept = fs::read(scratch.path("own/client/heights.json")).unwrap();
-    let kept: Value = serde_json::from_slice(&kept).unwrap();
-    assert!(kept["0"].as_u64() >= paid["heights"]["0"].as_u64(), "only a note has the height");
+    let draft = scratch.path("own/client/.tmp-seen-Abc123");
+    fs::write(&draft, r#"{"0": 1}"#).unwrap();
+    scratch.json("transfer --from 1:1=7.00 --to 2:1=7.00 --dir own --timeout 30", 0);
+    assert!(!draft.exists());
 }
 
-/// Each draft is that of a holder that was paused just before its rename: one of 0.2.0, and one of this release.
+/// The lock is held during the first crowd, so that each command is out of turn.
 #[test]
-fn a_holder_that_wakes_lowers_no_height_and_one_of_0_2_0_loses_none() {
+fn no_command_of_a_crowd_warns_or_loses_its_height() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
     new_folder(&scratch, "own");
     scratch.json("balance 1:1 --dir own", 0);
     let folder = scratch.path("own/client");
-    let (lock, heights) = (fs::File::open(&folder).unwrap(), folder.join("heights.json"));
-    lock.lock().unwrap();
-    for draft in [".tmpAbc123", ".tmp-seen-Abc123"].map(|it| folder.join(it)) {
-        fs::write(&draft, r#"{"0": 1, "7": 5}"#).unwrap();
-        let paid = scratch.json("transfer --from 1:1=7.00 --to 2:1=7.00 --dir own --timeout 30", 0);
-        _ = tallyport::durable::rename(&draft, &heights);
-        let kept: Value = serde_json::from_slice(&fs::read(&heights).unwrap()).unwrap();
-        assert!(kept["0"].as_u64() >= paid["heights"]["0"].as_u64() && kept["7"] == 5, "{kept}");
-    }
-}
-
-#[test]
-#[known_issue(W126)]
-fn every_command_of_a_crowd_gets_its_height_to_where_release_0_2_0_reads_it() {
-    let scratch = Scratch::new();
-    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
-    new_folder(&scratch, "own");
-    let (began, warning) = (std::time::Instant::now(), std::sync::OnceLock::new());
-    let call = |arguments: &str| {
-        while warning.get().is_none() && began.elapsed() < Duration::from_secs(60) {
-            let said = scratch.command(arguments).output().unwrap().stderr;
-            let said = String::from_utf8(said).unwrap();
-            if said.contains("release 0.2.0") {
-                _ = warning.set(said);
-            }
-        }
+    let pay = |_| {
+        let words = "transfer --from 1:1=0.01 --to 2:1=0.01 --dir own --timeout 60 --json";
+        let output = scratch.command(words).output().unwrap();
+        let warns = String::from_utf8_lossy(&output.stderr).contains("warning");
+        assert!(output.status.success() && !warns, "{output:?}");
+        let paid: Value = serde_json::from_slice(&output.stdout).unwrap();
+        paid["heights"]["0"].as_u64().unwrap()
     };
-    std::thread::scope(|scope| {
-        for _ in 0..8 {
-            scope.spawn(|| call("transfer --from 1:1=0.01 --to 2:1=0.01 --dir own"));
-            scope.spawn(|| call("balance 1:1 --dir own"));
+    let kept = |path: &Path| match path.file_name()?.to_str()? {
+        "heights.json" => {
+            serde_json::from_slice::<Value>(&fs::read(path).ok()?).ok()?["0"].as_u64()
         }
-    });
-    assert_eq!(warning.get(), None);
+        name if name.starts_with("headers-note-") => {
+            let note: (Vec<(ShardId, u64)>, Vec<Certified>) = decode(&fs::read(path).ok()?).ok()?;
+            Some(note.0[0].1)
+        }
+        _ => None,
+    };
+    let lock = fs::File::open(&folder).unwrap();
+    lock.lock().unwrap();
+    for _ in 0..2 {
+        let paid = std::thread::scope(|scope| {
+            let crowd = [(); 16].map(|()| scope.spawn(|| (0..5).map(pay).max()));
+            crowd.map(|it| it.join().unwrap()).into_iter().flatten().max()
+        });
+        let files = fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path());
+        assert!(files.filter_map(|it| kept(&it)).max() >= paid);
+        lock.unlock().unwrap();
+    }
 }

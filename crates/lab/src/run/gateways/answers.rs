@@ -49,22 +49,13 @@ pub struct Ending {
     pub heights: BTreeMap<u16, u64>,
     pub balance: Option<u64>,
     pub held: Option<u64>,
-    pub lapsed: bool,
 }
 
 impl Ending {
     pub const UNKNOWN: Self = Self::new(Outcome::Unknown, None);
 
     const fn new(outcome: Outcome, reason: Option<Reason>) -> Self {
-        Self {
-            outcome,
-            reason,
-            leg: None,
-            heights: BTreeMap::new(),
-            balance: None,
-            held: None,
-            lapsed: false,
-        }
+        Self { outcome, reason, leg: None, heights: BTreeMap::new(), balance: None, held: None }
     }
 
     pub const fn refused(reason: Reason) -> Self {
@@ -73,9 +64,9 @@ impl Ending {
 
     /// Completes a record.
     pub fn of(self, record: Record) -> Record {
-        let Self { outcome, reason, leg, heights, balance, held, lapsed } = self;
+        let Self { outcome, reason, leg, heights, balance, held } = self;
         let heights = heights.into_iter().collect();
-        Record { outcome, reason, leg, heights, balance, held, lapsed, ..record }
+        Record { outcome, reason, leg, heights, balance, held, ..record }
     }
 }
 
@@ -88,8 +79,8 @@ pub enum Answer {
     Void(Reason),
     /// Co-payers have yet to sign.
     Unsigned(Proposal),
-    /// This call was turned away, or its attempts lapsed, for lack of room.
-    Overloaded { lapsed: bool },
+    /// This call was turned away for lack of room.
+    Overloaded,
     /// There is no outcome for now.
     Open,
 }
@@ -145,7 +136,6 @@ enum Status {
 struct Problem {
     code: String,
     #[serde(default)]
-    detail: String,
     request: Option<Shown>,
 }
 
@@ -167,10 +157,7 @@ impl Answer {
                 return Some(Self::Void(Reason::Malformed));
             }
             402 => problem()?.request?,
-            429 => {
-                let lapsed = problem().is_some_and(|it| it.detail.contains("/v1/lapses/"));
-                return Some(Self::Overloaded { lapsed });
-            }
+            429 => return Some(Self::Overloaded),
             _ => return is_transient(reply.status()).then_some(Self::Open),
         };
         let Shown { id, status, reason, account_at_fault, heights, .. } = shown;

@@ -302,8 +302,8 @@ impl Caller {
             match answer {
                 Some(Answer::Decided(id, ending)) => return (Some(id), ending),
                 Some(Answer::Void(reason)) => return (None, Ending::refused(reason)),
-                Some(Answer::Overloaded { lapsed }) if may_refuse => {
-                    return (None, Ending { lapsed, ..Ending::refused(Reason::Overloaded) });
+                Some(Answer::Overloaded) if may_refuse => {
+                    return (None, Ending::refused(Reason::Overloaded));
                 }
                 Some(_) => may_refuse = false,
                 None => {}

@@ -12,7 +12,7 @@ use serde_json::json;
 use tallyport::council::{Fences, GivenUp, Proposal, Proposed, left_out};
 use tallyport_client::Client;
 use tallyport_protocol::{
-    CertifiedBooks, Change, Fence, Fenced, Network, QUORUM, ReplicaId, ShardId, Step, term,
+    CertifiedBooks, Fence, Fenced, Network, QUORUM, ReplicaId, ShardId, Step, term,
 };
 use tokio::time::{sleep, timeout};
 
@@ -155,22 +155,6 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
         "submitting needs a cooperative's key or the auditor's, and one that the amendment does not replace",
     )?;
     let client = session.connect(key)?;
-    // Replicas of 0.2.0 do not space changes of seat. Five would execute this one, and fewer would waste their turns on it.
-    if let Proposed::Amendment(signed) = &proposal.proposed
-        && !is_in_force
-    {
-        for change in &signed.motion.changes {
-            if let Change::Seat { seat: ReplicaId { shard, .. }, .. } = *change
-                && !before.is_halted(shard)
-                && timeout(session.timeout, await_term(&client, shard)).await.is_err()
-            {
-                let doubt = format!(
-                    "shard {shard} has shown no block since its last change of seat, so another was not submitted now"
-                );
-                return Ok(Answer::error(Verdict::Unknown, doubt));
-            }
-        }
-    }
     let fence = if let Step::Fence(signed) = &step { Some(&signed.motion) } else { None };
     // A shard that is not left out must also stop heeding those that are. For the others any fence of the round will do.
     let is_fenced = |tip: &CertifiedBooks, it: &Fence| {
