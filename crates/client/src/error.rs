@@ -1,6 +1,5 @@
 //! Every way in which a call ends without a certified answer.
 
-use tallyport_ledger::audit::AuditError;
 use tallyport_net::CredentialsError;
 use tallyport_protocol::{Action, CooperativeId, Malformed, RequestKey, ShardId};
 
@@ -95,9 +94,6 @@ pub enum Error {
         "this network took its balances over at {0}, so only the earlier books can tell of a time before then"
     )]
     BeforeOpening(jiff::Timestamp),
-    /// The shards' certified states do not add up.
-    #[error("the audit failed: {0}")]
-    Audit(#[from] AuditError),
 }
 
 impl Error {
@@ -114,7 +110,6 @@ impl Error {
                 | Self::TooOld { .. }
                 | Self::Undone { .. }
                 | Self::Resumed
-                | Self::Audit(_)
         )
     }
 }

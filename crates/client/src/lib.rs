@@ -50,7 +50,6 @@
 
 mod absence;
 mod answers;
-mod audit;
 mod blocks;
 mod client;
 mod clock;
@@ -73,6 +72,7 @@ mod reservations;
 mod resumes;
 mod scout;
 mod seen;
+mod snapshots;
 mod statements;
 mod unused;
 mod wrong_clock;
@@ -90,6 +90,7 @@ pub use pulse::{PULSE_PATIENCE, Pulse, PulseWatch};
 pub use reservations::Reservations;
 pub use resumes::Remembered;
 pub use seen::Seen;
+pub use snapshots::{Snapshot, Unrestored};
 pub use statements::{
     Balances, CURSOR_STEP, Copies, Flow, ListedAccount, MatrixRow, Page, Period, PeriodStatement,
     Positions, Selection, Shelf, Statements, Walk, check_opened, cursor_of,

@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyport_client::{Client, Error, unix_ms};
+use tallyport_client::{Client, unix_ms};
 use tokio::time::sleep;
 
 /// The pause after an audit that could not finish doubles from the first to the second, since
@@ -91,15 +91,15 @@ impl Auditor {
         let count =
             |_: &_| self.report.lock().checking.iter_mut().for_each(|checked| *checked += 1);
         let exponent = self.client.network().exponent();
-        let details = match self.client.audit(count).await {
-            Ok(totals) => Ok(Details::Sums {
+        let details = match tallyport_audit::audit(&self.client, count).await {
+            Ok(Ok(totals)) => Ok(Details::Sums {
                 total: exponent.show(totals.total),
                 accounts: totals.accounts,
                 balances: exponent.show(totals.balances),
                 held: exponent.show(totals.held),
                 in_flight: exponent.show(totals.in_flight),
             }),
-            Err(Error::Audit(found)) => Ok(Details::Violation { violation: found.to_string() }),
+            Ok(Err(found)) => Ok(Details::Violation { violation: found.to_string() }),
             Err(obstacle) => {
                 self.client.doubt_network();
                 Err(obstacle.to_string())

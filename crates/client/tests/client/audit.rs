@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tallyport_audit::{audit, state};
 use tallyport_client::{Config, Error, Heights};
 use tallyport_protocol::{
     ShardId,
@@ -62,7 +63,7 @@ fn is_start(message: &ToReplica) -> bool {
 async fn an_audit_adds_up_every_shard() {
     let stage = stage_serving(0, |_, _| true);
     let mut checked = Vec::new();
-    let totals = stage.client.audit(|it| checked.push(it.shard)).await.unwrap();
+    let totals = audit(&stage.client, |it| checked.push(it.shard)).await.unwrap().unwrap();
     assert_eq!(checked, [0, 1, 2].map(ShardId));
     assert_eq!(totals.total, stage.shards.network.genesis().total.0.into());
     assert_eq!(totals.accounts, 6 * u64::from(ACCOUNTS_PER_COOPERATIVE));
@@ -103,7 +104,7 @@ async fn a_download_moves_on_from_every_kind_of_bad_snapshot() {
     ];
     for (name, fault) in faults {
         let stage = stage_serving(2, fault);
-        let ledger = stage.client.state(HOME).await.unwrap();
+        let ledger = state(&stage.client, HOME).await.unwrap();
         assert_eq!(ledger.header().height, HEIGHT, "{name}");
         let heard = stage.heard_after(0).await;
         assert_eq!(heard.by(is_start).len(), 3, "{name}");
@@ -115,7 +116,7 @@ async fn a_download_moves_on_from_every_kind_of_bad_snapshot() {
 #[tokio::test(start_paused = true)]
 async fn an_unlikely_size_is_fetched_once_three_replicas_have_claimed_it() {
     let stage = stage_serving(3, |_, chunk| inflate(chunk));
-    stage.client.state(HOME).await.unwrap();
+    state(&stage.client, HOME).await.unwrap();
     let heard = stage.heard_after(0).await;
     let askings = heard.by(|message| matches!(message, ToReplica::Snapshot(..)));
     let chunks = Vec::from_iter(askings.chunk_by(|a, b| a == b).map(<[_]>::len));
@@ -125,6 +126,6 @@ async fn an_unlikely_size_is_fetched_once_three_replicas_have_claimed_it() {
 #[tokio::test(start_paused = true)]
 async fn a_shard_that_serves_no_snapshot_fails_the_audit_without_hanging() {
     let stage = stage_serving(usize::MAX, |_, chunk| chunk.certified.header.shard != ShardId(1));
-    let audit = tokio::spawn(async move { stage.client.audit(|_| ()).await });
+    let audit = tokio::spawn(async move { audit(&stage.client, |_| ()).await });
     assert!(matches!(audit.await.unwrap(), Err(Error::Unavailable(ShardId(1)))));
 }

@@ -61,7 +61,7 @@ async fn what_could_never_be_answered_is_not_sent() {
     assert!(matches!(read(0, 0).await, Err(Error::NoKey(CooperativeId(0)))));
     assert!(matches!(read(6, 0).await, Err(Error::NoSuchCooperative(CooperativeId(6)))));
     assert!(matches!(client.status(HOME.replica(7)).await, Err(Error::NoSuchReplica)));
-    assert!(matches!(client.state(HOME).await, Err(Error::NotAuditor)));
+    assert!(matches!(tallyport_audit::state(client, HOME).await, Err(Error::NotAuditor)));
     assert_eq!(stage.heard_after(1_000).await.0, []);
 }
 

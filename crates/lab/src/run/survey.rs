@@ -140,7 +140,7 @@ async fn download<Row: Send + 'static>(
     shard: ShardId,
     row: ToRow<Row>,
 ) -> Result<(Position, Vec<Row>)> {
-    let ledger = client.state(shard).await?;
+    let ledger = tallyport_audit::state(client, shard).await?;
     spawn_blocking(move || Ok((ledger.position()?, ledger.accounts().filter_map(row).collect())))
         .await?
 }

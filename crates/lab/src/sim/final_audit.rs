@@ -31,10 +31,10 @@ const ROUND: Duration = Duration::from_millis(250);
 const UNUSED: usize = 4;
 
 /// Every account, from snapshots that match certified headers and reconcile with each other.
-pub async fn balances(world: &World) -> Result<Vec<Balance>, Error> {
+pub async fn balances(world: &World) -> anyhow::Result<Vec<Balance>> {
     let World { scenario, watch, .. } = world;
     let (client, _process) = connect_auditor(world);
-    let states = scenario.network.shards().map(|shard| client.state(shard));
+    let states = scenario.network.shards().map(|shard| tallyport_audit::state(&client, shard));
     let (mut positions, mut balances) = (Vec::new(), Vec::new());
     for ledger in futures::future::try_join_all(states).await? {
         watch.lock().chains.confirm(ledger.header());

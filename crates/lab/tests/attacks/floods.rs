@@ -198,7 +198,7 @@ async fn withstand(flood: Flood) -> Toll {
 
     let (network, auditor) = (arena.folder().network(), arena.folder().auditor_credentials());
     let auditor = Client::connect(network.clone(), auditor.unwrap(), Config::default()).unwrap();
-    auditor.audit(|_| {}).await.unwrap();
+    tallyport_audit::audit(&auditor, |_| {}).await.unwrap().unwrap();
     arena.assert_unharmed().await;
     toll
 }

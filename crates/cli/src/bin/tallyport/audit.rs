@@ -3,6 +3,7 @@
 use anyhow::Result;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde_json::json;
+use tallyport_audit::audit;
 use tallyport_client::Error;
 use tallyport_ledger::audit::{Position, Totals};
 use tallyport_protocol::Exponent;
@@ -31,11 +32,11 @@ pub async fn run(args: Args) -> Result<Answer> {
         positions.push(position.clone());
     };
     let audited =
-        session.unless_silent(&client, session.network().shards(), client.audit(note)).await;
+        session.unless_silent(&client, session.network().shards(), audit(&client, note)).await;
     bar.finish_and_clear();
     match audited {
-        Ok(totals) => balanced(&totals, session.network().exponent()),
-        Err(Error::Audit(violation)) => Ok(Answer::new(
+        Ok(Ok(totals)) => balanced(&totals, session.network().exponent()),
+        Ok(Err(violation)) => Ok(Answer::new(
             Verdict::Negative,
             format!("{}  {violation}.", keyword(Verdict::Negative, "Violation")),
             json!({ "balanced": false, "violation": violation.to_string() }),

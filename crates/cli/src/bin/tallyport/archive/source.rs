@@ -223,7 +223,8 @@ impl Running {
 
     /// A shard's state as of a block that it made after it was asked, unless it made none in time.
     pub async fn state(&self, shard: ShardId) -> Option<Ledger> {
-        if self.with_pulse.contains(&shard) { self.client.state(shard).await.ok() } else { None }
+        self.with_pulse.contains(&shard).then_some(())?;
+        tallyport_audit::state(&self.client, shard).await.ok()
     }
 }
 

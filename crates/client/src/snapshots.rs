@@ -1,4 +1,4 @@
-//! The auditor's view: whole shards, downloaded and checked against certified headers.
+//! The auditor's download of a whole shard. The caller decodes it, so this crate needs no ledger.
 //!
 //! A snapshot comes from one replica, a chunk at a time, so other traffic passes between chunks.
 //! It proves nothing until it is whole, so a replica is held to a size and a pace on the way, and
@@ -8,13 +8,8 @@
 //! lie, so a liar can make the auditor hold that much, or twice the true size, and no more. The
 //! memory for decoding it doubles likewise, each time that more replicas than can lie have needed more.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream};
-use tallyport_ledger::{
-    Ledger, SnapshotError,
-    audit::{self, Position, Totals},
-};
 use tallyport_protocol::{
     FAULTS, Header, Limits, Network, REPLICAS, ReplicaId, ShardId, format, usual_room,
     wire::{CHUNK_BYTES, ChunkRequest, MAX_SNAPSHOT_BYTES},
@@ -31,14 +26,31 @@ const TIME_PER_CHUNK: Duration = Duration::from_secs(1);
 /// The pause after every replica of a shard has failed.
 const ROUND_PAUSE: Duration = Duration::from_millis(250);
 
-/// How many shards an audit holds in memory.
-const SHARDS_AT_ONCE: usize = 4;
-
 /// What a snapshot may need besides its accounts, before anyone has to vouch for its size.
 const BOOKS_BYTES: u64 = 32 << 20;
 
 /// What an account takes in a snapshot, if its number follows another's.
 const ACCOUNT_BYTES: u64 = 24;
+
+/// A certified header, and bytes that one replica claims to be the state after it.
+pub struct Snapshot {
+    /// The network as the client knows it.
+    pub network: Arc<Network>,
+    /// It has been verified.
+    pub header: Header,
+    /// They are unchecked.
+    pub bytes: Vec<u8>,
+    /// How much memory they may take when decoded.
+    pub room_bytes: usize,
+}
+
+/// Why a [`Snapshot`] could not be restored.
+pub enum Unrestored {
+    /// Its bytes are not its header's state.
+    False,
+    /// It needs more memory, and may be true.
+    OutOfRoom,
+}
 
 /// Why a replica's snapshot is of no use.
 enum Failure {
@@ -86,8 +98,12 @@ impl Budget {
 impl Client {
     /// Downloads a shard's whole state, as of a block no older than any that this client has seen
     /// of it. Needs the auditor's key. Every replica gets a turn, even if that outlasts the
-    /// deadline.
-    pub async fn state(&self, shard: ShardId) -> Result<Ledger, Error> {
+    /// deadline. `restore` must check the bytes against the header, and runs where it holds up no traffic.
+    pub async fn snapshot<T: Send + 'static>(
+        &self,
+        shard: ShardId,
+        restore: fn(Snapshot) -> Result<T, Unrestored>,
+    ) -> Result<T, Error> {
         self.credentials.auditor.as_ref().ok_or(Error::NotAuditor)?;
         self.network.replica(shard.replica(0)).ok_or(Error::NoSuchReplica)?;
         let clock = &self.shared.clock;
@@ -96,10 +112,10 @@ impl Client {
         let mut budget = Budget::new(&self.network, shard);
         loop {
             for replica in self.shared.with_core(|core, now| core.ranked(now, shard)) {
-                let state = self.state_from(replica, min_height, &mut budget).await;
+                let state = self.state_from(replica, min_height, &mut budget, restore).await;
                 format::check(self.network.format())?;
                 match state {
-                    Ok(ledger) => return Ok(ledger),
+                    Ok(state) => return Ok(state),
                     Err(Failure::False) => self.start(|core, now| core.shun(now, replica)),
                     Err(Failure::Silent | Failure::Large) => {}
                 }
@@ -111,50 +127,22 @@ impl Client {
         }
     }
 
-    /// Proves from every shard's certified state that all the money is there, while traffic runs.
-    /// Calls `progress` with each shard's position when it has been checked. One shard's outage
-    /// fails the audit, but only after the others have shown what is in flight to it.
-    pub async fn audit(&self, mut progress: impl FnMut(&Position)) -> Result<Totals, Error> {
-        let mut checks = stream::iter(self.network.shards())
-            .map(|shard| async move {
-                let ledger = self.state(shard).await?;
-                Ok::<_, Error>(self.compute(move || ledger.position()).await?)
-            })
-            .buffer_unordered(SHARDS_AT_ONCE);
-        let (mut positions, mut outage) = (Vec::new(), None);
-        while let Some(checked) = checks.next().await {
-            match checked {
-                Ok(position) => {
-                    progress(&position);
-                    positions.push(position);
-                }
-                Err(error @ Error::Unavailable(_)) => match outage.replace(error) {
-                    Some(first) => return Err(first),
-                    None => continue,
-                },
-                Err(error) => return Err(error),
-            }
-        }
-        positions.sort_by_key(|position| position.shard);
-        outage.map_or_else(|| Ok(audit::reconcile(&self.network, &positions)?), Err)
-    }
-
-    async fn state_from(
+    async fn state_from<T: Send + 'static>(
         &self,
         replica: ReplicaId,
         min_height: u64,
         budget: &mut Budget,
-    ) -> Result<Ledger, Failure> {
-        let (header, snapshot) = self.download(replica, min_height, budget).await?;
-        let network = self.network().clone();
-        let room_bytes = usual_room(snapshot.len()).saturating_mul(budget.rooms);
-        let restore = move || Ledger::restore_within(network, header, &snapshot, room_bytes);
-        self.compute(restore).await.map_err(|error| match error {
-            SnapshotError::Decode(error) if error.is_out_of_room() => {
+        restore: fn(Snapshot) -> Result<T, Unrestored>,
+    ) -> Result<T, Failure> {
+        let (header, bytes) = self.download(replica, min_height, budget).await?;
+        let room_bytes = usual_room(bytes.len()).saturating_mul(budget.rooms);
+        let snapshot = Snapshot { network: self.network().clone(), header, bytes, room_bytes };
+        self.compute(move || restore(snapshot)).await.map_err(|error| match error {
+            Unrestored::OutOfRoom => {
                 budget.note_cramped(replica);
                 Failure::Large
             }
-            _ => Failure::False,
+            Unrestored::False => Failure::False,
         })
     }
 

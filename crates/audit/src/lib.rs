@@ -1,0 +1,61 @@
+//! The auditor's view: whole shards, checked against certified headers and added up.
+//!
+//! This joins the client and the ledger, so that neither the client nor the gateway depends on the ledger.
+
+#![warn(clippy::disallowed_methods)]
+
+use futures::{StreamExt, stream};
+use tallyport_client::{Client, Error, Snapshot, Unrestored};
+use tallyport_ledger::{
+    Ledger, SnapshotError,
+    audit::{AuditError, Position, Totals, reconcile},
+};
+use tallyport_protocol::ShardId;
+
+/// How many shards an audit holds in memory.
+const SHARDS_AT_ONCE: usize = 4;
+
+/// A shard's whole state, as [`Client::snapshot`] downloads it.
+pub async fn state(client: &Client, shard: ShardId) -> Result<Ledger, Error> {
+    client.snapshot(shard, restore).await
+}
+
+/// Proves from every shard's certified state that all the money is there, while traffic runs.
+/// The outer error says that it came to no finding, and the inner that the states do not add up.
+///
+/// Calls `progress` with each shard's position when it has been checked. One shard's outage
+/// fails the audit, but only after the others have shown what is in flight to it.
+pub async fn audit(
+    client: &Client,
+    mut progress: impl FnMut(&Position),
+) -> Result<Result<Totals, AuditError>, Error> {
+    let mut checks = stream::iter(client.network().shards())
+        .map(|shard| client.snapshot(shard, |snapshot| Ok(restore(snapshot)?.position())))
+        .buffer_unordered(SHARDS_AT_ONCE);
+    let (mut positions, mut outage) = (Vec::new(), None);
+    while let Some(checked) = checks.next().await {
+        match checked {
+            Ok(Ok(position)) => {
+                progress(&position);
+                positions.push(position);
+            }
+            Ok(Err(violation)) => return Ok(Err(violation)),
+            Err(error @ Error::Unavailable(_)) => match outage.replace(error) {
+                Some(first) => return Err(first),
+                None => continue,
+            },
+            Err(error) => return Err(error),
+        }
+    }
+    positions.sort_by_key(|position| position.shard);
+    outage.map_or_else(|| Ok(reconcile(client.network(), &positions)), Err)
+}
+
+fn restore(
+    Snapshot { network, header, bytes, room_bytes }: Snapshot,
+) -> Result<Ledger, Unrestored> {
+    Ledger::restore_within(network, header, &bytes, room_bytes).map_err(|error| match error {
+        SnapshotError::Decode(error) if error.is_out_of_room() => Unrestored::OutOfRoom,
+        _ => Unrestored::False,
+    })
+}
