@@ -51,9 +51,7 @@ pub(crate) fn accounts_by_cooperative(
 impl Terms {
     /// The opening of a network that is made now, however slow this clock is. Money that is made up has no past, and so no such date.
     pub fn opened_ms(&self) -> Option<u64> {
-        matches!(self.opening, Opening::Imported { .. })
-            .then(tallyport_client::unix_ms)
-            .max(self.closed_ms)
+        self.opening.is_imported().then(tallyport_client::unix_ms).max(self.closed_ms)
     }
 
     /// Every account starts alike.

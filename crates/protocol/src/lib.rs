@@ -39,6 +39,7 @@ mod header;
 mod history;
 mod ids;
 mod index;
+mod inheritance;
 mod jumps;
 mod keys;
 mod lapse;
@@ -121,6 +122,7 @@ pub use ids::{
     AccountId, CooperativeId, Era, ParseError, ReplicaId, RequestId, RequestKey, ShardId,
 };
 pub use index::IndexPage;
+pub use inheritance::{Inheritance, InheritanceError, InheritedTable};
 pub use jumps::{Jump, Jumps};
 pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch, signatures_checked};
 pub use lapse::{Lapse, LapseAnswer, LapseQuestion, Places};

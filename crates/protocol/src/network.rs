@@ -473,6 +473,15 @@ impl Network {
         self.manifest().exponent
     }
 
+    /// The date from which the tables of once-keys know every payment of the networks that this one succeeds. It is 0
+    /// if there are none, and the opening if it has inherited nothing.
+    pub fn keys_since_ms(&self) -> u64 {
+        match (&self.genesis().opening, self.manifest()) {
+            (&crate::Opening::Inherited { keys_since_ms, .. }, _) => keys_since_ms,
+            (_, manifest) => manifest.opened_ms.filter(|_| manifest.successor).unwrap_or(0),
+        }
+    }
+
     /// What never changes.
     pub fn genesis(&self) -> &Genesis {
         &self.genesis

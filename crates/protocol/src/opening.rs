@@ -5,7 +5,9 @@ use std::fmt::Write;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, CooperativeId, Digest, Domain, Lasting};
+use crate::{
+    AccountId, Amount, CooperativeId, Digest, Domain, Inheritance, InheritanceError, Lasting,
+};
 
 const BALANCES: Domain = Domain::new("tallyport opening balances");
 
@@ -28,13 +30,27 @@ pub enum Opening {
         /// Their sum.
         total: Amount,
     },
+    /// The same, and the file has an earlier network's [once-keys](Inheritance) too.
+    Inherited {
+        /// Binds both to the network id.
+        digest: Digest,
+        /// The sum of the balances.
+        total: Amount,
+        /// See [`Inheritance::since_ms`].
+        keys_since_ms: u64,
+    },
 }
 
 impl Opening {
+    /// Whether it is in a file.
+    pub fn is_imported(&self) -> bool {
+        !matches!(self, Self::Generated { .. })
+    }
+
     /// All the money of a network of so many cooperatives, unless that is more than one can hold.
     pub fn total(&self, cooperatives: usize) -> Option<Amount> {
         let total = match *self {
-            Self::Imported { total, .. } => Some(total),
+            Self::Imported { total, .. } | Self::Inherited { total, .. } => Some(total),
             Self::Generated { accounts_per_cooperative, balance } => {
                 let accounts = cooperatives as u64 * u64::from(accounts_per_cooperative);
                 accounts.checked_mul(balance.0).map(Amount)
@@ -59,6 +75,9 @@ pub enum OpeningError {
     /// There are no lines.
     #[error("no account is listed")]
     Empty,
+    /// The once-keys that follow the balances cannot be read.
+    #[error(transparent)]
+    Keys(#[from] InheritanceError),
 }
 
 /// Imported opening balances, sorted by account.
@@ -66,10 +85,12 @@ pub enum OpeningError {
 pub struct OpeningBalances {
     balances: Vec<(AccountId, Amount)>,
     total: Amount,
+    /// The once-keys of the network that closed with them.
+    pub inheritance: Option<Inheritance>,
 }
 
 impl OpeningBalances {
-    /// Parses the file that a network's folder keeps: the columns `account,balance`, in either order.
+    /// Parses the file that a network's folder keeps: the columns `account,balance`, in either order, and then any once-keys.
     /// The manifest's digest shows whether it was read rightly, so quotes and blanks are just dropped.
     pub fn from_csv(text: &[u8]) -> Result<Self, OpeningError> {
         fn cells(line: &str) -> Option<[&str; 2]> {
@@ -77,6 +98,8 @@ impl OpeningBalances {
             Some(<[_; 2]>::from(line.split_once(',')?).map(|cell| cell.trim_matches(is_padding)))
         }
         let text = String::from_utf8_lossy(text);
+        let (text, keys) = text.split_at(text.find(Inheritance::MARK).unwrap_or(text.len()));
+        let inheritance = (!keys.is_empty()).then(|| Inheritance::from_text(keys)).transpose()?;
         let lines = (1..).zip(text.trim_start_matches('\u{feff}').split('\n'));
         let lines = lines.flat_map(|(number, line)| line.split('\r').map(move |it| (number, it)));
         let mut lines = lines.filter(|(_, line)| !line.is_empty());
@@ -90,7 +113,7 @@ impl OpeningBalances {
             |it: [&str; 2]| Some((it[account].parse().ok()?, Amount(it[balance].parse().ok()?)));
         let balances = lines
             .map(|(number, line)| cells(line).and_then(parse).ok_or(OpeningError::Syntax(number)));
-        Self::new(balances.collect::<Result<_, _>>()?)
+        Ok(Self { inheritance, ..Self::new(balances.collect::<Result<_, _>>()?)? })
     }
 
     /// The file for a network's folder.
@@ -99,6 +122,7 @@ impl OpeningBalances {
         for (account, Amount(balance)) in &self.balances {
             writeln!(text, "{account},{balance}").expect("a string takes any text");
         }
+        text.extend(self.inheritance.as_ref().map(Inheritance::to_text));
         text.into_bytes()
     }
 
@@ -112,7 +136,7 @@ impl OpeningBalances {
             return Err(OpeningError::Repeated(pair[0].0));
         }
         let total = balances.iter().try_fold(Amount::ZERO, |sum, line| sum.checked_add(line.1));
-        Ok(Self { balances, total: total.ok_or(OpeningError::Overflow)? })
+        Ok(Self { balances, total: total.ok_or(OpeningError::Overflow)?, inheritance: None })
     }
 
     /// Every account and its balance.
@@ -131,6 +155,10 @@ impl OpeningBalances {
     pub fn opening(&self) -> Opening {
         let lines = self.balances.iter().map(|(account, balance)| (Lasting(account), balance));
         let digest = BALANCES.hash(&Vec::from_iter(lines));
-        Opening::Imported { digest, total: self.total }
+        let Some(keys) = &self.inheritance else {
+            return Opening::Imported { digest, total: self.total };
+        };
+        let digest = BALANCES.hash(&(digest, keys.digest()));
+        Opening::Inherited { digest, total: self.total, keys_since_ms: keys.since_ms }
     }
 }

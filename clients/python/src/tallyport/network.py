@@ -154,6 +154,17 @@ class _Imported(Table):
         return uint(8, 1) + bytes.fromhex(self.digest) + uint(64, self.total)
 
 
+class _Inherited(Table):
+    kind: Literal["inherited"]
+    digest: Hex
+    total: U64
+    keys_since_ms: U64
+
+    def encode(self) -> bytes:
+        numbers = uint(64, self.total) + uint(64, self.keys_since_ms)
+        return uint(8, 2) + bytes.fromhex(self.digest) + numbers
+
+
 class _Rules(Table):
     """The fields are in the order in which they are hashed."""
 
@@ -214,7 +225,7 @@ class _Manifest(Table):
     opened_ms: U64 | None = None
     exponent: int = Field(default=_DEFAULT_EXPONENT, ge=0, le=4)
     auditor: Hex
-    opening: _Generated | _Imported = Field(discriminator="kind")
+    opening: _Generated | _Imported | _Inherited = Field(discriminator="kind")
     rules: _Rules
     cooperatives: list[_Cooperative] = Field(min_length=1)
     replicas: list[_Replica]
@@ -279,7 +290,7 @@ def _check_shards(manifest: _Manifest) -> None:
 
 def _first_directory(manifest: _Manifest) -> Directory:
     opening = manifest.opening
-    if isinstance(opening, _Imported):
+    if isinstance(opening, _Imported | _Inherited):
         total = opening.total
     else:
         total = len(manifest.cooperatives) * opening.accounts_per_cooperative * opening.balance

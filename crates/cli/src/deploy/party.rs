@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use tallyport_protocol::{Network, Opening, OpeningBalances, SecretKey};
+use tallyport_protocol::{Network, OpeningBalances, SecretKey};
 
 use super::{
     Change, Holder, Part, Plan, Seat,
@@ -129,7 +129,7 @@ pub fn join(
 
     let holders = holders_in(dir, &part, network);
     let has_replicas = holders.iter().any(|holder| matches!(holder, Holder::Replica(_)));
-    let is_imported = matches!(followed.opening, Opening::Imported { .. });
+    let is_imported = followed.opening.is_imported();
     let needs_balances = has_replicas && is_imported;
     let installed = dir.join(OPENING);
     let check = |balances: &OpeningBalances| {

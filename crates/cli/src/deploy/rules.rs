@@ -26,7 +26,7 @@ pub fn check(plan: &Plan) -> Result<()> {
 pub(super) fn usual(plan: &Plan) -> Rules {
     let opened = match plan.opening {
         Opening::Generated { accounts_per_cooperative, .. } => accounts_per_cooperative,
-        Opening::Imported { .. } => 0,
+        Opening::Imported { .. } | Opening::Inherited { .. } => 0,
     };
     let Rules { member_limit, retention_days, .. } = plan.rules;
     Rules { retention_days, ..Rules::new(plan.shards(), opened.max(member_limit / 2)) }

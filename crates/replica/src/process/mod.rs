@@ -160,7 +160,7 @@ impl Folder {
             })?;
         let parse_opening = |text: &str| OpeningBalances::from_csv(text.as_bytes());
         let opening = match network.genesis().opening {
-            Opening::Imported { .. } => {
+            Opening::Imported { .. } | Opening::Inherited { .. } => {
                 let file = path.join(settings.opening);
                 fs::File::open(&file).map_err(|problem| bad_file(&file, problem))?;
                 Some(Arc::new(move || load(&file, parse_opening)) as OpeningFile)

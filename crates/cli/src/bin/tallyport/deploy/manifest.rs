@@ -87,6 +87,9 @@ pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
             listed,
             " Compare that with your books.\nAs a successor, it pays no payroll without a key.",
         ),
+        Opening::Inherited { .. } => {
+            (listed, " Compare that with your books.\nIt inherits the earlier network's once-keys.")
+        }
         Opening::Imported { .. } => (
             listed,
             " Compare that with your books.\nIf they are another Tallyport network's, add \

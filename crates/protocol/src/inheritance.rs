@@ -1,0 +1,197 @@
+//! The once-keys that a successor network takes over with its opening balances, so that nothing pays on both networks.
+//!
+//! They are a text file, which an export writes and nobody edits:
+//!
+//! ```text
+//! tallyport once-keys 3
+//! closed CLOSED_MS since SINCE_MS
+//! table COOPERATIVE TABLE FLOOR_MS
+//! NAME LINE HOLDER STATE TAG UNTIL_MS KEPT_UNTIL_MS STEADY_LEFT_MS
+//! end DIGEST
+//! ```
+//!
+//! Each table's line is followed by those of its records. The digest is that of all the lines before it.
+
+use std::{collections::BTreeMap, fmt::Write};
+
+use serde::{
+    Deserialize,
+    de::{IntoDeserializer, value},
+};
+
+use crate::{
+    CooperativeId, Digest, Domain, OnceKey, OnceName, OnceRecord, OnceState, OnceTable, format,
+};
+
+const INHERITANCE: Domain = Domain::new("tallyport inheritance");
+
+/// Every cooperative's tables, as of a network's closing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Inheritance {
+    /// The time in the mark of the closing balances that it goes with.
+    pub closed_ms: u64,
+    /// The date from which the tables know every payment. Earlier ones were made without once-keys.
+    pub since_ms: u64,
+    /// Those that have ever had a record.
+    pub tables: BTreeMap<(CooperativeId, OnceTable), InheritedTable>,
+}
+
+/// One table. No holder in it is undecided, and its steady clock is at 0.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct InheritedTable {
+    /// See [`OnceSummary::floor_ms`](crate::OnceSummary::floor_ms).
+    pub floor_ms: u64,
+    /// Its records.
+    pub records: BTreeMap<OnceKey, OnceRecord>,
+}
+
+/// Why a text is no [`Inheritance`].
+#[derive(Debug, thiserror::Error)]
+pub enum InheritanceError {
+    /// A later release wrote it.
+    #[error(transparent)]
+    Later(#[from] format::LaterFormat),
+    /// It is not what an export wrote.
+    #[error("these once-keys are cut short or changed, or are no export's")]
+    Damaged,
+}
+
+impl Inheritance {
+    /// How the first line begins.
+    pub const MARK: &str = "tallyport once-keys ";
+
+    /// The file.
+    pub fn to_text(&self) -> String {
+        let lines = self.lines();
+        let digest = INHERITANCE.hash(&lines);
+        lines + &format!("end {digest}\n")
+    }
+
+    /// What a manifest's digest covers.
+    pub fn digest(&self) -> Digest {
+        INHERITANCE.hash(&self.lines())
+    }
+
+    /// Reads a file, whatever its line ends have become.
+    pub fn from_text(text: &str) -> Result<Self, InheritanceError> {
+        format::check_first_line("once-keys", text.as_bytes())?;
+        Self::parse(text).ok_or(InheritanceError::Damaged)
+    }
+
+    fn lines(&self) -> String {
+        let Self { closed_ms, since_ms, tables } = self;
+        let mut text = format!("{}3\nclosed {closed_ms} since {since_ms}\n", Self::MARK);
+        for ((cooperative, table), InheritedTable { floor_ms, records }) in tables {
+            _ = writeln!(text, "table {cooperative} {table} {floor_ms}");
+            for (OnceKey { name, line }, record) in records {
+                let OnceRecord { holder, state, tag, until_ms, kept_until_ms, steady_until_ms } =
+                    record;
+                let state = match state {
+                    OnceState::Undecided => "undecided",
+                    OnceState::Committed => "committed",
+                    OnceState::Alias => "alias",
+                    OnceState::Aborted(reason) => &reason.to_string(),
+                };
+                _ = writeln!(
+                    text,
+                    "{name} {line} {holder} {state} {tag} {until_ms} {kept_until_ms} {steady_until_ms}"
+                );
+            }
+        }
+        text
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let (mut all, mut current) = (Self::default(), None);
+        let mut lines = text.lines().skip(1).filter(|it| !it.is_empty());
+        loop {
+            match Vec::from_iter(lines.next()?.split(' '))[..] {
+                ["closed", closed_ms, "since", since_ms] => {
+                    (all.closed_ms, all.since_ms) = (date(closed_ms)?, date(since_ms)?);
+                }
+                ["table", cooperative, table, floor_ms] => {
+                    let whose = (CooperativeId(cooperative.parse().ok()?), named(table)?);
+                    all.tables.entry(*current.insert(whose)).or_default().floor_ms =
+                        date(floor_ms)?;
+                }
+                [name, line, holder, state, tag, until_ms, kept_until_ms, steady_until_ms] => {
+                    let name = OnceName(hex::decode(name).ok()?.try_into().ok()?);
+                    let record = OnceRecord {
+                        holder: holder.parse().ok()?,
+                        state: match state {
+                            "committed" => OnceState::Committed,
+                            "alias" => OnceState::Alias,
+                            reason => OnceState::Aborted(named(reason)?),
+                        },
+                        tag: tag.parse().ok()?,
+                        until_ms: date(until_ms)?,
+                        kept_until_ms: date(kept_until_ms)?,
+                        steady_until_ms: date(steady_until_ms)?,
+                    };
+                    all.tables
+                        .get_mut(&current?)?
+                        .records
+                        .insert(name.line(line.parse().ok()?), record);
+                }
+                ["end", digest] => {
+                    let is_whole =
+                        lines.next().is_none() && digest.parse().ok() == Some(all.digest());
+                    return is_whole.then_some(all);
+                }
+                _ => return None,
+            }
+        }
+    }
+}
+
+fn date(text: &str) -> Option<u64> {
+    text.parse().ok().filter(|&it| it < 1 << 48)
+}
+
+fn named<'a, T: Deserialize<'a>>(word: &'a str) -> Option<T> {
+    T::deserialize(IntoDeserializer::<value::Error>::into_deserializer(word)).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Reason, RequestId};
+
+    #[test]
+    fn a_file_comes_back_whole_or_not_at_all() {
+        let states =
+            [OnceState::Committed, OnceState::Alias, OnceState::Aborted(Reason::FundsHeld)];
+        let records = (0..).zip(states).map(|(line, state)| {
+            let (holder, tag) = (RequestId([7; 16]), u64::MAX);
+            let record = OnceRecord {
+                holder,
+                state,
+                tag,
+                until_ms: 5,
+                kept_until_ms: 6,
+                steady_until_ms: 7,
+            };
+            (OnceName([1; 16]).line(line), record)
+        });
+        let table = InheritedTable { floor_ms: 4, records: records.collect() };
+        let tables = [((CooperativeId(3), OnceTable::Payrolls), table)].into();
+        let all = Inheritance { closed_ms: 9, since_ms: 2, tables };
+        let text = all.to_text();
+        assert!(
+            text.ends_with(
+                "end c95d6cc6be7647925ca51ec1e9609a2af06e0b1b47344d7389224900899d7e05\n"
+            ),
+            "{text}"
+        );
+        for same in [text.clone(), text.replace('\n', "\r\n")] {
+            assert_eq!(Inheritance::from_text(&same).unwrap(), all);
+        }
+        for left_out in 0..text.lines().count() {
+            let kept = text.split_inclusive('\n').enumerate().filter(|it| it.0 != left_out);
+            assert!(Inheritance::from_text(&String::from_iter(kept.map(|it| it.1))).is_err());
+        }
+        assert!(Inheritance::from_text(&text.replace("committed", "expired")).is_err());
+        let later = Inheritance::from_text(&text.replace("keys 3", "keys 99"));
+        assert!(matches!(later, Err(InheritanceError::Later(_))));
+    }
+}
