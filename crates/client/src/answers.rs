@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_protocol::{
     Account, Backdated, BalanceProof, Decision, DecisionProof, Entry, Era, ExtractProof, Finality,
-    Holds, Outcome, Receipt, Request, Resident, ShardId, ShardProof,
+    Holds, Outcome, Receipt, Request, Resident, ShardId, ShardProof, Switch,
 };
 
 /// A verified [`ShardProof`] that shares its headers with the block's other decisions.
@@ -114,4 +114,6 @@ pub struct Statement {
     pub holds: Option<Holds>,
     /// Its debits for such ids that a search by date would miss.
     pub backdated: Option<Backdated>,
+    /// Its switch to format 3, if that block is of format 3. This is all zeros if it has known no earlier format.
+    pub switch: Option<Switch>,
 }

@@ -7,7 +7,7 @@
 //! child's to the new. So a replay, a snapshot and a rebuild need nothing of their own to cross the boundary.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{Digest, Domain, Header, format};
+use tallyport_protocol::{Digest, Domain, Header, Switch, format};
 
 use crate::{books::Books, stream::Stream};
 
@@ -30,6 +30,12 @@ pub(crate) struct CooperativeAdditions {
 }
 
 impl CooperativeAdditions {
+    /// What its leaf says of the switch.
+    pub fn switch(&self) -> Option<Switch> {
+        let &Self { switched_ms: date_ms, earlier_entries, .. } = self;
+        (date_ms > 0).then_some(Switch { date_ms, earlier_entries })
+    }
+
     /// What each block hashes of it. Anything large is here by its digest.
     fn summary(&self) -> impl BorshSerialize {
         (self.earlier_entries, self.switched_ms)

@@ -148,7 +148,7 @@ pub use request::{
     SignedRequest, Transfer,
 };
 pub use request_versions::Lasting;
-pub use resident::{CountProof, Resident};
+pub use resident::{CountProof, Resident, Switch};
 pub use resume::Resume;
 pub use returns::{RETURN_WINDOW_DAYS, ReturnEvidence};
 pub use roster::Roster;

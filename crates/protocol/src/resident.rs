@@ -43,18 +43,32 @@ pub struct Resident {
     pub backdated: Option<Backdated>,
     /// Its two tables of once-keys, if it has ever had such a key.
     pub once: Option<[OnceSummary; 2]>,
+    /// Where it stood when its shard switched to format 3, if it was there by then.
+    pub switch: Option<Switch>,
 }
 
-/// One byte says which of the last two fields follow. So a leaf without once-keys has the bytes of format 2.
+/// The end of a cooperative's time in the formats before 3.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Switch {
+    /// The date of its shard's last block of format 2.
+    pub date_ms: u64,
+    /// The number of its last entry by then, or 0.
+    pub earlier_entries: u64,
+}
+
+/// One byte says which of the last three fields follow. So a leaf without the last two has the bytes of format 2.
 impl BorshSerialize for Resident {
     fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
         let Self { cooperative, index, accounts, account_count, total, issued, .. } = self;
-        let Self { entries, notices, reservations, era, holds, backdated, once, .. } = self;
-        let flags = u8::from(backdated.is_some()) | u8::from(once.is_some()) << 1;
+        let Self { entries, notices, reservations, era, holds, backdated, once, switch, .. } = self;
+        let flags = u8::from(backdated.is_some())
+            | u8::from(once.is_some()) << 1
+            | u8::from(switch.is_some()) << 2;
         (cooperative, index, accounts, account_count, total, issued).serialize(out)?;
         (entries, notices, reservations, era, holds, flags).serialize(out)?;
         backdated.iter().try_for_each(|it| it.serialize(out))?;
-        once.iter().try_for_each(|it| it.serialize(out))
+        once.iter().try_for_each(|it| it.serialize(out))?;
+        switch.iter().try_for_each(|it| it.serialize(out))
     }
 }
 
@@ -65,7 +79,7 @@ impl BorshDeserializeBounded for Resident {
     ) -> io::Result<Self> {
         let (cooperative, index, accounts, account_count, total, issued) =
             BorshDeserializeBounded::deserialize_bounded_alloc(reader, budget)?;
-        let (entries, notices, reservations, era, holds, flags @ 0..4_u8) =
+        let (entries, notices, reservations, era, holds, flags @ 0..8_u8) =
             BorshDeserializeBounded::deserialize_bounded_alloc(reader, budget)?
         else {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a leaf has unknown parts"));
@@ -74,6 +88,8 @@ impl BorshDeserializeBounded for Resident {
             (flags & 1 != 0).then(|| Backdated::deserialize_bounded_alloc(reader, budget));
         let backdated = backdated.transpose()?;
         let once = (flags & 2 != 0).then(|| <[_; 2]>::deserialize_bounded_alloc(reader, budget));
+        let once = once.transpose()?;
+        let switch = (flags & 4 != 0).then(|| Switch::deserialize_bounded_alloc(reader, budget));
         Ok(Self {
             cooperative,
             index,
@@ -87,7 +103,8 @@ impl BorshDeserializeBounded for Resident {
             era,
             holds,
             backdated,
-            once: once.transpose()?,
+            once,
+            switch: switch.transpose()?,
         })
     }
 }

@@ -113,6 +113,8 @@ impl Core {
         let Header { height, time_ms, .. } = latest.certified.header;
         let (era, holds, backdated) =
             (latest.resident.era, latest.resident.holds, latest.resident.backdated);
+        let has_format_3 = latest.certified.header.has_format_3();
+        let switch = has_format_3.then(|| latest.resident.switch.unwrap_or_default());
         Ok(Some(Statement {
             entries,
             extracts,
@@ -122,6 +124,7 @@ impl Core {
             era,
             holds,
             backdated,
+            switch,
         }))
     }
 }

@@ -193,6 +193,7 @@ impl Books {
             era: self.era,
             holds: own.holds,
             backdated: own.backdated,
+            switch: own.added.switch(),
             once: None,
         }
     }

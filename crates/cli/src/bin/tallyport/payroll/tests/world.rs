@@ -360,6 +360,7 @@ impl World {
                     era,
                     holds,
                     backdated,
+                    switch: None,
                 },
             )
         })));
