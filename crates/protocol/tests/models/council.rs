@@ -1,18 +1,21 @@
-//! Two proposals for one number, and how a council gives a round up.
+//! Rival proposals for one number, and how a council gives a round up.
 //!
-//! One member lies. It signs everything, and may keep its signature to itself, so an amendment can
+//! One member lies. It signs everything, and may keep its signature to itself, so a motion can
 //! be complete though no correct member knows. Anyone may hand what is complete to any shard. The last
-//! shard may seem dead, and then the council goes on without it, and resumes it from a backup.
+//! shard may seem dead, and then the council gives rounds up without it. It may come back at any time.
 
 use stateright::{Model, Property};
 
 use crate::{assert_breaks, assert_sound};
 
-const AGREE: &str = "no two shards go on with different amendments under one number";
-const NEVER_STUCK: &str = "the correct members can always finish a round, or open the next";
+const AGREE: &str = "no two shards execute different amendments under one number";
+const NEVER_STUCK: &str =
+    "with every shard, the correct members can finish a round or open the next";
+const SURVIVES_A_LOSS: &str = "they can without the last shard too, unless the round is contested";
 
 const SHARDS: usize = 3;
 const LAST: usize = SHARDS - 1;
+const ROUNDS: usize = 3;
 const THRESHOLD: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,11 +24,13 @@ enum Flaw {
     NoGivingUp,
     /// A fence stands even against another shard's header.
     FenceIsFinal,
-    /// A fence yields even to the header of a shard that it leaves out.
-    HeedsTheLeftOut,
-    /// It yields to the header of a shard that the first round's amendment adds.
+    /// A member signs both a round's amendment and a fence of that round which leaves a shard out.
+    SignsBoth,
+    /// A shard's fence goes on leaving a shard out in later rounds.
+    KeepsTheList,
+    /// A fence yields to the header of a shard that the amendment itself adds.
     HeedsANewShard,
-    /// The council's signatures on a fence open the next round.
+    /// The council's signatures on a plain fence open the next round.
     CouncilsWordAlone,
     /// So does one shard's header.
     OneShardsFence,
@@ -33,60 +38,66 @@ enum Flaw {
     BareMajority,
 }
 
+/// A correct member signs one of these in each round. It signs any plain fence of an open round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Amendment {
-    First,
+enum Motion {
+    Amendment,
     Rival,
-    /// These two are of the second round.
-    Second,
-    ResumeLast,
+    FenceWithoutLast,
 }
 
-impl Amendment {
-    const ALL: [Self; 4] = [Self::First, Self::Rival, Self::Second, Self::ResumeLast];
+const AMENDMENTS: [Motion; 2] = [Motion::Amendment, Motion::Rival];
 
-    fn round(self) -> usize {
-        usize::from(self >= Self::Second)
-    }
-}
-
+/// Of two fences, a shard keeps the greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Fence {
-    Whole,
-    WithoutLast,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Member {
-    /// By round.
-    signed: [Option<Amendment>; 2],
-    fence: Option<Fence>,
+struct Fence {
+    round: usize,
+    leaves_out: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Shard {
     fence: Option<Fence>,
-    executed: Option<Amendment>,
+    executed: Option<(usize, Motion)>,
+}
+
+impl Shard {
+    fn bars(&self, round: usize) -> bool {
+        self.fence.is_some_and(|it| it.round >= round)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
-    /// The correct ones, sorted, since they are alike.
-    members: Vec<Member>,
+    /// What each correct member has signed, by round. They are sorted, since they are alike.
+    members: Vec<[Option<Motion>; ROUNDS]>,
     shards: [Shard; SHARDS],
 }
 
 impl State {
-    fn is_complete(&self, has_signed: impl Fn(&Member) -> bool) -> bool {
-        1 + self.members.iter().filter(|member| has_signed(member)).count() >= THRESHOLD
+    fn is_complete(&self, round: usize, motion: Motion) -> bool {
+        1 + self.members.iter().filter(|it| it[round] == Some(motion)).count() >= THRESHOLD
+    }
+
+    /// Whether the correct members could complete it by themselves.
+    fn is_within_reach(&self, round: usize, motion: Motion) -> bool {
+        let could_sign = |it: &&[Option<Motion>; ROUNDS]| it[round].is_none() || it[round] == Some(motion);
+        self.members.iter().filter(could_sign).count() >= THRESHOLD
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
-    Sign(usize, Amendment),
-    SignFence(usize, Fence),
-    Execute(usize, Amendment),
+    Sign {
+        member: usize,
+        round: usize,
+        motion: Motion,
+    },
+    Execute {
+        shard: usize,
+        round: usize,
+        motion: Motion,
+    },
     ExecuteFence(usize, Fence),
     /// Executes what another shard's header shows it to have executed.
     Follow {
@@ -98,35 +109,54 @@ enum Action {
 struct Council(Option<Flaw>);
 
 impl Council {
-    fn may_sign(&self, state: &State, amendment: Amendment) -> bool {
-        let (needed, least) = match amendment {
-            Amendment::First | Amendment::Rival => return true,
-            Amendment::Second => (&state.shards[..], Fence::Whole),
-            Amendment::ResumeLast => (&state.shards[..LAST], Fence::WithoutLast),
-        };
-        let is_fenced = |shard: &Shard| shard.fence >= Some(least);
-        match self.0 {
-            Some(Flaw::CouncilsWordAlone) => state.is_complete(|it| it.fence >= Some(least)),
-            Some(Flaw::OneShardsFence) => needed.iter().any(is_fenced),
-            _ => needed.iter().all(is_fenced),
-        }
+    fn has(&self, flaw: Flaw) -> bool {
+        self.0 == Some(flaw)
     }
 
-    /// Takes the steps that need neither the liar nor the last shard, and sees where they lead.
-    fn can_go_on(&self, state: &State) -> bool {
-        let step = |state: State, action| self.next_state(&state, action).unwrap_or(state);
-        let follows = [(0, 1), (1, 0)].map(|(shard, other)| Action::Follow { shard, other });
-        // Each signature sorts the members anew, so each place is asked as often as there are members.
-        let members = || (0..state.members.len()).flat_map(|_| 0..state.members.len());
-        let signs = members().map(|member| Action::SignFence(member, Fence::WithoutLast));
-        let fences = (0..LAST).map(|shard| Action::ExecuteFence(shard, Fence::WithoutLast));
-        let end = follows.into_iter().chain(signs).chain(fences).fold(state.clone(), step);
-        let is_open =
-            |it| end.members.iter().all(|member| member.signed[0].is_none_or(|s| s == it));
-        let is_unfenced = end.shards.iter().all(|shard| shard.fence.is_none());
-        end.shards[..LAST].iter().all(|shard| shard.executed.is_some())
-            || self.may_sign(&end, Amendment::ResumeLast)
-            || (is_unfenced && (is_open(Amendment::First) || is_open(Amendment::Rival)))
+    /// Whether the shards' headers prove that the round before has been given up.
+    fn is_open(&self, state: &State, round: usize) -> bool {
+        let Some(last) = round.checked_sub(1) else { return true };
+        let is_proof = |it: &Shard| it.fence >= Some(Fence { round: last, leaves_out: true });
+        state.shards.iter().any(is_proof)
+            || match self.0 {
+                Some(Flaw::CouncilsWordAlone) => true,
+                Some(Flaw::OneShardsFence) => state.shards.iter().any(|it| it.bars(last)),
+                _ => state.shards.iter().all(|it| it.bars(last)),
+            }
+    }
+
+    fn latest_round(&self, state: &State) -> usize {
+        (0..=ROUNDS).rfind(|&it| self.is_open(state, it)).expect("the first is open")
+    }
+
+    /// Whether steps that need only correct members and the first `shards` lead to an amendment, or to the next round.
+    fn can_go_on(&self, state: &State, shards: usize) -> bool {
+        let (round, live) = (self.latest_round(state), &state.shards[..shards]);
+        let after = |actions: Vec<Action>| {
+            let step = |state: State, action| self.next_state(&state, action).unwrap_or(state);
+            actions.into_iter().fold(state.clone(), step)
+        };
+        if let Some(other) = live.iter().position(|it| it.executed.is_some()) {
+            let end = after((0..shards).map(|shard| Action::Follow { shard, other }).collect());
+            return end.shards[..shards].iter().all(|it| it.executed.is_some());
+        } else if round == ROUNDS {
+            return true;
+        }
+        let plain = Fence { round, leaves_out: false };
+        let fenced = after((0..shards).map(|it| Action::ExecuteFence(it, plain)).collect());
+        let is_unfenced = live.iter().any(|it| !it.bars(round));
+        self.is_open(&fenced, round + 1)
+            || (is_unfenced && AMENDMENTS.iter().any(|&it| state.is_within_reach(round, it)))
+            || (!self.has(Flaw::NoGivingUp)
+                && state.is_within_reach(round, Motion::FenceWithoutLast))
+    }
+
+    /// Whether correct members have signed rivals in the latest round, or an amendment that every other shard bars.
+    fn is_contested(&self, state: &State) -> bool {
+        let round = self.latest_round(state);
+        let signed = Vec::from_iter(state.members.iter().filter_map(|it| *it.get(round)?));
+        let is_barred = state.shards[..LAST].iter().all(|it| it.bars(round));
+        signed.iter().any(|&it| it != signed[0] || (is_barred && AMENDMENTS.contains(&it)))
     }
 }
 
@@ -135,19 +165,23 @@ impl Model for Council {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let correct = if self.0 == Some(Flaw::BareMajority) { 4 } else { 3 };
-        vec![State { members: vec![Member::default(); correct], shards: Default::default() }]
+        let correct = if self.has(Flaw::BareMajority) { 4 } else { 3 };
+        vec![State { members: vec![[None; ROUNDS]; correct], shards: Default::default() }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        let fences = [Fence::Whole, Fence::WithoutLast];
-        for member in 0..state.members.len() {
-            actions.extend(Amendment::ALL.map(|it| Action::Sign(member, it)));
-            actions.extend(fences.map(|it| Action::SignFence(member, it)));
+        for round in (0..ROUNDS).filter(|&it| self.is_open(state, it)) {
+            for member in 0..state.members.len() {
+                let motions = AMENDMENTS.into_iter().chain([Motion::FenceWithoutLast]);
+                actions.extend(motions.map(|motion| Action::Sign { member, round, motion }));
+            }
+            for shard in 0..SHARDS {
+                actions.extend(AMENDMENTS.map(|motion| Action::Execute { shard, round, motion }));
+                let fences = [false, true].map(|leaves_out| Fence { round, leaves_out });
+                actions.extend(fences.map(|it| Action::ExecuteFence(shard, it)));
+            }
         }
         for shard in 0..SHARDS {
-            actions.extend(Amendment::ALL.map(|it| Action::Execute(shard, it)));
-            actions.extend(fences.map(|it| Action::ExecuteFence(shard, it)));
             actions.extend((0..SHARDS).map(|other| Action::Follow { shard, other }));
         }
     }
@@ -155,33 +189,33 @@ impl Model for Council {
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = state.clone();
         let is_allowed = match action {
-            Action::Sign(member, amendment) => {
-                next.members[member].signed[amendment.round()].replace(amendment).is_none()
-                    && self.may_sign(state, amendment)
+            Action::Sign { member, round, motion } => {
+                next.members[member][round].replace(motion).is_none()
             }
-            Action::SignFence(member, fence) => {
-                next.members[member].fence.replace(fence) < Some(fence)
-                    && self.0 != Some(Flaw::NoGivingUp)
-            }
-            Action::Execute(shard, amendment) => {
-                next.shards[shard].executed.replace(amendment).is_none()
-                    && (amendment.round() == 1
-                        || state.shards[shard].fence.is_none()
-                        || self.0 == Some(Flaw::HeedsANewShard))
-                    && state.is_complete(|it| it.signed[amendment.round()] == Some(amendment))
+            Action::Execute { shard, round, motion } => {
+                next.shards[shard].executed.replace((round, motion)).is_none()
+                    && (!state.shards[shard].bars(round) || self.has(Flaw::HeedsANewShard))
+                    && state.is_complete(round, motion)
             }
             Action::ExecuteFence(shard, fence) => {
-                next.shards[shard].fence.replace(fence) < Some(fence)
-                    && state.shards[shard].executed.is_none()
-                    && state.is_complete(|it| it.fence >= Some(fence))
+                let Shard { fence: earlier, executed } = state.shards[shard];
+                let leaves_out = fence.leaves_out
+                    || (self.has(Flaw::KeepsTheList) && earlier.is_some_and(|it| it.leaves_out));
+                next.shards[shard].fence = Some(Fence { leaves_out, ..fence });
+                let is_signed = !fence.leaves_out
+                    || self.has(Flaw::SignsBoth)
+                    || state.is_complete(fence.round, Motion::FenceWithoutLast);
+                earlier < Some(fence)
+                    && executed.is_none()
+                    && is_signed
+                    && !self.has(Flaw::NoGivingUp)
             }
             Action::Follow { shard, other } => {
-                let is_left_out = other == LAST
-                    && state.shards[shard].fence == Some(Fence::WithoutLast)
-                    && self.0 != Some(Flaw::HeedsTheLeftOut);
-                next.shards[shard].executed.replace(state.shards[other].executed?).is_none()
-                    && !is_left_out
-                    && (self.0 != Some(Flaw::FenceIsFinal) || state.shards[shard].fence.is_none())
+                let (own, executed @ (round, _)) =
+                    (state.shards[shard], state.shards[other].executed?);
+                let is_unheeded = other == LAST && own.fence.is_some_and(|it| it.leaves_out);
+                next.shards[shard].executed.replace(executed).is_none()
+                    && !(own.bars(round) && (is_unheeded || self.has(Flaw::FenceIsFinal)))
             }
         };
         next.members.sort_unstable();
@@ -190,21 +224,24 @@ impl Model for Council {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            // A resume voids whatever its shard had executed.
             Property::always(AGREE, |_, state: &State| {
-                let [a, b, last] = state.shards.map(|shard| shard.executed);
-                let agree = |a: Option<_>, b| a.zip(b).is_none_or(|(a, b)| a == b);
-                let suits = |it| it == Some(Amendment::ResumeLast) || agree(it, last);
-                agree(a, b) && suits(a) && suits(b)
+                let executed = Vec::from_iter(state.shards.iter().filter_map(|it| it.executed));
+                executed.iter().all(|&it| it == executed[0])
             }),
-            Property::always(NEVER_STUCK, Self::can_go_on),
-            Property::sometimes("a second round is executed everywhere", |_, state: &State| {
-                state.shards.iter().all(|shard| shard.executed == Some(Amendment::Second))
+            Property::always(NEVER_STUCK, |it: &Self, state| it.can_go_on(state, SHARDS)),
+            Property::always(SURVIVES_A_LOSS, |it: &Self, state| {
+                it.can_go_on(state, LAST) || it.is_contested(state)
             }),
-            Property::sometimes("a resume voids a first round", |_, state: &State| {
-                let [a, _, last] = state.shards.map(|shard| shard.executed);
-                (a, last) == (Some(Amendment::ResumeLast), Some(Amendment::First))
+            Property::sometimes("only a resume of every shard is left", |it: &Self, state| {
+                !it.can_go_on(state, LAST)
             }),
+            Property::sometimes(
+                "a shard that missed every fence executes the last round's amendment",
+                |_, state: &State| {
+                    let Shard { fence, executed } = state.shards[LAST];
+                    fence.is_none() && executed.is_some_and(|(round, _)| round == ROUNDS - 1)
+                },
+            ),
         ]
     }
 }
@@ -226,8 +263,10 @@ fn so_can_a_shard_whose_fence_lost_a_race_with_the_amendment() {
 
 #[test]
 fn any_weaker_rule_lets_shards_disagree() {
-    use Flaw::{BareMajority, CouncilsWordAlone, HeedsANewShard, HeedsTheLeftOut, OneShardsFence};
-    for flaw in [HeedsTheLeftOut, HeedsANewShard, CouncilsWordAlone, OneShardsFence, BareMajority] {
+    use Flaw::*;
+    for flaw in
+        [SignsBoth, KeepsTheList, HeedsANewShard, CouncilsWordAlone, OneShardsFence, BareMajority]
+    {
         assert_breaks(Council(Some(flaw)), AGREE);
     }
 }
