@@ -1,6 +1,6 @@
 # H54: a half-upgraded shard stalled on a proposal that was given up
 
-**Status.** Fixed.
+**Status.** Fixed. [The signing rule](one-signature-a-round.md) has since removed its cause, and the fix below.
 
 **Found** by an independent test, by a language model, of the fix of [L27](bug-l27-a-given-up-proposal.md), which caused it.
 

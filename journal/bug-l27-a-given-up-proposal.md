@@ -1,6 +1,6 @@
 # L27: a proposal that was given up applied on one shard
 
-**Status.** Open.
+**Status.** Fixed, by [the signing rule](one-signature-a-round.md). That replaced the first fix below, and narrows the second of the two promises at the end.
 
 **Found** by an independent test, by a language model. It is fixed wherever the shard or the submitter can learn of the give-up. [The rest](#what-is-left) is open, and has a marked test.
 

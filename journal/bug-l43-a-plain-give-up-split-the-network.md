@@ -1,6 +1,6 @@
 # L43: a give-up that left nobody out split the network
 
-**Status.** Fixed.
+**Status.** Fixed. [The signing rule](one-signature-a-round.md) has since removed its cause, and the fix below.
 
 **Found** by an independent test, by a language model, of the fix of [H37](bug-h37-stuck-after-a-give-up.md).
 

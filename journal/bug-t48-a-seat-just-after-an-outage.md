@@ -19,7 +19,7 @@ An independent test, by a language model, gave what a starting replica recalls a
 
 The three seeds had stopped showing it, so the simulator got `--blackout`: every replica loses power, and the council's amendments and changes of seat come as the load is worked off. In the four slowest of 100 such seeds, correct leaders lost one or two views each.
 
-A shard that has been away [listens for 1.5 s](../crates/replica/src/mempool/elsewhere.rs) before it is the first to amend, counted from its next final block. A replica that fetched an old block as it started counted from that one.
+A shard that has been away listened for 1.5 s, until [the signing rule](one-signature-a-round.md), before it is the first to amend, counted from its next final block. A replica that fetched an old block as it started counted from that one.
 As leader it proposed the waiting amendment, and a peer that had not needed to fetch withheld its vote. That was inferred from who voted, and the sweep below bears it out. Beside two faults the view was lost, and the lost views tripled the wait that the liars then spent.
 Now only a block that becomes final while the replica votes begins that time.
 

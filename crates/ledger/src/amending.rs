@@ -69,7 +69,7 @@ impl Amending {
                 return Arc::new(rekeyed);
             }
             Some(Step::Fence(signed)) => {
-                self.fence = Some(signed.motion.joined(self.fence.as_ref()))
+                self.fence = Some(signed.motion.joined(self.fence.as_ref(), network))
             }
             // A shard that has executed it never fenced it, so no later round has opened.
             Some(Step::Amendment { signed, executed_by })

@@ -2,7 +2,8 @@
 //!
 //! Any leader may put the next [`Step`] in a block, so a dead shard stops none. Two amendments with
 //! one number would split the network, so a member signs one for each number and round. The next round
-//! opens only when every shard has executed a [`Fence`] of the last.
+//! opens only when every shard has executed a [`Fence`] of the last. A fence that leaves a lost shard out takes the place of
+//! a member's one signature. So no amendment of its round can ever have enough, and one shard's word for it opens the next.
 //!
 //! An amendment can so have all its signatures and still be given up. Whoever follows a running network
 //! therefore believes only an [`Enactment`], in which a shard certifies that it has executed them.
@@ -128,7 +129,7 @@ pub struct Fence {
     pub number: u32,
     /// Their round.
     pub round: u32,
-    /// The lost shards, which need not execute it. Their headers do not open it, and the next round must halt them, unless they execute a fence after all.
+    /// The lost shards, which need not execute it.
     #[serde(default)]
     pub without: Vec<ShardId>,
 }
@@ -163,19 +164,25 @@ impl Fenced {
 }
 
 impl Fence {
-    /// One that bars all that either does, and leaves out all that either does.
+    /// What a shard keeps that has `earlier`, and executes this one in a block of `network`. It bars all that either does.
+    ///
+    /// From format 3 on, it leaves out only what a fence of its own round does. So a header that
+    /// [leaves a shard out](Fenced::leaves_out) proves that the council has signed such a fence of that very round.
     #[must_use]
-    pub fn joined(&self, other: Option<&Self>) -> Self {
-        let other = other.unwrap_or(self);
-        let without = BTreeSet::from_iter(self.without.iter().chain(&other.without).copied());
-        Self { round: self.round.max(other.round), without: Vec::from_iter(without), ..*self }
+    pub fn joined(&self, earlier: Option<&Self>, network: &Network) -> Self {
+        let both = || earlier.into_iter().chain([self]);
+        let round = both().map(|it| it.round).fold(0, u32::max);
+        let counts = |it: &&Self| it.round == round || !network.has_format_3();
+        let without =
+            BTreeSet::from_iter(both().filter(counts).flat_map(|it| &it.without).copied());
+        Self { round, without: Vec::from_iter(without), ..*self }
     }
 
     /// Whether `other` adds nothing to it.
     pub fn covers(&self, other: &Self) -> bool {
         let is_within = || other.without.iter().all(|it| self.without.contains(it));
-        self.number > other.number
-            || (self.number == other.number && self.round >= other.round && is_within())
+        let (own, others) = ((self.number, self.round), (other.number, other.round));
+        own > others || (own == others && is_within())
     }
 
     /// Whether a shard that has it executes a barred amendment on this proof.
@@ -185,14 +192,14 @@ impl Fence {
 
     /// What a header shows of it.
     pub fn shown(&self) -> Fenced {
-        let without = LEFT_OUT.hash(&self.joined(None).without);
+        let without = LEFT_OUT.hash(&self.without);
         Fenced { number: self.number, round: self.round, without }
     }
 
-    /// Whether a header shows it, or one of a later round that leaves out the same shards.
+    /// Whether a header shows a fence of its round that proves as much, or one of a later round.
     pub fn is_shown_by(&self, books: &CertifiedBooks) -> bool {
-        let is_it = |it: Fenced| Fenced { round: it.round.min(self.round), ..it } == self.shown();
-        Fenced::shown_by(books, self.number).is_some_and(is_it)
+        let own = (self.round, !self.without.is_empty());
+        Fenced::shown_by(books, self.number).is_some_and(|it| (it.round, it.leaves_out()) >= own)
     }
 }
 

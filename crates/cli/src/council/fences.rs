@@ -5,10 +5,7 @@
 use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use anyhow::{Context, Result};
-use itertools::Itertools;
-use tallyport_protocol::{
-    Amendment, CertifiedBooks, Fence, Fenced, Network, ShardId, decode, encode,
-};
+use tallyport_protocol::{CertifiedBooks, Fenced, Network, ShardId, decode, encode};
 
 use crate::{durable, folder::NetworkFolder};
 
@@ -55,56 +52,29 @@ impl<'a> Fences<'a> {
         self.shown.values().map(|(_, books)| books.clone()).collect()
     }
 
-    /// What they show.
-    pub fn each(&self) -> impl Iterator<Item = Fenced> {
-        self.shown.values().map(|&(fenced, _)| fenced)
+    /// The latest round that any shard has fenced.
+    pub fn last_round(&self) -> Option<u32> {
+        self.shown.values().map(|(fenced, _)| fenced.round).max()
     }
 
-    /// The shards that are not halted, and are not proved to have given this round up.
+    /// The shards that are not halted, and might still execute an amendment of this round.
+    ///
+    /// There are none once a later round has opened, or the council has signed a fence that leaves a shard out. Only
+    /// from format 3 on does every member [keep the rule](super::Signer::sign) on which that rests.
     pub fn unproved(&self, round: u32) -> Vec<ShardId> {
-        let lacks = |shard: &_| self.shown.get(shard).is_none_or(|it| it.0.round < round);
-        self.running().filter(lacks).collect()
+        let is_proof = |(it, _): &(Fenced, _)| {
+            it.round > round
+                || (it.round == round && it.leaves_out() && self.network.has_format_3())
+        };
+        let lacks = |&shard: &ShardId| {
+            !self.network.is_halted(shard)
+                && self.shown.get(&shard).is_none_or(|it| it.0.round < round)
+        };
+        match self.shown.values().any(is_proof) {
+            true => Vec::new(),
+            false => self.network.shards().filter(lacks).collect(),
+        }
     }
-
-    /// Whether every other shard has given this round up, and heeds none of these.
-    pub fn leave_out(&self, round: u32, without: &[ShardId]) -> bool {
-        let mut others = self.running().filter(|shard| !without.contains(shard));
-        others.all(|shard| {
-            self.shown.get(&shard).is_some_and(|(fenced, books)| {
-                fenced.round >= round
-                    && (without.is_empty() || left_out(books, without, self.network).is_some())
-            })
-        })
-    }
-
-    /// The shards, not halted, that some fence leaves out. A shard keeps its list through all later rounds.
-    pub fn unheeded(&self) -> Vec<ShardId> {
-        let lists = self.shown.values().filter_map(|(_, books)| left_out(books, &[], self.network));
-        lists.flatten().unique().filter(|&shard| !self.network.is_halted(shard)).collect()
-    }
-
-    fn running(&self) -> impl Iterator<Item = ShardId> {
-        self.network.shards().filter(|&shard| !self.network.is_halted(shard))
-    }
-}
-
-/// The shards that a header's fence leaves out, if `known` are among them. A header has only the digest of
-/// that list, so it is found by trying the shortest first.
-pub fn left_out(
-    books: &CertifiedBooks,
-    known: &[ShardId],
-    network: &Network,
-) -> Option<Vec<ShardId>> {
-    /// Enough for any three more shards of forty.
-    const MAX_LISTS: usize = 1 << 14;
-
-    let plain = Amendment::after(network, 0, Vec::new()).fence();
-    if !Fenced::shown_by(books, plain.number)?.leaves_out() {
-        return known.is_empty().then(Vec::new);
-    }
-    let more = network.shards().filter(|it| !known.contains(it)).powerset().take(MAX_LISTS);
-    let mut fences = more.map(|more| Fence { without: [known, &more].concat(), ..plain });
-    Some(fences.find(|it| it.is_shown_by(books))?.without)
 }
 
 fn file(folder: &NetworkFolder) -> PathBuf {

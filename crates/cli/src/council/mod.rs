@@ -17,8 +17,8 @@ mod proposal;
 mod signing;
 
 pub use self::{
-    fences::{Fences, left_out},
+    fences::Fences,
     next_key::NextKey,
-    proposal::{GivenUp, Proposal, Proposed},
+    proposal::{Proposal, Proposed},
     signing::Signer,
 };

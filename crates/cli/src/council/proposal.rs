@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path, sync::Arc};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tallyport_protocol::{
     Amendment, AmendmentError, CertifiedBooks, Change, Digest, Enactment, Endorsement, Fence,
@@ -23,11 +23,8 @@ pub struct Proposal {
     pub proposed: Proposed,
 }
 
-/// The amendments so far and, if a round has been given up, what shows that.
-type Evidence = (Option<Enactment>, GivenUp);
-
-/// The shards that a round's fence leaves out, and the header of each other shard that is not halted.
-pub type GivenUp = (Vec<ShardId>, Vec<CertifiedBooks>);
+/// The amendments so far, a list that is not read, and the headers which prove that the last round has been given up.
+type Evidence = (Option<Enactment>, Vec<ShardId>, Vec<CertifiedBooks>);
 
 /// What a council can decide.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,8 +38,9 @@ pub enum Proposed {
 
 impl Proposal {
     /// A motion for this network. `fences` are needed in any round but the first.
-    pub fn new(proposed: Proposed, network: &Network, fences: GivenUp) -> Self {
-        Self { evidence: encode(&(network.enactment(0), fences)), proposed }
+    pub fn new(proposed: Proposed, network: &Network, fences: Vec<CertifiedBooks>) -> Self {
+        let evidence: Evidence = (network.enactment(0), Vec::new(), fences);
+        Self { evidence: encode(&evidence), proposed }
     }
 
     /// Reads its file, and moves the folder's network on to the epoch that the file proves.
@@ -50,7 +48,7 @@ impl Proposal {
         let read = || {
             let proposal: Self = toml::from_str(&fs::read_to_string(path)?)
                 .map_err(|error| anyhow!("it is not a proposal: {}", error.message()))?;
-            if let (Some(enactment), _) = proposal.evidence()? {
+            if let (Some(enactment), ..) = proposal.evidence()? {
                 folder.learn_from_genesis(&enactment)?;
             }
             anyhow::Ok(proposal)
@@ -70,6 +68,14 @@ impl Proposal {
         match &self.proposed {
             Proposed::Amendment(signed) => signed.motion.digest(),
             Proposed::Fence(signed) => signed.motion.digest(),
+        }
+    }
+
+    /// The round that it is of, or gives up.
+    pub fn round(&self) -> u32 {
+        match &self.proposed {
+            Proposed::Amendment(signed) => signed.motion.round,
+            Proposed::Fence(signed) => signed.motion.round,
         }
     }
 
@@ -115,7 +121,7 @@ impl Proposal {
             }
             checked => checked.map(|()| None)?,
         };
-        let (round, spared) = match &self.proposed {
+        match &self.proposed {
             Proposed::Amendment(Signed { motion, .. }) => {
                 let after = network
                     .changed(&motion.changes)
@@ -129,38 +135,29 @@ impl Proposal {
                 }
                 crate::deploy::check_amendment(network, &after)?;
                 motion.changes.iter().try_for_each(|it| check_key_is_new(network, it))?;
-                (motion.round, Vec::from_iter(after.bylaws().halted.iter().copied()))
             }
-            Proposed::Fence(signed) => (signed.motion.round, signed.motion.without.clone()),
-        };
+            Proposed::Fence(Signed { motion, .. }) => {
+                ensure!(
+                    motion.without.is_empty() || network.has_format_3(),
+                    "a give-up can leave a shard out only from format 3 on"
+                );
+            }
+        }
         if self.keys_for_every_shard(network).is_none() {
-            self.check_round_is_open(round, &spared, network)?;
+            self.check_round_is_open(network)?;
         }
         Ok(lack)
     }
 
     /// A shard that has not fenced the last round could still execute that round's amendment.
     /// A fence that skipped rounds could bar them all, and with them every future amendment.
-    /// One that was left out, and shows no fence, may have executed it. It must be among the `spared`: halted, or left out again.
-    fn check_round_is_open(&self, round: u32, spared: &[ShardId], network: &Network) -> Result<()> {
-        let Some(round) = round.checked_sub(1) else { return Ok(()) };
-        let (_, (without, headers)) = self.evidence()?;
-        let fences = Fences::among(headers, network);
-        // A fence that some shard has already skips nothing.
-        if matches!(self.proposed, Proposed::Fence(_)) && fences.each().any(|it| it.round > round) {
-            return Ok(());
+    fn check_round_is_open(&self, network: &Network) -> Result<()> {
+        let Some(round) = self.round().checked_sub(1) else { return Ok(()) };
+        let (.., headers) = self.evidence()?;
+        match Fences::among(headers, network).unproved(round).first() {
+            Some(shard) => bail!("it does not prove that shard {shard} has given round {round} up"),
+            None => Ok(()),
         }
-        for shard in fences.unproved(round) {
-            ensure!(
-                without.contains(&shard) && fences.leave_out(round, &without),
-                "it does not prove that shard {shard} has given round {round} up"
-            );
-            ensure!(
-                spared.contains(&shard),
-                "round {round} was given up without shard {shard}, so it must halt that shard"
-            );
-        }
-        Ok(())
     }
 
     fn evidence(&self) -> Result<Evidence> {

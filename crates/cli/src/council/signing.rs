@@ -1,7 +1,10 @@
 //! Signing once for each number and round.
 //!
 //! Beside a key's file is a folder, `FILE.signed/`, with one file for each number and round that the key
-//! has signed. That file is on disk before the signature exists, and is never replaced.
+//! has signed. That file is on disk before the signature exists, and is never replaced. Beside it is a copy of the proposal.
+//!
+//! A fence that leaves a shard out counts as that one signature, since the shard could still execute the round's amendment.
+//! Both need over two thirds of the council, so at most one of them is ever complete. A plain fence is not recorded.
 //!
 //! An amendment that resumes every shard has no shard to fence its rivals. Its fresh keys do that, since an operator
 //! who makes one gives the last one up. So a key may sign it after anything but a resume that shares a fresh key.
@@ -9,14 +12,15 @@
 //! later round, so that programs can tell which one [overrules](Network::overrules) the other.
 
 use std::{
+    ffi::OsString,
     fs::{self, File},
     io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
-use tallyport_protocol::{Endorsement, Fence, Network, SecretKey};
+use tallyport_protocol::{Endorsement, Network, SecretKey};
 
 use super::{Proposal, Proposed};
 use crate::{
@@ -27,8 +31,14 @@ use crate::{
 /// The suffix of a round's record that has a line for each resume of every shard: its digest, and its fresh keys.
 const END: &str = ".end";
 
+/// The suffix of the copy of what a key has signed in a round.
+const TEXT: &str = ".toml";
+
 /// A line that release 0.2.0 has put there for a fence.
 const GIVEN_UP: &str = "given up";
+
+/// What a round's record has in place of a digest, for any fence that leaves a shard out.
+const NO_AMENDMENT: &str = "no amendment";
 
 /// A key that signs a network's next amendment.
 pub struct Signer {
@@ -63,20 +73,68 @@ impl Signer {
         signers
     }
 
+    /// The proposals that this key has signed under the network's next number, by round.
+    pub fn signed(&self, network: &Network) -> Vec<PathBuf> {
+        let (folder, prefix) = Records::place(&self.file, network);
+        let names = fs::read_dir(&folder).into_iter().flatten().flatten().map(|it| it.file_name());
+        let round = |name: OsString| {
+            name.to_str()?.strip_prefix(&prefix)?.strip_suffix(TEXT)?.parse::<u32>().ok()
+        };
+        names
+            .filter_map(round)
+            .sorted()
+            .map(|it| folder.join(format!("{prefix}{it}{TEXT}")))
+            .collect()
+    }
+
+    /// Fails if this key would not [sign](Self::sign) the proposal now. It records nothing.
+    pub fn check(&self, proposal: &Proposal, network: &Network) -> Result<()> {
+        self.weigh(&self.records(network)?, proposal, network).map(drop)
+    }
+
     /// Signs a proposal that has been [checked](Proposal::check), unless this key has signed a rival that still
     /// counts. Returns the digest of a rival that the proposal overrules.
     pub fn sign(&self, proposal: &mut Proposal, network: &Network) -> Result<Option<String>> {
-        let (file, digest) = (self.file.display(), proposal.digest().to_string());
-        let Fence { network_id, number, round, .. } = match &proposal.proposed {
-            Proposed::Amendment(signed) => signed.motion.fence(),
-            Proposed::Fence(signed) => signed.motion.clone(),
+        let records = self.records(network)?;
+        let rival = self.weigh(&records, proposal, network)?;
+        let record = || {
+            if let Some(keys) = proposal.keys_for_every_shard(network) {
+                let line = format!("{} {}", proposal.digest(), keys.iter().join(" "));
+                records.add_resume(proposal.round(), &line)?;
+            }
+            if let (Some(choice), None) = (choice(proposal), &rival) {
+                proposal.write(&records.path(proposal.round(), TEXT))?;
+                durable::create_if_missing(&records.path(proposal.round(), ""), choice.as_bytes())?;
+            }
+            anyhow::Ok(())
         };
-        let failure = || format!("cannot record the signature in {file}.signed");
-        let prefix = format!("{:.16}-{number}-", network_id.to_string());
-        let records = Records::lock(&self.file, prefix).with_context(failure)?;
-        let resumes = records.resumes().with_context(failure)?;
-        let fresh = proposal.keys_for_every_shard(network);
-        if let Some(keys) = &fresh {
+        record().with_context(|| self.failure())?;
+        proposal
+            .add(Endorsement { signer: self.place, signature: self.key.sign(&proposal.digest()) });
+        Ok(rival.filter(|it| it != NO_AMENDMENT))
+    }
+
+    fn records(&self, network: &Network) -> Result<Records> {
+        Records::lock(&self.file, network).with_context(|| self.failure())
+    }
+
+    fn failure(&self) -> String {
+        format!("cannot record the signature in {}.signed", self.file.display())
+    }
+
+    /// Fails if the records forbid the proposal. Returns what else they have in its round, which it then overrules.
+    fn weigh(
+        &self,
+        records: &Records,
+        proposal: &Proposal,
+        network: &Network,
+    ) -> Result<Option<String>> {
+        let (file, digest) = (self.file.display(), proposal.digest().to_string());
+        let (number, round) = (network.epoch() + 1, proposal.round());
+        let resumes = records.resumes().with_context(|| self.failure())?;
+        let kept = read_if_present(&records.path(round, "")).with_context(|| self.failure())?;
+        let rival = kept.filter(|kept| choice(proposal).is_some_and(|it| it != *kept));
+        if let Some(keys) = proposal.keys_for_every_shard(network) {
             let keys = Vec::from_iter(keys.iter().map(ToString::to_string));
             let others = resumes.iter().filter(|(_, it)| !it.starts_with(&digest));
             ensure!(
@@ -89,27 +147,48 @@ impl Signer {
                 least <= round.into(),
                 "{file} has signed another resume of every shard, so propose this one with --round {least}"
             );
-            let line = format!("{digest} {}", keys.join(" "));
-            records.add_resume(round, &line).with_context(failure)?;
+            return Ok(rival);
+        }
+        ensure!(
+            resumes.is_empty(),
+            "{file} has signed a resume of every shard as amendment {number}, which only another such resume can replace"
+        );
+        let Some(rival) = rival else { return Ok(None) };
+        let text = records.path(round, TEXT);
+        let copy = if text.exists() {
+            format!(" A copy is in {}.", text.display())
         } else {
-            ensure!(
-                resumes.is_empty(),
-                "{file} has signed a resume of every shard as amendment {number}, which only another such resume can replace"
-            );
+            String::new()
+        };
+        match &proposal.proposed {
+            _ if rival == NO_AMENDMENT => bail!(
+                "{file} has signed to give round {round} of amendment {number} up without a shard, so it signs no \
+                 amendment in that round.{copy} Finish that give-up, and propose this again"
+            ),
+            Proposed::Amendment(_) => bail!(
+                "{file} has signed another amendment {number} in round {round}, with the digest {rival}.{copy} \
+                 Submit that one or, if every shard runs, give the round up with `tallyport amend give-up`"
+            ),
+            Proposed::Fence(_) => bail!(
+                "{file} has signed amendment {number} in round {round}, with the digest {rival}, and a shard that is \
+                 left out could still execute that.{copy} Finish and submit that amendment, and undo it with the next"
+            ),
         }
-        let mut rival = None;
-        if let Proposed::Amendment(_) = proposal.proposed {
-            let kept = records.commit_to(round, &digest).with_context(failure)?;
-            ensure!(
-                kept == digest || fresh.is_some(),
-                "{file} has signed another amendment {number} in round {round}, with the digest {kept}. \
-                 Submit that one, or give the round up with `tallyport amend give-up`"
-            );
-            rival = (kept != digest).then_some(kept);
-        }
-        proposal
-            .add(Endorsement { signer: self.place, signature: self.key.sign(&proposal.digest()) });
-        Ok(rival)
+    }
+}
+
+/// What a round's record says once a key has signed this proposal. A plain fence leaves none.
+fn choice(proposal: &Proposal) -> Option<String> {
+    match &proposal.proposed {
+        Proposed::Amendment(_) => Some(proposal.digest().to_string()),
+        Proposed::Fence(it) => (!it.motion.without.is_empty()).then(|| NO_AMENDMENT.to_owned()),
+    }
+}
+
+fn read_if_present(path: &Path) -> io::Result<Option<String>> {
+    match fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => read.map(Some),
     }
 }
 
@@ -121,18 +200,21 @@ struct Records {
 }
 
 impl Records {
-    fn lock(key: &Path, prefix: String) -> io::Result<Self> {
-        let folder = key.with_added_extension("signed");
+    /// The folder of a key's records, and how the names of those for the network's next number begin.
+    fn place(key: &Path, network: &Network) -> (PathBuf, String) {
+        let prefix = format!("{:.16}-{}-", network.id().to_string(), network.epoch() + 1);
+        (key.with_added_extension("signed"), prefix)
+    }
+
+    fn lock(key: &Path, network: &Network) -> io::Result<Self> {
+        let (folder, prefix) = Self::place(key, network);
         durable::create_folder(&folder)?;
         let _lock = File::open(&folder)?;
         _lock.lock().map(|()| Self { folder, prefix, _lock })
     }
 
-    /// Writes a round's record, unless it exists. Returns what it says.
-    fn commit_to(&self, round: u32, digest: &str) -> io::Result<String> {
-        let record = self.folder.join(format!("{}{round}", self.prefix));
-        durable::create_if_missing(&record, digest.as_bytes())?;
-        fs::read_to_string(&record)
+    fn path(&self, round: u32, suffix: &str) -> PathBuf {
+        self.folder.join(format!("{}{round}{suffix}", self.prefix))
     }
 
     /// The resumes of every shard, each with its round.
@@ -154,11 +236,8 @@ impl Records {
     }
 
     fn add_resume(&self, round: u32, line: &str) -> io::Result<()> {
-        let record = self.folder.join(format!("{}{round}{END}", self.prefix));
-        let earlier = match fs::read_to_string(&record) {
-            Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
-            read => read?,
-        };
+        let record = self.path(round, END);
+        let earlier = read_if_present(&record)?.unwrap_or_default();
         durable::replace(&record, earlier.lines().chain([line]).unique().join("\n").as_bytes())
     }
 }

@@ -50,6 +50,7 @@ pub fn amend_without_shard_1(scratch: &Scratch, mut arguments: &str) -> Value {
         match &answer["lagging_shards"] {
             // It ran out of time before it had submitted anything.
             Value::Null => {}
+            lagging if *lagging == json!([0, 1]) && arguments.starts_with("submit") => {}
             lagging if *lagging == json!([0, 1]) => arguments = RESUBMIT,
             lagging => {
                 assert_eq!(*lagging, json!([1]));

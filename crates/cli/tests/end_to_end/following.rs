@@ -18,6 +18,7 @@ use tallyport_protocol::{
 use crate::{
     amendments::party,
     gateway::caller::{Caller, Process, payment},
+    giving_up::lose_the_records,
     harness::{ONE_SHARD, Scratch, TWO_SHARDS, eventually, replica},
 };
 
@@ -131,6 +132,7 @@ fn mislead(scratch: &Scratch, replicas: &LocalNetwork, change: &str) {
         .exits(0);
     scratch.json(&format!("amend --dir council --propose old {change}"), 0);
     scratch.json("amend --dir council sign old", 0);
+    lose_the_records(scratch, "council");
     // Shard 0 goes by a manifest of its own, as on other machines.
     scratch.shell("sed -i 's,../../network.toml,../../../genesis,' tallyport-dev/replicas/0-*/replica.toml").exits(0);
     stop(1);

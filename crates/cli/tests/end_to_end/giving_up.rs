@@ -1,16 +1,31 @@
 //! A council that gives a proposal up, around the outage of a shard.
 
 use tallyport::local::LocalNetwork;
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Network, ShardId};
 
 use crate::{
     amendments::{RESUBMIT, all_vote_in_epoch, amend_without_shard_1, party},
-    harness::{BINARY, ONE_SHARD, Scratch, TWO_SHARDS, eventually},
+    harness::{BINARY, ONE_SHARD, Ran, Scratch, TWO_SHARDS, eventually},
 };
 
 fn stop(scratch: &Scratch, shard: u16) {
     ShardId(shard).replicas().for_each(|id| scratch.replicas().kill(id).unwrap());
+}
+
+fn start(scratch: &Scratch, shard: u16) {
+    ShardId(shard).replicas().for_each(|id| scratch.replicas().restart(id).unwrap());
+    eventually("the shard is back", || {
+        scratch.run("status --json").json()["shards"][usize::from(shard)]["voting"] == 7
+    });
+}
+
+/// Makes every member in a folder faulty, so that it signs what its records would forbid.
+pub fn lose_the_records(scratch: &Scratch, folder: &str) {
+    scratch.shell(&format!("rm -r {folder}/council/*.signed")).exits(0);
+}
+
+fn sign(scratch: &Scratch, file: &str, member: usize) -> Ran {
+    scratch.run(&format!("amend sign {file} --key tallyport-dev/council/{member}.key"))
 }
 
 #[test]
@@ -20,6 +35,7 @@ fn a_proposal_that_was_given_up_without_a_shard_is_refused_when_that_is_back() {
     party(&scratch, "unaware", 1);
     scratch.json("amend suspend 3 --propose old", 0);
     scratch.json("amend sign old", 0);
+    lose_the_records(&scratch, "tallyport-dev");
     stop(&scratch, 1);
     scratch.json("amend give-up --without 1", 0);
     ShardId(1).replicas().for_each(|id| replicas.restart(id).unwrap());
@@ -40,12 +56,12 @@ fn the_council_goes_on_when_a_shard_that_it_left_out_is_back() {
     all_vote_in_epoch(&scratch, 0);
 
     scratch.json("amend give-up", 0);
-    assert_eq!(scratch.json("amend suspend 0", 0)["round"], 1);
+    assert_eq!(scratch.json("amend suspend 0", 0)["round"], 2);
     all_vote_in_epoch(&scratch, 1);
     replicas.stop();
 }
 
-/// Gives so many rounds up while shard 1 is down, and once more when it is back.
+/// Gives so many rounds up while shard 1 is down, and another when it is back.
 fn give_up_around_an_outage(scratch: &Scratch, replicas: &LocalNetwork, rounds: usize) {
     ShardId(1).replicas().for_each(|id| replicas.kill(id).unwrap());
     (0..rounds).for_each(|_| _ = scratch.json("amend give-up --without 1", 0));
@@ -61,7 +77,7 @@ fn the_council_goes_on_when_a_shard_that_missed_two_give_ups_is_back() {
     let scratch = Scratch::new();
     let (_dev, replicas) = (scratch.dev(TWO_SHARDS), scratch.replicas());
     give_up_around_an_outage(&scratch, &replicas, 2);
-    assert_eq!(scratch.json("amend suspend 0", 0)["round"], 2);
+    assert_eq!(scratch.json("amend suspend 0", 0)["round"], 3);
     replicas.stop();
 }
 
@@ -73,7 +89,7 @@ fn a_later_give_up_can_leave_another_shard_out() {
     give_up_around_an_outage(&scratch, &replicas, 1);
     stop(&scratch, 2);
     scratch.json("amend give-up --without 2", 0);
-    assert_eq!(scratch.json("amend halt 2", 0)["round"], 2);
+    assert_eq!(scratch.json("amend halt 2", 0)["round"], 3);
     replicas.stop();
 }
 
@@ -123,43 +139,85 @@ fn an_outage_after_a_give_up_stops_no_amendment() {
     assert_eq!(reason, "cooperative_suspended");
 }
 
-/// Shard 0 gives a proposal up while shard 1 is down, and shard 1 is then given it while shard 0 is down.
-fn submit_while_every_fenced_shard_is_down(check: impl FnOnce(&Scratch)) {
+#[test]
+fn status_is_up_only_while_all_shards_are_in_one_epoch() {
     let scratch = Scratch::new();
-    let (_dev, replicas) = (scratch.dev(TWO_SHARDS), scratch.replicas());
+    let _dev = scratch.dev(TWO_SHARDS);
+    party(&scratch, "unaware", 1);
+    scratch.json("amend suspend 3 --propose old", 0);
+    scratch.json("amend sign old", 0);
+    lose_the_records(&scratch, "tallyport-dev");
+    stop(&scratch, 1);
+    scratch.json("amend give-up --without 1", 0);
+    stop(&scratch, 0);
+    start(&scratch, 1);
+    scratch.run("amend submit old").exits(2).says("has been given up");
+    scratch.run("amend --dir unaware submit old");
+    start(&scratch, 0);
+    scratch.run("status").exits(1).says("still in epoch 0");
+    scratch.replicas().stop();
+}
+
+#[test]
+fn a_signed_proposal_cannot_be_given_up_without_a_shard_and_then_applies_everywhere() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(TWO_SHARDS);
     party(&scratch, "unaware", 1);
     scratch.json("amend suspend 3 --propose old", 0);
     scratch.json("amend sign old", 0);
     stop(&scratch, 1);
-    scratch.json("amend give-up --without 1", 0);
+    scratch.run("amend give-up --without 1").exits(2).says("could still execute that");
+    scratch.run("amend --timeout 2 give-up").exits(3).says("was not submitted");
     stop(&scratch, 0);
-    let start = |shard: u16| {
-        ShardId(shard).replicas().for_each(|id| replicas.restart(id).unwrap());
-        eventually("the shard is back", || {
-            scratch.run("status --json").json()["shards"][usize::from(shard)]["voting"] == 7
-        });
-    };
-    start(1);
-    scratch.run("amend submit old").exits(2).says("has been given up");
+    start(&scratch, 1);
     scratch.run("amend --dir unaware submit old");
-    start(0);
-    check(&scratch);
-    replicas.stop();
+    start(&scratch, 0);
+    all_vote_in_epoch(&scratch, 1);
+    scratch.replicas().stop();
 }
 
 #[test]
-fn status_is_up_only_while_all_shards_are_in_one_epoch() {
-    submit_while_every_fenced_shard_is_down(|scratch| {
-        scratch.run("status").exits(1).says("still in epoch 0");
-    });
-}
-
-#[test]
-#[known_issue(L27)]
 fn a_proposal_that_was_given_up_applies_nowhere_though_nobody_can_tell_of_that() {
-    submit_while_every_fenced_shard_is_down(|scratch| {
-        assert_eq!(scratch.run("status --json").json()["shards"][1]["epoch"], 0);
-    });
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(TWO_SHARDS);
+    party(&scratch, "unaware", 1);
+    scratch.json("amend suspend 3 --propose old", 0);
+    sign(&scratch, "old", 0).exits(0);
+    stop(&scratch, 1);
+    scratch.json("amend give-up --without 1 --propose fence", 0);
+    sign(&scratch, "fence", 0).exits(2).says("could still execute that");
+    (1..4).for_each(|member| _ = sign(&scratch, "fence", member).exits(0));
+    scratch.json("amend submit fence", 0);
+    stop(&scratch, 0);
+    start(&scratch, 1);
+    (1..4).for_each(|it| _ = sign(&scratch, "old", it).exits(2).says("signs no amendment"));
+    scratch.run("amend --dir unaware submit old").exits(2).says("1 of the 3 signatures");
+    start(&scratch, 0);
+    all_vote_in_epoch(&scratch, 0);
+
+    assert_eq!(scratch.json("amend suspend 0", 0)["round"], 1);
+    all_vote_in_epoch(&scratch, 1);
+    scratch.replicas().stop();
+}
+
+#[test]
+fn a_half_signed_proposal_is_finished_from_a_members_copy_while_a_shard_is_lost() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(TWO_SHARDS);
+    scratch.json("amend suspend 3 --propose mislaid", 0);
+    (2..4).for_each(|member| _ = sign(&scratch, "mislaid", member).exits(0));
+    scratch.shell("rm mislaid").exits(0);
+    stop(&scratch, 1);
+    // Had members 0 and 1 signed either of these, no proposal of the round could be completed.
+    scratch.run("amend give-up --without 1").exits(2).says("A copy is in");
+    scratch.run("amend halt 1").exits(2).says("A copy is in");
+
+    let signed = scratch.json("amend show", 0)["signed"].clone();
+    assert_eq!(signed.as_array().unwrap().len(), 2);
+    std::fs::copy(signed[0].as_str().unwrap(), scratch.path("found")).unwrap();
+    scratch.json("amend sign found", 0);
+    amend_without_shard_1(&scratch, "submit found");
+    assert_eq!(scratch.json("amend halt 1", 0)["epoch"], 2);
 }
 
 #[test]

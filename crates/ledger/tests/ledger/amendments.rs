@@ -6,9 +6,9 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Amendment, AmendmentError, Amount, Change, Charter, CooperativeId, Council, Enactment, Founder,
-    Inputs, InvalidInputs, Limits, LiveNetwork, Motion, Network, ProofError, Rekey, RekeyError,
-    SecretKey, ShardId, Signed, Stamp, Step, encode,
+    Amendment, AmendmentError, Amount, Change, Charter, CooperativeId, Council, Enactment, Fence,
+    Founder, Inputs, InvalidInputs, Limits, LiveNetwork, Motion, Network, ProofError, Rekey,
+    RekeyError, SecretKey, ShardId, Signed, Stamp, Step, encode,
 };
 
 use crate::harness::{World, rng, with_standing_votes};
@@ -150,6 +150,25 @@ fn a_fence_bars_its_round_and_the_earlier_ones_but_not_the_next() {
         assert_eq!(world.next_epochs()[0], epoch);
     }
     assert_eq!(world.ledgers[0].settled().fence(), None);
+}
+
+/// What a shard's header shows after each of some fences: the round, and whether a shard is left out.
+fn fences_shown_in(format: u32) -> [(u32, bool); 5] {
+    let mut world = chartered_in(format);
+    [(0, true), (0, false), (1, false), (0, true), (1, true)].map(|(round, leaves_out)| {
+        let plain = world.amendment(round, Change::Suspend { cooperative: ONE }).motion.fence();
+        let fence = Fence { without: Vec::from_iter(leaves_out.then_some(ShardId(1))), ..plain };
+        world.try_step(0, Step::Fence(world.passed(fence))).unwrap();
+        let shown = world.enactment(0, 0).proof.unwrap().roots.rest.fence.unwrap();
+        (shown.round, shown.leaves_out())
+    })
+}
+
+/// Members take one such header as proof that no amendment of its round exists.
+#[test]
+fn from_format_3_a_header_leaves_a_shard_out_only_if_a_fence_of_its_own_round_did() {
+    assert_eq!(fences_shown_in(3), [(0, true), (0, true), (1, false), (1, false), (1, true)]);
+    assert_eq!(fences_shown_in(2), [(0, true), (0, true), (1, true), (1, true), (1, true)]);
 }
 
 /// Such a header is checked under that epoch's keys, which may be retired. It could open a round beside one that was executed.

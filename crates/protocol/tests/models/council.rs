@@ -81,7 +81,8 @@ impl State {
 
     /// Whether the correct members could complete it by themselves.
     fn is_within_reach(&self, round: usize, motion: Motion) -> bool {
-        let could_sign = |it: &&[Option<Motion>; ROUNDS]| it[round].is_none() || it[round] == Some(motion);
+        let could_sign =
+            |it: &&[Option<Motion>; ROUNDS]| it[round].is_none() || it[round] == Some(motion);
         self.members.iter().filter(could_sign).count() >= THRESHOLD
     }
 }

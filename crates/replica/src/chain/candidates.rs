@@ -105,11 +105,6 @@ impl Chain {
         Some((candidate.sighting.arrived, matches!(candidate.standing, Standing::Invalid)))
     }
 
-    /// A view's proposal.
-    pub fn proposed_block(&self, view: u64) -> Option<&Arc<Block>> {
-        self.candidate(self.proposals.get(&view)?)
-    }
-
     /// An executed candidate's [`Draft::shelf_life`], and when it arrived.
     pub fn timeliness(&self, digest: &Digest) -> Option<(ShelfLife, Duration)> {
         let candidate = self.candidates.get(digest)?;

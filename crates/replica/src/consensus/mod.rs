@@ -419,10 +419,7 @@ impl Consensus {
         // The engine may be in a view that it has not told us of.
         self.engine.as_ref().filter(|it| it.can_save_vote() && it.view() == self.view)?;
         let prompt_time = self.prompt_if_due(cx, now).unwrap_or(Duration::MAX);
-        let step = cx.chain.proposed_block(self.view).and_then(|it| it.inputs.amendment.as_ref());
-        let is_barred = step.is_some_and(|it| cx.mempool.steps.is_fenced_elsewhere(it));
-        let verdict =
-            cx.pacemaker.watch_view(cx.chain, &*cx.host.clock, self.progress(), is_barred, now);
+        let verdict = cx.pacemaker.watch_view(cx.chain, &*cx.host.clock, self.progress(), now);
         let (Verdict::WaitUntil(until) | Verdict::OutOfTime(until)) = verdict else {
             self.engine.as_mut()?.give_up();
             return None;

@@ -14,7 +14,6 @@
 //! | `seating` | When a change of seat may follow the last |
 //! | `leftovers` | Handing on what a slow view has passed by |
 
-mod elsewhere;
 mod inbox;
 mod leftovers;
 mod previews;

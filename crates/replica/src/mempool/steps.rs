@@ -1,7 +1,7 @@
 //! The council's motions, and cooperatives' rekeys, that wait for a block.
 //!
 //! An amendment that any shard has executed comes first, and needs no submission here. Otherwise a
-//! leader takes what has been submitted: a fence, or an amendment that no fence bars, here or [elsewhere](super::elsewhere). A rekey goes in a block that has neither.
+//! leader takes what has been submitted: a fence, or an amendment that no fence bars. A rekey goes in a block that has neither.
 
 use std::sync::Arc;
 
@@ -9,10 +9,9 @@ use rand::CryptoRng;
 use tallyport_ledger::Branch;
 use tallyport_protocol::{Amendment, Fence, LiveNetwork, Motion, Rekey, Rekeys, Signed, Step};
 
-use super::{elsewhere::Elsewhere, seating::Seating};
+use super::seating::Seating;
 
 pub(crate) struct Steps {
-    pub elsewhere: Elsewhere,
     pub seating: Seating,
     known: LiveNetwork,
     /// The latest of those submitted, by number and then by round. Their signatures are true and enough.
@@ -31,7 +30,6 @@ fn rank(amendment: &Signed<Amendment>) -> (u32, u32) {
 impl Steps {
     pub fn new(known: LiveNetwork) -> Self {
         Self {
-            elsewhere: Elsewhere::default(),
             seating: Seating::default(),
             known,
             amendment: None,
@@ -116,19 +114,11 @@ impl Steps {
             .filter(|step| !self.must_wait(step))
     }
 
-    /// Whether this shard would be the first to execute it, and the others might not follow, or it changes a seat
-    /// [too soon](super::seating). It then gets no vote.
+    /// Whether this shard would be the first to execute it, and it changes a seat [too soon](super::seating). It then gets no vote.
     pub fn must_wait(&self, step: &Step) -> bool {
         let Step::Amendment { signed, executed_by: None } = step else { return false };
-        let could_split = self.known.shards().len() > 1 && !self.elsewhere.allows(&signed.motion);
         self.known.epoch() < signed.motion.number
-            && (could_split || !self.seating.allows(&self.known, &signed.motion))
-    }
-
-    /// Whether another shard has proved that it has given the amendment up, so that no waiting will get it a vote.
-    pub fn is_fenced_elsewhere(&self, step: &Step) -> bool {
-        let Step::Amendment { signed, .. } = step else { return false };
-        self.must_wait(step) && self.elsewhere.fence.is_some_and(|it| it.bars(&signed.motion))
+            && !self.seating.allows(&self.known, &signed.motion)
     }
 
     /// Whether a child of `parent` would have a step, or be the first block of an epoch.

@@ -156,7 +156,7 @@ pub enum PeerMessage {
     Rekeys(RekeyNews),
     /// Work waits for the block of this view.
     Prompt(u64),
-    /// The sender's shard has a fence that leaves some shard out.
+    /// Only wire 8 has it, and it is ignored.
     Fenced(Box<CertifiedBooks>),
     /// Asks how far the receiver's history has been pruned.
     WantHorizon,

@@ -199,11 +199,9 @@ impl Node {
         self.post.deliver(self.sync.tend_download(now));
         self.sync.expire_exports(now);
         self.mempool.tick(now);
-        self.mempool.steps.elsewhere.tick(self.chain.tip().height, self.consensus.is_voting(), now);
         let settled = self.chain.ledger().settled();
         self.post.deliver(self.mempool.steps.seating.tick(&self.host, settled, now));
         self.remind_of_epoch(now);
-        self.remind_of_fence(now);
         self.tend_jumps(now);
         let (host, is_past) = (&self.host, self.sync.is_past_lost_votes());
         if self.storage.jump_copies().are_saved(self.chain.jumps())

@@ -7,16 +7,12 @@
 //! Such a frame may be lost, and its receiver may be down. So replicas also exchange bare epoch numbers: now
 //! and then, when one starts, and when a slice is of an unknown epoch. Whoever is ahead sends what the
 //! other lacks. A network that has never been amended sends none of this.
-//!
-//! A shard whose fence leaves another out keeps proving that to all others, until the next epoch.
 
 use std::time::Duration;
 
 use futures::TryFutureExt;
 use rand::RngExt;
-use tallyport_protocol::{
-    AmendmentError, CertifiedBooks, Change, Enactment, Fence, Fenced, ReplicaId, Step,
-};
+use tallyport_protocol::{AmendmentError, Change, Enactment, Fence, ReplicaId, Step};
 
 use super::{Done, Node};
 use crate::messages::{Envelope, PeerMessage};
@@ -24,15 +20,11 @@ use crate::messages::{Envelope, PeerMessage};
 /// How often a replica tells its epoch to its peers, and to one replica at random.
 const REMINDER: Duration = Duration::from_secs(1);
 
-/// How often it tells each other shard of a fence that leaves one out. A shard that is back listens for five times as long.
-const FENCE_REMINDER: Duration = Duration::from_millis(300);
-
 /// What the others have been told.
 #[derive(Default)]
 pub(super) struct Told {
     epoch: u32,
     reminded: Duration,
-    reminded_of_fence: Duration,
 }
 
 impl Node {
@@ -90,40 +82,6 @@ impl Node {
             if has_rekeys && other != self.host.me {
                 self.remind_of_rekeys(other);
             }
-        }
-    }
-
-    pub(super) fn remind_of_fence(&mut self, now: Duration) {
-        if self.chain.ledger().settled().fence().is_some_and(|it| !it.without.is_empty())
-            && self.told.reminded_of_fence + FENCE_REMINDER <= now
-            && let Some(proof) = self.chain.certified_books()
-        {
-            self.told.reminded_of_fence = now;
-            let (me, message) = (self.host.me, || PeerMessage::Fenced(proof.clone().into()));
-            let others = self.host.network.shards().filter(|&shard| shard != me.shard);
-            self.post
-                .deliver(others.map(|it| Envelope::to_outsider(it.replica(me.index), message())));
-        }
-    }
-
-    pub(super) fn on_fenced(&mut self, sender: ReplicaId, proof: &CertifiedBooks) {
-        let (network, header) = (self.host.network.latest(), &proof.certified.header);
-        let heard = &mut self.mempool.steps.elsewhere.fence;
-        let rank = |it: Option<Fenced>| it.map(|it| (it.number, it.round));
-        let shown = Fenced::shown_by(proof, network.epoch() + 1);
-        if header.epoch() < self.chain.tip().epoch() {
-            // That fence has lost its race. The proof that we pass on may be of the shard that it leaves out.
-            let amendments = self.chain.ledger().network().amendments_after(header.epoch());
-            let own = Enactment { amendments, proof: self.chain.certified_books() };
-            self.post.deliver([Envelope::to_outsider(sender, PeerMessage::Amended(own.into()))]);
-        } else if header.epoch() > network.epoch() {
-            self.tell_epoch(sender);
-        } else if rank(shown) > rank(*heard)
-            && proof.check().is_ok()
-            && proof.certified.verify(network, header.shard, &mut self.rng).is_ok()
-        {
-            *heard = shown;
-            self.post.to_shard(&PeerMessage::Fenced(proof.clone().into()));
         }
     }
 

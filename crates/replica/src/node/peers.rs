@@ -29,7 +29,7 @@ impl Node {
                 self.show_term_to(sender);
             }
             Some(Ok(PeerMessage::Amended(enactment))) => self.on_amended(sender, &enactment),
-            Some(Ok(PeerMessage::Fenced(proof))) => self.on_fenced(sender, &proof),
+            Some(Ok(PeerMessage::Fenced(_))) => {}
             Some(Ok(PeerMessage::Rekeys(news))) => {
                 let reply = self.on_rekeys(&news).map(PeerMessage::Rekeys);
                 self.post.deliver(reply.map(|it| Envelope::to_outsider(sender, it)));

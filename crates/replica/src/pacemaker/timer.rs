@@ -44,7 +44,7 @@ pub(super) enum Proposal {
     Begun,
     /// A replica that got it only now would not vote for it.
     Overdue,
-    /// It is invalid or barred, or was overdue when it came.
+    /// It is invalid, or was overdue when it came.
     Refused,
 }
 

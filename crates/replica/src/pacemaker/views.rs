@@ -13,13 +13,12 @@ use super::{
 use crate::{chain::Chain, messages::Waiting};
 
 impl Pacemaker {
-    /// What was to be done about the present view at `now`. A block `is_barred` if the council has given its amendment up.
+    /// What was to be done about the present view at `now`.
     pub fn watch_view(
         &mut self,
         chain: &Chain,
         clock: &dyn Clock,
         Progress { view, can_show_entry, .. }: Progress,
-        is_barred: bool,
         now: Duration,
     ) -> Verdict {
         assert_eq!(view, self.timer.view(), "the timer is told of every view");
@@ -28,7 +27,7 @@ impl Pacemaker {
         let may_lie = leader != self.me.index && self.timer.gone() < FAULTS;
         let facts = Facts {
             due: self.due(chain),
-            block: if is_barred { Proposal::Refused } else { self.proposal(chain, clock) },
+            block: self.proposal(chain, clock),
             is_benched: may_lie && self.reputation.is_benched(leader, view),
             is_bench_proven: self.reputation.is_bench_proven(view),
             can_show_entry,

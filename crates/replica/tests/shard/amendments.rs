@@ -267,52 +267,6 @@ async fn given_up_without(lost: ShardId) -> (Shard, Network, Step) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_shard_that_is_back_hears_of_the_fence_that_left_it_out_before_it_amends() {
-    for by_liars in [false, true] {
-        let (mut shard, first, fence) = given_up_without(SHARD).await;
-        ALL.for_each(|index| shard.kill(index));
-        ALL.for_each(|index| shard.start(index));
-        if by_liars {
-            shard.wires.state().liars = vec![0, 1];
-            shard.wires.state().padding.amendment = Some(last_step(&first).into());
-        } else {
-            shard.ask_all(&ToReplica::Step(last_step(&first).into()));
-        }
-        sleep(SECOND).await;
-        let news = encode(&PeerMessage::Fenced(shard.header_after(OTHER, [fence]).into()));
-        shard.wires.deliver(3, Event::Frame(Peer::Replica(OTHER.replica(3)), news.into()));
-        sleep(10 * SECOND).await;
-        shard.must_pay(10 * SECOND).await;
-        assert_eq!(shard.epoch(3).await, 0, "by liars: {by_liars}");
-    }
-}
-
-/// Four leaders go on proposing it, as those of 0.2.0 do.
-#[tokio::test(start_paused = true)]
-async fn a_half_upgraded_shard_that_is_given_a_fenced_proposal_goes_on() {
-    let (mut shard, first, fence) = given_up_without(SHARD).await;
-    let news = encode(&PeerMessage::Fenced(shard.header_after(OTHER, [fence]).into()));
-    shard.wires.deliver(3, Event::Frame(Peer::Replica(OTHER.replica(3)), news.into()));
-    sleep(SECOND).await;
-    shard.wires.state().insisting = Some((vec![3, 4, 5, 6], last_step(&first)));
-    for _ in 0..10 {
-        sleep(10 * SECOND).await;
-        shard.must_pay(10 * SECOND).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_fence_that_leaves_a_shard_out_is_told_to_it_even_after_a_restart() {
-    let (mut shard, _, fence) = given_up_without(OTHER).await;
-    shard.offer(fence).await;
-    ALL.for_each(|index| shard.kill(index));
-    shard.wires.state().told.clear();
-    ALL.for_each(|index| shard.start(index));
-    sleep(5 * SECOND).await;
-    assert!(ALL.into_iter().all(|it| shard.wires.state().told.contains(&(it, OTHER.replica(it)))));
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_shard_that_was_left_out_is_heeded_in_the_next_round() {
     let (shard, first, fence) = given_up_without(OTHER).await;
     shard.offer(fence).await;

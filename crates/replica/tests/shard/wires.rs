@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use tallyport_net::{Clock, Event, Links, Peer, TokioClock};
 use tallyport_protocol::{
     Decision, Digest, Frame, Inputs, Keyring, Network, REPLICAS, ReplicaId, ShardId, Signature,
-    SignedRequest, Slice, Step, Vote, VoteKind, decode, encode, leaders,
+    SignedRequest, Slice, Vote, VoteKind, decode, encode, leaders,
     wire::{Status, ToClient},
 };
 use tallyport_replica::{
@@ -50,8 +50,6 @@ pub struct State {
     pub misdating: (Vec<u8>, i64),
     /// What the liars fill their blocks with. It decides nothing.
     pub padding: Inputs,
-    /// These leaders are correct, but put this step in each of their blocks.
-    pub insisting: Option<(Vec<u8>, Step)>,
     /// What each leg of a block costs. A replica's monotonic clock leaps by that, so its loop runs late.
     pub leg_time: Duration,
     /// The same, for each signature that a replica says that it has checked.
@@ -67,7 +65,7 @@ pub struct State {
     pub asked: Vec<(u8, u8)>,
     /// The answers to the other shard's questions of that kind.
     pub seen: Vec<Reach>,
-    /// Which replica has told which of another shard's of an epoch, or of a fence.
+    /// Which replica has told which of another shard's of an epoch.
     pub told: Vec<(u8, ReplicaId)>,
     /// The epochs that replicas have named to the client as their own.
     pub named_epochs: Vec<u32>,
@@ -230,9 +228,7 @@ impl Links for End {
             Peer::Replica(to) if to.shard != SHARD => match decode(&frame).unwrap() {
                 PeerMessage::Slice(slice) => wires.state().slices.push((to.index, *slice)),
                 PeerMessage::WantReach => wires.state().asked.push((*index, to.index)),
-                PeerMessage::Amended(_) | PeerMessage::Fenced(_) => {
-                    wires.state().told.push((*index, to))
-                }
+                PeerMessage::Amended(_) => wires.state().told.push((*index, to)),
                 PeerMessage::Seen(seen) => wires.state().seen.push(seen),
                 _ => {}
             },
@@ -298,11 +294,6 @@ impl Proposer for End {
     }
 
     fn amend(&mut self, plan: &mut Plan) {
-        if let Some((leaders, step)) = &self.wires.state().insisting
-            && leaders.contains(&self.index)
-        {
-            plan.inputs.amendment = Some(step.clone().into());
-        }
         if self.wires.lies(self.index) {
             (plan.inputs, plan.proofs) = (self.wires.state().padding.clone(), Vec::new());
         }

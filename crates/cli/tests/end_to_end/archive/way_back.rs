@@ -305,8 +305,12 @@ fn running_gateways_and_old_disks_follow_a_resume_that_undoes_a_payment() {
     scratch.json("amend --propose half.toml suspend 3", 0);
     scratch.shell("for key in $(ls tallyport-dev/council/*.key | head -2); do tallyport amend sign half.toml --key $key; done").exits(0);
     scratch.run("amend halt 0").exits(2).says("has signed another amendment");
-    scratch.json("amend give-up --without 0", 0);
-    scratch.run("amend suspend 2").exits(2).says("on only some shards");
+    scratch.run("amend give-up --without 0").exits(2).says("Finish and submit that amendment");
+    scratch.json("amend sign half.toml", 0);
+    eventually("the other shard has it", || {
+        let submitted = scratch.json("amend --timeout 3 submit half.toml", 3);
+        submitted["lagging_shards"] == serde_json::json!([0])
+    });
     let last = rebuild(&scratch);
     follow(&scratch, "archive resume", &format!("HEIGHT={last}")).exits(0);
     scratch.run("verify undone.receipt").exits(0);

@@ -58,8 +58,8 @@ pub struct Model {
     pub suspended: BTreeSet<Cooperative>,
     pub epoch: u64,
     pub half_signed: Option<Motion>,
-    /// If a round of the next amendment has been given up, the shards that the last fence left out.
-    pub left_out: Option<Vec<Shard>>,
+    /// Whether a round of the next amendment has been given up.
+    has_given_up: bool,
 }
 
 impl Model {
@@ -87,7 +87,7 @@ impl Model {
             suspended: BTreeSet::new(),
             epoch: 0,
             half_signed: None,
-            left_out: None,
+            has_given_up: false,
         }
     }
 
@@ -186,10 +186,7 @@ impl Model {
             // These say how the network is at the moment, so nobody leaves one lying.
             Step::HalfSign(Motion::Format | Motion::Halt | Motion::Resume) => false,
             Step::Amend(motion) | Step::HalfSign(motion) => {
-                let left_out = self.left_out.as_deref().unwrap_or_default();
-                let is_in_turn =
-                    left_out.is_empty() || *motion == Motion::Halt && left_out == self.to_halt();
-                self.any_serves() && self.half_signed.is_none() && is_in_turn && self.is_apt(motion)
+                self.any_serves() && self.half_signed.is_none() && self.is_apt(motion)
             }
             Step::Finish => match self.half_signed {
                 Some(
@@ -197,7 +194,10 @@ impl Model {
                 ) if self.shards[it].disks == Disks::Rebuilt => false,
                 ref motion => motion.is_some() && self.any_serves(),
             },
-            Step::GiveUp => self.any_serves(),
+            // The two members who have signed could not sign a fence that leaves a shard out.
+            Step::GiveUp => {
+                self.any_serves() && (self.silent().is_empty() || self.half_signed.is_none())
+            }
             Step::Rekey(it) => self.is_current(self.homes[*it]),
             Step::Issue(it) => self.is_current(self.homes[*it]) && !self.suspended.contains(it),
             Step::Stop(all) | Step::Crash(all) => each(all, &|it| self.runs(it)),
@@ -205,7 +205,7 @@ impl Model {
             Step::BackUp | Step::RestoreCooperative(_) => true,
             Step::Restore(it) | Step::Wipe(it) | Step::Seed(it) => self.can_spare(*it),
             // A backup may lack the proofs of a fence.
-            Step::RestoreAuditor => self.left_out.is_none() && self.any_is_current(),
+            Step::RestoreAuditor => !self.has_given_up && self.any_is_current(),
             Step::Prune(all) => {
                 (0..self.shards.len()).all(|it| self.serves(it)) && each(all, &|it| self.runs(it))
             }
@@ -270,7 +270,7 @@ impl Model {
             Step::Amend(motion) => self.enact(motion),
             Step::HalfSign(motion) => self.half_signed = Some(motion.clone()),
             Step::Finish => self.enact(&self.half_signed.clone().unwrap()),
-            Step::GiveUp => (self.half_signed, self.left_out) = (None, Some(self.silent())),
+            Step::GiveUp => (self.half_signed, self.has_given_up) = (None, true),
             Step::Stop(all) | Step::Crash(all) => self.down.extend(all),
             Step::Start(all) => all.iter().for_each(|&it| self.start(it)),
             Step::Restore(it) | Step::Wipe(it) | Step::Seed(it) => self.start(*it),
@@ -298,7 +298,7 @@ impl Model {
     }
 
     fn enact(&mut self, motion: &Motion) {
-        (self.epoch, self.half_signed, self.left_out) = (self.epoch + 1, None, None);
+        (self.epoch, self.half_signed, self.has_given_up) = (self.epoch + 1, None, false);
         for shard in 0..self.shards.len() {
             self.shards[shard].is_behind = !self.serves(shard) && !self.is_all_lost();
         }

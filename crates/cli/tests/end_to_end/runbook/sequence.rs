@@ -129,8 +129,7 @@ fn repairs(model: &Model) -> Vec<Step> {
         Step::Rebuild,
         Step::Amend(Motion::Resume),
     ];
-    let has_left_out = model.left_out.as_ref().is_some_and(|it| !it.is_empty());
-    steps.extend((model.half_signed.is_some() || has_left_out).then_some(Step::GiveUp));
+    steps.extend(model.half_signed.iter().flat_map(|_| [Step::GiveUp, Step::Finish]));
     steps.extend(model.suspended.iter().map(|&it| Step::Amend(Motion::Reinstate(it))));
     steps
 }

@@ -196,12 +196,6 @@ impl LimitFlags {
 }
 
 impl Wish {
-    /// The shards that it halts.
-    pub fn halted(&self) -> Vec<ShardId> {
-        let Self::Halt { shards } = self else { return Vec::new() };
-        shards.iter().copied().map(ShardId).collect()
-    }
-
     /// Adds its changes to a proposal's, once the replicas are ready for them. It builds on those, so it
     /// takes the place of an earlier change of the same figures, and keeps the figures that it does not name.
     pub async fn add_to(

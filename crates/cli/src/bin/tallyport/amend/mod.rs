@@ -78,7 +78,7 @@ enum Command {
     Rekey(rekey::Args),
     /// Give up the proposals for the next amendment, so that those who signed one can sign another
     GiveUp {
-        /// Do not wait for these shards, which are lost. The next amendment must halt them
+        /// Do not wait for these shards, which are lost. A member that has signed a proposal of this round cannot sign that
         #[arg(long, value_name = "SHARD", value_delimiter = ',')]
         without: Vec<u16>,
     },
@@ -149,7 +149,7 @@ fn settle(session: &Session) -> Result<()> {
 }
 
 async fn round_for(session: &Session, wish: &Wish) -> Result<Round> {
-    let round = Round::ask_without(session, wish.halted()).await?;
+    let round = Round::ask(session).await?;
     let least = if let Wish::Resume(it) = wish { it.round.unwrap_or(0) } else { 0 };
     Ok(Round { number: round.number.max(least), ..round })
 }
@@ -180,7 +180,7 @@ fn draft(session: &Session, round: Round, changes: Vec<Change>) -> Result<Propos
         bail!(
             "round {} is known to be given up on only some shards: this folder has no proof of that from shard {shard}. \
              If the give-up was finished, propose from the folder that submitted it. Otherwise finish it, with \
-             `tallyport amend give-up`, and --without any shard that is lost, which must then be halted",
+             `tallyport amend give-up`, and --without any shard that is lost",
             round.number
         );
     }
@@ -199,11 +199,12 @@ fn proposed(session: &Session, proposal: &Proposal, file: &Path) -> Result<Answe
 
 async fn give_up(session: &Session, without: &[u16], file: Option<&Path>) -> Result<Answer> {
     let without = resumes::lost(session, without).await?;
-    let round = Round::ask_without(session, without.clone()).await?;
+    let round = Round::ask(session).await?;
     let fence =
         Fence { without, ..Amendment::after(session.network(), round.number, Vec::new()).fence() };
     let proposal =
         Proposal::new(Proposed::Fence(Signed::by_nobody(fence)), session.network(), round.fences);
+    proposal.check(session.network()).context("the give-up is refused")?;
     let Some(file) = file else { return enact(session, proposal).await };
     ensure!(!file.exists(), "{} exists already", file.display());
     proposed(session, &proposal, file)
@@ -251,6 +252,8 @@ async fn enact(session: &Session, mut proposal: Proposal) -> Result<Answer> {
 }
 
 fn sign_with(session: &Session, signers: &[Signer], proposal: &mut Proposal) -> Result<()> {
+    // If only some signed, the council could be left split between two proposals.
+    signers.iter().try_for_each(|it| it.check(proposal, session.network()))?;
     for signer in signers {
         if let Some(rival) = signer.sign(proposal, session.network())? {
             warn(format!(
@@ -277,7 +280,13 @@ fn list(session: &Session) -> Result<Answer> {
         warn("no replica answered, so there may be later amendments");
     }
     settle(session)?;
-    Ok(words::of_network(session.network()))
+    let signers = Signer::at_hand(&session.folder);
+    let signed = Vec::from_iter(signers.iter().flat_map(|it| it.signed(session.network())));
+    let line =
+        |it: &PathBuf| format!("A key here has signed {} for the next amendment.\n", it.display());
+    Ok(words::of_network(session.network())
+        .paragraph(String::from_iter(signed.iter().map(line)))
+        .field("signed", json!(signed)))
 }
 
 fn sign(session: &Session, file: &Path, key: Option<&Path>) -> Result<Answer> {
@@ -316,7 +325,7 @@ async fn submit(session: &Session, files: &[PathBuf], readiness: &Readiness) -> 
         {
             return shards::submit(session, &proposal, files).await;
         } else if motion.number == session.network().epoch() + 1
-            && motion.round < round.number.saturating_add(round.could_split.into())
+            && motion.round < round.number
             && proposal.keys_for_every_shard(session.network()).is_none()
         {
             return Err(refusal(format!("its round, {}, has been given up", motion.round)));

@@ -1,6 +1,6 @@
 //! Asking the shards how far they are with the council's motions, and waiting for them.
 
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::{
@@ -9,11 +9,9 @@ use futures::{
     stream::FuturesUnordered,
 };
 use serde_json::json;
-use tallyport::council::{Fences, GivenUp, Proposal, Proposed, left_out};
+use tallyport::council::{Fences, Proposal, Proposed};
 use tallyport_client::Client;
-use tallyport_protocol::{
-    CertifiedBooks, Fence, Fenced, Network, QUORUM, ReplicaId, ShardId, Step, term,
-};
+use tallyport_protocol::{CertifiedBooks, Network, QUORUM, ReplicaId, ShardId, Step, term};
 use tokio::time::{sleep, timeout};
 
 use super::{settle, words};
@@ -29,12 +27,10 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// The round of the next amendment that may be signed.
 pub struct Round {
     pub number: u32,
-    /// Each shard's proof that it has given the round before up. The first round needs none.
-    pub fences: GivenUp,
+    /// The shards' proof that the round before has been given up. The first round needs none.
+    pub fences: Vec<CertifiedBooks>,
     /// If some shard has fenced this round too, those that are not proved to have.
     pub unfinished: Vec<ShardId>,
-    /// Whether that fence leaves a shard out. This round's amendment could then apply on that one alone.
-    pub could_split: bool,
     /// Whether any shard has answered.
     pub is_heard: bool,
 }
@@ -42,11 +38,6 @@ pub struct Round {
 impl Round {
     /// Asks the shards, which also brings the folder up to date.
     pub async fn ask(session: &Session) -> Result<Self> {
-        Self::ask_without(session, Vec::new()).await
-    }
-
-    /// The same, but a round also counts as given up if the fence leaves out these shards.
-    pub async fn ask_without(session: &Session, mut without: Vec<ShardId>) -> Result<Self> {
         let is_heard = session.folder.follow()?;
         settle(session)?;
         let mut keys = session.folder.each_key_at_hand();
@@ -58,20 +49,10 @@ impl Round {
             warn("no replica answered, so the folder may lack the latest amendments");
         }
         let fences = keep_fences(session, tips);
-        if !fences.leave_out(0, &without) {
-            without.clear();
-        }
-        let last = fences.each().map(|it| it.round).max();
-        let unfinished = last.filter(|&it| !fences.leave_out(it, &without));
-        let unfinished = unfinished.map(|it| fences.unproved(it)).unwrap_or_default();
-        Ok(Self {
-            number: last.map_or(0, |it| it.saturating_add(unfinished.is_empty().into())),
-            could_split: !unfinished.is_empty()
-                && fences.each().any(|it| Some(it.round) == last && it.leaves_out()),
-            fences: (without, fences.headers()),
-            unfinished,
-            is_heard,
-        })
+        let last = fences.last_round();
+        let unfinished = last.map(|it| fences.unproved(it)).unwrap_or_default();
+        let number = last.map_or(0, |it| it.saturating_add(unfinished.is_empty().into()));
+        Ok(Self { number, fences: fences.headers(), unfinished, is_heard })
     }
 }
 
@@ -123,6 +104,18 @@ async fn running_tips(client: &Client, network: &Network) -> Vec<CertifiedBooks>
     join_all(running.map(|it| tip(client, it))).await.into_iter().flatten().collect()
 }
 
+/// The first of these shards that makes no blocks in all of the command's timeout.
+async fn first_silent(session: &Session, client: &Client, shards: &[ShardId]) -> Option<ShardId> {
+    let pulse = async |shard| {
+        while client.pulse(shard).await.is_err() {
+            sleep(PAUSE).await;
+        }
+    };
+    let waits =
+        shards.iter().map(async |&it| timeout(session.timeout, pulse(it)).await.err().map(|_| it));
+    join_all(waits).await.into_iter().flatten().next()
+}
+
 /// Hands a complete proposal to every shard, and waits until each shows it. `files` have its signatures.
 /// An amendment that is in force already is only waited for.
 pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -> Result<Answer> {
@@ -156,15 +149,8 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
     )?;
     let client = session.connect(key)?;
     let fence = if let Step::Fence(signed) = &step { Some(&signed.motion) } else { None };
-    // A shard that is not left out must also stop heeding those that are. For the others any fence of the round will do.
-    let is_fenced = |tip: &CertifiedBooks, it: &Fence| {
-        Fenced::shown_by(tip, it.number).is_some_and(|shown| shown.round >= it.round)
-            && (it.without.is_empty()
-                || it.without.contains(&tip.certified.header.shard)
-                || left_out(tip, &it.without, before).is_some())
-    };
     let shows_it = |tip: &CertifiedBooks| {
-        tip.certified.header.epoch() > before.epoch() || fence.is_some_and(|it| is_fenced(tip, it))
+        tip.certified.header.epoch() > before.epoch() || fence.is_some_and(|it| it.is_shown_by(tip))
     };
     // The only shard that has executed an earlier amendment may be lost.
     let missed = |tip: CertifiedBooks| {
@@ -181,28 +167,23 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
         }
         sleep(PAUSE).await;
     };
-    // A shard that others do not heed must not execute the old proposal once they are fenced. So it comes first,
-    // unless this fence leaves it out and it has not come back.
-    if let Some(Fence { without, .. }) = fence {
-        let earlier = keep_fences(session, running_tips(&client, before).await).unheeded();
-        let unheeded = BTreeSet::from_iter(without.iter().copied().chain(earlier));
-        for shard in unheeded.into_iter().filter(|&it| !before.is_halted(it)) {
-            if (!without.contains(&shard) || client.pulse(shard).await.is_ok())
-                && timeout(session.timeout, insist(shard)).await.is_err()
-            {
-                let doubt = format!(
-                    "shard {shard} has been left out of a give-up, so it must show this one before the others are given it, and has not"
-                );
-                return Ok(Answer::error(Verdict::Unknown, doubt));
-            }
-        }
-    }
     let is_lost = |shard| {
         latest.is_halted(shard)
             || after.is_halted(shard)
             || fence.is_some_and(|it| it.without.contains(&shard))
     };
-    let waits = (before.shards().filter(|&it| !is_lost(it)))
+    let needed = Vec::from_iter(before.shards().filter(|&it| !is_lost(it)));
+    // Half a give-up would bar the round's amendment and open no other round, until every shard is back.
+    if fence.is_some_and(|it| it.without.is_empty())
+        && let Some(shard) = first_silent(session, &client, &needed).await
+    {
+        let doubt = format!(
+            "shard {shard} makes no blocks, and a give-up needs every shard, so it was not submitted now"
+        );
+        return Ok(Answer::error(Verdict::Unknown, doubt));
+    }
+    let waits = needed
+        .into_iter()
         .map(async |it| timeout(session.timeout, insist(it)).await.map_err(|_| it));
     let shown = join_all(waits).await;
     let lagging = Vec::from_iter(shown.iter().filter_map(|it| it.as_ref().err().copied()));
@@ -226,7 +207,7 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
                     format!("{word}  Every shard has fenced the round, so the next one is open.")
                 }
                 false => format!(
-                    "{word}  The other shards have fenced the round. Now halt what was left out, or give up again if that comes back."
+                    "{word}  The other shards have fenced the round, so the next one is open."
                 ),
             };
             Answer::new(Verdict::Success, text, json!({ "epoch": before.epoch() }))

@@ -143,7 +143,9 @@ pub fn of_proposal(word: &str, proposal: &Proposal, network: &Network) -> Result
             );
             let json = json!({ "number": number, "gives_up_round": round, "without": without, "digest": proposal.digest() });
             let line = |shard| {
-                format!("  - Shard {shard} is left out, and the next round must halt it.\n")
+                format!(
+                    "  - Shard {shard} is left out, so whoever signs this signs no amendment in that round.\n"
+                )
             };
             Answer::new(Verdict::Success, text, json)
                 .paragraph(String::from_iter(without.iter().map(line)))
