@@ -72,6 +72,12 @@ impl Genesis {
         Ok(Self { network, ..self })
     }
 
+    /// The same network, but it begins in an earlier format.
+    pub fn in_format(self, format: u32) -> Result<Self> {
+        let network = Network::new(self.network.manifest().clone().in_format(format))?;
+        Ok(Self { network, ..self })
+    }
+
     /// The network that this will be.
     pub fn network(&self) -> &Network {
         &self.network

@@ -21,7 +21,10 @@ use tallyport::{
     local::{Exit, LocalNetwork},
     ports,
 };
-use tallyport_protocol::{Network, REPLICAS, ShardId};
+use tallyport_protocol::{
+    Network, REPLICAS, ShardId,
+    format::{FIRST, NEWEST},
+};
 use tallyport_replica::default_monitor;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -57,6 +60,9 @@ pub struct Args {
     /// describes a bucket [default: DIR/archive]
     #[arg(long, value_name = "LOCATION")]
     archive: Option<String>,
+    /// Begin a new network in this format, to rehearse `amend format` [default: the newest]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(i64::from(FIRST)..=i64::from(NEWEST)))]
+    in_format: Option<u32>,
     /// The console's port [default: 8300 if --port is 7400, or else any that is free]
     #[arg(long, value_name = "PORT")]
     console_port: Option<u16>,
@@ -122,6 +128,7 @@ fn dry_run(args: &Args, matches: &ArgMatches) -> Result<Answer> {
 
 async fn create(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
     let genesis = Genesis::new(args.network.terms(matches)?, args.port)?;
+    let genesis = genesis.in_format(args.in_format.unwrap_or(NEWEST))?;
     ports::check(genesis.network()).context("choose other ports with --port")?;
     if let Some(location) = &args.archive {
         archive::try_out(location).await?;
