@@ -18,6 +18,7 @@ use tallyport_protocol::{
 
 use super::{
     PROMISE,
+    calls::Calls,
     findings::RarePath,
     hosts::Host,
     quorums::Age,
@@ -74,8 +75,7 @@ pub struct Cooperative<'a> {
     signed: RefCell<BTreeMap<Op, SignedRequest>>,
     /// The ids that it made while its clock was wrong.
     misdated: RefCell<BTreeSet<RequestId>>,
-    /// When each id was first sent. A repeat shares the withdrawal of an earlier call.
-    first_sent: RefCell<BTreeMap<RequestId, Duration>>,
+    calls: RefCell<Calls>,
     /// The requests with such ids that it has stopped waiting for.
     abandoned: RefCell<BTreeMap<RequestId, SignedRequest>>,
     /// The ids that a client has taken, and not refused, before home had rightly forgotten them.
@@ -97,7 +97,7 @@ impl<'a> Cooperative<'a> {
             started,
             signed,
             misdated,
-            first_sent: RefCell::default(),
+            calls: RefCell::default(),
             abandoned,
             timely,
         }
@@ -195,14 +195,17 @@ impl<'a> Cooperative<'a> {
         let is_late = is_decided && time.date_ms(self.host) > *expires_ms;
         let is_payroll =
             matches!(&signed.request.action, Action::Transfer(it) if it.credits.len() >= 100);
-        let first_sent = *self.first_sent.borrow_mut().entry(key.id).or_insert(sent);
+        self.calls.borrow_mut().begin(key.id, sent);
         let wait = self.until_admissible(key.id);
         if wait > PROMISE {
-            return self.abandon(signed).await;
+            let answer = self.abandon(signed).await;
+            self.calls.borrow_mut().end(key.id, sent, &answer);
+            return answer;
         }
 
         let is_timely = !is_forgotten || self.must_be_kept(key.id);
         let answer = self.pursue(signed, sent + wait).await;
+        let first_sent = self.calls.borrow_mut().end(key.id, sent, &answer);
         if is_timely && !matches!(answer, Err(Error::Refused)) {
             self.timely.borrow_mut().insert(key.id);
         }

@@ -144,10 +144,16 @@ class Office(Connectors):
                     self.calm(call["t0"] - 15, call["t0"], shard["shard"]),
                     (round(call["t0"] - self.plan["began"], 1), shard["shard"], shard["condition"]),
                 )
-                must(well >= 0 or shard["condition"] in ("stalled", "halted"), "PM3 the console shows a stalled shard", told)
+                is_alive = well >= 0 or self.has_moved(shard["shard"], call["t0"] - 15, call["t0"])
+                must(is_alive or shard["condition"] in ("stalled", "halted"), "PM3 the console shows a stalled shard", told)
                 must(well < 14.99 or shard["condition"] != "stalled", "PM3 the console calls no working shard stalled", told)
                 for replica in shard["replicas"]:
                     must(replica["caught_in"] is None or self.is_liar(replica["id"]), "PC8 no correct replica votes twice", replica)
+
+    def has_moved(self, shard: int, t0: float, t1: float) -> bool:
+        """Whether the books have two of its final heights from that time. A liar counts as out, but it may still vote."""
+        own = (e for coop, book in self.books.items() if coop % self.plan["shards"] == shard for e in book["entries"])
+        return "steps" not in self.plan["faults"] and len({e["height"] for e in own if t0 < e["time_ms"] / 1000 < t1}) > 1
 
     def is_liar(self, node: str) -> bool:
         return any(e.get("kind") == "liar" and e["node"] == node for e in self.events)

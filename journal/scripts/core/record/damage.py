@@ -126,7 +126,15 @@ def change_an_event():
     calls["webhook"][0]["events"][0]["data"]["amount"] += 1
 
 
+def hide_a_stall():
+    """The console calls shard 0 healthy at a time when it had neither replicas nor blocks."""
+    picture = read("picture")
+    picture["t0"] = R["plan"]["began"] - 3600
+    picture["ans"]["picture"]["shards"][0]["condition"] = "healthy"
+
+
 CASES = {
+    hide_a_stall: "shows a stalled shard",
     pay_a_line_twice: "nobody twice",
     deny_a_paid_line: "aborted line",
     reject_a_paid_transaction: "RJCT means",
