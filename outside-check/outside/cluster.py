@@ -492,7 +492,9 @@ class Cluster:
                 self.note("disk", node, trouble=None)
 
     def not_ready(self, patience):
-        """The correct nodes that do not pass /readyz in time."""
+        """The correct nodes that do not pass /readyz in time. One that was already ending for a
+        full disk when its room came back is started once more, as its supervisor would do."""
+        restarted = set()
         deadline, waiting = (
             time.monotonic() + patience,
             [node for node in self.nodes if not node.lies],
@@ -502,6 +504,11 @@ class Cluster:
                 node for node in waiting if not (node.ready.is_set() and node.answers("/readyz"))
             ]
         ) and time.monotonic() < deadline:
+            for node in waiting:
+                has_ended = not node.process and node.name not in restarted
+                if has_ended and self.last_words(node).endswith("the disk is full"):
+                    restarted.add(node.name)
+                    self.start(node)
             time.sleep(0.2)
         return [node.name for node in waiting]
 
