@@ -36,7 +36,7 @@ With the newer replicas, 175 to 899 transfers of each round were answered `pendi
 
 ## An attempt, which was not kept
 
-[The patch](patches/T59.patch) mends the first cause. After a stall in which requests have waited for 5 s, no patience ends and no wait counts as overload for another 5 s.
+The patch, which is `journal/patches/T59.patch` in commit `76339acc`, mends the first cause. After a stall in which requests have waited for 5 s, no patience ends and no wait counts as overload for another 5 s.
 The marked test passed with it, as did the unmarked ones of the client, `overload`, `ten_seconds`, `slow_disks` and `simulator`.
 
 But it is the early aborts and refusals that keep the slower replicas within 10 s. Without them every round was late. An abort in time keeps the promise and a late commit does not, so the second cause must be mended first.
