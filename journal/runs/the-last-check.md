@@ -15,7 +15,7 @@ Up to eight scenarios ran at once, on four to eight cores each.
 
 ## Tests that no longer notice their planted bugs
 
-These five survived: `deaf-to-a-client`, `give-up-alone`, `open-segment-uncounted`, `refill-unsynced` and `vouch-from-memory`. Nobody has traced whether a later guard hides each, or its test has drifted.
+These five survived: `deaf-to-a-client`, `give-up-alone`, `open-segment-uncounted`, `refill-unsynced` and `vouch-from-memory`. They were [traced later](../five-planted-bugs-survived.md), and are caught again.
 
 ## A batch under overload
 
@@ -29,7 +29,7 @@ The check now names every shard. An independent reading, by a language model, fo
 
 ## Leads
 
-The record's check also reported these on `d4e32381`, and nobody has traced them.
+The record's check also reported these on `d4e32381`. The first led to [a change of that check](../two-checks-that-misjudged.md), and nobody has traced the second.
 
 - The console called a stalled shard healthy in 21 readings of seed 103, and 260 of seed 106.
 - In seed 103, four payments of ISO 20022 took over 10 s, and one issue of money exited 255 with an answer.

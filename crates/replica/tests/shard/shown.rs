@@ -91,6 +91,20 @@ async fn a_client_keeps_three_old_disks_from_undoing_its_commit() {
     }
 }
 
+/// The two that are only behind have signed nothing that would tell them to wait.
+#[tokio::test(start_paused = true)]
+async fn none_that_has_been_shown_a_block_begins_to_vote_without_it() {
+    let (shard, lost) = lose_a_commit(Duration::ZERO).await;
+    sleep(MS * 450).await;
+    show(&shard, &lost);
+    let end = Instant::now() + SECOND * 5;
+    while Instant::now() < end {
+        for index in ROLLED_BACK.chain(BEHIND) {
+            assert!(!shard.status(index).await.voting, "replica {index} votes without the block");
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_older_header_from_another_client_does_not_hide_it() {
     let (mut shard, lost) = lose_a_commit(SECOND).await;
