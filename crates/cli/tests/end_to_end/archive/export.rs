@@ -170,3 +170,19 @@ fn a_return_joins_the_credit_that_it_pays_back() {
         on (c.cooperative, c.number, c.name) = (r.cooperative, r.returned_entry, r.return_of)";
     assert_eq!(query(&scratch, "march", returns), json!([["2:8", 50, 20, "return", "AC04"]]));
 }
+
+/// A store ends so if its replica is killed just after it has shipped the backup.
+#[test]
+fn a_store_that_is_behind_gives_no_export_and_only_one_that_has_lost_a_segment_is_flawed() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at((0..4).map(|day| MARCH_MS + day * DAY_MS));
+    past.snapshot();
+    let newest = (0..).take_while(|&number| past.segment_path(number).exists()).last().unwrap();
+    let export = || scratch.run("archive export --out all --timeout 0.01");
+    fs::remove_file(past.segment_path(newest)).unwrap();
+    export().exits(3).says(&format!("segment {newest} has not reached this store"));
+    fs::remove_file(past.segment_path(0)).unwrap();
+    export().exits(1).says("segment 0 is missing");
+    assert!(!scratch.path("all/entries.parquet").exists());
+}

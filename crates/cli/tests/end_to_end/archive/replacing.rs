@@ -106,3 +106,23 @@ fn seeding_every_replica_keeps_the_history_that_was_only_in_their_logs() {
     SHARD.replicas().for_each(|id| replicas.restart(id).unwrap());
     scratch.json(&format!("lookup {} --as 0 --timeout 60", paid["id"].as_str().unwrap()), 0);
 }
+
+/// The copy stands for the store of a replica that has been retired.
+#[test]
+fn a_store_that_the_running_shard_has_left_behind_is_not_called_flawed() {
+    let scratch = Scratch::new();
+    let (folder, _dev) = (create(&scratch, &[]), scratch.dev("--no-gateways"));
+    let own = folder.path().join(format!("archive/{:.16}/0", folder.network().id().to_string()));
+    eventually("there is a backup", || own.join("backup/head").exists());
+    // An object that is being written may go during the copy.
+    scratch
+        .shell(&format!("cp -r {:?} left || test -d left", folder.path().join("archive")))
+        .exits(0);
+    scratch.json("transfer --from 0:1=1.00 --to 2:1=1.00", 0);
+    eventually("a segment has ended", || own.join("segments/000000/000/000").exists());
+
+    let export = "archive export --live --out all --timeout 5";
+    let behind = scratch.run(&format!("{export} --archive left"));
+    behind.exits(3).says("segment 0 has not reached this store");
+    assert_eq!(scratch.json(export, 0)["entries"], 2);
+}

@@ -2,6 +2,9 @@
 //!
 //! Every row is proved, and the catalog proves that none is left out. If it cannot, no file is written.
 //!
+//! A segment that the store lacks is a flaw only if the store's own backup has gone well beyond it. Otherwise
+//! the store is merely behind, as that of a replica which is down or retired is.
+//!
 //! Every shard's state is read before any row, since the period ends where the slowest shard's
 //! history does. Those states also give the [closing balances](super::closing).
 
@@ -169,9 +172,10 @@ async fn period(
     let (mut whole_from_ms, mut catalogs) = (start_ms.unwrap_or(0), Vec::new());
     for archive in &source.archives {
         let shard = archive.shard();
-        let Some(ledger) = source.anchor(archive).await?.0 else {
+        let (Some(ledger), findings) = source.anchor(archive).await? else {
             return Ok(unknown(source.without_anchor(shard)));
         };
+        let due_below = findings.rebuilt.map_or(0, |it| source::first_in_transit(&it.ledger));
         extent.until_ms = extent.until_ms.min(sealed_until_ms(&ledger));
         if args.until.or(start_ms).is_some_and(|needed_ms| needed_ms > extent.until_ms) {
             let until = date(extent.until_ms);
@@ -190,12 +194,12 @@ async fn period(
                     )));
                 }
                 Ok(it) => (oldest, whole_from_ms) = (it.below, whole_from_ms.max(it.until_ms)),
-                Err(error) => return flawed(shard, error).map(Err),
+                Err(error) => return unreadable(shard, due_below, error).map(Err),
             }
         }
         extent.open_segments.insert(shard, ledger.catalog().open_segment());
         extent.first_segments.insert(shard, oldest);
-        catalogs.push((archive, ledger.catalog().clone(), oldest));
+        catalogs.push((archive, ledger.catalog().clone(), oldest, due_below));
         closing.iter_mut().try_for_each(|closing| closing.add(&ledger))?;
     }
     if start_ms.is_none() && args.until.is_some_and(|until_ms| until_ms <= whole_from_ms) {
@@ -212,11 +216,13 @@ async fn period(
     let mut tables = Tables::create(out, only)?;
     let template = ProgressStyle::with_template("{spinner} {human_pos} segments")?;
     let bar = ProgressBar::new_spinner().with_style(template);
-    for (archive, catalog, oldest) in &catalogs {
+    for (archive, catalog, oldest, due_below) in &catalogs {
         let wanted = Wanted { extent: &extent, earlier: earlier.as_ref(), oldest: *oldest };
         let view = match wanted.copy(archive, catalog, &mut tables, &bar).await {
             Ok(view) => view,
-            Err(error) => return flawed(archive.shard(), error.downcast()?).map(Err),
+            Err(error) => {
+                return unreadable(archive.shard(), *due_below, error.downcast()?).map(Err);
+            }
         };
         // Without a block of its own, it knows no more than the export that it follows.
         if view > 0 || earlier.is_none() {
@@ -274,9 +280,16 @@ fn unknown(why: impl std::fmt::Display) -> Exported {
     Err(Answer::error(Verdict::Unknown, why))
 }
 
-fn flawed(shard: ShardId, error: ArchiveError) -> Result<Answer> {
+/// The answer for a store that should have the segments below `due_below`.
+fn unreadable(shard: ShardId, due_below: u64, error: ArchiveError) -> Result<Answer> {
     match error {
         ArchiveError::Store(failure) => Err(failure.into()),
+        ArchiveError::Missing(number) if number >= due_below => {
+            let why = format!("shard {shard}: segment {number} has not reached this store");
+            let advice = "Its replica may be down or retired. Try again later, read another store \
+                with --archive, or end the period earlier with --until.";
+            Ok(Answer::error(Verdict::Unknown, why).paragraph(advice))
+        }
         flaw => Ok(Answer::error(Verdict::Negative, format!("shard {shard}: {flaw}"))),
     }
 }

@@ -121,14 +121,9 @@ impl Source {
         let (ledger, findings) = self.state(archive).await?;
         let deadline = Instant::now() + self.session.timeout;
         if let Some(ledger) = &ledger {
-            let (catalog, since_ms) =
-                (ledger.catalog(), ledger.header().time_ms.saturating_sub(TRANSIT_MS));
-            let recent = catalog.summaries().filter(|it| it.dates.latest_ms >= since_ms);
-            let first = recent
-                .map(|it| it.segments.start)
-                .fold(catalog.open_segment().saturating_sub(1), u64::min);
-            let newest = (first.max(archive.pruned().await?)..catalog.open_segment()).rev();
-            self.await_segments(archive, newest.take(IN_TRANSIT).collect()).await;
+            let first = first_in_transit(ledger).max(archive.pruned().await?);
+            let newest = (first..ledger.catalog().open_segment()).rev();
+            self.await_segments(archive, newest.collect()).await;
         }
         let epoch = ledger.as_ref().map_or(0, |it| it.header().epoch());
         while archive.follow(&mut rand::rng()).await? < epoch && Instant::now() < deadline {
@@ -187,6 +182,16 @@ impl Source {
             format!("the archive has no sound snapshot of shard {shard}")
         }
     }
+}
+
+/// The oldest segment that may still have been on its way to a store when the shard had this state.
+pub fn first_in_transit(ledger: &Ledger) -> u64 {
+    let (catalog, since_ms) =
+        (ledger.catalog(), ledger.header().time_ms.saturating_sub(TRANSIT_MS));
+    let (open, recent) =
+        (catalog.open_segment(), catalog.summaries().filter(|it| it.dates.latest_ms >= since_ms));
+    let first = recent.map(|it| it.segments.start).fold(open.saturating_sub(1), u64::min);
+    first.max(open.saturating_sub(IN_TRANSIT as u64))
 }
 
 /// `shard 1`, or `shards 0, 2`.
