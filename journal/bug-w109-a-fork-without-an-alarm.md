@@ -1,6 +1,6 @@
 # W109. A true fork was set aside with no alarm
 
-**Status.** Open.
+**Status.** A [limit](../SECURITY.md#limits-of-the-fault-model). The replica raises the alarm and keeps a copy of its branch, but joins the other.
 
 **Found by** an independent test, by a language model. It came with [H42's fix](bug-h42-misled-by-a-retired-key.md), and was in no release.
 
@@ -18,6 +18,12 @@ It gave the commit up and voted, with only two lines in its log. On 0.2.0 it hal
 **What is left.** The replica still replaces its state and history, which 0.2.0 kept. That takes more than two faults. `the_last_replica_with_an_undone_commit_keeps_it_though_a_seat_has_changed` is marked, and fails so.
 
 No rule can keep this branch and give up H42's. The tests of H42 make their false chain with unchanged replicas on three old disks, which is just how this true one is lost. In both, a replica has a tip that a retired key has signed, and sees a later term.
-They differ only in whether the key signed before its retirement, and a signature has no time. Halting in both would let two liars stop a shard. A copy of the state and history before the jump was not built: it needs room for a second disk's worth, and brings no commit back.
+They differ only in whether the key signed before its retirement, and a signature has no time. Halting in both would let two liars stop a shard.
 
-**An attempt that is not in this release.** [A patch](patches/w109.patch) copies the state and history before they are given up. Its test fails, since a halted replica answers no lookups and nothing else reads the copy. It has had no independent test.
+**The branch is kept.** Before it follows the later term, the replica [copies its state, its history and the proof](../crates/replica/src/storage/superseded.rs). That brings no commit back, but it may be the only record of who was paid.
+It was first left out because it needs room for a second disk's worth. A replica without that room now waits for it and does not vote, since a vote can be replaced and that record cannot.
+Retired keys and liars can cause one such copy for each fork that they forge, and an operator must delete it.
+
+**A wrong guess.** The first test of the copy started a replica on it and asked for the commits. It failed, because a replica that has halted for a fork answers no lookups.
+`a_replica_that_gives_up_its_branch_keeps_a_copy_with_the_undone_commits` decodes the snapshot and finds both commits in the history, with an empty store. It fails without the copy.
+No command prints such a copy's contents yet.

@@ -3,14 +3,19 @@
 //! A full disk ends a replica, and the next start would fail on the same write. Only an upload frees
 //! room, and that takes longer than failing. So a replica whose disk is full first does nothing but
 //! upload its files and drop them, which takes no write to the disk.
+//!
+//! It then drops the loose blocks that the store has too. A sync writes all loose blocks again before
+//! their old copy goes, so a small disk could otherwise never finish the sync that would free it.
 
 use std::time::Duration;
 
 use futures::future::join_all;
+use tallyport_protocol::BlockDecisions;
 use tallyport_store::StoreError;
 
 use super::{
     History,
+    loose::Loose,
     upload::{AT_ONCE, RETRY},
 };
 
@@ -49,6 +54,31 @@ impl History {
                 self.sleep(RETRY).await;
             }
         }
-        Ok(())
+        self.drop_archived_fragments().await
+    }
+
+    /// Without a catalog the segments do not count as verified, so the next start reads them again.
+    async fn drop_archived_fragments(&self) -> Result<(), StoreError> {
+        let (fragments, mut has_dropped) = (self.holdings().loose.clone(), false);
+        for (number, fragment) in fragments {
+            if self.is_in_store(number, &fragment).await {
+                has_dropped |= self.holdings().loose.remove(&number).is_some();
+            }
+        }
+        if has_dropped { self.write_inventory().await } else { Ok(()) }
+    }
+
+    /// Whether the store's segment proves itself, and has each of these blocks.
+    async fn is_in_store(&self, number: u64, fragment: &Loose) -> bool {
+        let Ok(segment) = self.get(number).await else { return false };
+        let Ok(proved) = segment.prove(self.network(), &mut self.rng()) else { return false };
+        fragment.blocks().map(|block| &block.contents).all(|own| {
+            let found =
+                proved.blocks.iter().find(|it| it.finality.header() == own.finality.header());
+            // Only the certificates may differ.
+            found.is_some_and(|it| {
+                BlockDecisions { finality: own.finality.clone(), ..it.clone() } == *own
+            })
+        })
     }
 }

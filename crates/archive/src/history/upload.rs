@@ -58,6 +58,20 @@ impl History {
         }
     }
 
+    /// Uploads every segment that has ended, without waiting for its turn, until the store fails. The backup may
+    /// name those segments, and nobody else fills the store of a replica that stops.
+    pub async fn upload_at_last(&self) {
+        if self.holdings().unwritten() > 0 {
+            self.sync().await;
+        }
+        let files = Vec::from_iter(self.holdings().unarchived());
+        for some in files.chunks(AT_ONCE) {
+            if join_all(some.iter().map(|&file| self.secure(file))).await.contains(&false) {
+                return;
+            }
+        }
+    }
+
     /// Learns from the store how far an earlier run got, and from then on keeps it told. So a
     /// replica that has lost its disk does not verify ten years again, and one with a new store does.
     pub(super) async fn report(&self) -> Infallible {

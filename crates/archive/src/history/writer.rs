@@ -241,7 +241,7 @@ impl History {
     }
 
     /// One sync. Only the writer turns loose blocks into files, so each block is in one or the other.
-    async fn write_inventory(&self) -> Result<(), StoreError> {
+    pub(super) async fn write_inventory(&self) -> Result<(), StoreError> {
         let (disk, unsynced) = (&self.0.setup.disk, self.holdings().unsynced());
         let mut synced = Vec::new();
         for &file in &unsynced {

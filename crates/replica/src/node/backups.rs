@@ -3,6 +3,8 @@
 //! - **A head that contradicts the chain is never written over.** It may be the only proof of a fork.
 //! - **A replica that is told to stop takes a last turn**, after its last vote and answer. So the store knows of
 //!   every commit that the replica has told of, whatever disk it comes back with.
+//!
+//! A replica that stops or retires also uploads the segments that have ended, since the backup names them.
 
 use std::time::Duration;
 
@@ -11,6 +13,9 @@ use tallyport_archive::StoreFailure;
 
 use super::{Done, Node};
 use crate::{storage::backup::Step, sync::Showing};
+
+/// How long a replica that is ending waits for its store to take those segments.
+const LAST_UPLOAD: Duration = Duration::from_secs(2);
 
 impl Node {
     pub(super) fn back_up(&mut self, work: Option<BoxFuture<'static, Step>>) {
@@ -37,6 +42,17 @@ impl Node {
             self.back_up(Some(work));
         }
         self.end_turn().await;
+    }
+
+    /// Nothing else is heard meanwhile, but the history's writer goes on.
+    pub(super) async fn upload_at_last(&mut self) {
+        let (clock, chores) = (&self.host.clock, &mut self.chores);
+        tokio::select! {
+            biased;
+            () = self.storage.history().upload_at_last() => {}
+            () = async { while let Some(Ok(_)) = chores.next().await {} } => {}
+            () = clock.sleep_until(clock.elapsed() + LAST_UPLOAD) => {}
+        }
     }
 
     async fn end_turn(&mut self) {

@@ -6,9 +6,11 @@
 //!
 //! But a tip that is [superseded](crate::chain::Chain::is_superseded) proves no such failure. The proof then moves
 //! to `fork-superseded`, and the replica fetches the later term's state. It keeps its log, and so loses no vote.
+//! It first [copies its own branch](crate::storage::Storage::keep_branch), in case the fork is a true one.
 
 use std::{mem, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
 use rand::CryptoRng;
 use tallyport_protocol::{Certified, Digest, Fork, term};
@@ -128,14 +130,19 @@ impl Node {
         let Ok(turn) = self.halt.file.clone().try_lock_owned() else { return };
         if self.is_fork_set_aside() {
             self.halt.fork = None;
-        } else if self.chain.is_superseded(&self.host.network) {
+        } else if self.chain.is_superseded(&self.host.network)
+            && let Some(tip) = self.chain.certified()
+        {
             tracing::warn!(
                 height = self.chain.tip().height,
                 "a retired key has signed this replica's side of the fork; following the later term"
             );
-            let (disk, bytes) = (self.halt.disk.clone(), fork.to_file().into());
+            let (disk, bytes) = (self.halt.disk.clone(), Bytes::from(fork.to_file()));
+            let copy =
+                self.storage.keep_branch(&self.host, &self.chain, tip, (FORK, bytes.clone()));
             self.chores.start(async move {
                 let _turn = turn;
+                copy.await?;
                 disk.replace(SUPERSEDED, bytes).await?;
                 disk.remove(FORK).await?;
                 Ok(Done::ForkKept)

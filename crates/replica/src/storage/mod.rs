@@ -10,6 +10,8 @@
 //! | `marker` | What the machine's memory keeps, to show that the log has lost no vote |
 //! | `accusations` | The proofs of equivocation |
 //! | `jumps` | The proofs of where the date has jumped |
+//! | `room` | The least that a new disk must hold |
+//! | `superseded` | The copy of a branch that was given up |
 //! | `backup` | The copy of the state in the archive |
 //! | `format_1` | What format 1 has left on a disk |
 
@@ -23,6 +25,8 @@ mod journal;
 mod jumps;
 pub(crate) mod marker;
 pub(crate) mod recovery;
+mod room;
+mod superseded;
 
 use std::{sync::Arc, time::Duration};
 
@@ -101,6 +105,9 @@ impl Storage {
         recovery::check_format(&disk).await?;
         recovery::check_in_force(network.format())?;
         let is_named = identity.check(&disk, &**clock).await?;
+        if !is_named {
+            room::check(&*disk, network.rules(), limits).await?;
+        }
         let archive = Archive::new(store, network.clone(), me.shard);
         let (history, wants) =
             recovery::open_history(&archive, *me, limits, &disk, clock, rng).await?;

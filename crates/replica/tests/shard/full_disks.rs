@@ -12,7 +12,6 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, stream::BoxStream};
 use tallyport_archive::{MemoryStore, Reply, Store, StoreFailure};
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::Outcome::Committed;
 use tallyport_replica::Limits;
 use tallyport_store::{Disk, MemoryDisk};
@@ -114,7 +113,6 @@ async fn so_they_do_under_all_that_a_default_queue_takes() {
 }
 
 #[tokio::test(start_paused = true)]
-#[known_issue(H77)]
 async fn so_they_do_without_room_for_two_copies_of_the_open_segment() {
     assert_three_disks_come_back(Limits::default().queue_weight, 4 * MIB).await;
 }
@@ -211,4 +209,22 @@ async fn a_full_disk_has_room_again_if_others_have_freed_it_and_not_for_its_own_
         assert_eq!(said.ends_with("it has room again"), is_freed, "{said}");
         assert!(is_freed || used_bytes(&shard.disks[0]) + MIB < full_bytes, "it uploaded little");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_disk_without_room_for_the_log_and_two_copies_of_the_open_segment_is_refused() {
+    let (mut shard, _) = small_shard().await;
+    shard.kill(0);
+    shard.disks[0] = Arc::default();
+    shard.disks[0].set_size(4 * MIB);
+    shard.start(0);
+    sleep(Duration::from_secs(1)).await;
+    assert!(shard.has_stopped(0), "it runs until the disk is full");
+    let said = shard.last_words(0).await;
+    assert!(said.contains("two copies of the open segment"), "{said}");
+
+    shard.disks[0].set_size(5 * MIB);
+    shard.start(0);
+    sleep(Duration::from_secs(10)).await;
+    assert!(shard.status(0).await.voting);
 }

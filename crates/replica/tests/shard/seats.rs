@@ -8,15 +8,18 @@ use std::{
 };
 
 use rand::{SeedableRng, rngs::StdRng};
-use tallyport_archive::{Archive, MemoryStore, Store};
+use tallyport_archive::{
+    Archive, MemoryStore, Store,
+    history::{History, Reach, Setup},
+};
 use tallyport_known_issue::known_issue;
 use tallyport_ledger::Ledger;
-use tallyport_net::{ClientId, Event, Peer};
+use tallyport_net::{ClientId, Event, Peer, TokioClock};
 use tallyport_protocol::{
     Amendment, Block, Certificate, Certified, Change, CooperativeId, Header, Inputs, Network,
-    RequestKey, SecretKey, ShardId, Verified, VoteKind,
+    Outcome, RequestKey, SecretKey, ShardId, Verified, VoteKind,
     catalog::SEGMENT_AGE_MS,
-    encode, term,
+    decode_first, encode, term,
     wire::{Chunk, EntriesRequest, ToReplica},
 };
 use tallyport_replica::{
@@ -25,7 +28,7 @@ use tallyport_replica::{
     format,
     messages::{Channel, PeerMessage, write_vote},
 };
-use tallyport_store::Disk;
+use tallyport_store::{Disk, MemoryDisk};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -706,32 +709,82 @@ async fn a_fork_that_is_set_aside_still_raises_the_alarm() {
     }
 }
 
-/// Three old disks undo a commit that 5 and 6 have signed. Then 6 is replaced, and 5 comes back.
+/// Three old disks undo two commits that 5 and 6 have signed. Then 6 is replaced, and 5 comes back.
+/// Returns those commits, and the height that 5 had.
+async fn undo_commits_and_change_a_seat() -> (Shard, Vec<RequestKey>, u64) {
+    let mut it = Changing::with_nominees(&[6]).await;
+    let shard = &mut it.shard;
+    (0..2).for_each(|index| shard.kill(index));
+    let old = Vec::from_iter(shard.disks[..5].iter().map(|disk| Arc::new(disk.copy())));
+    let undone = pay(shard, 2).await;
+    let height = shard.status(5).await.tip.unwrap().header.height;
+    (2..7).for_each(|index| shard.kill(index));
+    shard.store = Arc::new(MemoryStore::default());
+    shard.disks.iter_mut().zip(old).for_each(|(disk, old)| *disk = old);
+    (0..5).for_each(|index| shard.start(index));
+    pay(shard, 3).await;
+    // Its nominee kills it before it runs.
+    shard.start(6);
+    it.start_nominee(6).await;
+    it.seat(6).await;
+    it.shard.start(5);
+    sleep(20 * SECOND).await;
+    assert!(it.shard.gauges(5).await.has_proof_of_fork);
+    (it.shard, undone, height)
+}
+
 #[test]
 #[known_issue(W109)]
 fn the_last_replica_with_an_undone_commit_keeps_it_though_a_seat_has_changed() {
     async fn play() {
-        let mut it = Changing::with_nominees(&[6]).await;
-        let shard = &mut it.shard;
-        (0..2).for_each(|index| shard.kill(index));
-        let old = Vec::from_iter(shard.disks[..5].iter().map(|disk| Arc::new(disk.copy())));
-        pay(shard, 1).await;
-        let height = shard.status(5).await.tip.unwrap().header.height;
-        (2..7).for_each(|index| shard.kill(index));
-        shard.store = Arc::new(MemoryStore::default());
-        shard.disks.iter_mut().zip(old).for_each(|(disk, old)| *disk = old);
-        (0..5).for_each(|index| shard.start(index));
-        pay(shard, 2).await;
-        // Its nominee kills it before it runs.
-        shard.start(6);
-        it.start_nominee(6).await;
-        it.seat(6).await;
-        it.shard.start(5);
-        sleep(20 * SECOND).await;
-        assert!(it.shard.gauges(5).await.has_proof_of_fork);
-        let now = it.shard.status(5).await.tip.unwrap().header.height;
+        let (shard, _, height) = undo_commits_and_change_a_seat().await;
+        let now = shard.status(5).await.tip.unwrap().header.height;
         assert!(now <= height, "it has gone over to the other branch");
     }
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_all().start_paused(true).build().unwrap().block_on(play());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_gives_up_its_branch_keeps_a_copy_with_the_undone_commits() {
+    let (mut shard, undone, height) = undo_commits_and_change_a_seat().await;
+    assert!(shard.gauges(5).await.voting);
+    ALL.for_each(|index| shard.kill(index));
+    let (disk, copy) = (shard.disks[5].clone(), Arc::new(MemoryDisk::new()));
+    for (name, _) in disk.files() {
+        if let Some((_, own)) = name.strip_prefix("superseded-").and_then(|it| it.split_once('-')) {
+            copy.replace(own, disk.read(&name).await.unwrap().unwrap()).await.unwrap();
+        }
+    }
+
+    let snapshot = copy.read("snapshot").await.unwrap().expect("it has kept no state");
+    let mut state = &snapshot[..];
+    let Certified { header, .. } = decode_first(&mut state).unwrap();
+    let ledger = Ledger::restore(shard.wires.network.clone().into(), header, state).unwrap();
+    // The kill may have taken the last block's certificate.
+    assert!((height - 1..=height).contains(&ledger.header().height));
+    let setup = Setup {
+        index: 5,
+        disk: copy.clone(),
+        archive: Archive::new(Arc::new(MemoryStore::default()), ledger.network().clone(), SHARD),
+        clock: Arc::new(TokioClock::default()),
+        seed: [0; 32],
+        history_bytes: u64::MAX,
+        unarchived_bytes: u64::MAX,
+        scrub_bytes_per_s: 0,
+    };
+    let (history, _) = History::open(setup).await.unwrap();
+    history.follow(ledger.catalog());
+    let kept = history.look_up(ledger.catalog(), undone.clone(), Reach::Disk).await;
+    let decisions = kept.found.iter().flat_map(|(_, proofs)| proofs).map(|it| it.decision);
+    let commits = decisions.filter(|it| it.outcome == Outcome::Committed).map(|it| it.key);
+    assert_eq!((undone.len(), BTreeSet::from_iter(commits)), (2, BTreeSet::from_iter(undone)));
+
+    // Alone on that copy, it is a replica that has halted on its own branch.
+    (shard.disks[5], shard.store) = (copy, Arc::new(MemoryStore::default()));
+    shard.start(5);
+    sleep(10 * SECOND).await;
+    let status = shard.status(5).await;
+    assert!(status.fork.is_some() && !status.voting);
+    assert_eq!(status.tip.unwrap().header, *ledger.header());
 }
