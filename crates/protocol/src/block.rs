@@ -117,7 +117,7 @@ impl Inputs {
     /// The work of a preview, in legs. Its signatures are checked one at a time.
     pub fn preview_cost(signed: &SignedRequest) -> u32 {
         let signatures = (signed.signatures.len() as u32).max(1);
-        signed.request.weight().saturating_add(signatures.saturating_mul(32))
+        signed.frame_weight().saturating_add(signatures.saturating_mul(32))
     }
 
     /// The most that a block's previews may cost.
@@ -175,6 +175,7 @@ impl Inputs {
             || self.delivery_weight() > limit
             || previews.iter().map(Self::preview_cost).fold(0, u32::saturating_add)
                 > Self::preview_limit(network)
+            || previews.iter().flat_map(|it| &it.evidence).any(|it| !it.is_allowed_in(network))
             || nonces.len() > REPLICAS
         {
             return Err(InvalidInputs::TooLarge);

@@ -51,7 +51,7 @@ impl Item {
 
     /// What it takes of a frame and of a block, in legs.
     pub fn weight(&self) -> u32 {
-        self.whole().map_or(1, |it| it.request.weight())
+        self.whole().map_or(1, SignedRequest::frame_weight)
     }
 }
 
@@ -114,7 +114,7 @@ impl Frame {
     pub fn lots(requests: impl IntoIterator<Item = SignedRequest>) -> Vec<Vec<SignedRequest>> {
         let (mut lots, mut weight) = (Vec::<Vec<SignedRequest>>::new(), 0);
         for signed in requests {
-            weight += signed.request.weight();
+            weight += signed.frame_weight();
             match lots.last_mut() {
                 Some(lot)
                     if lot[0].request.key.submitter == signed.request.key.submitter
@@ -124,7 +124,7 @@ impl Frame {
                     lot.push(signed)
                 }
                 _ => {
-                    weight = signed.request.weight();
+                    weight = signed.frame_weight();
                     lots.push(vec![signed]);
                 }
             }

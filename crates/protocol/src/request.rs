@@ -520,9 +520,15 @@ impl SignedRequest {
         }
     }
 
+    /// What it takes of a frame and of a block, in legs.
+    pub fn frame_weight(&self) -> u32 {
+        let excess = self.evidence.as_ref().map_or(0, ReturnEvidence::excess_weight);
+        self.request.weight().saturating_add(excess)
+    }
+
     /// What it costs to carry to another shard, in legs.
     pub fn weight(&self) -> u32 {
-        self.request.weight().saturating_add(self.signatures.len() as u32)
+        self.frame_weight().saturating_add(self.signatures.len() as u32)
     }
 
     /// The first debit on `shard` whose co-payer has not signed `digest`, which must be the body's. Only a

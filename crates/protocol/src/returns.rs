@@ -15,15 +15,18 @@ use std::{
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 
 use crate::{
-    Amount, CreditProof, Entry, Finality, Malformed, Network, Purpose, Request, Return,
+    Amount, CreditProof, Entry, Finality, Frame, Malformed, Network, Purpose, Request, Return,
     ReturnReason, Side, SignatureBatch, Transfer,
 };
 
 /// A credit can be returned for so many days of its shard's elapsed time, and for up to one more.
 pub const RETURN_WINDOW_DAYS: usize = 30;
 
-/// What a return weighs, in legs. That pays for five signatures, and for the bytes of the longest evidence.
+/// What a return weighs at least, in legs. That pays for five signatures, and for the usual ancestors.
 pub(crate) const RETURN_WEIGHT: usize = 128;
+
+/// What each further ancestor adds.
+const ANCESTOR_WEIGHT: usize = RETURN_WEIGHT / Finality::USUAL_ANCESTORS;
 
 impl Transfer {
     /// The return of a credit, or of `amount` of it. A `reason` that is no [code](ReturnReason) becomes the reference.
@@ -58,9 +61,12 @@ impl Request {
 pub struct ReturnEvidence(Arc<CreditProof>);
 
 impl ReturnEvidence {
+    /// A return with so many fills a frame.
+    pub const MAX_ANCESTORS: usize = Frame::MAX_WEIGHT as usize / ANCESTOR_WEIGHT;
+
     /// `None` if the proof is too long.
     pub fn new(proof: CreditProof) -> Option<Self> {
-        let fits = proof.finality.ancestors.len() <= Finality::USUAL_ANCESTORS
+        let fits = proof.finality.ancestors.len() <= Self::MAX_ANCESTORS
             && proof.path.0.len() <= u32::BITS as usize;
         fits.then(|| Self(proof.into()))
     }
@@ -68,6 +74,16 @@ impl ReturnEvidence {
     /// The amount of the credit.
     pub fn credited(&self) -> Amount {
         self.0.line.amount
+    }
+
+    /// What it adds to its return's weight, in legs. That is nothing with the usual ancestors.
+    pub fn excess_weight(&self) -> u32 {
+        (self.0.finality.ancestors.len() * ANCESTOR_WEIGHT).saturating_sub(RETURN_WEIGHT) as u32
+    }
+
+    /// Whether a block may have it. Programs of format 2 cannot decode more than the usual ancestors.
+    pub fn is_allowed_in(&self, network: &Network) -> bool {
+        self.excess_weight() == 0 || network.has_format_3()
     }
 
     /// Whether it is about the credit that `transfer` names and reverses, in an epoch that `network` has.
@@ -78,6 +94,7 @@ impl ReturnEvidence {
             && accounts.eq([Some(line.account()), line.other])
             && transfer.end_to_end == line.memo.end_to_end
             && finality.certified.header.epoch() <= network.epoch()
+            && self.is_allowed_in(network)
     }
 
     /// Checks the proof, but leaves its signatures to `batch`.

@@ -61,7 +61,7 @@ impl Attempt {
             let (mut calls, mut requests, mut place, mut weight) =
                 (Vec::new(), Vec::new(), None, 0);
             while let Some(next) = entrants.next_if(|it| {
-                weight += it.signed.request.weight();
+                weight += it.signed.frame_weight();
                 kind(it) == first && calls.len() < Frame::MAX_ITEMS && weight <= Frame::MAX_WEIGHT
             }) {
                 calls.push(next.id);

@@ -305,19 +305,18 @@ async fn a_feed_says_when_its_shard_proves_nothing_new_and_can_then_go_on() {
     read_all(&mut feed).await;
 }
 
+/// A client that can return what its neighbour was paid.
+fn returning_stage() -> Stage {
+    let shards = Shards::new(16);
+    let cooperatives =
+        [OWN, NEIGHBOUR].map(|it| (it, shards.keyring.cooperatives[it.0 as usize].clone())).into();
+    Stage::acting_for(Credentials { cooperatives, auditor: None }, shards, Config::default(), 0)
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_return_gets_its_evidence_though_the_first_two_replicas_pad_or_deny_the_credit() {
     for denies in [false, true] {
-        let shards = Shards::new(16);
-        let cooperatives = [OWN, NEIGHBOUR]
-            .map(|it| (it, shards.keyring.cooperatives[it.0 as usize].clone()))
-            .into();
-        let stage = Stage::acting_for(
-            Credentials { cooperatives, auditor: None },
-            shards,
-            Config::default(),
-            0,
-        );
+        let stage = returning_stage();
         let Books(blocks) = Books::of(&stage, NEIGHBOUR);
         let (latest, [_, short]) = blocks[1].clone();
         let transfer = Transfer::returning(&short.entries().next().unwrap(), None, "AC04").unwrap();
@@ -338,7 +337,32 @@ async fn a_return_gets_its_evidence_though_the_first_two_replicas_pad_or_deny_th
         let mut signed = stage.client.sign(Action::Transfer(transfer)).unwrap();
         stage.client.add_evidence(&mut signed).await.unwrap();
         assert_eq!(signed.check_complete(&stage.shards.network), Ok(()));
+        assert_eq!(signed.frame_weight(), signed.request.weight());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_return_takes_the_shortest_proof_if_every_replica_has_a_long_one() {
+    let stage = returning_stage();
+    let Books(blocks) = Books::of(&stage, NEIGHBOUR);
+    let (latest, [_, short]) = blocks[1].clone();
+    let transfer = Transfer::returning(&short.entries().next().unwrap(), None, "AC04").unwrap();
+    let [shortest, longer] = [70, 200].map(|ancestors| {
+        let block = Block { finality: short.finality.clone(), proofs: Vec::new() };
+        let finality = padded(&stage, block, ancestors).finality;
+        Excerpt {
+            latest: latest.clone(),
+            extracts: vec![ExtractProof { finality, ..short.clone() }],
+        }
+    });
+    stage.script(move |replica, message| {
+        let &ToReplica::Entries(serial, _) = message else { return None };
+        Some(entries(serial, if replica.index == 3 { &shortest } else { &longer }.clone()))
+    });
+    let mut signed = stage.client.sign(Action::Transfer(transfer)).unwrap();
+    stage.client.add_evidence(&mut signed).await.unwrap();
+    assert_eq!(signed.check_complete(&stage.shards.network), Ok(()));
+    assert_eq!(signed.frame_weight(), 2 * 70);
 }
 
 #[tokio::test(start_paused = true)]

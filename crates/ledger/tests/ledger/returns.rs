@@ -1,12 +1,15 @@
 //! The returns of a credit never add up to more than the credit.
 
-use tallyport_known_issue::known_issue;
+use rand::{SeedableRng, rngs::StdRng};
 use tallyport_protocol::{
-    AccountId, Action, Amount, CooperativeId, CreditProof, Purpose, ReturnEvidence, ShardId,
-    SignedRequest, Transfer, decode, encode,
+    AccountId, Action, Amount, CooperativeId, CreditProof, Finality, Frame, Header, Inputs,
+    Purpose, ReturnEvidence, ShardId, SignedRequest, Transfer, decode, encode,
 };
 
-use crate::harness::{World, with_standing_votes};
+use crate::{
+    amendments::chartered_in,
+    harness::{World, with_standing_votes},
+};
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -157,17 +160,50 @@ fn evidence_is_bounded_and_takes_no_byte_of_a_payment() {
     let (payment, returned) = (&world.named["wages"], &world.named["a"]);
     assert_eq!(encode(payment), encode(&(&payment.request, &payment.signatures)));
     let mut proof = world.extract(CooperativeId(1), 1).unwrap().credit(1).unwrap();
-    for (ancestors, fits) in [(64, true), (65, false)] {
+    for (ancestors, fits) in [(1_000, true), (1_001, false)] {
         proof.finality.ancestors = vec![proof.finality.certified.header.clone(); ancestors];
         let bytes = encode(&(&returned.request, &returned.signatures, Some(&proof)));
         assert_eq!(decode::<SignedRequest>(&bytes).is_ok(), fits);
     }
 }
 
+/// A world in which `a` returns a credit whose block became final through so many later ones.
+fn returned_through(format: u32, ancestors: usize) -> (World, SignedRequest) {
+    let mut world = chartered_in(format);
+    world.play(WAGES).play("return a wages 1:0=30");
+    let mut proof = world.extract(CooperativeId(1), 1).unwrap().credit(1).unwrap();
+    let Finality { ancestors: earlier, certified } = &mut proof.finality;
+    while earlier.len() < ancestors {
+        let parent = earlier.push_mut(certified.header.clone());
+        let (height, view) = (parent.height + 1, parent.view + 1);
+        certified.header =
+            Header { height, view, parent_view: parent.view, parent: parent.digest(), ..*parent };
+    }
+    certified.certificate = world.certify(ShardId(1), &certified.header.finalize_vote());
+    let signed = world.named.get_mut("a").unwrap();
+    signed.evidence = Some(ReturnEvidence::new(proof).expect("it is not too long"));
+    let signed = signed.clone();
+    (world, signed)
+}
+
 #[test]
-#[known_issue(H47)]
-fn a_credit_that_became_final_through_65_blocks_has_evidence() {
-    let mut proof = paid().extract(CooperativeId(1), 1).unwrap().credit(1).unwrap();
-    proof.finality.ancestors = vec![proof.finality.certified.header.clone(); 65];
-    assert!(ReturnEvidence::new(proof).is_some());
+fn a_credit_that_became_final_through_many_blocks_is_returned_and_weighs_by_its_evidence() {
+    for (ancestors, weight) in [(64, 128), (65, 130), (1_000, Frame::MAX_WEIGHT)] {
+        let (mut world, signed) = returned_through(3, ancestors);
+        let frames = world.keys.frames(&world.network, 0, [signed]);
+        assert_eq!(frames[0].weight(), weight);
+        world.play("submit a \n settle \n expect a committed").aftermath();
+    }
+}
+
+/// A program of format 2 could not decode such a block.
+#[test]
+fn no_block_of_format_2_has_evidence_with_more_than_64_ancestors() {
+    for (ancestors, fits) in [(64, true), (65, false)] {
+        let (mut world, signed) = returned_through(2, ancestors);
+        let inputs = Inputs { previews: vec![signed.clone()], ..Inputs::default() };
+        let rng = &mut StdRng::seed_from_u64(0);
+        assert_eq!(inputs.verify(&world.network, ShardId(0), &[], rng).is_ok(), fits);
+        assert_eq!(world.try_block(ShardId(1), &[signed], &[]).is_ok(), fits);
+    }
 }

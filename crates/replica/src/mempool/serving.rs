@@ -53,9 +53,9 @@ impl<'a> Pick<'a> {
     fn with(mut self, place: usize) -> Self {
         let signed = self.frame.items[place].whole().expect("only a whole item is picked");
         self.places.insert(place);
-        self.weight += signed.request.weight() - 1;
+        self.weight += signed.frame_weight() - 1;
         self.cost +=
-            signed.request.weight() - 1 + signed.signatures.len() as u32 * SIGNATURE_COSTS[1];
+            signed.frame_weight() - 1 + signed.signatures.len() as u32 * SIGNATURE_COSTS[1];
         self
     }
 
@@ -175,13 +175,13 @@ impl<'a> Serving<'a> {
             }
             let more = pick.unwrap_or_else(|| Pick::new(via, frame)).with(place);
             let is_first = self.picks.is_empty() && pick.is_none();
-            fits = (request.weight() <= most || is_first) && more.weight <= self.limit;
+            fits = (signed.frame_weight() <= most || is_first) && more.weight <= self.limit;
             if !fits {
                 break;
             }
             if self.forecast.take(signed) {
                 line.ids.insert(request.key.id);
-                (pick, most) = (Some(more), most.saturating_sub(request.weight()));
+                (pick, most) = (Some(more), most.saturating_sub(signed.frame_weight()));
             } else {
                 self.stayed += 1;
                 if line.claim.is_none() && self.forecast.needs_turn(signed) {
