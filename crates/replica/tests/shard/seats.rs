@@ -760,7 +760,7 @@ async fn a_replica_that_gives_up_its_branch_keeps_a_copy_with_the_undone_commits
     let snapshot = copy.read("snapshot").await.unwrap().expect("it has kept no state");
     let mut state = &snapshot[..];
     let Certified { header, .. } = decode_first(&mut state).unwrap();
-    let ledger = Ledger::restore(shard.wires.network.clone().into(), header, state).unwrap();
+    let ledger = Ledger::restore(shard.wires.network.clone(), header, state).unwrap();
     // The kill may have taken the last block's certificate.
     assert!((height - 1..=height).contains(&ledger.header().height));
     let setup = Setup {
