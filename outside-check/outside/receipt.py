@@ -12,6 +12,7 @@ MAGIC = b"tallyport receipt 1\n"
 ABSENCE_MAGIC = b"tallyport absence 1\n"
 CREDIT_MAGIC = b"tallyport credit 1\n"
 PURPOSES = ("payment", "return", "reserve", "accept", "reject", "issue", "redeem", "expire")
+VOIDS = ("too_old", "too_far", "superseded", "held", "full")
 CHANGES = ("open", "freeze", "unfreeze", "close")
 REASONS = (
     "insufficient_funds",
@@ -39,10 +40,12 @@ class Proved(NamedTuple):
     submitter: int
     id: str
     action: dict  # in the gateway's words
-    outcome: str  # "committed", or the reason for an abort
+    outcome: str  # "committed", "void", or the reason for an abort
     heights: dict
     blocks: list  # (shard, height, digest) of each final header
     leaves: list  # (the hash of a decision, its path) of each proof
+    once: dict | None  # the request's once-key
+    void: tuple | None  # why it did not get that key, and the id of any holder
 
 
 def require(holds, step):
@@ -78,7 +81,7 @@ class Reader:
         return [read() for _ in range(self.number(4))]
 
     def account(self):
-        return f"{self.number(4)}:{self.number(4 * self.version)}"
+        return f"{self.number(4)}:{self.number(4 if self.version == 1 else 8)}"
 
     def leg(self):
         return {"account": self.account(), "amount": self.number(8)}
@@ -126,7 +129,7 @@ class Reader:
             "expires": self.number(8),
         }
         self.version = request["version"]
-        require(self.version in (1, 2), "encoding")
+        require(self.version in (1, 2, 3), "encoding")
         if self.choice((True, False)):
             action = {
                 "debits": self.many(self.leg),
@@ -134,13 +137,34 @@ class Reader:
                 "reference": self.text(),
                 "full_vote": self.choice((False, True)),
             }
-            if self.version == 2:
+            if self.version > 1:
                 if end_to_end := self.text():
                     action["end_to_end"] = end_to_end
                 action |= self.purpose()
         else:
             action = {"account": self.account(), "change": self.choice(CHANGES)}
-        return request | {"action": action, "bytes": self.data[start : self.at]}
+        once = self.once() if self.version == 3 else None
+        return request | {"action": action, "once": once, "bytes": self.data[start : self.at]}
+
+    def once(self):
+        return {
+            "table": self.choice(("payments", "payrolls")),
+            "name": self.take(16).hex(),
+            "line": self.number(8),
+            "also": self.take(16).hex() if self.choice((False, True)) else None,
+            "tag": self.number(8),
+            "until_ms": self.number(8),
+            "after": self.id() if self.choice((False, True)) else None,
+            "under": self.id() if self.choice((False, True)) else None,
+        }
+
+    def outcome(self):
+        kind = self.choice(("committed", "aborted", "void"))
+        if kind == "aborted":
+            return self.choice(REASONS), self.number(2)
+        if kind == "void":
+            return kind, (why := self.choice(VOIDS), self.id() if why == "held" else None)
+        return kind, 0
 
     def header(self):
         raw = self.take(250)
@@ -157,11 +181,7 @@ class Reader:
     def decision(self):
         start = self.at
         decision = {"submitter": self.number(4), "id": self.take(16), "request": self.take(32)}
-        decision["outcome"] = (
-            ("committed", 0)
-            if self.choice((True, False))
-            else (self.choice(REASONS), self.number(2))
-        )
+        decision["outcome"] = self.outcome()
         return decision | {"shards": self.number(2), "bytes": self.data[start : self.at]}
 
     def certificate(self):
@@ -274,6 +294,8 @@ def verify(file, manifest):
         },
         [(h["shard"], h["height"], h["digest"]) for proof in proofs for h in proof["headers"]],
         [(digest("decision", proof["decision"]["bytes"]), proof["path"]) for proof in proofs],
+        request["once"],
+        outcome[1] if outcome[0] == "void" else None,
     )
 
 

@@ -22,6 +22,8 @@ from tallyport import (
 Case = dict[str, Any]
 
 VECTORS = json.loads((Path(__file__).parents[3] / "vectors/receipts.json").read_bytes())
+ONCE_KEYS = json.loads((Path(__file__).parents[3] / "vectors/once-keys.json").read_bytes())
+VECTORS = {part: cases + ONCE_KEYS[part] for part, cases in VECTORS.items()}
 LAPSES = json.loads((Path(__file__).parents[3] / "vectors/lapses.json").read_bytes())
 MANIFESTS: dict[str, str] = {case["name"]: case["toml"] for case in VECTORS["manifests"]}
 VALID = [case for case in VECTORS["receipts"] if "proves" in case]
@@ -50,12 +52,22 @@ def proved(receipt: Receipt) -> Case:
     if isinstance(receipt.action, Transfer):
         action = action | {side: legs(action[side]) for side in ("debits", "credits")}
         action["purpose"] = stated(receipt.action.purpose)
-    abort = {"aborted": receipt.reason, "leg": receipt.leg}
-    return {
+    outcome: Case | str = receipt.outcome
+    if receipt.void is not None:
+        assert (receipt.outcome, receipt.committed) == ("void", False)
+        holder = receipt.void.holder
+        outcome = {"void": receipt.void.reason} | ({"holder": str(holder)} if holder else {})
+    elif receipt.reason is not None:
+        outcome = {"aborted": receipt.reason, "leg": receipt.leg}
+    once = {
+        name: value if value is None or name == "until_ms" else str(value)
+        for name, value in (vars(receipt.once) if receipt.once else {}).items()
+    }
+    return ({"once": once} if once else {}) | {
         "submitter": receipt.submitter,
         "id": str(receipt.id),
         "heights": {str(shard): height for shard, height in receipt.heights.items()},
-        "outcome": receipt.outcome if receipt.reason is None else abort,
+        "outcome": outcome,
         "action": action,
     }
 

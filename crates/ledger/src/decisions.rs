@@ -4,7 +4,7 @@ use std::{mem, sync::Arc};
 
 use tallyport_protocol::{
     BlockDecisions, BlockEntries, BookRoots, Decision, DecisionTree, Digest, Finality, Header,
-    KeptFrame, Memos, Network, PackedExtract, Roots, Salt, SignedRequest, Signing,
+    KeptFrame, Memos, Network, PackedExtract, Request, Roots, Salt, SignedRequest, Signing,
     catalog::{Filed, Filing},
     merkle::Tree,
     threads::Threads,
@@ -46,6 +46,13 @@ pub(crate) enum Decided<'a> {
 }
 
 impl Decided<'_> {
+    pub fn request(&self) -> &Request {
+        match self {
+            Self::AtOnce(signed) => &signed.request,
+            Self::Later(signed) => &signed.request,
+        }
+    }
+
     pub fn kept(self) -> SignedRequest {
         match self {
             Self::AtOnce(signed) => signed.kept(),

@@ -9,7 +9,7 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{Digest, Domain, Header, Switch, format};
 
-use crate::{books::Books, stream::Stream};
+use crate::{books::Books, commit::KeyTable, stream::Stream};
 
 const ADDITIONS: Domain = Domain::new("tallyport additions");
 
@@ -27,6 +27,8 @@ pub(crate) struct CooperativeAdditions {
     pub earlier_entries: u64,
     /// The date of its shard's last block of format 2, or 0 if it had none.
     pub switched_ms: u64,
+    /// Its once-keys, by [table](tallyport_protocol::OnceTable::index). Its leaf commits to them.
+    pub once: [KeyTable; 2],
 }
 
 impl CooperativeAdditions {

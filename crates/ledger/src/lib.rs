@@ -22,6 +22,7 @@ mod entries;
 mod forecast;
 mod format_3;
 mod ids;
+mod once_keys;
 pub mod records;
 mod roster;
 mod snapshot;

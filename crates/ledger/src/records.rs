@@ -8,12 +8,13 @@
 
 use std::{
     collections::BTreeMap,
-    io, iter,
+    io, iter, mem,
+    ops::RangeInclusive,
     sync::{Arc, OnceLock},
 };
 
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
-use tallyport_protocol::{Digest, RECORDS, RequestId, merkle};
+use tallyport_protocol::{Digest, OnceKey, PrunedTree, RECORDS, RequestId, merkle};
 
 const LEAF_RECORDS: usize = 8;
 
@@ -32,6 +33,13 @@ impl Key for u64 {
 impl Key for RequestId {
     fn shared_bits(self, other: Self) -> u32 {
         (u128::from_be_bytes(self.0) ^ u128::from_be_bytes(other.0)).leading_zeros()
+    }
+}
+
+impl Key for OnceKey {
+    fn shared_bits(self, other: Self) -> u32 {
+        let [own, other] = [self, other].map(|it| (RequestId(it.name.0), it.line));
+        own.shared_bits(other)
     }
 }
 
@@ -97,7 +105,12 @@ impl<K: Key, V: Clone> Records<K, V> {
 
     /// The records, ascending.
     pub fn iter(&self) -> impl Iterator<Item = &(K, V)> {
-        self.0.iter().flat_map(|root| root.records())
+        self.iter_after(0)
+    }
+
+    /// The same, without the first `count`.
+    pub fn iter_after(&self, count: usize) -> impl Iterator<Item = &(K, V)> {
+        self.0.iter().flat_map(move |root| root.records(count))
     }
 
     /// Adds or replaces a record.
@@ -123,6 +136,30 @@ impl<K: BorshSerialize, V: BorshSerialize> Records<K, V> {
     }
 }
 
+impl<K: Key + BorshSerialize, V: Clone + BorshSerialize> Records<K, V> {
+    /// The tree with only the leaves that prove the records of a range, or its first `most` or so.
+    pub fn pruned(&self, range: RangeInclusive<K>, most: usize) -> PrunedTree<K, V> {
+        let mut tree = PrunedTree { before: Vec::new(), leaves: Vec::new(), after: Vec::new() };
+        let mut unseen = Vec::from_iter(self.0.as_deref().map(|root| (0, root)));
+        let (mut count, mut is_done) = (0, false);
+        while let Some((depth, node)) = unseen.pop() {
+            match &node.below {
+                _ if is_done => tree.after.push((depth, node.digest())),
+                _ if unseen.last().is_some_and(|(_, next)| next.lowest <= *range.start()) => {
+                    tree.before.push((depth, node.digest()));
+                }
+                Below::Fork([low, high]) => unseen.extend([(depth + 1, &**high), (depth + 1, low)]),
+                Below::Leaf(records) => {
+                    count += records.iter().filter(|it| range.contains(&it.0)).count();
+                    is_done = count >= most || records.iter().any(|it| it.0 >= *range.end());
+                    tree.leaves.push((depth, records.to_vec()));
+                }
+            }
+        }
+        tree
+    }
+}
+
 impl<K: Key, V: Clone> Node<K, V> {
     fn new(lowest: K, count: usize, below: Below<K, V>) -> Arc<Self> {
         Arc::new(Self { lowest, count, below, digest: OnceLock::new() })
@@ -143,7 +180,7 @@ impl<K: Key, V: Clone> Node<K, V> {
     fn join(low: Tree<K, V>, high: Tree<K, V>) -> Tree<K, V> {
         match (low, high) {
             (Some(low), Some(high)) if low.count + high.count <= LEAF_RECORDS => {
-                Self::over(&Vec::from_iter(low.records().chain(high.records()).cloned()))
+                Self::over(&Vec::from_iter(low.records(0).chain(high.records(0)).cloned()))
             }
             (Some(low), Some(high)) => {
                 Some(Self::new(low.lowest, low.count + high.count, Below::Fork([low, high])))
@@ -174,12 +211,15 @@ impl<K: Key, V: Clone> Node<K, V> {
         }
     }
 
-    fn records(&self) -> impl Iterator<Item = &(K, V)> {
+    /// Its records, but for the first `skipped`.
+    fn records(&self, mut skipped: usize) -> impl Iterator<Item = &(K, V)> {
         let mut unseen = vec![self];
         let leaves = iter::from_fn(move || {
             loop {
-                match &unseen.pop()?.below {
-                    Below::Leaf(records) => return Some(records),
+                let node = unseen.pop()?;
+                match &node.below {
+                    _ if node.count <= skipped => skipped -= node.count,
+                    Below::Leaf(records) => return Some(&records[mem::take(&mut skipped)..]),
                     Below::Fork([low, high]) => unseen.extend([&**high, &**low]),
                 }
             }
@@ -253,6 +293,8 @@ mod tests {
                 assert_eq!([encode(&before), encode(&records)], [encode(&map_before), encode(&map)]);
                 assert_eq!((records.get(key), records.first()), (map.get(&key), map.keys().next().copied()));
                 assert_eq!(records.digest() == before.digest(), map == map_before);
+                assert!(records.iter_after(second as usize).copied().eq(map.clone().into_iter().skip(second as usize)));
+                assert_eq!(records.pruned(key..=key, 1).root(), Some(records.digest().unwrap_or_default()));
                 let rebuilt: Records<(u64, u64), u8> = decode(&encode(&map)).unwrap();
                 assert_eq!(rebuilt.digest(), records.digest());
             }

@@ -102,7 +102,7 @@ impl Directory {
 
     /// Whether its transfers may have once-keys.
     pub fn has_once_keys(&self) -> bool {
-        self.format() >= 3
+        self.has_format_3()
     }
 
     /// The most once-keys in one of a cooperative's tables: what the council has stated, or else an equal share of its shard's.

@@ -22,7 +22,7 @@ pub const MAX_ITEMS: usize = 1_024;
 pub const CHUNK_BYTES: usize = 1 << 20;
 
 /// The largest snapshot that anyone will download.
-pub const MAX_SNAPSHOT_BYTES: u64 = 4 << 30;
+pub const MAX_SNAPSHOT_BYTES: u64 = 8 << 30;
 
 /// The most extracts in one answer. Each has a certificate to be checked.
 pub const MAX_EXTRACTS: usize = 128;

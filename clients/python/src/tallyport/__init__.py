@@ -32,7 +32,7 @@ from .outcomes import (
 )
 from .periods import AccountList, DatedBalance, ListedAccount, PeriodStatement, Position, Positions
 from .receipt import Receipt, verify_receipt
-from .requests import AccountChange, Change, Purpose, Reason, Transfer
+from .requests import AccountChange, Change, Once, Purpose, Reason, Transfer, Void
 from .reservations import Notice, Reservation
 from .webhooks import Delivery, Event, Undone, WebhookStatus, verify_webhook
 
@@ -59,6 +59,7 @@ __all__ = [
     "ListedAccount",
     "Network",
     "Notice",
+    "Once",
     "Outcome",
     "PeriodStatement",
     "Position",
@@ -77,6 +78,7 @@ __all__ = [
     "Unavailable",
     "Undone",
     "Unknown",
+    "Void",
     "WebhookStatus",
     "dated_key",
     "iban",

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from dataclasses import replace
-from typing import Annotated, Literal
+from typing import Annotated, Literal, get_args
 
 from pydantic import Field
 
@@ -20,8 +20,9 @@ from ._replicas import (
     check_resumes,
     check_seating,
 )
-from ._tables import REPLICAS_PER_SHARD, U16, U32, Hex, Table, listed, text, uint
+from ._tables import REPLICAS_PER_SHARD, U16, U32, U64, Hex, Table, listed, text, uint
 from .errors import InvalidManifest
+from .requests import OnceTable
 
 _MAX_FORMAT = 127
 
@@ -115,6 +116,22 @@ class _ReplaceLimits(Table):
         )
 
 
+class _KeyLimit(Table):
+    kind: Literal["key_limit"]
+    cooperative: U32
+    table: OnceTable
+    keys: U64
+
+    def encode(self) -> bytes:
+        table = get_args(OnceTable).index(self.table)
+        return uint(32, self.cooperative) + uint(8, table) + uint(64, self.keys)
+
+    def apply(self, to: Directory) -> Directory:
+        member = to.member(self.cooperative)
+        limits = {**member.key_limits, self.table: self.keys}
+        return to.with_member(self.cooperative, replace(member, key_limits=limits))
+
+
 class _SwitchFormat(Table):
     kind: Literal["format"]
     format: U32
@@ -137,6 +154,7 @@ _Change = Annotated[
     | _Suspension
     | _ReplaceKeys
     | _ReplaceLimits
+    | _KeyLimit
     | Rules
     | Timing
     | Move
@@ -165,6 +183,7 @@ _TAGS = {
     "halt": 14,
     "resume": 15,
     "format": 16,
+    "key_limit": 17,
 }
 
 

@@ -10,6 +10,8 @@ from .errors import InvalidManifest
 
 _MAX_MEMBERS = 64
 _SHARD_ROOM = 58_720_256
+_ONCE_KEYS = {"payments": (10_000_000, 30_000_000), "payrolls": (5_000_000, 10_000_000)}
+"""By table, what a shard's cooperatives share unless a limit is stated, and the most in all."""
 
 
 class Limits(Table):
@@ -61,6 +63,8 @@ class Member:
     recovery: str | None = None
     highest: tuple[int, ...] | None = None
     """The highest of each limit that it has had, if any were stated."""
+    key_limits: Mapping[str, int] = field(default_factory=dict)
+    """Its stated limits of once-keys, by table."""
 
     def with_limits(self, limits: Limits) -> "Member":
         stated = limits.accounts, limits.records, limits.issued
@@ -145,3 +149,16 @@ class Directory:
             raise InvalidManifest("a shard's limits add up to more than it can hold")
         if money >= 2**53:
             raise InvalidManifest("the money could add up to more than 2^53 - 1")
+        if any(member.key_limits for member in self.members):
+            self._check_key_limits()
+
+    def _check_key_limits(self) -> None:
+        if self.format < 3:
+            raise InvalidManifest("a limit of once-keys needs format 3")
+        residents = Counter(member.shard for member in self.members)
+        for table, (shared, most) in _ONCE_KEYS.items():
+            sums: Counter[int] = Counter()
+            for it in self.members:
+                sums[it.shard] += it.key_limits.get(table, shared // residents[it.shard])
+            if max(sums.values()) > most:
+                raise InvalidManifest("a shard's limits of once-keys add up to more than it holds")

@@ -20,19 +20,25 @@ from .requests import (
     RETURN_REASON,
     Change,
     Kind,
+    Once,
+    OnceTable,
     Purpose,
     Reason,
+    Void,
+    VoidReason,
 )
 
 QUORUM = 5
 
-_MEMBER_BITS = {1: 32, 2: 64}
+_MEMBER_BITS = {1: 32, 2: 64, 3: 64}
 """By the request's version."""
 _FIRST_LINE = b"tallyport receipt 1\n"
 _CREDITS_FIRST_LINE = b"tallyport credit 1\n"
 _CHANGES: Sequence[Change] = get_args(Change)
 _REASONS: Sequence[Reason] = get_args(Reason)
 _KINDS: Sequence[Kind] = get_args(Kind)
+_TABLES: Sequence[OnceTable] = get_args(OnceTable)
+_VOID_REASONS: Sequence[VoidReason] = get_args(VoidReason)
 
 _T = TypeVar("_T")
 
@@ -74,6 +80,7 @@ class Request:
     id: UUID
     expires_ms: int
     action: TransferAction | AccountAction
+    once: Once | None
     encoded: bytes
 
 
@@ -96,10 +103,11 @@ class Header:
 
 @dataclass(frozen=True)
 class Outcome:
-    """A commit has neither."""
+    """A commit has none of these."""
 
     reason: Reason | None = None
     leg: int | None = None
+    void: Void | None = None
 
 
 @dataclass(frozen=True)
@@ -242,6 +250,9 @@ class _Cursor:
         """Every item takes bytes, so the file's length bounds the list, whatever its count says."""
         return [item(self) for _ in range(self.uint(32))]
 
+    def optional(self, value: Callable[["_Cursor"], _T]) -> _T | None:
+        return value(self) if self.case([False, True]) else None
+
     def case(self, cases: Sequence[_T]) -> _T:
         tag = self.uint(8)
         if tag >= len(cases):
@@ -259,9 +270,10 @@ def _request(cursor: _Cursor) -> Request:
         id=cursor.uuid(),
         expires_ms=cursor.uint(64),
         action=_action(cursor, version),
+        once=_once(cursor) if version == 3 else None,
         encoded=cursor.since(start),
     )
-    if version != _oldest_version(request.action):
+    if request.once is None and version != _oldest_version(request.action):
         raise InvalidReceipt("encoding", "a request that version 1 can express is in version 2")
     return request
 
@@ -285,6 +297,19 @@ def _action(cursor: _Cursor, version: int) -> TransferAction | AccountAction:
         return TransferAction(debits, credits, reference, full_vote, "", Purpose())
     end_to_end, purpose = cursor.text(), _purpose(cursor)
     return TransferAction(debits, credits, reference, full_vote, end_to_end, purpose)
+
+
+def _once(cursor: _Cursor) -> Once:
+    return Once(
+        table=cursor.case(_TABLES),
+        name=cursor.take(16).hex(),
+        line=cursor.uint(64),
+        also=cursor.optional(lambda it: it.take(16).hex()),
+        tag=cursor.uint(64),
+        until_ms=cursor.uint(64),
+        after=cursor.optional(_Cursor.uuid),
+        under=cursor.optional(_Cursor.uuid),
+    )
 
 
 def _purpose(cursor: _Cursor) -> Purpose:
@@ -371,9 +396,14 @@ def _decision(cursor: _Cursor) -> Decision:
 
 
 def _outcome(cursor: _Cursor) -> Outcome:
-    if cursor.case(["committed", "aborted"]) == "committed":
-        return Outcome()
-    return Outcome(reason=cursor.case(_REASONS), leg=cursor.uint(16))
+    match cursor.case(["committed", "aborted", "void"]):
+        case "committed":
+            return Outcome()
+        case "aborted":
+            return Outcome(reason=cursor.case(_REASONS), leg=cursor.uint(16))
+        case _:
+            reason = cursor.case(_VOID_REASONS)
+            return Outcome(void=Void(reason, cursor.uuid() if reason == "held" else None))
 
 
 def _line(cursor: _Cursor) -> Line:

@@ -176,7 +176,9 @@ def fetch_receipt(
     return receipt
 
 
-def _outcome(receipt: Receipt) -> Committed | Aborted:
+def _outcome(receipt: Receipt) -> Committed | Aborted | Unknown:
+    if receipt.void is not None:
+        return Unknown(receipt.id, f"it is void ({receipt.void.reason}), and another may have paid")
     if receipt.reason is None:
         return Committed(receipt.id, receipt)
     return Aborted(receipt.id, receipt.reason, _at_fault(receipt), receipt)

@@ -123,6 +123,10 @@ class Network:
         """How many amendments up to this epoch have resumed the shard."""
         return sum(shard in it.resumed for it in self._epochs[: epoch + 1])
 
+    def format_in(self, epoch: int) -> int:
+        """The format of an epoch's blocks."""
+        return self._epochs[epoch].format
+
     def shard_of(self, cooperative: int, epoch: int = -1) -> int | None:
         """Where a cooperative's accounts are in an epoch, or in the last, if it is listed."""
         members, cooperative = (

@@ -21,7 +21,7 @@ from ._primitives import keyed_hash
 from ._tables import REPLICAS_PER_SHARD
 from .errors import InvalidReceipt
 from .network import Network, checked_network
-from .requests import AccountChange, Action, Reason, Transfer, flaw
+from .requests import AccountChange, Action, Once, Reason, Transfer, Void, flaw
 
 _MAX_LIFETIME_MS = 60_000
 _MAX_PATH_DIGESTS = 64
@@ -47,8 +47,13 @@ class Receipt:
     file: bytes = field(repr=False)
 
     @property
-    def outcome(self) -> Literal["committed", "reserved", "released", "aborted"]:
-        """A reservation's is `reserved`, and a rejection's `released`: neither has paid."""
+    def outcome(self) -> Literal["committed", "reserved", "released", "aborted", "void"]:
+        """A reservation's is `reserved`, and a rejection's `released`: neither has paid.
+
+        `void` is no "no". This request has moved nothing, but another may have made the payment.
+        """
+        if self.void is not None:
+            return "void"
         if self.reason is not None:
             return "aborted"
         if not isinstance(self.action, Transfer) or self.action.purpose.moves_money:
@@ -57,6 +62,10 @@ class Receipt:
 
     has_retired_signers: bool = False
     """Whether a signer has been replaced since. `tallyport verify --archive` can confirm it."""
+    once: Once | None = None
+    """Its request's once-key, if it had one."""
+    void: Void | None = None
+    """Why its request did not get that key, if it did not."""
 
     @property
     def committed(self) -> bool:
@@ -89,6 +98,8 @@ def verify_receipt(file: bytes, network: Network) -> Receipt:
         heights={shard: proof.block.height for shard, proof in by_shard.items()},
         file=file,
         has_retired_signers=any(_has_retired_signer(proof, network) for proof in proofs),
+        once=request.once,
+        void=outcome.void,
     )
 
 
@@ -105,6 +116,11 @@ def _check_request(request: Request, network: Network, epoch: int) -> None:
         raise InvalidReceipt("request", "its submitter is not in this network")
     if request.expires_ms > int.from_bytes(request.id.bytes[:6], "big") + _MAX_LIFETIME_MS:
         raise InvalidReceipt("request", "its request expires too late")
+    if (once := request.once) is not None:
+        if network.format_in(epoch) < 3:
+            raise InvalidReceipt("request", "it has a once-key from before format 3")
+        if not isinstance(request.action, TransferAction) or once.also == once.name:
+            raise InvalidReceipt("request", "its once-key is not a transfer's, or repeats a name")
     if isinstance(action := request.action, TransferAction):
         debits, credits = (
             [(str(leg.account), leg.amount) for leg in side]
@@ -127,7 +143,7 @@ def _pair_with_shards(
         raise InvalidReceipt("shards", "it holds no proof")
     outcome = proofs[0].decision.outcome
     cooperatives = {request.submitter}
-    if outcome.reason is None and isinstance(request.action, TransferAction):
+    if outcome == Outcome() and isinstance(request.action, TransferAction):
         legs = request.action.debits + request.action.credits
         cooperatives |= {leg.account.cooperative for leg in legs}
     shards = (network.shard_of(cooperative, epoch) for cooperative in cooperatives)

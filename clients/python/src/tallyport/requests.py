@@ -3,6 +3,7 @@
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Literal
+from uuid import UUID
 
 MAX_LEGS = 1_000
 MAX_REFERENCE_BYTES = 140
@@ -30,6 +31,8 @@ Reason = Literal[
     "not_signed",
 ]
 Kind = Literal["payment", "return", "reserve", "accept", "reject", "issue", "redeem", "expire"]
+OnceTable = Literal["payments", "payrolls"]
+VoidReason = Literal["too_old", "too_far", "superseded", "held", "full"]
 
 
 @dataclass(frozen=True)
@@ -79,6 +82,33 @@ class AccountChange:
 
 
 Action = Transfer | AccountChange
+
+
+@dataclass(frozen=True)
+class Once:
+    """A transfer's once-key, which keeps it from being made again under another id."""
+
+    table: OnceTable
+    name: str
+    """In hexadecimal, as `also` is."""
+    line: int
+    also: str | None
+    """The name of a second key."""
+    tag: int
+    until_ms: int
+    after: UUID | None
+    """An aborted request whose key it takes over."""
+    under: UUID | None
+    """The request that had to hold line 0 of its name."""
+
+
+@dataclass(frozen=True)
+class Void:
+    """Why a request did not get its once-key. Another request may have made the payment."""
+
+    reason: VoidReason
+    holder: UUID | None = None
+    """The request that held the key, if one did. Its receipt has the payment's outcome."""
 
 
 def flaw(

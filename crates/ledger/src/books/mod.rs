@@ -16,7 +16,7 @@ pub(crate) use self::stored::Stored;
 use crate::{
     accounts::{Summary, Table},
     amending::Amending,
-    commit::{Closing, Promise, ReturnWindow, Standing, Turns, Undecided, Waiting},
+    commit::{Closing, KeyTable, Promise, ReturnWindow, Standing, Turns, Undecided, Waiting},
     cooperative::{CooperativeState, Numbering},
     format_3::ShardAdditions,
     ids::{self, Tally},
@@ -194,7 +194,7 @@ impl Books {
             holds: own.holds,
             backdated: own.backdated,
             switch: own.added.switch(),
-            once: None,
+            once: KeyTable::summaries(&own.added.once),
         }
     }
 

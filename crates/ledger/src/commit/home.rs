@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
-    Credit, Decision, Digest, Few, Frame, Memo, Message, Parties, Posting, Purpose, Reason,
-    Refusal, RequestKey, ShardId, Side, SignedRequest, Ticket, Transfer,
+    Credit, Digest, Few, Frame, Memo, Message, Parties, Posting, Purpose, Reason, Refusal,
+    RequestKey, ShardId, Side, SignedRequest, Ticket, Transfer,
 };
 
 use super::{Execution, outcome_of};
@@ -230,8 +230,7 @@ impl Execution<'_> {
                 (Err(_), _) => stream.send(Message::Abort(ticket), 0),
             }
         }
-        self.decisions.push(Decision { key, request, outcome: outcome_of(verdict), shards });
-        self.requests.push(Decided::Later(undecided.signed));
+        self.record(Decided::Later(undecided.signed), request, outcome_of(verdict), shards);
     }
 
     /// Sorts a transfer's legs into home's and those of each other shard.

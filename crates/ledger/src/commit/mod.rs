@@ -31,6 +31,7 @@
 //! | `account_changes.rs` | Why no freeze or close can take back a yes |
 //! | `reservations.rs` | Holds that last until the payee has had its say |
 //! | `returns.rs` | Counting what has been paid back of a credit |
+//! | `once.rs` | Keys that let one payment be sent under many ids |
 //! | `supply.rs` | Issuing and redeeming, which alone change how much money there is |
 //!
 //! `room.rs` is back-pressure and `prefetch.rs` is speed. Neither bears on the invariants.
@@ -38,6 +39,7 @@
 //! # Invariants
 //!
 //! - **One outcome.** An id starts at most once, and a started id is decided exactly once.
+//! - **Once.** Two requests with one once-key and one `until` never both commit.
 //! - **Lapsed.** No attempt starts once the ledger's clock has passed its frame's deadline.
 //! - **One era.** An id that is bound to an era commits in that era or never. Another shard
 //!   holds a debit for it only in an era of its own that the payer has named.
@@ -56,6 +58,7 @@ mod account_changes;
 mod consent;
 mod holds;
 mod home;
+mod once;
 mod participant;
 mod pledge;
 mod prefetch;
@@ -67,14 +70,15 @@ mod supply;
 
 use tallyport_protocol::{
     Action, CooperativeId, Decision, Delivery, Digest, Frame, Header, Inputs, Memo, Message,
-    Network, Outcome, Parties, Posting, Reason, Refusal, Request, RequestId, RequestKey, ShardId,
-    Side, SignedRequest,
+    Network, OnceState, Outcome, Parties, Posting, Reason, Refusal, Request, RequestId, RequestKey,
+    ShardId, Side, SignedRequest,
 };
 
 pub(crate) use self::{
     account_changes::{Closes, Closing},
     consent::Claim,
     home::Undecided,
+    once::KeyTable,
     participant::Promise,
     reservations::Reservations,
     returns::{Payee, ReturnWindow},
@@ -160,6 +164,7 @@ impl<'a> Execution<'a> {
         self.release_pledges(pledges);
         inputs.previews.iter().for_each(|signed| self.pledge(signed));
         self.expire_reservations();
+        self.sweep_keys(parent.height);
 
         if rules.standing_vote_ms > 0 {
             self.give_standing_votes();
@@ -254,6 +259,10 @@ impl<'a> Execution<'a> {
         }
         self.ids.remember(slot, tally, key.id);
         tally.note_if_early(key.id, self.now_ms, rules);
+        if let Err(void) = self.check_keys(&signed.request) {
+            self.record(Decided::AtOnce(signed), digest, Outcome::Void(void), 1);
+            return true;
+        }
 
         let deadline_ms = self.deadline_ms(start_by_ms);
         let started = if signed.request.has_expired(self.now_ms) || self.is_of_another_era(*key) {
@@ -270,14 +279,25 @@ impl<'a> Execution<'a> {
             self.end_turn(signed);
             self.shelf_life.until_ms = self.shelf_life.until_ms.min(signed.request.expires_ms);
         }
-        let (outcome, shards) = match started {
-            Ok(Started::Waiting) => return true,
-            Ok(Started::Committed { shards }) => (Outcome::Committed, shards),
-            Err(refusal) => (outcome_of(Err(refusal)), 1),
-        };
-        self.decisions.push(Decision { key: *key, request: digest, outcome, shards });
-        self.requests.push(Decided::AtOnce(signed));
+        let decided = Decided::AtOnce(signed);
+        match started {
+            Ok(Started::Waiting) => self.hold_keys(&signed.request, OnceState::Undecided),
+            Ok(Started::Committed { shards }) => {
+                self.record(decided, digest, Outcome::Committed, shards)
+            }
+            Err(refusal) => self.record(decided, digest, outcome_of(Err(refusal)), 1),
+        }
         true
+    }
+
+    /// Records home's decision on a request that has this digest.
+    fn record(&mut self, decided: Decided<'a>, digest: Digest, outcome: Outcome, shards: u16) {
+        let request = decided.request();
+        if let Some(state) = OnceState::of(outcome) {
+            self.hold_keys(request, state);
+        }
+        self.decisions.push(Decision { key: request.key, request: digest, outcome, shards });
+        self.requests.push(decided);
     }
 
     fn is_of_another_era(&self, key: RequestKey) -> bool {

@@ -1,10 +1,11 @@
-//! Model checks of the races in [format 2](../../../../journal/format-2.md).
+//! Model checks of the races in [format 2](../../../../journal/format-2.md) and of [once-keys](../../../../journal/once-keys.md).
 //!
-//! These check its rules, and none of our code. Each model has **twins** that break one rule, and
+//! These check their rules, and none of our code. Each model has **twins** that break one rule, and
 //! the checker must find the harm in each. Otherwise a model could pass by allowing nothing.
 //! `--nocapture` shows the counts, and each twin's shortest way to its harm.
 
 mod council;
+mod once_keys;
 mod reservations;
 mod resumes;
 mod terms;

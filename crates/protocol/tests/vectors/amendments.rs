@@ -44,7 +44,7 @@ pub fn chartered(plain: &Mint) -> Mint {
     plain.with_manifest(|manifest| *manifest = manifest.clone().with_charter(charter()))
 }
 
-fn admit(shard: u16) -> Change {
+pub fn admit(shard: u16) -> Change {
     Change::Admit { shard: ShardId(shard), key: public(20), recovery: public(21), limits: LIMITS }
 }
 
@@ -180,7 +180,7 @@ fn switched(plain: &Mint) -> Mint {
 }
 
 /// A network's manifest, with more amendments. A shard has executed them, unless they are false.
-fn with(network: &Network, amendments: &[Signed<Amendment>]) -> String {
+pub fn with(network: &Network, amendments: &[Signed<Amendment>]) -> String {
     if let Ok(network) =
         amendments.iter().try_fold(network.clone(), |it, signed| it.amended(signed.clone().into()))
     {

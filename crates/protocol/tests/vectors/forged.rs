@@ -43,7 +43,7 @@ pub fn with_certificate(mint: &Mint, forge: impl FnOnce(&mut Certificate, Vote))
 }
 
 /// A receipt's file, with the first `old` in it replaced.
-fn spliced(receipt: &Receipt, old: &[u8], new: &[u8]) -> Vec<u8> {
+pub fn spliced(receipt: &Receipt, old: &[u8], new: &[u8]) -> Vec<u8> {
     let file = receipt.to_file();
     let start = file.windows(old.len()).position(|window| window == old).unwrap();
     [&file[..start], new, &file[start + old.len()..]].concat()

@@ -13,6 +13,7 @@ mod halts;
 mod lapses;
 mod manifests;
 mod mint;
+mod once_keys;
 mod purposes;
 mod resumes;
 mod signatures;
@@ -84,6 +85,9 @@ fn proved(Receipt { request, proofs }: &Receipt) -> Value {
         }
         Outcome::Void(void) => json!({ "void": void.to_string() }),
     };
+    if let Some(once) = &request.once {
+        json["once"] = once_keys::proved(once);
+    }
     let legs = |legs: &[Leg]| {
         let legs = legs.iter().map(|leg| format!("{}={}", leg.account, leg.amount.0));
         Vec::from_iter(legs).join(" ")

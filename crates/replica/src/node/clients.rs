@@ -10,7 +10,7 @@ use tallyport_protocol::{
 use super::{Done, Node, chores::Asker};
 use crate::{
     mempool::Submitted,
-    service::{Accounts, Bodies},
+    service::{Bodies, Subject},
 };
 
 impl Node {
@@ -53,12 +53,16 @@ impl Node {
                 self.with_service(|it, cx| it.attest_absence(cx, client, serial, key));
             }
             ToReplica::Read { serial, account, min_height } if is_voting => {
-                let accounts = Accounts::One(account);
-                self.with_service(|it, cx| it.read(cx, client, serial, accounts, min_height));
+                let subject = Subject::Account(account);
+                self.with_service(|it, cx| it.read(cx, client, serial, subject, min_height));
             }
             ToReplica::List { serial, first, min_height } if is_voting => {
-                let accounts = Accounts::From(first);
-                self.with_service(|it, cx| it.read(cx, client, serial, accounts, min_height));
+                let subject = Subject::AccountsFrom(first);
+                self.with_service(|it, cx| it.read(cx, client, serial, subject, min_height));
+            }
+            ToReplica::OnceKeys { serial, range, min_height } if is_voting => {
+                let subject = Subject::OnceKeys(range);
+                self.with_service(|it, cx| it.read(cx, client, serial, subject, min_height));
             }
             ToReplica::Status(serial) => {
                 self.post.to_client(client, &ToClient::Status(serial, self.status(rights)));

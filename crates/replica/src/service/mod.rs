@@ -25,7 +25,7 @@ use tallyport_archive::history::{Entries, History, Lookup, Reach};
 use tallyport_ledger::Decisions;
 use tallyport_net::{ClientId, Rights, Setbacks};
 use tallyport_protocol::{
-    AccountId, Certified, Finality, Network, RequestKey, decode,
+    AccountId, Certified, Finality, Network, OnceRange, RequestKey, decode,
     wire::{MAX_ITEMS, Serial, ToClient},
 };
 use tallyport_store::Log;
@@ -98,16 +98,17 @@ struct Session {
     readers: Readers,
 }
 
-/// Which accounts a read is of.
+/// What a read is of.
 #[derive(Clone, Copy)]
-pub(crate) enum Accounts {
-    One(AccountId),
-    From(AccountId),
+pub(crate) enum Subject {
+    Account(AccountId),
+    AccountsFrom(AccountId),
+    OnceKeys(OnceRange),
 }
 
 struct Read {
     serial: Serial,
-    accounts: Accounts,
+    subject: Subject,
     min_height: u64,
     deadline: Duration,
 }
@@ -186,19 +187,22 @@ impl Service {
         cx: &Context<'_>,
         client: ClientId,
         serial: Serial,
-        accounts: Accounts,
+        subject: Subject,
         min_height: u64,
     ) {
-        let (Accounts::One(account) | Accounts::From(account)) = accounts;
+        let cooperative = match subject {
+            Subject::Account(account) | Subject::AccountsFrom(account) => account.cooperative,
+            Subject::OnceKeys(range) => range.cooperative,
+        };
         let Some(session) = self.sessions.get_mut(&client) else { return };
-        let may_read = session.rights.may_read(account.cooperative);
+        let may_read = session.rights.may_read(cooperative);
         if !may_read || session.reads.len() == WAITING_READS {
             let reason = if may_read { "too_many_questions" } else { "not_permitted" };
             cx.decline(client, serial, reason);
             return self.charge_for_waste(cx.post, client, 1);
         }
         let now = cx.host.clock.elapsed();
-        let read = Read { serial, accounts, min_height, deadline: now + READ_PATIENCE };
+        let read = Read { serial, subject, min_height, deadline: now + READ_PATIENCE };
         match read.answer(cx.chain, &cx.host.setbacks, now) {
             Some(answer) => cx.post.to_client(client, &answer),
             None => session.reads.push(read),
@@ -353,13 +357,16 @@ impl Read {
         match chain.certificate().filter(|_| chain.tip().height >= self.min_height) {
             Some(certificate) => {
                 let (ledger, serial) = (chain.ledger(), self.serial);
-                let answer = match self.accounts {
-                    Accounts::One(account) => ledger
+                let answer = match self.subject {
+                    Subject::Account(account) => ledger
                         .prove(account, certificate)
                         .map(|it| ToClient::Balance(serial, it.into())),
-                    Accounts::From(first) => ledger
+                    Subject::AccountsFrom(first) => ledger
                         .prove_listing(first, certificate)
                         .map(|it| ToClient::Listing(serial, it.into())),
+                    Subject::OnceKeys(range) => ledger
+                        .prove_once_keys(range, certificate)
+                        .map(|it| ToClient::OnceKeys(serial, it.into())),
                 };
                 Some(answer.unwrap_or_else(|| refuse("malformed")))
             }

@@ -53,7 +53,7 @@ const WARNING_PAUSE: Duration = Duration::from_secs(10);
 /// How long peers have to vouch for the blocks at risk, before a landmark will do.
 const VOUCHING_TIME: Duration = Duration::from_secs(2);
 
-const MAX_DOUBLINGS: u32 = 6;
+const MAX_DOUBLINGS: u32 = 7;
 const _: () = assert!(FIRST_BYTE_BUDGET << MAX_DOUBLINGS == MAX_SNAPSHOT_BYTES);
 
 #[derive(Default)]

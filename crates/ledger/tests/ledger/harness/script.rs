@@ -10,6 +10,8 @@
 //! | `permit a 1 2` | Cooperative 1 uses up the id of `a`, bound to its shard's era after two steps back. |
 //! | `insist a` | Signs `a` again, asking for the full vote. |
 //! | `return r a 1:0=10` | Signs a return of that much of the credit that `a` gave the account, and names it `r`. |
+//! | `once a rent` | Signs `a` again, with the once-key `rent` for a day. Add any of `line 3`, `also tax`, `tag 7`, `for 5000`, `after b`, `under b` and `of payrolls`. |
+//! | `withdraw a` | Makes `a` its own withdrawal. |
 //! | `submit a b` | One block at their home takes these requests. |
 //! | `send a ...` | `sign`, then `submit`. |
 //! | `preview a` | Each shard other than home that `a` debits takes it in a block. |
@@ -20,12 +22,12 @@
 //! | `rewind 5000` | Sets it back. |
 //! | `block 0 1` | An empty block on each. |
 //! | `restart 0 1` | Restores each from its snapshot. |
-//! | `expect a committed` | Or `undecided`, or a reason and a leg: `funds_held at leg 0`. |
+//! | `expect a committed` | Or `undecided`, a reason and a leg as in `funds_held at leg 0`, `void: full`, or `void: held by b`. |
 //! | `expect 0:0 has 70` | The balance, then any `held 30`, `frozen`, `closed` or `unknown`. |
 
 use tallyport_protocol::{
-    Account, AccountChange, AccountStatus, Action, Amount, Era, Leg, Outcome, Purpose, RequestKey,
-    ShardId, Transfer,
+    Account, AccountChange, AccountStatus, Action, Amount, Era, Leg, Once, OnceName, OnceTable,
+    Outcome, Purpose, RequestKey, ShardId, SignedRequest, Transfer, Void,
 };
 
 use super::World;
@@ -82,6 +84,16 @@ impl World {
                 let signed = self.returning(self.named[of].request.key, legs(leg)[0]);
                 self.named.insert(name.to_owned(), signed);
             }
+            ["once", name, key, ref options @ ..] => {
+                let once = self.once(key, options);
+                let SignedRequest { request, evidence, .. } = self.named[name].clone();
+                let signed = SignedRequest { evidence, ..self.sign(request.with_once(once)) };
+                self.named.insert(name.to_owned(), signed);
+            }
+            ["withdraw", name] => {
+                let withdrawal = self.named[name].request.clone().withdrawal();
+                self.named.insert(name.to_owned(), withdrawal.into());
+            }
             ["submit", ref names @ ..] => {
                 self.submit(&Vec::from_iter(names.iter().map(|name| self.named[*name].clone())));
             }
@@ -113,12 +125,34 @@ impl World {
             ["expect", account, "has", ref state @ ..] => {
                 assert_eq!(account_text(self.account(account.parse().unwrap())), state.join(" "));
             }
+            ["expect", name, "void:", "held", "by", holder] => {
+                let void = Void::Held { holder: self.named[holder].request.key.id };
+                assert_eq!(self.outcome(self.named[name].request.key), Some(Outcome::Void(void)));
+            }
             ["expect", name, ref outcome @ ..] => {
                 let key = self.named[name].request.key;
                 assert_eq!(outcome_text(self.outcome(key)), outcome.join(" "));
             }
             _ => panic!("no such step"),
         }
+    }
+
+    fn once(&self, key: &str, options: &[&str]) -> Once {
+        let mut once =
+            Once::new(OnceTable::Payments, OnceName::of(&key), 0, self.now_ms + 86_400_000);
+        for option in options.chunks(2) {
+            match *option {
+                ["line", line] => once.line = line.parse().unwrap(),
+                ["also", name] => once.also = Some(OnceName::of(&name)),
+                ["tag", tag] => once.tag = tag.parse().unwrap(),
+                ["for", ms] => once.until_ms = self.now_ms + ms.parse::<u64>().unwrap(),
+                ["after", name] => once.after = Some(self.named[name].request.key.id),
+                ["under", name] => once.under = Some(self.named[name].request.key.id),
+                ["of", "payrolls"] => once.table = OnceTable::Payrolls,
+                _ => panic!("no such option"),
+            }
+        }
+        once
     }
 }
 

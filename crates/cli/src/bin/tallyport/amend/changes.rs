@@ -6,8 +6,8 @@ use tallyport::{
     folder::{COUNCIL_MEMBERS, NetworkFolder},
 };
 use tallyport_protocol::{
-    Bounds, Change, CooperativeId, Council, Decimal, Exponent, Limits, Network, Pacing, PublicKey,
-    Replica, ReplicaId, ShardId, Timing,
+    Bounds, Change, CooperativeId, Council, Decimal, Exponent, Limits, Network, OnceTable, Pacing,
+    PublicKey, Replica, ReplicaId, ShardId, Timing,
 };
 
 use super::{formats::Readiness, resumes, seats::await_nominee};
@@ -183,9 +183,23 @@ pub struct LimitFlags {
     /// The most money that may be issued to it, less what it has redeemed
     #[arg(long, value_name = "AMOUNT")]
     issued: Option<Decimal>,
+    /// The most once-keys of single payments [default: an equal share of 10 million for its shard]
+    #[arg(long, value_name = "N")]
+    keys: Option<u64>,
+    /// The most once-keys of payrolls' lines [default: an equal share of 5 million for its shard]
+    #[arg(long, value_name = "N")]
+    payroll_keys: Option<u64>,
 }
 
 impl LimitFlags {
+    /// The changes that state its limits of once-keys.
+    fn of_keys(&self, cooperative: CooperativeId) -> impl Iterator<Item = Change> {
+        let stated = OnceTable::ALL.into_iter().zip([self.keys, self.payroll_keys]);
+        stated.filter_map(move |(table, keys)| {
+            Some(Change::KeyLimit { cooperative, table, keys: keys? })
+        })
+    }
+
     fn or(&self, usual: Limits, exponent: Exponent) -> Result<Limits> {
         Ok(Limits {
             accounts: self.accounts.unwrap_or(usual.accounts),
@@ -217,7 +231,13 @@ impl Wish {
             _ => {}
         }
         for change in changes {
-            if matches!(change, Change::Limits { .. } | Change::Rules(_) | Change::Timing(_)) {
+            if matches!(
+                change,
+                Change::Limits { .. }
+                    | Change::KeyLimit { .. }
+                    | Change::Rules(_)
+                    | Change::Timing(_)
+            ) {
                 proposed.retain(|earlier| !change.overrides(earlier));
             }
             proposed.push(change);
@@ -255,9 +275,14 @@ impl Wish {
                     .shards()
                     .min_by_key(|&it| (network.is_halted(it), network.residents(it).len()));
                 let shard = shard.map(ShardId).or(emptiest).expect("a network has a shard");
+                let of_keys =
+                    limits.of_keys(CooperativeId(network.manifest().cooperatives.len() as u32));
                 let ((key, recovery), limits) =
                     (both(keys)?, limits.or(limits::of_newcomer(network), network.exponent())?);
-                Change::Admit { shard, key, recovery, limits }
+                return Ok([Change::Admit { shard, key, recovery, limits }]
+                    .into_iter()
+                    .chain(of_keys)
+                    .collect());
             }
             Self::Suspend { cooperative } => {
                 let (cooperative, membership) = member(cooperative)?;
@@ -279,7 +304,12 @@ impl Wish {
                     Some(stated) => stated,
                     None => first_limits(folder)?[cooperative.0 as usize],
                 };
-                Change::Limits { cooperative, limits: limits.or(present, network.exponent())? }
+                let mut changes = Vec::from_iter(limits.of_keys(cooperative));
+                let limits = limits.or(present, network.exponent())?;
+                if changes.is_empty() || limits != present {
+                    changes.insert(0, Change::Limits { cooperative, limits });
+                }
+                return Ok(changes);
             }
             Self::Council { keys, threshold } => {
                 let least = Council::new(keys.clone());

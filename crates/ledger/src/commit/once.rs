@@ -1,0 +1,167 @@
+//! Once-keys, which let a payment be sent under any number of ids and be made at most once.
+//!
+//! Each cooperative has two [tables](tallyport_protocol::OnceTable) at its home. A record there says which request *holds* a key, and what has become of
+//! it. When a request's id is fresh, and before any other refusal, home takes the first of these steps that applies:
+//!
+//! 1. Its `until` is not beyond both the date and the table's floor, or is over 400 days ahead: it is void.
+//! 2. It is `under` a request that does not hold line 0 of its name: it is void.
+//! 3. The table has no room for those of its keys that are free: it is void.
+//! 4. One of its keys is held, and not by an aborted request that it is `after`: it is void, and names that holder. It prolongs the
+//!    records that it has met. Its free key becomes an alias, so that a later request with only that key finds the same holder.
+//! 5. It becomes the holder of its keys, whatever its outcome. A withdrawal does too.
+//!
+//! A record is dropped only when its holder is decided, the date has passed every `until` that has met it, and the steady clock has
+//! run for as long as each of those requests asked. That raises the floor to the latest such `until`.
+//!
+//! # Invariant
+//!
+//! - **Once.** Of two requests with one key that both commit, the later has an `until` beyond that of every request which met the
+//!   earlier one's record. While that record exists only an aborted holder is replaced, and afterwards step 1 applies. So two with one
+//!   `until` never both commit, whatever the clocks do.
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_protocol::{
+    Once, OnceKey, OnceRecord, OnceState, OnceSummary, Request, RequestKey, Void,
+};
+
+use super::Execution;
+use crate::records::Records;
+
+/// How many of a shard's records one block looks at, and so the most that it drops.
+const SWEPT_RECORDS: usize = 128;
+
+/// One of a cooperative's tables.
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) struct KeyTable {
+    pub records: Records<OnceKey, OnceRecord>,
+    /// See [`OnceSummary::floor_ms`].
+    pub floor_ms: u64,
+}
+
+impl KeyTable {
+    pub fn summary(&self) -> OnceSummary {
+        let root = self.records.digest().unwrap_or_default();
+        OnceSummary { root, count: self.records.len() as u64, floor_ms: self.floor_ms }
+    }
+
+    /// What a cooperative's leaf has of its two.
+    pub fn summaries(both: &[Self; 2]) -> Option<[OnceSummary; 2]> {
+        let is_used = |it: &Self| !it.records.is_empty() || it.floor_ms > 0;
+        both.iter().any(is_used).then(|| both.each_ref().map(Self::summary))
+    }
+
+    /// Stores a record, which lasts at least as long as any that it replaces.
+    fn put(&mut self, key: OnceKey, mut record: OnceRecord) {
+        if let Some(old) = self.records.get(key) {
+            record.kept_until_ms = record.kept_until_ms.max(old.kept_until_ms);
+            record.steady_until_ms = record.steady_until_ms.max(old.steady_until_ms);
+        }
+        self.records.insert(key, record);
+    }
+}
+
+impl Execution<'_> {
+    /// Takes the first four steps. A request that passes must go on to [hold](Self::hold_keys) its keys.
+    pub(super) fn check_keys(&mut self, request: &Request) -> Result<(), Void> {
+        let Some(once) = request.once.as_deref() else { return Ok(()) };
+        let table = self.key_table(request.key, once);
+        if once.until_ms <= self.now_ms.max(table.floor_ms) {
+            return Err(Void::TooOld);
+        }
+        if once.until_ms - self.now_ms > Once::MAX_AHEAD_MS {
+            return Err(Void::TooFar);
+        }
+        if let Some(under) = once.under {
+            let opening = table.records.get(once.name.line(0));
+            if opening.is_none_or(|it| it.holder != under || it.state == OnceState::Alias) {
+                return Err(Void::Superseded);
+            }
+        }
+        let met = once.keys().filter_map(|key| table.records.get(key));
+        let free = once.keys().count() - met.clone().count();
+        if free > 0 && !self.has_room_for_keys(request.key, once, free) {
+            return Err(Void::Full);
+        }
+        let yields = |it: &OnceRecord| {
+            once.after == Some(it.holder) && matches!(it.state, OnceState::Aborted(_))
+        };
+        let Some(held) = met.copied().find(|it| !yields(it)) else { return Ok(()) };
+
+        let OnceRecord { kept_until_ms, steady_until_ms, .. } =
+            self.new_record(request.key, once, OnceState::Alias);
+        let table = self.key_table_mut(request.key, once);
+        for key in once.keys() {
+            let alias = OnceRecord { state: OnceState::Alias, ..held };
+            let record = table.records.get(key).copied().unwrap_or(alias);
+            table.put(key, OnceRecord { kept_until_ms, steady_until_ms, ..record });
+        }
+        Err(Void::Held { holder: held.holder })
+    }
+
+    /// Makes a request the holder of its keys, or notes how a holder has been decided.
+    pub(super) fn hold_keys(&mut self, request: &Request, state: OnceState) {
+        let Some(once) = request.once.as_deref() else { return };
+        let record = self.new_record(request.key, once, state);
+        let table = self.key_table_mut(request.key, once);
+        for key in once.keys() {
+            match table.records.get(key).filter(|it| it.state == OnceState::Undecided) {
+                Some(&own) => {
+                    assert_eq!(own.holder, request.key.id, "an undecided holder has lost its key");
+                    table.records.insert(key, OnceRecord { state, ..own });
+                }
+                None => table.put(key, record),
+            }
+        }
+    }
+
+    /// Drops what is due among some of the shard's records. The block's height says which, so the sweep needs no state or index.
+    pub(super) fn sweep_keys(&mut self, height: u64) {
+        let (date_ms, steady_ms) = (self.now_ms, self.books.timers.witnessed_ms());
+        let is_due = |it: &OnceRecord| {
+            it.state != OnceState::Undecided
+                && it.kept_until_ms <= date_ms
+                && it.steady_until_ms <= steady_ms
+        };
+        let tables = self.books.cooperatives.iter().flat_map(|own| &own.added.once);
+        let windows = tables.map(|it| it.records.len()).sum::<usize>().div_ceil(SWEPT_RECORDS);
+        let Some(window) = height.checked_rem(windows as u64) else { return };
+        let (mut skipped, mut left) = (window as usize * SWEPT_RECORDS, SWEPT_RECORDS);
+        for table in self.books.cooperatives.iter_mut().flat_map(|own| &mut own.added.once) {
+            let seen = table.records.len().saturating_sub(skipped).min(left);
+            let due = table.records.iter_after(skipped).take(seen).filter(|it| is_due(&it.1));
+            let due = Vec::from_iter(due.map(|(key, it)| (*key, it.kept_until_ms)));
+            (skipped, left) = (skipped.saturating_sub(table.records.len()), left - seen);
+            for (key, until_ms) in due {
+                table.records.remove(key);
+                table.floor_ms = table.floor_ms.max(until_ms);
+            }
+        }
+    }
+
+    /// A date that is ahead must not shorten a record's life, so that also counts from the id's time.
+    fn new_record(&self, holder: RequestKey, once: &Once, state: OnceState) -> OnceRecord {
+        let &Once { tag, until_ms, .. } = once;
+        let life_ms = until_ms.saturating_sub(self.now_ms.min(holder.id.time_ms()));
+        let steady_until_ms = self.books.timers.elapsed_ms() + life_ms.min(Once::MAX_AHEAD_MS);
+        let (holder, kept_until_ms) = (holder.id, until_ms);
+        OnceRecord { holder, state, tag, until_ms, kept_until_ms, steady_until_ms }
+    }
+
+    /// A limit that falls takes no record away, so the limits alone do not keep a shard within its cap.
+    fn has_room_for_keys(&self, of: RequestKey, once: &Once, count: usize) -> bool {
+        let (table, count) = (once.table, count as u64);
+        let used = |it: &KeyTable| it.records.len() as u64;
+        let all = self.books.cooperatives.iter().map(|own| used(&own.added.once[table.index()]));
+        used(self.key_table(of, once)) + count <= self.network.key_limit(of.submitter, table)
+            && all.sum::<u64>() + count <= table.shard_keys()
+    }
+
+    fn key_table(&self, of: RequestKey, once: &Once) -> &KeyTable {
+        &self.books.cooperatives[self.slot(of.submitter)].added.once[once.table.index()]
+    }
+
+    fn key_table_mut(&mut self, of: RequestKey, once: &Once) -> &mut KeyTable {
+        let slot = self.slot(of.submitter);
+        &mut self.books.cooperatives[slot].added.once[once.table.index()]
+    }
+}
