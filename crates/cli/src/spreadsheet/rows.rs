@@ -276,7 +276,7 @@ pub fn read(
         // Each row may have a subtotal.
         let Layout { max_rows, rows, .. } = layout;
         filled += 1;
-        ensure!(filled <= 2 * max_rows + 1, "it has more than {max_rows} {rows}");
+        ensure!(filled / 2 <= *max_rows, "it has more than {max_rows} {rows}");
         let Ok(cells) = cells.map_err(|broken| reading.refuse(number, fault_of(broken))) else {
             continue;
         };

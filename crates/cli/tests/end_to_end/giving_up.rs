@@ -264,3 +264,13 @@ fn each_change_of_a_proposal_builds_on_those_before_it() {
     assert_eq!((rules.retention_days, rules.silence_limit_ms), (7_300, 4_000));
     second.exits(2).says("would undo an earlier one");
 }
+
+/// Programs that know only format 2 keep no record of such a give-up, and its shards keep the list for later rounds.
+#[test]
+fn no_give_up_leaves_a_shard_out_in_format_2() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --in-format 2"));
+    stop(&scratch, 1);
+    scratch.run("amend give-up --without 1").exits(2).says("only from format 3 on");
+    assert_eq!(scratch.json("amend halt 1", 0)["round"], 0);
+}
