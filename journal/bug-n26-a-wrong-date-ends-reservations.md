@@ -1,11 +1,11 @@
 # N26: a date that is ahead ends reservations and return windows early
 
-**Status.** Open. It has no fix within format 2.
+**Status.** Fixed in format 3, by [the steady clock](the-steady-clock.md). It has no fix within format 2.
 
 **Found** by an independent test, by a language model, in what the documents admit.
 
 **How it shows.** A reservation for 30 minutes is made, and the shard's clocks are an hour ahead for a moment. It has then expired. Both sides are told so, and no money is lost.
-`known_issues::a_reservation_outlasts_a_moment_of_a_wrong_date` shows it.
+`wrong_dates::a_reservation_outlasts_a_moment_of_a_wrong_date` showed it, and now passes unchanged.
 
 **Cause.** Both deadlines go by the sum of the date's forward steps (`ledger/src/timers.rs`), and a step back takes nothing off.
 

@@ -16,6 +16,7 @@ use crate::{
     decisions::{Decided, Hashed},
     entries::Daybook,
     ids::{self, Ids, Turnover},
+    timers::SteadyClock,
 };
 
 /// The state at the end of a chain of drafts.
@@ -109,9 +110,16 @@ impl<'a> Branch<'a> {
         self.clock_ms() > start_by_ms
     }
 
-    /// The earliest time of that clock at which a reservation will expire.
+    /// The earliest time of the steady clock at which a reservation will expire.
     pub fn next_expiry_ms(&self) -> Option<u64> {
         self.books.cooperatives.iter().filter_map(|own| own.reservations.next_deadline_ms()).min()
+    }
+
+    /// Whether a reservation needs a block at this date: its time is up, or the steady clock is about to lose count.
+    pub fn has_reservations_to_time(&self, date_ms: u64) -> bool {
+        let step_ms = date_ms.saturating_sub(self.header.time_ms);
+        let now_ms = self.books.steady_clock().now_ms().saturating_add(step_ms);
+        self.next_expiry_ms().is_some_and(|it| it <= now_ms || SteadyClock::is_step_long(step_ms))
     }
 
     /// The elapsed time that a block at this date would have.

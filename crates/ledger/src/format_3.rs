@@ -9,7 +9,7 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{Digest, Domain, Header, Switch, format};
 
-use crate::{books::Books, commit::KeyTable, stream::Stream};
+use crate::{books::Books, commit::KeyTable, stream::Stream, timers::SteadyClock};
 
 const ADDITIONS: Domain = Domain::new("tallyport additions");
 
@@ -18,6 +18,8 @@ const ADDITIONS: Domain = Domain::new("tallyport additions");
 pub(crate) struct ShardAdditions {
     /// The height of the last block of format 2, or 0.
     pub began_after: u64,
+    /// See [`Books::steady_clock`].
+    pub steady_clock: SteadyClock,
 }
 
 /// What it adds to each cooperative's.
@@ -64,11 +66,17 @@ impl Books {
         if !self.has_format_3 {
             self.has_format_3 = true;
             self.added.began_after = last.height;
+            self.added.steady_clock = SteadyClock::from(&self.timers);
             for own in &mut self.cooperatives {
                 own.added.earlier_entries = own.entries.count;
                 own.added.switched_ms = last.time_ms;
             }
         }
+    }
+
+    /// The time by which reservations and return windows end, in any format.
+    pub fn steady_clock(&self) -> SteadyClock {
+        if self.has_format_3 { self.added.steady_clock } else { SteadyClock::from(&self.timers) }
     }
 
     pub fn additions(&self) -> InFormat3<Additions> {

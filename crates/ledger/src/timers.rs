@@ -7,6 +7,9 @@
 //! caught up. So each leader says what it makes the time. A time is **witnessed** once f + 1 different
 //! leaders have said that it has come. Liars cannot bring that about, and can hold it up only while
 //! they make most correct leaders lose their turns.
+//!
+//! That sum leaps with a date that is ahead, and nothing in a shard tells such a date from an outage. So whatever cannot
+//! be undone goes by a second sum, the [`SteadyClock`], in which no step counts for more than 10 s.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{FAULTS, Frame, Header, REPLICAS, Rules};
@@ -25,8 +28,68 @@ pub(crate) struct Timers {
     grace_ends_ms: u64,
     /// What this block's leader makes the elapsed time.
     claimed_ms: u64,
-    /// The most that each leader has made it, or the witnessed time if that is later.
-    claims_ms: [u64; REPLICAS],
+    claims: Claims,
+}
+
+/// The most that each leader has made a time, or the witnessed time if that is later.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserializeBounded)]
+struct Claims([u64; REPLICAS]);
+
+impl Claims {
+    fn note(&mut self, leader: u8, claimed_ms: u64) {
+        let claim_ms = &mut self.0[usize::from(leader)];
+        *claim_ms = claimed_ms.max(*claim_ms);
+        let witnessed_ms = self.witnessed_ms();
+        self.0 = self.0.map(|claim_ms| claim_ms.max(witnessed_ms));
+    }
+
+    fn witnessed_ms(mut self) -> u64 {
+        *self.0.select_nth_unstable(REPLICAS - 1 - FAULTS).1
+    }
+}
+
+/// A time that never falls and cannot leap. An outage counts for 10 s at most, and so does a wrong date.
+///
+/// Before format 3 it is the elapsed time, and it goes on from there. So a deadline means the same after the switch.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) struct SteadyClock {
+    now_ms: u64,
+    claims: Claims,
+}
+
+impl SteadyClock {
+    /// What a block adds to it, given how far the date has moved forward.
+    pub fn step_ms(elapsed_ms: u64) -> u64 {
+        elapsed_ms.min(OUTAGE_MS)
+    }
+
+    /// Whether a block is due, since a later one might not count all the time that has passed.
+    pub fn is_step_long(elapsed_ms: u64) -> bool {
+        elapsed_ms >= OUTAGE_MS / 2
+    }
+
+    /// Moves on by one block, which `timers` have counted as `elapsed_ms` and witnessed.
+    pub fn step(&mut self, elapsed_ms: u64, leader: u8, timers: &Timers) {
+        self.now_ms += Self::step_ms(elapsed_ms);
+        let ahead_ms = timers.elapsed_ms - timers.claimed_ms;
+        self.claims.note(leader, self.now_ms.saturating_sub(ahead_ms));
+    }
+
+    /// The time from which a deadline is set.
+    pub fn now_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    /// A time that a correct leader has seen come. A deadline has passed once this has reached it.
+    pub fn witnessed_ms(&self) -> u64 {
+        self.claims.witnessed_ms()
+    }
+}
+
+impl From<&Timers> for SteadyClock {
+    fn from(timers: &Timers) -> Self {
+        Self { now_ms: timers.elapsed_ms, claims: timers.claims }
+    }
 }
 
 impl Timers {
@@ -45,15 +108,12 @@ impl Timers {
     pub fn witness(&mut self, leader: u8, ahead_ms: u16, has_date_moved: bool) {
         let most_ms = if has_date_moved { 0 } else { Header::MAX_STANDSTILL_MS };
         self.claimed_ms = self.elapsed_ms.saturating_sub(most_ms.min(ahead_ms.into()));
-        let claim_ms = &mut self.claims_ms[usize::from(leader)];
-        *claim_ms = self.claimed_ms.max(*claim_ms);
-        let witnessed_ms = self.witnessed_ms();
-        self.claims_ms = self.claims_ms.map(|claim_ms| claim_ms.max(witnessed_ms));
+        self.claims.note(leader, self.claimed_ms);
     }
 
     /// Takes the elapsed time as witnessed. After a resume no frame may start that the lost blocks had let lapse.
     pub fn resume(&mut self) {
-        self.claims_ms = [self.elapsed_ms; REPLICAS];
+        self.claims = Claims([self.elapsed_ms; REPLICAS]);
     }
 
     /// The elapsed time, by the word of this block's leader, unless a later one has been witnessed.
@@ -63,8 +123,7 @@ impl Timers {
 
     /// An elapsed time that a correct leader has seen come. It is usually two blocks old.
     pub fn witnessed_ms(&self) -> u64 {
-        let mut claims_ms = self.claims_ms;
-        *claims_ms.select_nth_unstable(REPLICAS - 1 - FAULTS).1
+        self.claims.witnessed_ms()
     }
 
     /// Whether a frame with this deadline may start.

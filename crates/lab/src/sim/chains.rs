@@ -30,6 +30,9 @@ use super::{
     time::Time,
 };
 
+/// From format 3 on, no step of the date ages a reservation or a credit by more.
+const LONGEST_STEP_MS: u64 = 10_000;
+
 pub struct Chains {
     network: Arc<Network>,
     pub epochs: Epochs,
@@ -62,7 +65,7 @@ struct Chain {
     decided: BTreeSet<RequestKey>,
     /// When each of its blocks that started a request became final.
     starts: Vec<Duration>,
-    /// The sum of the forward steps between the dates of its blocks, by height.
+    /// The sum of the forward steps between the dates of its blocks, as far as they count, by height.
     ages_ms: Vec<u64>,
 }
 
@@ -200,6 +203,7 @@ impl Chains {
             return Err(format!("shard {shard}'s final block {height} is in another term's view"));
         }
         let step_ms = if height > 1 { time_ms.saturating_sub(ledger.header().time_ms) } else { 0 };
+        let step_ms = if header.has_format_3() { step_ms.min(LONGEST_STEP_MS) } else { step_ms };
         ages_ms.push(ages_ms[ages_ms.len() - 1] + step_ms);
         let draft = ledger.settled().execute(view, time_ms, Verified::vouched_by_quorum(inputs));
         if draft.header() != header {

@@ -136,8 +136,11 @@ impl<'a> Execution<'a> {
             self.books.timers.resume();
         }
         self.books.timers.witness(leader, inputs.ahead_ms, self.now_ms != parent_ms);
+        if self.network.has_format_3() {
+            self.books.added.steady_clock.step(step_ms, leader, &self.books.timers);
+        }
         self.books.streams.iter_mut().for_each(|it| it.wait(step_ms));
-        self.books.age_returns(self.books.timers.elapsed_ms());
+        self.books.age_returns(self.books.steady_clock().now_ms());
         if parent.height == 0 {
             self.begin_leases();
         }

@@ -116,7 +116,7 @@ impl Execution<'_> {
 
     /// Drops what is due among some of the shard's records. The block's height says which, so the sweep needs no state or index.
     pub(super) fn sweep_keys(&mut self, height: u64) {
-        let (date_ms, steady_ms) = (self.now_ms, self.books.timers.witnessed_ms());
+        let (date_ms, steady_ms) = (self.now_ms, self.books.steady_clock().witnessed_ms());
         let is_due = |it: &OnceRecord| {
             it.state != OnceState::Undecided
                 && it.kept_until_ms <= date_ms
@@ -142,7 +142,7 @@ impl Execution<'_> {
     fn new_record(&self, holder: RequestKey, once: &Once, state: OnceState) -> OnceRecord {
         let &Once { tag, until_ms, .. } = once;
         let life_ms = until_ms.saturating_sub(self.now_ms.min(holder.id.time_ms()));
-        let steady_until_ms = self.books.timers.elapsed_ms() + life_ms.min(Once::MAX_AHEAD_MS);
+        let steady_until_ms = self.books.steady_clock().now_ms() + life_ms.min(Once::MAX_AHEAD_MS);
         let (holder, kept_until_ms) = (holder.id, until_ms);
         OnceRecord { holder, state, tag, until_ms, kept_until_ms, steady_until_ms }
     }

@@ -58,7 +58,7 @@ struct Reservation {
     texts: Digest,
     /// What it holds, apart from the debit that it is promised to.
     amount: Amount,
-    /// By the ledger's clock.
+    /// By the steady clock.
     deadline_ms: u64,
     state: State,
 }
@@ -91,7 +91,7 @@ impl Reservations {
         holding.map(|(_, it)| (it.member, it.amount))
     }
 
-    /// When the ledger's clock will next find one whose time is up.
+    /// When the steady clock will next find one whose time is up.
     pub fn next_deadline_ms(&self) -> Option<u64> {
         self.by_deadline.first().map(|(deadline_ms, _)| deadline_ms)
     }
@@ -177,7 +177,7 @@ impl Execution<'_> {
                 && texts_of(memo) == it.texts
         };
         let reservation = found.filter(is_meant).ok_or(Reason::NoSuchReservation)?;
-        let is_in_time = self.books.timers.witnessed_ms() < reservation.deadline_ms;
+        let is_in_time = self.books.steady_clock().witnessed_ms() < reservation.deadline_ms;
         match reservation.state {
             State::Promised => Err(Reason::FundsHeld),
             State::Open if is_in_time && debit.amount > reservation.amount => {
@@ -228,7 +228,7 @@ impl Execution<'_> {
         };
         if let Purpose::Reserve { seconds } = purpose {
             let (member, payee) = (account.member, parties.payee.expect("it has one credit"));
-            let deadline_ms = self.books.timers.elapsed_ms() + 1_000 * u64::from(seconds);
+            let deadline_ms = self.books.steady_clock().now_ms() + 1_000 * u64::from(seconds);
             let (texts, state) = (texts_of(memo), State::Open);
             let reservation = Reservation { member, payee, texts, amount, deadline_ms, state };
             self.reservations(key.submitter).insert(key.id, reservation);
@@ -244,7 +244,7 @@ impl Execution<'_> {
     /// Ends reservations whose time is up. One leader's word for the time is not enough, or a liar could end any.
     pub(super) fn expire_reservations(&mut self) {
         let (residents, clock_ms) =
-            (self.network.residents(self.shard), self.books.timers.witnessed_ms());
+            (self.network.residents(self.shard), self.books.steady_clock().witnessed_ms());
         let due = self
             .books
             .cooperatives
@@ -272,7 +272,7 @@ impl Execution<'_> {
         }
         let abroad = self.network.shard_of(payee.cooperative).filter(|&it| it != self.shard);
         if abroad.is_some_and(|shard| !self.has_room_for_credit(of.submitter, shard)) {
-            let deadline_ms = self.books.timers.witnessed_ms() + PUT_OFF_MS;
+            let deadline_ms = self.books.steady_clock().witnessed_ms() + PUT_OFF_MS;
             let put_off = Reservation { deadline_ms, state: State::PutOff, ..reservation };
             return self.reservations(of.submitter).insert(of.id, put_off);
         }

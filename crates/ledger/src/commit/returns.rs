@@ -31,7 +31,7 @@ const DROPS_PER_BLOCK: usize = 256;
 /// What the cooperatives' windows have in common.
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct ReturnWindow {
-    /// Whole days of elapsed time.
+    /// Whole days of the steady clock.
     day: u64,
     /// That of every [`Payee`]. Most blocks change none, and neither copy them nor hash them.
     #[borsh(skip)]
@@ -109,8 +109,8 @@ impl Books {
     }
 
     /// Moves the window at the start of a block, and drops some of the records that have left it.
-    pub(super) fn age_returns(&mut self, elapsed_ms: u64) {
-        let days = elapsed_ms / DAY_MS - self.return_window.day;
+    pub(super) fn age_returns(&mut self, steady_ms: u64) {
+        let days = steady_ms / DAY_MS - self.return_window.day;
         self.return_window.day += days;
         for _ in (0..days).take(RETURN_WINDOW_DAYS + 1) {
             self.return_window.forget_digest();

@@ -68,7 +68,7 @@ fn a_rejection_releases_all_and_pays_nothing() {
 #[test]
 fn it_expires_once_three_leaders_have_seen_its_deadline_and_no_sooner() {
     after_reserving(
-        "wait 59999
+        "run 59999 0
          block 0 0 0
          wait 1
          block 0 0
@@ -149,7 +149,7 @@ fn a_reservation_for_an_account_that_has_closed_can_still_be_rejected_or_expire(
         settle
         send yes accept r 0:0=30 -> PAYEE=30
         expect yes account_closed at leg 1";
-    for end in ["send no reject r 0:0=30 -> PAYEE=30", "wait 60000 \n block 0 0 0"] {
+    for end in ["send no reject r 0:0=30 -> PAYEE=30", "run 60000 0 \n block 0 0 0"] {
         after_reserving(&format!("{closing} \n {end} \n settle \n expect 0:0 has 100"));
     }
 }
@@ -193,14 +193,14 @@ fn an_acceptance_that_times_out_opens_the_reservation_again() {
         send slow accept r 0:0=20 -> 1:0=20
         deliver 1>0
         wait 10000
-        block 1 1 1
+        block 0 1 1 1
         expect slow shard_unavailable at leg 0
         settle
         expect 0:0 has 100 held 30";
     play(&format!(
         "{timeout} \n send again accept r 0:0=30 -> 1:0=30 \n settle \n expect 0:0 has 70"
     ));
-    play(&format!("{timeout} \n wait 50000 \n block 0 0 0 \n expect 0:0 has 100"));
+    play(&format!("{timeout} \n run 50000 0 \n block 0 0 0 \n expect 0:0 has 100"));
 }
 
 #[test]
@@ -222,7 +222,7 @@ fn thirty_days_pass_with_nothing_on_any_stream_and_a_step_back_of_the_date_takes
     world.play(
         "send r reserve 2592000 0:0=30 -> 1:0=30
          settle
-         wait 2591999000
+         run 2591999000 0
          block 0 0 0 1
          rewind 86400000
          block 0 0 0 1",
@@ -237,7 +237,7 @@ fn the_payers_money_is_released_on_time_while_the_payees_shard_is_out_and_its_st
     for _ in 0..20 {
         world.play("send r reserve 60 0:0=5 -> 1:0=5 \n settle");
     }
-    world.play("wait 60000 \n block 0 0 0 \n expect 0:0 has 100 \n restart 0");
+    world.play("run 60000 0 \n block 0 0 0 \n expect 0:0 has 100 \n restart 0");
     assert_eq!(world.said(0, 1).iter().filter(|it| matches!(it, Message::Credit(_))).count(), 2);
     world.play(
         "send late accept r 0:0=5 -> 1:0=5 \n settle \n expect late no_such_reservation at leg 0",
@@ -255,7 +255,7 @@ fn a_block_ends_only_so_many_and_no_cooperatives_pile_holds_up_anothers() {
         world.play(&format!("send r reserve 60 0:{}=1 -> 3:9=1", member % 9));
     }
     world.play(
-        "send r reserve 60 3:0=1 -> 3:9=1 \n wait 60000 \n block 0 0 0 \n expect 3:0 has 100",
+        "send r reserve 60 3:0=1 -> 3:9=1 \n run 60000 0 \n block 0 0 0 \n expect 3:0 has 100",
     );
     assert_eq!(world.audit().reserved, 300 - 128);
     world.play("block 0").aftermath();

@@ -84,12 +84,31 @@ fn a_return_that_home_declines_does_not_count() {
 
 #[test]
 fn a_credit_leaves_the_window_after_30_days_and_no_step_back_reopens_it() {
+    leave_the_window(paid(), |world, time_ms| world.run(ShardId(1), time_ms));
+}
+
+#[test]
+fn in_format_2_an_outage_counts_towards_those_days() {
+    let mut world = crate::amendments::chartered_in(2);
+    world.play(WAGES);
+    leave_the_window(world, |world, time_ms| world.now_ms += time_ms);
+}
+
+#[test]
+fn a_date_that_is_months_ahead_closes_no_window() {
     let mut world = paid();
-    world.now_ms += 30 * DAY_MS;
+    world.now_ms += 90 * DAY_MS;
+    world.play("block 1 1 1");
+    world.now_ms -= 90 * DAY_MS;
+    world.play("return a wages 1:0=30 \n submit a \n settle \n expect a committed").aftermath();
+}
+
+fn leave_the_window(mut world: World, pass: fn(&mut World, u64)) {
+    pass(&mut world, 30 * DAY_MS);
     world.play("return a wages 1:0=29 \n block 0 1 \n deliver 1>0 0>1 \n submit a \n settle \n expect a committed");
     let size = |world: &World| world.ledgers[1].position().unwrap().returned_credits;
     assert_eq!(size(&world), 1);
-    world.now_ms += DAY_MS;
+    pass(&mut world, DAY_MS);
     world.play("return b wages 1:0=1 \n submit b \n expect b not_returnable at leg 0");
     assert_eq!(size(&world), 0);
     world.now_ms -= DAY_MS;

@@ -115,7 +115,7 @@ impl Mempool {
             || self.inbox.has_batches(parent, is_idle)
             || self.previews.any(parent, time_ms, now)
             || self.steps.has_work(parent)
-            || parent.next_expiry_ms().is_some_and(|it| it <= parent.elapsed_ms(time_ms))
+            || parent.has_reservations_to_time(time_ms)
     }
 
     /// Chooses the inputs of a child of `parent`. Returns the frames that wait for a turn in a stream.

@@ -31,7 +31,7 @@ use crate::{
 /// For each format: the digests of headers, snapshots, the log's records and segments.
 const STORED: &[(u32, [&str; 4])] = &[
     (2, ["406e3f501d2a141f", "baeab190243f7bcf", "68af902d951260f1", "9b51459d5df16932"]),
-    (3, ["814f468c88d3c81a", "0d92c95e7def1006", "61a940e84438187f", "253745598e05c37d"]),
+    (3, ["b2e9a8df281de3ef", "8776f6575ba6dd91", "2b7dabd41078ffda", "aa0fec1ceb4bc529"]),
 ];
 
 /// The digests of all that the newest format's log and its backup's head can hold.

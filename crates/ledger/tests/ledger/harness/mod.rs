@@ -18,7 +18,7 @@ use tallyport_protocol::{
     CooperativeId, Decision, DecisionProof, Finality, Frame, Inputs, InvalidInputs, Item, Keyring,
     MAX_LIFETIME_MS, Manifest, Message, Network, Opening, Outcome, QUORUM, REPLICAS, Receipt,
     Request, RequestId, RequestKey, Rules, ShardId, ShardProof, Signature, SignedRequest, Slice,
-    Vote,
+    Verified, Vote,
 };
 
 pub use self::script::{action, action_among, play};
@@ -211,6 +211,23 @@ impl World {
     /// Adds a final block.
     pub fn block(&mut self, shard: ShardId, requests: &[SignedRequest], slices: &[Slice]) {
         self.try_block(shard, requests, slices).unwrap();
+    }
+
+    /// Moves the clock, with an empty block after each 10 s but the last. Only those of the last minute are certified and kept.
+    pub fn run(&mut self, shard: ShardId, time_ms: u64) {
+        let (end_ms, inputs) = (self.now_ms + time_ms, Inputs::default());
+        while self.now_ms + 10_000 < end_ms {
+            self.now_ms += 10_000;
+            if self.now_ms + 60_000 < end_ms {
+                let ledger = &mut self.ledgers[shard.index()];
+                let (view, inputs) =
+                    (ledger.header().view + 1, Verified::vouched_by_quorum(&inputs));
+                ledger.finalize(ledger.settled().execute(view, self.now_ms, inputs));
+            } else {
+                self.block(shard, &[], &[]);
+            }
+        }
+        self.now_ms = end_ms;
     }
 
     /// Puts requests that have one home in one block there.

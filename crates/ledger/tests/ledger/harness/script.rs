@@ -19,6 +19,7 @@
 //! | `settle`, `settle 0 2` | Delivers until all shards, or these, have no more to say. |
 //! | `record tape 0>1`, `replay tape` | Keeps a slice; puts it in a block later. |
 //! | `wait 5000` | Moves the clock, in milliseconds. No shard makes a block. |
+//! | `run 60000 0` | The same, but that shard makes a block every 10 s on the way, so that its steady clock counts it all. |
 //! | `rewind 5000` | Sets it back. |
 //! | `block 0 1` | An empty block on each. |
 //! | `restart 0 1` | Restores each from its snapshot. |
@@ -120,6 +121,7 @@ impl World {
             }
             ["rewind", ms] => self.now_ms -= ms.parse::<u64>().unwrap(),
             ["wait", ms] => self.now_ms += ms.parse::<u64>().unwrap(),
+            ["run", ms, shard] => self.run(ShardId(shard.parse().unwrap()), ms.parse().unwrap()),
             ["block", ref some @ ..] => shards(some).for_each(|shard| self.block(shard, &[], &[])),
             ["restart", ref some @ ..] => shards(some).for_each(|shard| self.restart(shard)),
             ["expect", account, "has", ref state @ ..] => {

@@ -1,11 +1,8 @@
-//! Open bugs that have no other file for their tests.
-
-use tallyport_known_issue::known_issue;
+//! What cannot be undone does not go by a date that is wrong.
 
 use crate::harness::{ONE_SHARD, Scratch, eventually};
 
 #[test]
-#[known_issue(N26)]
 fn a_reservation_outlasts_a_moment_of_a_wrong_date() {
     let scratch = Scratch::new();
     scratch.set_clocks("+0");
