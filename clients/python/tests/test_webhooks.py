@@ -318,6 +318,49 @@ def test_none_is_lost_or_out_of_order_when_the_gateway_is_killed_or_wiped(
     assert max(len(booked([it], secret)) for it in answered) == (7 if options else 1)
 
 
+def pile_up(bank: Bank, receiver: Receiver, transfers: int, **texts: Any) -> str:
+    """Makes 80 entries with each transfer, and only then sets the webhook. Returns its secret."""
+    bank.before, credits = bank.client.progress().latest, {f"3:{it}": 1 for it in range(1, 80)}
+    pay = partial(bank.client.transfer, {"3:0": 79}, credits, **texts)
+    for _ in range(transfers):
+        assert isinstance(decided(lambda key: pay(idempotency_key=key)), Committed)
+    options = f"--batch 1000 --after-entry {bank.before}"
+    return str(bank.webhook(f"set {receiver.url} {options}")["secret"])
+
+
+def hang_up(_: BaseHTTPRequestHandler) -> None:
+    """With no answer."""
+
+
+@pytest.mark.parametrize("refuse", [status(413), hang_up], ids=["413", "hang-up"])
+def test_a_batch_is_cut_down_until_the_receiver_takes_it(
+    bank: Bank, receiver: Receiver, refuse: Reply
+) -> None:
+    def fits(call: Call) -> bool:
+        return len(call.body) <= 20_000
+
+    def judge(handler: BaseHTTPRequestHandler) -> None:
+        (status(204) if fits(receiver.calls[-1]) else refuse)(handler)
+
+    receiver.replies = iter(lambda: judge, None)
+    secret = pile_up(bank, receiver, 5)
+    bank.await_delivery(400)
+    taken = [it for it in receiver.calls if fits(it)]
+    assert_whole(bank, taken, secret)
+    assert not fits(receiver.calls[0])
+    assert len(taken) <= 25
+    if refuse is not hang_up:
+        assert receiver.calls[-len(taken) :] == taken, "it did not remember the limit"
+
+
+def test_no_batch_has_over_a_million_bytes(bank: Bank, receiver: Receiver) -> None:
+    # JSON has six bytes for each of these characters.
+    secret = pile_up(bank, receiver, 12, reference="\x01" * 140, end_to_end="\x01" * 35)
+    bank.await_delivery(960)
+    assert_whole(bank, receiver.calls, secret)
+    assert 900_000 < max(len(it.body) for it in receiver.calls) <= 1_000_000
+
+
 # It keeps five messages, and is killed in the middle of the next.
 _DYING_RECEIVER = """
 import json, os, signal, socket

@@ -10,9 +10,14 @@ use tallyport_protocol::{self as protocol, Network, Series, encode};
 use super::Stream;
 use crate::api::{Entry, Fields, Notice};
 
+/// More than a batch has beside its events.
+const ENVELOPE_BYTES: usize = 200;
+
 pub struct Message {
     pub id: String,
     pub body: Bytes,
+    /// How many events it has.
+    pub events: usize,
 }
 
 #[derive(Serialize)]
@@ -33,17 +38,28 @@ enum Data {
 }
 
 impl Message {
-    /// Of one entry or notice, or of at least one if it `is_batch`.
-    pub fn new(
+    /// Of one entry or notice.
+    pub fn single(network: &Network, stream: Stream, entry: &protocol::Entry) -> Self {
+        Self::of(Event::new(network, stream, entry.clone()))
+    }
+
+    /// Of as many of these as fit in `max_bytes`, but at least of the first.
+    pub fn batch<'a>(
         network: &Network,
         stream: Stream,
-        entries: Vec<protocol::Entry>,
-        is_batch: bool,
+        entries: impl Iterator<Item = &'a protocol::Entry>,
+        max_bytes: usize,
     ) -> Self {
-        let mut events =
-            Vec::from_iter(entries.into_iter().map(|it| Event::new(network, stream, it)));
-        let event = if is_batch { Event::batch(stream, events) } else { events.remove(0) };
-        Self::of(event)
+        let (mut events, mut bytes) = (Vec::new(), ENVELOPE_BYTES);
+        for entry in entries {
+            let event = Event::new(network, stream, entry.clone());
+            bytes += event.to_json().len() + ",".len();
+            if bytes > max_bytes && !events.is_empty() {
+                break;
+            }
+            events.push(event);
+        }
+        Self { events: events.len(), ..Self::of(Event::batch(stream, events)) }
     }
 
     /// Of a resume, which has undone all between these two cursors. No block dates it, so it has the present time.
@@ -57,8 +73,7 @@ impl Message {
     }
 
     fn of(event: Event) -> Self {
-        let body = serde_json::to_vec(&event).expect("it has only what JSON can carry");
-        Self { id: event.id, body: body.into() }
+        Self { body: event.to_json().into(), id: event.id, events: 1 }
     }
 }
 
@@ -81,6 +96,10 @@ impl Event {
                 }
             },
         }
+    }
+
+    fn to_json(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("it has only what JSON can carry")
     }
 
     fn batch(stream: Stream, events: Vec<Self>) -> Self {

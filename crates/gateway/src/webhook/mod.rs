@@ -3,6 +3,7 @@
 //! - **In order.** Each [`Stream`] has one message under way at a time.
 //! - **At least once.** Its [cursor] moves only after a 2xx, and is saved later still. No failure moves it on.
 //! - **Nothing undone.** A resume ends the delivery that is under way, and is announced before the next.
+//! - **Any receiver's limit.** A batch is [cut down](sizing) until it is taken.
 //! - **No queue.** The network keeps every entry, so a receiver that is down costs no disk.
 //! - **Only the operator aims it.** The [endpoint] is a file in the gateway's folder, and no route writes that.
 //!
@@ -13,6 +14,7 @@ mod endpoint;
 mod message;
 mod post;
 mod secrets;
+mod sizing;
 
 use std::{
     collections::VecDeque,
@@ -29,7 +31,12 @@ use tallyport_client::{self as client, CURSOR_STEP, Client, cursor_of};
 use tallyport_protocol::{CooperativeId, Entry, Network, Series};
 use tokio::{sync::watch, time::sleep};
 
-use self::{cursor::Cursor, message::Message, post::Receiver};
+use self::{
+    cursor::Cursor,
+    message::Message,
+    post::{Failure, Receiver},
+    sizing::Sizing,
+};
 pub use self::{
     endpoint::{Endpoint, Start},
     secrets::Secrets,
@@ -198,6 +205,7 @@ impl Webhook {
             self.client.pulse(network.shard_of(self.cooperative).expect("it has a feed")).await?;
         }
         unsent.extend(first.entries);
+        let mut sizing = Sizing::default();
         let mut delivered = self.client.statements(series, ())?.cursor(after).await?;
         loop {
             {
@@ -214,11 +222,14 @@ impl Webhook {
             {
                 unsent.extend(statement.entries);
             }
-            let entries = Vec::from_iter(unsent.drain(..most.min(unsent.len())));
-            let Entry { number, height, .. } = entries[entries.len() - 1];
-            standing.lock().waiting_since_ms = Some(entries[0].time_ms);
-            let message = Message::new(network, stream, entries, endpoint.batch.is_some());
-            self.deliver(stream, receiver, &message).await;
+            standing.lock().waiting_since_ms = Some(unsent[0].time_ms);
+            let make = |max_bytes| match endpoint.batch {
+                Some(most) => Message::batch(network, stream, unsent.iter().take(most), max_bytes),
+                None => Message::single(network, stream, &unsent[0]),
+            };
+            let taken = self.deliver(stream, receiver, &mut sizing, make).await;
+            let Entry { number, height, .. } = unsent[taken - 1];
+            unsent.drain(..taken);
             cursor.move_to(number, network.epoch());
             delivered = cursor_of(network, self.cooperative, number, height);
         }
@@ -258,21 +269,37 @@ impl Webhook {
         {
             let kept = statements.kept_by_resume(place, u64::MAX).await?;
             let undone = kept..(place as u64 + 1) * CURSOR_STEP;
-            self.deliver(stream, receiver, &Message::undone(network, stream, series, undone)).await;
+            let make = |_| Message::undone(network, stream, series, undone.clone());
+            self.deliver(stream, receiver, &mut Sizing::default(), make).await;
             cursor.move_to((kept % CURSOR_STEP).min(cursor.delivered() % CURSOR_STEP), *epoch);
         }
         let is_known = cursor.resumes(network, shard) <= network.resumes(shard).count();
         Ok(if is_known { cursor.delivered() % CURSOR_STEP } else { cursor.delivered() })
     }
 
-    /// Returns once the receiver has taken the message, however long that takes.
-    async fn deliver(&self, stream: Stream, receiver: &Receiver, message: &Message) {
-        let mut pause = FIRST_PAUSE;
-        while let Err(failure) = receiver.post(message).await {
-            self.note_failure(stream, failure.why);
-            sleep(pause.mul_f64(rand::random_range(0.5..=1.0)).max(failure.retry_after)).await;
-            pause = LONGEST_PAUSE.min(pause * 2);
+    /// Posts what `make` fits in some bytes, however long the receiver fails, and returns how many events it has taken.
+    async fn deliver(
+        &self,
+        stream: Stream,
+        receiver: &Receiver,
+        sizing: &mut Sizing,
+        make: impl Fn(usize) -> Message,
+    ) -> usize {
+        let (mut message, mut pause) = (make(sizing.bytes), FIRST_PAUSE);
+        while let Err(failure) = receiver.post(&message).await {
+            let is_cut = sizing.note_failure(&message, &failure);
+            if is_cut {
+                message = make(sizing.bytes);
+            }
+            let Failure { why, retry_after, is_too_large } = failure;
+            self.note_failure(stream, why);
+            sleep(pause.mul_f64(rand::random_range(0.5..=1.0)).max(retry_after)).await;
+            if !(is_cut && is_too_large) {
+                pause = LONGEST_PAUSE.min(pause * 2);
+            }
         }
+        sizing.note_success();
+        message.events
     }
 
     fn note_failure(&self, stream: Stream, error: String) {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use reqwest::{
-    Response, Url,
+    Response, StatusCode, Url,
     header::{CONTENT_TYPE, DATE, HeaderMap, RETRY_AFTER},
 };
 use tokio::time::timeout;
@@ -33,6 +33,8 @@ pub struct Failure {
     pub why: String,
     /// How long the receiver has asked to be left alone.
     pub retry_after: Duration,
+    /// Whether it has said that the message is too large.
+    pub is_too_large: bool,
 }
 
 impl Receiver {
@@ -41,7 +43,7 @@ impl Receiver {
         Ok(Self { url, client, secrets })
     }
 
-    pub async fn post(&self, Message { id, body }: &Message) -> Result<(), Failure> {
+    pub async fn post(&self, Message { id, body, .. }: &Message) -> Result<(), Failure> {
         let timestamp_s = now_ms() / 1_000;
         let request = (self.client.post(self.url.clone()).timeout(PATIENCE))
             .header(CONTENT_TYPE, "application/json")
@@ -49,14 +51,22 @@ impl Receiver {
             .header("webhook-timestamp", timestamp_s)
             .header("webhook-signature", self.secrets.sign(id, timestamp_s, body))
             .body(body.clone());
-        let unanswered = |error| Failure { why: describe(error), retry_after: Duration::ZERO };
+        let unanswered = |error| Failure {
+            why: describe(error),
+            retry_after: Duration::ZERO,
+            is_too_large: false,
+        };
         let response = request.send().await.map_err(unanswered)?;
         let (status, retry_after) =
             (response.status(), retry_after(response.headers()).unwrap_or_default());
         _ = timeout(BODY_TIME, discard(response)).await;
         match status.is_success() {
             true => Ok(()),
-            false => Err(Failure { why: format!("the receiver answered {status}"), retry_after }),
+            false => Err(Failure {
+                why: format!("the receiver answered {status}"),
+                retry_after,
+                is_too_large: status == StatusCode::PAYLOAD_TOO_LARGE,
+            }),
         }
     }
 }
