@@ -46,12 +46,18 @@ pub struct PeriodStatement {
 impl<C: Copies> Statements<C> {
     /// The period between two dates. One that is not over has all that the shard had committed before this call.
     pub async fn period(&self, dates_ms: &Range<u64>) -> Result<Period, Error> {
-        check_opened(self.client.network(), dates_ms)?;
-        let (mut count, mut calendar, mut closed_ms) = self.present(dates_ms).await?;
-        if closed_ms < dates_ms.end {
-            self.client.pulse_in_time(self.sources.shard).await?;
-            (count, calendar, closed_ms) = self.present(dates_ms).await?;
+        let period = self.period_as_seen(dates_ms).await?;
+        if period.is_over {
+            return Ok(period);
         }
+        self.client.pulse_in_time(self.sources.shard).await?;
+        self.period_as_seen(dates_ms).await
+    }
+
+    /// The same without a pulse, so one that is not over has only all that this client has seen.
+    pub async fn period_as_seen(&self, dates_ms: &Range<u64>) -> Result<Period, Error> {
+        check_opened(self.client.network(), dates_ms)?;
+        let (count, calendar, closed_ms) = self.present(dates_ms).await?;
         let Statement { latest, height, time_ms, .. } = count;
         let retained_ms = self.retained_ms(closed_ms);
         let mut cursors = [latest; 2];

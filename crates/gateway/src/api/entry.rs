@@ -14,7 +14,7 @@ pub struct Fields {
     /// Whether each entry has its transfer's `name`.
     #[serde(default)]
     #[param(required = false)]
-    names: bool,
+    pub names: bool,
 }
 
 /// A certified debit or credit of one of the cooperative's accounts.

@@ -130,7 +130,7 @@ pub async fn cursor_at(gateway: &Gateway, number: u64) -> Answer<u64> {
 }
 
 /// A number that no entry from before this call is beyond. The follower's may be any one replica's, and old.
-async fn present_number(gateway: &Gateway) -> Answer<u64> {
+pub async fn present_number(gateway: &Gateway) -> Answer<u64> {
     await_present(gateway).await?;
     count(gateway).await
 }

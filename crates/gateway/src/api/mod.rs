@@ -13,6 +13,7 @@ mod input;
 mod iso20022;
 mod names;
 mod operations;
+mod paging;
 mod positions;
 mod problem;
 mod requests;
@@ -114,9 +115,9 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(positions::get_positions))
         .routes(routes!(positions::export_positions))
         .routes(routes!(credits::get_credit_proof))
-        .routes(routes!(statements::get_statement))
+        .routes(routes!(paging::get_statement))
         .routes(routes!(statements::export_statement))
-        .routes(routes!(statements::get_cooperative_statement))
+        .routes(routes!(paging::get_cooperative_statement))
         .routes(routes!(statements::export_cooperative_statement))
         .routes(routes!(feed::follow_feed))
         .routes(routes!(feed::get_progress))

@@ -1,6 +1,6 @@
-//! Statements: the entries of an account or of the cooperative, in pages or as one file.
+//! Statements: the entries of an account or of the cooperative, as one file or [in pages](super::paging).
 //!
-//! A page has every selected entry up to its `next`. An answer that cannot be whole is a problem,
+//! An answer that cannot be whole is a problem,
 //! and a file that cannot be finished is shorter than its `Content-Length`. No other sign gets through
 //! every proxy when the gateway is killed, so a file is measured before it is sent.
 //!
@@ -10,38 +10,29 @@
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use axum::{
-    Json,
     body::Body,
     http::header::{CONTENT_LENGTH, CONTENT_TYPE},
     response::{IntoResponse, Response},
 };
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
-use tallyport_client::{Page, Selection, Walk, check_opened};
+use serde::Deserialize;
+use tallyport_client::{Selection, Walk, check_opened};
 use tallyport_protocol::{self as protocol, AccountId, Network};
-use tokio::time::{sleep, timeout};
-use utoipa::{IntoParams, ToSchema};
+use tokio::time::sleep;
+use utoipa::IntoParams;
 
 use super::{
     Shared, accounts,
-    entry::{Entry, Fields},
+    entry::Fields,
     feed::{check_cursor, cursor_at},
     fresh::{Fresh, Seen, await_present},
     guard::check_own,
     input::{Path, Query, dates_ms},
-    problem::{Answer, Kind},
+    problem::Answer,
     shapes::AccountNumber,
     spreadsheet,
 };
 use crate::{Gateway, knowledge::Knowledge};
-
-const USUAL_LIMIT: usize = 100;
-
-/// The most entries in a page.
-const MAX_LIMIT: usize = 1_000;
-
-/// How long a page may take, with its waits behind other pages.
-const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The last line of a file that cannot be finished, for a reader that ignores its length. Its quote is
 /// never closed, and it is shorter than any entry's line.
@@ -55,62 +46,18 @@ const FAREWELL: Duration = Duration::from_secs(1);
 pub struct Period {
     /// The cursor to begin after. Without one, it begins with the first entry.
     #[param(nullable = false)]
-    after: Option<u64>,
+    pub after: Option<u64>,
     /// Only entries whose `time_ms` is this or later.
     #[param(nullable = false)]
-    from_ms: Option<u64>,
+    pub from_ms: Option<u64>,
     /// Only entries whose `time_ms` is before this.
     #[param(nullable = false)]
-    before_ms: Option<u64>,
+    pub before_ms: Option<u64>,
     /// Whether the file begins and ends with a balance. Their `side` is `opening` and `closing`, or
     /// `interim` if the period is not over.
     #[serde(default)]
     #[param(required = false)]
-    balances: bool,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct Paging {
-    /// The `next` of the page before. Without it, this is the first page.
-    #[param(nullable = false)]
-    after: Option<u64>,
-    #[param(minimum = 1, maximum = 1000, default = 100, nullable = false)]
-    limit: Option<usize>,
-    /// Only entries whose `time_ms` is this or later. Give the same for every page.
-    #[param(nullable = false)]
-    from_ms: Option<u64>,
-    /// Only entries whose `time_ms` is before this. Give the same for every page.
-    #[param(nullable = false)]
-    before_ms: Option<u64>,
-    /// Whether the first page has `opening_balance`, and the last `closing_balance`. Give the same for every page.
-    #[serde(default)]
-    #[param(required = false)]
-    balances: bool,
-}
-
-/// Every selected entry up to the cursor `next`, in order.
-#[derive(Serialize, ToSchema)]
-pub struct Statement {
-    data: Vec<Entry>,
-    /// Whether the statement goes on. A page may be short, or empty, and still not be the last.
-    has_more: bool,
-    /// The `after` of the next page, now or whenever there is more.
-    next: u64,
-    /// The block as of which the last page is the last.
-    height: u64,
-    /// With `balances=true`, on the first page: the account's balance at the period's start, or the cooperative's total.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(nullable = false)]
-    opening_balance: Option<u64>,
-    /// The same at the period's end, on the last page.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(nullable = false)]
-    closing_balance: Option<u64>,
-    /// With `closing_balance`: whether the period is over. If not, that is the present balance.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(nullable = false)]
-    is_final: Option<bool>,
+    pub balances: bool,
 }
 
 /// What a file is made of. Each reading of it gives the same bytes.
@@ -125,41 +72,6 @@ struct Contents {
     stretches: Vec<Range<u64>>,
     /// The lines after them.
     foot: String,
-}
-
-/// Page through an account's statement
-///
-/// The last page has every transfer that this gateway has shown as committed. An account that
-/// does not exist is a 404.
-#[utoipa::path(
-    get, path = "/v1/accounts/{account}/statement", tag = "entries",
-    params(("account" = AccountNumber, Path), Paging, Seen, Fields),
-    responses((status = 200, body = Statement, description = "A page.")),
-)]
-pub async fn get_statement(
-    gateway: Shared,
-    Path(AccountNumber(account)): Path<AccountNumber>,
-    Query(paging): Query<Paging>,
-    Query(fields): Query<Fields>,
-    _: Fresh,
-) -> Answer<Json<Statement>> {
-    show(&gateway, Some(account), paging, fields).await
-}
-
-/// Page through the cooperative's statement
-///
-/// It has the entries of all of the cooperative's accounts.
-#[utoipa::path(
-    get, path = "/v1/statement", tag = "entries", params(Paging, Seen, Fields),
-    responses((status = 200, body = Statement, description = "A page.")),
-)]
-pub async fn get_cooperative_statement(
-    gateway: Shared,
-    Query(paging): Query<Paging>,
-    Query(fields): Query<Fields>,
-    _: Fresh,
-) -> Answer<Json<Statement>> {
-    show(&gateway, None, paging, fields).await
 }
 
 /// Export an account's statement
@@ -198,67 +110,8 @@ pub async fn export_cooperative_statement(
     export(gateway.0, None, period, fields).await
 }
 
-async fn show(
-    gateway: &Gateway,
-    account: Option<AccountId>,
-    Paging { after, limit, from_ms, before_ms, balances }: Paging,
-    fields: Fields,
-) -> Answer<Json<Statement>> {
-    let limit @ 1..=MAX_LIMIT = limit.unwrap_or(USUAL_LIMIT) else {
-        return Err(Kind::InvalidRequest.because(format!("limit is 1 to {MAX_LIMIT}")));
-    };
-    let selection =
-        select(gateway, account, Period { after, from_ms, before_ms, balances }).await?;
-    if balances {
-        return show_with_balances(gateway, account, selection, limit, fields).await.map(Json);
-    }
-    let mut page = read(gateway, &selection, limit).await?;
-    if before_ms.is_some() && !page.has_more() {
-        await_present(gateway).await?;
-        page = read(gateway, &selection, limit).await?;
-    }
-    if let Some(account) = account.filter(|_| page.entries.is_empty()) {
-        accounts::read(gateway, account).await?;
-    }
-    let (has_more, Page { entries, next, height, .. }) = (page.has_more(), page);
-    let (next, network) = (cursor_at(gateway, next).await?, gateway.client().network());
-    let data = entries.into_iter().map(|entry| fields.show(network, entry)).collect();
-    let (opening_balance, closing_balance, is_final) = (None, None, None);
-    Ok(Json(Statement { data, has_more, next, height, opening_balance, closing_balance, is_final }))
-}
-
-async fn show_with_balances(
-    gateway: &Gateway,
-    account: Option<AccountId>,
-    Selection { member, after, dates_ms }: Selection,
-    limit: usize,
-    fields: Fields,
-) -> Answer<Statement> {
-    let period = gateway.known().entries.statements.period(&dates_ms).await?;
-    let page =
-        in_time(gateway.known().entries.statements.page_of(period, member, after, limit)).await?;
-    let has_more = page.has_more();
-    let balance_if = async |is_due, cursor| match is_due {
-        true => balance_at(gateway, account, cursor).await.map(Some),
-        false => Ok(None),
-    };
-    Ok(Statement {
-        opening_balance: balance_if(after <= period.after, period.after).await?,
-        closing_balance: balance_if(!has_more, period.until).await?,
-        is_final: (!has_more).then_some(period.is_over),
-        data: page
-            .entries
-            .into_iter()
-            .map(|entry| fields.show(gateway.client().network(), entry))
-            .collect(),
-        has_more,
-        next: cursor_at(gateway, page.next).await?,
-        height: page.height,
-    })
-}
-
 /// An account's balance at a cursor, or else the cooperative's total.
-async fn balance_at(gateway: &Gateway, account: Option<AccountId>, cursor: u64) -> Answer<u64> {
+pub async fn balance_at(gateway: &Gateway, account: Option<AccountId>, cursor: u64) -> Answer<u64> {
     let statements = &gateway.known().entries.statements;
     let Some(account) = account else {
         let _turn = gateway.known().entries.turn_to_report().await;
@@ -347,7 +200,7 @@ impl Contents {
     }
 }
 
-async fn select(
+pub async fn select(
     gateway: &Gateway,
     account: Option<AccountId>,
     period: Period,
@@ -357,17 +210,6 @@ async fn select(
     check_opened(gateway.client().network(), &dates_ms)?;
     let after = check_cursor(gateway, period.after.unwrap_or(0)).await?;
     Ok(Selection { member: account.map(|account| account.member), after, dates_ms })
-}
-
-async fn read(gateway: &Gateway, selection: &Selection, limit: usize) -> Answer<Page> {
-    in_time(gateway.known().entries.statements.page(selection, limit)).await
-}
-
-async fn in_time(
-    page: impl Future<Output = Result<Page, tallyport_client::Error>>,
-) -> Answer<Page> {
-    let page = timeout(PAGE_TIMEOUT, page).await;
-    Ok(page.map_err(|_| Kind::Unavailable.because("the entries are still being fetched"))??)
 }
 
 fn to_csv(network: &Network, entries: Vec<protocol::Entry>, fields: Fields) -> Answer<Vec<u8>> {

@@ -1,11 +1,10 @@
 //! A day's figures are those that DuckDB computes from the archive's export.
 
-use std::{fs, thread};
+use std::fs;
 
 use jiff::Timestamp;
 use serde_json::{Value, json};
 use tallyport_client::unix_ms;
-use tallyport_known_issue::known_issue;
 
 use super::{
     caller::{Caller, leg},
@@ -282,25 +281,45 @@ fn a_final_balance_does_not_change_when_the_date_steps_back() {
     assert_eq!(read()["balance"], first["balance"]);
 }
 
-/// If it did, a caller who goes by `has_more` could follow a busy cooperative for ever.
+/// Each page has one entry, and two more are made before the next. So `has_more` alone would never be false.
 #[test]
-#[known_issue(H63)]
-fn a_page_of_an_open_period_does_not_go_on_for_what_came_after_its_call() {
+fn the_pages_of_an_open_period_end_although_entries_come_faster() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(ONE_SHARD);
     let caller = Caller::spending(&scratch, 1);
-    let credits = [leg("1:8", 1), leg("1:9", 1)];
-    let payment = json!({ "debits": [leg("1:7", 2)], "credits": credits });
-    thread::scope(|scope| {
-        let reader = scope.spawn(|| {
-            for _ in 0..100 {
-                let (from_ms, before_ms) = (unix_ms() + 50, unix_ms() + 3_600_000);
-                let path = format!("/v1/statement?limit=1&from_ms={from_ms}&before_ms={before_ms}");
-                assert_eq!(caller.get(&path).is(200)["has_more"], false);
-            }
-        });
-        while !reader.is_finished() {
-            caller.post("/v1/transfers", &format!("{}/busy", unix_ms()), &payment);
+    let payment = json!({ "debits": [leg("1:7", 1)], "credits": [leg("1:8", 1)] });
+    let pay = || {
+        for name in ["a", "b"] {
+            caller.post("/v1/transfers", &format!("{}/{name}", unix_ms()), &payment).is(200);
         }
-    });
+    };
+    let today = format!("&before_ms={}", unix_ms() + 3_600_000);
+    let with_balances = format!("{today}&balances=true&names=true");
+    for (owner, options) in ["/accounts/1:7", ""].into_iter().flat_map(|owner| {
+        ["", &today, "&balances=true", &with_balances].map(|options| (owner, options))
+    }) {
+        let after = caller.get("/v1/entries/progress").is(200)["latest"].clone();
+        let path = format!("/v1{owner}/statement?after={after}{options}");
+        pay();
+        let due = caller.get(&path).is(200)["data"].as_array().unwrap().len();
+        let mut pages = vec![caller.get(&format!("{path}&limit=1")).is(200)];
+        while let Some(next) = pages.last().unwrap()["next_page"].as_str() {
+            assert!(pages.len() < 2 * due, "{next} goes on");
+            pay();
+            pages.push(caller.get(next).is(200));
+        }
+        let (last, all) = (pages.last().unwrap(), caller.get(&path).is(200));
+        let paged =
+            Vec::from_iter(pages.iter().flat_map(|it| it["data"].as_array().unwrap().clone()));
+        assert!(last["has_more"] == false && paged.len() >= due, "{path}");
+        assert_eq!(paged, all["data"].as_array().unwrap()[..paged.len()], "{path}");
+        if options.contains("balances") {
+            let total = json!(20 * OPENING);
+            let closing = if owner.is_empty() { &total } else { &paged.last().unwrap()["balance"] };
+            assert_eq!([&last["closing_balance"], &last["is_final"]], [closing, &json!(false)]);
+        }
+    }
+    for until in ["soon", "999999"] {
+        caller.get(&format!("/v1/statement?until={until}")).is(400);
+    }
 }

@@ -1,0 +1,252 @@
+//! A statement in pages. A page has every selected entry up to its `next`.
+//!
+//! Entries can come faster than pages are read, so `next_page` fixes the statement's end. That end has all
+//! that the gateway had shown when the first page was asked for.
+//!
+//! A statement with `before_ms`, or with the balances of a period that is not over, must also have all that
+//! the shard had committed by then, which takes a pulse. A page that is not the last does not wait for one.
+//! Its `next_page` has `until=now`, so the pulse is taken once, by the next page.
+
+use std::{fmt, time::Duration};
+
+use axum::Json;
+use serde::{Deserialize, Serialize};
+use tallyport_client::{Page, Period, Selection};
+use tallyport_protocol::AccountId;
+use tokio::time::timeout;
+use utoipa::{IntoParams, ToSchema};
+
+use super::{
+    Shared, accounts,
+    entry::{Entry, Fields},
+    feed::{check_cursor, cursor_at, present_number},
+    fresh::{Fresh, Seen},
+    input::{Path, Query},
+    problem::{Answer, Kind},
+    shapes::AccountNumber,
+    statements::{self, balance_at, select},
+};
+use crate::Gateway;
+
+const USUAL_LIMIT: usize = 100;
+
+/// The most entries in a page.
+const MAX_LIMIT: usize = 1_000;
+
+/// How long a page may take, with its waits behind other pages.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Paging {
+    /// The `next` of the page before. Without it, this is the first page.
+    #[param(nullable = false)]
+    after: Option<u64>,
+    /// The cursor to end at, or `now` for the latest. `next_page` sets it. Without it, the statement goes on
+    /// for as long as entries come faster than its pages.
+    #[param(value_type = Option<String>, pattern = "^(now|[0-9]+)$", nullable = false)]
+    until: Option<End>,
+    #[param(minimum = 1, maximum = 1000, default = 100, nullable = false)]
+    limit: Option<usize>,
+    /// Only entries whose `time_ms` is this or later. Give the same for every page.
+    #[param(nullable = false)]
+    from_ms: Option<u64>,
+    /// Only entries whose `time_ms` is before this. Give the same for every page.
+    #[param(nullable = false)]
+    before_ms: Option<u64>,
+    /// Whether the first page has `opening_balance`, and the last `closing_balance`. Give the same for every page.
+    #[serde(default)]
+    #[param(required = false)]
+    balances: bool,
+}
+
+/// Every selected entry up to the cursor `next`, in order.
+#[derive(Serialize, ToSchema)]
+pub struct Statement {
+    data: Vec<Entry>,
+    /// Whether the statement goes on. A page may be short, or empty, and still not be the last.
+    has_more: bool,
+    /// The `after` of the next page, now or whenever there is more.
+    next: u64,
+    /// With `has_more`: the path and query of the next page. Those pages end, however fast entries come.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    next_page: Option<String>,
+    /// The block as of which the last page is the last, unless it was asked for with `until`.
+    height: u64,
+    /// With `balances=true`, on the first page: the account's balance at the period's start, or the cooperative's total.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    opening_balance: Option<u64>,
+    /// The same at the period's end, on the last page.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    closing_balance: Option<u64>,
+    /// With `closing_balance`: whether the period is over. If not, that is the balance at the statement's end.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    is_final: Option<bool>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "String")]
+enum End {
+    Now,
+    Cursor(u64),
+}
+
+/// Page through an account's statement
+///
+/// The last page has every transfer that this gateway has shown as committed. An account that
+/// does not exist is a 404.
+#[utoipa::path(
+    get, path = "/v1/accounts/{account}/statement", tag = "entries",
+    params(("account" = AccountNumber, Path), Paging, Seen, Fields),
+    responses((status = 200, body = Statement, description = "A page.")),
+)]
+pub async fn get_statement(
+    gateway: Shared,
+    Path(AccountNumber(account)): Path<AccountNumber>,
+    Query(paging): Query<Paging>,
+    Query(fields): Query<Fields>,
+    _: Fresh,
+) -> Answer<Json<Statement>> {
+    show(&gateway, Some(account), paging, fields).await
+}
+
+/// Page through the cooperative's statement
+///
+/// It has the entries of all of the cooperative's accounts.
+#[utoipa::path(
+    get, path = "/v1/statement", tag = "entries", params(Paging, Seen, Fields),
+    responses((status = 200, body = Statement, description = "A page.")),
+)]
+pub async fn get_cooperative_statement(
+    gateway: Shared,
+    Query(paging): Query<Paging>,
+    Query(fields): Query<Fields>,
+    _: Fresh,
+) -> Answer<Json<Statement>> {
+    show(&gateway, None, paging, fields).await
+}
+
+async fn show(
+    gateway: &Gateway,
+    account: Option<AccountId>,
+    paging: Paging,
+    fields: Fields,
+) -> Answer<Json<Statement>> {
+    let Paging { after, until, limit, from_ms, before_ms, balances } = paging;
+    let limit @ 1..=MAX_LIMIT = limit.unwrap_or(USUAL_LIMIT) else {
+        return Err(Kind::InvalidRequest.because(format!("limit is 1 to {MAX_LIMIT}")));
+    };
+    let asked = statements::Period { after, from_ms, before_ms, balances };
+    let selection = select(gateway, account, asked).await?;
+    let until = match until {
+        Some(End::Now) => Some(present_number(gateway).await?),
+        Some(End::Cursor(cursor)) => Some(check_cursor(gateway, cursor).await?),
+        None => None,
+    };
+    let read = || read(gateway, &selection, until, balances, limit);
+    let (mut page, mut period) = read().await?;
+    let mut lacks_pulse = until.is_none() && period.map_or(before_ms.is_some(), |it| !it.is_over);
+    if lacks_pulse && !page.has_more() {
+        gateway.client().pulse_in_time(gateway.shard).await?;
+        ((page, period), lacks_pulse) = (read().await?, false);
+    }
+    if let Some(account) = account.filter(|_| page.entries.is_empty()) {
+        accounts::read(gateway, account).await?;
+    }
+
+    let (has_more, next) = (page.has_more(), cursor_at(gateway, page.next).await?);
+    let next_page = match has_more {
+        false => None,
+        true if lacks_pulse => Some(End::Now),
+        true => Some(End::Cursor(cursor_at(gateway, page.latest).await?)),
+    };
+    let next_page = next_page.map(|end| paging.address(account, fields, next, end));
+    let balance = async |cursor: Option<u64>| match cursor {
+        Some(cursor) => balance_at(gateway, account, cursor).await.map(Some),
+        None => Ok(None),
+    };
+    let (begun, ended) =
+        (period.filter(|it| selection.after <= it.after), period.filter(|_| !has_more));
+    let network = gateway.client().network();
+    Ok(Json(Statement {
+        opening_balance: balance(begun.map(|it| it.after)).await?,
+        closing_balance: balance(ended.map(|it| it.until)).await?,
+        is_final: ended.map(|it| it.is_over),
+        data: page.entries.into_iter().map(|entry| fields.show(network, entry)).collect(),
+        has_more,
+        next,
+        next_page,
+        height: page.height,
+    }))
+}
+
+/// A page whose `latest` is the statement's end, and its period if `balances` are wanted.
+async fn read(
+    gateway: &Gateway,
+    selection: &Selection,
+    until: Option<u64>,
+    balances: bool,
+    limit: usize,
+) -> Answer<(Page, Option<Period>)> {
+    let statements = &gateway.known().entries.statements;
+    if !balances {
+        let mut page = in_time(statements.page(selection, limit)).await?;
+        if let Some(until) = until {
+            page.entries.retain(|entry| entry.number <= until);
+            (page.next, page.latest) = (page.next.min(until).max(selection.after), until);
+        }
+        return Ok((page, None));
+    }
+    let mut period = statements.period_as_seen(&selection.dates_ms).await?;
+    if let Some(until) = until.filter(|&it| it < period.until) {
+        period = Period { after: period.after.min(until), until, is_over: false, ..period };
+    }
+    let page =
+        in_time(statements.page_of(period, selection.member, selection.after, limit)).await?;
+    Ok((page, Some(period)))
+}
+
+async fn in_time(
+    page: impl Future<Output = Result<Page, tallyport_client::Error>>,
+) -> Answer<Page> {
+    let page = timeout(PAGE_TIMEOUT, page).await;
+    Ok(page.map_err(|_| Kind::Unavailable.because("the entries are still being fetched"))??)
+}
+
+impl Paging {
+    /// That of the same statement between these cursors.
+    fn address(self, account: Option<AccountId>, fields: Fields, after: u64, until: End) -> String {
+        let owner = account.map(|it| format!("/accounts/{it}")).unwrap_or_default();
+        let options = [
+            self.limit.map(|it| format!("&limit={it}")),
+            self.from_ms.map(|it| format!("&from_ms={it}")),
+            self.before_ms.map(|it| format!("&before_ms={it}")),
+            self.balances.then(|| "&balances=true".to_owned()),
+            fields.names.then(|| "&names=true".to_owned()),
+        ];
+        let options = String::from_iter(options.into_iter().flatten());
+        format!("/v1{owner}/statement?after={after}&until={until}{options}")
+    }
+}
+
+impl TryFrom<String> for End {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let cursor = || text.parse().map(Self::Cursor).or(Err("it is a cursor, or `now`"));
+        if text == "now" { Ok(Self::Now) } else { cursor() }
+    }
+}
+
+impl fmt::Display for End {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Now => f.write_str("now"),
+            Self::Cursor(cursor) => cursor.fmt(f),
+        }
+    }
+}
