@@ -173,6 +173,8 @@ class _Relay(BaseHTTPRequestHandler):
         if (meddled := self.server.meddle(answer)) is not None:
             self.send_response(meddled.status_code)
             self.send_header("content-type", meddled.headers.get("content-type", "text/plain"))
+            if mark := meddled.headers.get("tallyport-call"):
+                self.send_header("tallyport-call", mark)
             self.end_headers()
             self.wfile.write(meddled.content)
 

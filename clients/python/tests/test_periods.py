@@ -51,18 +51,23 @@ def test_a_statement_ends_although_entries_come_faster_than_its_pages(
             assert isinstance(paid, Committed)
 
     def outrun(answer: Response) -> Response:
-        """Cuts a page to one entry, and makes another."""
+        pay()
+        return answer
+
+    def cut(answer: Response) -> Response:
+        """Cuts a page to one entry, as a slow archive would, and makes another."""
         page = answer.json()
-        if len(page.get("data", [])) < 2:
+        if len(page["data"]) < 2:
             return answer
         pay()
-        first = page["data"][0]
-        cut = {"data": [first], "next": first["cursor"], "has_more": True, "closing_balance": None}
-        return Response(200, json=page | cut)
+        first, address = page["data"][0], f"?until={page['next']}"
+        short = {"data": [first], "next": first["cursor"], "has_more": True, "next_page": address}
+        return Response(200, json=page | short | {"closing_balance": None})
 
     pay()
     pay()
     meddler.meddle = outrun
-    assert len(list(meddler.client.statement(payee))) == 5
+    assert len(list(meddler.client.statement(payee, page_size=1))) == 2
+    meddler.meddle = cut
     day = meddler.client.period_statement(payer)
-    assert (len(day.entries), day.closing_balance, day.is_final) == (15, OPENING - 15, False)
+    assert (len(day.entries), day.closing_balance, day.is_final) == (4, OPENING - 4, False)

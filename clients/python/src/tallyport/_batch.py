@@ -13,7 +13,8 @@ import httpx
 from pydantic import ValidationError
 
 from . import _wire
-from ._http import GRACE_S, Patience, Seen, endure
+from ._connections import Connections
+from ._http import GRACE_S, Patience, endure
 from ._submission import Submission
 from .errors import Refused
 from .outcomes import Outcome, Unknown
@@ -26,13 +27,13 @@ _MAX_BYTES = 1_000_000
 
 
 def settle(
-    http: httpx.Client, seen: Seen, timeout: float, submissions: Mapping[str, Submission]
+    connections: Connections, timeout: float, submissions: Mapping[str, Submission]
 ) -> dict[str, Outcome | Refused]:
     for submission in submissions.values():
         submission.check_sendable(_ROUTE, _body(submission))
     unanswered = Unknown(None, "the gateway gave no line for it")
     try:
-        _send(http, seen, timeout, [it for it in submissions.values() if it.unsendable() is None])
+        _send(connections, timeout, [it for it in submissions.values() if it.unsendable() is None])
     except Refused as refusal:
         why = f"{refusal} This is not an outcome, so keep the key."
         unanswered = Unknown(None, why, None if refusal.is_final else refusal)
@@ -60,7 +61,7 @@ def settle(
     return results
 
 
-def _send(http: httpx.Client, seen: Seen, timeout: float, waiting: list[Submission]) -> None:
+def _send(connections: Connections, timeout: float, waiting: list[Submission]) -> None:
     """Returns once each has an `answer` that a repeat would not change."""
     patience = Patience(timeout)
     while waiting:
@@ -70,8 +71,8 @@ def _send(http: httpx.Client, seen: Seen, timeout: float, waiting: list[Submissi
             for batch in batches:
                 # They share one wait, or the last keys would expire behind undecided transfers.
                 wait = math.ceil(patience.wait_s() / len(batches))
-                for line, text in _lines(http, patience, wait, batch):
-                    seen.note(line.seen)
+                for line, text in _lines(connections.pool(), patience, wait, batch):
+                    connections.note(line.seen)
                     is_open = line.status == "pending" or line.http_status == 429
                     if is_open or line.http_status >= 500:
                         trouble = line.detail

@@ -7,6 +7,7 @@ from httpx_sse import connect_sse
 from pydantic import TypeAdapter, ValidationError
 
 from . import _cursors, _wire
+from ._connections import Connections, this_process
 from ._http import Patience, endure
 from .books import Entry
 from .errors import Unavailable
@@ -17,13 +18,18 @@ _SILENCE_S = 45.0
 _ENTRY = TypeAdapter(Entry)
 
 
-def follow(http: httpx.Client, after: int | None, timeout: float) -> Generator[Entry, None, None]:
+def follow(
+    connections: Connections, after: int | None, timeout: float
+) -> Generator[Entry, None, None]:
     patience = Patience(timeout)
     while True:
-        trouble, was_served = "the gateway ended the feed", False
+        trouble, was_served, process = "the gateway ended the feed", False, this_process()
         try:
             query = _wire.entries(after)
-            with connect_sse(http, "GET", "/v1/feed", params=query, timeout=_SILENCE_S) as source:
+            with (
+                connections.for_feed() as http,
+                connect_sse(http, "GET", "/v1/feed", params=query, timeout=_SILENCE_S) as source,
+            ):
                 was_served = "text/event-stream" in source.response.headers.get("content-type", "")
                 if not was_served:
                     endure(source.response, patience)
@@ -32,12 +38,17 @@ def follow(http: httpx.Client, after: int | None, timeout: float) -> Generator[E
                     if event.event == "entry":
                         entry = _successor(after, event.data)
                         after = entry.cursor
+                        connections.note(entry.height)
                         yield entry
+                        if this_process() != process:
+                            # Whatever this process read from here on, its parent would miss.
+                            break
         except httpx.RequestError as error:
             trouble = f"the gateway did not answer: {error!r}"
         if was_served:
             patience = Patience(timeout)
-        patience.pause(trouble)
+        if this_process() == process:
+            patience.pause(trouble)
 
 
 def _successor(after: int | None, data: str) -> Entry:

@@ -1,10 +1,8 @@
 """Calls that are repeated until they are answered. Every call to a gateway is safe to repeat."""
 
 import random
-import re
 import time
 from collections.abc import Mapping
-from threading import Lock
 from typing import Any
 
 import httpx
@@ -23,8 +21,6 @@ _LONGEST_WORK_S = 3600
 GRACE_S = 2.0
 
 _ABORTED = 402
-
-_SEEN = "Tallyport-Seen"
 
 
 class Patience:
@@ -52,26 +48,6 @@ class Patience:
             raise Unavailable(trouble)
         time.sleep(pause)
         self._pause = min(2 * self._pause, _LONGEST_PAUSE_S)
-
-
-class Seen:
-    """Carries the highest `Tallyport-Seen` of any answer into every later call of `http`."""
-
-    def __init__(self, http: httpx.Client, height: int) -> None:
-        self.height = height
-        self._lock = Lock()
-        http.event_hooks = {"request": [self._send], "response": [self._receive]}
-
-    def note(self, height: int) -> None:
-        with self._lock:
-            self.height = max(self.height, height)
-
-    def _send(self, request: httpx.Request) -> None:
-        request.headers[_SEEN] = str(self.height)
-
-    def _receive(self, response: httpx.Response) -> None:
-        if re.fullmatch("[0-9]{1,19}", height := response.headers.get(_SEEN, "")):
-            self.note(int(height))
 
 
 def call(

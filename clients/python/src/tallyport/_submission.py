@@ -19,7 +19,7 @@ from . import _wire
 from ._http import Patience, call, endure, is_answer
 from .absence import verify_absence
 from .errors import InvalidManifest, InvalidReceipt, Refused, Unavailable
-from .keys import alias
+from .keys import spellings
 from .network import Network
 from .outcomes import Aborted, AwaitingSignatures, Committed, Outcome, Proposal, Unknown
 from .receipt import Receipt, verify_receipt
@@ -170,8 +170,7 @@ def fetch_receipt(
 ) -> Receipt:
     file = call(http, patience, "GET", f"/v1/receipts/{id}").content
     receipt = verify_following(verify_receipt, file, http, network, patience)
-    ids = receipt.id, alias(receipt.submitter, receipt.id)
-    if str(id).removeprefix(f"{receipt.submitter}.") not in map(str, ids):
+    if str(id) not in spellings(f"{receipt.submitter}.{receipt.id}"):
         raise InvalidReceipt("request", f"it is of request {receipt.id}, and not of {id}")
     return receipt
 

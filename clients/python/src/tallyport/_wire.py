@@ -51,6 +51,7 @@ class Page(BaseModel):
     data: list[Entry]
     has_more: bool
     next: int
+    next_page: str = ""
     height: int
     opening_balance: int | None = None
     closing_balance: int | None = None

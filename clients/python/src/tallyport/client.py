@@ -3,9 +3,9 @@
 import re
 import ssl
 from collections.abc import Callable, Generator, Iterator, Mapping
-from contextlib import closing
 from dataclasses import asdict, replace
 from datetime import date
+from functools import partial
 from typing import Any, Literal, Self, TypeVar, get_args
 from uuid import UUID
 
@@ -14,12 +14,14 @@ from pydantic import TypeAdapter, ValidationError
 
 from . import _arguments, _batch, _cursors, _feed, _wire
 from ._arguments import Legs, must_be, natural, of_type
-from ._http import Patience, Seen, call
+from ._connections import Connections
+from ._http import Patience, call
 from ._submission import Submission, fetch_receipt, verify_following
 from .books import Account, Entry, Progress
 from .credit import Credit, verify_credit
 from .errors import InvalidReceipt, Refused, Unavailable
-from .keys import may_be_dated, request_id, unquoted
+from .ibans import iban
+from .keys import may_be_dated, request_id, spellings, unquoted
 from .network import Network, checked_network
 from .outcomes import (
     Aborted,
@@ -49,7 +51,7 @@ _NOTICES, _RESERVATION = TypeAdapter(_wire.Notices), TypeAdapter(Reservation)
 
 
 class Client:
-    """A connection to a gateway. Threads may share it.
+    """A connection to a gateway. Threads may share it, and forked processes inherit it.
 
     Each call is repeated, through lost answers and restarts of the gateway, for about `timeout`
     seconds. After that a question raises `Unavailable`, and a request returns `Unknown`.
@@ -79,7 +81,8 @@ class Client:
         self.timeout = _arguments.seconds("timeout", timeout)
         token = _arguments.visible("token", of_type("token", token, str, "text").strip())
         seen = natural("seen", seen)
-        self._http = httpx.Client(
+        make = partial(
+            httpx.Client,
             base_url=address,
             headers={"Authorization": f"Bearer {token}"},
             verify=tls is None or of_type("tls", tls, ssl.SSLContext, "an ssl.SSLContext"),
@@ -87,15 +90,19 @@ class Client:
             trust_env=address.scheme == "https",
             follow_redirects=False,
         )
-        self._seen = Seen(self._http, seen)
+        self._connections = Connections(make, seen)
+
+    @property
+    def _http(self) -> httpx.Client:
+        return self._connections.pool()
 
     @property
     def seen(self) -> int:
         """The highest block behind any answer so far. No later balance or statement is older."""
-        return self._seen.height
+        return self._connections.seen
 
     def close(self) -> None:
-        self._http.close()
+        self._connections.close()
 
     def __enter__(self) -> Self:
         return self
@@ -149,7 +156,7 @@ class Client:
                 submissions[str(key)] = self._submission(_arguments.transfer(**vars(given)), key)
             except Refused as refusal:
                 results[str(key)] = refusal
-        results |= _batch.settle(self._http, self._seen, self.timeout, submissions)
+        results |= _batch.settle(self._connections, self.timeout, submissions)
         return {str(key): results[str(key)] for key in transfers}
 
     def return_credit(
@@ -254,8 +261,10 @@ class Client:
 
     def reservation(self, id: UUID | str) -> Reservation:
         """Whether a reservation by or for the cooperative is open, or how it ended."""
-        path = f"/v1/reservations/{_arguments.request_name('id', id)}"
-        return self._ask(_RESERVATION, "GET", path)
+        name = _arguments.request_name("id", id)
+        found = self._ask(_RESERVATION, "GET", f"/v1/reservations/{name}")
+        _check_subject(name, found.name, *spellings(found.name))
+        return found
 
     def notices(self, *, after: int = 0) -> Iterator[Notice]:
         """The cooperative's notices after a cursor, and then each new one, with no gap."""
@@ -292,7 +301,10 @@ class Client:
         """An account's `statement` as a camt.053, with its opening and closing balances."""
         path = f"/v1/accounts/{_arguments.account(account)}/statement.xml"
         period = _dates(since, before)
-        return call(self._http, Patience(self.timeout), "GET", path, params=period).content
+        file = call(self._http, Patience(self.timeout), "GET", path, params=period).content
+        owner = re.search(rb"<Acct>\s*<Id>\s*<IBAN>(\w+)<", file)
+        _check_subject(iban(account), owner and owner[1].decode())
+        return file
 
     def receipt(self, id: UUID | str) -> Receipt:
         """Downloads and verifies the receipt of a request that has been decided.
@@ -320,7 +332,9 @@ class Client:
 
     def account(self, account: str) -> Account:
         """Its balance and status, which reflect every outcome that this client has been shown."""
-        return self._ask(_ACCOUNT, "GET", f"/v1/accounts/{_arguments.account(account)}")
+        found = self._ask(_ACCOUNT, "GET", f"/v1/accounts/{_arguments.account(account)}")
+        _check_subject(account, found.account)
+        return found
 
     def statement(
         self,
@@ -337,7 +351,7 @@ class Client:
         `after` is a cursor. The statement is whole if the iterator ends. Otherwise it raises.
         """
         query = {"limit": natural("page_size", page_size)} | _dates(since, before)
-        pages = self._pages(_statement_path(account), query, _cursor(after))
+        pages = self._pages(_owner(account), query, _cursor(after))
         return (entry for page in pages for entry in page.data)
 
     def period_statement(
@@ -349,35 +363,32 @@ class Client:
     ) -> PeriodStatement:
         """A whole `statement` between the account's balances, or else the cooperative's totals."""
         query = {"limit": 1000, "balances": True} | _dates(since, before)
-        pages = list(self._pages(_statement_path(account), query, None, is_report=True))
+        pages = list(self._pages(_owner(account), query, None, is_report=True))
         opening, closing = pages[0].opening_balance, pages[-1].closing_balance
         entries = [entry for page in pages for entry in page.data]
-        if pages[-1].has_more and opening is not None:
-            changes = (it.amount if it.side == "credit" else -it.amount for it in entries)
-            closing = opening + sum(changes)
         if opening is None or closing is None:
             raise Unavailable("the gateway's statement lacks a balance")
         return PeriodStatement(opening, entries, closing, pages[-1].is_final)
 
     def _pages(
-        self, path: str, query: dict[str, int], after: int | None, is_report: bool = False
+        self, account: str | None, query: dict[str, int], after: int | None, is_report: bool = False
     ) -> Iterator[_wire.Page]:
-        """Entries may come faster than pages. So once new ones show, it fixes its own end."""
-        first: _wire.Page | None = None
-        end: int | None = None
+        path = "/v1/statement" if account is None else f"/v1/accounts/{account}/statement"
+        end: dict[str, str] = {}
         while True:
-            params = _wire.entries(after) | query
+            params = _wire.entries(after) | query | end
             page = self._ask(_PAGE, "GET", path, params=params, is_report=is_report)
-            if page.has_more and end is not None and page.next >= end:
-                page.data = [entry for entry in page.data if entry.cursor <= end]
-                yield page
-                return
+            for entry in page.data:
+                _check_subject(account or entry.account, entry.account)
+                if entry.cursor <= (after or 0):
+                    raise Unavailable(f"the gateway sent entry {entry.cursor} after entry {after}")
+                after = entry.cursor
             yield page
             if not page.has_more:
                 return
-            first, after = first or page, page.next
-            if end is None and page.data and page.data[-1].height > first.height:
-                end = self.progress().latest
+            # Only the statement's end is taken from that address, so the token goes nowhere else.
+            until = httpx.URL(page.next_page).params.get("until")
+            after, end = page.next, {} if until is None else {"until": until}
 
     def positions(
         self, *, since: date | str | None = None, before: date | str | None = None
@@ -388,7 +399,9 @@ class Client:
     def balance_at(self, account: str, *, before: date | str) -> DatedBalance:
         """Its balance at a moment, or at the start of a day in UTC."""
         path = f"/v1/accounts/{_arguments.account(account)}/balance"
-        return self._report(_BALANCE, path, _dates(None, before))
+        found = self._report(_BALANCE, path, _dates(None, before))
+        _check_subject(account, found.account)
+        return found
 
     def accounts(
         self, *, before: date | str | None = None, page_size: int = 100_000
@@ -400,6 +413,7 @@ class Client:
         while page.has_more:
             place: dict[str, int | str] = {"after": accounts[-1].account, "cursor": first.cursor}
             page = self._report(_ACCOUNTS, "/v1/accounts", limit | place)
+            _check_subject(first.cursor, page.cursor)
             accounts += page.data
         return AccountList(accounts, first.total, first.cursor, first.is_final)
 
@@ -413,13 +427,7 @@ class Client:
         If a resume of the shard has undone entries that it gave, it raises `Refused`, as
         `cursor_undone`. Reverse those after its `resume_after`, and follow the feed from there.
         """
-        return self._follow(_cursor(after))
-
-    def _follow(self, after: int | None) -> Generator[Entry, None, None]:
-        with closing(_feed.follow(self._http, after, self.timeout)) as entries:
-            for entry in entries:
-                self._seen.note(entry.height)
-                yield entry
+        return _feed.follow(self._connections, _cursor(after), self.timeout)
 
     def progress(self) -> Progress:
         """The latest cursor, and how far the gateway has got with its copy of the entries."""
@@ -460,9 +468,13 @@ class Client:
             raise Unavailable(f"the answer to {path} cannot be read") from error
 
 
-def _statement_path(account: str | None) -> str:
-    owner = "" if account is None else f"/accounts/{_arguments.account(account)}"
-    return f"/v1{owner}/statement"
+def _owner(account: str | None) -> str | None:
+    return None if account is None else _arguments.account(account)
+
+
+def _check_subject(asked: object, answered: object, *also_called: str) -> None:
+    if asked != answered and asked not in also_called:
+        raise Unavailable(f"the answer is about {answered}, and not {asked}")
 
 
 def _dates(since: object, before: object) -> dict[str, int]:

@@ -70,6 +70,13 @@ def alias(submitter: int, id: UUID) -> UUID:
     return UUID(bytes=id.bytes[:6] + digest[:10], version=5)
 
 
+def spellings(name: str) -> list[str]:
+    """Every way to name the request `SUBMITTER.ID`: by its id or its alias, bare or not."""
+    submitter, _, id = name.partition(".")
+    ids = UUID(id), alias(int(submitter), UUID(id))
+    return [f"{prefix}{it}" for prefix in (f"{submitter}.", "") for it in ids]
+
+
 def may_be_dated(key: str) -> bool:
     """Whether a gateway, which takes much of ISO 8601, might read a time in this key."""
     return _OTHER_SPELLING.fullmatch(key) is not None

@@ -8,7 +8,7 @@ use std::{collections::HashMap, sync::Arc};
 use axum::{
     Router,
     extract::Request,
-    http::HeaderMap,
+    http::{HeaderMap, HeaderName},
     response::{IntoResponse, Response},
     routing::get,
 };
@@ -35,6 +35,10 @@ use crate::{
     threads::Threads,
     tokens::bearer,
 };
+
+/// An answer repeats this header of its call, so that a caller can tell if it is another's. Proxies overwrite `X-Request-Id`.
+const CALL_MARK: HeaderName = HeaderName::from_static("tallyport-call");
+const MAX_MARK_BYTES: usize = 64;
 
 /// What is served to the holders of some tokens.
 pub struct Tenant {
@@ -88,12 +92,15 @@ impl Tenant {
         if let Err(problem) = backlog.check() {
             return outlet.send(problem.into_response());
         }
-        let response = match &self.gateway {
+        let mark =
+            request.headers().get(CALL_MARK).filter(|it| it.len() <= MAX_MARK_BYTES).cloned();
+        let mut response = match &self.gateway {
             Some(gateway) if scope == Scope::Spend && api::is_plain_transfer(&request) => {
                 api::attend_plain_transfer(gateway, request).await
             }
             _ => self.router.call(request).map(|Ok(response)| response).boxed().await,
         };
+        response.headers_mut().extend(mark.map(|it| (CALL_MARK, it)));
         Outlet { backlog: Some(backlog.clone()), is_safe, ..outlet }.send(response)
     }
 
