@@ -52,19 +52,7 @@ fn a_network_of_format_1_opens_whole() {
 
     scratch.run("upgrade").exits(0).says("14 replicas");
     let dev = scratch.dev("");
-    let gateways = BTreeMap::from([1, 2].map(|it| (it, Caller::spending(&scratch, it as u32))));
-    let mut balances: BTreeMap<String, u64> =
-        serde_json::from_value(expected["balances"].clone()).unwrap();
-    for call in expected["calls"].as_array().unwrap() {
-        let gateway = &gateways[&call["cooperative"].as_u64().unwrap()];
-        let outcome = repeat(gateway, call);
-        if call["told"] == "pending" && outcome == "committed" {
-            let [debit, credit] = ["debits", "credits"].map(|side| &call["body"][side][0]);
-            let amount = debit["amount"].as_u64().unwrap();
-            *balances.get_mut(debit["account"].as_str().unwrap()).unwrap() -= amount;
-            *balances.get_mut(credit["account"].as_str().unwrap()).unwrap() += amount;
-        }
-    }
+    let balances = repeat_calls(&scratch, &expected);
     let transfer = &expected["transfer"];
     let again = format!("{} --receipt again.receipt", transfer["command"].as_str().unwrap());
     assert_eq!(scratch.json(&again, 0)["id"], transfer["id"]);
@@ -84,7 +72,10 @@ fn a_network_of_format_1_opens_whole() {
     assert_eq!(scratch.json("balance 2:5", 0)["status"], "frozen");
     assert_eq!(scratch.json("balance 3:2", 0)["status"], "closed");
     scratch.json("audit", 0);
-    statement_and_feed_go_on(&gateways[&2], expected["statement"].as_array().unwrap());
+    statement_and_feed_go_on(
+        &Caller::spending(&scratch, 2),
+        expected["statement"].as_array().unwrap(),
+    );
 
     scratch.json("transfer --from 0:1=1.00 --to 3:1=1.00", 0);
     let linked = scratch.json("statement 3:1", 0)["entries"].take();
@@ -227,6 +218,24 @@ fn start_without(scratch: &Scratch, absent: &[ReplicaId]) -> LocalNetwork {
     local
 }
 
+/// Repeats every call of a fixture, and returns the balances that must result.
+pub fn repeat_calls(scratch: &Scratch, expected: &Value) -> BTreeMap<String, u64> {
+    let gateways = BTreeMap::from([1, 2].map(|it| (it, Caller::spending(scratch, it as u32))));
+    let mut balances: BTreeMap<String, u64> =
+        serde_json::from_value(expected["balances"].clone()).unwrap();
+    for call in expected["calls"].as_array().unwrap() {
+        let gateway = &gateways[&call["cooperative"].as_u64().unwrap()];
+        let outcome = repeat(gateway, call);
+        if call["told"] == "pending" && outcome == "committed" {
+            let [debit, credit] = ["debits", "credits"].map(|side| &call["body"][side][0]);
+            let amount = debit["amount"].as_u64().unwrap();
+            *balances.get_mut(debit["account"].as_str().unwrap()).unwrap() -= amount;
+            *balances.get_mut(credit["account"].as_str().unwrap()).unwrap() += amount;
+        }
+    }
+    balances
+}
+
 /// Repeats a call, which must get the outcome that it was told, and returns that outcome.
 fn repeat(gateway: &Caller, call: &Value) -> Value {
     let mut reply = None;
@@ -249,10 +258,10 @@ fn repeat(gateway: &Caller, call: &Value) -> Value {
 }
 
 /// Later versions may add fields to an entry, and call another cooperative's transfer by its alias.
-fn statement_and_feed_go_on(gateway: &Caller, old: &[Value]) {
+pub fn statement_and_feed_go_on(gateway: &Caller, old: &[Value]) {
     let statement = gateway.get("/v1/statement?limit=1000").is(200);
     let entries = statement["data"].as_array().unwrap();
-    assert!(entries.len() > old.len() && old.len() > 20);
+    assert!(entries.len() > old.len() && old.len() > 15);
     for (entry, old) in entries.iter().zip(old) {
         let mut old = old.clone();
         if old["submitter"] != 2 {

@@ -1,6 +1,6 @@
 //! A shard of format 1 goes on in format 2, wherever it was stopped, and whoever fails meanwhile.
 
-mod stopped;
+pub mod stopped;
 
 use std::{
     sync::{Arc, Mutex},

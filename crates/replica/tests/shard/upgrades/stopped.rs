@@ -20,7 +20,7 @@ use tallyport_store::{Disk, Log, LogConfig, MemoryDisk};
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../cli/tests/format-1/network.tar.xz");
 
 /// The first bytes of the log's records.
-const BLOCK: u8 = 0;
+pub const BLOCK: u8 = 0;
 const FINAL: u8 = 1;
 const JOURNAL: u8 = 2;
 const NOTARIZED: u8 = 4;
@@ -147,14 +147,14 @@ fn files(path: &Path) -> Vec<PathBuf> {
     entries.flat_map(|entry| files(&entry.unwrap().path())).collect()
 }
 
-async fn load(disk: &MemoryDisk, folder: &Path) {
+pub async fn load(disk: &MemoryDisk, folder: &Path) {
     for file in files(folder) {
         let name = file.file_name().unwrap().to_str().unwrap();
         disk.replace(name, fs::read(&file).unwrap().into()).await.unwrap();
     }
 }
 
-async fn records(disk: MemoryDisk) -> Vec<Bytes> {
+pub async fn records(disk: MemoryDisk) -> Vec<Bytes> {
     let mut replay = Log::open(disk, LogConfig::default()).await.unwrap().unwrap();
     let mut records = Vec::new();
     while let Some((_, record)) = replay.next().await.unwrap() {
@@ -167,6 +167,6 @@ fn header(record: &[u8]) -> Option<Header> {
     fields(record, BLOCK)
 }
 
-fn fields<T: borsh::BorshDeserializeBounded>(record: &[u8], kind: u8) -> Option<T> {
+pub fn fields<T: borsh::BorshDeserializeBounded>(record: &[u8], kind: u8) -> Option<T> {
     decode_first(&mut record.strip_prefix(&[kind])?).ok()
 }
