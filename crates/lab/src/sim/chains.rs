@@ -123,11 +123,14 @@ impl Chains {
         !self.keys(shard, self.tip(shard).view).contains(key)
     }
 
-    /// Whether this is a vote to finalize, in its own view, a block that changes one of its shard's seats.
-    pub fn would_seat(&self, vote: &Vote) -> bool {
+    /// Whether this is a vote to finalize, in its own view, a block that changes the format or one of its shard's seats.
+    pub fn would_end_term(&self, vote: &Vote) -> bool {
         let VoteKind::Finalize { block, .. } = vote.kind else { return false };
         let block = self.blocks.get(&block).filter(|it| it.header.view == vote.view);
-        let is_own = |change: &Change| matches!(change, Change::Seat { seat, .. } if seat.shard == vote.shard);
+        let is_own = |change: &Change| match change {
+            Change::Seat { seat, .. } => seat.shard == vote.shard,
+            other => matches!(other, Change::Format { .. }),
+        };
         let step = block.and_then(|it| it.inputs.amendment.as_deref());
         matches!(step, Some(Step::Amendment { signed, .. }) if signed.motion.changes.iter().any(is_own))
     }
@@ -213,7 +216,27 @@ impl Chains {
         let mut fresh = BTreeSet::from_iter(keys.filter(|&key| ledger.settled().is_unused(key)));
         let network = ledger.settled().next_network().clone();
         let decisions = ledger.finalize(draft).list;
-        if ledger.settled().next_term().is_some() {
+        let next = ledger.settled().next_network();
+        let has_new_seat = shard
+            .replicas()
+            .any(|it| next.replica(it).map(|it| it.key) != network.replica(it).map(|it| it.key));
+        if header.format() != network.format() {
+            return Err(format!(
+                "shard {shard}'s final block {height} is not in its epoch's format"
+            ));
+        }
+        if next.format() > network.format() {
+            let is_in_flight =
+                network.shards().any(|it| ledger.settled().awaits_acknowledgement(it));
+            let paths = [
+                (is_in_flight, RarePath::SwitchedInFlight),
+                (ledger.settled().undecided().next().is_some(), RarePath::SwitchedUndecided),
+                (ledger.position().is_ok_and(|it| it.reserved > 0), RarePath::SwitchedReserved),
+                (has_new_seat, RarePath::SwitchedWithSeat),
+            ];
+            paths.into_iter().filter(|it| it.0).for_each(|(_, path)| self.findings.reached(path));
+        }
+        if has_new_seat {
             self.findings.reached(RarePath::SeatChanged);
             if shard
                 .replicas()

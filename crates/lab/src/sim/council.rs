@@ -5,6 +5,7 @@
 //! let their amendments race the fence. It goes on as soon as one shard has executed an amendment, so others fall several epochs behind.
 //!
 //! It also nominates the scenario's successors, and seats each once that is ready, by choice just before a fault begins.
+//! If the network has begun in format 2, it switches format 3 on at such a moment too, alone or together with a change of seat.
 //!
 //! With quorums, a motion must take effect on one shard within 10 s, and an amendment on all within 10 s more, with no further
 //! submission. `epochs` checks what the shards make of it.
@@ -57,9 +58,13 @@ impl<'a> Council<'a> {
         time.sleep(millis(&mut rng, 0..if scenario.successors.is_empty() { 3_000 } else { 300 }))
             .await;
         self.pass(self.founding(&mut rng), &mut rng).await;
+        let switch_at =
+            (!latest.has_format_3()).then(|| scenario.calm.mul_f64(rng.random_range(0.1..0.8)));
+        let switch = || (!latest.has_format_3()).then_some(Change::Format { format: 3 });
         while time.now() < scenario.calm {
-            let seats = self.seats();
-            if seats.is_empty() || rng.random_ratio(1, 4) {
+            let mut new_terms = self.seats();
+            new_terms.extend(switch().filter(|_| Some(time.now()) >= switch_at));
+            if new_terms.is_empty() || rng.random_ratio(1, 4) {
                 time.sleep(millis(&mut rng, 0..1_000)).await;
                 self.pass(vec![self.draw(&mut rng)], &mut rng).await;
                 self.rekey(&mut rng).await;
@@ -74,8 +79,11 @@ impl<'a> Council<'a> {
             {
                 time.sleep_until(fault.saturating_sub(millis(&mut rng, 0..400))).await;
             }
-            self.pass(seats, &mut rng).await;
+            self.pass(new_terms, &mut rng).await;
         }
+        while let Some(switch) = switch()
+            && self.pass(vec![switch], &mut rng).await
+        {}
         self.seat_the_rest(&mut rng).await;
         let amnesty = Vec::from_iter(self.reinstatements());
         // An amendment that is given up may take its place.
