@@ -104,6 +104,11 @@ pub trait Links: Clone + Send + Sync + 'static {
     /// Goes by these keys and addresses from now on, and closes each link whose other end has lost its name.
     fn follow(&self, _contacts: &Contacts) {}
 
+    /// The rights, all together, of the linked clients that do not speak this wire.
+    fn older_clients(&self, _wire: u8) -> Rights {
+        Rights::default()
+    }
+
     /// Where the links count what they drop and defer.
     fn setbacks(&self) -> Setbacks {
         Setbacks::default()

@@ -69,6 +69,12 @@ impl Versions {
         Self::between(OLDEST_WIRE_VERSION, WIRE_VERSION)
     }
 
+    /// Those of them in which replicas serve a client, while this format is in force. A client of wire 8 would misread
+    /// format 3's proofs, and a payroll or an ISO 20022 message of its own would take no once-key.
+    pub fn of_clients_in(format: u32) -> Self {
+        Self { oldest: if format >= 3 { 9 } else { OLDEST_WIRE_VERSION }, ..Self::of_wires() }
+    }
+
     fn between(oldest: u8, newest: u8) -> Self {
         Self { oldest, newest: newest + u8::from(trial::is_known()) }
     }

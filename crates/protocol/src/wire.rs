@@ -115,6 +115,8 @@ pub enum ToReplica {
         /// The oldest block that the client will accept.
         min_height: u64,
     },
+    /// Asks whose clients are linked that do not speak this wire.
+    OlderClients(u8),
 }
 
 impl ToReplica {
@@ -195,6 +197,9 @@ pub enum ToClient {
     Jumps(Serial, u64, Vec<Jump>),
     /// The answer to a [question about once-keys](ToReplica::OnceKeys).
     OnceKeys(Serial, Box<OnceProof>),
+    /// The answer to a [question about older clients](ToReplica::OlderClients): the cooperatives whose keys those
+    /// have, and whether one has the auditor's. It is only the replica's word.
+    OlderClients(Vec<CooperativeId>, bool),
 }
 
 impl ToClient {

@@ -16,6 +16,9 @@ use crate::{durable, folder::NetworkFolder};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Proposal {
+    /// The format that is in force after it, from format 3 on. Earlier releases neither write this nor read a file that has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    format: Option<u32>,
     /// An encoded [`Evidence`].
     #[serde(with = "hex")]
     evidence: Vec<u8>,
@@ -36,11 +39,23 @@ pub enum Proposed {
     Fence(Signed<Fence>),
 }
 
+impl Proposed {
+    /// See [`Proposal::format`].
+    fn format_after(&self, network: &Network) -> Option<u32> {
+        let changes = if let Self::Amendment(it) = self { &it.motion.changes[..] } else { &[] };
+        let named = changes.iter().filter_map(|change| match change {
+            Change::Format { format } => Some(*format),
+            _ => None,
+        });
+        named.chain([network.format()]).max().filter(|&format| format >= 3)
+    }
+}
+
 impl Proposal {
     /// A motion for this network. `fences` are needed in any round but the first.
     pub fn new(proposed: Proposed, network: &Network, fences: Vec<CertifiedBooks>) -> Self {
         let evidence: Evidence = (network.enactment(0), Vec::new(), fences);
-        Self { evidence: encode(&evidence), proposed }
+        Self { format: proposed.format_after(network), evidence: encode(&evidence), proposed }
     }
 
     /// Reads its file, and moves the folder's network on to the epoch that the file proves.
@@ -121,6 +136,10 @@ impl Proposal {
             }
             checked => checked.map(|()| None)?,
         };
+        ensure!(
+            self.format.is_some() || self.proposed.format_after(network).is_none(),
+            "an earlier release has proposed it, without the checks that format 3 needs: propose it again with this one"
+        );
         match &self.proposed {
             Proposed::Amendment(Signed { motion, .. }) => {
                 let after = network

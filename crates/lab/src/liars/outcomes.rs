@@ -66,6 +66,7 @@ impl Liar {
             | ToReplica::Lead(_)
             | ToReplica::Witness(_)
             | ToReplica::Shown
+            | ToReplica::OlderClients(_)
             | ToReplica::Jumps(..)
             | ToReplica::Epoch(_)
             | ToReplica::Rekeys(_)

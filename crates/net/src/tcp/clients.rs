@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyport_protocol::Network;
+use tallyport_protocol::{Network, Versions};
 
 use super::{
     Endpoint,
@@ -26,7 +26,7 @@ use super::{
     limits::{Limits, MAX_CLIENT_BACKLOG_BYTES, MAX_CLIENTS, MAX_CLIENTS_PER_GRANTOR, footprint},
     outbox::Outbox,
 };
-use crate::{ClientId, Event, Peer, Setbacks};
+use crate::{ClientId, Event, Peer, Rights, Setbacks};
 
 /// What is kept when room is made. The rest is how much can be sent before the next count.
 const KEPT_BACKLOG_BYTES: usize = MAX_CLIENT_BACKLOG_BYTES / 4 * 3;
@@ -42,7 +42,8 @@ struct Seats {
     next_id: u64,
     /// Each with its client's sponsor.
     outboxes: BTreeMap<ClientId, (Grantor, Arc<Outbox>)>,
-    grantors: BTreeMap<ClientId, Grantors>,
+    /// Each with its link's wire.
+    grantors: BTreeMap<ClientId, (Grantors, u8)>,
     taken: BTreeMap<Grantor, usize>,
     /// They outlive their clients, who could otherwise earn one after another by reconnecting.
     allowances: BTreeMap<Grantor, Allowance>,
@@ -119,11 +120,19 @@ impl Clients {
         }
     }
 
-    /// Hangs up on each client that a replaced key has vouched for.
-    pub fn unseat_replaced(&self, network: &Network) {
+    /// See [`Links::older_clients`](crate::Links::older_clients).
+    pub fn older_than(&self, wire: u8) -> Rights {
+        let seats = self.0.lock();
+        let older = seats.grantors.values().filter(|(_, its)| *its < wire);
+        grants::rights(&older.flat_map(|(grantors, _)| grantors.clone()).collect())
+    }
+
+    /// Hangs up on each client that a replaced key has vouched for, or that is too old for the format.
+    pub fn unseat_outdated(&self, network: &Network) {
         let seats = self.0.lock();
         for (id, (_, outbox)) in &seats.outboxes {
-            if has_replaced_key(&seats.grantors[id], network) {
+            let (grantors, wire) = &seats.grantors[id];
+            if is_outdated(grantors, *wire, network) {
                 outbox.hang_up();
             }
         }
@@ -132,12 +141,13 @@ impl Clients {
     fn seat(
         &self,
         grantors: &Grantors,
+        wire: u8,
         Endpoint { identity, inbox, .. }: &Endpoint,
     ) -> Option<(ClientId, Arc<Outbox>, Allowance)> {
         let (mut seats, &sponsor) = (self.0.lock(), grantors.keys().next_back()?);
         let is_full = |grantor| seats.taken.get(grantor) == Some(&MAX_CLIENTS_PER_GRANTOR);
-        // A key may have been replaced while its grant was being checked.
-        if grantors.keys().any(is_full) || has_replaced_key(grantors, &identity.network) {
+        // A key or the format may have changed while its grant was being checked.
+        if grantors.keys().any(is_full) || is_outdated(grantors, wire, &identity.network) {
             return None;
         }
         if seats.outboxes.len() == MAX_CLIENTS {
@@ -150,7 +160,7 @@ impl Clients {
         let id = ClientId(seats.next_id);
         seats.next_id += 1;
         seats.outboxes.insert(id, (sponsor, outbox.clone()));
-        seats.grantors.insert(id, grantors.clone());
+        seats.grantors.insert(id, (grantors.clone(), wire));
         let allowance = seats.allowances.entry(sponsor).or_insert_with(|| inbox.allowance());
         Some((id, outbox, allowance.clone()))
     }
@@ -165,16 +175,19 @@ impl Clients {
     }
 }
 
-fn has_replaced_key(grantors: &Grantors, network: &Network) -> bool {
-    grantors.iter().any(|(grantor, key)| grantor.listed_key(network) != Some(key))
+fn is_outdated(grantors: &Grantors, wire: u8, network: &Network) -> bool {
+    wire < Versions::of_clients_in(network.format()).oldest
+        || grantors.iter().any(|(grantor, key)| grantor.listed_key(network) != Some(key))
 }
 
 /// Serves a client that has proved its rights, from `Joined` to `Left`.
 pub async fn serve(endpoint: Arc<Endpoint>, connection: Box<Connection>, grantors: Grantors) {
-    let Some((id, outbox, allowance)) = endpoint.clients.seat(&grantors, &endpoint) else {
+    let Some((id, outbox, allowance)) =
+        endpoint.clients.seat(&grantors, connection.wire, &endpoint)
+    else {
         tracing::debug!("turned a client away: it has its share of the connections");
         // Its grant may have brought the news that those connections are a thief's.
-        endpoint.clients.unseat_replaced(&endpoint.identity.network);
+        endpoint.clients.unseat_outdated(&endpoint.identity.network);
         return endpoint.inbox.setbacks.refused("client_without_seat", 1);
     };
     if let Ok(connection) = connection.welcome().await {

@@ -17,6 +17,8 @@ use crate::{Event, Peer};
 pub struct Connection {
     /// The key that the other end has proved.
     pub other: PublicKey,
+    /// The newest wire that both ends speak.
+    pub wire: u8,
     pub reader: Reader,
     pub writer: Writer,
 }

@@ -44,6 +44,9 @@ const MAX_ERRANDS: usize = 4;
 /// How long a peer has to welcome a replica's dial, before it is offered news.
 const WELCOME_PATIENCE: Duration = Duration::from_millis(250);
 
+/// How long an old dialler's key may be behind its hello. They are sent together, except that a probe has no key.
+const KEY_PATIENCE: Duration = Duration::from_millis(250);
+
 /// Who this end of the links is.
 pub struct Identity {
     pub network: LiveNetwork,
@@ -152,14 +155,31 @@ impl Identity {
         let theirs = match hello::hear(&mut stream, &self.network).await {
             Err(error) if Incompatible::behind(&error).is_some() => {
                 self.about_strangers.note(stream.peer_addr()?.ip(), &error);
-                hello::explain(stream, &self.network).await?;
+                hello::explain(stream, Versions::of_wires(), &self.network).await?;
                 return Err(error);
             }
             heard => heard?,
         };
         socket::tune(&stream)?;
+        let (served, mut dialler) = (Versions::of_clients_in(self.network.format()), None);
+        if theirs.newest < served.oldest {
+            // An old replica must hear of the format, in order to stop and say why. So must its supervisor.
+            let key = timeout(KEY_PATIENCE, read(&mut stream)).await.ok().and_then(Result::ok);
+            let is_no_client =
+                |key: &_| *key == NOBODY || self.network.last_entry_of(key).is_some();
+            dialler = key.map(PublicKey).filter(is_no_client);
+            if dialler.is_none() {
+                let error = refused(Incompatible::Outdated(theirs.newest));
+                self.about_strangers.note(stream.peer_addr()?.ip(), &error);
+                hello::explain(stream, served, &self.network).await?;
+                return Err(error);
+            }
+        }
         stream.write_all(&hello::ours(&self.network)).await?;
-        let dialler = PublicKey(read(&mut stream).await?);
+        let dialler = match dialler {
+            Some(key) => key,
+            None => PublicKey(read(&mut stream).await?),
+        };
         if dialler == NOBODY {
             _ = self.errands[1].try_send(Errand::Answer(stream));
             return Ok(None);
@@ -208,6 +228,7 @@ fn encrypt(
     let (read_half, write_half) = stream.into_split();
     Box::new(Connection {
         other,
+        wire: wires[0].newest.min(wires[1].newest),
         reader: Reader::new(read_half, cipher(incoming)),
         writer: Writer::new(write_half, cipher(outgoing)),
     })

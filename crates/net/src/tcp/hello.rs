@@ -1,4 +1,5 @@
 //! The first bytes each way: which wires an end speaks, and on which network. Two ends talk if they have a wire in common.
+//! A client must also speak one that [suits the format](Versions::of_clients_in) in force.
 //!
 //! The magic, the oldest wire and the network id never move, so that any two versions can tell each other why they will
 //! not talk. From wire 7 on, the newest wire follows. None of it is signed, but the handshake covers it all again.
@@ -38,6 +39,9 @@ pub enum Incompatible {
     /// This is the nearest to ours of the wires that it speaks.
     #[error("it speaks version {0} of the wire format, and this program version {ours}", ours = Versions::of_wires())]
     Version(u8),
+    /// It is a client, and this is its newest wire.
+    #[error("it is a client of wire {0}, which is too old for the format in force: upgrade it")]
+    Outdated(u8),
     /// Its manifest has this id.
     #[error("it belongs to another network, {0}")]
     Network(Digest),
@@ -66,7 +70,10 @@ pub async fn probe(network: &Network, replica: ReplicaId) -> io::Result<Duration
 
 /// This end's hello.
 pub fn ours(network: &Network) -> Vec<u8> {
-    let Versions { oldest, newest } = Versions::of_wires();
+    offering(Versions::of_wires(), network)
+}
+
+fn offering(Versions { oldest, newest }: Versions, network: &Network) -> Vec<u8> {
     [&MAGIC[..], &[oldest], &network.id().0, &[newest]].concat()
 }
 
@@ -92,9 +99,9 @@ pub async fn hear(stream: &mut TcpStream, network: &Network) -> io::Result<Versi
     }
 }
 
-/// Tells a dialler that has been refused what we speak. The caller sets the deadline.
-pub async fn explain(mut stream: TcpStream, network: &Network) -> io::Result<()> {
-    stream.write_all(&ours(network)).await?;
+/// Tells a dialler that has been refused in which wires we would talk to it. The caller sets the deadline.
+pub async fn explain(mut stream: TcpStream, wires: Versions, network: &Network) -> io::Result<()> {
+    stream.write_all(&offering(wires, network)).await?;
     stream.shutdown().await?;
     // Closing with bytes unread would reset the connection, and the hello might never be read.
     tokio::io::copy(&mut stream.take(PARTING_BYTES), &mut tokio::io::sink()).await.map(drop)

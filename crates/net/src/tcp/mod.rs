@@ -66,7 +66,7 @@ pub use self::{
     news::ask_for_news,
     port::Port,
 };
-use crate::{ClientId, Credentials, Events, Links, Peer, Setbacks};
+use crate::{ClientId, Credentials, Events, Links, Peer, Rights, Setbacks};
 
 /// Why a replica cannot listen.
 #[derive(Debug, thiserror::Error)]
@@ -135,8 +135,6 @@ fn grantors(credentials: &Credentials) -> impl Iterator<Item = (Grantor, &Secret
 
 /// Opens the links of whoever holds a replica's key, as a client without any [`Rights`]. Only that
 /// replica's shard takes them, and the replica's own links are undisturbed.
-///
-/// [`Rights`]: crate::Rights
 pub fn operator(network: Arc<Network>, replica: ReplicaId, key: &SecretKey) -> (TcpLinks, Events) {
     session(network, [(Grantor::Operator(replica), key)].into_iter())
 }
@@ -287,7 +285,7 @@ impl Links for TcpLinks {
         follower.lock().iter_mut().for_each(|it| it(contacts.network()));
         identity.network.adopt(contacts.network());
         identity.network.adopt_rekeys(contacts.network());
-        clients.unseat_replaced(&identity.network);
+        clients.unseat_outdated(&identity.network);
         let before = identity.contacts.send_replace(contacts.clone());
         for (&name, link) in replicas {
             // A link that works is kept when only the address changes, since its replica may move later.
@@ -295,6 +293,10 @@ impl Links for TcpLinks {
                 link.outbox.hang_up();
             }
         }
+    }
+
+    fn older_clients(&self, wire: u8) -> Rights {
+        self.endpoint.clients.older_than(wire)
     }
 
     fn setbacks(&self) -> Setbacks {

@@ -1,15 +1,18 @@
 //! Ends that cannot talk to each other, and say why.
 
-use tallyport_net::tcp::{Incompatible, probe};
-use tallyport_protocol::{OLDEST_WIRE_VERSION, WIRE_VERSION};
+use tallyport_net::{
+    Links, Peer, Rights,
+    tcp::{Incompatible, probe},
+};
+use tallyport_protocol::{Contacts, OLDEST_WIRE_VERSION, SecretKey, WIRE_VERSION, encode};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
 };
 
 use crate::{
-    fixture::{A, Fixture},
-    impostor::hello,
+    fixture::{A, B, Fixture},
+    impostor::{Impostor, Pose, frame, grant, hello},
 };
 
 #[tokio::test]
@@ -66,4 +69,45 @@ async fn two_ends_talk_if_they_have_a_wire_in_common() {
         let found = probed.err().map(|it| Incompatible::behind(&it).unwrap());
         assert_eq!(found, refused.map(Incompatible::Version));
     }
+}
+
+#[tokio::test]
+async fn format_3_ends_the_links_of_old_clients_and_tells_them_why() {
+    let fixture = Fixture::new().edited(|it| *it = it.clone().in_format(2));
+    let mut replica = fixture.replica(A).await;
+    let session = SecretKey::generate(&mut rand::rng());
+    let of_wire_8 = |key| Pose { newest: 8, ..Pose::honest(key) };
+    let mut old = Impostor::dial(&fixture, A, of_wire_8(session.clone())).await.unwrap();
+    old.first_grant(&grant(&fixture, 1, fixture.network.id(), &session)).await;
+    old.record(&frame(&encode(&0_u32))).await;
+    assert!(old.is_welcomed().await);
+    let (old_id, rights) = replica.joined().await;
+    let new = fixture.client(&fixture.credentials([2]));
+    new.links.connect(A);
+    replica.joined().await;
+    assert_eq!([9, 8].map(|it| replica.links.older_clients(it)), [rights, Rights::default()]);
+
+    let switched = fixture.network.followed_by(|_, bylaws| {
+        bylaws.format = 3;
+        Ok(())
+    });
+    let (switched, key) = (switched.unwrap().into(), fixture.key(A).public());
+    replica.links.follow(&Contacts::of_replica(switched, A, &key, 0));
+    assert_eq!(replica.left().await, Peer::Client(old_id));
+    new.send(A, "still here");
+    assert_eq!(replica.frame().await.1, "still here");
+
+    // These are the hellos of a client of 0.2.0 and of one of wire 8, and then that of a probe.
+    let key = &session.public().0[..];
+    for (newest, key) in [(7, key), (8, key), (8, &[])] {
+        let mut stream = TcpStream::connect(fixture.address(A)).await.unwrap();
+        let opening = [&b"TLYP\x07"[..], &fixture.network.id().0, &[newest], key].concat();
+        stream.write_all(&opening).await.unwrap();
+        let mut answer = Vec::new();
+        stream.read_to_end(&mut answer).await.unwrap();
+        assert_eq!(answer, [&b"TLYP\x09"[..], &fixture.network.id().0, &[WIRE_VERSION]].concat());
+    }
+    // An old replica is still heard, so that it learns of the format and stops.
+    let mut peer = Impostor::dial(&fixture, A, of_wire_8(fixture.key(B))).await.unwrap();
+    assert!(peer.is_welcomed().await);
 }

@@ -29,11 +29,13 @@ pub struct Pose {
     pub claimed: PublicKey,
     pub key: SecretKey,
     pub version: u8,
+    /// The newest wire in its hello.
+    pub newest: u8,
 }
 
 impl Pose {
     pub fn honest(key: SecretKey) -> Self {
-        Self { claimed: key.public(), key, version: OLDEST_WIRE_VERSION }
+        Self { claimed: key.public(), key, version: OLDEST_WIRE_VERSION, newest: WIRE_VERSION }
     }
 }
 
@@ -50,6 +52,7 @@ impl Impostor {
         stream.set_nodelay(true).unwrap();
         // The hello always fits, so that it is the handshake which has to notice a lie.
         let mut hello = hello(OLDEST_WIRE_VERSION, fixture.network.id());
+        *hello.last_mut().unwrap() = pose.newest;
         stream.write_all(&[&hello, &pose.claimed.0[..], &syn.encode()].concat()).await.unwrap();
         stream.read_exact(&mut hello).await.ok()?;
         let mut syn_ack = [0; SYN_ACK_BYTES];
@@ -57,9 +60,7 @@ impl Impostor {
         let syn_ack = DecodeExt::decode(Copying(&syn_ack[..])).unwrap();
         let (ack, mut secret) = sake::dial_end(state, syn_ack).unwrap();
         stream.write_all(&ack.encode()).await.unwrap();
-        secret.commit(
-            &[OLDEST_WIRE_VERSION, OLDEST_WIRE_VERSION, OLDEST_WIRE_VERSION, WIRE_VERSION][..],
-        );
+        secret.commit(&[OLDEST_WIRE_VERSION, pose.newest, OLDEST_WIRE_VERSION, WIRE_VERSION][..]);
         let key: [u8; 32] = secret.noise(b"from the dialler").random();
         let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).unwrap());
         Some(Self { stream, key, records: 0 })

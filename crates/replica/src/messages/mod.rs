@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use strum::{EnumDiscriminants, FromRepr};
 use tallyport_archive::history::{Custody, Piece, Progress};
-use tallyport_net::{ClientId, Links, Peer};
+use tallyport_net::{ClientId, Links, Peer, Rights};
 use tallyport_protocol::{
     Block, BlockDecisions, Certificate, CertifiedBooks, Contacts, CooperativeId, DecisionProof,
     Digest, Enactment, Evidence, Finality, Frame, Header, Jump, Nonce, REPLICAS, RekeyNews,
@@ -263,6 +263,7 @@ pub(crate) struct Post {
     follow: Arc<dyn Fn(Contacts) + Send + Sync>,
     slow: Arc<dyn Fn(ClientId, Duration) + Send + Sync>,
     coalesce_wakeups: Arc<dyn Fn(Duration) + Send + Sync>,
+    older_clients: Arc<dyn Fn(u8) -> Rights + Send + Sync>,
 }
 
 impl Post {
@@ -276,7 +277,7 @@ impl Post {
             drop(count);
             sender.send(to, frame);
         });
-        let follower = links.clone();
+        let (follower, lister) = (links.clone(), links.clone());
         let connect = Arc::new(move |to| dialler.connect(to));
         let slow = Arc::new(move |client, by| slower.slow(client, by));
         Self {
@@ -285,6 +286,7 @@ impl Post {
             send,
             connect,
             slow,
+            older_clients: Arc::new(move |wire| lister.older_clients(wire)),
             follow: Arc::new(move |contacts| follower.follow(&contacts)),
             coalesce_wakeups: Arc::new(move |duration| links.coalesce_wakeups(duration)),
         }
@@ -313,6 +315,11 @@ impl Post {
     /// See [`Links::coalesce_wakeups`].
     pub fn coalesce_wakeups(&self, duration: Duration) {
         (self.coalesce_wakeups)(duration);
+    }
+
+    /// See [`Links::older_clients`].
+    pub fn older_clients(&self, wire: u8) -> Rights {
+        (self.older_clients)(wire)
     }
 
     pub fn to_client(&self, client: ClientId, message: &ToClient) {

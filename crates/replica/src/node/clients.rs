@@ -67,6 +67,11 @@ impl Node {
             ToReplica::Status(serial) => {
                 self.post.to_client(client, &ToClient::Status(serial, self.status(rights)));
             }
+            ToReplica::OlderClients(wire) => {
+                let older = self.post.older_clients(wire);
+                let cooperatives = older.cooperatives.into_iter().collect();
+                self.post.to_client(client, &ToClient::OlderClients(cooperatives, older.auditor));
+            }
             ToReplica::Shown => {
                 if let Some(shown) = self.sync.latest_shown() {
                     self.post.to_client(client, &ToClient::Shown(shown.clone().into()));

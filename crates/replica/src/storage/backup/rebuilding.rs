@@ -14,7 +14,7 @@ use tallyport_archive::{Archive, StoreFailure};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     Certificate, Certified, Header, Jump, Jumps, Network, ShardId, catalog::Summary, decode,
-    decode_first, encode_large, term::Rank,
+    decode_first, encode_large, format, term::Rank,
 };
 use tallyport_store::MAX_RECORD_BYTES;
 
@@ -23,13 +23,12 @@ use super::{
     lineage::Lineage,
     replaying::{AnyBlock, AnyChain},
 };
-use crate::{
-    chain::Proved,
-    storage::{jumps, recovery::is_of_format_1},
-};
+use crate::{chain::Proved, storage::jumps};
 
-/// A file's first line, if its snapshot is of format 1, and if it is of format 2.
-const FIRST_LINES: [&[u8]; 2] = [b"tallyport backup 1\n", b"tallyport backup 2\n"];
+/// The first line of a file whose last block is of this format.
+fn first_line(format: u32) -> Vec<u8> {
+    format!("tallyport backup {format}\n").into_bytes()
+}
 
 /// A snapshot and shipments, none of which is believed until it is replayed.
 pub struct Backup {
@@ -152,16 +151,17 @@ impl Backup {
     }
 
     /// The bytes of a file that carries it to the shard's operators. Any jumps come last.
-    pub fn to_file(&self) -> Vec<u8> {
+    pub fn to_file(&self, last: &Header) -> Vec<u8> {
         let Self { shard, snapshot, shipments, jumps } = self;
         let state = encode_large(&(shard, snapshot, shipments));
         let jumps = if jumps.is_empty() { Vec::new() } else { encode_large(jumps) };
-        [FIRST_LINES[usize::from(!is_of_format_1(snapshot))], &state, &jumps].concat()
+        [first_line(last.format()), state, jumps].concat()
     }
 
     /// Parses such a file.
     pub fn from_file(bytes: &[u8]) -> Option<Self> {
-        let mut rest = FIRST_LINES.iter().find_map(|line| bytes.strip_prefix(*line))?;
+        let mut rest =
+            (1..=format::newest()).find_map(|it| bytes.strip_prefix(&first_line(it)[..]))?;
         let (shard, snapshot, shipments) = decode_first(&mut rest).ok()?;
         let jumps = if rest.is_empty() { Vec::new() } else { decode(rest).ok()? };
         Some(Self { shard, snapshot, shipments, jumps })

@@ -1,11 +1,18 @@
-//! Whether the replicas can run a new format.
+//! Whether the replicas can run a new format, and their clients can follow it.
 //!
 //! No ledger can know that, so it is asked here: before anyone signs, and again before the shards are told.
 //! A replica that lies about it only stops itself, or makes the council leave it behind.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, anyhow, ensure};
-use tallyport_client::health::survey;
-use tallyport_protocol::{Change, FAULTS, ReplicaId};
+use tallyport_client::{Credentials, PULSE_PATIENCE, health::survey};
+use tallyport_net::{Event, Links, Peer, Rights, tcp};
+use tallyport_protocol::{
+    Change, FAULTS, LiveNetwork, ReplicaId, Versions, encode,
+    wire::{ToClient, ToReplica},
+};
+use tokio::time::timeout;
 
 use crate::{programs, session::Session};
 
@@ -14,6 +21,10 @@ pub struct Readiness {
     /// Switch a format on although this replica is not ready. Its shard is without it until it is upgraded or replaced
     #[arg(long, value_name = "SHARD-INDEX", value_delimiter = ',')]
     leave_behind: Vec<ReplicaId>,
+
+    /// Switch a format on although gateways or other clients are too old for it. They get no answer until they are upgraded
+    #[arg(long)]
+    cut_off_old_clients: bool,
 }
 
 impl Readiness {
@@ -24,6 +35,10 @@ impl Readiness {
             changes.iter().find(|it| matches!(it, Change::Format { .. }))
         else {
             ensure!(left.is_empty(), "--leave-behind goes only with a change of format");
+            ensure!(
+                !self.cut_off_old_clients,
+                "--cut-off-old-clients goes only with a change of format"
+            );
             return Ok(());
         };
         network.check_format(changes).map_err(|flaw| anyhow!(flaw))?;
@@ -35,7 +50,7 @@ impl Readiness {
 
         let key = session.folder.each_key_at_hand().find(|it| it.check(network).is_ok());
         let key = key.context("asking the replicas needs a cooperative's key or the auditor's")?;
-        let shards = survey(&session.connect(key)?).await;
+        let shards = survey(&session.connect(key.clone())?).await;
         let unready = programs::grouped(&shards).into_iter().filter_map(|(program, mut ids)| {
             ids.retain(|it| !left.contains(it));
             let why = match program {
@@ -52,6 +67,55 @@ impl Readiness {
             "these replicas are not ready for format {format}:\n{unready}\
              Upgrade them first. Replace one that is dead, or name it with --leave-behind"
         );
+        if self.cut_off_old_clients {
+            return Ok(());
+        }
+        let ready =
+            network.manifest().replicas.iter().map(|it| it.id).filter(|it| !left.contains(it));
+        let wire = Versions::of_clients_in(format).oldest;
+        let older = older_clients(network, &key, ready.collect(), wire).await?;
+        let cooperatives = older.cooperatives.iter().map(|it| format!("cooperative {it}"));
+        let owners =
+            Vec::from_iter(cooperatives.chain(older.auditor.then(|| "the auditor".into())));
+        ensure!(
+            owners.is_empty(),
+            "a gateway, a console or a command that is too old for format {format} is running with the key of {}.\n\
+             Upgrade those first, or add --cut-off-old-clients",
+            owners.join(", ")
+        );
         Ok(())
     }
+}
+
+/// Whose clients are linked to any of these replicas, and do not speak this wire.
+async fn older_clients(
+    network: &LiveNetwork,
+    key: &Credentials,
+    mut awaited: BTreeSet<ReplicaId>,
+    wire: u8,
+) -> Result<Rights> {
+    let (links, mut events) = tcp::client(network.latest().clone(), key);
+    for &replica in &awaited {
+        links.send(Peer::Replica(replica), encode(&ToReplica::OlderClients(wire)).into());
+    }
+    let mut older = Rights::default();
+    let hearing = async {
+        while !awaited.is_empty()
+            && let Some(event) = events.recv().await
+        {
+            if let Event::Frame(Peer::Replica(from), frame) = event
+                && let Ok(ToClient::OlderClients(theirs, auditor)) = ToClient::from_frame(&frame)
+                && awaited.remove(&from)
+            {
+                older
+                    .cooperatives
+                    .extend(theirs.into_iter().filter(|&it| network.cooperative(it).is_some()));
+                older.auditor |= auditor;
+            }
+        }
+    };
+    _ = timeout(PULSE_PATIENCE, hearing).await;
+    let silent = programs::names(&Vec::from_iter(awaited.iter().copied()));
+    ensure!(awaited.is_empty(), "these replicas did not say which clients they have: {silent}");
+    Ok(older)
 }

@@ -356,7 +356,7 @@ fn publish(network: &Network, lost: &[Lost], accepted: &[String], out: &Path) ->
     for Lost { rebuilt: Rebuilt { ledger, backup, .. }, missing_segments } in lost {
         let &Header { shard, height, time_ms, .. } = ledger.header();
         let path = backup_of(shard);
-        Kind::Backup.write(&path, &backup.to_file())?;
+        Kind::Backup.write(&path, &backup.to_file(ledger.header()))?;
         let next = format!(
             "on each of the shard's machines:\n  {} archive resume --dir DIR {} --accept-loss-after {height}",
             program(),
