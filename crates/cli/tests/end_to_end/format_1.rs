@@ -257,14 +257,14 @@ fn repeat(gateway: &Caller, call: &Value) -> Value {
     found["status"].clone()
 }
 
-/// Later versions may add fields to an entry, and call another cooperative's transfer by its alias.
+/// Later versions may add fields to an entry. Those that have `end_to_end` call another cooperative's transfer by its alias.
 pub fn statement_and_feed_go_on(gateway: &Caller, old: &[Value]) {
     let statement = gateway.get("/v1/statement?limit=1000").is(200);
     let entries = statement["data"].as_array().unwrap();
     assert!(entries.len() > old.len() && old.len() > 15);
     for (entry, old) in entries.iter().zip(old) {
         let mut old = old.clone();
-        if old["submitter"] != 2 {
+        if old["submitter"] != 2 && old.get("end_to_end").is_none() {
             old["transfer"] = alias(old["submitter"].as_u64().unwrap() as u32, &old["transfer"]);
         }
         old.as_object().unwrap().iter().for_each(|(name, value)| assert_eq!(&entry[name], value));

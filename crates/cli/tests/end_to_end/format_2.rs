@@ -106,7 +106,7 @@ fn a_network_of_format_2_opens_whole_and_is_whole_after_the_switch() {
     drop(dev);
 
     // Earlier releases refuse a file that begins so, and a backup that has that mark.
-    run("archive rebuild --shard 0 --out rebuilt").exits(0);
+    run("archive rebuild --shard 0 --shard 1 --out rebuilt").exits(0);
     assert!(
         fs::read(scratch.path("rebuilt/0.backup")).unwrap().starts_with(b"tallyport backup 3\n")
     );
