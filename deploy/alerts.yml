@@ -190,6 +190,12 @@ groups:
         annotations:
           summary: The gateway at {{ $labels.instance }} turns callers away.
           runbook: docs/gateway.md#problems
+      - alert: OnceKeysNearLimit
+        expr: tallyport_gateway_once_keys > 0.8 * tallyport_gateway_once_keys_limit
+        labels: { severity: page }
+        annotations:
+          summary: The cooperative of the gateway at {{ $labels.instance }} has used over 80% of its once-keys of {{ $labels.table }}.
+          runbook: docs/runbook.md#too-many-once-keys
       - alert: WebhookLagging
         expr: tallyport_gateway_webhook_lag_seconds > 60
         for: 2m

@@ -70,6 +70,11 @@ def answers(status: int, count: Value) -> Metrics:
     return {f'gateway_answers_total{{instance="g",status="{status}"}}': count}
 
 
+def once_keys(table: str, percent: int) -> Metrics:
+    label = f'{{table="{table}"}}'
+    return {f"gateway_once_keys{label}": 10 * percent, f"gateway_once_keys_limit{label}": 1_000}
+
+
 # For each alert, what raises it, and what comes near and raises nothing.
 CASES: dict[str, tuple[list[Metrics], list[Metrics]]] = {
     "MoneyNotConserved": ([{"audit_balanced": 0}], [{"audit_balanced": 1}]),
@@ -159,6 +164,10 @@ CASES: dict[str, tuple[list[Metrics], list[Metrics]]] = {
     "GatewayShortOfCpu": (
         [{"gateway_refused_for_cpu_total": rising(100)}],
         [{"gateway_refused_for_cpu_total": 7}],
+    ),
+    "OnceKeysNearLimit": (
+        [once_keys("payments", 81) | once_keys("payrolls", 0), once_keys("payrolls", 81)],
+        [once_keys("payments", 80) | once_keys("payrolls", 80)],
     ),
     "WebhookLagging": (
         [{"gateway_webhook_lag_seconds": rising(1)}],

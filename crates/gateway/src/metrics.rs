@@ -1,6 +1,10 @@
 //! What the gateway counts, for Prometheus. No label is an account, an amount or a caller's text.
 
-use std::{borrow::Cow, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    borrow::Cow,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use parking_lot::RwLock;
 use prometheus_client::{
@@ -14,12 +18,22 @@ use prometheus_client::{
     registry::{Metric, Registry},
 };
 use tallyport_client::Client;
-use tallyport_protocol::Outcome;
+use tallyport_protocol::{CooperativeId, OnceName, OnceTable, Outcome};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 
 use crate::{
     dispatcher::{Record, Stage},
     webhook::{Standing, Stream},
 };
+
+/// How long a scrape waits for the count of once-keys.
+const KEY_COUNT_PATIENCE: Duration = Duration::from_millis(100);
+
+/// The least time between two such counts.
+const KEY_COUNT_PAUSE: Duration = Duration::from_secs(1);
 
 type Labels<const N: usize> = [(&'static str, String); N];
 
@@ -39,6 +53,10 @@ pub struct Metrics {
     pub(crate) disk_bytes: Gauge,
     pub(crate) feed_cursor: Gauge,
     pub(crate) uncopied_entries: Gauge,
+    once_keys: Family<Labels<1>, Gauge>,
+    once_keys_limit: Family<Labels<1>, Gauge>,
+    /// Held while a scrape asks the shard, so that scrapes cannot load it.
+    key_count: Arc<tokio::sync::Mutex<()>>,
     webhook_cursor: Family<Labels<1>, Gauge>,
     webhook_lag_seconds: Family<Labels<1>, Gauge>,
     webhook_failures: Family<Labels<1>, Counter>,
@@ -81,6 +99,19 @@ impl Default for Metrics {
             ),
             feed_cursor: add(to, "feed_cursor", "The latest entry", Gauge::default()),
             uncopied_entries: add(to, "uncopied_entries", "Yet to be cached", Gauge::default()),
+            once_keys: add(
+                to,
+                "once_keys",
+                "Once-keys that the ledger remembers, by table",
+                Family::default(),
+            ),
+            once_keys_limit: add(
+                to,
+                "once_keys_limit",
+                "The most that it may, by table",
+                Family::default(),
+            ),
+            key_count: Arc::default(),
             webhook_cursor: add(
                 to,
                 "webhook_cursor",
@@ -141,6 +172,32 @@ impl Metrics {
         self.webhook_cursor.get_or_create(&label).set(standing.delivered as i64);
         self.webhook_lag_seconds.get_or_create(&label).set(standing.lag().as_secs() as i64);
         self.webhook_failures.get_or_create(&label).inner().fetch_max(standing.failures, Relaxed);
+    }
+
+    /// Asks the shard how full a cooperative's tables of once-keys are. An answer that is not prompt serves the next scrape.
+    pub(crate) async fn count_once_keys(&self, client: &Client, cooperative: CooperativeId) {
+        let gauges = OnceTable::ALL.map(|table| {
+            let label = [("table", table.to_string())];
+            let limit = client.network().key_limit(cooperative, table);
+            self.once_keys_limit.get_or_create(&label).set(limit as i64);
+            (table, self.once_keys.get_or_create(&label).clone())
+        });
+        let turn = self.key_count.clone().try_lock_owned().ok();
+        let Some(turn) = turn.filter(|_| client.network().has_once_keys()) else { return };
+        let (client, (counted, is_counted)) = (client.clone(), oneshot::channel());
+        tokio::spawn(async move {
+            for (table, gauge) in gauges {
+                if let Ok(found) =
+                    client.once_record(cooperative, table, OnceName([0; 16]).line(0)).await
+                {
+                    gauge.set(found.count as i64);
+                }
+            }
+            _ = counted.send(());
+            sleep(KEY_COUNT_PAUSE).await;
+            drop(turn);
+        });
+        _ = timeout(KEY_COUNT_PATIENCE, is_counted).await;
     }
 
     /// The text to scrape, with what `client` has counted.

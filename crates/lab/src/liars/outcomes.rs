@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use tallyport_net::ClientId;
 use tallyport_protocol::{
-    AccountId, BalanceProof, Decision, DecisionProof, Finality, Frame, Outcome, Page, Reason,
-    RequestKey, Signature, SignedRequest,
+    AccountId, BalanceProof, CooperativeId, Decision, DecisionProof, Finality, Frame, OnceProof,
+    OnceState, Outcome, Page, PrunedTree, RECORDS, Reason, RequestKey, Signature, SignedRequest,
     wire::{Serial, ToClient, ToReplica},
 };
 
@@ -21,6 +21,8 @@ pub(super) struct Memory {
     asked: BTreeMap<(Serial, ClientId), AccountId>,
     /// The first proof of each account.
     proofs: BTreeMap<AccountId, Box<BalanceProof>>,
+    /// The first proof of each cooperative's once-keys, which shows later ones as absent.
+    key_proofs: BTreeMap<CooperativeId, Box<OnceProof>>,
     /// The latest proof of finality that the replica sent.
     finality: Option<Finality>,
 }
@@ -41,6 +43,12 @@ impl Liar {
             ToReplica::Step(step) => self.hear_step(&step),
             ToReplica::Lookup(keys) => !self.claim_too_old(client, keys),
             ToReplica::Read { serial, account, .. } => self.hear_read(client, serial, account),
+            ToReplica::OnceKeys { serial, range, .. } => {
+                let old = self.outcomes.key_proofs.get(&range.cooperative).cloned();
+                let Some(old) = old.filter(|_| self.tells(Lie::StaleBalances)) else { return true };
+                self.answer(client, &ToClient::OnceKeys(serial, old));
+                false
+            }
             ToReplica::Snapshot(serial, request) => {
                 let Some(chunk) = self.drip(request) else { return true };
                 self.answer(client, &ToClient::Snapshot(serial, chunk));
@@ -71,7 +79,6 @@ impl Liar {
             | ToReplica::Epoch(_)
             | ToReplica::Rekeys(_)
             | ToReplica::List { .. }
-            | ToReplica::OnceKeys { .. }
             | ToReplica::Block(..) => true,
         }
     }
@@ -106,6 +113,13 @@ impl Liar {
                     page.0.iter_mut().for_each(|account| account.balance.0 |= 1 << 60);
                 }
             }
+            ToClient::OnceKeys(_, proof) => {
+                let whose = proof.count.resident.cooperative;
+                self.outcomes.key_proofs.entry(whose).or_insert_with(|| proof.clone());
+                if self.tells(Lie::FalseBalances) {
+                    self.falsify_keys(proof);
+                }
+            }
             ToClient::Status(_, status) if self.tells(Lie::InflatedView) => {
                 status.work.requests = status.view << 20;
                 status.view |= 1 << 60;
@@ -122,6 +136,21 @@ impl Liar {
             _ => {}
         }
         self.answer(client, &message);
+    }
+
+    /// Hides the records behind their true digests, denies the tables, or calls every holder aborted.
+    fn falsify_keys(&mut self, OnceProof { count, tree }: &mut OnceProof) {
+        match self.rng.random_range(0..3) {
+            0 => tree
+                .before
+                .extend(tree.leaves.drain(..).map(|(depth, it)| (depth, RECORDS.hash(&it)))),
+            1 => {
+                count.resident.once = None;
+                *tree = PrunedTree { before: Vec::new(), leaves: Vec::new(), after: Vec::new() };
+            }
+            _ => (tree.leaves.iter_mut().flat_map(|it| &mut it.1))
+                .for_each(|(_, record)| record.state = OnceState::Aborted(Reason::Expired)),
+        }
     }
 
     fn claim_too_old(&mut self, client: ClientId, keys: Vec<RequestKey>) -> bool {
