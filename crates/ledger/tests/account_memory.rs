@@ -1,15 +1,19 @@
-//! The memory that an account takes on a replica, however it came by its number. `--no-capture` prints it.
+//! The memory that an account takes on a replica, however it came by its number, and that a once-key takes. `--no-capture` prints it.
 //!
 //! It is a program of its own because it replaces the allocator.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, Amount, CooperativeId, Inputs, Keyring, Manifest, Network,
-    OpeningBalances, Request, RequestId, Rules, ShardId, SignedRequest, Verified,
+    AccountChange, AccountId, Action, Amount, CooperativeId, Inputs, Keyring, Leg, Manifest,
+    Network, Once, OnceName, OnceTable, OpeningBalances, Request, RequestId, Rules, ShardId,
+    SignedRequest, Transfer, Verified,
 };
 
 const MOST_MEMORY_BYTES: f64 = 50.0;
@@ -89,4 +93,44 @@ fn an_opened_account_takes_at_most_50_bytes() {
             [AccountChange::Open, AccountChange::Freeze].map(|change| changed(&members, change));
         check(&format!("opened, {name}"), count, with, without);
     }
+}
+
+/// A shard after so many withdrawals, 60 to a block, and the time that it took to execute them. They have random once-keys or none.
+fn after_withdrawals(count: u64, have_keys: bool) -> (Ledger, Duration) {
+    let ((mut ledger, keyring), rng) = (imported(&[]), &mut ChaCha8Rng::seed_from_u64(0));
+    let debit = Leg { account: AccountId::new(0, 0), amount: Amount(1) };
+    let mut took = Duration::ZERO;
+    for view in 1..=count / 60 {
+        let requests = [(); 60].map(|()| {
+            let (id, action) =
+                (RequestId::new(NOW_MS, rng), Action::Transfer(Transfer::redemption(debit)));
+            let request = Request::new(CooperativeId(0), id, 1, action).withdrawal();
+            let once = Once::new(OnceTable::Payments, OnceName(rng.random()), 0, NOW_MS + 1);
+            SignedRequest::from(if have_keys { request.with_once(once) } else { request })
+        });
+        let state = ledger.settled();
+        let frames = keyring.frames(ledger.network(), state.elapsed_ms(NOW_MS), requests);
+        let (inputs, start) = (Inputs { frames, ..Inputs::default() }, Instant::now());
+        ledger.finalize(state.execute(view, NOW_MS, Verified::vouched_by_quorum(&inputs)));
+        took += start.elapsed();
+    }
+    (ledger, took)
+}
+
+/// So many are more than the spare room of a decoder would hold.
+#[test]
+fn a_once_key_takes_at_most_125_bytes_and_a_snapshot_of_many_restores() {
+    let count = 600_000;
+    let [with, without] = [true, false].map(|have_keys| {
+        let (ledger, took) = after_withdrawals(count, have_keys);
+        let snapshot = ledger.snapshot();
+        Ledger::restore(ledger.network().clone(), ledger.header().clone(), &snapshot).unwrap();
+        let memory = -allocation_counter::measure(|| drop(ledger)).bytes_current;
+        [memory as f64, snapshot.len() as f64, took.as_micros() as f64]
+    });
+    let [memory, snapshot, micros] = [0, 1, 2].map(|it| (with[it] - without[it]) / count as f64);
+    println!(
+        "a once-key: {memory:.1} bytes in memory, {snapshot:.1} in a snapshot, {micros:.1} µs"
+    );
+    assert!((74.0..=125.0).contains(&memory) && snapshot.round() == 74.0);
 }
