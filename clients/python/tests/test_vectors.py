@@ -14,10 +14,12 @@ from tallyport import (
     Purpose,
     Receipt,
     Transfer,
+    Unknown,
     verify_credit,
     verify_lapse,
     verify_receipt,
 )
+from tallyport._submission import _outcome
 
 Case = dict[str, Any]
 
@@ -113,6 +115,11 @@ def test_nothing_but_an_integer_passes_for_a_number(version: str) -> None:
 @each(VALID)
 def test_a_valid_receipt_proves_what_is_stated(case: Case) -> None:
     assert proved(verify_receipt(*load(case))) == case["proves"]
+
+
+@each([case for case in VALID if case["name"].startswith("void")])
+def test_a_client_takes_a_void_request_for_neither_paid_nor_declined(case: Case) -> None:
+    assert isinstance(_outcome(verify_receipt(*load(case))), Unknown)
 
 
 @each(FORGED)

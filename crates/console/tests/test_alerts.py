@@ -72,7 +72,10 @@ def answers(status: int, count: Value) -> Metrics:
 
 def once_keys(table: str, percent: int) -> Metrics:
     label = f'{{table="{table}"}}'
-    return {f"gateway_once_keys{label}": 10 * percent, f"gateway_once_keys_limit{label}": 1_000}
+    return {
+        f"gateway_once_keys{label}": 10 * percent,
+        f"gateway_once_keys_limit{label}": 1_000,
+    }
 
 
 # For each alert, what raises it, and what comes near and raises nothing.
@@ -127,7 +130,10 @@ CASES: dict[str, tuple[list[Metrics], list[Metrics]]] = {
         [
             syncs(12, 0.08) | {"replica_log_backlog_bytes": 1 << 20},
             syncs(0, 0),
-            {"replica_log_syncs_total": once(600), "replica_log_sync_seconds_total": once(600)},
+            {
+                "replica_log_syncs_total": once(600),
+                "replica_log_sync_seconds_total": once(600),
+            },
         ],
     ),
     "ReplicaShortOfCpu": ([loop(0.02, 0.98)], [loop(0.5, 0.5), loop(0.001, 0.1)]),
@@ -159,19 +165,28 @@ CASES: dict[str, tuple[list[Metrics], list[Metrics]]] = {
         [{"replica_lacks_shown_block": 1}],
         [{"replica_lacks_shown_block": briefly(1, 0, 90)}],
     ),
-    "PeerCaughtLying": ([{'replica_caught{liar="0-3"}': 1}], [{'replica_caught{liar="0-3"}': 0}]),
+    "PeerCaughtLying": (
+        [{'replica_caught{liar="0-3"}': 1}],
+        [{'replica_caught{liar="0-3"}': 0}],
+    ),
     "DecisionsSlow": ([waits(0.02)], [waits(0.005)]),
     "GatewayShortOfCpu": (
         [{"gateway_refused_for_cpu_total": rising(100)}],
         [{"gateway_refused_for_cpu_total": 7}],
     ),
     "OnceKeysNearLimit": (
-        [once_keys("payments", 81) | once_keys("payrolls", 0), once_keys("payrolls", 81)],
+        [
+            once_keys("payments", 81) | once_keys("payrolls", 0),
+            once_keys("payrolls", 81),
+        ],
         [once_keys("payments", 80) | once_keys("payrolls", 80)],
     ),
     "WebhookLagging": (
         [{"gateway_webhook_lag_seconds": rising(1)}],
-        [{"gateway_webhook_lag_seconds": 60}, {"gateway_webhook_lag_seconds": briefly(900, 0, 60)}],
+        [
+            {"gateway_webhook_lag_seconds": 60},
+            {"gateway_webhook_lag_seconds": briefly(900, 0, 60)},
+        ],
     ),
     "GatewayFailing": (
         [answers(429, rising(1)), answers(503, rising(1))],
@@ -215,13 +230,19 @@ def case(metrics: Metrics, every_s: int, alert: str | None) -> dict[str, Any]:
 
 
 @pytest.mark.parametrize("alert", CASES)
-def test_an_alert_fires_for_its_trouble_and_only_then(alert: str, tmp_path: Path) -> None:
+def test_an_alert_fires_for_its_trouble_and_only_then(
+    alert: str, tmp_path: Path
+) -> None:
     raising, quiet = CASES[alert]
     assert raising and quiet
     # Prometheus's default, and the runbook's.
     intervals_s = (60, 15)
-    tests = [case(metrics, every_s, alert) for metrics in raising for every_s in intervals_s]
-    tests += [case(metrics, every_s, None) for metrics in quiet for every_s in intervals_s]
+    tests = [
+        case(metrics, every_s, alert) for metrics in raising for every_s in intervals_s
+    ]
+    tests += [
+        case(metrics, every_s, None) for metrics in quiet for every_s in intervals_s
+    ]
     # In the very millisecond of a scrape a range has one more sample than it usually does.
     file = {"rule_files": [str(RULES)], "evaluation_interval": "1m1ms", "tests": tests}
     (tmp_path / "cases.json").write_text(json.dumps(file))
@@ -237,11 +258,15 @@ def test_each_rule_names_a_section_that_exists() -> None:
     assert len(links) == len(CASES)
     for document, anchor in links:
         headings = re.findall(r"(?m)^#+ (.*)", (ROOT / document).read_text().lower())
-        assert anchor in [re.sub(r"[^\w -]", "", it).replace(" ", "-") for it in headings]
+        assert anchor in [
+            re.sub(r"[^\w -]", "", it).replace(" ", "-") for it in headings
+        ]
 
 
 def test_prometheus_takes_the_runbooks_configuration(tmp_path: Path) -> None:
-    [configuration] = re.findall(r"(?s)```yaml\n(.*?)```", (ROOT / "docs/runbook.md").read_text())
+    [configuration] = re.findall(
+        r"(?s)```yaml\n(.*?)```", (ROOT / "docs/runbook.md").read_text()
+    )
     (tmp_path / "prometheus.yml").write_text(configuration)
     shutil.copy(RULES, tmp_path)
     promtool("check", "config", tmp_path / "prometheus.yml")

@@ -226,6 +226,14 @@ fn a_dropped_key_raises_the_floor_so_a_date_that_steps_back_pays_nothing_again()
 }
 
 #[test]
+fn a_date_that_leaps_ahead_drops_no_key_early() {
+    let mut world = World::new();
+    world.play("sign a 0:0=5 -> 0:1=5 \n once a rent for 60000 \n submit a \n wait 900000000");
+    assert!(world.pass(40).record("rent").is_some());
+    assert!(world.pass(25).record("rent").is_none());
+}
+
+#[test]
 fn a_date_that_is_ahead_when_a_key_is_taken_does_not_shorten_its_life() {
     let mut world = World::new();
     world.play("sign a 0:0=5 -> 0:1=5 \n once a rent for 50000 \n wait 45000 \n submit a");
