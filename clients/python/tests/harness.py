@@ -94,6 +94,13 @@ class Dev:
         self._process.terminate()
         self._process.wait()
 
+    def run(self, arguments: str, exits: int = 0) -> str:
+        """Runs `tallyport ARGUMENTS` beside it, and returns all that it prints."""
+        command = [BINARY, *arguments.split()]
+        ran = subprocess.run(command, cwd=self.folder, capture_output=True, text=True, check=False)
+        assert ran.returncode == exits, ran
+        return ran.stdout + ran.stderr
+
     def gateway_file(self, cooperative: int, name: str) -> str:
         return (self.dir / f"gateways/{cooperative}/{name}").read_text().strip()
 

@@ -1,21 +1,31 @@
-"""Messages of ISO 20022 pay once, and no answer invites a second payment."""
+"""Messages of ISO 20022 pay once, and no answer invites a second payment.
+
+Each test runs on once-keys, on the register of format 2, and just after the switch between them.
+"""
 
 import re
 import shutil
-import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
 from uuid import uuid4
-from xml.etree import ElementTree
 
 import httpx
 import pytest
-from harness import OPENING, PATIENCE_S, Dev, Gateway, eventually, free_ports, fresh, start
+from harness import OPENING, PATIENCE_S, Dev, Gateway, free_ports, fresh, start
+from iso_calls import (
+    after_like_debits,
+    first_status,
+    in_minutes,
+    restamped,
+    send,
+    send_unfiled,
+    status_of,
+    statuses,
+)
 from iso_messages import (
     Fields,
     account,
@@ -28,9 +38,25 @@ from iso_messages import (
     read_camt053,
     read_pacs002,
 )
-from stdnum import iban as outside_iban
 
-from tallyport import Aborted, Client, Committed, Refused, iban
+from tallyport import Client, iban
+
+
+@pytest.fixture(scope="module", params=["format 3", "format 2", "switched"])
+def dev(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Dev]:
+    flags = f"--shards 2 --cooperatives 4 --currency EUR --gateways 2 --port {free_ports(14)}"
+    flags += " --in-format 2" * (request.param != "format 3")
+    with Dev(tmp_path_factory.mktemp("network"), flags) as dev:
+        if request.param == "switched":
+            dev.run("amend format 3")
+        yield dev
+
+
+@pytest.fixture(scope="module")
+def gateway(dev: Dev) -> Iterator[Gateway]:
+    gateway = Gateway(dev, free_ports(1))
+    yield gateway
+    gateway.kill()
 
 
 @pytest.fixture
@@ -44,41 +70,8 @@ def third(dev: Dev, tmp_path: Path) -> Iterator[Client]:
             gateway.kill()
 
 
-def status_of(transaction: Any) -> str:
-    return " ".join([transaction.tx_sts, *(it.rsn.cd for it in transaction.sts_rsn_inf)])
-
-
-def send(client: Client, message: bytes) -> Any:
-    """Repeats a message, as a bank would, for as long as only the network keeps it pending."""
-    reports = []
-
-    def is_answered() -> bool:
-        reports.append(read_pacs002(client.send_iso20022(message)))
-        return not {"PDNG", "PDNG NARR"} & set(map(status_of, reports[-1].tx_inf_and_sts))
-
-    eventually("the message is answered", is_answered)
-    return reports[-1]
-
-
-def statuses(client: Client, message: bytes) -> list[str]:
-    return [status_of(it) for it in send(client, message).tx_inf_and_sts]
-
-
-def first_status(client: Client, message: bytes) -> str:
-    return str(read_pacs002(client.send_iso20022(message)).tx_inf_and_sts[0].tx_sts)
-
-
 def balances(statement: Any) -> dict[str, Decimal]:
     return {it.tp.cd_or_prtry.cd: it.amt.value * 100 - OPENING for it in statement.bal}
-
-
-def in_minutes(minutes: float) -> str:
-    return (datetime.now(UTC) + timedelta(minutes=minutes)).isoformat()
-
-
-@pytest.mark.parametrize("number", ["0:0", "1:7", f"{2**32 - 1}:{2**64 - 1}"])
-def test_an_outside_library_accepts_an_ibans_check_digits(number: str) -> None:
-    assert outside_iban.calc_check_digits(iban(number)) == iban(number)[2:4]
 
 
 def test_a_payment_a_rejection_a_return_and_a_statement(client: Client, third: Client) -> None:
@@ -148,10 +141,6 @@ def test_the_answer_to_a_question_lists_each_group_that_it_names(client: Client)
     for message, expected in [(question, ["pacs.028", "pacs.008"]), (bare, ["pacs.028"])]:
         groups = read_pacs002(client.send_iso20022(message)).orgnl_grp_inf_and_sts
         assert [it.orgnl_msg_nm_id[:8] for it in groups] == expected
-
-
-def restamped(one: Fields, **ids: str | None) -> Fields:
-    return one | {"AccptncDtTm": in_minutes(0), "PmtId": one["PmtId"] | ids}
 
 
 def test_a_copy_of_what_has_paid_gets_its_status_or_is_named_a_duplicate(
@@ -233,204 +222,15 @@ def test_copies_that_race_at_two_gateways_pay_once(
     assert OPENING - client.account(payer).balance == paid >= 30
 
 
-def preload_faketime(monkeypatch: pytest.MonkeyPatch) -> None:
-    # It fails if a killed process with the same id has left its semaphore behind.
-    ask = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
-    answers = (subprocess.run(ask, capture_output=True, check=False).stdout for _ in range(100))
-    monkeypatch.setenv("LD_PRELOAD", next(filter(None, answers)).decode().strip())
-    monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
-
-
-def test_a_restarted_gateway_has_the_closed_minutes_from_its_disk(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    preload_faketime(monkeypatch)
-    flags = f"--shards 1 --cooperatives 2 --currency EUR --port {free_ports(7)}"
-    one, written = payment("1:7", "0:9", "1"), []
-
-    def times_of_pages() -> list[int]:
-        files = [it.stat() for it in tmp_path.glob("*/gateways/1/data/register/*")]
-        return [it.st_mtime_ns for it in files if it.st_size > 64]
-
-    for hours in range(3):
-        monkeypatch.setenv("FAKETIME", f"{hours:+}h")
-        with (
-            Dev(tmp_path, f"--gateways 1 {'' if hours else flags}") as dev,
-            dev.client(1) as client,
-        ):
-            copy = one | {"AccptncDtTm": in_minutes(60 * hours)}
-            assert statuses(client, pacs008(copy)) == ["ACSC"]
-            assert client.account("1:7").balance == OPENING - 100
-            if hours:
-                eventually("the page's minute is on disk", lambda: bool(times_of_pages()))
-                written.append(times_of_pages())
-    assert written[0] == written[1]
-
-
-def test_an_id_is_kept_for_five_days_even_if_the_date_steps_back(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    preload_faketime(monkeypatch)
-    flags = f"--shards 1 --cooperatives 2 --currency EUR --port {free_ports(7)}"
-    monkeypatch.setenv("FAKETIME", "-3h")
-    with Dev(tmp_path, flags):
-        one = payment("1:7", "0:9", "1")
-    for hours, payments in [(0, 1), (-2, 1), (119, 1), (121, 2)]:
-        monkeypatch.setenv("FAKETIME", f"{hours:+}h")
-        with Dev(tmp_path, "--gateways 1") as dev, dev.client(1) as client:
-            copy = one | {"AccptncDtTm": in_minutes(60 * hours)}
-            assert statuses(client, pacs008(copy)) == ["ACSC"]
-            assert client.account("1:7").balance == OPENING - 100 * payments
-
-
-def test_an_old_key_and_a_new_use_of_its_id_keep_their_own_outcomes(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    preload_faketime(monkeypatch)
-    flags = f"--shards 1 --cooperatives 2 --currency EUR --port {free_ports(7)}"
-    monkeypatch.setenv("FAKETIME", "+0h")
-    with Dev(tmp_path, f"--gateways 1 {flags}") as dev, dev.client(1) as client:
-        old = [payment("1:7", "0:9", "1"), payment("1:8", "0:9", "10001")]
-        assert statuses(client, pacs008(*old)) == ["ACSC", "RJCT AM04"]
-        assert statuses(client, pacs008(payment("1:9", "1:8", "1"))) == ["ACSC"]
-    monkeypatch.setenv("FAKETIME", "+121h")
-    with Dev(tmp_path, "--gateways 1") as dev, dev.client(1) as client:
-        for _ in range(2):
-            assert statuses(client, pacs008(*old)) == ["ACSC", "RJCT AM04"]
-            assert [statuses(client, pacs028(it)) for it in old] == [["ACSC"], ["RJCT AM04"]]
-            new = [it | {"AccptncDtTm": in_minutes(60 * 121)} for it in old]
-            assert statuses(client, pacs008(*new)) == ["ACSC", "ACSC"]
-            assert [client.account(it).balance for it in ["1:7", "1:8"]] == [OPENING - 200, 0]
-
-
-def test_a_filed_payment_that_was_never_sent_ends_after_the_date_steps_back(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    preload_faketime(monkeypatch)
-    monkeypatch.setenv("FAKETIME", "-1h")
-    with Dev(tmp_path, f"--shards 1 --cooperatives 2 --currency EUR --port {free_ports(7)}"):
-        one = payment("1:7", "0:9", "1")
-    monkeypatch.setenv("FAKETIME", "+1h")
-    with Dev(tmp_path, "--gateways 1") as dev, dev.client(1) as client:
-        # The gateway holds it back until its time is near.
-        first = pacs008(one | {"AccptncDtTm": in_minutes(60.9)})
-        first_status(client, first)
-    shutil.rmtree(dev.dir / "gateways/1/data")
-    monkeypatch.setenv("FAKETIME", "+0h")
-    with Dev(tmp_path, "--gateways 1") as dev, dev.client(1) as client:
-        assert statuses(client, pacs008(payment("1:8", "0:9", "1"))) == ["ACSC"]
-        assert b"ahead of the network" not in client.send_iso20022(pacs008(restamped(one)))
-        assert statuses(client, pacs008(restamped(one))) == ["RJCT NARR"]
-    shutil.rmtree(dev.dir / "gateways/1/data")
-    monkeypatch.setenv("FAKETIME", "+1h")
-    with Dev(tmp_path, "--gateways 1") as dev, dev.client(1) as client:
-        assert statuses(client, first) == ["RJCT NARR"]
-        assert client.account("1:7").balance == OPENING
-
-
-def send_unfiled(client: Client, one: Fields, payer: str, payee: str, amount: int = 100) -> None:
-    """0.2.0 made the same request of a payment as a JSON call with its key does."""
-    key, legs = f"{one['AccptncDtTm']}/{one['PmtId']['TxId']}", ({payer: amount}, {payee: amount})
-
-    def is_decided() -> bool:
-        outcome = client.transfer(*legs, end_to_end="E-1", idempotency_key=key)
-        return isinstance(outcome, Committed | Aborted)
-
-    eventually("it is decided", is_decided)
-
-
-def test_an_old_copy_neither_gets_nor_gives_the_status_of_a_new_use(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    preload_faketime(monkeypatch)
-    flags = f"--shards 1 --cooperatives 2 --currency EUR --port {free_ports(7)}"
-    monkeypatch.setenv("FAKETIME", "+0h")
-    with Dev(tmp_path, f"--gateways 1 {flags}") as dev, dev.client(1) as client:
-        one = payment("1:7", "0:9", "1")
-        copy = restamped(one)
-        assert [statuses(client, pacs008(it)) for it in [one, copy]] == [["ACSC"]] * 2
-    monkeypatch.setenv("FAKETIME", "+121h")
-    with Dev(tmp_path, "--gateways 1") as dev, dev.client(1) as client:
-
-        def is_doubted() -> bool:
-            reports = [client.send_iso20022(it) for it in [pacs008(copy), pacs028(copy)]]
-            assert all(b">PDNG<" in it for it in reports)
-            return all(b"five days old" in it for it in reports)
-
-        for _ in range(2):
-            eventually("the old copy is doubted", is_doubted)
-            new = one | {"AccptncDtTm": in_minutes(60 * 121)}
-            assert statuses(client, pacs008(new)) == ["ACSC"]
-            assert client.account("1:7").balance == OPENING - 200
-
-
-def test_what_paid_unfiled_last_week_is_not_taken_for_this_weeks_payment(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    clock = tmp_path / "clock"
-    clock.write_text("+0d")
-    preload_faketime(monkeypatch)
-    monkeypatch.setenv("FAKETIME_TIMESTAMP_FILE", str(clock))
-    monkeypatch.setenv("FAKETIME_NO_CACHE", "1")
-    flags = f"--shards 1 --cooperatives 2 --currency EUR --port {free_ports(7)}"
-    with Dev(tmp_path, f"--gateways 1 {flags}") as dev, dev.client(1) as client:
-
-        def on(day: int, one: Fields) -> bytes:
-            return pacs008(one | {"AccptncDtTm": in_minutes(24 * 60 * day)})
-
-        def move_to(day: int) -> None:
-            (tmp_path / "next").write_text(f"+{day}d")
-            (tmp_path / "next").rename(clock)
-            eventually(
-                "that day's payment pays",
-                lambda: first_status(client, on(day, payment("1:7", "0:1", "0.01"))) == "ACSC",
-            )
-
-        noted, resent = payment("1:7", "0:9", "1"), payment("1:8", "0:9", "1")
-        send_unfiled(client, noted, "1:7", "0:9")
-        send_unfiled(client, resent, "1:8", "0:9")
-        move_to(3)
-        assert statuses(client, pacs008(resent)) == ["ACSC"]
-        move_to(7)
-        assert [statuses(client, on(7, it)) for it in [noted, resent]] == [["ACSC"], ["RJCT AM05"]]
-        assert [it.amount for it in client.statement(before="2100-01-01")].count(100) == 3
-
-
-def test_what_paid_before_the_register_is_not_said_to_be_unpaid(client: Client) -> None:
-    payer, payee = fresh(1), fresh(3)
-    paid = payment(payer, payee, "1")
-    send_unfiled(client, paid, payer, payee)
-    bic = {"CdtrAgt": {"FinInstnId": {"BICFI": "AAAADEFF"}}}
-    assert statuses(client, pacs008(restamped(paid) | bic)) == ["RJCT AM05"]
-
-    first = payment(payer, payee, "10000")
-    send_unfiled(client, first, payer, payee, OPENING)
-    send_unfiled(client, payment(payer, payee, "1"), fresh(1), payer)
-    send_unfiled(client, restamped(first), payer, payee, OPENING)
-    assert client.account(payer).balance == 0
-    for message in [pacs028(first), pacs008(restamped(first))]:
-        assert statuses(client, message) == ["ACSC"]
-
-
-def after_like_debits(client: Client, count: int) -> bytes:
-    """A payment whose time has nanoseconds, from an account that has made as many like it."""
-    payer, payee = fresh(1), fresh(3)
-
-    def pay(_: int) -> None:
-        send_unfiled(client, payment(payer, payee, "1"), payer, payee)
-
-    with ThreadPoolExecutor(32) as threads:
-        list(threads.map(pay, range(count)))
-    time = in_minutes(0)[:19] + ".000000001Z"
-    return pacs008(payment(payer, payee, "1") | {"AccptncDtTm": time})
-
-
 def test_a_time_in_nanoseconds_pays_after_like_debits(client: Client) -> None:
     assert statuses(client, after_like_debits(client, 24)) == ["ACSC"]
 
 
-@pytest.mark.xfail(reason="known issue T46")
-def test_a_payment_does_not_wait_for_its_debtors_history(client: Client) -> None:
+def test_a_payment_does_not_wait_for_its_debtors_history(
+    request: pytest.FixtureRequest, dev: Dev, client: Client
+) -> None:
+    if request.node.callspec.params["dev"] != "format 3":
+        request.applymarker(pytest.mark.xfail(reason="known issue T46"))
     assert first_status(client, after_like_debits(client, 1_000)) == "ACSC"
 
 
@@ -457,27 +257,6 @@ def test_a_question_about_a_return_never_gets_a_payments_status(client: Client) 
     key = {"RtrId": one["PmtId"]["TxId"], "SttlmTmIndctn": {"DbtDtTm": one["AccptncDtTm"]}}
     for message in [pacs004(payee, paid.clr_sys_ref, "1", **key), question]:
         assert statuses(client, message) == ["RJCT AM05"]
-
-
-@pytest.mark.parametrize("precision", ["seconds", "microseconds"])
-def test_what_paid_before_the_register_is_not_paid_again(client: Client, precision: str) -> None:
-    payer, payee = fresh(1), fresh(3)
-    time = datetime.now(UTC).isoformat(timespec=precision)
-    first, alike = (payment(payer, payee, "1") for _ in range(2))
-    first["AccptncDtTm"] = alike["AccptncDtTm"] = time
-    send_unfiled(client, first, payer, payee)
-    for copy in [restamped(first), first, alike]:
-        assert statuses(client, pacs008(copy)) == ["ACSC"]
-    assert client.account(payer).balance == OPENING - 200
-
-
-@pytest.mark.xfail(reason="known issue W44")
-def test_what_paid_before_the_register_is_known_by_its_uetr(client: Client) -> None:
-    payer, payee = fresh(1), fresh(3)
-    first = payment(payer, payee, "1")
-    send_unfiled(client, first, payer, payee)
-    statuses(client, pacs008(restamped(first, TxId=uuid4().hex)))
-    assert client.account(payer).balance == OPENING - 100
 
 
 def test_what_the_schema_allows_is_not_blamed(client: Client) -> None:
@@ -567,58 +346,23 @@ def test_no_element_or_attribute_is_ignored_wherever_it_is(client: Client) -> No
     assert statuses(client, (head + foot).encode()) == ["RJCT CH17"] * len(spoiled)
 
 
-def test_xml_that_is_malformed_huge_deep_or_has_entities_changes_nothing(
-    client: Client, tmp_path: Path
-) -> None:
-    payer, file = fresh(1), tmp_path / "private"
-    file.write_text("not to be read")
-    one = payment(payer, "3:1", "1")
-    sound = pacs008(one).split(b"?>")[1]
-    laughs = "".join(f'<!ENTITY e{n + 1} "{f"&e{n};" * 10}">' for n in range(9))
-
-    def with_id(text: bytes, entities: str = "") -> bytes:
-        doctype = f"<!DOCTYPE Document [{entities}]>" if entities else ""
-        return doctype.encode() + sound.replace(b"E-1", text)
-
-    for message, why in [
-        (b"", "not one Document"),
-        (b'{"debits": []}', "not one Document"),
-        (sound + sound, "not one Document"),
-        (sound.removesuffix(b"</ns0:Document>"), "cut short"),
-        (with_id(b"</a>"), "FF01"),
-        (with_id(b"\xff"), "not UTF-8"),
-        (with_id(b"&#1;"), "malformed entity reference"),
-        (with_id(b"&e;"), "entity"),
-        (with_id(b"&e;", f'<!ENTITY e SYSTEM "{file.as_uri()}">'), "DOCTYPE"),
-        (with_id(b"&e9;", f'<!ENTITY e0 "ha">{laughs}'), "DOCTYPE"),
-        (with_id(b"<a>" * 30_000 + b"</a>" * 30_000), "nested more than 16"),
-        (with_id(b"<a" + b"".join(b' a%d=""' % n for n in range(20_000)) + b"/>"), "attributes"),
-        (with_id(b'<a xmlns="%s"/>' % (b"n" * 257)), "namespace has more than 256"),
-        (sound.ljust(256 * 1024 + 1), "over 262144 bytes"),
-        (pacs008(*[one] * 101), "AM18"),
-        (sound.replace(b"001.08", b"001.02"), "no pacs.008.001.08"),
+def test_what_a_json_call_has_paid_under_its_key_is_not_paid_again(client: Client) -> None:
+    payer, payee = fresh(1), fresh(3)
+    first = payment(payer, payee, "1")
+    send_unfiled(client, first, payer, payee)
+    for copy, expected in [
+        (first, "ACSC"),
+        (restamped(first), "ACSC"),
+        (restamped(first, TxId=uuid4().hex), "RJCT AM05"),
     ]:
-        with pytest.raises(Refused, match=why) as refusal:
-            client.send_iso20022(message)
-        assert (refusal.value.code, refusal.value.is_final) == ("invalid_request", False)
-    assert client.account(payer).balance == OPENING
+        assert statuses(client, pacs008(copy)) == [expected]
+    assert client.account(payer).balance == OPENING - 100
 
 
-def test_no_mutation_that_expat_refuses_is_taken(client: Client) -> None:
-    """Its transaction has no id, so one that is taken is rejected at once."""
-    sound = (
-        b"<?xml version='1.0' encoding='UTF-8' standalone='no'?><!--a--><Document "
-        b"xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.004.001.09'><PmtRtr><GrpHdr><MsgId>M</MsgId>"
-        b"<CreDtTm>2027-01-01T00:00:00</CreDtTm></GrpHdr><TxInf><A b='&lt;'>&#65;<![CDATA[c]]></A>"
-        b"</TxInf></PmtRtr></Document>"
-    )
-    extras = [b"<", b"&", b"]]>", b"'", b"\0", b"--", b":", b"?>", b"<?xml version='1.0'?>"]
-    client.send_iso20022(sound)
-    for at in range(len(sound) + 1):
-        cuts = [sound[:at], sound[:at] + sound[at + 1 :]]
-        for file in cuts + [sound[:at] + it + sound[at:] for it in extras]:
-            try:
-                ElementTree.fromstring(file)
-            except (ElementTree.ParseError, LookupError):
-                with pytest.raises(Refused):
-                    print(file, client.send_iso20022(file))
+def test_a_rejected_id_with_the_uetr_of_what_has_paid_is_a_duplicate(client: Client) -> None:
+    payer = fresh(1)
+    paid, rejected = (payment(payer, "3:1", amount) for amount in ["1", "10001"])
+    assert statuses(client, pacs008(paid, rejected)) == ["ACSC", "RJCT AM04"]
+    mixed = restamped(paid, TxId=rejected["PmtId"]["TxId"])
+    assert statuses(client, pacs008(mixed)) == ["RJCT AM05"]
+    assert client.account(payer).balance == OPENING - 100

@@ -1,4 +1,4 @@
-"""The register of ISO 20022, at a gateway that is far from its shard."""
+"""ISO 20022 at a gateway that is far from its shard."""
 
 import asyncio
 import re
@@ -6,7 +6,7 @@ import shutil
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from threading import Event
@@ -14,6 +14,7 @@ from uuid import uuid4
 
 import pytest
 from harness import OPENING, PATIENCE_S, Dev, eventually, free_ports, start
+from iso_calls import one_shard
 from iso_messages import now, pacs008, payment
 
 from tallyport import Client
@@ -55,17 +56,15 @@ def one_way_s() -> float:
     return 0.15
 
 
-@pytest.fixture
-def gateways(tmp_path: Path, one_way_s: float) -> Iterator[tuple[Client, Client]]:
-    """One beside its shard, and one far away. Both have read the register."""
+@contextmanager
+def behind(distance: Distance, dev: Dev, port: int) -> Iterator[Client]:
+    """A second gateway of cooperative 1, which reaches the replicas only through `distance`."""
     with ExitStack() as stack:
-        port, folder = free_ports(7), tmp_path / "far"
-        flags = f"--shards 1 --cooperatives 2 --currency EUR --gateways 1 --port {port}"
-        dev, distance = stack.enter_context(Dev(tmp_path, flags)), Distance(port)
         stack.enter_context(ThreadPoolExecutor()).submit(asyncio.run, distance.serve())
         stack.callback(distance.is_over.set)
         assert distance.listens.wait(PATIENCE_S)
 
+        folder = dev.folder / "far"
         shutil.copytree(dev.dir / "cooperatives", folder / "cooperatives")
         manifest = (dev.dir / "network.toml").read_text()
         for n in range(7):
@@ -74,8 +73,18 @@ def gateways(tmp_path: Path, one_way_s: float) -> Iterator[tuple[Client, Client]
         process = stack.enter_context(start(folder, "gateway --as 1 --listen 127.0.0.1:0 --dir ."))
         stack.callback(process.kill)
         url, token = ((folder / "gateways/1" / it).read_text() for it in ["url", "spend.token"])
-        far = stack.enter_context(Client(url, token, dev.network, timeout=PATIENCE_S))
-        near = stack.enter_context(dev.client(1))
+        yield stack.enter_context(Client(url, token, dev.network, timeout=PATIENCE_S))
+
+
+@pytest.fixture
+def gateways(tmp_path: Path, one_way_s: float, in_format: int) -> Iterator[tuple[Client, Client]]:
+    """One beside its shard, and one far away. Both have paid once."""
+    port = free_ports(7)
+    with (
+        Dev(tmp_path, f"--gateways 1 {one_shard(in_format, port)}") as dev,
+        behind(distance := Distance(port), dev, port) as far,
+        dev.client(1) as near,
+    ):
         for client in near, far:
             settle(client, pacs008(payment("1:1", "0:1", "1")))
         distance.one_way_s = one_way_s
@@ -101,6 +110,7 @@ def renewed(message: bytes) -> bytes:
     return re.sub(r"(?<=<ns0:AccptncDtTm>)[^<]+", now(), text).encode()
 
 
+@pytest.mark.parametrize("in_format", [2, 3])
 def test_a_burst_of_payments_is_answered(gateways: tuple[Client, Client]) -> None:
     _, far = gateways
     message = pacs008(*(payment("1:7", "0:9", "0.01") for _ in range(100)))
@@ -110,6 +120,7 @@ def test_a_burst_of_payments_is_answered(gateways: tuple[Client, Client]) -> Non
 
 
 @pytest.mark.xfail(reason="known issue T46")
+@pytest.mark.parametrize("in_format", [2, 3])
 def test_no_payment_of_a_burst_needs_a_resend(gateways: tuple[Client, Client]) -> None:
     _, far = gateways
     message = pacs008(*(payment("1:7", "0:9", "0.01") for _ in range(100)))
@@ -119,6 +130,7 @@ def test_no_payment_of_a_burst_needs_a_resend(gateways: tuple[Client, Client]) -
 
 
 @pytest.mark.parametrize("one_way_s", [0.15, 0.3])
+@pytest.mark.parametrize("in_format", [2, 3])
 def test_a_nearer_gateway_does_not_keep_a_payment_pending(gateways: tuple[Client, Client]) -> None:
     near, far = gateways
     message, is_over = pacs008(payment("1:8", "0:9", "0.01")), Event()

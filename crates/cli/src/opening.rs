@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, path::Path, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
-use tallyport_protocol::{Exponent, Network, Opening, OpeningBalances};
+use tallyport_protocol::{Exponent, Inheritance, Network, Opening, OpeningBalances};
 
 use crate::spreadsheet::{self, Checked, Fault, Flags, Layout, Reading, Units};
 
@@ -14,6 +14,9 @@ const MAX_BYTES: u64 = 4 << 30;
 
 /// The column that marks an export's closing balances. It has their [`origin`].
 pub const ORIGIN: &str = "tallyport_network";
+
+/// The file of a network's once-keys, which lies beside its closing balances.
+pub const ONCE_KEYS: &str = "once-keys.txt";
 
 const ALL_OPEN: &str = "Every account of a new network is open, with nothing held and nobody suspended. Remove the lines \
                         of closed accounts, give what is held to whoever is to have it, and then remove that column \
@@ -47,10 +50,15 @@ const LAYOUT: Layout = Layout {
 /// The start of a network's id, and a time after that of every id which one of its shards had decided by `decided_ms`.
 /// Its exponent follows, unless that is the default.
 pub fn origin(network: &Network, decided_ms: u64) -> String {
-    let closed_ms = decided_ms + u64::from(network.rules().id_lead_ms) + 1;
+    let closed_ms = closed_ms(network, decided_ms);
     let exponent =
         Some(network.exponent()).filter(|it| !it.is_default()).map(|it| format!("/{it}"));
     format!("{:.8}/{closed_ms}{}", network.id().to_string(), exponent.unwrap_or_default())
+}
+
+/// The time in that mark.
+pub fn closed_ms(network: &Network, decided_ms: u64) -> u64 {
+    decided_ms + u64::from(network.rules().id_lead_ms) + 1
 }
 
 /// What a file has.
@@ -68,9 +76,11 @@ pub struct Books {
 }
 
 /// Reads a file. If its balances are just those that a plan or a network is `known` to have, no line
-/// of it is in doubt.
+/// of it is in doubt. If that has inherited once-keys, they are read too.
 pub fn read(path: &Path, flags: &Flags, known: Option<&Opening>) -> Result<Books> {
-    let read = || parse(&spreadsheet::load(path, MAX_BYTES)?, flags, known);
+    let has_keys = matches!(known, Some(Opening::Inherited { .. }));
+    let keys = has_keys.then(|| read_keys(path)).transpose()?;
+    let read = || parse(&spreadsheet::load(path, MAX_BYTES)?, flags, known, keys);
     let mut books = read().with_context(|| format!("cannot use {}", path.display()))?;
     if books.are_closing && books.closed_ms.is_none() && known.is_none() {
         let saved = path.metadata().and_then(|it| it.modified()).ok();
@@ -85,7 +95,24 @@ pub fn read(path: &Path, flags: &Flags, known: Option<&Opening>) -> Result<Books
     Ok(books)
 }
 
-pub(crate) fn parse(bytes: &[u8], flags: &Flags, known: Option<&Opening>) -> Result<Books> {
+/// Reads the once-keys that lie beside a file of closing balances.
+pub fn read_keys(balances: &Path) -> Result<Inheritance> {
+    let path = balances.with_file_name(ONCE_KEYS);
+    let read = || {
+        let bytes = spreadsheet::load(&path, MAX_BYTES)?;
+        anyhow::Ok(Inheritance::from_text(&String::from_utf8_lossy(&bytes))?)
+    };
+    read().with_context(|| {
+        format!("cannot use {}, which an export writes beside its closing balances", path.display())
+    })
+}
+
+pub(crate) fn parse(
+    bytes: &[u8],
+    flags: &Flags,
+    known: Option<&Opening>,
+    keys: Option<Inheritance>,
+) -> Result<Books> {
     let (mut rows, mut closed_ms) = (Vec::new(), None);
     let mut exponents = BTreeSet::new();
     let mut reading = Reading::new(bytes, &LAYOUT, flags, |row| {
@@ -104,7 +131,7 @@ pub(crate) fn parse(bytes: &[u8], flags: &Flags, known: Option<&Opening>) -> Res
         [Some(theirs)] if theirs == exponent => {}
         [Some(exponent)] => {
             drop(rows);
-            return parse(bytes, &Flags { exponent, ..flags.clone() }, known);
+            return parse(bytes, &Flags { exponent, ..flags.clone() }, known, keys);
         }
         _ => bail!(
             "its column {ORIGIN} does not give one number of decimals for all balances, so they cannot open one network"
@@ -126,7 +153,10 @@ pub(crate) fn parse(bytes: &[u8], flags: &Flags, known: Option<&Opening>) -> Res
         let cause = format!("account {account} is listed twice, first on line {first}");
         reading.refuse(line, Fault::new(cause, "Give each account one line."));
     }
-    let balances = OpeningBalances::new(rows.into_iter().map(|row| (row.0, row.2)).collect());
+    let mut balances = OpeningBalances::new(rows.into_iter().map(|row| (row.0, row.2)).collect());
+    if let Ok(balances) = &mut balances {
+        balances.inheritance = keys;
+    }
     if known.is_some_and(|known| balances.as_ref().is_ok_and(|it| it.opening() == *known)) {
         reading.confirm();
     }

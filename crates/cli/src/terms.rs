@@ -1,7 +1,11 @@
 //! What a new network is, before anyone has a key or an address in it.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
-use tallyport_protocol::{Amount, Exponent, Limits, Opening, OpeningBalances, Rules, ShardId};
+use tallyport_protocol::{
+    Amount, CooperativeId, Exponent, Inheritance, Limits, Opening, OpeningBalances, Rules, ShardId,
+};
 
 use crate::{council::limits, folder::Size};
 
@@ -95,6 +99,36 @@ impl Terms {
             listed: balances.balances().len(),
             ..terms
         })
+    }
+
+    /// Refuses once-keys that this network could not hold. Returns a warning for each table that is near its default limit.
+    pub fn check_room_for(&self, keys: &Inheritance) -> Result<Vec<String>> {
+        let (mut warnings, mut totals) = (Vec::new(), BTreeMap::new());
+        let shard_of = |cooperative| cooperative % u32::from(self.shards);
+        for (&(CooperativeId(id), table), inherited) in &keys.tables {
+            let (count, shard) = (inherited.records.len() as u64, shard_of(id));
+            ensure!(
+                id < self.cooperatives,
+                "cooperative {id} has once-keys, so give --cooperatives {} or more",
+                u64::from(id) + 1
+            );
+            let total = totals.entry((shard, table)).or_insert(0);
+            *total += count;
+            ensure!(
+                *total <= table.shard_keys(),
+                "shard {shard} would inherit over {} once-keys of {table}: give it more --shards",
+                table.shard_keys()
+            );
+            let neighbours = (0..self.cooperatives).filter(|&it| shard_of(it) == shard).count();
+            let limit = table.shared_keys() / neighbours as u64;
+            if count > limit / 2 {
+                warnings.push(format!(
+                    "cooperative {id} inherits {count} once-keys of {table}, and its limit will be {limit}. \
+                     Raise that with `tallyport amend limits` before it pays"
+                ));
+            }
+        }
+        Ok(warnings)
     }
 
     /// What a charter gives each cooperative.

@@ -42,7 +42,7 @@ pub mod webhook;
 #[doc(hidden)]
 pub mod entries;
 
-pub use api::Iban;
+pub use api::{Iban, count_iso_keys};
 pub use error::Error;
 pub use gateway::{Gateway, Limits, Settings};
 pub use metrics::Metrics;

@@ -22,6 +22,7 @@ mod entries;
 mod forecast;
 mod format_3;
 mod ids;
+mod inheritance;
 mod once_keys;
 pub mod records;
 mod roster;
@@ -33,8 +34,8 @@ use std::sync::Arc;
 
 use tallyport_protocol::{
     Account, AccountId, BalanceProof, BookRoots, Certificate, Certified, CertifiedBooks,
-    CooperativeId, CountProof, Digest, Header, ListingProof, Message, Network, OpeningBalances,
-    Resident, Rest, Series, ShardId, Slice, Stamp, StreamHead,
+    CooperativeId, CountProof, Digest, Header, ListingProof, Message, Network, Opening,
+    OpeningBalances, Resident, Rest, Series, ShardId, Slice, Stamp, StreamHead,
     catalog::Catalog,
     merkle::{Place, Tree},
     threads::Threads,
@@ -130,7 +131,13 @@ impl Ledger {
     ) -> Result<Self, GenesisError> {
         let (network, known) = (Arc::new(network.at_genesis()), network);
         let accounts = Table::genesis(&network, shard, imported)?;
-        let books = Books::new(&network, shard, &accounts);
+        let mut books = Books::new(&network, shard, &accounts);
+        if let Opening::Inherited { .. } = network.genesis().opening {
+            let keys = imported.and_then(|it| it.inheritance.as_ref());
+            let keys =
+                keys.filter(|_| network.has_format_3()).ok_or(GenesisError::OtherBalances)?;
+            books.inherit(network.residents(shard), keys);
+        }
         let (roots, heads) = (books.roots(), books.heads());
         let residents = books.residents(network.residents(shard), accounts.summaries());
         let header = Header {

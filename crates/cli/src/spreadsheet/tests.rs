@@ -9,7 +9,9 @@ use crate::{deploy::Machine, opening};
 const CLEAN: &str = "account,balance\n0:3,125000\n1:17,50\n";
 
 fn open(text: impl AsRef<[u8]>, flags: &Flags) -> Result<OpeningBalances, String> {
-    opening::parse(text.as_ref(), flags, None).map(|it| it.balances).map_err(|it| it.to_string())
+    opening::parse(text.as_ref(), flags, None, None)
+        .map(|it| it.balances)
+        .map_err(|it| it.to_string())
 }
 
 fn clean() -> OpeningBalances {
@@ -219,7 +221,10 @@ fn no_cut_gives_other_balances_under_an_expected_total_or_inside_a_line() {
 fn balances_that_are_known_leave_no_doubt() {
     let (text, known) = (b"balance,account\n125000,00:03\n50,1:17", clean().opening());
     assert!(open(text, &expecting(125_050)).is_err());
-    assert_eq!(opening::parse(text, &Flags::default(), Some(&known)).unwrap().balances, clean());
+    assert_eq!(
+        opening::parse(text, &Flags::default(), Some(&known), None).unwrap().balances,
+        clean()
+    );
 }
 
 #[test]

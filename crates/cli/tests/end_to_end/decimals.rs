@@ -96,7 +96,12 @@ fn a_successor_keeps_the_decimals_of_its_balances_or_must_be_told_them() {
     let open = |lines: &str, flags: &str| {
         let file = format!("account,balance,tallyport_network\n{lines}");
         fs::write(scratch.path("old.csv"), file).unwrap();
-        plan(&scratch, &format!("--opening-csv old.csv --council 4 --currency KWD {flags}"))
+        plan(
+            &scratch,
+            &format!(
+                "--opening-csv old.csv --without-once-keys --council 4 --currency KWD {flags}"
+            ),
+        )
     };
     let exponent = |ran: Ran| ran.exits(0).json()["exponent"].clone();
     assert_eq!(exponent(open("0:1,1250,\n", "--expect-total 1.250")), 3);

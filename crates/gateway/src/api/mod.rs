@@ -54,7 +54,7 @@ pub use self::{
     batch::BatchPlaces,
     entry::{Entry, Fields},
     input::read_up_to,
-    iso20022::{Iban, Register},
+    iso20022::{Iban, Register, count_iso_keys},
     operations::Readiness,
     problem::{Kind, Problem},
     reservations::Notice,

@@ -275,6 +275,17 @@ impl Dispatcher {
         seen: Option<u64>,
     ) -> Result<Accepted, Refusal> {
         let request = key.request(self.cooperative, action);
+        self.submit_request(key, request, deadline, seen).await
+    }
+
+    /// The same for a request of that key which has a once-key, or is a withdrawal.
+    pub(crate) async fn submit_request(
+        &self,
+        key: IdempotencyKey,
+        request: Request,
+        deadline: Deadline,
+        seen: Option<u64>,
+    ) -> Result<Accepted, Refusal> {
         request.check(self.network()).map_err(client::Error::from)?;
         let (height, known) = (self.seen(), self.cases().get(key.id()));
         let (case, is_new) = match known {

@@ -163,6 +163,8 @@ impl Follower {
             let (_, rest) = status.split_once("<TxSts>ACSC<")?.1.split_once("<AcctSvcrRef>")?;
             rest.split_once('<')?.0.parse().ok()
         });
+        // A successor has no proof of what its predecessor paid.
+        let ids = ids.filter(|&id| !client.network().predates(id));
         try_join_all(ids.map(|id| client.lookup(RequestKey { submitter, id }))).await?;
         if client.height(home) < seen {
             client.statement(submitter, u64::MAX).await?;

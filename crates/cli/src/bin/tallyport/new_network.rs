@@ -1,11 +1,17 @@
 //! The flags that say what a new network is, for `dev` and `deploy plan` alike.
 
-use anyhow::{Result, ensure};
-use clap::{ArgMatches, parser::ValueSource};
-use tallyport::{folder::Size, terms::Terms};
-use tallyport_protocol::{Charter, Exponent};
+use std::path::Path;
 
-use crate::opening_file::OpeningFile;
+use anyhow::{Result, anyhow, ensure};
+use clap::{ArgMatches, parser::ValueSource};
+use tallyport::{
+    folder::Size,
+    opening::{self, ONCE_KEYS},
+    terms::Terms,
+};
+use tallyport_protocol::{Charter, Exponent, Inheritance};
+
+use crate::{answer::warn, opening_file::OpeningFile};
 
 #[derive(clap::Args)]
 #[command(mut_arg("opening_csv", |it| it.conflicts_with_all(["accounts_per_cooperative", "opening_balance"])))]
@@ -18,6 +24,10 @@ pub struct NewNetwork {
     /// An export's closing.csv implies this
     #[arg(long, requires = "opening_csv")]
     pub successor: bool,
+    /// Open from an export's closing.csv without the once-keys.txt beside it. The network then pays no payroll
+    /// of an earlier date, and no new ISO 20022 transaction for five days
+    #[arg(long, requires = "opening_csv")]
+    without_once_keys: bool,
     /// The currency's ISO 4217 code, such as EUR [default: none, until the council names it]
     #[arg(long, value_name = "CODE", value_parser = parse_currency)]
     pub currency: Option<String>,
@@ -39,7 +49,13 @@ impl NewNetwork {
         let cooperatives = is_given(matches, "cooperatives").then_some(self.size.cooperatives);
         let listed = self.currency.as_deref().and_then(Exponent::of_currency);
         let chosen = self.exponent.or(listed).unwrap_or_default();
-        let books = self.opening.read_in(self.currency.clone(), chosen, None)?;
+        let mut books = self.opening.read_in(self.currency.clone(), chosen, None)?;
+        if let (Some(books), Some(path)) = (&mut books, &self.opening.opening_csv)
+            && books.are_closing
+            && !self.without_once_keys
+        {
+            books.balances.inheritance = Some(inheritance(path, books.closed_ms)?);
+        }
         let exponent = books.as_ref().map_or(chosen, |it| it.exponent);
         ensure!(
             self.exponent.is_none_or(|it| it == exponent),
@@ -56,12 +72,28 @@ impl NewNetwork {
             Some(books) => Terms::import(&books.balances, self.size.shards, cooperatives)?,
             None => Terms::generate(&self.size)?,
         };
+        if let Some(keys) = books.as_ref().and_then(|it| it.balances.inheritance.as_ref()) {
+            terms.check_room_for(keys)?.iter().for_each(warn);
+        }
         terms.currency.clone_from(&self.currency);
         terms.exponent = exponent;
         terms.closed_ms = books.as_ref().and_then(|it| it.closed_ms);
         terms.successor = self.successor || books.is_some_and(|it| it.are_closing);
         Ok(self.retention_days.into_iter().fold(terms, Terms::with_retention))
     }
+}
+
+/// The once-keys that go with closing balances of this time.
+fn inheritance(balances: &Path, closed_ms: Option<u64>) -> Result<Inheritance> {
+    let remedy = "Without them a payment of the earlier network could be made again. Export both files again with this \
+                  version. If that network is gone, see --without-once-keys";
+    let keys = opening::read_keys(balances).map_err(|error| anyhow!("{error:#}. {remedy}"))?;
+    ensure!(
+        Some(keys.closed_ms) == closed_ms,
+        "the once-keys in {ONCE_KEYS} are not of the same export as {}. {remedy}",
+        balances.display()
+    );
+    Ok(keys)
 }
 
 fn parse_currency(code: &str) -> Result<String, &'static str> {

@@ -19,7 +19,7 @@ use tallyport::{
 };
 use tallyport_protocol::{
     Absence, CreditError, CreditProof, Domain, Equivocation, EquivocationError, Fork, ForkError,
-    Network, Receipt, ReceiptError,
+    Inheritance, Network, Receipt, ReceiptError,
 };
 
 /// No more of a file is read. Only an export's and a backup are larger, and those are told by their start.
@@ -40,7 +40,7 @@ pub enum Kind {
     Manifest,
     /// A rebuilt shard's backup, of which the store may since have lost its part.
     Backup,
-    /// An export's closing balances, from which a network may have opened.
+    /// An export's closing balances or once-keys, from which a network may have opened.
     Balances,
     /// Any other file of an export. Those are large, so an export keeps only those that it does not make again.
     Export,
@@ -91,9 +91,10 @@ impl Kind {
             Self::Backup => bytes
                 .starts_with(b"tallyport backup ")
                 .then(|| format!("{:.16}", BACKUP.hash(&bytes).to_string())),
-            Self::Balances => bytes
-                .starts_with(b"account,balance,status,tallyport_network\n")
-                .then(|| "closing".into()),
+            Self::Balances => {
+                let starts = ["account,balance,status,tallyport_network\n", Inheritance::MARK];
+                starts.iter().any(|it| bytes.starts_with(it.as_bytes())).then(|| "closing".into())
+            }
             Self::Export => {
                 let is_such = bytes.starts_with(b"PAR1") || bytes.starts_with(b"{\"format\":");
                 is_such.then(|| "export".into())

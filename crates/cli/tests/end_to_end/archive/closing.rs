@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::json;
 use tallyport::deploy::Plan;
-use tallyport_protocol::{AccountChange, Action};
+use tallyport_protocol::{AccountChange, Action, Opening};
 
 use super::{
     export::query,
@@ -98,6 +98,7 @@ fn a_network_that_has_come_to_rest_is_carried_into_a_new_one() {
     new.shell("(echo host,site; seq 7 | sed 's/.*/m&,s&/') > machines.csv").exits(0);
     let is_successor = |edit: &str| {
         new.shell(&format!("< {} {edit} > books.csv", closing.display())).exits(0);
+        fs::copy(old.path("out/once-keys.txt"), new.path("once-keys.txt")).unwrap();
         new.run("deploy plan --machines machines.csv --opening-csv books.csv").exits(0);
         Plan::read(&new.path("plan.toml")).unwrap().successor
     };
@@ -126,9 +127,38 @@ fn a_successor_opens_after_every_id_that_was_decided_whatever_the_planners_clock
     assert!(opened_ms() > latest_ms + 20_000 && opened_ms() < days_ago(0) - 60_000);
 
     // As release 0.2.0 wrote it.
-    scratch.shell("sed -i 's|/.*||' out/closing.csv").exits(0);
-    plan().says("does not say when its network last paid");
+    scratch.shell("sed -i 's|/.*||' out/closing.csv; rm out/once-keys.txt").exits(0);
+    let plan = scratch.command_with_clock(&format!("{PLAN} --without-once-keys"), "-3d");
+    Ran::of(plan).exits(0).says("does not say when its network last paid");
     assert!(Plan::read(&scratch.path("plan.toml")).unwrap().successor);
+}
+
+#[test]
+fn closing_balances_open_a_network_only_with_the_once_keys_of_their_own_export() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    for (days, out) in [(2, "earlier"), (1, "out")] {
+        past.pay_at([days_ago(days)]);
+        past.snapshot();
+        scratch.json(&format!("archive export --balances-only --out {out}"), 0);
+    }
+    scratch.shell(&format!("{MACHINES}; mv out/once-keys.txt .")).exits(0);
+    scratch.run(PLAN).exits(2).says("once-keys.txt").says("--without-once-keys");
+    for (wrong, why) in [
+        ("cat earlier/once-keys.txt", "not of the same export"),
+        ("sed '$d' once-keys.txt", "cut short or changed"),
+        ("sed 's/since 0/since 1/' once-keys.txt", "cut short or changed"),
+    ] {
+        scratch.shell(&format!("{wrong} > out/once-keys.txt")).exits(0);
+        scratch.run(PLAN).exits(2).says(why);
+    }
+    scratch.shell("mv once-keys.txt out").exits(0);
+    let opening = |flag| {
+        scratch.run(&format!("{PLAN} {flag}")).exits(0);
+        Plan::read(&scratch.path("plan.toml")).unwrap().opening
+    };
+    assert!(matches!(opening(""), Opening::Inherited { keys_since_ms: 0, .. }));
+    assert!(matches!(opening("--without-once-keys"), Opening::Imported { .. }));
 }
 
 #[test]
@@ -170,7 +200,7 @@ fn closing_balances_pass_for_major_units_only_with_their_total() {
     scratch.shell(&format!("{MACHINES}; mkdir out; {file}")).exits(0);
     scratch.run(&format!("{PLAN} --units major")).exits(2).says("minor units");
     scratch
-        .run(&format!("{PLAN} --units major --expect-total 700.00"))
+        .run(&format!("{PLAN} --units major --expect-total 700.00 --without-once-keys"))
         .exits(0)
         .says("2 cooperatives");
 }

@@ -1,36 +1,39 @@
 //! Which status a transaction gets.
 //!
 //! A bank pays again when it is told `RJCT`. So that needs a proof that the transaction never pays, and whatever
-//! is not known is `PDNG`. There is one rule: **a transaction's status is that of the request under which the
-//! [register](super::register) has its names.** The first copy to come decides which request that is. A sound copy is
-//! sent under it. A first copy that has a fault is withdrawn under it, so that no later copy can pay.
+//! is not known is `PDNG`. There is one rule: **a transaction's status is that of the request which holds its
+//! [names](super::names) as once-keys.**
+//!
+//! Every copy goes to the ledger under the id `TIME/ID`: a sound one as its transfer, and a faulty one as a withdrawal.
+//! The first to arrive holds the names. Any other is void, and its decision names the holder for ever. If that id
+//! can give no answer, because it is too late or has had another use, a withdrawal with a fresh id takes the names.
 
-use tallyport_client::IdempotencyKey;
+use std::sync::Arc;
+
+use tallyport_client::{self as client, IdempotencyKey};
 use tallyport_protocol::{
-    AccountId, Action, Amount, Entry, Exponent, Purpose, RequestId, RequestKey, Transfer,
+    Action, Entry, Exponent, Once, OnceRecord, OnceState, OnceTable, Outcome, Request, RequestId,
+    RequestKey, Transfer, Void,
 };
 
 use super::{
     messages::{Carried, Order, Return, Transaction},
-    pages::{Filing, MINUTE_MS, Name},
+    names::{self, NO_TAG, Name, PERIOD_MS, POINTER_TAG},
     reasons::*,
-    register::PERIOD_MINUTES,
-    report::{Status, Verdict},
+    register,
+    stand_ins::{self, Pointer},
     values::{Read, end_to_end},
+    verdict::{Status, Verdict},
     xml,
 };
 use crate::{
     Gateway,
-    api::{returns::find_credit, shapes},
-    dispatcher::{Deadline, KEY_LEAD_MS, Record, Refusal},
+    api::{returns::find_credit, shapes::AbortReason},
+    dispatcher::{Deadline, KEY_LEAD_MS, Record, Refusal, Stage},
 };
 
-/// The reference of the withdrawal that stands for a transaction which was not sent.
-const NOT_SENT: &str = "ISO 20022 transaction, not sent";
-
-/// No id is filed this far ahead, and clocks that are not [wrong](Refusal::WrongClock) cannot make it seem so.
-/// So the date has stepped back, and the id would wait for as long as that step was.
-const STRANDED_MS: u64 = KEY_LEAD_MS + 30_000;
+/// What a predecessor had taken in may have paid this much later.
+const MARGIN_MS: u64 = 15 * 60_000;
 
 /// One message's call, at a gateway that has caught up with what the caller has `seen`.
 pub struct Call<'a> {
@@ -39,10 +42,22 @@ pub struct Call<'a> {
     pub seen: Option<u64>,
 }
 
+/// A payment or a return as it has come this time, or else a question about one.
+#[derive(Clone, Copy)]
+pub struct Sending<'a> {
+    pub names: &'a [Name],
+    /// The id that its key makes.
+    pub own: Option<RequestId>,
+    /// Its own time, or else the shard's date.
+    pub time_ms: u64,
+    pub transfer: Option<&'a Transfer>,
+    pub fault: Option<&'a Fault>,
+}
+
 impl Call<'_> {
     /// Answers a payment or a return.
     pub async fn judge(&self, transaction: &Transaction) -> Result<Verdict, Refusal> {
-        let Transaction { carried, names, key, order, legs, fault, .. } = transaction;
+        let Transaction { carried, names, key, order, fault, .. } = transaction;
         let own = key.as_ref().ok().map(IdempotencyKey::id);
         let transfer = match order {
             Ok(Order::Pay(transfer)) => Ok(transfer.clone()),
@@ -56,52 +71,25 @@ impl Call<'_> {
             Err(fault) => Err(fault.clone()),
         };
         let fault = key.as_ref().err().or(transfer.as_ref().err()).or(fault.as_ref());
-        let transfer = transfer.as_ref().ok();
         if let Some(fault) = fault.filter(|_| names.is_empty()) {
             return Ok(Status::Rejected.because(fault.clone()));
         }
-        if let Some(verdict) = self.of_old_key(own).await? {
-            return Ok(of_copy(verdict, transfer));
-        }
-        let known = self.in_time(self.gateway.register.find(names)).await?;
-        // The register may have gone by a far later block than any that the gateway had seen.
-        if let Some(verdict) = self.of_old_key(own).await? {
-            return Ok(of_copy(verdict, transfer));
-        }
-        let filing = self.file(transaction, names, &known, transfer.or(legs.as_ref()));
-        let (filings, is_first) = self.in_time(filing).await?;
-        // What a key has paid stays paid, even once its name stands for another.
-        if let Some(own) = own.filter(|&own| own != filings[0].id)
-            && let Some(paid) = self.look_up(own).await?.filter(|it| it.status != Status::Rejected)
-        {
-            return Ok(of_copy(paid, transfer));
-        }
-
-        let id = filings[0].id;
-        let transfer = transfer.filter(|_| self.is_of_copies(filings[0]));
-        let other = filings.last().map(|it| it.id).filter(|&other| other != id);
-        if let (Some(transfer), None, None) = (transfer, fault, other) {
-            let action = Action::Transfer(transfer.clone());
-            match self.gateway.dispatcher.submit(id.into(), action, self.deadline, self.seen).await
-            {
-                Err(Refusal::KeyReused(_)) => {}
-                Err(Refusal::KeyPremature { ahead_ms }) if ahead_ms > STRANDED_MS => {}
-                sent => return Ok(self.verdict(&sent?.record)),
-            }
-        }
-        let mut verdict = self.conclude(id, is_first || own == Some(id)).await?;
-        if verdict.status != Status::Rejected {
-            return Ok(of_copy(verdict, transfer));
-        }
-        if let Some(other) = other {
-            let verdict = self.conclude(other, false).await?;
-            if verdict.status != Status::Rejected {
-                return Ok(of_copy(verdict, None));
-            }
-        }
-        let Fault { code, words } = verdict.reason.take().expect("a rejection has a reason");
-        let earlier = code.because(format!("its id or UETR has been rejected already: {words}"));
-        Ok(Status::Rejected.because(fault.cloned().unwrap_or(earlier)))
+        let time_ms = match own {
+            Some(own) => own.time_ms(),
+            None => self.in_time(self.gateway.dispatcher.date_ms()).await?,
+        };
+        let it = Sending { names, own, time_ms, transfer: transfer.as_ref().ok(), fault };
+        let verdict = match register::judge(self, transaction, it).await? {
+            Some(verdict) => verdict,
+            None => match self.hindrance(it).await {
+                None => self.send(it).await?,
+                Some(why) => {
+                    let found = self.standing(Sending { names: &names[..1], ..it }, true).await?;
+                    found.unwrap_or_else(|| Verdict::pending(why))
+                }
+            },
+        };
+        Ok(verdict.told_to(it.transfer, fault))
     }
 
     /// Answers a pacs.028.
@@ -113,141 +101,289 @@ impl Call<'_> {
             }
             (Ok(key), ..) => key.id(),
         };
-        let (dispatcher, register) = (&self.gateway.dispatcher, &self.gateway.register);
+        let dispatcher = &self.gateway.dispatcher;
         dispatcher.in_time(self.deadline, dispatcher.client.pulse(dispatcher.shard)).await??;
-        // A payment and a return have one key if they have one id and one time.
-        let is_of_its_kind = |verdict: &Verdict| {
-            let is_return = verdict.transfer.as_ref().map(|it| it.purpose.as_return().is_some());
-            carried.asks_of_return().zip(is_return).is_none_or(|(asked, found)| asked == found)
+        // A `TxId` and an `RtrId` may be alike. If a question does not say which it has, only its very key does.
+        let kind = carried.asks_of_return().map(usize::from);
+        let names = kind.map_or(&names[..], |it| &names[it..=it]);
+        let it =
+            Sending { names, own: Some(own), time_ms: own.time_ms(), transfer: None, fault: None };
+        let verdict = match register::answer(self, question, it).await? {
+            Some(verdict) => verdict,
+            None => self.standing(it, kind.is_some()).await?.unwrap_or_else(Verdict::undecided),
         };
-        let (found, is_old) = match self.of_old_key(Some(own)).await? {
-            None => (self.look_up(own).await?, false),
-            found => (found, true),
-        };
-        let verdict = match found.filter(is_of_its_kind) {
-            Some(verdict) if is_old || verdict.status != Status::Rejected => verdict,
-            None if is_old => forgotten(),
-            // It may have been sent without being filed. Its rejection is final only once it is.
-            Some(Verdict { transfer: Some(transfer), .. }) => {
-                let name = names[usize::from(transfer.purpose.as_return().is_some())];
-                let known = self.in_time(register.find(&[name])).await?;
-                let (filings, _) =
-                    self.in_time(self.file(question, &[name], &known, Some(&transfer))).await?;
-                self.report(filings[0]).await?
-            }
-            // A `TxId` and an `RtrId` may be alike. If a question does not say which it has, only its very key does.
-            _ => {
-                let kind = carried.asks_of_return().map(usize::from);
-                let names = kind.map_or(&names[..], |it| &names[it..=it]);
-                let filings = self.in_time(register.find(names)).await?;
-                match filings.into_iter().find(|it| kind.is_some() || it.id == own) {
-                    Some(filing) => self.report(filing).await?,
-                    None => undecided(),
-                }
-            }
-        };
-        let verdict = if is_of_its_kind(&verdict) { verdict } else { of_copy(verdict, None) };
         let check = |transfer: &Transfer| check_end_to_end(carried, &transfer.end_to_end).err();
         let fault = verdict.transfer.as_ref().and_then(check);
         Ok(fault.map_or(verdict, |fault| Status::Pending.because(fault)))
     }
 
-    /// Whether an id is older than the register's period.
-    fn is_old(&self, id: RequestId) -> bool {
-        let latest = self.gateway.dispatcher.client.latest(self.gateway.shard);
-        latest.is_some_and(|it| id.time_ms() + PERIOD_MINUTES * MINUTE_MS <= it.header.time_ms)
-    }
-
-    /// Whether a like transaction with a filing's name is a copy of its request. A filing can outlast its request's
-    /// period, above all if that paid unfiled, and the name may then have a new use.
-    fn is_of_copies(&self, filing: Filing) -> bool {
-        !filing.is_borrowed && !self.is_old(filing.id)
-    }
-
-    /// How a key stands, if it is older than the register's period. Its names are free for
-    /// another transaction by then. So they must neither answer for it, nor be filed under it again.
-    async fn of_old_key(&self, own: Option<RequestId>) -> Result<Option<Verdict>, Refusal> {
+    /// Why a transaction must neither be sent nor take its names, if that is so.
+    async fn hindrance(&self, it: Sending<'_>) -> Option<String> {
         let dispatcher = &self.gateway.dispatcher;
-        let Some(id) = own.filter(|&it| self.is_old(it)) else { return Ok(None) };
-        match dispatcher.find(id, self.deadline, Some(dispatcher.seen())).await {
-            Ok(None) | Err(Refusal::NeverDecided(_)) => Ok(Some(forgotten())),
-            found => Ok(found?.map(|record| self.verdict(&record))),
+        let network = dispatcher.network();
+        if it.own.is_some_and(|own| network.predates(own)) {
+            return Some(
+                "it is older than the network, and may have paid on the earlier one".into(),
+            );
         }
-    }
-
-    /// What a question is told of a filed name.
-    async fn report(&self, filing: Filing) -> Result<Verdict, Refusal> {
-        let verdict = self.conclude(filing.id, false).await?;
-        Ok(if self.is_of_copies(filing) { verdict } else { of_copy(verdict, None) })
-    }
-
-    /// The filing of each of a transaction's names, and whether this call has made them. The register has just found the `known` ones.
-    async fn file(
-        &self,
-        Transaction { carried, key, .. }: &Transaction,
-        names: &[Name],
-        known: &[Filing],
-        transfer: Option<&Transfer>,
-    ) -> Result<(Vec<Filing>, bool), Refusal> {
-        let register = &self.gateway.register;
-        match *known {
-            [] => {}
-            ref all if all.len() == names.len() => return Ok((all.into(), false)),
-            [known, ..] => return Ok((register.file(names, known.id).await?, false)),
+        let blind_ms = network.keys_since_ms() + PERIOD_MS + MARGIN_MS;
+        if it.time_ms < blind_ms && network.manifest().successor {
+            let time = jiff::Timestamp::from_millisecond(blind_ms as i64).unwrap_or_default();
+            return Some(format!(
+                "it may have paid on the earlier network, which has not handed its ids over. None is new before {time}"
+            ));
         }
-        let date_ms = self.gateway.dispatcher.date_ms().await?;
-        let paid = match (&carried.id, transfer) {
-            (Some(name), Some(transfer)) if register.is_young() => {
-                let name = (name.trim_ascii(), carried.time);
-                register.unfiled.find(self.gateway, name, transfer, date_ms).await?
-            }
-            _ => None,
+        let refusal = match self.in_time(dispatcher.date_ms()).await {
+            // Otherwise a wrong time zone would hold its names for hours longer.
+            Ok(date_ms) => match it.time_ms.saturating_sub(date_ms) {
+                ..=KEY_LEAD_MS => return None,
+                ahead_ms => Refusal::KeyPremature { ahead_ms },
+            },
+            Err(refusal) => refusal,
         };
-        let id =
-            paid.or(key.as_ref().ok().map(IdempotencyKey::id)).unwrap_or_else(|| new_id(date_ms));
-        // Filed under a wrong time, it could not be put right.
-        let ahead_ms = id.time_ms().saturating_sub(date_ms);
-        if paid.is_none() && ahead_ms > KEY_LEAD_MS {
-            return Err(Refusal::KeyPremature { ahead_ms });
-        }
-        let filings = register.file(names, id).await?;
-        let is_first = filings[0].id == id;
-        Ok((filings, is_first))
+        Some(format!("send it again: {refusal}"))
     }
 
-    /// How a filed id stands, for a call that sends no payment under it. An unused one is withdrawn if it
-    /// `is_own`, or if it has expired or is [stranded](STRANDED_MS): whoever filed it may have died.
-    async fn conclude(&self, id: RequestId, is_own: bool) -> Result<Verdict, Refusal> {
-        if let Some(verdict) = self.look_up(id).await? {
-            return Ok(verdict);
+    /// Sees to it that a transaction's names are held, and returns their holder's verdict.
+    async fn send(&self, it: Sending<'_>) -> Result<Verdict, Refusal> {
+        let cooperative = self.gateway.dispatcher.cooperative;
+        let sound = it.transfer.filter(|_| it.fault.is_none());
+        let body = sound.cloned().unwrap_or_else(|| stand_ins::not_sent(cooperative));
+        let once = names::once(it.names, sound.map_or(NO_TAG, names::tag), it.time_ms);
+        let mut earlier = None;
+        if let Some(own) = it.own {
+            let request =
+                IdempotencyKey::from(own).request(cooperative, Action::Transfer(body.clone()));
+            let request = request.with_once(once);
+            let record =
+                self.submit(if sound.is_some() { request } else { request.withdrawal() }).await?;
+            let has_its_names =
+                record.request.once.as_ref().is_some_and(|it| it.keys().eq(once.keys()));
+            match record.outcome() {
+                Some(Outcome::Void(Void::Held { holder })) if has_its_names => {
+                    return self.of_either_holder(holder, it).await;
+                }
+                Some(Outcome::Void(_)) => {}
+                Some(_) if !has_its_names => {}
+                None if matches!(record.stage, Stage::TooLate) => {}
+                _ => return Ok(self.verdict(&record)),
+            }
+            earlier = Some(record);
         }
-        let (dispatcher, cooperative) =
-            (&self.gateway.dispatcher, self.gateway.dispatcher.cooperative);
-        let [payer, payee] = [0, 1].map(|member| AccountId { cooperative, member });
-        let body = Transfer::between(payer, payee, Amount(1), Purpose::Payment);
-        let body = Action::Transfer(Transfer { reference: NOT_SENT.to_owned(), ..body });
-        let request = IdempotencyKey::from(id).request(cooperative, body);
-        let is_untimely =
-            |date_ms| request.has_expired(date_ms) || id.time_ms() > date_ms + STRANDED_MS;
-        // Whatever comes of these, the lookup below has the ledger's word.
-        if is_own || is_untimely(self.in_time(dispatcher.compared_date_ms()).await?) {
-            let withdrawal = dispatcher.client.decide(request.withdrawal().into());
-            _ = dispatcher.by(self.deadline.ends, withdrawal).await;
-        } else {
-            let key = RequestKey { submitter: cooperative, id };
-            let ends = self.deadline.wait_ends.min(self.deadline.history_ends());
-            _ = dispatcher.client.lookup_within(key, dispatcher.left_until(ends)).await;
-        }
-        if dispatcher.left_until(self.deadline.ends).is_zero() {
-            return Ok(undecided());
-        }
-        Ok(self.look_up(id).await?.unwrap_or_else(undecided))
+
+        // Its id has paid without these names, such as by a JSON call with its key.
+        let paid = earlier.as_ref().filter(|it| it.outcome() == Some(Outcome::Committed));
+        let taken = match paid {
+            Some(paid) => {
+                let is_copy = paid.request.transfer() == it.transfer;
+                self.point(it.names, Pointer { to: paid.id(), is_copy }, it.time_ms).await?
+            }
+            None => self.take(body, once).await?,
+        };
+        Ok(match (taken, paid) {
+            (Some(Void::Full), _) => Verdict::pending(
+                "it was not sent, since the cooperative's table of once-keys is full. Send it again \
+                 once the council has raised that limit, or older keys have lapsed",
+            ),
+            (_, Some(paid)) => self.verdict(paid),
+            (Some(Void::Held { holder }), _) => self.of_either_holder(holder, it).await?,
+            (Some(_), _) => {
+                let its = Sending { names: &it.names[..1], ..it };
+                self.standing(its, true).await?.unwrap_or_else(Verdict::forgotten)
+            }
+            (None, _) => {
+                let aborted = earlier.map(|it| self.verdict(&it));
+                aborted.filter(|it| it.status == Status::Rejected).unwrap_or_else(|| {
+                    Status::Rejected.because(TIMEOUT.because("it did not get its id in time"))
+                })
+            }
+        })
     }
 
-    /// How an id stands, as of every block that the gateway has seen.
-    async fn look_up(&self, id: RequestId) -> Result<Option<Verdict>, Refusal> {
+    /// Sends a request, and returns the record of its id, which another body may have used.
+    async fn submit(&self, request: Request) -> Result<Arc<Record>, Refusal> {
+        let (dispatcher, id) = (&self.gateway.dispatcher, request.key.id);
+        match dispatcher.submit_request(id.into(), request, self.deadline, self.seen).await {
+            Err(reused @ Refusal::KeyReused(_)) => self.find(id).await?.ok_or(reused),
+            sent => Ok(sent?.record),
+        }
+    }
+
+    /// Has a withdrawal with a fresh id take a once-key. Returns why it has not, if it has not.
+    async fn take(&self, body: Transfer, once: Once) -> Result<Option<Void>, Refusal> {
         let dispatcher = &self.gateway.dispatcher;
-        match dispatcher.find(id, self.deadline, Some(dispatcher.seen())).await {
+        let key =
+            IdempotencyKey::from(stand_ins::new_id(self.in_time(dispatcher.date_ms()).await?));
+        let request = key.request(dispatcher.cooperative, Action::Transfer(body));
+        let withdrawal = dispatcher.client.decide(request.with_once(once).withdrawal().into());
+        Ok(match dispatcher.in_time(self.deadline, withdrawal).await??.outcome() {
+            Outcome::Void(void) => Some(void),
+            _ => None,
+        })
+    }
+
+    /// The same, so that these names have the outcome of a request that lacks them.
+    pub async fn point(
+        &self,
+        names: &[Name],
+        pointer: Pointer,
+        time_ms: u64,
+    ) -> Result<Option<Void>, Refusal> {
+        let body = pointer.body(self.gateway.dispatcher.cooperative);
+        self.take(body, names::once(names, POINTER_TAG, time_ms)).await
+    }
+
+    /// How a transaction stands, if the ledger knows it. This writes nothing. Any of its names may be the one that it is
+    /// known by, and unless it `is_named` for certain, only its very key counts.
+    async fn standing(&self, it: Sending<'_>, is_named: bool) -> Result<Option<Verdict>, Refusal> {
+        let dispatcher = &self.gateway.dispatcher;
+        let is_old = |date_ms| it.time_ms + PERIOD_MS <= date_ms;
+        let mut without_names = None;
+        let own = match it.own.filter(|&own| !dispatcher.network().predates(own)) {
+            Some(own) => self.find(own).await,
+            None => Ok(None),
+        };
+        match own {
+            Ok(None) | Err(Refusal::NeverDecided(_)) => {}
+            Err(refusal) => return Err(refusal),
+            Ok(Some(record)) => {
+                let once = record.request.once.as_deref();
+                let name = once.and_then(|once| it.names.iter().find(|it| it.hash() == once.name));
+                match (name, record.outcome()) {
+                    (Some(name), Some(Outcome::Void(Void::Held { holder }))) => {
+                        return self.of_holder(holder, name, it).await.map(Some);
+                    }
+                    (_, Some(Outcome::Void(_))) => {}
+                    (Some(_), _) => return Ok(Some(self.verdict(&record))),
+                    (None, _) if once.is_none() => {
+                        let verdict = self.verdict(&record);
+                        without_names =
+                            it.names.iter().any(|it| verdict.may_be_of(it)).then_some(verdict);
+                    }
+                    (None, _) => {}
+                }
+            }
+        }
+        // The abort of a request that took no name does not keep a copy from paying.
+        if let Some(verdict) = without_names.take_if(|it| it.status != Status::Rejected) {
+            return Ok(Some(verdict));
+        }
+        for name in it.names {
+            let (record, date_ms) = self.record_of(name).await?;
+            // Its name may have a new use by now.
+            if is_old(date_ms) {
+                return Ok(Some(without_names.unwrap_or_else(Verdict::forgotten)));
+            }
+            if let Some(record) = record.filter(|found| is_named || Some(found.holder) == it.own) {
+                return self.of_holder(record.holder, name, it).await.map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    /// The verdict of the holder that home has named. If that was rejected, its `UETR` may have paid under another `TxId`.
+    async fn of_either_holder(
+        &self,
+        holder: RequestId,
+        it: Sending<'_>,
+    ) -> Result<Verdict, Refusal> {
+        let verdict = self.of_holder(holder, &it.names[0], it).await?;
+        if let (Status::Rejected, Some(uetr)) = (verdict.status, it.names.get(1))
+            && let (Some(record), _) = self.record_of(uetr).await?
+            && record.holder != holder
+        {
+            let other = self.of_holder(record.holder, uetr, it).await?.told_to_another();
+            if other.status == Status::Pending || other.is_duplicate() {
+                return Ok(other);
+            }
+        }
+        Ok(verdict)
+    }
+
+    /// What a transaction that is known by `name` is told of a holder. Only a copy of that is told that it has paid.
+    pub async fn of_holder(
+        &self,
+        holder: RequestId,
+        name: &Name,
+        it: Sending<'_>,
+    ) -> Result<Verdict, Refusal> {
+        let (verdict, is_copy) = if self.gateway.dispatcher.network().predates(holder) {
+            self.inherited(holder, name, it).await?
+        } else {
+            let record = self.find(holder).await?.ok_or_else(|| self.unavailable())?;
+            let has_name = record.request.once.as_ref().is_some_and(|once| name.is_in(once));
+            match Pointer::of(&record.request) {
+                None => (self.verdict(&record), has_name),
+                Some(Pointer { to, is_copy }) => (
+                    self.look_up(to).await?.unwrap_or_else(Verdict::undecided),
+                    has_name && is_copy,
+                ),
+            }
+        };
+        // A record outlasts its period after an outage or a late copy, and its name may have a new use by then.
+        let is_in_period =
+            verdict.request.is_none_or(|paid| it.time_ms < paid.id.time_ms() + PERIOD_MS);
+        Ok(if is_copy && is_in_period { verdict } else { verdict.told_to_another() })
+    }
+
+    /// The verdict of a holder of the earlier network, of which this one has only the record, and whether that is of `name`.
+    async fn inherited(
+        &self,
+        holder: RequestId,
+        name: &Name,
+        it: Sending<'_>,
+    ) -> Result<(Verdict, bool), Refusal> {
+        let has_state = |it: &OnceRecord| it.holder == holder && it.state != OnceState::Alias;
+        let mut record = self.record_of(name).await?.0.filter(has_state);
+        let has_name = record.is_some();
+        if let (None, Some(uetr)) = (record, it.names.get(1)) {
+            record = self.record_of(uetr).await?.0.filter(has_state);
+        }
+        let request =
+            Some(RequestKey { submitter: self.gateway.dispatcher.cooperative, id: holder });
+        Ok(match record.filter(|it| it.tag != POINTER_TAG).map(|it| (it.state, it.tag)) {
+            Some((OnceState::Committed, tag)) => {
+                let transfer = it.transfer.filter(|it| names::tag(it) == tag).cloned();
+                let verdict = Verdict { status: Status::Settled, request, transfer, reason: None };
+                (verdict, has_name && tag != NO_TAG)
+            }
+            Some((OnceState::Aborted(_), NO_TAG)) => (Verdict::not_sent(), true),
+            Some((OnceState::Aborted(reason), _)) => {
+                let code = Code::of_abort(AbortReason::Certified(reason), false);
+                (
+                    Status::Rejected
+                        .because(code.because(format!("{reason}, on the earlier network"))),
+                    true,
+                )
+            }
+            _ => (
+                Verdict::pending(format!(
+                    "its id or UETR is that of the earlier network's request {holder}, which may have paid"
+                )),
+                false,
+            ),
+        })
+    }
+
+    /// A name's record, and the date of the block that has it.
+    async fn record_of(&self, name: &Name) -> Result<(Option<OnceRecord>, u64), Refusal> {
+        let dispatcher = &self.gateway.dispatcher;
+        let key = name.hash().line(0);
+        let question =
+            dispatcher.client.once_record(dispatcher.cooperative, OnceTable::Payments, key);
+        let found = dispatcher.in_time(self.deadline, question).await??;
+        Ok((found.records.get(&key).copied(), found.date_ms))
+    }
+
+    /// An id's record, as of every block that the gateway has seen.
+    pub async fn find(&self, id: RequestId) -> Result<Option<Arc<Record>>, Refusal> {
+        let dispatcher = &self.gateway.dispatcher;
+        dispatcher.find(id, self.deadline, Some(dispatcher.seen())).await
+    }
+
+    /// The same as a verdict.
+    pub async fn look_up(&self, id: RequestId) -> Result<Option<Verdict>, Refusal> {
+        match self.find(id).await {
             Err(never @ Refusal::NeverDecided(_)) => {
                 Ok(Some(Status::Rejected.because(TIMEOUT.because(never))))
             }
@@ -255,79 +391,20 @@ impl Call<'_> {
         }
     }
 
-    async fn in_time<T>(
+    pub fn verdict(&self, record: &Record) -> Verdict {
+        Verdict::of(self.gateway.dispatcher.network(), record)
+    }
+
+    pub async fn in_time<T>(
         &self,
         work: impl Future<Output = Result<T, Refusal>>,
     ) -> Result<T, Refusal> {
         self.gateway.dispatcher.in_time(self.deadline, work).await?
     }
 
-    /// What the JSON routes would say of a request.
-    fn verdict(&self, record: &Record) -> Verdict {
-        let is_stand_in = |it: &Transfer| it.reference == NOT_SENT;
-        if record.request.is_withdrawal() && record.request.transfer().is_some_and(is_stand_in) {
-            let words = "it had a fault, or was not sent in time. A correction needs new ids";
-            return Status::Rejected.because(NARRATIVE.because(words));
-        }
-        let shown = shapes::Request::new(self.gateway.dispatcher.network(), record);
-        let is_debtors =
-            shown.account_at_fault.map(|it| it.0) == record.request.action.first_account().ok();
-        let verdict = match (shown.reason, shown.status) {
-            (Some(reason), _) => {
-                let name = serde_json::to_value(reason).unwrap_or_default();
-                let code = Code::of_abort(reason, is_debtors);
-                Status::Rejected.because(code.because(name.as_str().unwrap_or_default()))
-            }
-            (_, shapes::Status::Committed)
-                if record.request.transfer().is_some_and(|it| it.purpose.moves_money()) =>
-            {
-                Verdict { status: Status::Settled, ..Verdict::default() }
-            }
-            (_, shapes::Status::Committed) => {
-                Status::Rejected.because(KEY_REUSED.because(Refusal::KeyReused(record.id())))
-            }
-            (_, shapes::Status::Unknown) => {
-                let words = "it is older than the network or its history, and may have paid";
-                Status::Pending.because(NARRATIVE.because(words))
-            }
-            _ => Verdict::default(),
-        };
-        Verdict {
-            request: Some(record.request.key),
-            transfer: record.request.transfer().cloned(),
-            ..verdict
-        }
+    fn unavailable(&self) -> Refusal {
+        client::Error::Unavailable(self.gateway.shard).into()
     }
-}
-
-/// What a copy is told of its original. Only the very same transfer is told that it has paid.
-fn of_copy(original: Verdict, transfer: Option<&Transfer>) -> Verdict {
-    match original.request {
-        Some(paid)
-            if original.status == Status::Settled && original.transfer.as_ref() != transfer =>
-        {
-            let words = format!("a duplicate: its id or UETR has paid, by request {}", paid.id);
-            Status::Rejected.because(KEY_REUSED.because(words))
-        }
-        _ => original,
-    }
-}
-
-/// A UUIDv7 for a transaction that has no key.
-fn new_id(date_ms: u64) -> RequestId {
-    let random = u128::from(rand::random::<u64>() >> 2);
-    RequestId(((u128::from(date_ms) << 80) | (7 << 76) | (0b10 << 62) | random).to_be_bytes())
-}
-
-fn undecided() -> Verdict {
-    let words = "it is not decided, and may be on its way: send it again, unchanged";
-    Status::Pending.because(NARRATIVE.because(words))
-}
-
-/// An old key that the ledger never decided may be that of a copy, whose original nothing names any more.
-fn forgotten() -> Verdict {
-    let words = "it is over five days old, and may have paid under another time: see the statement";
-    Status::Pending.because(NARRATIVE.because(words))
 }
 
 fn returning(

@@ -11,7 +11,7 @@ use tallyport_protocol::{
 };
 
 use super::{
-    pages::Name,
+    names::Name,
     reasons::*,
     values::{Currency, NOT_PROVIDED, NOTE, Read, TEXT, date, instant, number},
     xml::{self, Element, branch, leaf},

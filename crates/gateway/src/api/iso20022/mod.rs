@@ -2,9 +2,11 @@
 //!
 //! | File | Knows |
 //! |---|---|
-//! | `messages.rs` | Which elements are supported, and a transaction's key and names |
-//! | `judging.rs` | Which status a transaction gets |
-//! | `register.rs`, `pages.rs`, `minutes.rs`, `unfiled.rs` | Which request a name stands for |
+//! | `messages.rs` | Which elements are supported, and a transaction's key |
+//! | `names.rs` | A transaction's once-keys |
+//! | `judging.rs`, `verdict.rs` | Which status a transaction gets |
+//! | `stand_ins.rs` | What holds the keys of one that is not sent |
+//! | `register/` | What takes the place of once-keys in format 2, and is read for five days after it |
 //! | `report.rs` | pacs.002 |
 //! | `statement.rs` | camt.053 |
 //! | `reasons.rs` | The reason codes |
@@ -13,14 +15,14 @@
 mod iban;
 mod judging;
 mod messages;
-mod minutes;
-mod pages;
+mod names;
 mod reasons;
 mod register;
 mod report;
+mod stand_ins;
 pub mod statement;
-mod unfiled;
 mod values;
+mod verdict;
 mod xml;
 
 use std::time::Instant;
@@ -32,8 +34,17 @@ use axum::{
 };
 use futures::future::join_all;
 
-pub use self::{iban::Iban, register::Register, values::Currency};
-use self::{judging::Call, messages::Reader, reasons::*, report::Status};
+pub use self::{
+    iban::Iban,
+    register::{Register, count_iso_keys},
+    values::Currency,
+};
+use self::{
+    judging::Call,
+    messages::Reader,
+    reasons::*,
+    verdict::{Status, Verdict},
+};
 use super::{
     Shared,
     fresh::Seen,
@@ -78,9 +89,7 @@ pub async fn send_message(
         Ok(_) => gateway.dispatcher.catch_up(seen.unwrap_or(0), deadline).await,
         Err(_) => Err(Refusal::Overloaded),
     };
-    let again = |refusal: &Refusal| {
-        Status::Pending.because(NARRATIVE.because(format!("send it again: {refusal}")))
-    };
+    let again = |refusal: &Refusal| Verdict::pending(format!("send it again: {refusal}"));
     let judge = async |transaction| {
         let verdict = match &admitted {
             Ok(()) if message.only_asks() => call.answer(transaction).await,

@@ -3,41 +3,20 @@
 //! The message has rules that no XSD checks. A pending group has no rejected transaction, so a group with both has no
 //! status. A transaction names its original group only if the report lists several, and then every transaction does.
 
-use tallyport_protocol::{Parties, RequestKey, Transfer};
+use tallyport_protocol::Parties;
 
 use super::{
     messages::{Carried, Message},
     reasons::Fault,
     values::{Currency, NOTE, account, header, money, reference},
+    verdict::{Status, Verdict},
     xml::{self, Element, branch, leaf},
 };
 
 /// How many `AddtlInf` a reason may have.
 const MAX_NOTES: usize = 3;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Status {
-    Settled,
-    Rejected,
-    #[default]
-    Pending,
-}
-
-/// How one transaction stands.
-#[derive(Default)]
-pub struct Verdict {
-    pub status: Status,
-    pub reason: Option<Fault>,
-    /// The request that has its key, if there is one.
-    pub request: Option<RequestKey>,
-    pub transfer: Option<Transfer>,
-}
-
 impl Status {
-    pub fn because(self, fault: Fault) -> Verdict {
-        Verdict { status: self, reason: Some(fault), ..Verdict::default() }
-    }
-
     fn code(self) -> &'static str {
         match self {
             Self::Settled => "ACSC",

@@ -10,7 +10,7 @@ use tallyport_protocol::{
     PublicKey, Replica, ReplicaId, ShardId, Timing,
 };
 
-use super::{formats::Readiness, resumes, seats::await_nominee};
+use super::{formats::Readiness, key_room::KeyRoom, resumes, seats::await_nominee};
 use crate::session::Session;
 
 /// A change as it is typed. A key that is left out is made in the folder, unless the change is only proposed.
@@ -82,6 +82,8 @@ pub enum Wish {
         format: u32,
         #[command(flatten)]
         readiness: Readiness,
+        #[command(flatten)]
+        key_room: KeyRoom,
     },
     /// Name a seat's next holder. It follows the shard, and has no vote until it is seated
     Nominate {
@@ -225,7 +227,10 @@ impl Wish {
         let changes = self.changes(&session.folder, network, makes_keys)?;
         match self {
             &Self::Seat { seat } => await_nominee(session, seat).await?,
-            Self::Format { readiness, .. } => readiness.check(session, &changes).await?,
+            Self::Format { readiness, key_room, .. } => {
+                readiness.check(session, &changes).await?;
+                key_room.check(session).await?;
+            }
             Self::Halt { shards } => _ = resumes::lost(session, shards).await?,
             Self::Resume(args) => args.check_backups(session).await?,
             _ => {}
@@ -318,7 +323,10 @@ impl Wish {
             }
             Self::Auditor { key } => Change::Auditor { key: or_new(key, "key")? },
             Self::Agent { key } => Change::Agent { key: or_new(key, "key")? },
-            &Self::Format { format, .. } => Change::Format { format },
+            Self::Format { format, key_room, .. } => {
+                let switch = Change::Format { format: *format };
+                return Ok([switch].into_iter().chain(key_room.changes()).collect());
+            }
             Self::Currency { code } => Change::Currency { code: code.clone() },
             Self::Nominate { place, key } => {
                 let (seat, address, site) = place.in_full(folder)?;

@@ -14,6 +14,7 @@
 
 mod changes;
 mod formats;
+mod key_room;
 mod rekey;
 mod resumes;
 mod seats;

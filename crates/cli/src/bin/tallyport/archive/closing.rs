@@ -6,7 +6,7 @@
 //!
 //! A balance includes what is held. In such a moment, what a hold is for has applied nowhere.
 //!
-//! A new network has nothing but balances. Whatever else restricts an account is in that file's `status`, so the file
+//! A new network has nothing but balances and once-keys. Whatever else restricts an account is in that file's `status`, so the file
 //! is refused until somebody has seen to it.
 
 use std::{
@@ -19,13 +19,13 @@ use anyhow::Result;
 use serde_json::json;
 use tallyport::{
     durable::Draft,
-    opening::{ORIGIN, origin},
+    opening::{ONCE_KEYS, ORIGIN, closed_ms, origin},
 };
 use tallyport_ledger::{
     Ledger,
     audit::{Position, reconcile},
 };
-use tallyport_protocol::{AccountStatus, CooperativeId, Network, ShardId, StreamHead};
+use tallyport_protocol::{AccountStatus, CooperativeId, Inheritance, Network, ShardId, StreamHead};
 
 use super::{
     date,
@@ -60,6 +60,7 @@ pub struct Closing {
     only: Option<CooperativeId>,
     table: Table<{ BALANCES.len() }>,
     csv: BufWriter<Draft>,
+    keys: Inheritance,
     states: BTreeMap<ShardId, State>,
     /// The sum of the balances that are written.
     total: i128,
@@ -83,6 +84,7 @@ impl Closing {
             only,
             table,
             csv,
+            keys: Inheritance::default(),
             states: BTreeMap::new(),
             total: 0,
             not_open: 0,
@@ -124,6 +126,13 @@ impl Closing {
             self.total += i128::from(balance);
             self.not_open += usize::from(account.status != AccountStatus::Open);
         }
+        if only.is_none() {
+            let (keys, closed_ms) = (&mut self.keys, closed_ms(network, decided_ms));
+            keys.closed_ms = keys.closed_ms.max(closed_ms);
+            let own_ms = ledger.switched_ms().unwrap_or(closed_ms);
+            keys.since_ms = keys.since_ms.max(own_ms).max(network.keys_since_ms());
+            keys.tables.extend(ledger.bequest());
+        }
         let (position, heads) = (ledger.position()?, ledger.stream_heads().collect());
         self.states.insert(header.shard, State { time_ms: header.time_ms, position, heads });
         Ok(())
@@ -137,7 +146,7 @@ impl Closing {
         answer: Answer,
     ) -> Result<Answer> {
         let (is_all, is_one_moment) = (self.is_all(network), self.is_one_moment());
-        let Self { table, csv, states, total, not_open, suspended, .. } = self;
+        let Self { table, csv, keys, states, total, not_open, suspended, .. } = self;
         let money = |sum: i128| network.exponent().show(sum);
         let positions = Vec::from_iter(states.values().map(|it| it.position.clone()));
         let totals = is_all.then(|| reconcile(network, &positions)).transpose()?;
@@ -166,6 +175,9 @@ impl Closing {
             ),
             Some(totals) => {
                 out.add(CSV.to_owned(), csv.into_inner()?)?;
+                let mut draft = Draft::new(out.folder)?;
+                draft.write_all(keys.to_text().as_bytes())?;
+                out.add(ONCE_KEYS.to_owned(), draft)?;
                 format!(
                     "{CSV} has them for --opening-csv: all of the network's money, with nothing in \
                      flight. Of that, {} is held for reservations or undecided transfers. Frozen or closed: {}. \
@@ -176,6 +188,20 @@ impl Closing {
                 )
             }
         };
+        let key_count: usize = keys.tables.values().map(|it| it.records.len()).sum();
+        if is_written {
+            text += &format!(
+                "\n{ONCE_KEYS} has {}. Keep it beside {CSV}.",
+                count(key_count, "once-key")
+            );
+        }
+        if is_written && keys.since_ms > 0 {
+            text += &format!(
+                " It lacks what was paid before {}. So a new network pays no payroll of an earlier date, and no new \
+                 ISO 20022 transaction until five days after that.",
+                date(keys.since_ms)
+            );
+        }
         if is_written && network.epoch() > 0 {
             text += "\nA new network keeps this one's number of decimals. It has its own plan's limits, rules and currency, and none of this one's amendments.";
         }
@@ -184,6 +210,7 @@ impl Closing {
         });
         let json = json!({
             "accounts": rows, "not_open": not_open, "suspended": suspended, "total": total, "one_moment": is_one_moment,
+            "once_keys": is_written.then_some(key_count), "keys_since_ms": is_written.then_some(keys.since_ms),
             "in_flight": totals.map(|it| it.in_flight), "states": Vec::from_iter(states),
             "file": is_written.then(|| out.folder.join(CSV).to_string_lossy().into_owned()),
         });

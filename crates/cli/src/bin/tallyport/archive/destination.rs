@@ -12,7 +12,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tallyport::durable::{self, Draft};
+use tallyport::{
+    durable::{self, Draft},
+    opening::ONCE_KEYS,
+};
 use tallyport_protocol::Exponent;
 use tallyport_protocol::{Digest, format};
 
@@ -27,13 +30,14 @@ use crate::{
 };
 
 /// All that an export may write beside its extent.
-const FILES: [&str; 6] = [
+const FILES: [&str; 7] = [
     "entries.parquet",
     "outcomes.parquet",
     "legs.parquet",
     "frames.parquet",
     closing::TABLE,
     closing::CSV,
+    ONCE_KEYS,
 ];
 
 /// The folder, and the finished files that are to go in it.
@@ -80,7 +84,8 @@ impl<'a> Destination<'a> {
     pub fn publish(mut self, mut extent: Option<Extent>) -> Result<()> {
         let mut record = None;
         if let Some(extent) = &mut extent {
-            let is_history = |name: &str| ![closing::TABLE, closing::CSV].contains(&name);
+            let is_history =
+                |name: &str| ![closing::TABLE, closing::CSV, ONCE_KEYS].contains(&name);
             for (name, draft) in self.drafts.iter().filter(|(name, _)| is_history(name)) {
                 extent.tables.insert(name.clone(), digest(draft.path())?);
             }
@@ -128,7 +133,7 @@ impl<'a> Destination<'a> {
 }
 
 fn kind_of(name: &str) -> Kind {
-    if name == closing::CSV { Kind::Balances } else { Kind::Export }
+    if [closing::CSV, ONCE_KEYS].contains(&name) { Kind::Balances } else { Kind::Export }
 }
 
 fn digest(path: &Path) -> io::Result<Digest> {

@@ -1,4 +1,4 @@
-//! The [register's](super::register) pages, as the ledger keeps them.
+//! The [register's](super) pages, as the ledger keeps them.
 //!
 //! A page is a withdrawal, so it moves no money and makes no entry. Its id says which page it is, and its credits
 //! spell its contents. Changing any of this would let a transaction that has paid pay again.
@@ -8,6 +8,8 @@ use tallyport_protocol::{
     AccountId, Action, Amount, CooperativeId, Domain, Era, Leg, MAX_LIFETIME_MS, Request,
     RequestId, Transfer, decode_first, encode,
 };
+
+use crate::api::iso20022::names;
 
 const NAME: Domain = Domain::new("tallyport iso 20022 name");
 const PAGE: Domain = Domain::new("tallyport iso 20022 page");
@@ -27,19 +29,7 @@ const LEG_BYTES: usize = 10;
 pub struct Name([u8; 12]);
 
 impl Name {
-    pub fn of_payment(id: &str) -> Self {
-        Self::of("TxId", id)
-    }
-
-    pub fn of_return(id: &str) -> Self {
-        Self::of("RtrId", id)
-    }
-
-    pub fn of_uetr(uetr: RequestId) -> Self {
-        Self::of("UETR", &uetr.to_string())
-    }
-
-    fn of(element: &str, text: &str) -> Self {
+    pub fn of(names::Name { element, text }: &names::Name) -> Self {
         Self(*NAME.hash(&(element, text)).0.first_chunk().expect("a hash is longer"))
     }
 }
@@ -127,7 +117,7 @@ mod tests {
     fn names_and_places_are_those_that_ledgers_have() {
         let spelled = format!(
             "{} {}",
-            hex::encode(Name::of_payment("T-1").0),
+            hex::encode(Name::of(&names::Name::of_payment("T-1")).0),
             Place { minute: 30_000_000, number: 1 }.id()
         );
         assert_eq!(spelled, "58b1d61c57684e0669d4f30c 01a3185c-5000-8000-f385-6dc3b197dd8f");

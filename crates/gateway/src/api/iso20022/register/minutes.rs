@@ -1,4 +1,4 @@
-//! Which pages count in a minute of the [register](super::register), and copies on disk of the closed minutes, so that
+//! Which pages count in a minute of the [register](super), and copies on disk of the closed minutes, so that
 //! a start need not look every page up.
 //!
 //! Nothing here is synced, and nothing fails. A file that is missing, damaged or of another history is not used.
@@ -13,8 +13,8 @@ use tokio::{
 };
 
 use super::{
+    KEPT_MINUTES,
     pages::{Name, Page},
-    register::KEPT_MINUTES,
 };
 
 const MINUTE: Domain = Domain::new("tallyport iso 20022 minute");
@@ -98,6 +98,7 @@ mod tests {
     use tallyport_protocol::RequestId;
 
     use super::{super::pages::Filing, *};
+    use crate::api::iso20022::names;
 
     #[test]
     fn a_page_does_not_count_if_it_was_beyond_a_gap_or_repeats_a_name() {
@@ -113,7 +114,10 @@ mod tests {
             (11, "d", false),
         ] {
             let filing = Filing { id: RequestId([0; 16]), is_borrowed: false };
-            let lines = names.split_whitespace().map(|it| (Name::of_payment(it), filing)).collect();
+            let lines = names
+                .split_whitespace()
+                .map(|it| (Name::of(&names::Name::of_payment(it)), filing))
+                .collect();
             let sheet = Sheet { height, page: Page { first_minute: 0, lines } };
             assert_eq!(minute.admit(sheet).is_some(), counts, "{names} at {height}");
         }

@@ -1,4 +1,4 @@
-//! Transactions that paid without being filed, during the [register's](super::register) first five days.
+//! Transactions that paid without being filed, during the [register's](super) first five days.
 //!
 //! A gateway of 0.2.0 files nothing. But the id of what it paid is a hash of the time and the `TxId`, and the debit
 //! has that id. So the debtor's like debits are candidates, and only the hash says whether one is the transaction.
@@ -17,7 +17,7 @@ use tallyport_client::{Error, IdempotencyKey, Selection};
 use tallyport_protocol::{AccountId, Amount, Digest, RequestId, Side, Transfer};
 use tokio::task::yield_now;
 
-use super::{pages::MINUTE_MS, register::KEPT_MINUTES};
+use super::{KEPT_MINUTES, pages::MINUTE_MS};
 use crate::{Gateway, dispatcher::Refusal};
 
 /// Once this many accounts and debits have been noted, all are dropped.
@@ -98,7 +98,7 @@ impl Unfiled {
                 page => page?,
             };
             for it in page.entries.iter().filter(|it| it.side == Side::Debit) {
-                if !gateway.register.has_early(it.key.id) {
+                if gateway.register.may_be_unfiled(it.key.id) {
                     let likeness = (it.other, it.amount, it.memo.end_to_end.clone());
                     debits.ids.entry(likeness).or_default().push(it.key.id);
                     self.noted.fetch_add(1, Relaxed);

@@ -1,21 +1,33 @@
-//! Which request each `TxId`, `RtrId` and `UETR` of the last five days stands for.
+//! Which request each `TxId`, `RtrId` and `UETR` of the last five days stands for, in format 2.
+//!
+//! Format 3 has once-keys. The switch to it closes the register, which is then read for five more days. A release that
+//! needs format 3 can delete this folder, with the calls of its three functions.
 //!
 //! The ledger decides an id once, but an id has a time, and those names have none. So before a transaction is
-//! sent or rejected, its names are **filed** under its id, in a log of [pages](super::pages) that the ledger keeps.
+//! sent or rejected, its names are **filed** under its id, in a log of [pages](pages) that the ledger keeps.
 //!
 //! - **One order.** A page counts only if a block of its own minute decided it. So a block's date closes all
 //!   earlier minutes, and a few lookups find all that they will ever have.
 //! - **One filing.** A gateway writes the page after the last that it has read. If another was first, home answers
 //!   with that one's page. A nearer gateway would always be first, so the loser tries ever more places at once.
 //!   At most one of those copies [counts](Minute::admit).
-//! - **Nothing to lose.** What a gateway has, in memory and [on disk](super::minutes), is a copy. It follows the log from
+//! - **Nothing to lose.** What a gateway has, in memory and [on disk](minutes), is a copy. It follows the log from
 //!   its first message of ISO 20022 on, and reads all again if the shard's date steps back or the shard resumes.
+
+mod judging;
+mod minutes;
+mod pages;
+mod traffic;
+mod unfiled;
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
     iter, mem,
     path::Path,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
@@ -28,11 +40,14 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{
+pub(super) use self::judging::{answer, judge};
+pub use self::traffic::count_iso_keys;
+use self::{
     minutes::{Minute, Minutes, Sheet},
     pages::{Filing, MAX_LINES, MINUTE_MS, Name, Page, Place},
     unfiled::Unfiled,
 };
+use super::names;
 use crate::{
     api::batch::TRANSFERS,
     dispatcher::{Dispatcher, Refusal},
@@ -40,11 +55,8 @@ use crate::{
 
 const DAY_MINUTES: u64 = 24 * 60;
 
-/// How long a name has one outcome.
-pub const PERIOD_MINUTES: u64 = 5 * DAY_MINUTES;
-
-/// That, and the time that an outcome may take after its filing.
-pub const KEPT_MINUTES: u64 = PERIOD_MINUTES + 10;
+/// A name's period, and the time that an outcome may take after its filing.
+const KEPT_MINUTES: u64 = names::PERIOD_MS / MINUTE_MS + 10;
 
 /// Each takes roughly 100 bytes.
 const MAX_NAMES: usize = 1 << 24;
@@ -68,8 +80,29 @@ pub struct Register {
     ledger: Ledger,
     folder: Arc<Path>,
     questions: OnceLock<mpsc::Sender<Question>>,
-    pub(super) unfiled: Unfiled,
+    unfiled: Unfiled,
     early_ids: EarlyIds,
+    closed_ms: ClosedMs,
+}
+
+/// The date of the shard's switch to format 3, or `u64::MAX` until the clerk has seen that.
+type ClosedMs = Arc<AtomicU64>;
+
+/// What the register has of some names.
+struct Found {
+    filings: Vec<Option<Filing>>,
+    /// Whether it will never have more.
+    is_closed: bool,
+}
+
+impl Found {
+    fn all(&self) -> Option<Vec<Filing>> {
+        self.filings.iter().copied().collect()
+    }
+
+    fn first(&self) -> Option<RequestId> {
+        self.filings.iter().flatten().next().map(|it| it.id)
+    }
 }
 
 /// The ids that have been filed, for as long as the register is younger than its period.
@@ -79,7 +112,7 @@ struct Question {
     names: Vec<Name>,
     /// What to file them under, if none is filed.
     id: Option<RequestId>,
-    reply: oneshot::Sender<Result<Vec<Filing>, Refusal>>,
+    reply: oneshot::Sender<Result<Found, Refusal>>,
 }
 
 impl Register {
@@ -87,31 +120,44 @@ impl Register {
         let Dispatcher { cooperative, shard, ref client, .. } = *dispatcher;
         let (questions, unfiled, early_ids) = Default::default();
         let ledger = Ledger { client: client.clone(), cooperative, shard };
-        let register = Self { ledger, folder: folder.into(), questions, unfiled, early_ids };
+        let (folder_name, closed_ms) = (folder.into(), Arc::new(u64::MAX.into()));
+        let register =
+            Self { ledger, folder: folder_name, questions, unfiled, early_ids, closed_ms };
         if folder.exists() {
             register.clerk();
         }
         register
     }
 
-    /// The filings of those of these names that have one.
-    pub(super) async fn find(&self, names: &[Name]) -> Result<Vec<Filing>, Refusal> {
+    /// Whether it has nothing to say of a transaction with this time.
+    fn is_over_at(&self, time_ms: u64) -> bool {
+        self.ledger.client.network().first().has_format_3()
+            || time_ms.saturating_sub((KEPT_MINUTES + 1) * MINUTE_MS) > self.closed_ms.load(SeqCst)
+    }
+
+    /// Whether the gateway has seen the switch. Only [`Found::is_closed`] says that every page has been read.
+    fn is_closed(&self) -> bool {
+        self.ledger.has_switched()
+    }
+
+    async fn find(&self, names: &[names::Name]) -> Result<Found, Refusal> {
         self.ask(names, None).await
     }
 
-    /// The filing of each of a transaction's one or two names. New ones get `id`, or else borrow the other's.
-    pub(super) async fn file(&self, names: &[Name], id: RequestId) -> Result<Vec<Filing>, Refusal> {
+    /// The filing of each of a transaction's one or two names. New ones get `id`, or else borrow the other's, unless it closes first.
+    async fn file(&self, names: &[names::Name], id: RequestId) -> Result<Found, Refusal> {
         self.ask(names, Some(id)).await
     }
 
     /// Whether some of the last five days are from before the register, as of its latest answer.
-    pub(super) fn is_young(&self) -> bool {
+    fn is_young(&self) -> bool {
         self.early_ids.lock().is_some()
     }
 
-    /// Whether a young register has this id.
-    pub(super) fn has_early(&self, id: RequestId) -> bool {
-        self.early_ids.lock().as_ref().is_some_and(|ids| ids.contains(&id))
+    /// Whether a young register lacks this id, and it is not from the time of once-keys.
+    fn may_be_unfiled(&self, id: RequestId) -> bool {
+        id.time_ms().saturating_sub(MINUTE_MS) <= self.closed_ms.load(SeqCst)
+            && !self.early_ids.lock().as_ref().is_some_and(|ids| ids.contains(&id))
     }
 
     /// The way to the clerk, which starts if it has not.
@@ -120,14 +166,18 @@ impl Register {
             let (sender, questions) = mpsc::channel(TRANSFERS);
             let (ledger, early_ids) = (self.ledger.clone(), self.early_ids.clone());
             let (folder, copy) = (self.folder.clone(), Transcript::default());
-            tokio::spawn(Clerk { ledger, folder, early_ids, copy }.run(questions));
+            let closed_ms = self.closed_ms.clone();
+            tokio::spawn(Clerk { ledger, folder, early_ids, closed_ms, copy }.run(questions));
             sender
         })
     }
 
-    async fn ask(&self, names: &[Name], id: Option<RequestId>) -> Result<Vec<Filing>, Refusal> {
+    async fn ask(&self, names: &[names::Name], id: Option<RequestId>) -> Result<Found, Refusal> {
         let (reply, answer) = oneshot::channel();
-        _ = self.clerk().send(Question { names: names.into(), id, reply }).await;
+        _ = self
+            .clerk()
+            .send(Question { names: names.iter().map(Name::of).collect(), id, reply })
+            .await;
         answer.await.map_err(|_| Error::Unavailable(self.ledger.shard))?
     }
 }
@@ -137,6 +187,7 @@ struct Clerk {
     ledger: Ledger,
     folder: Arc<Path>,
     early_ids: EarlyIds,
+    closed_ms: ClosedMs,
     copy: Transcript,
 }
 
@@ -183,7 +234,7 @@ impl Clerk {
 
     /// Answers what the ledger's pages answer, and tries to write a page for the oldest of the rest.
     async fn attend(&mut self, open: &mut Vec<Question>) -> Result<(), Error> {
-        self.catch_up().await?;
+        let is_closed = self.catch_up().await?;
         let Transcript { names, next, first_minute, lost_minute, .. } = &self.copy;
         let filed = |name: &Name| names.get(name).map(|&(filing, _)| filing);
         if lost_minute.is_some() {
@@ -192,10 +243,11 @@ impl Clerk {
                 _ = reply.send(Err(Refusal::RegisterPruned));
             }
         }
-        let is_answered =
-            |it: &mut Question| it.id.is_none() || it.names.iter().all(|it| filed(it).is_some());
+        let is_answered = |it: &mut Question| {
+            is_closed || it.id.is_none() || it.names.iter().all(|it| filed(it).is_some())
+        };
         for Question { names, reply, .. } in open.extract_if(.., is_answered) {
-            _ = reply.send(Ok(names.iter().filter_map(filed).collect()));
+            _ = reply.send(Ok(Found { filings: names.iter().map(filed).collect(), is_closed }));
         }
         if names.len() >= MAX_NAMES {
             open.drain(..).for_each(|it| _ = it.reply.send(Err(Refusal::Overloaded)));
@@ -214,7 +266,17 @@ impl Clerk {
         if !lines.is_empty() {
             let first_minute = first_minute.unwrap_or(next.minute);
             let page = Page { first_minute, lines: Vec::from_iter(lines) };
-            self.write(&page).await?;
+            // Format 3 decides no page.
+            let ledger = self.ledger.clone();
+            let switch = async {
+                while !ledger.has_switched() {
+                    sleep(PAUSE).await;
+                }
+            };
+            tokio::select! {
+                written = self.write(&page) => written?,
+                () = switch => {}
+            }
         }
         Ok(())
     }
@@ -238,12 +300,20 @@ impl Clerk {
         Ok(())
     }
 
-    /// Reads every page of the period, as of a block no older than any that the gateway has seen.
-    async fn catch_up(&mut self) -> Result<(), Error> {
+    /// Reads every page of the period, as of a block no older than any that the gateway has seen. Returns whether that block is of format 3.
+    async fn catch_up(&mut self) -> Result<bool, Error> {
         let Ledger { client, cooperative, shard } = &self.ledger;
         let resume = client.network().last_resume(*shard);
         let block = client.statement(*cooperative, u64::MAX).await?;
         let (present, under) = (block.time_ms / MINUTE_MS, Some((block.era, resume)));
+        let oldest = present.saturating_sub(KEPT_MINUTES);
+        if let Some(switch) = block.switch {
+            self.closed_ms.store(switch.date_ms, SeqCst);
+            if switch.date_ms / MINUTE_MS < oldest {
+                (self.copy, *self.early_ids.lock()) = Default::default();
+                return Ok(true);
+            }
+        }
         let kept = Minutes::new(self.folder.clone(), &(client.network().id(), cooperative, under));
         let retained =
             present.saturating_sub(client.network().shortest_retention_ms(0) / MINUTE_MS);
@@ -257,7 +327,6 @@ impl Clerk {
             }
             (self.copy.under, self.copy.next) = (under, Place::default());
         }
-        let oldest = present.saturating_sub(KEPT_MINUTES);
         self.copy.lost_minute.take_if(|it| *it < oldest);
         while let Some(minute) = self.copy.by_minute.first_entry().filter(|it| *it.key() < oldest) {
             minute.remove().iter().for_each(|name| _ = self.copy.names.remove(name));
@@ -271,7 +340,7 @@ impl Clerk {
         if self.copy.first_minute.is_some_and(|first| first < oldest) {
             *self.early_ids.lock() = None;
         }
-        Ok(())
+        Ok(block.switch.is_some())
     }
 
     /// With `kept`, every minute before the last is closed. No prune has reached any after `retained`.
@@ -342,11 +411,12 @@ impl Clerk {
     }
 }
 
-/// The page that has a place. It is blank unless a block of its own minute decided it.
+/// The page that has a place. It is blank unless a block of format 2 and of its own minute decided it.
 fn sheet(place: Place, decided: &Decided) -> Sheet {
     let receipt = decided.receipt();
     let block = receipt.proofs[0].finality.header();
-    let page = Page::of(&receipt.request).filter(|_| block.time_ms / MINUTE_MS == place.minute);
+    let counts = block.time_ms / MINUTE_MS == place.minute && !block.has_format_3();
+    let page = Page::of(&receipt.request).filter(|_| counts);
     let blank = Page { first_minute: place.minute, lines: Vec::new() };
     Sheet { height: block.height, page: page.unwrap_or(blank) }
 }
@@ -359,6 +429,10 @@ struct Ledger {
 }
 
 impl Ledger {
+    fn has_switched(&self) -> bool {
+        self.client.latest(self.shard).is_some_and(|it| it.header.has_format_3())
+    }
+
     /// One minute's pages from a place on, the first place that a quorum says has none, and whether that one may be pruned.
     async fn read(
         self,

@@ -1,0 +1,61 @@
+//! Handing the tables of once-keys to a successor network, which has the records but none of their holders' receipts.
+
+use std::collections::BTreeMap;
+
+use tallyport_protocol::{
+    CooperativeId, Inheritance, InheritedTable, OnceRecord, OnceState, OnceTable, Reason,
+};
+
+use crate::{Ledger, books::Books, commit::KeyTable};
+
+impl Ledger {
+    /// The date of its switch to format 3, or 0 if it began in that. `None` before then.
+    pub fn switched_ms(&self) -> Option<u64> {
+        let dates = self.books.cooperatives.iter().map(|own| own.added.switched_ms);
+        self.books.has_format_3.then(|| dates.max().unwrap_or(0))
+    }
+
+    /// Its tables as a successor gets them.
+    ///
+    /// An undecided holder has moved nothing in the balances that go with them, so it is aborted there. An alias gets its holder's
+    /// state, since no receipt will tell that. If that is a commit its tag becomes 0, because the holder has not paid for this key.
+    pub fn bequest(&self) -> impl Iterator<Item = ((CooperativeId, OnceTable), InheritedTable)> {
+        let steady_ms = self.books.steady_clock().now_ms();
+        let residents =
+            self.network.residents(self.header.shard).iter().zip(&self.books.cooperatives);
+        let tables = residents.flat_map(|(&id, own)| {
+            OnceTable::ALL.map(|it| ((id, it), &own.added.once[it.index()]))
+        });
+        let used = tables.filter(|(_, it)| !it.records.is_empty() || it.floor_ms > 0);
+        used.map(move |(whose, KeyTable { records, floor_ms })| {
+            let held = records.iter().filter(|(_, it)| it.state != OnceState::Alias);
+            let states = BTreeMap::from_iter(held.map(|(_, it)| (it.holder, it.state)));
+            let records = records.iter().map(|&(key, record)| {
+                let (state, tag) = match states.get(&record.holder).copied().unwrap_or(record.state)
+                {
+                    OnceState::Undecided => (OnceState::Aborted(Reason::Expired), record.tag),
+                    OnceState::Committed if record.state == OnceState::Alias => {
+                        (OnceState::Committed, 0)
+                    }
+                    state => (state, record.tag),
+                };
+                let steady_until_ms = record.steady_until_ms.saturating_sub(steady_ms);
+                (key, OnceRecord { state, tag, steady_until_ms, ..record })
+            });
+            (whose, InheritedTable { floor_ms: *floor_ms, records: records.collect() })
+        })
+    }
+}
+
+impl Books {
+    /// Gives the founders of a shard their tables.
+    pub fn inherit(&mut self, residents: &[CooperativeId], keys: &Inheritance) {
+        for (&(id, table), InheritedTable { floor_ms, records }) in &keys.tables {
+            if let Ok(slot) = residents.binary_search(&id) {
+                let records = records.iter().map(|(&key, &record)| (key, record)).collect();
+                self.cooperatives[slot].added.once[table.index()] =
+                    KeyTable { records, floor_ms: *floor_ms };
+            }
+        }
+    }
+}
