@@ -2,7 +2,7 @@
 
 use tallyport_net::{Event, Links, Peer, tcp};
 use tallyport_protocol::{
-    AccountId, CooperativeId, Series, decode, encode,
+    AccountId, CooperativeId, OnceName, OnceRange, OnceTable, Series, decode, encode,
     wire::{EntriesRequest, ToClient, ToReplica},
 };
 use tokio::time::timeout;
@@ -74,4 +74,24 @@ async fn a_replica_shows_a_cooperative_no_balances_but_its_own() {
     };
     until("it was shown its own", async || is_shown(own).await).await;
     assert!(!is_shown(neighbour).await);
+}
+
+#[tokio::test]
+async fn a_replica_shows_a_cooperative_no_once_keys_but_its_own_and_none_that_are_stale() {
+    let arena = Arena::new(Setup::default()).await;
+    let [own, neighbour] = [0, 2].map(CooperativeId);
+    let credentials = arena.folder().credentials_of([own]).unwrap();
+    let (links, mut events) = tcp::client(arena.folder().network().clone(), &credentials);
+    let mut is_shown = async |cooperative, min_height| {
+        let key = OnceName([0; 16]).line(0);
+        let range = OnceRange { cooperative, table: OnceTable::Payments, first: key, last: key };
+        let question = ToReplica::OnceKeys { serial: 0, range, min_height };
+        links.send(Peer::Replica(HOME.replica(0)), encode(&question).into());
+        let event = timeout(PATIENCE, events.recv()).await.unwrap();
+        let Some(Event::Frame(_, frame)) = event else { panic!("{event:?}") };
+        decode::<ToClient>(&frame).unwrap() != ToClient::Unavailable(0)
+    };
+    until("it was shown its own", async || is_shown(own, 0).await).await;
+    assert!(!is_shown(neighbour, 0).await);
+    assert!(!is_shown(own, u64::MAX).await);
 }

@@ -16,8 +16,9 @@ use tallyport_archive::Segment;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Amount, Block, BlockDecisions, Certificate, Certified,
-    Domain, Finality, Header, Inputs, Keyring, Leg, Manifest, Network, Opening, Request, RequestId,
-    Rules, ShardId, SignedRequest, Transfer, Verified, WIRE_VERSION, decode_first,
+    Domain, Finality, Header, Inputs, Keyring, Leg, Manifest, Network, Once, OnceName, OnceTable,
+    Opening, Request, RequestId, Rules, ShardId, SignedRequest, Transfer, Verified, WIRE_VERSION,
+    decode_first,
     format::{FIRST, NEWEST},
     wire::{ToClient, ToReplica},
 };
@@ -31,7 +32,7 @@ use crate::{
 /// For each format: the digests of headers, snapshots, the log's records and segments.
 const STORED: &[(u32, [&str; 4])] = &[
     (2, ["406e3f501d2a141f", "baeab190243f7bcf", "68af902d951260f1", "9b51459d5df16932"]),
-    (3, ["b2e9a8df281de3ef", "8776f6575ba6dd91", "2b7dabd41078ffda", "aa0fec1ceb4bc529"]),
+    (3, ["2e02b9179eb2c7c6", "7a4e1d5ddf74fa44", "61136889ce4f6e14", "c5b6bf5ecd98774e"]),
 ];
 
 /// The digests of all that the newest format's log and its backup's head can hold.
@@ -210,12 +211,15 @@ impl Script {
 
     fn block(&mut self, own: u32, round: u32) {
         let (shard, place) = (ShardId(own as u16), own as usize);
-        let request = Request::new(
+        let mut request = Request::new(
             AccountId::new(own, 0).cooperative,
             RequestId::new(self.now_ms, &mut self.rng),
             30_000,
             action(own, round),
         );
+        if self.network.has_once_keys() && request.transfer().is_some() && round % 5 < 2 {
+            request = request.with_once(once(round, self.now_ms));
+        }
         let signed = request.sign(&self.network, |it| self.keys.cooperatives.get(it.0 as usize));
         let others = self.ledgers.iter().filter(|it| it.header().shard != shard);
         let slices = others.map(|it| it.slice(shard, u32::MAX, &self.certify(it.header())));
@@ -258,6 +262,18 @@ impl Script {
         let vote = header.finalize_vote().digest(&self.network);
         let key = |index: usize| &self.keys.replicas[header.shard.index() * 7 + index];
         Certificate { signers: 0b1_1111, signatures: std::array::from_fn(|it| key(it).sign(&vote)) }
+    }
+}
+
+/// Keys that are taken, met again, left as aliases, superseded and dropped.
+fn once(round: u32, now_ms: u64) -> Once {
+    let (table, name) = (OnceTable::ALL[round as usize / 30 % 2], OnceName::of(&(round / 10)));
+    Once {
+        line: u64::from(round % 2),
+        also: round.is_multiple_of(3).then(|| OnceName::of(&(round / 20, "also"))),
+        after: round.is_multiple_of(7).then_some(RequestId([7; 16])),
+        under: round.is_multiple_of(11).then_some(RequestId([11; 16])),
+        ..Once::new(table, name, round.into(), now_ms + 30_000)
     }
 }
 

@@ -8,7 +8,7 @@ use tallyport_protocol::{
     wire::{Chunk, ChunkRequest, EntriesRequest, Excerpt, Status, ToClient, ToReplica},
 };
 
-use super::targets::{self, Target, VICTIM, WORLD};
+use super::targets::{self, ALL_KEYS, Target, VICTIM, WORLD};
 
 /// An input in pieces: each number, tag, length prefix and digest, or each word of a text.
 pub type Fields = Vec<Vec<u8>>;
@@ -76,6 +76,7 @@ fn questions() -> Vec<Fields> {
             },
         ),
         ToReplica::Status(1),
+        ToReplica::OnceKeys { serial: 1, range: ALL_KEYS, min_height: 2 },
         ToReplica::Snapshot(1, ChunkRequest::Start { min_height: 2 }),
         ToReplica::Snapshot(1, ChunkRequest::Continue { height: 2, offset: 3 }),
     ];
@@ -96,6 +97,13 @@ fn answers() -> Vec<Fields> {
             Excerpt { latest: WORLD.entry_count(CooperativeId(0)), extracts }.into(),
         ),
         ToClient::EntriesGone(1, 2),
+        ToClient::OnceKeys(
+            1,
+            WORLD.ledgers[VICTIM.index()]
+                .prove_once_keys(ALL_KEYS, &tip.certificate)
+                .unwrap()
+                .into(),
+        ),
         ToClient::Decisions { finality: proof.finality, proofs: vec![proof.decision] },
         ToClient::Balance(1, WORLD.balance_proof(AccountId::new(0, 0)).into()),
         ToClient::Balance(1, WORLD.balance_proof(AccountId::new(4, 63)).into()),

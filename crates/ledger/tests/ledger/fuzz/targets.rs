@@ -9,9 +9,9 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountId, BalanceProof, Block, BlockDecisions, Certified, CooperativeId, CountProof,
-    DecisionProof, Evidence, ExtractProof, Finality, Frame, Manifest, Network, OpeningBalances,
-    Receipt, ReplicaId, Request, RequestId, SecretKey, ShardId, SignatureBatch, SignedRequest,
-    Slice, decode, encode,
+    DecisionProof, Evidence, ExtractProof, Finality, Frame, Manifest, Network, OnceKey, OnceName,
+    OnceRange, OnceTable, OpeningBalances, Receipt, ReplicaId, Request, RequestId, SecretKey,
+    ShardId, SignatureBatch, SignedRequest, Slice, decode, encode,
     wire::{ToClient, ToReplica},
 };
 
@@ -22,6 +22,14 @@ pub type Target = fn(&[u8]) -> bool;
 
 /// The shard that is given slices, blocks and snapshots.
 pub const VICTIM: ShardId = ShardId(0);
+
+/// Every once-key of cooperative 0's payments.
+pub const ALL_KEYS: OnceRange = OnceRange {
+    cooperative: CooperativeId(0),
+    table: OnceTable::Payments,
+    first: OnceKey { name: OnceName([0; 16]), line: 0 },
+    last: OnceKey { name: OnceName([u8::MAX; 16]), line: u64::MAX },
+};
 
 /// A network caught in the middle of things. Every kind of message is on its way to [`VICTIM`].
 pub static WORLD: LazyLock<World> = LazyLock::new(|| {
@@ -34,6 +42,9 @@ pub static WORLD: LazyLock<World> = LazyLock::new(|| {
         send paid 0:0=5 1:0=5 -> 2:0=10
         send failed 0:0=5 -> 1:10=5
         send opened open 0:30
+        sign keyed 0:9=1 -> 3:9=1
+        once keyed rent also tax after failed
+        submit keyed
         settle
         send commits 1:1=10 0:1=10 -> 3:2=20
         send aborts 1:2=10 0:2=10 -> 2:10=20
@@ -56,6 +67,7 @@ pub static WORLD: LazyLock<World> = LazyLock::new(|| {
         send draws 2:7=1 0:7=1 -> 2:6=2
         send - freeze 2:8
         sign unsent 0:4=10 1:4=10 -> 2:4=15 3:4=5
+        once unsent wages line 1 under keyed of payrolls
         sign closes close 0:30
         ",
     );
@@ -143,6 +155,20 @@ pub fn to_client(bytes: &[u8]) -> bool {
                     listed,
                     Ok(own.map(|(id, it)| (id.member, it)).collect()),
                     "forged list"
+                );
+            }
+            verifies
+        }
+        Some(ToClient::OnceKeys(_, proof)) => {
+            let page = proof.check(&WORLD.network, ALL_KEYS);
+            let verifies = page.is_ok() && is_a_count(&proof.count);
+            if verifies && proof.count.certified == *WORLD.tip(VICTIM) {
+                let own = WORLD.ledgers[VICTIM.index()]
+                    .once_records(ALL_KEYS.cooperative, ALL_KEYS.table);
+                assert_eq!(
+                    page.map(|it| it.records),
+                    Ok(own.copied().collect()),
+                    "forged once-keys"
                 );
             }
             verifies
