@@ -27,3 +27,5 @@ A replica with a full disk [exits to be started again](../docs/runbook.md#a-stor
 | The check asks the process whether it has ended, before its last start | A process can still decide to end just before the room comes, and end just after that start |
 
 **A wrong guess** was that the replica had missed the room's return in its own wait. It had nothing to upload, and so never waited.
+
+**Tests.** The check's self-test asserts that such a node is started once, and no other. The seed then held in three runs of three, which shows less, since they need not have met that moment.

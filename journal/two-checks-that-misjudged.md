@@ -10,6 +10,7 @@ A request that is withdrawn while there are quorums and room is a violation. A r
 It took a refused call for that first one. Such a call sends nothing, so an outage that was long over could excuse a withdrawal on a healthy network.
 
 It now [counts from the first call that was not refused](../crates/lab/src/sim/calls.rs), which is stricter. Forgetting an id at each refusal would have been simpler, but wrong: a refused repeat would hide an earlier call that still waits.
+The simulator's own tests pass under the stricter rule. No sweep of new seeds was run with it.
 
 ## The record's check accused the console
 

@@ -4,12 +4,14 @@ for the right promise."""
 import copy
 import multiprocessing
 import os
+import threading
 import uuid
 from types import SimpleNamespace
 
 from . import judge as judge_module
 from . import receipt, reservations
 from .callers import owner
+from .cluster import Cluster
 from .judge import PROMISES, Judge
 from .names import name_of
 from .record import Record
@@ -1176,6 +1178,15 @@ def try_case(number):
     return f"{name}: the judge found {found}, where {promise} was due"
 
 
+def starts_after(last_words: str) -> int:
+    """How often the wait for readiness starts a node that keeps ending with these words."""
+    node = SimpleNamespace(name="0-0", lies=None, process=None, ready=threading.Event())
+    starts: list[SimpleNamespace] = []
+    cluster = SimpleNamespace(nodes=[node], last_words=lambda _: last_words, start=starts.append)
+    assert Cluster.not_ready(cluster, 1) == [node.name]
+    return len(starts)
+
+
 def run(folder):
     global patient
     patient = Patient(Record(folder))
@@ -1193,6 +1204,8 @@ def run(folder):
         f"nothing doctors P{promise}"
         for promise in PROMISES.keys() - {promise for promise, _ in CASES}
     ]
+    if (starts_after("cannot write log: the disk is full"), starts_after("panicked")) != (1, 0):
+        failures.append("only a node that has ended for a full disk is to be started, and once")
     print(
         f"self-test: {len(CASES) - len(failures)} passed, {len(failures)} failed",
         *failures,

@@ -121,7 +121,7 @@ fn a_store_that_the_running_shard_has_left_behind_is_not_called_flawed() {
     scratch.json("transfer --from 0:1=1.00 --to 2:1=1.00", 0);
     eventually("a segment has ended", || own.join("segments/000000/000/000").exists());
 
-    let export = "archive export --live --out all --timeout 5";
+    let export = "archive export --live --out all";
     let behind = scratch.run(&format!("{export} --archive left"));
     behind.exits(3).says("segment 0 has not reached this store");
     assert_eq!(scratch.json(export, 0)["entries"], 2);
