@@ -42,10 +42,6 @@ pub struct Paging {
     /// The `next` of the page before. Without it, this is the first page.
     #[param(nullable = false)]
     after: Option<u64>,
-    /// The cursor to end at, or `now` for the latest. `next_page` sets it. Without it, the statement goes on
-    /// for as long as entries come faster than its pages.
-    #[param(value_type = Option<String>, pattern = "^(now|[0-9]+)$", nullable = false)]
-    until: Option<End>,
     #[param(minimum = 1, maximum = 1000, default = 100, nullable = false)]
     limit: Option<usize>,
     /// Only entries whose `time_ms` is this or later. Give the same for every page.
@@ -58,6 +54,16 @@ pub struct Paging {
     #[serde(default)]
     #[param(required = false)]
     balances: bool,
+}
+
+/// It is the last parameter, since generated clients may take them by position.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Ending {
+    /// The cursor to end at, or `now` for the latest. `next_page` sets it. Without it, the statement goes on
+    /// for as long as entries come faster than its pages.
+    #[param(value_type = Option<String>, pattern = "^(now|[0-9]+)$", nullable = false)]
+    until: Option<End>,
 }
 
 /// Every selected entry up to the cursor `next`, in order.
@@ -101,7 +107,7 @@ enum End {
 /// does not exist is a 404.
 #[utoipa::path(
     get, path = "/v1/accounts/{account}/statement", tag = "entries",
-    params(("account" = AccountNumber, Path), Paging, Seen, Fields),
+    params(("account" = AccountNumber, Path), Paging, Seen, Fields, Ending),
     responses((status = 200, body = Statement, description = "A page.")),
 )]
 pub async fn get_statement(
@@ -109,34 +115,37 @@ pub async fn get_statement(
     Path(AccountNumber(account)): Path<AccountNumber>,
     Query(paging): Query<Paging>,
     Query(fields): Query<Fields>,
+    Query(Ending { until }): Query<Ending>,
     _: Fresh,
 ) -> Answer<Json<Statement>> {
-    show(&gateway, Some(account), paging, fields).await
+    show(&gateway, Some(account), paging, until, fields).await
 }
 
 /// Page through the cooperative's statement
 ///
 /// It has the entries of all of the cooperative's accounts.
 #[utoipa::path(
-    get, path = "/v1/statement", tag = "entries", params(Paging, Seen, Fields),
+    get, path = "/v1/statement", tag = "entries", params(Paging, Seen, Fields, Ending),
     responses((status = 200, body = Statement, description = "A page.")),
 )]
 pub async fn get_cooperative_statement(
     gateway: Shared,
     Query(paging): Query<Paging>,
     Query(fields): Query<Fields>,
+    Query(Ending { until }): Query<Ending>,
     _: Fresh,
 ) -> Answer<Json<Statement>> {
-    show(&gateway, None, paging, fields).await
+    show(&gateway, None, paging, until, fields).await
 }
 
 async fn show(
     gateway: &Gateway,
     account: Option<AccountId>,
     paging: Paging,
+    until: Option<End>,
     fields: Fields,
 ) -> Answer<Json<Statement>> {
-    let Paging { after, until, limit, from_ms, before_ms, balances } = paging;
+    let Paging { after, limit, from_ms, before_ms, balances } = paging;
     let limit @ 1..=MAX_LIMIT = limit.unwrap_or(USUAL_LIMIT) else {
         return Err(Kind::InvalidRequest.because(format!("limit is 1 to {MAX_LIMIT}")));
     };
