@@ -3,6 +3,8 @@
 // A link brings the token in its fragment, which no server sees. It moves at once to this tab's
 // own storage, so that it is not left in the address bar.
 
+import { network } from "./records.js";
+
 /** Longer than the console waits for any certificate. */
 const TIMEOUT_MS = 20_000;
 
@@ -23,6 +25,8 @@ export function takeTokenFromLink() {
 export async function call(path, body, timeoutMs = TIMEOUT_MS) {
   const headers = { "Content-Type": "application/json" };
   if (token.get()) headers.Authorization = `Bearer ${token.get()}`;
+  // Only the picture may be of another network than the forms', since that is how the page finds out.
+  if (network && path !== "network") headers["Tallyport-Network"] = network;
   const request = body ? { method: "POST", body: JSON.stringify(body) } : {};
   const signal = AbortSignal.timeout(timeoutMs);
   const response = await fetch(`api/${path}`, { ...request, headers, signal }).catch(() => {

@@ -37,12 +37,16 @@ async function refresh() {
       startForms(picture.network, picture.charter.exponent);
     }
   } catch (error) {
-    // An old picture must never pass for a healthy network.
-    document.body.classList.add("stale");
-    document.title = "No news · Tallyport";
-    byId("verdict").className = "unknown";
-    redraw(byId("verdict"), html("strong", `No news: ${error.message}.`), "What is below is old.");
+    drawNoNews(error.message);
   }
+}
+
+/** An old picture must never pass for a healthy network. */
+function drawNoNews(why) {
+  document.body.classList.add("stale");
+  document.title = "No news · Tallyport";
+  byId("verdict").className = "unknown";
+  redraw(byId("verdict"), html("strong", `No news: ${why}.`), "What is below is old.");
 }
 
 function startOver() {
@@ -97,6 +101,7 @@ addEventListener("hashchange", takeTokenFromLink);
 
 takeTokenFromLink();
 for (;;) {
-  if (!document.hidden) await refresh();
+  if (document.hidden) drawNoNews("this tab has been in the background");
+  else await refresh();
   await new Promise((resume) => setTimeout(resume, PAUSE_MS));
 }

@@ -6,10 +6,11 @@
 //
 // A panel shows only the answer to its latest question, in whatever order the answers come, and
 // only until its form is edited. No path or balance that is shown is older than the latest sending.
+// A path that can still change says when it was read, and is read again.
 
 import { call } from "./api.js";
-import { byId, fill, html, money, number } from "./dom.js";
-import { describe, outcome, showPath, showShare } from "./path.js";
+import { byId, fill, html, money, number, redraw } from "./dom.js";
+import { describe, isOpen, outcome, showPath, showShare } from "./path.js";
 import { followed, network, openRecords, unsettled } from "./records.js";
 
 /** The latest answer about each unsettled transfer that this tab has sent, by its id. */
@@ -18,10 +19,20 @@ const news = new Map();
 /** The outcomes that lookups have found for those. No later sending takes one back. */
 const ended = new Map();
 
+/** The ids of those that this tab looks up. */
+const watched = new Set();
+
 const NO_CERTIFICATE = "no certificate arrived in time";
 
 /** The pause between lookups of an unsettled transfer. */
 const WATCH_MS = 5_000;
+
+/** What may stay as it is for days is looked up ever less often, down to this. */
+const LONGEST_WATCH_MS = 60_000;
+
+const SIDES = { debits: { word: "From", party: "payer" }, credits: { word: "To", party: "payee" } };
+
+const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
 
 let isSending = false;
 
@@ -31,12 +42,12 @@ let zero = null;
 export function startForms(id, decimals) {
   openRecords(id);
   zero = (0).toFixed(decimals);
-  for (const [button, side, word] of [["add-payer", "debits", "From"], ["add-payee", "credits", "To"]]) {
-    addLeg(side, word);
-    byId(button).addEventListener("click", () => addLeg(side, word).querySelector("input").focus());
+  for (const [side, { party }] of Object.entries(SIDES)) {
+    addLeg(side);
+    byId(`add-${party}`).addEventListener("click", () => addLeg(side).querySelector("input").focus());
   }
   connect("send", "outcome", signAndSend);
-  connect("follow", "path", followTyped);
+  connect("follow", "path", ({ submitter, request }) => followNamed(request.value, submitter.value));
   connect("read", "balance", readBalance);
   addEventListener("storage", drawUnsettled);
   drawUnsettled();
@@ -62,30 +73,60 @@ async function answerIn(panel, meanwhile, answer) {
   if (waiting.isConnected) fill(byId(panel), drawn);
 }
 
-function addLeg(side, word) {
+function addLeg(side) {
+  const { word } = SIDES[side];
   const input = (what, placeholder) => html("input", { "aria-label": `${word} ${what}`, placeholder });
   return byId(side).appendChild(html("div.leg", html("span", word), input("account", "COOP:MEMBER"), input("amount", zero)));
 }
 
+const rowsOf = (side) => [...byId(side).children].map((row) => [...row.querySelectorAll("input")]);
+
+const isEmpty = (field) => !field.value.trim();
+
 /** Rows that are left empty do not count. */
-function legs(side) {
-  const typed = [...byId(side).children].map((row) => [...row.querySelectorAll("input")].map((i) => i.value.trim()));
-  return typed.filter(([account, amount]) => account || amount);
+const legs = (side) => rowsOf(side).filter((row) => !row.every(isEmpty)).map((row) => row.map((field) => field.value.trim()));
+
+/** The first field that is needed and empty, and what to call it. */
+function findGap() {
+  for (const [side, { party }] of Object.entries(SIDES)) {
+    const rows = rowsOf(side);
+    const place = legs(side).length === 0 ? 0 : rows.findIndex((row) => row.some(isEmpty) && !row.every(isEmpty));
+    const field = rows[place]?.find(isEmpty);
+    if (field) return { field, name: `the ${field === rows[place][0] ? "account" : "amount"} of ${party} ${place + 1}` };
+  }
 }
 
-function signAndSend({ reference }) {
+async function signAndSend({ reference }) {
   const form = { debits: legs("debits"), credits: legs("credits"), reference: reference.value };
   if (form.debits.length + form.credits.length === 0) return byId("debits").querySelector("input").focus();
-  return whileSending(async () => {
+  const gap = findGap();
+  await whileSending(async () => {
     let transfer;
     try {
-      transfer = { ...(await call("sign", { ...form, network })), form };
+      if (gap) throw new Error(`${gap.name} is empty`);
+      const { submitter, id, request } = await call("sign", form);
+      transfer = { submitter, id, request, form };
       unsettled.keep(transfer);
     } catch (error) {
       return fill(byId("outcome"), trouble(`nothing was sent: ${error.message}`));
     }
-    if ((await send(transfer)) !== "aborted") byId("send").reset();
+    if (!hasFailed(await send(transfer))) byId("send").reset();
   });
+  gap?.field.focus();
+}
+
+const hasFailed = (verdict) => ["aborted", "never_decided"].includes(verdict?.outcome);
+
+/** Forgets a transfer. If it can never pay, its legs go back into the form, unless that is in use. */
+function settle(transfer, verdict) {
+  const form = unsettled.get(transfer)?.form;
+  unsettled.forget(transfer);
+  if (!form || !hasFailed(verdict) || ![...byId("send").querySelectorAll("input")].every(isEmpty)) return;
+  byId("send").elements.reference.value = form.reference;
+  for (const side of Object.keys(SIDES)) {
+    while (rowsOf(side).length < form[side].length) addLeg(side);
+    form[side].forEach((texts, place) => texts.forEach((text, column) => (rowsOf(side)[place][column].value = text)));
+  }
 }
 
 async function whileSending(work) {
@@ -105,31 +146,32 @@ async function whileSending(work) {
   if (hadBalance || byId("balance").hasChildNodes()) readBalance();
 }
 
-/** Shows how it ended, if it did, and returns that outcome's name. */
+/** Shows how it ended, if it did, and returns the verdict. */
 async function send(transfer) {
   const began = performance.now();
   pointAt(transfer);
   const { submitter, id, request } = transfer;
-  const verdict = await call("send", { submitter, id, request }).catch((error) => ({ outcome: "unknown", why: error.message }));
+  const verdict = await call("send", { network, submitter, id, request }).catch((error) => ({ outcome: "unknown", why: error.message }));
   if (["unknown", "in_flight"].includes(verdict.outcome)) {
-    if (!news.has(id)) watch(transfer);
     news.set(transfer.id, { why: NO_CERTIFICATE, ...verdict });
     fill(byId("outcome"));
   } else {
-    unsettled.forget(transfer);
+    settle(transfer, verdict);
     const took = html("span.quiet", ` after ${number(performance.now() - began)}\u00a0ms`);
     fill(byId("outcome"), html("p", outcome(verdict), took), html("p.note", "Transfer ", html("code", transfer.id), ", ", describe(transfer.form)));
     if (verdict.outcome !== "never_decided") follow(transfer);
   }
-  return verdict.outcome;
+  return verdict;
 }
 
 /** Keeps a transfer's notice true. The notice stays until the user has acted on it. */
 async function watch(transfer) {
   const { submitter, id } = transfer;
+  watched.add(id);
+  if (!news.has(id)) news.set(id, { why: "no answer has been seen" });
   while (!ended.has(id)) {
-    await new Promise((resume) => setTimeout(resume, WATCH_MS));
-    if (!unsettled.has(transfer)) return;
+    await pause(WATCH_MS);
+    if (!unsettled.has(transfer)) return watched.delete(id);
     const earlier = news.get(id).why;
     try {
       ended.set(id, await call(`transfers/${submitter}/${id}`));
@@ -145,12 +187,13 @@ async function watch(transfer) {
 function drawUnsettled() {
   const transfers = unsettled.all();
   byId("send").firstElementChild.disabled = isSending || transfers.some(({ isPutOff }) => !isPutOff);
+  if (!isSending) transfers.filter(({ id }) => !watched.has(id)).forEach(watch);
   fill(byId("unsettled"), !isSending && transfers.map(notice));
 }
 
 function notice(transfer) {
   const { submitter, id, form, isPutOff } = transfer;
-  const { shards, why = "no answer has been seen" } = news.get(id) ?? {};
+  const { shards, why } = news.get(id);
   const [headline, cause, fate] = shards
     ? ["In flight", `no certificate has come from shard ${shards.join(" or ")}`, "is decided at home, and will apply everywhere"]
     : ["Outcome unknown", why, "may have applied, or may yet"];
@@ -167,7 +210,7 @@ function notice(transfer) {
   const sendAgain = action("Send it again", () => whileSending(() => send(transfer)));
   const lookUp = action("Look it up", () => followAnother(transfer));
   const putOff = action("Follow it later", setAside(() => unsettled.keep({ ...transfer, isPutOff: true })));
-  const dismiss = action("Dismiss", setAside(() => unsettled.forget(transfer)));
+  const dismiss = action("Dismiss", setAside(() => settle(transfer, ended.get(id))));
   if (ended.has(id)) {
     return html("div", html("p", outcome(ended.get(id)), ": transfer ", html("code", id), form && [", ", describe(form)], "."),
       html("div.row", lookUp("button.primary"), dismiss("button")));
@@ -191,11 +234,11 @@ function pointAt({ submitter, id }) {
   fill(byId("path"));
 }
 
-/** A name, COOP.ID, says itself whose transfer it is. */
-function followTyped(fields) {
-  const [submitter, id] = [fields.submitter.value, ...fields.request.value.split(".")].slice(-2).map((part) => part.trim());
+/** A name, COOP.ID, says itself whose transfer it is. A key may have points too. */
+function followNamed(text, cooperative = "") {
+  const [, submitter = cooperative.trim(), id] = text.trim().match(/^(?:(\d+)\s*\.\s*)?(.*)$/);
   if (submitter && id) followAnother({ submitter, id });
-  else fill(byId("path"), trouble("give a cooperative and an id, or a name of the form COOP.ID"));
+  else fill(byId("path"), trouble("give a cooperative and an id or a key, or a name of the form COOP.ID"));
 }
 
 function followAnother(transfer) {
@@ -203,18 +246,39 @@ function followAnother(transfer) {
   follow(transfer);
 }
 
-function follow(transfer) {
-  const { submitter, id } = transfer;
+async function follow(transfer) {
   pointAt(transfer);
-  const drawn = call(`transfers/${encodeURIComponent(submitter)}/${encodeURIComponent(id)}`).then((path) => {
-    if (unsettled.has(transfer)) {
-      unsettled.forget(transfer);
-      drawUnsettled();
-      if (byId("balance").hasChildNodes()) readBalance();
-    }
-    return path.own_legs ? showShare(path) : showPath(path);
-  });
-  answerIn("path", "Reading the blocks…", drawn);
+  const shown = html("div", html("p.quiet", "Reading the blocks…"));
+  fill(byId("path"), shown);
+  // A later question, or an edit, removes what is shown.
+  for (let pauseMs = WATCH_MS; shown.isConnected; ) {
+    const { drawn, isFinal, isQuiet } = await readPath(transfer);
+    const asked = html("p.note", { "aria-live": "off" }, `That was at ${new Date().toLocaleTimeString("en-GB")}. This page will ask again.`);
+    redraw(shown, drawn, !isFinal && asked);
+    if (isFinal) return;
+    await pause(pauseMs);
+    while (document.hidden) await pause(WATCH_MS / 5);
+    pauseMs = isQuiet ? Math.min(2 * pauseMs, LONGEST_WATCH_MS) : WATCH_MS;
+  }
+}
+
+/** What to show of a transfer, whether that `isFinal`, and else whether it `isQuiet`: it may stay so for long. */
+async function readPath(transfer) {
+  const { submitter, id } = transfer;
+  const settleAs = (verdict) => {
+    if (!unsettled.has(transfer)) return;
+    settle(transfer, verdict);
+    drawUnsettled();
+    if (byId("balance").hasChildNodes()) readBalance();
+  };
+  try {
+    const path = await call(`transfers/${encodeURIComponent(submitter)}/${encodeURIComponent(id)}`);
+    settleAs(path);
+    const drawn = html("div.certified", (path.own_legs ? showShare : showPath)(path, followNamed));
+    return { drawn, isFinal: !isOpen(path), isQuiet: Boolean(path.reservation) };
+  } catch ({ status, message }) {
+    return { drawn: trouble(message), isFinal: status < 500 && status !== 404, isQuiet: status === 404 };
+  }
 }
 
 function readBalance() {

@@ -7,8 +7,10 @@ const NAMED_LEGS = 6;
 
 const [WIDTH, LEFT, RIGHT, LANE, RADIUS] = [880, 120, 40, 62, 11];
 
-/** A reservation's receipt says nothing of how it ended. */
-const UNPAID = { reserved: "Reserved: any acceptance is a transfer of its own", released: "Released: nothing was paid" };
+/** A reservation's receipt says nothing of how it ended. Its notices do, unless they could not be read. */
+const UNPAID = { reserved: "Reserved at first, with no news of how it stands now", released: "Released: nothing was paid" };
+
+const STANDINGS = { open: "Open", accepted: "Accepted", rejected: "Rejected", expired: "Expired" };
 
 /** What a request is called, unless it is a plain payment or its legs say it. */
 const KINDS = {
@@ -27,7 +29,11 @@ const called = ({ name, of, account } = {}) => KINDS[name] && [KINDS[name], of &
 
 const quoted = (reference) => reference && [" · ", html("q", html("bdi", reference))];
 
-export function outcome({ outcome, state, reason, account, explanation }) {
+export function outcome({ outcome, state, reason, account, explanation, reservation }) {
+  if (reservation) {
+    const { status, paid, amount } = reservation;
+    return html(status === "accepted" ? "b.good" : "b.warn", `${STANDINGS[status]}: it has paid ${money(paid)} of ${money(amount)}`);
+  }
   if (outcome === "committed") return html("b.good", "Committed");
   if (outcome === "unpaid") return html("b.warn", UNPAID[state]);
   if (outcome === "never_decided") return html("b.bad", "Too late: it never applied, and never will");
@@ -35,7 +41,16 @@ export function outcome({ outcome, state, reason, account, explanation }) {
   return html("b.bad", `Aborted: ${reason.replaceAll("_", " ")}`, account && ` (${account})`);
 }
 
-export function showPath(path) {
+/** Whether what was found can still change. */
+export const isOpen = ({ state, reservation }) => state === "reserved" && (reservation?.status ?? "open") === "open";
+
+function acceptance({ reservation }, follow) {
+  const name = reservation?.acceptance;
+  return name && html("p.note", "It was accepted by transfer ", html("button.link", { onclick: () => follow(name) }, html("code", name)), ".");
+}
+
+/** `follow` is called with the name of another transfer that the user has chosen. */
+export function showPath(path, follow) {
   const { submitter, id, body, steps, is_whole } = path;
   const row = (step, index) => [
     html(`span.step.${step.signers ? "decided" : ""}`, index + 1),
@@ -49,6 +64,7 @@ export function showPath(path) {
   return [
     html("div.row.summary", html("p", outcome(path), " · ", describe(body)), download(body.receipt, id)),
     html("p.note", "Transfer ", html("code", id), ` of cooperative ${submitter}.`),
+    acceptance(path, follow),
     diagram(path),
     table("The blocks", ["", "Block time", "Shard / block", "What the block holds", "Why it is final"], steps.map(row)),
     !is_whole && html("p.note", "Earlier blocks are not shown: they need the auditor's key, and replicas keep them only for a while."),
@@ -56,7 +72,7 @@ export function showPath(path) {
 }
 
 /** Another cooperative's transfer, by this console's own entries or notices. */
-export function showShare(share) {
+export function showShare(share, follow) {
   const { submitter, id, kind, reference, own_legs } = share;
   const row = ({ account, is_credit, amount, other, height }) => {
     const sides = [account, other ?? "not named"];
@@ -65,7 +81,8 @@ export function showShare(share) {
   return [
     html("p", outcome(share), called(kind) && [" · ", called(kind)], quoted(reference)),
     html("p.note", "Transfer ", html("code", id), ` of cooperative ${submitter}.`),
-    table("Your part of it", ["From", "To", "Amount", "Block"], own_legs.map(row)),
+    acceptance(share, follow),
+    table("Your part of it", ["From", "To", kind.name === "reserve" ? "Reserved at first" : "Amount", "Block"], own_legs.map(row)),
     html("p.note", `Any other legs, its path and its receipt are for cooperative ${submitter} and the auditor to see.`),
   ];
 }

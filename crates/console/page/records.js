@@ -19,6 +19,7 @@ const stored = (prefix) =>
 export const unsettled = {
   all: () => stored(`unsettled/${network}/`).map(([, transfer]) => transfer),
   has: (transfer) => localStorage.getItem(nameOf(transfer)) != null,
+  get: (transfer) => JSON.parse(localStorage.getItem(nameOf(transfer))),
   keep: (transfer) => localStorage.setItem(nameOf(transfer), JSON.stringify(transfer)),
   forget: (transfer) => localStorage.removeItem(nameOf(transfer)),
   /** Removes the accounts, amounts and references, of every network. The ids stay, lest one be paid again. */

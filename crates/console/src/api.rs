@@ -29,6 +29,7 @@ impl Console {
         if let Some(pause) = self.audit_every {
             tokio::spawn(self.auditor.clone().repeat(pause));
         }
+        tokio::spawn(self.observer.vigil.clone().keep());
         let (tokens, router) = (self.tokens.clone(), router(Arc::new(self)));
         let tenants = Tenants::new(vec![Tenant::new(router, tokens)]).expect("there is only one");
         // The page's files come without a token, so their connection is told to close. Over HTTP/2

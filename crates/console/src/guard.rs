@@ -22,13 +22,17 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use tallyport_client::Error;
 use tallyport_gateway::Scope;
+use tallyport_protocol::Digest;
 use tokio::time::timeout;
 
-use crate::console::Shared;
+use crate::console::{Console, Shared};
 
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types 'none'";
+
+/// The header in which a page names the network that it was drawn for.
+const NETWORK: &str = "tallyport-network";
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -74,7 +78,11 @@ pub async fn screen(State(console): State<Shared>, request: Request, next: Next)
         None => request.uri().authority().cloned(),
     };
     let mut response = if host.is_some_and(|host| is_ours(host.host(), &console.hosts)) {
-        next.run(request).await
+        let named = request.headers().get(NETWORK).map(|it| it.to_str().ok()?.parse().ok());
+        match named.map_or(Ok(()), |named| check_network(&console, named)) {
+            Ok(()) => next.run(request).await,
+            Err(refusal) => refusal.into_response(),
+        }
     } else {
         let problem = "the console does not answer to this name: --host adds one".to_owned();
         Refusal(StatusCode::MISDIRECTED_REQUEST, problem).into_response()
@@ -87,6 +95,16 @@ pub async fn screen(State(console): State<Shared>, request: Request, next: Next)
     ];
     response.headers_mut().extend(headers.map(|(name, v)| (name, HeaderValue::from_static(v))));
     response
+}
+
+/// One address may serve another network later. No answer of that one's is true of the first.
+pub fn check_network(console: &Console, named: Option<Digest>) -> Result<(), Refusal> {
+    match named == Some(console.client.network().id()) {
+        true => Ok(()),
+        false => {
+            Err(Refusal(StatusCode::CONFLICT, "this console now serves another network".into()))
+        }
+    }
 }
 
 /// Wraps the routes of the API. None takes a parameter, and passing one over would answer another question.

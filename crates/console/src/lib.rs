@@ -21,7 +21,9 @@ mod page;
 mod path;
 mod picture;
 mod rates;
+mod reservation;
 mod sample;
 mod share;
+mod vigil;
 
 pub use console::{Console, Settings};

@@ -11,20 +11,22 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
+use futures::future::join;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tallyport_client::{Balance, Client, Error};
+use tallyport_client::{Balance, Client, Error, IdempotencyKey};
 use tallyport_gateway::Scope;
 use tallyport_protocol::{
-    Action, CooperativeId, Digest, Exponent, Leg, RequestId, RequestKey, SignedRequest, Transfer,
-    decode, encode,
+    Action, CooperativeId, Digest, Exponent, Leg, Outcome, Purpose, RequestId, RequestKey,
+    SignedRequest, Transfer, decode, encode,
 };
 use tokio::time::timeout;
 
 use crate::{
     console::Shared,
-    guard::{Caller, Refusal, Spending},
+    guard::{Caller, Refusal, Spending, check_network},
     path::{self, Verdict},
+    reservation::{self, Standing},
     share,
 };
 
@@ -38,13 +40,13 @@ pub struct Form {
     debits: Vec<(String, String)>,
     credits: Vec<(String, String)>,
     reference: String,
-    /// The network under which the page will keep the transfer.
-    network: Option<Digest>,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Signed {
+    /// A request that has no co-payers names no network, and any console could send it.
+    network: Digest,
     submitter: CooperativeId,
     id: RequestId,
     #[serde(with = "hex")]
@@ -68,11 +70,8 @@ pub async fn balance(
 
 pub async fn sign(
     State(console): State<Shared>,
-    Spending(Form { debits, credits, reference, network }): Spending<Form>,
+    Spending(Form { debits, credits, reference }): Spending<Form>,
 ) -> Answer<Signed> {
-    if network.is_some_and(|it| it != console.client.network().id()) {
-        return Err(Refusal::bad_input("this console now serves another network"));
-    }
     let exponent = console.client.network().exponent();
     let transfer = Transfer {
         debits: legs(&debits, exponent)?.into(),
@@ -83,13 +82,19 @@ pub async fn sign(
     transfer.check().map_err(|it| Refusal::bad_input(it.shown(exponent)))?;
     let signed = console.client.sign(Action::Transfer(transfer))?;
     let RequestKey { submitter, id } = signed.request.key;
-    Ok(Json(Signed { submitter, id, request: encode(&signed) }))
+    Ok(Json(Signed {
+        network: console.client.network().id(),
+        submitter,
+        id,
+        request: encode(&signed),
+    }))
 }
 
 pub async fn send(
     State(console): State<Shared>,
     Spending(signed): Spending<Signed>,
 ) -> Answer<Verdict> {
+    check_network(&console, Some(signed.network))?;
     let signed: SignedRequest = decode(&signed.request).map_err(Refusal::bad_input)?;
     match console.client.submit(signed.clone()).await {
         Ok(decided) => Ok(Json(Verdict::new(decided.outcome(), &signed.request))),
@@ -114,7 +119,7 @@ pub async fn follow(
     let number = submitter.trim().parse();
     let number = number.or(Err("a cooperative is given by its number, such as 2"));
     let submitter = CooperativeId(number.map_err(Refusal::bad_input)?);
-    let (client, mut key) = (&console.client, RequestKey { submitter, id: parse(&id)? });
+    let (client, mut key) = (&console.client, RequestKey { submitter, id: parse_id(&id)? });
     client.network().shard_of(submitter).ok_or(Error::NoSuchCooperative(submitter))?;
     let reads = |cooperative| console.is_auditor || console.cooperatives.contains(&cooperative);
     if key.name().is_alias() {
@@ -125,9 +130,11 @@ pub async fn follow(
     }
     if !reads(key.submitter) {
         let share = in_time(share::find(client, &console.cooperatives, key)).await?;
-        return share.map(|it| Json(it).into_response()).ok_or_else(|| {
+        let share = share.ok_or_else(|| {
             not_found("no transfer of this name has moved or reserved your money so far")
-        });
+        })?;
+        let reservation = standing(client, share.reserved_for, key).await;
+        return Ok(Json(Followed { found: share, reservation }).into_response());
     }
     let found = client.find(key).await;
     let is_of_payroll = match &found {
@@ -142,7 +149,37 @@ pub async fn follow(
     let found = found?.ok_or_else(|| {
         not_found("the cooperative has no decided request with this id so far: check both")
     })?;
-    Ok(Json(path::trace(client, found).await?).into_response())
+    let is_reserved = found.decision().outcome == Outcome::Committed
+        && matches!(found.request().purpose(), Purpose::Reserve { .. });
+    let reservation = standing(client, is_reserved.then_some(key.submitter), key);
+    let (path, reservation) = join(path::trace(client, found), reservation).await;
+    Ok(Json(Followed { found: path?, reservation }).into_response())
+}
+
+#[derive(Serialize)]
+struct Followed<T> {
+    #[serde(flatten)]
+    found: T,
+    /// If it made a reservation, and there is news of that.
+    reservation: Option<Standing>,
+}
+
+async fn standing(
+    client: &Client,
+    own: Option<CooperativeId>,
+    key: RequestKey,
+) -> Option<Standing> {
+    in_time(reservation::standing(client, own?, key)).await.ok()?
+}
+
+/// An id, an alias, or the idempotency key that an id was made from.
+fn parse_id(text: &str) -> Result<RequestId, Refusal> {
+    let text = text.trim();
+    text.parse().or_else(|_| text.parse().map(|key: IdempotencyKey| key.id())).map_err(|_| {
+        Refusal::bad_input(format!(
+            "`{text}` is neither a UUID nor a key such as 2027-05-31T09:00:00Z/invoice-42"
+        ))
+    })
 }
 
 async fn resolve(

@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    mem,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -13,6 +14,7 @@ use crate::{
     picture::{Picture, TrendPoint},
     rates::Rates,
     sample::Sample,
+    vigil::Vigil,
 };
 
 /// For how long a picture is shown to everyone who asks.
@@ -27,6 +29,7 @@ const TREND_MS: u64 = 120_000;
 pub struct Observer {
     client: Client,
     memory: Mutex<Memory>,
+    pub vigil: Vigil,
 }
 
 #[derive(Default)]
@@ -34,6 +37,8 @@ struct Memory {
     /// The latest and those within a window of it, oldest first.
     samples: VecDeque<Sample>,
     watches: Vec<PulseWatch>,
+    /// The count of the console's own pauses when those were set up.
+    pauses: u64,
     trend: VecDeque<TrendPoint>,
     /// With when it was finished.
     picture: Option<(Instant, Arc<Picture>)>,
@@ -42,7 +47,11 @@ struct Memory {
 impl Observer {
     pub fn new(client: Client) -> Self {
         let watches = client.network().shards().map(|_| PulseWatch::default()).collect();
-        Self { client, memory: Mutex::new(Memory { watches, ..Memory::default() }) }
+        Self {
+            client,
+            memory: Mutex::new(Memory { watches, ..Memory::default() }),
+            vigil: Vigil::new(),
+        }
     }
 
     pub async fn look(&self) -> Arc<Picture> {
@@ -50,8 +59,17 @@ impl Observer {
         if let Some((_, fresh)) = memory.picture.as_ref().filter(|(at, _)| at.elapsed() < BEAT) {
             return fresh.clone();
         }
-        let Memory { samples, watches, trend, picture } = &mut *memory;
-        let now = Sample::take(&self.client, samples.back(), watches).await;
+        let Memory { samples, watches, pauses, trend, picture } = &mut *memory;
+        let mut take = async || {
+            if mem::replace(pauses, self.vigil.pauses()) != *pauses {
+                watches.fill_with(PulseWatch::default);
+            }
+            (Sample::take(&self.client, samples.back(), watches).await, *pauses)
+        };
+        let now = match take().await {
+            (sample, pauses) if pauses == self.vigil.pauses() => sample,
+            _ => take().await.0,
+        };
         let then = samples.iter().find(|sample| now.taken - sample.taken <= WINDOW);
         let rates = then.map(|then| Rates::of_each_shard(then, &now));
         trend.retain(|point| now.time_ms.saturating_sub(point.time_ms) <= TREND_MS);

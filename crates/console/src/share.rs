@@ -4,7 +4,7 @@
 
 use serde::Serialize;
 use tallyport_client::{Client, Error};
-use tallyport_protocol::{AccountId, CooperativeId, RequestId, RequestKey, Side};
+use tallyport_protocol::{AccountId, CooperativeId, Purpose, RequestId, RequestKey, Side};
 
 use crate::path::{Kind, Verdict};
 
@@ -17,6 +17,9 @@ pub struct Share {
     kind: Kind,
     reference: String,
     own_legs: Vec<OwnLeg>,
+    /// If it is a reservation, the cooperative that has its notices.
+    #[serde(skip)]
+    pub reserved_for: Option<CooperativeId>,
 }
 
 #[derive(Serialize)]
@@ -50,5 +53,7 @@ pub async fn find(
     }));
     let (verdict, kind) = (Verdict::of_commit(memo.purpose), Kind::of_transfer(memo.purpose));
     let (RequestKey { submitter, id }, reference) = (key, memo.reference.clone());
-    Ok(Some(Share { verdict, submitter, id, kind, reference, own_legs }))
+    let reserved_for =
+        matches!(memo.purpose, Purpose::Reserve { .. }).then(|| entries[0].account.cooperative);
+    Ok(Some(Share { verdict, submitter, id, kind, reference, own_legs, reserved_for }))
 }

@@ -69,11 +69,13 @@ def send(page: Page, payer: str, payee: str, amount: str, reference: str = "") -
 
 
 def lose_the_answer(route: Route) -> None:
-    """The transfer commits. The page's own lookup never comes, however slow the test is."""
+    """The transfer commits. No tab's own lookup ever comes, however slow the test is."""
     assert route.fetch().json() == {"outcome": "committed"}
-    route.request.frame.evaluate(
-        "() => { const set = setTimeout; setTimeout = (act, ms) => ms < 5000 && set(act, ms); }"
-    )
+    script = "{ const set = setTimeout; setTimeout = (act, ms) => ms < 5000 && set(act, ms); }"
+    context = route.request.frame.page.context
+    context.add_init_script(script)
+    for tab in context.pages:
+        tab.evaluate(f"() => {script}")
     route.abort()
 
 
@@ -109,17 +111,23 @@ def shards() -> int:
     return 3
 
 
-@pytest.fixture(scope="module")
-def network(tmp_path_factory: pytest.TempPathFactory, shards: int) -> Iterator[Network]:
-    size = f"--shards {shards} --cooperatives 3 --accounts-per-cooperative 50 --gateways 1".split()
+@contextmanager
+def started(parent: Path, flags: str) -> Iterator[Network]:
+    size = f"{flags} --cooperatives 3 --accounts-per-cooperative 50 --gateways 1".split()
     for port in random.sample(range(2_048, 7_000, 32), 5):
-        folder = tmp_path_factory.mktemp("network")
+        folder = parent / str(port)
         with running("dev", "--dir", folder, "--port", port, *size) as dev:
             said = announcement(dev)
             if "is in use" not in said.get("error", ""):
                 yield Network(folder, port, said["console"]["url"])
                 break
     shutil.rmtree(folder)
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory: pytest.TempPathFactory, shards: int) -> Iterator[Network]:
+    with started(tmp_path_factory.mktemp("network"), f"--shards {shards}") as network:
+        yield network
 
 
 @pytest.fixture(scope="session")

@@ -73,8 +73,8 @@ def test_a_reservation_and_its_rejection_do_not_look_like_payments(
     made = network.run("reservation", "make", *where, *terms)
     refused = network.run("reservation", "reject", *where, 2, made["name"])
     page.goto(f"{network.url}/#token={network.token('spend')}")
-    proves = {"Reserved": "any acceptance is a transfer of its own", "Released": "nothing was paid"}
-    for request, word in ((made, "Reserved"), (refused, "Released")):
+    proves = {"Rejected": "it has paid 0.00 of 5.00", "Released": "nothing was paid"}
+    for request, word in ((made, "Rejected"), (refused, "Released")):
         page.get_by_label("Submitting cooperative").fill(str(request["submitter"]))
         page.get_by_label("Transfer id").fill(request["id"])
         page.get_by_role("button", name="Follow").click()

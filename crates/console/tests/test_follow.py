@@ -1,6 +1,7 @@
 """What following shows of each kind of request, to its submitter and to its payee."""
 
 from collections.abc import Iterator
+from datetime import UTC, datetime
 
 import pytest
 from conftest import Network, announcement, running
@@ -55,10 +56,46 @@ def test_each_kind_is_named(network: Network, payees_link: str, page: Page) -> N
         for name, words in {
             back: f"Committed · a return of {paid}",
             taken: f"Committed · an acceptance of reservation {made}",
-            offered: "Reserved: any acceptance is a transfer of its own · a reservation",
+            offered: "Open: it has paid 0.00 of 5.00 · a reservation",
             frozen: "Committed · a freeze of account 2:4",
         }.items():
             expect(follow(page, name, "0")).to_contain_text(words)
+
+
+def test_a_reservation_is_shown_as_it_stands(
+    network: Network, payees_link: str, page: Page
+) -> None:
+    def reservation(*words: object) -> str:
+        return str(network.run("reservation", *words, "--dir", network.folder)["name"])
+
+    terms = ("make", "--from", "1:5", "--to", "2:5", "--amount", "5.00", "--seconds")
+    taken, rejected, expired = (reservation(*terms, seconds) for seconds in (600, 600, 1))
+    reservation("reject", 2, rejected)
+    page.goto(payees_link)
+    shown = follow(page, taken)
+    expect(shown).to_contain_text("Open: it has paid 0.00 of 5.00")
+    acceptance = reservation("accept", 2, taken, "--amount", "2.00")
+    expect(shown).to_contain_text("Accepted: it has paid 2.00 of 5.00")
+
+    for link in (f"{network.url}/#token={network.token('read')}", payees_link):
+        page.goto(link)
+        expect(follow(page, rejected)).to_contain_text("Rejected: it has paid 0.00 of 5.00")
+        expect(follow(page, expired)).to_contain_text("Expired: it has paid 0.00 of 5.00")
+        expect(follow(page, taken)).to_contain_text("Accepted: it has paid 2.00 of 5.00")
+        assert "ask again" not in shown.inner_text()
+        shown.get_by_role("button", name=acceptance).click()
+        expect(shown).to_contain_text(f"Committed · an acceptance of reservation {taken}")
+
+
+def test_a_transfer_is_followed_by_its_key(network: Network, page: Page) -> None:
+    now = datetime.now(UTC)
+    keys = f"{now:%FT%TZ}/rent", f"{now:%FT%T.%f}+00:00/a.b?c", f"{now.timestamp() * 1e3:.0f}/1.2"
+    legs = ("--dir", network.folder, "--from", "1:6=1", "--to", "2:6=1")
+    ids = [network.run("transfer", *legs, "--key", key)["id"] for key in keys]
+    page.goto(f"{network.url}/#token={network.token('read')}")
+    for key, id in zip(keys, ids, strict=True):
+        expect(follow(page, key, "1")).to_contain_text(f"Transfer {id} of cooperative 1")
+    expect(follow(page, "rent", "1")).to_contain_text("neither a UUID nor a key such as")
 
 
 def test_a_mistake_is_explained(network: Network, page: Page) -> None:

@@ -2,9 +2,10 @@
 
 import json
 import re
+from pathlib import Path
 
 import pytest
-from conftest import OPENING, Network, ask, bearer, form, lose_the_answer, send
+from conftest import OPENING, Network, ask, bearer, form, lose_the_answer, send, started
 from playwright.sync_api import Locator, Page, expect
 
 ID = r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
@@ -191,3 +192,37 @@ def test_no_old_commit_stays_beside_a_new_answer(network: Network, page: Page, a
         send(page, "0:9", "1:9", "1.00" if answer == "Outcome unknown" else "much")
     expect(page.locator("#unlocked")).to_contain_text(answer)
     assert "Committed" not in page.inner_text("#unlocked")
+
+
+def test_an_empty_field_is_named_by_its_row(page: Page) -> None:
+    def refuses(name: str, field: Locator) -> None:
+        button(page, "Send").click()
+        expect(page.locator("#outcome")).to_have_text(f"Nothing was sent: {name} is empty.")
+        expect(field).to_be_focused()
+
+    page.get_by_label("From account").fill("0:10")
+    refuses("the amount of payer 1", page.get_by_label("From amount"))
+    page.get_by_label("From amount").fill("1.00")
+    refuses("the account of payee 1", page.get_by_label("To account"))
+    for _ in range(2):
+        button(page, "Add payee").click()
+    page.get_by_label("To amount").last.fill("1.00")
+    refuses("the account of payee 3", page.get_by_label("To account").last)
+
+
+@pytest.mark.parametrize(
+    ("code", "typed", "zero", "shown", "minor_units"),
+    [("KWD", "0.125", "0.000", "1,000.125", 125), ("JPY", "1250", "0", "1,001,250", 1_250)],
+)
+def test_amounts_have_the_networks_decimals(
+    page: Page, tmp_path: Path, code: str, typed: str, zero: str, shown: str, minor_units: int
+) -> None:
+    with started(tmp_path, f"--shards 1 --currency {code}") as network:
+        visit(network, page)
+        expect(page.get_by_label("From amount")).to_have_attribute("placeholder", zero)
+        send(page, "0:1", "1:1", typed)
+        expect(page.locator("#path")).to_contain_text("Committed")
+        assert network.balance("1:1") == OPENING + minor_units
+        page.get_by_label("Account", exact=True).fill("1:1")
+        button(page, "Read").click()
+        expect(page.locator("#balance .figure")).to_have_text(shown)

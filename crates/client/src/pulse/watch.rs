@@ -28,21 +28,27 @@ pub struct PulseWatch {
 impl PulseWatch {
     /// The shard's pulse, or `None` if it is stalled. Waits only if the latest result has lapsed.
     pub async fn read(&mut self, client: &Client, shard: ShardId) -> Option<Pulse> {
-        let now = client.shared.clock.elapsed();
-        self.collect();
-        let has_lapsed = self.lapses <= now;
-        if self.taking.is_none() && (has_lapsed || self.asked + PAUSE <= now) {
-            let client = client.clone();
-            self.asked = now;
-            self.taking = Some(async move { client.pulse(shard).await.ok() }.boxed());
-            // The first poll sends the questions.
+        loop {
+            let now = client.shared.clock.elapsed();
             self.collect();
+            let has_lapsed = self.lapses <= now;
+            let is_due = self.taking.is_none() && (has_lapsed || self.asked + PAUSE <= now);
+            if is_due {
+                let client = client.clone();
+                self.asked = now;
+                self.taking = Some(async move { client.pulse(shard).await.ok() }.boxed());
+                // The first poll sends the questions.
+                self.collect();
+            }
+            if let Some(taking) = self.taking.as_mut().filter(|_| has_lapsed) {
+                let result = taking.await;
+                self.record(result);
+            }
+            // A taking that an earlier read began may have lapsed already.
+            if is_due || !has_lapsed {
+                return self.latest;
+            }
         }
-        if let Some(taking) = self.taking.as_mut().filter(|_| has_lapsed) {
-            let result = taking.await;
-            self.record(result);
-        }
-        self.latest
     }
 
     fn collect(&mut self) {
