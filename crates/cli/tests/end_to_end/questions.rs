@@ -127,11 +127,16 @@ fn a_wrong_flag_on_a_repeat_is_not_its_outcome() {
         ("transfer --csv=pay.csv --name may --hurry".to_owned(), "--hurry", 3),
         ("transfer --cvs pay.csv --line-by-line".to_owned(), "--cvs", 3),
         (format!("--dir net balance {SOME_ID}"), "--dir", 2),
-        (format!("transfer --from 1:7=1.005 --to 2:9=1.005 --key {key}"), "not an amount", 2),
+        (format!("transfer --from 1:7=1,50 --to 2:9=1,50 --key {key}"), "not an amount", 2),
         (format!("transfer --from 1:7=1.00 --key {key}"), "--to", 2),
         (format!("account melt 1:7 --key {key}"), "melt", 2),
         (format!("balance {SOME_ID} --timeout 0"), "not an account", 2),
     ] {
         scratch.run(&arguments).exits(code).says(words);
     }
+    // A network with three decimals may have paid this, so only its manifest can rule that out.
+    let too_fine = format!("transfer --from 1:7=1.005 --to 2:9=1.005 --key {key}");
+    scratch.run(&too_fine).exits(3);
+    scratch.create();
+    scratch.run(&too_fine).exits(2).says("not an amount");
 }
