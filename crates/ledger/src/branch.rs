@@ -185,6 +185,7 @@ impl<'a> Branch<'a> {
         if self.next_term().is_some() && parent.format() < network.format() {
             books.convert(parent, network.format());
         }
+        assert_eq!(books.has_format_3, network.has_format_3(), "a state is of its epoch's format");
         books.admit(network, parent.shard);
         if network.resumed_from(parent).is_some() {
             books.amending.resume(network);

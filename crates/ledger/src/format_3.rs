@@ -59,11 +59,11 @@ impl<T: BorshSerialize> BorshSerialize for InFormat3<T> {
 }
 
 impl Books {
-    /// Converts the state after `last` to the format that follows its own.
+    /// Converts the state after `last` to a later format. A resume may skip some, or begin with format 1.
     pub fn convert(&mut self, last: &Header, to: u32) {
         format::check(to).expect("no replica begins a term of a format that it does not know");
         self.streams.iter_mut().for_each(Stream::restart_chain);
-        if !self.has_format_3 {
+        if to >= 3 && !self.has_format_3 {
             self.has_format_3 = true;
             self.added.began_after = last.height;
             self.added.steady_clock = SteadyClock::from(&self.timers);
