@@ -3,32 +3,35 @@
 #
 #   ./test.sh           everything but the longest model checks, and the sweep of the runbook's steps
 #   ./test.sh --long    only those
+#   ./test.sh --quick   for a merge: the lints, and the tests that start no real network
 #
 # .config/nextest.toml says which Rust tests run together.
 set -euo pipefail
 cd "$(dirname "$0")"
-[[ $# == 0 || $* == --long ]] || { echo "usage: ./test.sh [--long]" >&2 && exit 2; }
+[[ $# == 0 || $* == --long || $* == --quick ]] || { echo "usage: ./test.sh [--long | --quick]" >&2 && exit 2; }
 
 cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
 cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 
 missing=()
-command -v curl >/dev/null || missing+=(curl)
-command -v xz >/dev/null || missing+=(xz-utils)
-command -v openssl >/dev/null || missing+=(openssl)
-command -v dpkg-deb >/dev/null || missing+=(dpkg)
-# It gives a gateway or a command a wrong clock.
-command -v faketime >/dev/null || missing+=(faketime)
-# The feed is tested behind a real proxy.
-command -v nginx >/dev/null || [[ -x /usr/sbin/nginx ]] || missing+=(nginx-light)
 # Debian ships Python without the part that puts pip in a virtual environment.
 python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
-# The console is tested in a real browser. CHROMIUM may name one that is not on the path.
-command -v "${CHROMIUM:-chromium}" >/dev/null || missing+=(chromium fonts-dejavu-core)
-# Clients are generated and run in Java and TypeScript. Redocly needs Node.js 20.19 or later.
-command -v javac >/dev/null || missing+=(default-jdk-headless)
-command -v mvn >/dev/null || missing+=(maven)
-command -v npm >/dev/null || missing+=(npm)
+if [[ $* != --quick ]]; then
+  command -v curl >/dev/null || missing+=(curl)
+  command -v xz >/dev/null || missing+=(xz-utils)
+  command -v openssl >/dev/null || missing+=(openssl)
+  command -v dpkg-deb >/dev/null || missing+=(dpkg)
+  # It gives a gateway or a command a wrong clock.
+  command -v faketime >/dev/null || missing+=(faketime)
+  # The feed is tested behind a real proxy.
+  command -v nginx >/dev/null || [[ -x /usr/sbin/nginx ]] || missing+=(nginx-light)
+  # The console is tested in a real browser. CHROMIUM may name one that is not on the path.
+  command -v "${CHROMIUM:-chromium}" >/dev/null || missing+=(chromium fonts-dejavu-core)
+  # Clients are generated and run in Java and TypeScript. Redocly needs Node.js 20.19 or later.
+  command -v javac >/dev/null || missing+=(default-jdk-headless)
+  command -v mvn >/dev/null || missing+=(maven)
+  command -v npm >/dev/null || missing+=(npm)
+fi
 if ((${#missing[@]})); then
   if ((EUID != 0)) || ! command -v apt-get >/dev/null; then
     echo "The tests need more programs. On Debian: sudo apt-get install ${missing[*]}" >&2
@@ -67,10 +70,9 @@ install_crate() {
   ln -sf "$root/bin/$1" target/tools
 }
 
-install_clients() {
+install_python() {
   python3 -m venv target/venv
   pip install --quiet --disable-pip-version-check --requirement test-requirements.txt ./clients/python
-  clients/generated/install
 }
 
 lint_python() {
@@ -82,9 +84,11 @@ lint_python() {
   ruff check --line-length 100 crates clients/generated planted-bugs/run scripts/journal-index
 }
 
-# It has a build folder of its own, so that it need not wait for the tests' build.
+# It has a build folder of its own, so that it need not wait for the tests' build. Nothing waits for it
+# until the simulated tests have ended, so it takes only the cores that they and the build leave idle.
 lint_rust() {
   export CARGO_TARGET_DIR=target/lint
+  renice -n 19 -p $BASHPID >/dev/null
   cargo fmt --all --check
   cargo clippy --workspace --all-targets --locked -- -D warnings
   cargo check --manifest-path fuzz/Cargo.toml --all-targets --no-default-features --locked
@@ -114,16 +118,18 @@ if [[ $* == --long ]]; then
   exit
 fi
 built=$(jobs -p)
-# The archive is tested against a real S3 server.
-beside step garage install_crate garage 2.5.0 bundled-libs,sqlite
-step clients install_clients
-step python-lints lint_python
 beside step rust-lints lint_rust
+# The archive is tested against a real S3 server.
+[[ $* == --quick ]] || beside step garage install_crate garage 2.5.0 bundled-libs,sqlite
+step python install_python
+[[ $* == --quick ]] || beside step generators clients/generated/install
+step python-lints lint_python
 wait $built && stop_if_failed
 
-step doc-tests cargo test --workspace --locked --doc
+beside step doc-tests cargo test --workspace --locked --doc
 step simulated nextest simulated
 wait
+[[ $* != --quick ]] || { stop_if_failed && exit; }
 
 # A replica that gets no core makes its clients refuse transfers, so real networks start only now.
 beside step outside-check env TALLYPORT_BIN=target/debug outside-check/run --quick

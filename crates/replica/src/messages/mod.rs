@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use strum::{EnumDiscriminants, FromRepr};
 use tallyport_archive::history::{Custody, Piece, Progress};
-use tallyport_net::{ClientId, Links, Peer, Rights};
+use tallyport_net::{ClientId, Links, Peer, Rights, Setbacks};
 use tallyport_protocol::{
     Block, BlockDecisions, Certificate, CertifiedBooks, Contacts, CooperativeId, DecisionProof,
     Digest, Enactment, Evidence, Finality, Frame, Header, Jump, Nonce, REPLICAS, RekeyNews,
@@ -253,17 +253,19 @@ impl Traffic {
     }
 }
 
-/// Encodes and sends.
+/// Encodes and sends. It hides the type of the links, so that nothing else is compiled once for each.
 #[derive(Clone)]
 pub(crate) struct Post {
     me: ReplicaId,
     sent: Arc<Mutex<Traffic>>,
     send: Arc<dyn Fn(Peer, Bytes) + Send + Sync>,
     connect: Arc<dyn Fn(ReplicaId) + Send + Sync>,
+    disconnect: Arc<dyn Fn(Peer) + Send + Sync>,
     follow: Arc<dyn Fn(Contacts) + Send + Sync>,
     slow: Arc<dyn Fn(ClientId, Duration) + Send + Sync>,
     coalesce_wakeups: Arc<dyn Fn(Duration) + Send + Sync>,
     older_clients: Arc<dyn Fn(u8) -> Rights + Send + Sync>,
+    setbacks: Setbacks,
 }
 
 impl Post {
@@ -277,7 +279,7 @@ impl Post {
             drop(count);
             sender.send(to, frame);
         });
-        let (follower, lister) = (links.clone(), links.clone());
+        let (follower, lister, closer) = (links.clone(), links.clone(), links.clone());
         let connect = Arc::new(move |to| dialler.connect(to));
         let slow = Arc::new(move |client, by| slower.slow(client, by));
         Self {
@@ -287,6 +289,8 @@ impl Post {
             connect,
             slow,
             older_clients: Arc::new(move |wire| lister.older_clients(wire)),
+            setbacks: links.setbacks(),
+            disconnect: Arc::new(move |peer| closer.disconnect(peer)),
             follow: Arc::new(move |contacts| follower.follow(&contacts)),
             coalesce_wakeups: Arc::new(move |duration| links.coalesce_wakeups(duration)),
         }
@@ -300,6 +304,16 @@ impl Post {
     /// See [`Links::connect`].
     pub fn connect(&self, to: ReplicaId) {
         (self.connect)(to);
+    }
+
+    /// See [`Links::disconnect`].
+    pub fn disconnect(&self, peer: Peer) {
+        (self.disconnect)(peer);
+    }
+
+    /// See [`Links::setbacks`].
+    pub fn setbacks(&self) -> Setbacks {
+        self.setbacks.clone()
     }
 
     /// See [`Links::follow`].

@@ -15,7 +15,7 @@ use std::{
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use tallyport_archive::Archive;
-use tallyport_net::{Clock, Links};
+use tallyport_net::Clock;
 use tallyport_protocol::ReplicaId;
 use tallyport_store::{Disk, SECTOR_BYTES, StoreError};
 use tokio::runtime::Handle;
@@ -47,7 +47,7 @@ pub(super) struct Ending {
 }
 
 impl Ending {
-    pub fn new(parts: &Parts<impl Links>) -> Self {
+    pub fn new<L>(parts: &Parts<L>) -> Self {
         let mut rng = ChaCha20Rng::from_seed(parts.seed);
         // The loop has the first stream.
         rng.set_stream(1);

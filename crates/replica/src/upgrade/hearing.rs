@@ -16,12 +16,13 @@ use futures::{
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tallyport_archive::Archive;
-use tallyport_net::{ClientId, Links, Peer};
+use tallyport_net::{ClientId, Peer};
 use tallyport_protocol::{Certified, Enactment, Step, wire::ToReplica};
 
 use super::Upgrade;
 use crate::{
     chain::Reach,
+    messages::Post,
     storage::backup::{Found, Look, Trace},
     sync::{Witnesses, ask_for_amendments, is_current},
 };
@@ -58,9 +59,9 @@ impl Hearing {
     }
 
     /// Hangs up on the clients whose time is over. No header is acknowledged, so the node hears each again.
-    pub fn dismiss(&mut self, links: &impl Links, now: Duration) {
+    pub fn dismiss(&mut self, post: &Post, now: Duration) {
         let over = self.visits.extract_if(.., |_, (came, _)| *came + VISIT <= now);
-        over.for_each(|(client, _)| links.disconnect(Peer::Client(client)));
+        over.for_each(|(client, _)| post.disconnect(Peer::Client(client)));
     }
 }
 

@@ -32,7 +32,7 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use tallyport_archive::{Archive, Store, history::History};
-use tallyport_net::{Event, Events, Links, Peer};
+use tallyport_net::{Event, Events, Peer};
 use tallyport_protocol::{Certificate, Certified, FAULTS, REPLICAS, Vote, decode};
 use tallyport_store::{Disk, Replay};
 
@@ -60,8 +60,8 @@ const TICK: Duration = Duration::from_millis(100);
 const REPORT_PAUSE: Duration = Duration::from_secs(10);
 
 /// Those of a replica's [`Parts`](crate::Parts) that the upgrade borrows, besides the [`Host`].
-pub(crate) struct Loan<'a, L> {
-    pub links: &'a L,
+pub(crate) struct Loan<'a> {
+    pub post: &'a Post,
     pub events: &'a mut Events,
     pub disk: &'a Arc<dyn Disk>,
     pub marker: &'a Option<Arc<dyn MarkerStore>>,
@@ -73,9 +73,9 @@ pub(crate) struct Loan<'a, L> {
 }
 
 /// Takes a disk that `tallyport upgrade` has marked to where the node can start from it. It leaves any other as it is.
-pub(crate) async fn end_format_1(host: &Host, loan: Loan<'_, impl Links>) -> Result<(), Error> {
+pub(crate) async fn end_format_1(host: &Host, loan: Loan<'_>) -> Result<(), Error> {
     let Host { network, me, limits, clock, .. } = host;
-    let Loan { links, events, disk, marker, store, opening, signer, seed } = loan;
+    let Loan { post, events, disk, marker, store, opening, signer, seed } = loan;
     if !disk::is_due(network, *me, limits, disk, &**clock).await? {
         return Ok(());
     }
@@ -110,7 +110,7 @@ pub(crate) async fn end_format_1(host: &Host, loan: Loan<'_, impl Links>) -> Res
 
     let amnesia = disk.read(AMNESIA).await?.is_some();
     let signer = signer.filter(|_| !amnesia).cloned();
-    let (post, journal) = (Post::new(*me, links.clone()), Journal::new(log, marker, entries));
+    let (post, journal) = (post.clone(), Journal::new(log, marker, entries));
     tracing::info!(height = chain.tip().height, amnesia, "ending format 1");
     let mut upgrade = Upgrade {
         voting: Voting::new(host, &post, signer, journal, votes),
@@ -129,8 +129,8 @@ pub(crate) async fn end_format_1(host: &Host, loan: Loan<'_, impl Links>) -> Res
         rng,
     };
     upgrade.learn(disk::read_ending(disk).await);
-    let handover = writer.run_beside(upgrade.run(events, links)).await??;
-    upgrade.hearing.dismiss(links, Duration::MAX);
+    let handover = writer.run_beside(upgrade.run(events)).await??;
+    upgrade.hearing.dismiss(&upgrade.post, Duration::MAX);
     let Upgrade { history, latest, ending, .. } = upgrade;
     let height = ending.as_ref().map(|it| it.last.height);
     history.flush().await?;
@@ -162,15 +162,11 @@ struct Upgrade<'a> {
 
 impl Upgrade<'_> {
     /// Returns the handover, or `None` for a latecomer that can get none.
-    async fn run(
-        &mut self,
-        events: &mut Events,
-        links: &impl Links,
-    ) -> Result<Option<Bytes>, Error> {
+    async fn run(&mut self, events: &mut Events) -> Result<Option<Bytes>, Error> {
         let (clock, mut next_report) = (&self.host.clock, self.host.clock.elapsed() + REPORT_PAUSE);
         loop {
             self.tick().await?;
-            self.hearing.dismiss(links, clock.elapsed());
+            self.hearing.dismiss(&self.post, clock.elapsed());
             let own = self.sound_ending().and_then(|it| Handover::encode(it, &self.chain));
             let gone_on = self.offers.iter().filter(|it| **it == Some(Offer::GoneOn)).count();
             if own.is_some() || gone_on > FAULTS {

@@ -57,6 +57,7 @@ use std::{env, iter, path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
+use futures::FutureExt;
 use tallyport::private::{act_as_owner_of, keep_new_files_private};
 
 use crate::answer::{Answer, Format, Verdict, note, warn};
@@ -231,7 +232,7 @@ fn innermost(matches: &ArgMatches) -> &ArgMatches {
 }
 
 fn block_on(command: impl Future<Output = Result<Answer>>) -> Result<Answer> {
-    await_outcome(deadline::cut_short(command))
+    await_outcome(deadline::cut_short(command.boxed_local()))
 }
 
 /// The same for a command about a request, which meets its deadline itself, and says how to ask again.
@@ -241,7 +242,8 @@ fn await_outcome(command: impl Future<Output = Result<Answer>>) -> Result<Answer
         // The input is not at fault, and an earlier call may have sent its request.
         Err(error) => return Ok(Answer::error(Verdict::Unknown, error)),
     };
-    let answer = runtime.block_on(command);
+    // Boxed, so that the runtime is not compiled again for each command.
+    let answer = runtime.block_on(command.boxed_local());
     // The answer must not wait for abandoned work, such as a name that will not resolve.
     runtime.shutdown_background();
     answer
