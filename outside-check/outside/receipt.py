@@ -251,7 +251,13 @@ def verify(file, manifest):
     reader = Reader(file[len(MAGIC) :])
     request, proofs = reader.request(), reader.many(reader.proof)
     require(reader.at == len(reader.data), "encoding")
-    homes = homes_in(manifest, min((proof["headers"][0]["epoch"] for proof in proofs), default=0))
+    epoch = min((proof["headers"][0]["epoch"] for proof in proofs), default=0)
+    homes = homes_in(manifest, epoch)
+    if once := request["once"]:
+        motions = (it["motion"] for it in manifest.get("amendments", [])[:epoch])
+        is_switched = any(it["kind"] == "format" for motion in motions for it in motion["changes"])
+        require(manifest["version"] >= 3 or is_switched, "request")
+        require("debits" in request["action"] and once["also"] != once["name"], "request")
     require(request["submitter"] < len(homes), "request")
     require(request["expires"] <= int.from_bytes(request["id"][:6], "big") + 60_000, "request")
     # The rest of step 3 is left to the judge, which compares the action with the one that it sent.
