@@ -1,6 +1,6 @@
 # T55: a nearer gateway kept another's ISO 20022 payments pending
 
-**Status.** Fixed.
+**Status.** Open in format 2 only. [Once-keys](iso-20022-on-once-keys.md) end it.
 
 **Found by** an independent test of the clients and connectors, by a language model. It came with [W44's fix](bug-w44-a-resend-with-a-new-time-paid-again.md), so no release had it.
 
@@ -36,3 +36,4 @@ In the other a payment stayed `PDNG`, as [H87](bug-h87-a-filed-id-waits-for-its-
 It passed eight times by itself.
 
 **The second fix.** A gateway reads and tries up to 256 places at once. The distant gateway reads about 26 pages a second, and the near one writes as many, so the key expired unfiled. Without it four runs of five failed. With it seven of seven paid, but in 12 to 29 s.
+We called that fixed, which was a wrong guess. With 300 ms each way and a near gateway that sent about 95 payments a second, one of two runs paid after 28 s, and the other was still `PDNG` after 120 s. So the test stays marked in format 2.

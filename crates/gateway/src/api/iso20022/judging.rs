@@ -178,7 +178,7 @@ impl Call<'_> {
                 let is_copy = paid.request.transfer() == it.transfer;
                 self.point(it.names, Pointer { to: paid.id(), is_copy }, it.time_ms).await?
             }
-            None => self.take(body, once).await?,
+            None => self.take(body.clone(), once).await?,
         };
         Ok(match (taken, paid) {
             (Some(Void::Full), _) => Verdict::pending(
@@ -192,6 +192,11 @@ impl Call<'_> {
                 self.standing(its, true).await?.unwrap_or_else(Verdict::forgotten)
             }
             (None, _) => {
+                // Home has judged its age by its own time, but its five days begin only now.
+                let date_ms = self.in_time(self.gateway.dispatcher.date_ms()).await?;
+                if it.time_ms + KEY_LEAD_MS < date_ms {
+                    self.take(body, names::once(it.names, once.tag, date_ms)).await?;
+                }
                 let aborted = earlier.map(|it| self.verdict(&it));
                 aborted.filter(|it| it.status == Status::Rejected).unwrap_or_else(|| {
                     Status::Rejected.because(TIMEOUT.because("it did not get its id in time"))
@@ -245,6 +250,7 @@ impl Call<'_> {
         };
         match own {
             Ok(None) | Err(Refusal::NeverDecided(_)) => {}
+            Ok(Some(record)) if matches!(record.stage, Stage::TooLate) => {}
             Err(refusal) => return Err(refusal),
             Ok(Some(record)) => {
                 let once = record.request.once.as_deref();

@@ -25,7 +25,7 @@ mod values;
 mod verdict;
 mod xml;
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::{
     body::Body,
@@ -33,6 +33,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures::future::join_all;
+use tokio::time::sleep;
 
 pub use self::{
     iban::Iban,
@@ -55,6 +56,9 @@ use super::{
 use crate::{Gateway, dispatcher::Refusal};
 
 const MEDIA_TYPE: &str = "application/xml";
+
+/// The pauses of the transactions for which the gateway had no CPU are spread over this long.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// Send a message of ISO 20022
 ///
@@ -84,16 +88,18 @@ pub async fn send_message(
     let places =
         gateway.batch_places.take_for_transfers(Instant::now(), message.transactions.len());
     let call = Call { gateway: &gateway, deadline, seen };
+    let queue_ends = Instant::now() + gateway.dispatcher.left_until(deadline.wait_ends) / 3;
     // One turn for the whole message, which leaves the line to the payments that are ready to be sent.
+    let catch_up = || gateway.dispatcher.catch_up(seen.unwrap_or(0), deadline);
     let admitted = match places {
-        Ok(_) => gateway.dispatcher.catch_up(seen.unwrap_or(0), deadline).await,
+        Ok(_) => patiently(queue_ends, catch_up).await,
         Err(_) => Err(Refusal::Overloaded),
     };
     let again = |refusal: &Refusal| Verdict::pending(format!("send it again: {refusal}"));
     let judge = async |transaction| {
         let verdict = match &admitted {
             Ok(()) if message.only_asks() => call.answer(transaction).await,
-            Ok(()) => call.judge(transaction).await,
+            Ok(()) => patiently(queue_ends, || call.judge(transaction)).await,
             Err(refusal) => return again(refusal),
         };
         verdict.unwrap_or_else(|refusal| again(&refusal))
@@ -103,6 +109,21 @@ pub async fn send_message(
     let status = if is_open { StatusCode::ACCEPTED } else { StatusCode::OK };
     let report = report::write(&message, &verdicts, currency);
     Ok((status, [(CONTENT_TYPE, MEDIA_TYPE)], report).into_response())
+}
+
+/// Repeats a step for which the gateway has no CPU. A message has its places, which bound how many wait like this,
+/// and a bank's resend would cost more.
+async fn patiently<T, F>(until: Instant, step: impl Fn() -> F) -> Result<T, Refusal>
+where
+    F: Future<Output = Result<T, Refusal>>,
+{
+    loop {
+        match step().await {
+            Err(Refusal::Behind) if Instant::now() < until => {}
+            done => return done,
+        }
+        sleep(LONGEST_PAUSE.mul_f64(rand::random())).await;
+    }
 }
 
 fn currency(gateway: &Gateway) -> Answer<Currency<'_>> {

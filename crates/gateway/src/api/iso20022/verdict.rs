@@ -60,7 +60,7 @@ impl Verdict {
             return Self::undecided();
         }
         if stand_ins::is_not_sent(&record.request) {
-            return if record.is_open() { Self::undecided() } else { Self::not_sent() };
+            return if record.decision().is_some() { Self::not_sent() } else { Self::undecided() };
         }
         let shown = shapes::Request::new(network, record);
         let is_debtors =
