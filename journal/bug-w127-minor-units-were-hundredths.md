@@ -27,7 +27,8 @@ Any other is hashed on top of the id. An earlier verifier therefore refuses such
 
 `Amount` had `Display` and `FromStr`, so any `{amount}` showed hundredths. We removed both, and the compiler listed the places.
 New code cannot show or read an amount without the network's `Exponent`. A search for `100` found three more: the audit's signed sums, the spreadsheet's hint about units, and the example that `dev` prints.
-A flag is parsed before the network's folder is opened, so it is a `Decimal` until then. Exports stay in minor units, and Parquet files state the exponent.
+A flag is parsed before the network's folder is opened, so it is a `Decimal` until then.
+That changes one exit code: with a key and no usable folder, `1.005` gives 3 and no longer 2, since a network in dinars may have paid it. Exports stay in minor units, and Parquet files state the exponent.
 
 ## Successors
 

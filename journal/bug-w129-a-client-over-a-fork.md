@@ -22,4 +22,4 @@ So each call has a random `Tallyport-Call`, which the gateway repeats, and anoth
 
 A missing mark is accepted, since a proxy's own errors have none, and neither have an earlier gateway's answers. For those the client also compares the account, the reservation or the cursor wherever an answer has one.
 
-**Tests.** `clients/python/tests/test_forks.py`.
+**Tests.** `clients/python/tests/test_forks.py`. With the earlier client, four of its tests failed, and that of the feed hung.
