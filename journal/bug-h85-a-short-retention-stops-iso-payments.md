@@ -1,6 +1,6 @@
 # H85: after a short retention, a quiet cooperative pays no ISO 20022
 
-**Status.** Open.
+**Status.** Open until five days after the switch to format 3, whose [once-keys](iso-20022-on-once-keys.md) end it.
 
 **Found by** an independent test of [W107's fix](bug-w107-answers-beside-a-prune.md), by a language model. It is that fix's cost.
 
@@ -19,6 +19,6 @@ A payment by any other route ends the wait, five days later.
 | Have replicas tell the date of the last pruned segment | That is the fix. It needs a new message, and replicas of 0.2.0 would not send it |
 | Undo W107's fix | That paid twice |
 
-**Test.** `a_short_retention_does_not_stop_a_quiet_cooperatives_iso_payments` is expected to fail.
+**Test.** `a_short_retention_does_not_stop_a_quiet_cooperatives_iso_payments` passes in format 3. Its twin in format 2 is expected to fail.
 
 **An attempt that was dropped.** A patch of 414 lines, which commit 76339acc has as `journal/patches/h85.patch`, asks replicas, by a new message, whether the pruned entries are over five days old. Its test and script passed. It needs three upgraded replicas, and has not run against 0.2.0. It has had no independent test.

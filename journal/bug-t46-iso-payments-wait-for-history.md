@@ -1,8 +1,8 @@
 # T46: a payment of ISO 20022 can wait for history to be read
 
-**Status.** Open.
+**Status.** Open until five days after the switch to format 3, whose [once-keys](iso-20022-on-once-keys.md) end it.
 
-**Open. Found by** an independent test of [W44's fix](bug-w44-a-resend-with-a-new-time-paid-again.md), by a language model. It is that fix's cost.
+**Found by** an independent test of [W44's fix](bug-w44-a-resend-with-a-new-time-paid-again.md), by a language model. It is that fix's cost.
 
 **How it shows.** A sound transaction is `PDNG`, and is not sent. If that lasts beyond its key's 60 s, it is rejected as `AB01`.
 
@@ -18,4 +18,4 @@
 **What was tried.** T45's files end the first case for a plain restart, and [T43's hashing](bug-t43-like-debits-kept-a-payment-pending.md) makes the third rarer.
 A shorter search could pay twice. Skipping it on a new network needs a proof that no gateway of 0.2.0 has run, and the ledger has none. An index of names in the ledger needs a new format.
 
-**Tests.** `test_a_payment_does_not_wait_for_its_debtors_history` shows the third case, and `test_no_payment_of_a_burst_needs_a_resend` the fourth. Both are expected to fail.
+**Tests.** `test_a_payment_does_not_wait_for_its_debtors_history` shows the third case, and `test_no_payment_of_a_burst_needs_a_resend` the fourth. Both pass in format 3, and are expected to fail in format 2.

@@ -1,6 +1,6 @@
 # W44: a pacs.008 that was resent with a new time paid again
 
-**Status.** Open in part.
+**Status.** Open only for the `UETR` of what a gateway of 0.2.0 has paid in the last five days. Format 3 has [once-keys](iso-20022-on-once-keys.md), and [a successor inherits them](a-successor-inherits-once-keys.md).
 
 **Found by** an independent test, by a language model. The page on ISO 20022 had warned of it.
 
@@ -17,7 +17,7 @@ What 0.2.0 paid is not found by its `UETR`, which it never stored, or from a cop
 
 **A wrong guess.** That search first went back six days, for safety. The test of the period then found an id still refused after 121 hours, but only at a gateway that had seen no page. Both now use one period.
 
-**Tests.** In `clients/python/tests/test_iso20022.py`: `test_a_copy_of_what_has_paid_gets_its_status_or_is_named_a_duplicate`, `test_what_was_rejected_never_pays`,
+**Tests.** In `clients/python/tests/test_iso20022*.py`: `test_a_copy_of_what_has_paid_gets_its_status_or_is_named_a_duplicate`, `test_what_was_rejected_never_pays`,
 `test_copies_that_race_at_two_gateways_pay_once`, `test_an_id_is_kept_for_five_days_even_if_the_date_steps_back` and `test_what_paid_before_the_register_is_not_paid_again`.
 
 **Cost.** A correction needs new ids. A transaction with a `UETR` adds about six legs to its shard's blocks and archive. A gateway keeps five days of names in memory. No format changes.
@@ -38,3 +38,8 @@ Beside a gateway of 0.2.0, an unchanged resend there paid nothing more, and nor 
 
 An independent test, by a language model, sent 3,172 sound and faulty copies of 410 payments to two gateways, one of which was killed and wiped every few seconds. None paid twice, and every status was true.
 It found [W84](bug-w84-a-question-got-a-returns-status.md), [W85](bug-w85-what-0-2-0-had-paid-was-rejected.md), [T43](bug-t43-like-debits-kept-a-payment-pending.md), [T45](bug-t45-a-restart-stopped-iso-payments.md) and [T46](bug-t46-iso-payments-wait-for-history.md). It did not try a resume.
+
+**Why the rest cannot be ended.** Suppose that a gateway of 0.2.0 has paid a transaction, and that one with a new `TxId` then comes with the same accounts, amount and `EndToEndId`.
+If the first had the same `UETR`, the second is a duplicate. If it had another, the second is a sound payment. Release 0.2.0 put the `UETR` in no request, id or file, so everything that any program can read is the same in both cases.
+Whatever a gateway answers, it pays the duplicate or stops the sound payment. The marked test and `test_what_paid_before_the_register_is_not_paid_again` are those two cases.
+We pay, since 0.2.0 knew a transaction only by its time and `TxId`, and its manual said so. The case lapses five days after the last such gateway has stopped, and none can reach a network in format 3.

@@ -4,7 +4,7 @@
 
 **Decision.** The [adapter](../docs/iso-20022.md) stores nothing. A payment's idempotency key is `AccptncDtTm/TxId`, and whatever is not known is `PDNG`.
 
-**Status.** In force. The key is in force. A [register in the ledger](the-register-of-transactions.md) now finds it from a `TxId` or a `UETR`, and decides when to say `RJCT`.
+**Status.** In force for the key. In format 2 a [register](the-register-of-transactions.md), and in format 3 [once-keys](iso-20022-on-once-keys.md), find it from a `TxId` or a `UETR`, and decide when to say `RJCT`.
 [roxmltree](bug-w45-malformed-xml-paid.md) now reads the XML.
 
 **Key numbers.** A faulty transaction is rejected in 0.6 to 0.8 s, against 0.1 to 0.2 s for a payment, because its key is looked up first.

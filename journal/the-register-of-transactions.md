@@ -5,7 +5,7 @@
 **Decision.** Before a gateway sends or rejects a transaction of ISO 20022, it files the `TxId` or `RtrId`, and the `UETR`, under the transaction's key. The filings are a log that the ledger orders.
 Every later copy is sent under that same key, so the ledger's rule of one outcome for an id does the rest.
 
-**Status.** In force. It ends [W44](bug-w44-a-resend-with-a-new-time-paid-again.md).
+**Status.** In force in format 2, and superseded by [once-keys](iso-20022-on-once-keys.md) in format 3. It ended most of [W44](bug-w44-a-resend-with-a-new-time-paid-again.md).
 
 ## The problem
 

@@ -16,12 +16,13 @@ class Link(Distance):
 
     is_cut = False
     cutting_bytes = 1 << 20
-    """A piece of this size cuts it."""
+    """A piece of this size from the gateway cuts it."""
 
     async def _carry(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        is_to_replica = writer.get_extra_info("peername")[1] - self._target in range(7)
         try:
             while piece := await reader.read(1 << 16):
-                self.is_cut |= len(piece) >= self.cutting_bytes
+                self.is_cut |= is_to_replica and len(piece) >= self.cutting_bytes
                 while self.is_cut:
                     await asyncio.sleep(0.01)
                 writer.write(piece)
