@@ -119,9 +119,7 @@ def test_a_burst_of_payments_is_answered(gateways: tuple[Client, Client]) -> Non
     assert OPENING - far.account("1:7").balance == paid > 0
 
 
-@pytest.mark.parametrize(
-    "in_format", [pytest.param(2, marks=pytest.mark.xfail(reason="known issue T46")), 3]
-)
+@pytest.mark.parametrize("in_format", [3])
 def test_no_payment_of_a_burst_needs_a_resend(gateways: tuple[Client, Client]) -> None:
     _, far = gateways
     message = pacs008(*(payment("1:7", "0:9", "0.01") for _ in range(100)))
@@ -130,10 +128,8 @@ def test_no_payment_of_a_burst_needs_a_resend(gateways: tuple[Client, Client]) -
     assert sum(it.count(b">PDNG<") for it in reports) == 0
 
 
-@pytest.mark.parametrize(
-    ("in_format", "one_way_s"),
-    [pytest.param(2, 0.15, marks=pytest.mark.xfail(reason="known issue T55")), (3, 0.15), (3, 0.3)],
-)
+@pytest.mark.parametrize("one_way_s", [0.15, 0.3])
+@pytest.mark.parametrize("in_format", [3])
 def test_a_nearer_gateway_does_not_keep_a_payment_pending(gateways: tuple[Client, Client]) -> None:
     near, far = gateways
     message, is_over = pacs008(payment("1:8", "0:9", "0.01")), Event()
@@ -151,3 +147,17 @@ def test_a_nearer_gateway_does_not_keep_a_payment_pending(gateways: tuple[Client
             is_over.set()
         list(payers)
     assert OPENING - far.account("1:7").balance == paid == 1
+
+
+@pytest.mark.xfail(reason="known issue T46")
+@pytest.mark.parametrize("in_format", [2])
+def test_no_payment_of_a_burst_needs_a_resend_in_format_2(gateways: tuple[Client, Client]) -> None:
+    test_no_payment_of_a_burst_needs_a_resend(gateways)
+
+
+@pytest.mark.xfail(reason="known issue T55")
+@pytest.mark.parametrize("in_format", [2])
+def test_a_nearer_gateway_does_not_keep_a_payment_pending_in_format_2(
+    gateways: tuple[Client, Client],
+) -> None:
+    test_a_nearer_gateway_does_not_keep_a_payment_pending(gateways)
