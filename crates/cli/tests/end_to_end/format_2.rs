@@ -5,6 +5,7 @@
 
 use std::fs;
 
+use jiff::Timestamp;
 use serde_json::Value;
 use tallyport::folder::read_manifest;
 use tallyport_client::unix_ms;
@@ -111,6 +112,38 @@ fn a_network_of_format_2_opens_whole_and_is_whole_after_the_switch() {
         fs::read(scratch.path("rebuilt/0.backup")).unwrap().starts_with(b"tallyport backup 3\n")
     );
     assert_eq!(marks().matches("backup/format-3").count(), 2);
+}
+
+#[test]
+fn its_register_of_iso_20022_is_counted_and_still_read_after_the_switch() {
+    let scratch = Scratch::new();
+    let expected = unpack(&scratch);
+    let clock = clock_after_the_kill(&expected);
+    let run = |arguments: &str| Ran::of(scratch.command_with_clock(arguments, &clock));
+    let _dev = scratch.dev_with_clock("", &clock);
+    run("amend format 3 --keys 1=4 --timeout 100").exits(2).says("cooperative 1 has used 5,");
+    run("amend format 3 --timeout 100").exits(0);
+
+    let before = run("balance 1:8 --json").json()["balance"].clone();
+    for (number, edit, status) in [
+        (0, ("", ""), ">ACSC<"),
+        (1, ("", ""), ">ACSC<"),
+        (0, (">T-1<", ">T-9<"), ">AM05<"),
+        (2, (">2:5<", ">2:8<"), "rejected already"),
+    ] {
+        let sent = &expected["iso20022"][number];
+        let first = fs::read_to_string(scratch.path(sent["file"].as_str().unwrap())).unwrap();
+        let now_ms = unix_ms() as i64 + 1_000 * clock.parse::<i64>().unwrap();
+        let now = Timestamp::from_millisecond(now_ms).unwrap().to_string();
+        let copy = first.replace(sent["time"].as_str().unwrap(), &now).replace(edit.0, edit.1);
+        fs::write(scratch.path("copy.xml"), copy).unwrap();
+        let mut last = None;
+        eventually("it has an outcome", || {
+            last.insert(run("iso20022 send copy.xml --as 1")).code != Some(3)
+        });
+        last.unwrap().says(status);
+    }
+    assert_eq!(run("balance 1:8 --json").exits(0).json()["balance"], before);
 }
 
 #[test]
