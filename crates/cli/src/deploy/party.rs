@@ -133,7 +133,10 @@ pub fn join(
     let needs_balances = has_replicas && is_imported;
     let installed = dir.join(OPENING);
     let check = |balances: &OpeningBalances| {
-        ensure!(balances.opening() == followed.opening, "those are not the plan's balances");
+        ensure!(
+            balances.opening() == followed.opening,
+            "those are not the plan's balances or once-keys"
+        );
         Ok(())
     };
     if let Some(balances) = balances {

@@ -157,8 +157,21 @@ fn closing_balances_open_a_network_only_with_the_once_keys_of_their_own_export()
         scratch.run(&format!("{PLAN} {flag}")).exits(0);
         Plan::read(&scratch.path("plan.toml")).unwrap().opening
     };
-    assert!(matches!(opening(""), Opening::Inherited { keys_since_ms: 0, .. }));
     assert!(matches!(opening("--without-once-keys"), Opening::Imported { .. }));
+    assert!(matches!(opening(""), Opening::Inherited { keys_since_ms: 0, .. }));
+
+    let last = Plan::read(&scratch.path("plan.toml")).unwrap().cooperatives.len() - 1;
+    scratch.run(&format!("deploy keygen --dir own --auditor --cooperative 0-{last}")).exits(0);
+    let keygen = "for n in $(seq 7); do tallyport deploy keygen --dir m$n --host m$n; done";
+    scratch
+        .shell(&format!("{keygen} && tallyport deploy assemble --round-trip-ms 20 */part.toml"))
+        .exits(0);
+    let join = "deploy join --dir m1 --opening-csv out/closing.csv";
+    scratch.shell("mv out/once-keys.txt . && cp earlier/once-keys.txt out").exits(0);
+    scratch.run(join).exits(2).says("not the plan's");
+    scratch.shell("mv once-keys.txt out").exits(0);
+    scratch.run(join).exits(0);
+    scratch.shell("grep '^tallyport once-keys' m1/opening.csv").exits(0);
 }
 
 #[test]

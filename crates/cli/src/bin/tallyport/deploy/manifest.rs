@@ -85,7 +85,7 @@ pub fn plan(args: &PlanArgs, matches: &ArgMatches) -> Result<Answer> {
     let (accounts, advice) = match plan.opening {
         Opening::Imported { .. } if plan.successor => (
             listed,
-            " Compare that with your books.\nIt inherits no once-keys. So it pays no payroll of an \
+            " Compare that with your books.\nAs a successor without once-keys, it pays no payroll of an \
              earlier date, and no new ISO 20022 transaction for five days.",
         ),
         Opening::Inherited { .. } => {
