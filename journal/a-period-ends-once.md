@@ -5,7 +5,7 @@
 **Decision.** An entry is booked at the furthest date that its shard has had. Replicas keep a *jump*, two linked and certified headers, for each step back and each leap of over two days.
 A leap that is taken back has closed nothing, and no reader calls a period final by a leap that its own clock has not made.
 
-**Status.** In force.
+**Status.** In force for periods from before format 3. Later ones go by [the booked date](the-booked-date.md).
 
 **The problem.** [W65](bug-w65-a-final-figure-changed.md). What a block executes to cannot change within format 2, and history keeps no block that decided nothing.
 So nothing that was stored said how far an idle shard's date had come.

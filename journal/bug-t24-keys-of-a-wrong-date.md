@@ -1,6 +1,6 @@
 # T24: keys of a wrong date waited for that date
 
-**Status.** Open for a key that is first seen after the step.
+**Status.** Fixed. Its last part ends in format 3, where [nobody holds a request for its date](nobody-holds-a-request.md).
 
 **How it showed.** In the outside check's scenario `shared-date`, every clock is 80 s ahead for 15 s, and is then put right. Keys that were made meanwhile then lie in the future.
 
@@ -62,4 +62,4 @@ With eight to a core, the wait that may take 10 s took at most 82 ms.
 It is still held for up to 50 s. Withdrawing it at once was considered, and not built. To the gateway it is the key of a caller whose clock is fast, and the documents promise that such a key is held and then paid.
 That caller would have every payment aborted.
 
-**This is open.** `gateway::clocks::a_key_that_is_first_sent_after_every_clock_has_stepped_back…` is marked. Its key is 50 s ahead, and is still `pending` after 10 s.
+**That is so only in format 2.** `gateway::clocks::a_key_that_is_first_sent_after_every_clock_has_stepped_back…` was marked: its key is 50 s ahead, and was still `pending` after 10 s. It passes unchanged in format 3.

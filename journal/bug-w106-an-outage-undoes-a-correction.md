@@ -1,8 +1,8 @@
 # W106: a long outage undoes a correction of the date
 
-**Status.** Open.
+**Status.** Fixed in format 3, by [the booked date](the-booked-date.md). It has no fix within format 2.
 
-**Found** by an independent test, by a language model. **Open.**
+**Found** by an independent test, by a language model.
 
 **How it showed.** A new shard's clocks were three days ahead, and were put right. It made a payment, and was then off for 2.5 days. A final balance of 9999.00 was then 10000.00. After 1.9 days off it stayed.
 
@@ -18,4 +18,4 @@
 With a longer outage, the same jumps could also come of right clocks that fell three days behind and came back. There the payment must count at the first date, so no rule on the jumps alone suits both.
 The booked date would have to be in each entry, which needs format 3.
 
-**Test.** The client's `an_outage_soon_after_a_correction_does_not_undo_it` is marked.
+**Test.** The client's `an_outage_soon_after_a_correction_does_not_undo_it` was marked. It now has the same dates in format 3, and also compares what was told before the outage with what is told after it.

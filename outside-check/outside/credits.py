@@ -80,6 +80,8 @@ def check_proof(judge, call):
         judge.broken(94, f"the proof of {entry} fails at the step `{step}`", [call])
         return
     line["transfer"] = name_in(line, line["submitter"], line["transfer"])
+    # A gateway of an earlier release shows no booked date.
+    entry = {"booked_ms": entry["time_ms"]} | entry
     if any(entry[field] != value for field, value in line.items()):
         cooperative = cooperative_of(call["gateway"])
         judge.broken(94, f"cooperative {cooperative} has {entry}, and a proof of {line}", [call])

@@ -179,7 +179,10 @@ class Judge:
         if at > self.upgraded_at:
             return entries
         return [
-            OF_FORMAT_1 | it | {"transfer": name_in(it, it["submitter"], it["transfer"])}
+            OF_FORMAT_1
+            | {"booked_ms": it["time_ms"]}
+            | it
+            | {"transfer": name_in(it, it["submitter"], it["transfer"])}
             for it in entries
         ]
 
@@ -557,11 +560,14 @@ class Judge:
                     if key.bodies
                     else {name: told[name] for name in ("account", "change")}
                 )
+                reason = reason_in_receipt(told)
+                if (told.get("reason"), proved[3]) == ("unsigned", "not_signed"):
+                    reason = "not_signed"  # From format 3 on, a withdrawal says so too.
                 if proved[:5] != (
                     key.cooperative,
                     told["id"],
                     action,
-                    reason_in_receipt(told),
+                    reason,
                     told.get("heights"),
                 ):
                     self.broken(

@@ -170,7 +170,10 @@ class Reader:
         raw = self.take(250)
         fields = Reader(raw)
         sizes = {"shard": 2, "zero": 4, "height": 8, "view": 8, "parent_view": 8}
+        time_ms, second = (int.from_bytes(it, "little") for it in (raw[30:38], raw[54:58]))
+        nearest_ms = min(max(time_ms, 1000 * second), 1000 * second + 999)
         return {name: fields.number(size) for name, size in sizes.items()} | {
+            "booked_ms": nearest_ms if raw[49] >= 131 else time_ms,
             "epoch": int.from_bytes(raw[50:54], "little") if raw[49] >= 128 else 0,
             "parent": raw[58:90],
             "books": raw[154:186],
@@ -339,7 +342,7 @@ def verify_absence(file, manifest):
 
 
 def verify_credit(file, manifest):
-    """The line that it proves, with its `height`."""
+    """The line that it proves, with its `height` and `booked_ms`."""
     require(file.startswith(CREDIT_MAGIC), "not_a_receipt")
     reader = Reader(file[len(CREDIT_MAGIC) :])
     certificate, start, line = reader.certificate(), reader.at, reader.line()
@@ -352,7 +355,7 @@ def verify_credit(file, manifest):
     require(digest("books 2", root_of(leaf, position, path), rest) == block["books"], "path")
     verify_certificate(certificate, homes[cooperative], manifest)
     cursor = cursor_in(manifest, cooperative, line["cursor"], block["height"])
-    return line | {"cursor": cursor, "height": block["height"]}
+    return line | {"cursor": cursor, "height": block["height"], "booked_ms": block["booked_ms"]}
 
 
 def verify_quorum(keys, bits, signed):

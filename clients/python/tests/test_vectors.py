@@ -26,11 +26,14 @@ Case = dict[str, Any]
 VECTORS = json.loads((Path(__file__).parents[3] / "vectors/receipts.json").read_bytes())
 ONCE_KEYS = json.loads((Path(__file__).parents[3] / "vectors/once-keys.json").read_bytes())
 VECTORS = {part: cases + ONCE_KEYS[part] for part, cases in VECTORS.items()}
+BOOKED = json.loads((Path(__file__).parents[3] / "vectors/booked.json").read_bytes())
+VECTORS["manifests"] += BOOKED["manifests"]
 LAPSES = json.loads((Path(__file__).parents[3] / "vectors/lapses.json").read_bytes())
 MANIFESTS: dict[str, str] = {case["name"]: case["toml"] for case in VECTORS["manifests"]}
 VALID = [case for case in VECTORS["receipts"] if "proves" in case]
 FORGED = [case for case in VECTORS["receipts"] if "fails" in case]
 CREDITS = json.loads((Path(__file__).parents[3] / "vectors/credits.json").read_bytes())["credits"]
+CREDITS += BOOKED["credits"]
 
 
 def each(cases: list[Case]) -> pytest.MarkDecorator:
@@ -160,6 +163,8 @@ def test_a_proof_of_a_credit_gets_its_stated_verdict(case: Case) -> None:
         verdict: Case = {"fails": failure.step}
     else:
         proves = {name: value for name, value in vars(credit).items() if name != "file"}
+        if "booked_ms" not in case.get("proves", {}):  # It is from before format 3.
+            assert proves.pop("booked_ms") == credit.time_ms
         verdict = {"proves": proves | {"id": str(credit.id), "purpose": stated(credit.purpose)}}
     assert verdict == {name: case[name] for name in ("fails", "proves") if name in case}
 

@@ -56,6 +56,11 @@ impl Decided {
         self.evidence.iter().map(|it| it.finality.header().time_ms).fold(u64::MAX, u64::min)
     }
 
+    /// Whether it was decided by the rules of format 3.
+    pub fn has_format_3(&self) -> bool {
+        self.evidence.iter().all(|it| it.finality.header().has_format_3())
+    }
+
     /// The block that recorded the decision, on each shard that certified it.
     pub fn heights(&self) -> BTreeMap<ShardId, u64> {
         let headers = self.evidence.iter().map(|evidence| evidence.finality.header());
@@ -108,6 +113,8 @@ pub struct Statement {
     /// The date of the block that proved this answer. In a feed's first statement, that is the block
     /// at `height`. In a later one it may be older.
     pub time_ms: u64,
+    /// That block's [booked date](tallyport_protocol::booked).
+    pub booked_ms: u64,
     /// The era of the block that proved this answer.
     pub era: Era,
     /// What that block holds of the cooperative's money for ids that are bound to an era.

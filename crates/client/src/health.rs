@@ -106,7 +106,7 @@ pub fn is_clock_wrong(network: &Network, ahead_ms: i64) -> bool {
 /// Whether a shard's date is so far from our clock that our requests may wait or expire. No f
 /// replicas can move it so far.
 pub fn is_date_wrong(network: &Network, ahead_ms: i64) -> bool {
-    ahead_ms.unsigned_abs() > network.rules().id_lead_ms.into()
+    ahead_ms.unsigned_abs() > network.manifest().rules.id_lead_ms.into()
 }
 
 /// Asks every replica at once, and returns each shard in order.

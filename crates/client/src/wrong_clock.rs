@@ -5,7 +5,7 @@
 
 use std::{fmt, future::pending, time::Duration};
 
-use tallyport_protocol::{AccountId, CooperativeId, Request, RequestKey};
+use tallyport_protocol::{AccountId, CooperativeId, MAX_LIFETIME_MS, Network, Request, RequestKey};
 
 use crate::Client;
 
@@ -31,6 +31,11 @@ impl WrongClock {
     /// What it means that a shard's [pulse](Client::pulse) is this far ahead of this machine's clock.
     pub fn by(shard_ahead_ms: i64) -> Option<Self> {
         (shard_ahead_ms.unsigned_abs() > TOLERANCE_MS).then_some(Self { shard_ahead_ms })
+    }
+
+    /// Whether home still admits an id that this machine dates by its own clock. The shard's date may be the slow one.
+    pub fn is_within_lead(self, network: &Network) -> bool {
+        (-i64::from(network.rules().id_lead_ms)..0).contains(&self.shard_ahead_ms)
     }
 }
 
@@ -83,7 +88,8 @@ impl Client {
     /// Fails if a cooperative's shard proves that this machine's clock is wrong. It costs one read,
     /// unless that read's date is suspicious.
     pub async fn check_clock(&self, cooperative: CooperativeId) -> Result<(), WrongClock> {
-        self.judge_clock(cooperative, WrongClock::by).await
+        let judge = |ms| WrongClock::by(ms).filter(|it| !it.is_within_lead(self.network()));
+        self.judge_clock(cooperative, judge).await
     }
 
     /// The same, and also if the clock is so fast that this id would be withdrawn before home takes it.
@@ -93,7 +99,11 @@ impl Client {
             let now_ms = self.shared.clock.unix_ms();
             let latest_ms = now_ms.saturating_add_signed(shard_ahead_ms).saturating_add(lead_ms);
             let is_early = key.id.time_ms().min(now_ms) > latest_ms;
-            WrongClock::by(shard_ahead_ms).or(is_early.then_some(WrongClock { shard_ahead_ms }))
+            // A clock that may be fast must not have a key withdrawn as late.
+            let is_young = now_ms + TOLERANCE_MS < key.id.time_ms() + MAX_LIFETIME_MS;
+            let wrong = WrongClock::by(shard_ahead_ms);
+            let wrong = wrong.filter(|it| !(is_young && it.is_within_lead(self.network())));
+            wrong.or(is_early.then_some(WrongClock { shard_ahead_ms }))
         };
         self.judge_clock(key.submitter, judge).await
     }

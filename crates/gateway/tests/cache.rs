@@ -32,6 +32,7 @@ fn entries(numbers: RangeInclusive<u64>) -> Vec<Entry> {
         previous: number.saturating_sub(2),
         height: number,
         time_ms: number,
+        booked_ms: number + 1,
         era: 0,
     };
     numbers.map(entry).collect()

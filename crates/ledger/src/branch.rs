@@ -68,7 +68,7 @@ impl<'a> Branch<'a> {
     pub fn admission_of(&self, request: &Request, time_ms: u64) -> Option<Admission> {
         let network = &self.ledger.network;
         let slot = ids::slot_of_ids(network, self.header.shard, request.key.submitter)?;
-        Some(self.ids(slot).admission_of(&self.books.ids[slot], request, time_ms, network.rules()))
+        Some(self.ids(slot).admission_of(&self.books.ids[slot], request, time_ms, network))
     }
 
     fn admission_at(&self, slot: usize, id: RequestId, time_ms: u64) -> Admission {
@@ -256,6 +256,12 @@ impl<'a> Branch<'a> {
             decisions: decisions.tree.root(),
             streams: heads.root(),
         };
+        let booked_ms = match parent.height {
+            0 => network.manifest().planned_ms.unwrap_or(time_ms),
+            _ => parent.booked_ms(),
+        };
+        let step_ms = SteadyClock::step_ms(time_ms.saturating_sub(parent.time_ms));
+        let header = header.booked_after(booked_ms, step_ms);
         Draft {
             network: network.clone(),
             next_network: after_resume(&ledger.known, &header, next_network),

@@ -13,6 +13,7 @@ pub struct Directory {
     epoch: u32,
     manifest: Manifest,
     bylaws: Bylaws,
+    rules: Rules,
     /// Each shard's cooperatives, ascending.
     residents: Vec<Arc<[CooperativeId]>>,
     replica_keys: Arc<HashMap<PublicKey, ReplicaId>>,
@@ -48,7 +49,8 @@ impl Directory {
             previous.filter(goes_on).map_or(epoch, |before| before.term_epochs[shard])
         };
         let term_epochs = (0..residents.len()).map(term_epoch).collect();
-        Self { epoch, manifest, bylaws, residents, replica_keys, term_epochs }
+        let rules = manifest.rules.in_format(bylaws.format);
+        Self { epoch, manifest, bylaws, rules, residents, replica_keys, term_epochs }
     }
 
     /// Its number. Genesis is epoch 0.
@@ -121,9 +123,9 @@ impl Directory {
         self.bylaws.halted.contains(&shard)
     }
 
-    /// The limits of the state machine.
+    /// The limits of the state machine: the manifest's, as this epoch's format applies them.
     pub fn rules(&self) -> &Rules {
-        &self.manifest.rules
+        &self.rules
     }
 
     /// Pacing and timeouts.

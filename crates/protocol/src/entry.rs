@@ -44,6 +44,8 @@ pub struct Entry {
     pub height: u64,
     /// That block's time.
     pub time_ms: u64,
+    /// That block's [booked date](crate::booked), by which the entry counts in a period.
+    pub booked_ms: u64,
     /// How many entries the cooperative had had when its shard's time last stepped back, or 0. The
     /// entries after that many, up to this one, are in order of date.
     pub era: u64,

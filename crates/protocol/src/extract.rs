@@ -171,6 +171,7 @@ impl ExtractProof {
     /// The entries, once the proof has been checked.
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
         let &Header { height, time_ms, .. } = self.finality.header();
+        let booked_ms = self.finality.header().booked_ms();
         let Extract { series, first, era, ref lines } = self.extract;
         let cooperative = series.cooperative();
         lines.iter().cloned().zip(first..).map(move |(line, number)| {
@@ -191,6 +192,7 @@ impl ExtractProof {
                 previous,
                 height,
                 time_ms,
+                booked_ms,
                 era,
             }
         })

@@ -33,7 +33,7 @@ pub struct Header {
     pub beat_ms: u16,
     /// Decisions recorded in this block and all before it, so that a gap in history shows.
     pub decided: u64,
-    /// Its [format](Self::format) and [epoch](Self::epoch).
+    /// Its [format](Self::format), [epoch](Self::epoch) and [booked date](Self::booked_ms).
     pub stamp: Stamp,
     /// The parent's digest. Genesis has the network id here.
     pub parent: Digest,
@@ -55,6 +55,7 @@ pub struct Header {
 pub struct Stamp {
     format: u8,
     epoch: u32,
+    /// Zero in format 2. From format 3 on, the second in which the block is [booked](crate::booked).
     pub(crate) spare: [u8; 4],
 }
 
@@ -73,6 +74,10 @@ impl Stamp {
             format: Self::FORMAT_BASE + directory.format() as u8,
             ..Self::new(directory.epoch())
         }
+    }
+
+    pub(crate) fn with_spare(self, spare: [u8; 4]) -> Self {
+        Self { spare, ..self }
     }
 
     /// That of a block of format 1, with the two figures that it had here.

@@ -2,7 +2,10 @@
 //!
 //! History keeps only blocks that decide something, so it does not show how far the date had come before it stepped
 //! back. A [`Jump`] shows that, and proves itself. So a set of them only grows, whoever adds to it, and a reader that
-//! hears a quorum has all that a correct replica has. They decide where a period ends.
+//! hears a quorum has all that a correct replica has.
+//!
+//! They decide where a period ends that is from before format 3, which has a [booked date](crate::booked) instead. Later
+//! ones only show how far the date has come, and so what may have been pruned.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -67,7 +70,8 @@ pub struct Jumps {
 }
 
 impl Jumps {
-    /// Beyond this many the smallest gives way, since it has the fewest cut-offs within it.
+    /// Beyond this many the smallest gives way, since it has the fewest cut-offs within it. Those of format 3
+    /// have none, and go first.
     pub const MOST: usize = 4_096;
 
     /// Adds one that is true.
@@ -77,7 +81,8 @@ impl Jumps {
         }
         self.known.insert(jump.from.height, jump);
         if self.known.len() > Self::MOST {
-            let smallest = self.known.iter().min_by_key(|(_, it)| it.size_ms());
+            let worth = |it: &Jump| (!it.to.header().has_format_3(), it.size_ms());
+            let smallest = self.known.iter().min_by_key(|(_, it)| worth(it));
             let height = *smallest.expect("there are many").0;
             self.known.remove(&height);
         }

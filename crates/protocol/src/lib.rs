@@ -12,6 +12,7 @@ mod absence;
 mod account;
 mod amendment;
 mod block;
+pub mod booked;
 mod books;
 mod bylaws;
 pub mod catalog;

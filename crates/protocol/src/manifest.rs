@@ -30,6 +30,10 @@ pub struct Manifest {
     /// How many decimals its amounts have.
     #[serde(default, skip_serializing_if = "Exponent::is_default")]
     pub exponent: Exponent,
+    /// When its plan was made. The [booked date](crate::booked) starts from there, so that a wrong first date ends no
+    /// period. Without it, that starts from the first block's date. It is part of the id through the `plan`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub planned_ms: Option<u64>,
     /// The key that may read every account.
     pub auditor: PublicKey,
     /// The opening balances.
@@ -148,6 +152,15 @@ impl Rules {
             retention_days: 3_653,
             standing_vote_ms: STANDING_VOTE_MS,
         }
+    }
+
+    /// From format 3 on, home admits an id that is dated this far ahead, whatever [`Self::id_lead_ms`] says.
+    pub const LEAST_ID_LEAD_MS: u32 = 60_000;
+
+    /// The rules that a format applies, when a manifest states these.
+    pub(crate) fn in_format(&self, format: u32) -> Self {
+        let least_ms = if format >= 3 { Self::LEAST_ID_LEAD_MS } else { 0 };
+        Self { id_lead_ms: self.id_lead_ms.max(least_ms), ..self.clone() }
     }
 
     /// For how long a shard counts as up, from the sending of a batch that it has acknowledged.
@@ -358,6 +371,7 @@ impl Manifest {
             version: Self::VERSION,
             plan: None,
             opened_ms: None,
+            planned_ms: None,
             successor: false,
             exponent: Exponent::default(),
             auditor: keyring.auditor.public(),

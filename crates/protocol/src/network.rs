@@ -126,6 +126,7 @@ impl Network {
         edit(&mut manifest, &mut bylaws)?;
         if (manifest.plan, manifest.opened_ms, manifest.successor, &manifest.opening)
             != (before.plan, before.opened_ms, before.successor, &before.opening)
+            || manifest.planned_ms != before.planned_ms
             || manifest.exponent != before.exponent
         {
             return Err("it alters the opening".to_owned());

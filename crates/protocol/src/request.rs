@@ -294,9 +294,29 @@ impl Request {
         Self { expires_ms: 0, ..self }
     }
 
-    /// Whether this is a [withdrawal](Self::withdrawal).
+    /// The withdrawal of a joint payment that a co-payer has not signed in time. Home aborts it as
+    /// [`NotSigned`](crate::Reason::NotSigned). Before format 3 it is a request like any other.
+    pub fn withdrawal_for_want_of_signatures(self) -> Self {
+        Self { expires_ms: 1, ..self }
+    }
+
+    /// Whether this is [that kind](Self::withdrawal_for_want_of_signatures) of withdrawal.
+    pub fn wants_signatures(&self) -> bool {
+        let is_joint = |it: &Transfer| {
+            it.purpose == Purpose::Payment
+                && it.debits.iter().any(|leg| leg.account.cooperative != self.key.submitter)
+        };
+        self.expires_ms == 1 && self.transfer().is_some_and(is_joint)
+    }
+
+    /// Whether this is a [withdrawal](Self::withdrawal) of either kind.
     pub fn is_withdrawal(&self) -> bool {
-        self.expires_ms == 0
+        self.expires_ms == 0 || self.wants_signatures()
+    }
+
+    /// Whether a ledger takes it for one in this epoch.
+    pub fn is_withdrawal_in(&self, network: &Network) -> bool {
+        self.expires_ms == 0 || (self.wants_signatures() && network.has_format_3())
     }
 
     /// The reference of a payroll's permit, which is a [placeholder](Self::is_placeholder).
@@ -314,14 +334,14 @@ impl Request {
 
     /// Whether home may take it however far its id is dated ahead. That ends a request whose date was
     /// wrong. An id that is bound to an era needs no such end, since the step back was one.
-    pub fn may_be_early(&self) -> bool {
-        self.is_withdrawal() && self.key.id.era().is_none()
+    pub fn may_be_early(&self, network: &Network) -> bool {
+        self.is_withdrawal_in(network) && self.key.id.era().is_none()
     }
 
     /// Whether home must abort it in a block of this date. A withdrawal lacks its co-payers'
     /// signatures, so it has expired at every date.
     pub fn has_expired(&self, time_ms: u64) -> bool {
-        self.is_withdrawal() || time_ms > self.expires_ms
+        self.expires_ms == 0 || time_ms > self.expires_ms
     }
 
     /// What payers sign and decisions name. It covers the network id and the whole body.
@@ -378,9 +398,9 @@ impl Request {
 
     /// The signers in any order, and perhaps repeated.
     fn payers(&self, network: &Network) -> impl Iterator<Item = CooperativeId> {
-        let transfer = self
-            .transfer()
-            .filter(|it| !self.is_withdrawal() && it.purpose.answered_reservation().is_none());
+        let transfer = self.transfer().filter(|it| {
+            !self.is_withdrawal_in(network) && it.purpose.answered_reservation().is_none()
+        });
         let debits = transfer.map_or(&[][..], |transfer| &transfer.debits);
         let payers = debits.iter().map(|leg| leg.account.cooperative);
         payers.chain([self.key.submitter]).filter(|&c| network.shard_of(c).is_some())

@@ -95,6 +95,7 @@ class Header:
     view: int
     parent_view: int
     time_ms: int
+    booked_ms: int
     parent: bytes
     books: bytes
     decisions: bytes
@@ -364,9 +365,12 @@ def _header(cursor: _Cursor) -> Header:
     start = cursor.offset
     shard, zero, height, view, parent_view = map(cursor.uint, (16, 32, 64, 64, 64))
     time_ms, _absent, _beat_ms, _decided = map(cursor.uint, (64, 8, 16, 64))
-    stamp, epoch, _spare = map(cursor.uint, (8, 32, 32))
+    stamp, epoch, booked_s = map(cursor.uint, (8, 32, 32))
     # Format 1 has a percentage there, and then other figures.
     epoch = epoch if stamp >= 128 else 0
+    # From format 3 on, it is the millisecond of that second which is nearest to the block's date.
+    nearest_ms = min(max(time_ms, 1000 * booked_s), 1000 * booked_s + 999)
+    booked_ms = nearest_ms if stamp >= 131 else time_ms
     parent, _inputs, _accounts, books, decisions, _streams = (cursor.digest() for _ in range(6))
     return Header(
         shard,
@@ -376,6 +380,7 @@ def _header(cursor: _Cursor) -> Header:
         view,
         parent_view,
         time_ms,
+        booked_ms,
         parent,
         books,
         decisions,

@@ -47,6 +47,8 @@ class Entry:
     return_of: UUID | None = None
     """If it is a return, the `transfer` of the entry that it pays back."""
     return_reason: str | None = None
+    booked_ms: int | None = None
+    """The date at which it counts in a period. A gateway always gives it."""
 
 
 @dataclass(frozen=True)

@@ -35,6 +35,8 @@ class Credit:
     purpose: Purpose
     height: int
     time_ms: int
+    booked_ms: int
+    """The date at which it counts in a period."""
     file: bytes = field(repr=False)
 
 
@@ -66,5 +68,6 @@ def verify_credit(file: bytes, network: Network) -> Credit:
         purpose=line.purpose,
         height=block.height,
         time_ms=block.time_ms,
+        booked_ms=block.booked_ms,
         file=file,
     )

@@ -227,6 +227,7 @@ class _Manifest(Table):
     version: Annotated[int, AfterValidator(_known_version)]
     plan: Hex | None = None
     opened_ms: U64 | None = None
+    planned_ms: U64 | None = None
     exponent: int = Field(default=_DEFAULT_EXPONENT, ge=0, le=4)
     auditor: Hex
     opening: _Generated | _Imported | _Inherited = Field(discriminator="kind")

@@ -156,6 +156,7 @@ pub fn assemble(plan: &Plan, parts: &[impl AsRef<Path>], timing: Timing) -> Resu
         version: plan.version,
         plan: Some(plan.digest()),
         opened_ms: plan.opened_ms,
+        planned_ms: plan.planned_ms,
         successor: plan.successor,
         exponent: plan.exponent,
         auditor: keys[&Holder::Auditor],

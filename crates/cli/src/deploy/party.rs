@@ -115,6 +115,10 @@ pub fn join(
             (followed.opened_ms, followed.successor) == (before.opened_ms, before.successor),
             "the manifest departs from the plan in `opened_ms` or `successor`"
         );
+        ensure!(
+            followed.planned_ms == before.planned_ms,
+            "the manifest departs from the plan in `planned_ms`"
+        );
     } else {
         ensure!(followed.digest() == part.plan, "the manifest departs from the plan");
     }

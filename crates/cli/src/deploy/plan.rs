@@ -34,6 +34,10 @@ pub struct Plan {
     #[serde(default, skip_serializing_if = "Exponent::is_default")]
     #[borsh(skip)]
     pub exponent: Exponent,
+    /// When it was made. The network's booked date starts from there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub planned_ms: Option<u64>,
     /// Each cooperative's shard, in order from 0.
     pub cooperatives: Vec<ShardId>,
     /// The opening balances.
@@ -94,6 +98,7 @@ impl Plan {
             version: Manifest::VERSION,
             opened_ms,
             successor,
+            planned_ms: Some(unix_ms()),
             exponent,
             cooperatives,
             opening,
@@ -114,6 +119,7 @@ impl Plan {
             version: manifest.version,
             opened_ms: manifest.opened_ms,
             successor: manifest.successor,
+            planned_ms: manifest.planned_ms,
             exponent: manifest.exponent,
             cooperatives: manifest.cooperatives.iter().map(|entry| entry.shard).collect(),
             opening: manifest.opening.clone(),
@@ -146,6 +152,11 @@ impl Plan {
             self.opened_ms <= Some(unix_ms() + MAX_LIFETIME_MS),
             "its opened_ms is still to come, so this machine's clock is wrong, or the planner's or the earlier network's was"
         );
+        // Every period until then would be final, and empty.
+        ensure!(
+            self.planned_ms <= Some(unix_ms() + MAX_LIFETIME_MS),
+            "its planned_ms is still to come, so this machine's clock is wrong, or the planner's was"
+        );
         let are_stated = |it: &PlannedCharter| it.limits.len() == self.cooperatives.len();
         ensure!(
             self.charter.iter().all(are_stated),
@@ -168,11 +179,12 @@ impl Plan {
 
     /// What parts name it by.
     pub fn digest(&self) -> Digest {
-        self.exponent.bind(match (self.opened_ms, self.successor) {
+        let digest = self.exponent.bind(match (self.opened_ms, self.successor) {
             past if self.charter.is_some() => PLAN.hash(&(self, Some(past), &self.charter)),
             (None, false) => PLAN.hash(self),
             past => PLAN.hash(&(self, Some(past))),
-        })
+        });
+        self.planned_ms.map_or(digest, |planned_ms| PLAN.hash(&(digest, planned_ms)))
     }
 
     /// How many shards it has.

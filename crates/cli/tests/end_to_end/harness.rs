@@ -163,7 +163,7 @@ impl Scratch {
     pub fn create_shards(&self, shards: u16, change: impl FnOnce(&mut Rules)) -> NetworkFolder {
         let terms = Terms::generate(&Size { shards, ..Size::default() }).unwrap();
         let genesis = Genesis::new(terms, self.port()).unwrap();
-        let mut rules = genesis.network().rules().clone();
+        let mut rules = genesis.network().manifest().rules.clone();
         change(&mut rules);
         genesis.with_rules(rules).unwrap().write(&self.path("tallyport-dev")).unwrap()
     }

@@ -111,6 +111,7 @@ impl Core {
             return Err(Lie::Gap);
         }
         let Header { height, time_ms, .. } = latest.certified.header;
+        let booked_ms = latest.certified.header.booked_ms();
         let (era, holds, backdated) =
             (latest.resident.era, latest.resident.holds, latest.resident.backdated);
         let has_format_3 = latest.certified.header.has_format_3();
@@ -121,6 +122,7 @@ impl Core {
             latest: latest.resident.count(series),
             height,
             time_ms,
+            booked_ms,
             era,
             holds,
             backdated,

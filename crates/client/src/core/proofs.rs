@@ -83,8 +83,11 @@ impl Proofs {
     fn accept_withdrawal(&mut self, network: &Network) {
         if let Some((decision, (request, digest))) = self.home_decision().zip(self.body.as_ref())
             && *digest != decision.request
-            && let withdrawal = request.clone().withdrawal()
-            && withdrawal.digest(network) == decision.request
+            && let Some(withdrawal) =
+                [Request::withdrawal, Request::withdrawal_for_want_of_signatures]
+                    .map(|withdraw| withdraw(request.clone()))
+                    .into_iter()
+                    .find(|it| it.is_withdrawal() && it.digest(network) == decision.request)
         {
             self.body = Some((withdrawal, decision.request));
         }

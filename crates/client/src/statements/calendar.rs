@@ -1,13 +1,15 @@
 //! Which periods are over, and in which an entry counts, whatever the shard's date has done.
 //!
-//! **A period ends with the first block that is dated at its end or later.** So an entry is *booked* at the furthest
-//! date that its shard has had. That is its own date, unless the date has stepped back and has yet to catch up.
+//! **A period ends with the first block that is booked at its end or later.** From format 3 on, each block states its
+//! [booked date](tallyport_protocol::booked). For an earlier block the reader works it out, from the shard's certified
+//! [jumps](tallyport_protocol::Jumps). It is then the furthest date that the shard has had.
 //!
 //! By that rule alone one block of the year 2090 would end every day until then. So a [leap](Jump::LEAP_MS) that is
 //! taken back has ended no period, and a reader calls none over by a leap that its own clock has not made. A date can also
 //! be far ahead with no leap to show it, as in a first block. So any fall of that size reopens its dates, if it lasts.
 //!
-//! All of that follows from the shard's certified [jumps](tallyport_protocol::Jumps), so every reader finds the same.
+//! Once a shard has switched to format 3, the date of the switch stands in for the reader's clock, and no later jump
+//! counts. So the earlier periods are frozen too.
 
 use std::{ops::Range, time::Duration};
 
@@ -49,6 +51,12 @@ impl Calendar {
         calendar
     }
 
+    /// What those before format 3 came to, at a switch of this date.
+    fn frozen(jumps: &[&Jump], switch_ms: u64) -> Self {
+        let earlier = jumps.partition_point(|it| !it.to.header().has_format_3());
+        Self::new(&jumps[..earlier], switch_ms, switch_ms)
+    }
+
     /// Adds the next jump. `runs` are the dates that the shard has gone through since, between jumps.
     fn add(&mut self, jump: &Jump, runs: &[Range<u64>], own_ms: u64) {
         let &Header { height, time_ms: to_ms, .. } = jump.to.header();
@@ -76,13 +84,16 @@ impl Calendar {
 
     /// The date at which an entry counts. Within one era it never falls.
     pub fn booked_ms(&self, entry: &Entry) -> u64 {
-        self.floor_ms(entry.height).max(entry.time_ms)
+        self.floor_ms(entry.height).max(entry.booked_ms)
     }
 
-    /// The latest end of a period that is over, given the last block's date and the reader's clock.
-    pub fn closed_ms(&self, date_ms: u64, own_ms: u64) -> u64 {
+    /// The latest end of a period that is over, as of a statement's block and by the reader's clock.
+    pub fn closed_ms(&self, count: &Statement, own_ms: u64) -> u64 {
+        if count.switch.is_some() {
+            return self.floor_ms(u64::MAX).max(count.booked_ms);
+        }
         let doubted = self.leaps.iter().find(|it| !is_credible(it.end, own_ms));
-        let closed_ms = doubted.map_or(self.floor_ms(u64::MAX).max(date_ms), |it| it.start);
+        let closed_ms = doubted.map_or(self.floor_ms(u64::MAX).max(count.time_ms), |it| it.start);
         if closed_ms.saturating_sub(own_ms) > Jump::LEAP_MS { own_ms } else { closed_ms }
     }
 }
@@ -113,10 +124,14 @@ impl Client {
     pub(super) async fn calendar(
         &self,
         shard: ShardId,
-        &Statement { height, time_ms, .. }: &Statement,
+        &Statement { height, time_ms, switch, .. }: &Statement,
         own_ms: u64,
     ) -> Result<Calendar, Error> {
-        self.with_jumps(shard, height, |jumps| Calendar::new(jumps, time_ms, own_ms)).await
+        let read = |jumps: &[&Jump]| match switch {
+            Some(switch) => Calendar::frozen(jumps, switch.date_ms),
+            None => Calendar::new(jumps, time_ms, own_ms),
+        };
+        self.with_jumps(shard, height, read).await
     }
 
     /// The furthest date that a shard may have had by a statement's block. If a step back was not noted, that is any.

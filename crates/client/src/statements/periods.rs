@@ -24,11 +24,11 @@ pub struct Period {
     pub after: u64,
     /// The cursor at its end, or the latest if it is not over.
     pub until: u64,
-    /// Whether the shard's date has reached its end, so that no later entry can count in it.
+    /// Whether the shard's booked date has reached its end, so that no later entry can count in it.
     pub is_over: bool,
     /// The block that shows this.
     pub height: u64,
-    /// That block's date.
+    /// That block's booked date.
     pub time_ms: u64,
 }
 
@@ -58,8 +58,9 @@ impl<C: Copies> Statements<C> {
     pub async fn period_as_seen(&self, dates_ms: &Range<u64>) -> Result<Period, Error> {
         check_opened(self.client.network(), dates_ms)?;
         let (count, calendar, closed_ms) = self.present(dates_ms).await?;
-        let Statement { latest, height, time_ms, .. } = count;
-        let retained_ms = self.retained_ms(closed_ms);
+        let Statement { latest, height, time_ms, booked_ms, switch, .. } = count;
+        // History is pruned by the date, which may have left the booked date behind.
+        let retained_ms = self.retained_ms(closed_ms.max(switch.map_or(0, |_| time_ms)));
         let mut cursors = [latest; 2];
         for (cursor, date_ms) in cursors.iter_mut().zip([dates_ms.start, dates_ms.end]) {
             if date_ms <= closed_ms {
@@ -68,7 +69,7 @@ impl<C: Copies> Statements<C> {
             }
         }
         let ([after, until], is_over) = (cursors, dates_ms.end <= closed_ms);
-        Ok(Period { after: after.min(until), until, is_over, height, time_ms })
+        Ok(Period { after: after.min(until), until, is_over, height, time_ms: booked_ms })
     }
 
     /// The count of the entries, the calendar as of its block, and the latest end of a period that is over.
@@ -76,14 +77,17 @@ impl<C: Copies> Statements<C> {
         let count = self.client.statement(self.series, u64::MAX).await?;
         self.sources.note_latest(count.latest);
         let own_ms = self.client.shared.clock.unix_ms();
-        let calendar = if is_credible(count.time_ms, own_ms)
-            && !self.has_stepped_back(&count, dates_ms).await?
-        {
-            Calendar::default()
-        } else {
-            self.client.calendar(self.sources.shard, &count, own_ms).await?
+        let needs_jumps = match count.switch {
+            // The cooperative has had no period before format 3.
+            Some(switch) if switch.date_ms == 0 => false,
+            None if !is_credible(count.time_ms, own_ms) => true,
+            _ => self.has_stepped_back(&count, dates_ms).await?,
         };
-        let closed_ms = calendar.closed_ms(count.time_ms, own_ms);
+        let calendar = match needs_jumps {
+            true => self.client.calendar(self.sources.shard, &count, own_ms).await?,
+            false => Calendar::default(),
+        };
+        let closed_ms = calendar.closed_ms(&count, own_ms);
         Ok((count, calendar, closed_ms))
     }
 

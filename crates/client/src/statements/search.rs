@@ -40,7 +40,7 @@ pub(crate) enum Scope {
     All,
     /// Those after a cursor, as of a block no older than any that the client has seen.
     After(u64),
-    /// The same, from about a minute before the id's date. So to find none is no proof of absence.
+    /// The same, from about two minutes before the id's date. So to find none is no proof of absence.
     SinceItsDate,
     /// The same, up to about the last date at which a request with the id is due to be decided.
     AroundItsDate,
@@ -173,7 +173,9 @@ impl<C: Copies> Statements<C> {
             Scope::All => 0,
             Scope::After(floor) => return Ok(Bearings { floor, likeliest: floor, latest }),
             Scope::SinceItsDate | Scope::AroundItsDate => {
-                near(id.time_ms().saturating_sub(MAX_LIFETIME_MS)).await?
+                // Home takes an id before its date, and this shard's date may be behind home's.
+                let lead_ms = u64::from(self.client.network().rules().id_lead_ms);
+                near(id.time_ms().saturating_sub(lead_ms + MAX_LIFETIME_MS)).await?
             }
         };
         let due_ms = id.time_ms() + MAX_LIFETIME_MS + PROMISE.as_millis() as u64;

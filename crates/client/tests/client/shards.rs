@@ -42,6 +42,12 @@ impl Shards {
         Self { network: Arc::new(Network::new(manifest).unwrap()), ..self }
     }
 
+    /// The same shards, with an edited manifest.
+    pub fn edited(self, edit: impl FnOnce(Manifest) -> Manifest) -> Self {
+        let manifest = edit(self.network.manifest().clone());
+        Self { network: Arc::new(Network::new(manifest).unwrap()), ..self }
+    }
+
     /// The same shards, whose manifest does not want frames timed.
     pub fn untimed(self) -> Self {
         let timing = Timing { send_ahead_ms: 0, ..self.network.timing().clone() };

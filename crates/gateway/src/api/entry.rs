@@ -57,6 +57,11 @@ pub struct Entry {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, nullable = false)]
     pub name: Option<RequestName>,
+    /// The date at which it counts in a period. It differs from `time_ms` only after its shard's date has jumped.
+    /// A CSV file has no such column.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub booked_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Serialize, ToSchema)]
@@ -109,6 +114,7 @@ impl Fields {
             reference: entry.memo.reference.clone(),
             height: entry.height,
             time_ms: entry.time_ms,
+            booked_ms: Some(entry.booked_ms),
             name: self.names.then(|| entry.key.name()),
             payer: party(protocol::Side::Credit),
             payee: party(protocol::Side::Debit),

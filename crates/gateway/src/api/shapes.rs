@@ -292,7 +292,9 @@ impl Request {
             // Another request may have made the payment.
             Outcome::Void(_) => return Self { status: Status::Unknown, ..self },
         };
-        let at_fault = request.account_of(leg).filter(|_| reason != Reason::Expired);
+        let at_fault = request
+            .account_of(leg)
+            .filter(|_| reason != Reason::Expired && !request.is_withdrawal());
         let silent = request.unavailable_shard(network, leg);
         let silent = silent.filter(|_| reason == Reason::ShardUnavailable);
         let reason = match record.is_unsigned() || reason == Reason::NotSigned {

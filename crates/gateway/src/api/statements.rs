@@ -215,6 +215,7 @@ pub async fn select(
 fn to_csv(network: &Network, entries: Vec<protocol::Entry>, fields: Fields) -> Answer<Vec<u8>> {
     spreadsheet::lines(entries.into_iter().map(|entry| {
         let mut entry = fields.show(network, entry);
+        entry.booked_ms = None;
         entry.reference = spreadsheet::as_text(&entry.reference);
         entry.end_to_end = spreadsheet::as_text(&entry.end_to_end);
         entry

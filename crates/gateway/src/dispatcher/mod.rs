@@ -58,8 +58,8 @@ use futures::{
 use parking_lot::{Mutex, MutexGuard};
 use tallyport_client::{self as client, Client, Clock, IdempotencyKey, WrongClock};
 use tallyport_protocol::{
-    Absence, AccountId, Action, CooperativeId, Network, Request, RequestId, RequestKey, ShardId,
-    Signature,
+    Absence, AccountId, Action, CooperativeId, Network, Request, RequestId, RequestKey, Rules,
+    ShardId, Signature,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -92,8 +92,8 @@ tokio::task_local! {
     static READER: ();
 }
 
-/// A key may be dated this far ahead of the shard. Its request is held until home would take it.
-pub(crate) const KEY_LEAD_MS: u64 = 60_000;
+/// A key may be dated this far ahead of the shard. In format 2 its request is held until home would take it.
+pub(crate) const KEY_LEAD_MS: u64 = Rules::LEAST_ID_LEAD_MS as u64;
 
 /// How often the sender of a request that lacks signatures looks whether home has committed it, which is then in flight.
 const FLIGHT_PAUSE: Duration = Duration::from_millis(100);
@@ -389,13 +389,16 @@ impl Dispatcher {
 
     /// The shard's date, unless the gateway's clock is far from it.
     pub async fn date_ms(&self) -> Result<u64, Refusal> {
-        let Now { shard_ms, wrong, .. } = self.now().await;
-        wrong.map_or(Ok(shard_ms), |wrong| Err(Refusal::WrongClock(wrong)))
+        self.date_by(self.now().await)
     }
 
     /// The same, once it is no guess.
     pub(crate) async fn compared_date_ms(&self) -> Result<u64, Refusal> {
-        let Now { shard_ms, wrong, .. } = self.timekeeper.compared(&*self.clock).await;
+        self.date_by(self.timekeeper.compared(&*self.clock).await)
+    }
+
+    fn date_by(&self, Now { shard_ms, wrong, .. }: Now) -> Result<u64, Refusal> {
+        let wrong = wrong.filter(|it| !it.is_within_lead(self.network()));
         wrong.map_or(Ok(shard_ms), |wrong| Err(Refusal::WrongClock(wrong)))
     }
 
@@ -486,11 +489,11 @@ impl Dispatcher {
                 }
             }
         }
-        if Self::untimely(request, now).is_some() {
+        if self.untimely(request, now).is_some() {
             // The key may have been used at another gateway, or when the clocks were different. Finding
             // out can take long, and clocks can be put right meanwhile.
             let mut search = pin!(self.case_of(key.id()));
-            while let Some(refusal) = Self::untimely(request, now) {
+            while let Some(refusal) = self.untimely(request, now) {
                 match self.by(self.after(CLOCK_PAUSE, deadline), &mut search).await {
                     None if !self.left_until(deadline.ends).is_zero() => {
                         now = self.by(deadline.ends, self.now()).await.unwrap_or(now);
@@ -602,10 +605,13 @@ impl Dispatcher {
     }
 
     /// Why the clocks forbid sending a request, if they do.
-    fn untimely(request: &Request, now: Now) -> Option<Refusal> {
+    fn untimely(&self, request: &Request, now: Now) -> Option<Refusal> {
         let ahead_ms = request.key.id.time_ms().saturating_sub(now.shard_ms);
         let premature = (ahead_ms > KEY_LEAD_MS).then_some(Refusal::KeyPremature { ahead_ms });
-        let refusal = now.wrong.map(Refusal::WrongClock).or(premature);
+        // Home would take it, unless a clock that may be fast has it withdrawn as late.
+        let is_borne =
+            |it: &WrongClock| it.is_within_lead(self.network()) && !Self::is_late(request, now);
+        let refusal = now.wrong.filter(|it| !is_borne(it)).map(Refusal::WrongClock).or(premature);
         refusal.filter(|_| !Self::is_question(request, now))
     }
 

@@ -84,10 +84,10 @@ impl Dispatcher {
                 found = self.client.lookup(record.request.key) => return found,
             }
         }
-        // A request that is dated too far ahead would only be withdrawn.
+        // Format 2 takes fewer early ids than a gateway does, and the others would only be withdrawn.
         let lead_ms = self.network().rules().id_lead_ms.into();
         let due_ms = record.id().time_ms().saturating_sub(lead_ms);
-        if self.now().await.shard_ms < due_ms {
+        if !self.network().has_format_3() && self.now().await.shard_ms < due_ms {
             tokio::select! {
                 biased;
                 () = self.until(due_ms) => {}
@@ -107,6 +107,9 @@ impl Dispatcher {
         let request = match record.missing(self.network()).next() {
             None if is_late => record.request.clone().withdrawal(),
             None => record.request.clone(),
+            Some(_) if self.network().has_format_3() => {
+                record.request.clone().withdrawal_for_want_of_signatures()
+            }
             Some(_) => record.request.clone().withdrawal(),
         };
         let signed = self.client.sign_request(request, &record.consents)?;

@@ -98,9 +98,13 @@ impl Record {
 
     /// Whether this is a transfer that was withdrawn for want of its co-payers' signatures.
     ///
-    /// Every gateway must say the same, so this goes by the receipt alone. Signatures are awaited for as long as the
-    /// key lives. A withdrawal that was decided well within that time had another cause, such as a lack of room.
+    /// Every gateway must say the same, so this goes by the receipt alone. From format 3 on the withdrawal says so.
+    /// Before that its date is the only clue: one that was decided well within its key's life had another cause.
     pub fn is_unsigned(&self) -> bool {
+        let Some(decided) = self.decision() else { return false };
+        if decided.has_format_3() {
+            return self.request.wants_signatures();
+        }
         let made_ms = self.id().time_ms().saturating_sub(DATE_MARGIN_MS);
         let life_ms = made_ms..made_ms + IdempotencyKey::LIFETIME_MS;
         // The payer of a reservation has signed that, and signs no answer to it.
@@ -108,7 +112,7 @@ impl Record {
             self.request.transfer().filter(|it| it.purpose.answered_reservation().is_none());
         let debits = transfer.map_or(&[][..], |transfer| &transfer.debits);
         self.request.is_withdrawal()
-            && self.decision().is_some_and(|it| !life_ms.contains(&it.time_ms()))
+            && !life_ms.contains(&decided.time_ms())
             && debits.iter().any(|leg| leg.account.cooperative != self.request.key.submitter)
     }
 

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use rangemap::RangeSet;
 use tallyport_client::Copies;
-use tallyport_protocol::{CooperativeId, Digest, Entry, format};
+use tallyport_protocol::{CooperativeId, Digest, Entry};
 
 use crate::{
     Error,
@@ -27,8 +27,8 @@ use crate::{
 /// How many of the follower's entries stay in memory. They take about 2 MB.
 pub const RECENT_ENTRIES: usize = 8_192;
 
-/// The format in which the cache encodes entries.
-const FORMAT: u32 = format::FIRST;
+/// The format in which the cache encodes entries. Those of format 2 had no booked date, and are fetched again.
+const FORMAT: u32 = 3;
 
 /// How many stay while the disk has none of them. The copier would otherwise fetch them again.
 const UNSAVED_ENTRIES: usize = 65_536;

@@ -313,6 +313,10 @@ impl Liar {
             4 => header.parent = digest,
             5 => header.height += 1,
             6 => header.decided += 1,
+            // That would end tomorrow's periods today.
+            7 if header.has_format_3() && digest.0[0].is_multiple_of(2) => {
+                *header = header.clone().booked_after(header.time_ms.saturating_add(86_400_000), 0);
+            }
             7 => header.stamp = tallyport_protocol::Stamp::new(header.epoch() + 1),
             _ => header.absent = !header.absent,
         }

@@ -212,6 +212,7 @@ impl Chains {
         if draft.header() != header {
             return Err(format!("shard {shard}'s final block {height} has wrong roots"));
         }
+        super::bookings::check(ledger.header(), header)?;
         let keys = inputs.frames.iter().flat_map(|it| it.requests()).map(|it| it.request.key);
         let mut fresh = BTreeSet::from_iter(keys.filter(|&key| ledger.settled().is_unused(key)));
         let network = ledger.settled().next_network().clone();
@@ -283,13 +284,13 @@ impl Chains {
             return Err(format!("{id} has another outcome on shard {shard}"));
         }
         self.epochs.judge(&decision)?;
-        let Outcome::Aborted { reason, .. } = decision.outcome else { return Ok(()) };
+        let Outcome::Aborted { reason, leg } = decision.outcome else { return Ok(()) };
         self.findings.reached(match reason {
             Reason::ShardUnavailable if !at_once => RarePath::TimeoutAbort,
             Reason::ShardUnavailable => RarePath::SilentShard,
             Reason::Expired => RarePath::Expired,
             Reason::CooperativeSuspended => RarePath::Suspended,
-            Reason::NotSigned => RarePath::RetiredCosigner,
+            Reason::NotSigned if leg > 0 => RarePath::RetiredCosigner,
             Reason::FundsHeld => RarePath::FundsHeld,
             _ => return Ok(()),
         });

@@ -94,7 +94,7 @@ impl Epochs {
             Outcome::Void(_) => copies[0].request.once.is_some(),
             Outcome::Aborted { reason, .. } => match reason {
                 Reason::CooperativeSuspended => since.any(is_suspended),
-                Reason::NotSigned => since.any(is_unsigned),
+                Reason::NotSigned => copies[0].request.wants_signatures() || since.any(is_unsigned),
                 Reason::LimitReached
                     if matches!(
                         copies[0].request.purpose(),

@@ -24,6 +24,8 @@ pub struct Reader {
     pub entries: RefCell<Vec<Entry>>,
     /// The date of each.
     dates_ms: RefCell<Vec<u64>>,
+    /// The booked date of each.
+    booked_ms: RefCell<Vec<u64>>,
 }
 
 /// What the transfer with this id is for. About half say nothing.
@@ -68,6 +70,24 @@ impl Reader {
                 other => world.findings.violation(format_args!("{selection:?} was {other:?}")),
             }
         }
+        if world.scenario.network.has_format_3() {
+            self.close_a_period(world, cooperative).await;
+        }
+    }
+
+    /// The period that the middle entry's block ended must still be over, with just the entries that it had then.
+    async fn close_a_period(&self, world: &World, cooperative: &Cooperative<'_>) {
+        let booked_ms = self.booked_ms.borrow().clone();
+        let Some(&end_ms) = booked_ms.get(booked_ms.len() / 2) else { return };
+        let had = booked_ms.iter().take_while(|&&it| it < end_ms).count() as u64;
+        let read = async {
+            let statements = cooperative.next_client().await.statements(cooperative.id, ())?;
+            statements.period(&(0..end_ms)).await
+        };
+        match world.time.by(world.time.now() + STATEMENT_TIME, read).await {
+            Some(Ok(period)) if period.is_over && period.until == had => {}
+            other => world.findings.violation(format_args!("{had} entries' period was {other:?}")),
+        }
     }
 
     /// The account of the middle entry, and the dates of the middle half of the entries.
@@ -106,6 +126,7 @@ impl Reader {
         }
         self.entries.borrow_mut().push(entry(told));
         self.dates_ms.borrow_mut().push(told.time_ms);
+        self.booked_ms.borrow_mut().push(told.booked_ms);
     }
 }
 

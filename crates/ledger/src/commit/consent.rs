@@ -47,6 +47,10 @@ impl<'a> Claim<'a> {
         let request = &signed.request;
         let home = request.check(network).ok().filter(|&home| home != shard)?;
         let transfer = request.transfer().filter(|it| it.purpose == Purpose::Payment)?;
+        // It needs no co-payer's signature, so it must claim nothing at any date.
+        if request.wants_signatures() && network.has_format_3() {
+            return None;
+        }
         let is_here = |it: &Posting| network.shard_of(it.account.cooperative) == Some(shard);
         let postings = Few::from_iter(transfer.postings().filter(is_here));
         let payer = postings.first().filter(|first| first.side == Side::Debit)?.account.cooperative;

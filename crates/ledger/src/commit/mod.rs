@@ -255,7 +255,7 @@ impl<'a> Execution<'a> {
         let slot =
             ids::slot_of_ids(self.network, self.shard, key.submitter).expect("inputs are verified");
         let (tally, rules) = (&mut self.books.ids[slot], self.network.rules());
-        if self.ids.of(slot).admission_of(tally, &signed.request, self.now_ms, rules)
+        if self.ids.of(slot).admission_of(tally, &signed.request, self.now_ms, self.network)
             != Admission::Fresh
         {
             return false;
@@ -268,7 +268,9 @@ impl<'a> Execution<'a> {
         }
 
         let deadline_ms = self.deadline_ms(start_by_ms);
-        let started = if signed.request.has_expired(self.now_ms) || self.is_of_another_era(*key) {
+        let started = if signed.request.wants_signatures() && self.network.has_format_3() {
+            Err(Refusal { reason: Reason::NotSigned, leg: 0 })
+        } else if signed.request.has_expired(self.now_ms) || self.is_of_another_era(*key) {
             Err(Refusal { reason: Reason::Expired, leg: 0 })
         } else if let Some(leg) = signed.unsigned_leg(self.network, self.shard, &digest) {
             Err(Refusal { reason: Reason::NotSigned, leg })

@@ -247,11 +247,11 @@ impl<'a, Turnovers: Iterator<Item = &'a Turnover> + Clone> Ids<'a, Turnovers> {
         tally: &Tally,
         request: &Request,
         now_ms: u64,
-        rules: &Rules,
+        network: &Network,
     ) -> Admission {
-        let id = request.key.id;
+        let (id, rules) = (request.key.id, network.rules());
         let is_let_in =
-            request.may_be_early() && tally.early.as_of(now_ms).count < rules.remembered_ids;
+            request.may_be_early(network) && tally.early.as_of(now_ms).count < rules.remembered_ids;
         self.admission(tally, id, if is_let_in { id.time_ms() } else { now_ms }, rules)
     }
 

@@ -1,11 +1,16 @@
 //! The steady clock and the booked date of format 3, and what format 2 does in their place.
 
+use proptest::prelude::*;
 use tallyport_protocol::{Change, Header, ShardId};
 
-use crate::{amendments::chartered_in, harness::World};
+use crate::{
+    amendments::chartered_in,
+    harness::{START_MS, World},
+};
 
 const HOME: ShardId = ShardId(0);
 const HOUR_MS: u64 = 3_600_000;
+const DAY_MS: u64 = 24 * HOUR_MS;
 
 const RESERVE: &str = "send r reserve 60 0:0=30 -> 0:1=30";
 const IS_HELD: &str = "block 0 0 0 \n expect 0:0 has 100 held 30";
@@ -14,6 +19,12 @@ const IS_RELEASED: &str = "block 0 0 0 \n expect 0:0 has 100";
 impl World {
     fn home_tip(&self) -> Header {
         self.tip(HOME).header.clone()
+    }
+
+    fn block_after(&mut self, step_ms: i64) -> Header {
+        self.now_ms = self.now_ms.saturating_add_signed(step_ms);
+        self.block(HOME, &[], &[]);
+        self.home_tip()
     }
 }
 
@@ -50,4 +61,77 @@ fn an_idle_shard_is_asked_for_a_block_before_its_steady_clock_loses_count() {
     assert_eq!([4_999, 5_000].map(|it| is_wanted(&world, it)), [false, true]);
     world.play("run 59000 0 \n block 0");
     assert_eq!([999, 1_000].map(|it| is_wanted(&world, it)), [false, true]);
+}
+
+#[test]
+fn the_booked_date_follows_an_outage_of_two_days_at_once_and_a_longer_one_at_sixty_times() {
+    let mut world = World::new();
+    let after = world.block_after(2 * DAY_MS as i64);
+    assert_eq!(after.booked_ms(), after.time_ms);
+    // A day takes 24 minutes. Each block gains 59 times its step, and the last takes the two days that are left.
+    let mut blocks = 0;
+    let mut tip = world.block_after(3 * DAY_MS as i64);
+    while tip.booked_ms() < tip.time_ms {
+        (tip, blocks) = (world.block_after(10_000), blocks + 1);
+    }
+    assert_eq!(blocks, 147);
+}
+
+#[test]
+fn a_wrong_first_date_is_booked_near_the_plans() {
+    for (planned_ms, booked_ms) in [
+        (START_MS - 365 * DAY_MS, START_MS - 365 * DAY_MS + 600_999),
+        (START_MS - HOUR_MS, START_MS),
+        (START_MS + 365 * DAY_MS, START_MS + 365 * DAY_MS),
+    ] {
+        let world = World::with(|manifest| manifest.planned_ms = Some(planned_ms));
+        assert_eq!(world.home_tip().booked_ms(), booked_ms);
+    }
+}
+
+/// Steps of every order of magnitude up to decades, either way, among ordinary ones.
+fn steps() -> impl Strategy<Value = Vec<i64>> {
+    let any_size = (0..40_u32, -1_000..1_000_i64).prop_map(|(bits, it)| (it << bits) / 1_000);
+    prop::collection::vec(prop_oneof![0..3_000_i64, -7_000..12_000_i64, any_size], 1..40)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn no_dates_reopen_a_period_or_hasten_a_reservation(steps in steps(), switch in 0..8_usize) {
+        let mut world = chartered_in(2);
+        world.play(RESERVE);
+        let (mut parent, mut counted_ms) = (world.home_tip(), 0);
+        for (place, step_ms) in steps.into_iter().enumerate() {
+            if place == switch {
+                world.amend(&[0, 1, 2], Change::Format { format: 3 });
+                let tip = world.home_tip();
+                counted_ms += tip.time_ms.saturating_sub(parent.time_ms);
+                parent = tip;
+            }
+            let block = world.block_after(step_ms);
+            let forward_ms = block.time_ms.saturating_sub(parent.time_ms);
+            counted_ms += if block.has_format_3() { forward_ms.min(10_000) } else { forward_ms };
+            let is_held = world.account("0:0".parse().unwrap()).held.0 > 0;
+            prop_assert!(is_held || counted_ms >= 60_000);
+
+            let (before_ms, booked_ms) = (parent.booked_ms(), block.booked_ms());
+            // A header has no room for a booked date beyond the year 2106.
+            if block.has_format_3() && before_ms + 3 * DAY_MS < 1_000 << 32 {
+                match block.time_ms.checked_sub(before_ms) {
+                    None => prop_assert!((before_ms..before_ms + 1_000).contains(&booked_ms)),
+                    Some(lag_ms) if lag_ms <= 2 * DAY_MS => prop_assert_eq!(booked_ms, block.time_ms),
+                    Some(_) => {
+                        let least_ms = before_ms + 60 * forward_ms.min(10_000);
+                        prop_assert!((least_ms..least_ms + 1_000).contains(&booked_ms));
+                    }
+                }
+            }
+            parent = block;
+        }
+        // Once the date runs evenly again, it ends after the rest of its time.
+        world.now_ms = parent.time_ms;
+        world.play(&format!("run {} 0", 60_000_u64.saturating_sub(counted_ms))).play(IS_RELEASED);
+    }
 }

@@ -155,8 +155,12 @@ fn a_cooperative_at_its_limit_waits_and_its_neighbour_does_not() {
 
 #[test]
 fn an_id_from_the_future_waits_for_its_time() {
-    let mut world = World::new();
-    let ahead = world.sign(request(world.now_ms + 10_001, 0, action("0:0=1 -> 0:1=1")));
+    waits_beyond(World::new(), 60_000);
+    waits_beyond(crate::amendments::chartered_in(2), 10_000);
+}
+
+fn waits_beyond(mut world: World, lead_ms: u64) {
+    let ahead = world.sign(request(world.now_ms + lead_ms + 1, 0, action("0:0=1 -> 0:1=1")));
     world.named.insert("a".to_owned(), ahead);
     assert_eq!(admission(&world, "a"), Admission::Premature);
     world.play("submit a \n expect a undecided \n wait 1 \n submit a \n expect a committed");

@@ -6,11 +6,11 @@ use serde_json::{Value, json};
 use tallyport_protocol::{
     AccountId, Amount, BlockEntries, BookRoots, CooperativeId, CreditError, CreditProof, EntryLink,
     Memo, Memos, Movement, Network, PackedExtract, Particulars, Roots, Salt, ShardId, ShardProof,
-    Side, merkle::Tree,
+    Side, Stamp, merkle::Tree,
 };
 
 use crate::{
-    Cases, manifests,
+    Cases, assert_is_current, manifests,
     mint::{self, Mint},
     purposes, step_of,
 };
@@ -213,4 +213,37 @@ fn no_proof_survives_a_cut_or_a_changed_bit() {
         assert!(verify(&mint.network, &file).is_err(), "at {place}");
         file[place] ^= 1 << (place % 8);
     }
+}
+
+/// Credits of format 3, whose headers state a booked date.
+#[test]
+fn the_file_of_booked_dates_is_current() {
+    const BORN: &str = "format 3 from its start";
+    const YEAR_MS: u64 = 365 * 86_400_000;
+    let mint = Mint::new(1).with_manifest(|it| *it = it.clone().in_format(3));
+    let date_ms = 1_800_000_000_250;
+    let mut cases = Cases { manifest: BORN, list: Vec::new() };
+    for (name, parent_ms, booked_ms) in [
+        ("booked at its own date", date_ms - 15, date_ms),
+        ("booked after its date has stepped back", date_ms + 60_000, date_ms + 60_750),
+        ("booked while it follows a leap", date_ms - YEAR_MS, date_ms - YEAR_MS + 12_749),
+    ] {
+        let proof = Paid::new().proved(&mint, |block| {
+            mint.recertify(block, |header| {
+                (header.stamp, header.time_ms) = (Stamp::under(&mint.network), date_ms);
+                *header = header.clone().booked_after(parent_ms, 200);
+            });
+        });
+        let mut proves = verify(&mint.network, &proof.to_file()).unwrap();
+        assert_eq!(proof.finality.header().booked_ms(), booked_ms, "{name}");
+        proves["booked_ms"] = booked_ms.into();
+        cases.add(name, &proof.to_file(), "proves", proves);
+
+        let (mut forged, header) = (proof.clone(), proof.finality.certified.header);
+        forged.finality.certified.header = header.booked_after(date_ms + YEAR_MS, 0);
+        assert_eq!(verify(&mint.network, &forged.to_file()), Err("signature"));
+        cases.garbled(&format!("another second than was {name}"), "signature", &forged.to_file());
+    }
+    let manifest = json!({ "name": BORN, "toml": mint.network.to_toml(), "network_id": mint.network.id(), "epoch": 0, "shards": [0, 1, 2, 0] });
+    assert_is_current("booked", &json!({ "manifests": [manifest], "credits": cases.list }));
 }

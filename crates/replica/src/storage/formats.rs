@@ -32,7 +32,7 @@ use crate::{
 /// For each format: the digests of headers, snapshots, the log's records and segments.
 const STORED: &[(u32, [&str; 4])] = &[
     (2, ["406e3f501d2a141f", "baeab190243f7bcf", "68af902d951260f1", "9b51459d5df16932"]),
-    (3, ["2e02b9179eb2c7c6", "7a4e1d5ddf74fa44", "61136889ce4f6e14", "c5b6bf5ecd98774e"]),
+    (3, ["b5c03ae489911084", "716789f16ad2b705", "f51a9965ec91bb3a", "c317fc654ae75274"]),
 ];
 
 /// The digests of all that the newest format's log and its backup's head can hold.

@@ -339,8 +339,11 @@ pub async fn sign_and_send(
     send(&ending, &client, signed, Some(taken_ms), key.is_none(), interrupt).await
 }
 
-/// This machine's date at which home will take an id. It costs a pulse only if the id is dated ahead.
+/// This machine's date until which an id is held back for a home of format 2. It costs a pulse only if the id is dated ahead.
 async fn due_ms(client: &Client, key: RequestKey) -> u64 {
+    if client.network().has_format_3() {
+        return 0;
+    }
     let due_ms = key.id.time_ms().saturating_sub(client.network().rules().id_lead_ms.into());
     if unix_ms() < key.id.time_ms()
         && let Some(home) = client.network().shard_of(key.submitter)

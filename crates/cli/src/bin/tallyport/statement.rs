@@ -262,6 +262,7 @@ fn object(entry: &Entry) -> Value {
         "end_to_end": entry.memo.end_to_end,
         "return_of": returned.map(|it| it.of.id_at(entry.account.cooperative)),
         "return_reason": returned.map(|it| it.reason),
+        "booked_ms": entry.booked_ms,
         "payer": entry.other.filter(|_| entry.side == Side::Credit),
         "payee": entry.other.filter(|_| entry.side == Side::Debit),
         "leg": entry.leg,

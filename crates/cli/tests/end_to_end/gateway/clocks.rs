@@ -8,8 +8,6 @@ use std::{
     time::Duration,
 };
 
-use tallyport_known_issue::known_issue;
-
 use super::{
     caller::{Caller, Process, payment},
     keys::{new_folder, new_gateway, uuid},
@@ -74,9 +72,9 @@ fn a_fast_clock_that_has_yet_to_be_compared_aborts_no_fresh_key() {
 }
 
 #[test]
-fn a_command_whose_clock_is_too_fast_for_its_id_says_so_and_spends_nothing() {
+fn in_format_2_a_command_whose_clock_is_too_fast_for_its_id_says_so_and_spends_nothing() {
     let scratch = Scratch::new();
-    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways --in-format 2"));
     let pay = "transfer --from 1:1=1 --to 2:1=1 --timeout 120";
     let fast = |arguments: &str| Ran::of(scratch.command_with_clock(arguments, "+27"));
     fast(pay).exits(2).says("clock is wrong");
@@ -84,6 +82,37 @@ fn a_command_whose_clock_is_too_fast_for_its_id_says_so_and_spends_nothing() {
     fast(&keyed).exits(3).says("clock is wrong");
     fast(&format!("{pay} --key {}", uuid(0))).exits(0);
     scratch.run(&keyed).exits(0);
+}
+
+/// To them the shard's date is that far behind, as when slow clocks hold it back.
+#[test]
+fn a_clock_that_is_under_a_minute_ahead_of_its_shard_pays_at_once_and_aborts_no_key_as_late() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let _gateway = Process::start_with_clock(&scratch, "--as 1", "+50");
+    let (caller, body) = (Caller::spending(&scratch, 1), payment("1:1", "2:1", 1));
+    eventually("it is ready", || caller.get("/readyz").status == 200);
+    caller.post("/v1/transfers?wait=10", &uuid(50), &body).is(200);
+    caller.post("/v1/transfers", &uuid(-15), &body).is_problem(503, "clock_wrong");
+    caller.post("/v1/transfers", &uuid(80), &body).is_problem(429, "idempotency_key_premature");
+
+    let pay = "transfer --from 1:1=1 --to 2:1=1 --timeout 10";
+    let ahead = |by, arguments: &str| Ran::of(scratch.command_with_clock(arguments, by));
+    ahead("+50", pay).exits(0);
+    let keyed = format!("{pay} --key {}", uuid(-15));
+    ahead("+50", &keyed).exits(3).says("clock is wrong");
+    ahead("+70", pay).exits(2).says("clock is wrong");
+    scratch.run(&keyed).exits(0);
+}
+
+#[test]
+fn in_format_2_a_key_that_is_over_ten_seconds_ahead_is_held_and_then_pays() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --in-format 2"));
+    let (caller, body) = (Caller::spending(&scratch, 1), payment("1:1", "2:1", 1));
+    let key = uuid(22);
+    caller.post("/v1/transfers?wait=2", &key, &body).is(202);
+    caller.post("/v1/transfers?wait=60", &key, &body).is(200);
 }
 
 /// A 400 says that the key is at fault, and its caller would make another. Both would pay.
@@ -167,7 +196,6 @@ fn a_transfer_that_is_open_when_every_clock_steps_back_is_decided_within_ten_sec
 
 /// The key was made while every clock was ahead.
 #[test]
-#[known_issue(T24)]
 fn a_key_that_is_first_sent_after_every_clock_has_stepped_back_is_answered_within_ten_seconds() {
     let scratch = Scratch::new();
     scratch.set_clocks("+80");

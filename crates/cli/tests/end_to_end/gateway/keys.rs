@@ -237,7 +237,7 @@ fn only_the_ledger_calls_a_transfer_unsigned() {
     let lapsed = sign(&unsigned, &waiting).is_problem(402, "unsigned");
     assert_eq!(lapsed["retry"], "new_key");
     assert_eq!(propose(&other, &unsigned).is(402), lapsed);
-    assert_eq!(proved(&scratch, &other, &lapsed["request"], 1)["reason"], "expired");
+    assert_eq!(proved(&scratch, &other, &lapsed["request"], 1)["reason"], "not_signed");
     assert_eq!([one.balance("1:1"), two.balance("2:1")], [OPENING - 1; 2]);
 }
 

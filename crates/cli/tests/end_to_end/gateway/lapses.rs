@@ -7,7 +7,6 @@ use std::{
 
 use serde_json::{Value, json};
 use tallyport_client::unix_ms;
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::{PROMISE, ShardId};
 
 use super::{
@@ -88,9 +87,18 @@ fn a_joint_transfer_that_all_have_signed_and_that_cannot_start_is_not_called_uns
 }
 
 #[test]
-#[known_issue(W115)]
 fn nor_is_one_that_they_signed_in_its_last_seconds() {
     assert_expired_if_signed_at_age(54);
+}
+
+#[test]
+fn in_format_2_one_that_lacked_a_signature_is_still_told_by_its_date() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev("--shards 1 --in-format 2");
+    let caller = Caller::spending(&scratch, 1);
+    let body = json!({ "debits": [leg("1:1", 1), leg("2:1", 1)], "credits": [leg("1:2", 2)] });
+    let ended = caller.post("/v1/transfers", &uuid(-61), &body).is_problem(402, "unsigned");
+    assert_eq!(proved(&scratch, &caller, &ended["request"], 1)["reason"], "expired");
 }
 
 fn assert_expired_if_signed_at_age(seconds: i64) {

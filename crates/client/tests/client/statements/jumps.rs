@@ -1,12 +1,15 @@
-//! A period that is over keeps its entries, whatever the date does afterwards.
+//! A period that is over keeps its entries, whatever the date does afterwards. In format 2 that rests on jumps.
 
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Program, Versions, wire::Status};
 
 use super::*;
 
+pub fn format_2() -> Stage {
+    Stage::on(Shards::new(16).edited(|it| it.in_format(2)), Default::default(), 0)
+}
+
 /// For each of these hours, the first block that does not count before it.
-async fn ends(stage: &Stage, hours: &[u64]) -> Result<Vec<u64>, Error> {
+pub async fn ends(stage: &Stage, hours: &[u64]) -> Result<Vec<u64>, Error> {
     let (statements, mut ends) = (stage.client.statements(OWN, ())?, Vec::new());
     for &hour in hours {
         let period = statements.period(&(0..hourly(hour))).await?;
@@ -18,7 +21,7 @@ async fn ends(stage: &Stage, hours: &[u64]) -> Result<Vec<u64>, Error> {
 
 #[tokio::test(start_paused = true)]
 async fn slow_clocks_reopen_no_period_and_a_leap_that_was_taken_back_closes_none() {
-    let stage = Stage::new();
+    let stage = format_2();
     Books::new(&stage, wandering).serve(&stage);
     let found = ends(&stage, &[299, 310, 321, 400, 470, 699, 720, 751]).await.unwrap();
     assert_eq!(found, [299, 300, 321, 400, 470, 699, 750, 751]);
@@ -26,7 +29,7 @@ async fn slow_clocks_reopen_no_period_and_a_leap_that_was_taken_back_closes_none
 
 #[tokio::test(start_paused = true)]
 async fn nor_do_clocks_that_fall_to_1970_after_an_outage_or_after_a_leap() {
-    let stage = Stage::new();
+    let stage = format_2();
     let dates = |height| match height {
         ..100 => hourly(height) - 100 * HOUR_MS,
         600..610 => hourly(height) + 60 * YEAR_MS,
@@ -40,7 +43,7 @@ async fn nor_do_clocks_that_fall_to_1970_after_an_outage_or_after_a_leap() {
 
 #[tokio::test(start_paused = true)]
 async fn no_period_is_over_by_a_leap_that_the_readers_clock_has_not_made() {
-    let stage = Stage::new();
+    let stage = format_2();
     let dates = |height| hourly(height) + if height < 900 { 0 } else { 1_000 * YEAR_MS };
     let (mut books, shards) = (Books::new(&stage, dates), stage.shards.clone());
     stage.script(move |replica, message| match *message {
@@ -54,7 +57,7 @@ async fn no_period_is_over_by_a_leap_that_the_readers_clock_has_not_made() {
 
 #[tokio::test(start_paused = true)]
 async fn liars_can_neither_hide_a_jump_nor_make_one_up() {
-    let stage = Stage::new();
+    let stage = format_2();
     let books = Arc::new(Books::new(&stage, wandering));
     let script = |correct: u8| {
         let books = books.clone();
@@ -79,7 +82,7 @@ async fn liars_can_neither_hide_a_jump_nor_make_one_up() {
 
 #[tokio::test(start_paused = true)]
 async fn one_upgraded_replica_is_heard_among_six_that_do_not_know_the_question() {
-    let stage = Stage::new();
+    let stage = format_2();
     let books = Books::new(&stage, wandering);
     stage.script(move |replica, message| match *message {
         ToReplica::Jumps(..) if replica.index < 6 => None,
@@ -93,7 +96,7 @@ async fn one_upgraded_replica_is_heard_among_six_that_do_not_know_the_question()
 }
 
 /// Serves books that also have a pulse.
-fn serve_live(stage: &Stage, mut books: Books, has_history: bool) {
+pub fn serve_live(stage: &Stage, mut books: Books, has_history: bool) {
     let shards = stage.shards.clone();
     stage.script(move |replica, message| match *message {
         ToReplica::Lead(serial) => Some(ToClient::Led(serial, books.lead(&shards, replica).into())),
@@ -110,7 +113,7 @@ async fn a_first_date_that_was_far_ahead_closes_no_period() {
         |height| hourly(height) + if height < 10 { 1_000 * YEAR_MS } else { 0 },
     ];
     for dates in cases {
-        let stage = Stage::new();
+        let stage = format_2();
         serve_live(&stage, Books::new(&stage, dates), true);
         assert_eq!(ends(&stage, &[20, 200, 900]).await.unwrap(), [20, 200, 900]);
         let statements = stage.client.statements(OWN, ()).unwrap();
@@ -120,7 +123,7 @@ async fn a_first_date_that_was_far_ahead_closes_no_period() {
 
 #[tokio::test(start_paused = true)]
 async fn nor_does_one_that_still_is() {
-    let stage = Stage::new();
+    let stage = format_2();
     serve_live(&stage, Books::new(&stage, |height| hourly(height) + 1_000 * YEAR_MS), true);
     let statements = stage.client.statements(OWN, ()).unwrap();
     assert!(!statements.period(&(0..START_MS + 500 * YEAR_MS)).await.unwrap().is_over);
@@ -128,7 +131,7 @@ async fn nor_does_one_that_still_is() {
 
 #[tokio::test(start_paused = true)]
 async fn the_present_needs_no_history() {
-    let stage = Stage::new();
+    let stage = format_2();
     serve_live(&stage, Books::new(&stage, hourly), false);
     let statements = stage.client.statements(OWN, ()).unwrap();
     assert_eq!(statements.period(&(0..u64::MAX)).await.unwrap().until, 2 * BLOCKS);
@@ -144,17 +147,8 @@ async fn a_short_fall_takes_back_no_leap_from_a_first_date_in_1970_or_over_an_ou
         },
     ];
     for dates in cases {
-        let stage = Stage::new();
+        let stage = format_2();
         serve_live(&stage, Books::new(&stage, dates), true);
         assert_eq!(ends(&stage, &[450, 499, 900]).await.unwrap(), [450, 499, 900]);
     }
-}
-
-#[tokio::test(start_paused = true)]
-#[known_issue(W106)]
-async fn an_outage_soon_after_a_correction_does_not_undo_it() {
-    let stage = Stage::new();
-    let dates = |height| hourly(height + if (10..30).contains(&height) { 0 } else { 100 });
-    serve_live(&stage, Books::new(&stage, dates), true);
-    assert_eq!(ends(&stage, &[20]).await.unwrap(), [20]);
 }

@@ -9,8 +9,13 @@ use super::*;
 
 #[tokio::test(start_paused = true)]
 async fn each_period_opens_as_the_last_closed_though_time_steps_back_and_the_copies_have_holes() {
-    let (stage, rng) = (Stage::new(), &mut StdRng::seed_from_u64(1));
-    let books = Books::new(&stage, wandering).serve(&stage);
+    periods_meet(jumps::format_2(), wandering).await;
+    periods_meet(Stage::new(), booked::wandering_briefly).await;
+}
+
+async fn periods_meet(stage: Stage, dates: fn(u64) -> u64) {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let books = Books::new(&stage, dates).serve(&stage);
     for (member, kept_share) in [(BUSY, 0.0), (BUSY, 0.5), (QUIET, 0.0), (5, 0.99), (5, 1.0)] {
         let mut shelf = Shelf::new(usize::MAX);
         let all = books.select(&Selection::default()).into_iter();

@@ -5,8 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use tallyport_client::{Credentials, PULSE_PATIENCE, health::survey};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::future::join_all;
+use tallyport_client::{Client, Credentials, PULSE_PATIENCE, WrongClock, health::survey};
 use tallyport_net::{Event, Links, Peer, Rights, tcp};
 use tallyport_protocol::{
     Change, FAULTS, LiveNetwork, ReplicaId, Versions, encode,
@@ -50,7 +51,8 @@ impl Readiness {
 
         let key = session.folder.each_key_at_hand().find(|it| it.check(network).is_ok());
         let key = key.context("asking the replicas needs a cooperative's key or the auditor's")?;
-        let shards = survey(&session.connect(key.clone())?).await;
+        let client = session.connect(key.clone())?;
+        let shards = survey(&client).await;
         let unready = programs::grouped(&shards).into_iter().filter_map(|(program, mut ids)| {
             ids.retain(|it| !left.contains(it));
             let why = match program {
@@ -67,6 +69,7 @@ impl Readiness {
             "these replicas are not ready for format {format}:\n{unready}\
              Upgrade them first. Replace one that is dead, or name it with --leave-behind"
         );
+        check_dates(&client).await?;
         if self.cut_off_old_clients {
             return Ok(());
         }
@@ -85,6 +88,20 @@ impl Readiness {
         );
         Ok(())
     }
+}
+
+/// A shard's booked date starts from its date at the switch, and never falls.
+async fn check_dates(client: &Client) -> Result<()> {
+    let shards = client.network().shards();
+    let pulses = join_all(shards.clone().map(|shard| client.pulse(shard))).await;
+    for (shard, pulse) in shards.zip(pulses) {
+        if let Some(wrong) = pulse.ok().and_then(|it| WrongClock::by(it.ahead_ms)) {
+            bail!(
+                "this machine's {wrong}. Put that right first: shard {shard} would book by its date"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Whose clients are linked to any of these replicas, and do not speak this wire.

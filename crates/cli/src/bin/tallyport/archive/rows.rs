@@ -15,7 +15,7 @@ use super::table::{
     Table,
 };
 
-const ENTRIES: [(&str, Kind); 22] = [
+const ENTRIES: [(&str, Kind); 23] = [
     ("cooperative", Number),
     ("number", Number),
     ("time", Time),
@@ -38,6 +38,7 @@ const ENTRIES: [(&str, Kind); 22] = [
     ("return_of", Text),
     ("returned_entry", Number),
     ("return_reason", Text),
+    ("booked", Time),
 ];
 
 const OUTCOMES: [(&str, Kind); 15] = [
@@ -153,6 +154,7 @@ impl Tables {
                     returned.map_or(Cell::Null, |it| Cell::text(it.of.name())),
                     returned.map_or(Cell::Null, |it| Cell::number(it.entry)),
                     returned.map_or(Cell::Null, |it| Cell::text(it.reason)),
+                    Cell::number(header.booked_ms()),
                 ])?;
             }
         }

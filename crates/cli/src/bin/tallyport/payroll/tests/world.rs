@@ -352,6 +352,7 @@ impl World {
             (
                 cooperative,
                 Statement {
+                    booked_ms: 0,
                     entries: vec![],
                     extracts: vec![],
                     latest,

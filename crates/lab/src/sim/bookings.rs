@@ -1,0 +1,25 @@
+//! Holds each final block to the rule for booked dates, in words of its own.
+
+use tallyport_protocol::Header;
+
+/// The date may get this far ahead in one block, and still be booked as it is.
+const BELIEVED_MS: u64 = 2 * 86_400_000;
+
+/// The most that a block of a later date is booked beyond its parent.
+const CATCH_UP_MS: u64 = 601_000;
+
+/// What is wrong with a block's booked date, if anything.
+pub fn check(parent: &Header, block: &Header) -> Result<(), String> {
+    let (before_ms, booked_ms) = (parent.booked_ms(), block.booked_ms());
+    let allowed = match block.time_ms.checked_sub(before_ms) {
+        _ if parent.height == 0 || !block.has_format_3() => return Ok(()),
+        None => before_ms..before_ms.next_multiple_of(1_000) + 1,
+        Some(..=BELIEVED_MS) => block.time_ms..block.time_ms + 1,
+        Some(_) => before_ms..before_ms + CATCH_UP_MS,
+    };
+    let Header { shard, height, .. } = block;
+    let is_right = allowed.contains(&booked_ms);
+    is_right.then_some(()).ok_or_else(|| {
+        format!("shard {shard}'s final block {height} is booked at {booked_ms}, not in {allowed:?}")
+    })
+}
