@@ -66,7 +66,7 @@ impl Versions {
 
     /// The wires that this program speaks.
     pub fn of_wires() -> Self {
-        Self::between(OLDEST_WIRE_VERSION, WIRE_VERSION)
+        Self::between(OLDEST_WIRE_VERSION, if trial::poses_as_old() { 8 } else { WIRE_VERSION })
     }
 
     /// Those of them in which replicas serve a client, while this format is in force. A client of wire 8 would misread

@@ -19,7 +19,19 @@ pub fn learn() {
     IS_LEARNT.store(true, Relaxed);
 }
 
-/// Whether this process is that version.
+static IS_OLD: AtomicBool = AtomicBool::new(false);
+
+/// Makes this process say that it speaks no wire after 8, as the last release before format 3 did.
+pub fn pose_as_old() {
+    IS_OLD.store(true, Relaxed);
+}
+
+/// Whether it does.
+pub fn poses_as_old() -> bool {
+    IS_BUILT && IS_OLD.load(Relaxed)
+}
+
+/// Whether this process is the later version.
 pub fn is_known() -> bool {
     IS_BUILT && IS_LEARNT.load(Relaxed)
 }

@@ -13,8 +13,8 @@ use tallyport_protocol::Receipt;
 
 use crate::{
     format_1::{repeat_calls, statement_and_feed_go_on},
-    gateway::caller::Caller,
-    harness::{OPENING, Ran, Scratch, eventually},
+    gateway::caller::{Caller, Process},
+    harness::{OPENING, Ran, Scratch, TWO_SHARDS, eventually},
 };
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-2");
@@ -183,4 +183,33 @@ fn no_member_signs_what_an_earlier_release_has_proposed_for_format_3() {
     assert!(!fs::read_to_string(scratch.path("before.toml")).unwrap().contains("format"));
     as_of_old("format 3");
     as_of_old("suspend 3");
+}
+
+#[test]
+fn the_switch_names_a_gateway_that_is_too_old_and_then_gives_it_no_answer() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --in-format 2 --no-gateways"));
+    let as_old = "export TALLYPORT_TRIAL_OLD=1";
+    let old = Process::start_after(&scratch, "--as 1", &format!("{as_old} && exec 2>old.log"));
+    let _new = Process::start(&scratch, "--as 2");
+    let [one, two] = [1, 2].map(|it| Caller::spending(&scratch, it));
+    one.pay("before", "1:1", "2:1", 5).is(200);
+    two.pay("before", "2:1", "1:1", 1).is(200);
+
+    scratch.run("amend format 3").exits(2).says("is running with the key of cooperative 1.");
+    scratch.run("status").exits(0).says("Format 2 is in force");
+    scratch.run("amend format 3 --cut-off-old-clients").exits(0);
+    two.pay("after", "2:1", "1:1", 1).is(200);
+    assert_eq!(one.get("/v1/accounts/1:1").status, 503);
+    assert!([202, 503].contains(&one.pay("after", "1:1", "2:1", 7).status));
+    let log = || fs::read_to_string(scratch.path("old.log")).unwrap();
+    eventually("it says why", || log().contains("it speaks version 9 of the wire format"));
+    scratch.shell(&format!("{as_old}; tallyport balance 1:1 --timeout 3")).exits(3);
+    assert_eq!(scratch.balance("1:1"), (OPENING - 3, 0));
+
+    drop(old);
+    let _upgraded = Process::start(&scratch, "--as 1");
+    let one = Caller::spending(&scratch, 1);
+    one.pay("before", "1:1", "2:1", 5).is(200);
+    assert_eq!(one.balance("1:1"), OPENING - 3);
 }

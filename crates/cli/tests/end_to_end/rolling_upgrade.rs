@@ -30,6 +30,14 @@ fn block(text: &str, words: &str) -> String {
     format!("```{}```", text.split("```").find(is_it).unwrap())
 }
 
+/// One of the runbook's blocks, for the upgrade that follows the one which it shows.
+fn one_format_later(words: &str) -> String {
+    block(RUNBOOK, words)
+        .replace("format 3", "format 4")
+        .replace("Format 2", "Format 3")
+        .replace("2 to 3, wire 7 to 9", "2 to 4, wire 7 to 10")
+}
+
 impl Deployment {
     /// The guide's network, with a council, and the smallest segments that a plan may have.
     fn for_upgrading() -> Self {
@@ -136,10 +144,10 @@ fn machines_are_upgraded_in_turn_and_a_format_is_switched_on_with_no_failed_tran
 
     // All are upgraded, and the council signs.
     hosts.iter().for_each(|host| net.install(host));
-    net.follow(&block(RUNBOOK, "deploy restart"));
+    net.follow(&one_format_later("deploy restart"));
     net.install("gateway");
     gateway.restart();
-    net.follow(&block(RUNBOOK, "--propose format.toml").replace("format 3", "format 4"));
+    net.follow(&one_format_later("--propose format.toml"));
     assert_eq!(net.pay("before.receipt"), [3, 3]);
 
     // The last goes back even now, and the council leaves it behind.

@@ -26,6 +26,9 @@ pub fn introduce() {
     if trial::IS_BUILT && env::var_os("TALLYPORT_TRIAL_FILE").is_some_and(is_installed) {
         trial::learn();
     }
+    if trial::IS_BUILT && env::var_os("TALLYPORT_TRIAL_OLD").is_some() {
+        trial::pose_as_old();
+    }
     let suffix = if trial::is_known() { "-trial" } else { "" };
     Program::set_version(format!("{RELEASE}{suffix}+{}", commit()));
 }
