@@ -12,5 +12,5 @@
 
 **Test.** `no_resume_takes_the_number_of_an_amendment_that_its_backup_has_executed` failed before.
 
-**Cost.** None. Members do not see the backup, so they would still sign what 0.2.0's command proposes from such a folder, after `sign`'s warning.
-With every shard lost, a member has nobody to ask for the amendment that it lacks.
+**Cost.** None. Members do not see the backup, so in format 2 they would still sign what 0.2.0's command proposes from such a folder, after `sign`'s warning.
+[Format 3](format-3-is-a-superset.md#earlier-releases) ends that: such a command cannot read its backup, and members sign none of its proposals.

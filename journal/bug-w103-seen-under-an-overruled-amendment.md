@@ -21,6 +21,6 @@
 
 **Cost.** Five signatures are checked for each resume, whenever a shard's header is read from a folder or saved by a command.
 
-**What is left.** A gateway that runs 0.2.0 until the resume leaves the same cursor as one that has delivered since. Taking every such cursor for the first kind would tell receivers to reverse entries that stand.
+**What is left, until [format 3](format-3-is-a-superset.md#earlier-releases), in which no replica serves 0.2.0.** A gateway that runs 0.2.0 until the resume leaves the same cursor as one that has delivered since. Taking every such cursor for the first kind would tell receivers to reverse entries that stand.
 
 An independent test, by a language model, read the additions to this fix and ran its script again. It found no fault, and tried no new case.

@@ -17,4 +17,4 @@
 An independent test, by a language model, upgraded five replicas of a shard of 0.2.0 in turn, stepped its date back, lost it, and left the jumps in one store. The figure stayed, also with two replicas of 0.2.0 on data that the new command had prepared.
 A file of 0.2.0's `rebuild` resumed under both releases. The figure then changed, so the changelog now names the auditor too.
 
-**What is left.** That file has the bytes of a right one of a shard whose date stepped back under 0.2.0, which noted no jumps. So a later program that refused it would keep such a shard from ever resuming.
+**What is left, until [format 3](format-3-is-a-superset.md#earlier-releases), whose backups 0.2.0 refuses.** That file has the bytes of a right one of a shard whose date stepped back under 0.2.0, which noted no jumps. So a later program that refused it would keep such a shard from ever resuming.

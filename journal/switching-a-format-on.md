@@ -5,7 +5,7 @@
 **Decision.** A program knows a range of formats and of wires. It runs the format that its epoch names, so installing it changes no byte, and can be undone.
 An amendment then ends every shard's [term](a-term-ends-at-one-block.md), and the next block converts the state. A *trial format* tests all of this with real processes.
 
-**Status.** In force. No real format follows 2 yet.
+**Status.** In force. [Format 3](format-3-is-a-superset.md) is the first real one, so the trial format is now 4, and adds no state. The simulator crosses that switch.
 
 **Key numbers.** In the test, 2 shards made about 10,000 transfers during the whole upgrade. None failed, and no call to a gateway took over 0.51 s. Nothing was measured at full size.
 

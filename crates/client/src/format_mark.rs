@@ -1,4 +1,4 @@
-//! The [mark](format::MARK) of its format on a folder that a gateway or a command keeps.
+//! The [mark](format::mark) of its format on a folder that a gateway or a command keeps.
 
 use std::{
     fs::{self, File},
@@ -22,6 +22,10 @@ pub fn check(folder: &Path) -> io::Result<()> {
 }
 
 /// Marks a folder that has been [checked](check), if it can. One with no mark is of format 1 all the same.
-pub fn put(folder: &Path) {
-    _ = File::create_new(folder.join(format::MARK));
+///
+/// It gets no later mark than that of the format `in_force`, so that an earlier release can use it until the switch.
+pub fn put(folder: &Path, in_force: u32) {
+    for format in format::FIRST..=in_force.min(format::NEWEST) {
+        _ = File::create_new(folder.join(format::mark(format)));
+    }
 }

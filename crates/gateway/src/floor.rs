@@ -90,7 +90,7 @@ impl Floor {
     /// Opens the file, with the room for both sectors taken.
     fn make_file(&self) -> io::Result<File> {
         durable::create_folder(&self.data)?;
-        format_mark::put(&self.data);
+        format_mark::put(&self.data, self.network.format());
         let path = self.data.join(HEIGHT);
         let file = File::options().write(true).create(true).truncate(false).open(&path)?;
         let length = file.metadata()?.len();
@@ -103,6 +103,7 @@ impl Floor {
         let network = self.network.proved();
         let amended = (network.epoch(), network.rekeys().count());
         if disk.amended != amended {
+            format_mark::put(&self.data, network.format());
             let rekeys = Vec::from_iter(network.rekeys().iter().cloned());
             durable::replace(
                 &self.data.join(AMENDMENTS),

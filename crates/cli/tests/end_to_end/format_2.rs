@@ -92,7 +92,11 @@ fn a_network_of_format_2_opens_whole_and_is_whole_after_the_switch() {
 
     run("amend format 3").exits(0);
     assert_whole(&scratch, &expected, &clock);
-    assert_eq!(marks().matches("/data/format-3").count(), 14);
+    // Those are the replicas' folders, the two gateways', and the command's.
+    assert_eq!(
+        ["/data/format-3", "/client/format-3"].map(|it| marks().matches(it).count()),
+        [16, 1]
+    );
     drop(dev);
 
     // Each replica's log now crosses the switch, and so may the backup.

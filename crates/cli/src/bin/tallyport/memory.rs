@@ -88,7 +88,7 @@ impl Memory {
     fn folder(&self, name: &str) -> io::Result<PathBuf> {
         let folder = self.path.join(name);
         durable::create_folder(&self.path)?;
-        format_mark::put(&self.path);
+        format_mark::put(&self.path, tallyport_protocol::format::FIRST);
         durable::create_folder(&folder)?;
         Ok(folder)
     }

@@ -142,7 +142,7 @@ impl Sightings {
         if !self.path(HEIGHTS).exists() {
             durable::create_folder(&folder).with_context(failure)?;
         }
-        format_mark::put(&folder);
+        format_mark::put(&folder, self.folder.network().format());
         self.add_or_note(&seen).with_context(failure)
     }
 

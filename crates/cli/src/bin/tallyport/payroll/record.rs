@@ -159,7 +159,7 @@ impl Record {
             earlier = read_waves(&folder)?;
             begin(&folder, plan).with_context(failure)?;
         }
-        format_mark::put(&folder);
+        format_mark::put(&folder, tallyport_protocol::format::FIRST);
         durable::create_folder(&folder.join("waves")).with_context(failure)?;
         let mut payments = Vec::with_capacity(transfers.len());
         for (number, wave) in transfers.chunks(WAVE).enumerate() {
