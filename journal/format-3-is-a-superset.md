@@ -7,7 +7,7 @@
 
 **Status.** In force.
 
-**Key numbers.** @KEY@
+**Key numbers.** A network of 76339acc was upgraded, put back, upgraded again and switched under load. All 5,075 payments committed, and none took over 0.2 s.
 
 ## The problem
 
@@ -26,7 +26,7 @@ The switch had been tried only with a [trial format](switching-a-format-on.md), 
 New state is in [one file](../crates/ledger/src/format_3.rs). It ends each snapshot, and is one more digest under the header. In format 2 both take no bytes at all, not even the tag of an option.
 
 `Books` had ten lists that were indexed by a cooperative's slot, and three places that had to grow them all. They are now one `CooperativeState`.
-A snapshot still has ten lists, so its encoding is written by hand, in 130 lines. It builds no record until every list's length has been checked, since a record takes more memory than its bytes.
+A snapshot still has ten lists, so its encoding is written by hand, in 140 lines. It builds no record until every list's length has been checked, since a record takes more memory than its bytes.
 Ids, accounts and standing votes stay where they were, since each has a workspace of its own.
 
 ## How a new network begins in format 3
@@ -77,4 +77,18 @@ An existing test of format 1 found that, after the fault had been on the main br
 
 ## Measured
 
-@MEASURED@
+[A script](scripts/upgrades/format-3-in-service.py) runs two shards of 76339acc under its own supervisor, with three gateways and six senders that use its Python client. The new program was a test build.
+
+| Phase | Payments, all committed | The longest call |
+|---|--:|--:|
+| The old release | 519 | 170 ms |
+| Two new gateways on old replicas | 426 | 149 ms |
+| Replicas restarted in turn with the new release | 669 | 125 ms |
+| Put back | 808 | 155 ms |
+| Upgraded again | 1,142 | 140 ms |
+| The switch | 303 | 104 ms |
+| Format 3, with one replica killed | 1,208 | 96 ms |
+
+Balances, the feed and a final figure were right afterwards, a sample of keys repeated their outcomes, and the old verifier took the new receipts.
+
+`tallyport-lab sim --amendments --switch --reservations` begins in format 2, and switches just before a fault where it can. Seeds 100 to 111 and 200 to 239 passed, as did the 36 of the test.
