@@ -4,6 +4,7 @@
 OLD_BIN and OLD_CLIENT are that release's binaries and its `clients/python/src`. Every confirmed payment must be there once, every receipt
 must verify with the old verifier, and each old program must refuse format 3. KEYS=1 sets a limit of once-keys in the same amendment.
 """
+
 import itertools, json, os, shutil, signal, subprocess, sys, tempfile, threading, time
 from collections import Counter
 from datetime import UTC, datetime
@@ -76,7 +77,9 @@ def step(name, seconds=4):
 
 threading.excepthook = lambda it: faults.append(f"{phase[0]}: {it.exc_value!r}")
 install(OLD)
-made = subprocess.Popen([OLD, *"dev --shards 2 --cooperatives 4 --accounts-per-cooperative 20 --currency EUR --no-gateways".split()], stdout=subprocess.PIPE, text=True)
+made = subprocess.Popen(
+    [OLD, *"dev --shards 2 --cooperatives 4 --accounts-per-cooperative 20 --currency EUR --no-gateways".split()], stdout=subprocess.PIPE, text=True
+)
 assert any("ready" in line for line in made.stdout)
 made.terminate()
 made.wait()
