@@ -42,7 +42,8 @@ Keeping the parent's second while the date is behind looks enough, and is not. T
 
 ## The first date
 
-A first date that is a year ahead would close a year, and one in 1970 would take a year to catch up. So `deploy plan` writes its own date into the plan, and the first block is booked as if its parent had that date.
+A first date that is a year ahead would close a year, and one in 1970 would take a year to catch up. So `deploy plan` writes its own day into the plan, and the first block is booked as if its parent had that date.
+It first wrote the millisecond, and an existing test noticed that planning twice then gave two plans.
 A launch over two days after the plan is then a leap. Waiting for the shard's first entry instead would have left an unused shard without a final day. `tallyport dev` has only one clock, and starts from its first block.
 
 At the switch, the booked date starts from the last date of format 2, and `amend format` refuses a shard whose date is over 30 s from the operator's clock.

@@ -30,7 +30,7 @@ pub struct Manifest {
     /// How many decimals its amounts have.
     #[serde(default, skip_serializing_if = "Exponent::is_default")]
     pub exponent: Exponent,
-    /// When its plan was made. The [booked date](crate::booked) starts from there, so that a wrong first date ends no
+    /// The day of its plan. The [booked date](crate::booked) starts from there, so that a wrong first date ends no
     /// period. Without it, that starts from the first block's date. It is part of the id through the `plan`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub planned_ms: Option<u64>,

@@ -16,6 +16,8 @@ use crate::terms::Terms;
 
 const PLAN: Domain = Domain::new("tallyport plan");
 
+const DAY_MS: u64 = 86_400_000;
+
 /// What the parties agree to before they make their keys.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,7 +36,7 @@ pub struct Plan {
     #[serde(default, skip_serializing_if = "Exponent::is_default")]
     #[borsh(skip)]
     pub exponent: Exponent,
-    /// When it was made. The network's booked date starts from there.
+    /// The start of the day on which it was made, so that planning again gives the same plan. The booked date starts from there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[borsh(skip)]
     pub planned_ms: Option<u64>,
@@ -98,7 +100,7 @@ impl Plan {
             version: Manifest::VERSION,
             opened_ms,
             successor,
-            planned_ms: Some(unix_ms()),
+            planned_ms: Some(unix_ms() / DAY_MS * DAY_MS),
             exponent,
             cooperatives,
             opening,
