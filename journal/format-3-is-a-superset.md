@@ -91,4 +91,7 @@ An existing test of format 1 found that, after the fault had been on the main br
 
 Balances, the feed and a final figure were right afterwards, a sample of keys repeated their outcomes, and the old verifier took the new receipts.
 
+Two later runs had the booked date too. One committed all 4,627 payments, within 370 ms. The other set a limit on once-keys in the same amendment, which the old Python client cannot parse.
+It then returned `Unknown` for all 1,150 later payments, though they committed, and the old supervisor could not start a killed replica. The proposal's text and the changelog now say to upgrade both first.
+
 `tallyport-lab sim --amendments --switch --reservations` begins in format 2, and switches just before a fault where it can. Seeds 100 to 111 and 200 to 239 passed, as did the 36 of the test.

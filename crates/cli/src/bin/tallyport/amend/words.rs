@@ -104,7 +104,9 @@ fn of_changes(changes: &[Change], network: &Network) -> String {
             format!("Cooperative {cooperative} may have {}.", most(limits))
         }
         Change::KeyLimit { cooperative, table, keys } => {
-            format!("Cooperative {cooperative} may have at most {keys} once-keys of {table}.")
+            format!(
+                "Cooperative {cooperative} may have at most {keys} once-keys of {table}. Python clients, verifiers and supervisors from before format 3 cannot read this change, so all must be upgraded first."
+            )
         }
     };
     changes.iter().map(line).map(|line| format!("  - {line}\n")).collect()
