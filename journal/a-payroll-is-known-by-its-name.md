@@ -5,7 +5,7 @@
 **Decision.** A payroll needs `--name` or `--key`. Within that occasion a payment is its payee, amount and reference, and pays once. Another file under a used name
 needs `--correction`. Nothing is inferred from a file's name, from its likeness to another payroll, or from how many days have passed.
 
-**Status.** In force. It replaces the rules of [W4](bug-w4-copies.md) and [W28](bug-w28-corrected-payrolls.md). Ids, claims and records keep their bytes.
+**Status.** Superseded by [payrolls on once-keys](payrolls-on-once-keys.md). Until then it was in force. It replaces the rules of [W4](bug-w4-copies.md) and [W28](bug-w28-corrected-payrolls.md). Ids, claims and records keep their bytes.
 
 ## The problem
 

@@ -6,7 +6,7 @@
 entries, its *feed*, to see which lines have been paid. So any machine can finish a payroll, and the
 [record on disk](payroll-from-a-file.md) is only a cache.
 
-**Status.** In force. Its first form could pay twice after block time had stepped back, which [eras](ids-bound-to-an-era.md)
+**Status.** Superseded by [payrolls on once-keys](payrolls-on-once-keys.md). Until then it was in force. Its first form could pay twice after block time had stepped back, which [eras](ids-bound-to-an-era.md)
 fixed. It could also pay twice [after an outage](bug-w1-payroll-after-an-outage.md), and when its file was
 [edited](bug-w3-edited-while-in-doubt.md).
 

@@ -1,6 +1,6 @@
 # N23: a file that is cut at the end of a line pays short
 
-**Status.** Open. Fixed for pipes, which now need `--expect-total` or `--expect-count`. Open for a file without either.
+**Status.** Fixed by [payrolls on once-keys](payrolls-on-once-keys.md). Every payroll needs `--expect-total`.
 
 **Shown by** an independent test, by a language model: three of five lines were paid, with exit 0.
 

@@ -1,7 +1,6 @@
 # N8: a payroll whose payers have all moved to another cooperative
 
-**Status.** Open where the run has neither the first cooperative's key nor the payroll's record, and is not given `--correction`. With [any of the three](a-payroll-is-known-by-its-name.md), nobody is paid again.
-The reverse is open too: the original paid nothing, the moved file has paid, and the original is retried without the second key. Where both cooperatives have paid, [W83](bug-w83-one-key-of-two.md) is fixed.
+**Status.** Fixed by [payrolls on once-keys](payrolls-on-once-keys.md). The caller states the employer, whose cooperative keeps every key.
 
 **Found by** an independent review, by a language model, of [W28](bug-w28-corrected-payrolls.md).
 

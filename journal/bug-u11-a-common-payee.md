@@ -1,6 +1,6 @@
 # U11: employers with a payee in common cannot share a name
 
-**Status.** Open.
+**Status.** Fixed by [payrolls on once-keys](payrolls-on-once-keys.md). The employer is part of the name.
 
 **Found by** an independent test, by a language model. A [review of changed tests](reviewing-eased-tests.md#a-fourth-review) reopened it. **It is open.**
 

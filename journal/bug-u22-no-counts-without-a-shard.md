@@ -1,6 +1,6 @@
 # U22: a payroll that reaches no shard reports no lines
 
-**Status.** Open.
+**Status.** Fixed by [payrolls on once-keys](payrolls-on-once-keys.md). The report is built from the file.
 
 **Found by** an independent [review of changed tests](reviewing-eased-tests.md#a-fourth-review), by a language model. **It is open.**
 

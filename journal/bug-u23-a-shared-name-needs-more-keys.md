@@ -1,6 +1,6 @@
 # U23: a payroll can need keys beyond those of its payers
 
-**Status.** Open.
+**Status.** Fixed by [payrolls on once-keys](payrolls-on-once-keys.md). A run needs only its employer's and its payers' keys.
 
 **Found by** an independent [review of changed tests](reviewing-eased-tests.md#a-fourth-review), by a language model. **It is open.**
 

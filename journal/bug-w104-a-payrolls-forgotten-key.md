@@ -1,6 +1,6 @@
 # W104. `lookup` denied a paid payroll whose key was old
 
-**Status.** Fixed.
+**Status.** Fixed by [payrolls on once-keys](payrolls-on-once-keys.md). For a payroll that only 0.2.0 had run, `lookup` now exits 3 for any undecided key from before format 3.
 
 **Found by** an independent test, by a language model, from what [W56's fix](bug-w56-lookup-denies-a-payroll.md) had left. A payroll was first run when its cooperative had made 300,000 requests since its key's time. It paid.
 On another machine a `lookup` of the key exited 1, "never applied, and never will. Make a new one". See [the script](scripts/leads/lookup-denies-a-payrolls-old-key.sh).

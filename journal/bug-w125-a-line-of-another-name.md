@@ -1,6 +1,6 @@
 # W125: a correction pays again what another name has paid
 
-**Status.** Open.
+**Status.** Fixed by [payrolls on once-keys](payrolls-on-once-keys.md). A correction needs `--expect-unpaid`, and the refusals say "unpaid under this name". Two names remain two debts.
 
 **Found by** an independent [review of changed tests](reviewing-eased-tests.md#a-fourth-review), by a language model. **It is open.**
 

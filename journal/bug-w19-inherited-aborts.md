@@ -9,7 +9,7 @@ shard was down. Four runs on new machines, 16 to 34 s after the shard was back, 
 So it never reached a new id. In the same way `--retry-declined` spent its one retry on fetching the earlier run's decline.
 
 **Fix.** An abort counts as a try only if its block is later than the first that the run read of that shard
-([`trail.rs`](../crates/cli/src/bin/tallyport/payroll/trail.rs)). Both heights are certified, so no clock is involved. Tries are now counted for each transfer and not for each wave,
+(`payroll/trail.rs` of `76339acc`). Both heights are certified, so no clock is involved. Tries are now counted for each transfer and not for each wave,
 so that one line's aborts do not use up another's tries. The ids that a run sends, and the proof that it needs before each, are as before.
 
 **Tests.** `another_machine_finishes_a_payroll_in_the_minute_in_which_an_outage_aborted_it` and `so_it_does_if_the_payee_was_frozen_and_it_is_asked_to_retry_declines`.

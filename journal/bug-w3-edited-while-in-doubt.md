@@ -7,7 +7,7 @@ ids 0 and 1, and the second won id 2, which was now the old second line.
 
 **The cause.** The ledger decided each line, and nothing about the payroll as a whole. Only a line that had paid showed an edit.
 
-**The fix.** Before it sends any line, a run [claims](../crates/cli/src/bin/tallyport/payroll/claims.rs) its name for the digest of its whole plan, for each minute
+**The fix.** Before it sends any line, a run claims its name for the digest of its whole plan, for each minute
 that is still open, at every payer's cooperative. A claim is a withdrawal, so home decides it once and it leaves no entry. A run that loses waits until that minute is
 [over](bug-w1-payroll-after-an-outage.md), and then the entries show what the other paid. Any debit of the name leads to the claim of its minute, so a
 name that has paid stands for that plan for good.

@@ -1,6 +1,6 @@
 # W57: receipts of another network or month stood for this run's
 
-**Status.** Open.
+**Status.** Fixed by [payrolls on once-keys](payrolls-on-once-keys.md). Each run writes a new subfolder, and clears nothing.
 
 **Found by** an independent test, by a language model.
 
@@ -19,4 +19,4 @@ Putting the payroll's name in each receipt's path would have needed no clearing,
 
 **The cost.** A repeat verifies each of its own receipts in the folder.
 
-**An attempt that is not in this release.** [A patch](patches/w57.patch) defers four signals while the folder is cleared, which leaves SIGKILL. It also corrects the marked test, whose last `grep` counts one file too many and so can never pass. It has had no independent test.
+**An attempt that was dropped.** A patch, which `76339acc` has as `journal/patches/w57.patch`, defers four signals while the folder is cleared, which leaves SIGKILL. It also corrects the marked test, whose last `grep` counts one file too many and so can never pass. It has had no independent test.

@@ -1,6 +1,6 @@
 # W81, W82 and U11: whose payment it is
 
-**Status.** Fixed, but for U11.
+**Status.** Fixed by [payrolls on once-keys](payrolls-on-once-keys.md). The caller now states whose payroll it is.
 
 **Found by** an independent test, by a language model, of [the payrolls' redesign](a-payroll-is-known-by-its-name.md).
 

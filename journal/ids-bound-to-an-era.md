@@ -6,7 +6,7 @@
 *era*. A payroll's request ids carry that count, and commit only in their own era. So an attempt that was made under wrong
 clocks cannot be replayed when its date comes.
 
-**Status.** In force.
+**Status.** In force only in format 2, since [payrolls on once-keys](payrolls-on-once-keys.md) need no eras.
 
 **Key numbers.** Before, a payee on a real network got 200 for a payroll of 100. The count takes 12 bits of the id and two bytes
 of one proof, and wraps at 4,096.

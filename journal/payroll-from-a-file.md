@@ -5,7 +5,7 @@
 **Decision.** A payroll is known by its name, its contents are checked against that name, and every request is recorded on disk
 before it is sent. Running the same payroll again pays nobody twice.
 
-**Status.** In force, but for [the record](a-payroll-without-a-record.md). The name and its check stand. Request ids are [now derived](a-payroll-without-a-record.md), and
+**Status.** Superseded by [payrolls on once-keys](payrolls-on-once-keys.md). Until then it was in force, but for [the record](a-payroll-without-a-record.md). The name and its check stand. Request ids are [now derived](a-payroll-without-a-record.md), and
 the record is only a cache.
 
 **Key numbers.** Requests are recorded and sent in waves of 256. Nothing here was measured.

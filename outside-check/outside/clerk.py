@@ -1,17 +1,21 @@
 """Pays payroll files with the command, kills it at any moment, and runs it again, often on a new
 machine or on two at once."""
 
+import re
 import shutil
 import subprocess
 import time
 
-from .upgrade import upgrade_folder
+from .payrolls import describe
+from .upgrade import switch_format, upgrade_folder
 
 
 class Clerk:
     def __init__(self, cluster):
         self.cluster, self.payrolls = cluster, []  # each is (name, cooperative, flags)
         self.kept = {}  # by name, a machine that is upgraded with its records and finishes it
+        self.employers = {}
+        self.rests = {}  # by name, the new name and the file of what an earlier release left unpaid
 
     def work(self, nemesis):
         chance = nemesis.random
@@ -34,12 +38,14 @@ class Clerk:
     def finish(self):
         """Once the faults are over, running again must pay everyone. Liars can still cause
         aborts, so it may take several runs."""
+        if self.cluster.scenario.upgraded:
+            switch_format(self.cluster)
         unpaid = [(it, self.kept.get(it[0]) or self.new_machine(it)) for it in self.payrolls]
         for (_, cooperative, _), machine in unpaid:  # A kept machine's key may have been replaced.
             key = f"cooperatives/{cooperative}.key"
             shutil.copy(self.cluster.net / key, machine / key)
         flags = ["--retry-declined"] * self.cluster.scenario.amended  # for the suspensions
-        for pause in (0, 2, 4, 8):
+        for pause in (0,) * self.cluster.scenario.upgraded + (0, 2, 4, 8):
             time.sleep(pause if unpaid else 0)
             runs = [self.run(*job, *flags) for job in unpaid]
             unpaid = [
@@ -64,6 +70,7 @@ class Clerk:
             "from,to,amount,reference\n" + "".join(f"{payer},{a},{b},{c}\n" for a, b, c in lines)
         )
         self.cluster.note("payroll", name=name, lines=lines)
+        self.employers[name] = payer
         self.payrolls.append((name, cooperative, ["--line-by-line"] * line_by_line))
         return self.payrolls[-1]
 
@@ -74,18 +81,13 @@ class Clerk:
         (name, _, flags), binaries = payroll, self.cluster.binaries
         if self.cluster.scenario.upgraded and binaries == self.cluster.new_binaries:
             upgrade_folder(self.cluster, machine)
-        words = (
-            binaries / "tallyport",
-            "transfer",
-            "--dir",
-            machine,
-            "--csv",
-            self.cluster.work / f"{name}.csv",
-            "--name",
-            f"{name}.csv",
-            *flags,
-            *more_flags,
-        )
+        file = self.cluster.work / f"{name}.csv"
+        if binaries == self.cluster.new_binaries:
+            occasion, file = self.rests.get(name, (f"{name}.csv", file))
+            words = ["payroll", file, *describe(file, self.employers[name], occasion)]
+        else:
+            words = ["transfer", "--csv", file, "--name", f"{name}.csv"]
+        words = [binaries / "tallyport", *words, "--dir", machine, *flags, *more_flags]
         return subprocess.Popen(
             self.cluster.pinned(*words), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
         )
@@ -96,5 +98,10 @@ class Clerk:
         except subprocess.TimeoutExpired:
             run.kill()
             output = run.communicate()[0]
-        self.cluster.note("payroll run", name=payroll[0], code=run.returncode, output=output[:400])
-        return run.returncode
+        name, code = payroll[0], run.returncode
+        if rest := re.search(r"its unpaid lines are in (\S+),", output):
+            self.rests[name] = f"rest-of-{name}", rest[1]
+        elif code == 2 and "If this is that payroll, every line is paid" in output:
+            code = 0  # The judge holds that to the statements, as it does an exit code of 0.
+        self.cluster.note("payroll run", name=name, code=code, output=output[:400])
+        return code

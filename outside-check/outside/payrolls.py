@@ -1,23 +1,40 @@
-"""A careless office. It edits, sorts and copies a payroll file, and runs each version on machines
-that lack the others' records, while earlier runs may be in doubt. A *family* is one file and all
+"""A careless office. It edits, sorts and copies a payroll file, and runs each version on any
+machine, while earlier runs may be in doubt. A *family* is one file and all
 its versions, which share a reference. docs/payroll.md allows no payee of it to be paid twice."""
 
 import itertools
 import json
+import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 EDITS = ("sorted", "line added") * 2 + ("line removed", "amount changed", "other mode")
 COPIES = ("copy", "copy in the other mode")
-PATIENCE = 150  # seconds for a run. It may have to wait out the minute of an earlier one.
+PATIENCE = 150  # seconds for a run
 NUMBERS = itertools.count()
+DATE = time.strftime("%F", time.gmtime(time.time() + 86_400))  # No network opens after it.
+
+
+def total_of(file: Path | str) -> str:
+    total = sum(int(row.split(",")[2]) for row in Path(file).read_text().splitlines()[1:])
+    return f"{total // 100}.{total % 100:02}"
+
+
+def describe(file: Path | str, employer: str, name: str) -> list[str]:
+    """The flags that every payroll needs."""
+    flags = {"--employer": employer, "--name": name, "--date": DATE}
+    return [*itertools.chain(*flags.items()), "--expect-total", total_of(file)]
 
 
 class Version:
     def __init__(self, family, change, lines, line_by_line, file="pay.csv"):
         self.family, self.lines, self.line_by_line = family, lines, line_by_line
-        self.number = len(family.versions)
+        self.number, self.unpaid = len(family.versions), None
+        if line_by_line:  # The employer's cooperative must pay every line.
+            own = family.employer.split(":")[0]
+            self.lines = lines = [(f"{own}:{it[0].split(':')[1]}", *it[1:]) for it in lines]
         self.path = family.folder / str(self.number) / file
         self.path.parent.mkdir()
         rows = [f"{payer},{payee},{amount},{family.reference}" for payer, payee, amount in lines]
@@ -52,15 +69,10 @@ class Family:
             for payer in accounts
             for _ in range(chance.choice((2, 12)))
         ]
-        has_key = chance.choice((False, True))
-        self.flags = ["--key", self.new_key()] if has_key else ["--name", self.reference]
+        self.employer = accounts[0]
         change = "unclosed quote" if kind == "malformed" else "original"
         line_by_line = kind == "malformed" or (kind != "reruns" and chance.random() < 0.5)
         self.original = Version(self, change, lines, line_by_line, f"{self.reference}.csv")
-
-    def new_key(self):
-        words = self.cluster.binaries / "tallyport", "key"
-        return subprocess.run(words, capture_output=True, text=True, check=True).stdout.strip()
 
     def new_version(self):
         lines, mode = list(self.original.lines), self.original.line_by_line
@@ -88,8 +100,10 @@ class Run:
     def __init__(self, version, machine, *flags):
         self.version, self.machine, self.began = version, machine, time.monotonic()
         cluster = version.family.cluster
-        words = [cluster.binaries / "tallyport", "transfer", "--dir", machine, *flags]
-        words += ["--csv", version.path, *version.family.flags]
+        words = [cluster.binaries / "tallyport", "payroll", version.path, "--dir", machine, *flags]
+        words += describe(version.path, version.family.employer, version.family.reference)
+        if "--correction" in flags:  # A careless clerk copies the figure from the last refusal.
+            words += ["--expect-unpaid", version.unpaid or total_of(version.path)]
         self.process = subprocess.Popen(
             cluster.pinned(*words, *["--line-by-line"] * version.line_by_line),
             stdout=subprocess.PIPE,
@@ -105,6 +119,8 @@ class Run:
         except subprocess.TimeoutExpired:
             self.process.kill()
             output = self.process.communicate()[0]
+        if unpaid := re.search(r"under this name add up to ([\d.]+),", output):
+            self.version.unpaid = unpaid[1]
         self.version.family.cluster.note(
             "version run",
             family=self.version.family.reference,
@@ -125,11 +141,9 @@ def meddle(nemesis):
         cluster.families.append(family)
         machines, version, runs = [family.new_machine()], family.original, []
         for _ in range(1 if kind == "malformed" else chance.randint(2, 5)):
-            # One run at a time has a machine's record. Others go on beside the next.
-            for run in [run for run in runs if run.machine == machines[-1]]:
-                runs.remove(run)
-                run.end(0)
             is_correction = len(family.versions) > 1 and chance.random() < 0.5
+            if is_correction:  # This one learns what is unpaid, unless all is.
+                Run(version, machines[-1], "--correction").end(chance.choice((0.5, 2)))
             runs.append(Run(version, machines[-1], *["--correction"] * is_correction))
             if kind != "malformed" and chance.random() < 0.25:
                 nemesis.wait(0.02, 0.5)
@@ -226,7 +240,7 @@ def finish(families):
             time.sleep(pause)
             codes = [
                 Run(it, family.new_machine(), *flags).end(PATIENCE)
-                for flags in ([], ["--correction"])
+                for flags in ([], ["--correction"], ["--correction"])
                 for it in family.versions
             ]
             if 0 in codes or family.kind == "malformed":

@@ -89,3 +89,8 @@ def check(judge):
             later = {date > event["at"] for date in dates}
             judge.figures["202s carried over"] += "pending" in shown and True in later
             judge.figures["transfers with legs in both formats"] += len(later) == 2
+
+
+def switch_format(cluster) -> None:
+    """Takes an upgraded network on to format 3, which payrolls need."""
+    cluster.note("format 3", **cluster.command("amend", "format", "3"))

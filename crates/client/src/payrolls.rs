@@ -1,4 +1,5 @@
-//! The ids under which the ledger keeps notes of a payroll. The command writes those, and no lookup denies a key that has one.
+//! The ids that payrolls had in formats 1 and 2, and those of their notes. Nothing makes such ids any more. They are
+//! read so that no such payroll is paid again, and no lookup denies its key.
 
 use std::{ffi::OsStr, ops::RangeInclusive, os::unix::ffi::OsStrExt};
 
@@ -17,8 +18,11 @@ const VARIANT: u128 = 0b10 << 62;
 /// A payroll's runs are looked for from this long before its key's time, which allows for clocks.
 pub const KEY_MARGIN_MS: u64 = 600_000;
 
-/// A longer period has home remember each note for longer. A shorter one takes more lookups.
-pub const PERIOD_MS: u64 = 30 * 86_400_000;
+/// A note is dated at the end of such a period.
+const PERIOD_MS: u64 = 30 * 86_400_000;
+
+/// The number of the first note of the cooperatives that paid.
+const ON_ROLL: u16 = u16::MAX;
 
 /// The period in which 2026 began. No program made a note before.
 const FIRST_PERIOD: u64 = 681;
@@ -40,26 +44,16 @@ impl Name {
         Self(u64::from_be_bytes(*hash.0.first_chunk().expect("a hash is longer")) & NAME_MASK)
     }
 
-    /// The id of one of its notes. It is a UUIDv7, and so of no era.
-    pub fn note(self, time_ms: u64, number: u16) -> RequestId {
+    /// The id of a note that was made in one of the [`periods`]. Those of declines count from 0.
+    pub fn note(self, period: u64, number: u16) -> RequestId {
+        let time_ms = (period + 1) * PERIOD_MS;
         let [time_ms, name, number] = [time_ms, self.0, number.into()].map(u128::from);
         RequestId(((time_ms << 80) | (7 << 76) | VARIANT | (name << 16) | number).to_be_bytes())
     }
 
-    /// The name and the number that such an id has.
-    pub fn in_id(id: RequestId) -> (Self, u16) {
-        let bits = u128::from_be_bytes(id.0);
-        (Self((bits >> 16) as u64 & NAME_MASK), bits as u16)
-    }
-
-    /// The id of a note that is made in one of the [`periods`].
-    pub fn in_period(self, period: u64, number: u16) -> RequestId {
-        self.note((period + 1) * PERIOD_MS, number)
-    }
-
-    /// The same for a note of the cooperatives that pay.
-    pub fn on_roll(self, period: u64, count: u16) -> RequestId {
-        self.in_period(period, u16::MAX - count)
+    /// The name that a payroll's id has.
+    pub fn in_id(id: RequestId) -> Self {
+        Self((u128::from_be_bytes(id.0) >> 16) as u64 & NAME_MASK)
     }
 }
 
@@ -69,7 +63,7 @@ impl Client {
         let name = Name::of(key.id.to_string().as_ref());
         let since_ms = key.id.time_ms().saturating_sub(KEY_MARGIN_MS);
         let has_note = |period| async move {
-            match self.find(RequestKey { id: name.on_roll(period, 0), ..key }).await {
+            match self.find(RequestKey { id: name.note(period, ON_ROLL), ..key }).await {
                 Err(Error::NeverDecided(_) | Error::Unknown { too_old: true, .. }) => Ok(false),
                 found => found.map(|it| it.is_some()),
             }

@@ -61,14 +61,21 @@ impl<'a> Branch<'a> {
     /// What a block at `time_ms` would make of this id. `None` if its home is another shard.
     pub fn admission(&self, key: RequestKey, time_ms: u64) -> Option<Admission> {
         let slot = ids::slot_of_ids(&self.ledger.network, self.header.shard, key.submitter)?;
-        Some(self.admission_at(slot, key.id, time_ms))
+        Some(self.unless_outlived(key.id, self.admission_at(slot, key.id, time_ms)))
     }
 
     /// The same for a request, which [may be early](Request::may_be_early).
     pub fn admission_of(&self, request: &Request, time_ms: u64) -> Option<Admission> {
         let network = &self.ledger.network;
         let slot = ids::slot_of_ids(network, self.header.shard, request.key.submitter)?;
-        Some(self.ids(slot).admission_of(&self.books.ids[slot], request, time_ms, network))
+        let admission =
+            self.ids(slot).admission_of(&self.books.ids[slot], request, time_ms, network);
+        Some(self.unless_outlived(request.key.id, admission))
+    }
+
+    fn unless_outlived(&self, id: RequestId, admission: Admission) -> Admission {
+        let is_closed = admission != Admission::Used && self.books.has_outlived(id);
+        if is_closed { Admission::Forgotten } else { admission }
     }
 
     fn admission_at(&self, slot: usize, id: RequestId, time_ms: u64) -> Admission {

@@ -7,7 +7,7 @@
 //! child's to the new. So a replay, a snapshot and a rebuild need nothing of their own to cross the boundary.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{Digest, Domain, Header, Switch, format};
+use tallyport_protocol::{Digest, Domain, Header, RequestId, Switch, format};
 
 use crate::{books::Books, commit::KeyTable, stream::Stream, timers::SteadyClock};
 
@@ -77,6 +77,12 @@ impl Books {
     /// The time by which reservations and return windows end, in any format.
     pub fn steady_clock(&self) -> SteadyClock {
         if self.has_format_3 { self.added.steady_clock } else { SteadyClock::from(&self.timers) }
+    }
+
+    /// Whether an id is bound to an era, and so can never be used again. That makes it final what the payrolls
+    /// of earlier formats have paid.
+    pub fn has_outlived(&self, id: RequestId) -> bool {
+        self.has_format_3 && id.era().is_some()
     }
 
     pub fn additions(&self) -> InFormat3<Additions> {

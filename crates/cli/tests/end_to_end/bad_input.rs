@@ -145,8 +145,8 @@ fn a_file_with_a_quote_that_is_never_closed_is_refused_with_its_line() {
     let commands = [
         "deploy plan --machines machines.csv",
         "deploy plan --machines machines.csv --opening-csv opening.csv",
-        "transfer --csv pay.csv --name pay.csv",
-        "transfer --csv pay.csv --name pay.csv --line-by-line",
+        &scratch.payroll("pay.csv", "1:7", "may"),
+        &(scratch.payroll("pay.csv", "1:7", "may") + " --line-by-line"),
         "dev --dir imported --opening-csv opening.csv",
     ];
     assert_refused(&scratch, &commands.map(|it| (it, "line 3: a cell that begins with a quote")));

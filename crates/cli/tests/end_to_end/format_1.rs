@@ -57,14 +57,7 @@ fn a_network_of_format_1_opens_whole() {
     let again = format!("{} --receipt again.receipt", transfer["command"].as_str().unwrap());
     assert_eq!(scratch.json(&again, 0)["id"], transfer["id"]);
     assert_eq!(scratch.json("verify again.receipt", 0)["outcome"], "committed");
-    // First by their records, and then by the ledger alone.
-    for has_records in [true, false] {
-        scratch.json("transfer --csv bonus.csv --name bonus.csv", 0);
-        scratch.json("transfer --csv wages.csv --name wages.csv --line-by-line", 1);
-        if has_records {
-            fs::remove_dir_all(scratch.path("tallyport-dev/client/payrolls")).unwrap();
-        }
-    }
+    assert_eq!(scratch.json(&scratch.payroll("bonus.csv", "1:2", "bonus"), 3)["doubt"], "format");
 
     for (account, &balance) in &balances {
         assert_eq!(scratch.balance(account), (balance, 0), "{account}");

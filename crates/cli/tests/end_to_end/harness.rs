@@ -6,7 +6,7 @@ use std::{
     fs::{self, File},
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    sync::{Condvar, Mutex},
+    sync::{Condvar, LazyLock, Mutex},
     thread,
     time::{Duration, Instant},
 };
@@ -33,6 +33,16 @@ pub const ONE_SHARD: &str = "--shards 1 --cooperatives 4 --accounts-per-cooperat
 
 /// Only a hang takes this long.
 pub const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A payroll's `--date`. It is tomorrow, so that no network of this test can have opened after it.
+pub static PAY_DAY: LazyLock<String> = LazyLock::new(|| in_days(1));
+
+/// The day in UTC that is so many from now.
+pub fn in_days(days: i64) -> String {
+    (jiff::Timestamp::now() + jiff::SignedDuration::from_hours(24 * days))
+        .strftime("%F")
+        .to_string()
+}
 
 /// Two cores carry no more networks than this.
 const MAX_NETWORKS: usize = 2;
@@ -133,6 +143,17 @@ impl Scratch {
     #[track_caller]
     pub fn json(&self, arguments: &str, code: i32) -> Value {
         self.run(&format!("{arguments} --json")).exits(code).json()
+    }
+
+    /// The arguments that pay a file as it is now, with the total of the whole numbers in its third column.
+    pub fn payroll(&self, file: &str, employer: &str, name: &str) -> String {
+        let text = fs::read_to_string(self.path(file)).unwrap();
+        let amounts = text.split(['\r', '\n']).filter_map(|it| it.split(',').nth(2)?.parse().ok());
+        let total = amounts.fold(0, u64::saturating_add).min(1 << 52);
+        let (total, date) = (format!("{}.{:02}", total / 100, total % 100), &*PAY_DAY);
+        format!(
+            "payroll {file} --employer {employer} --name {name} --date {date} --expect-total {total}"
+        )
     }
 
     /// An account's balance and what is held of it.

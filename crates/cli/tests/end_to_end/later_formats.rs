@@ -24,10 +24,6 @@ fn data_of_a_later_format_is_named_as_that_and_never_touched() {
         ("true".to_owned(), "archive seed 0-0"),
         ("true".to_owned(), "upgrade"),
         (later(&format!("{dev}/gateways/1/data"), "height"), "gateway --as 1 --listen 127.0.0.1:0"),
-        (
-            later(&format!("{dev}/client/payrolls/bonus.csv"), "plan"),
-            "transfer --csv bonus.csv --name bonus.csv",
-        ),
         (renumber("commit.receipt"), "verify commit.receipt"),
         ("true".to_owned(), "archive rebuild --shard 0 --out rebuilt --receipt commit.receipt"),
         // Its checksum covers that number. With the old checksum, a 5 would be a flipped bit.

@@ -325,7 +325,7 @@ fn a_gateway_whose_sync_once_failed_keeps_its_later_202s_through_a_power_cut() {
 }
 
 #[test]
-fn a_power_cut_does_not_bring_back_the_abort_of_a_line_that_has_paid() {
+fn a_power_cut_does_not_bring_back_an_abort_to_the_file_of_a_transfer_that_has_paid() {
     assert_abort_stays_away("true");
 }
 
@@ -337,7 +337,7 @@ fn nor_one_that_a_run_in_between_has_removed() {
 
 /// The folder can be written and not read, so it cannot be synced. The first of the two runs removes the abort.
 #[test]
-fn a_payroll_that_stopped_at_a_failed_sync_of_its_receipts_stops_there_again() {
+fn a_transfer_that_stopped_at_a_failed_sync_of_its_receipt_stops_there_again() {
     const BOUND: &str = "setpriv --inh-caps -all --bounding-set -dac_override,-dac_read_search";
     let scratch = Scratch::new();
     fs::create_dir(scratch.path("proofs")).unwrap();
@@ -346,11 +346,9 @@ fn a_payroll_that_stopped_at_a_failed_sync_of_its_receipts_stops_there_again() {
         return;
     }
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
-    fs::write(scratch.path("pay.csv"), "from,to,amount\n0:1,1:99,20\n").unwrap();
-    let pay = format!(
-        "{MORTAL} transfer --csv pay.csv --name pay.csv --receipt proofs/pay --timeout 600"
-    );
-    let stops = format!("{BOUND} {pay} --retry-declined 2>&1 | grep 'cannot clear away'");
+    let pay =
+        format!("{MORTAL} transfer --from 0:1=1 --to 1:99=1 --receipt proofs/pay --timeout 600");
+    let stops = format!("{BOUND} {pay} 2>&1 | grep 'cannot clear away'");
     let steps = [
         &format!("{{ {pay}; [ $? = 1 ]; }}"),
         "chmod 300 proofs",
@@ -362,7 +360,7 @@ fn a_payroll_that_stopped_at_a_failed_sync_of_its_receipts_stops_there_again() {
     assert!(ran.status.success(), "{ran:?}");
 }
 
-/// A line is declined, and paid by a later run. A copy of the disk's image has what a power cut would leave.
+/// A payment is declined, and made by a later call. A copy of the disk's image has what a power cut would leave.
 fn assert_abort_stays_away(in_between: &str) {
     const MOUNT: &str = "truncate -s 16m image && mkfs.ext4 -q -F -E lazy_itable_init=0 image \
         && mount -o loop,commit=600 image proofs";
@@ -372,16 +370,14 @@ fn assert_abort_stays_away(in_between: &str) {
         return;
     }
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
-    fs::write(scratch.path("pay.csv"), "from,to,amount\n0:1,1:99,20\n").unwrap();
-    let pay =
-        format!("{MORTAL} transfer --csv pay.csv --name pay.csv --line-by-line --receipts proofs");
+    let pay = format!("{MORTAL} transfer --from 0:1=1 --to 1:99=1 --receipt proofs/2.receipt");
     let steps = [
         MOUNT,
         &format!("{{ {pay} --timeout 600; [ $? = 1 ]; }}"),
         "cp proofs/2.receipt abort && sync -f proofs",
         in_between,
         &format!("{MORTAL} account open 1:99 --timeout 600"),
-        &format!("{pay} --retry-declined --timeout 600"),
+        &format!("{pay} --timeout 600"),
         "cp image cut && mount -o loop cut left",
         "! cmp abort left/2.receipt",
     ];

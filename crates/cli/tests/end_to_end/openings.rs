@@ -8,7 +8,7 @@ use tallyport_client::unix_ms;
 use crate::{
     deployment::Deployment,
     gateway::caller::Caller,
-    harness::{Scratch, eventually},
+    harness::{PAY_DAY, Scratch, eventually, in_days},
 };
 
 #[test]
@@ -40,40 +40,41 @@ fn a_key_from_before_the_opening_is_neither_paid_nor_called_unpaid() {
 const FILES: &str = "printf 'account,balance\\n1:1,1000\\n2:1,0\\n' > opening.csv
     printf 'from,to,amount\\n1:1,2:1,100\\n' > old.csv && touch -d yesterday old.csv";
 
+/// The arguments that pay `old.csv` with this date.
+fn dated(scratch: &Scratch, date: &str) -> String {
+    scratch.payroll("old.csv", "1:1", "june").replace(&*PAY_DAY, date)
+}
+
+/// The earlier network may have paid it up to seven days before its date.
 #[test]
-fn a_successor_pays_a_payroll_only_under_a_key_from_after_its_opening() {
+fn a_successor_without_the_earlier_keys_pays_only_a_payroll_that_no_earlier_network_could_run() {
     let scratch = Scratch::new();
     scratch.shell(FILES).exits(0);
-    let key_aged = |minutes: u64| format!("--key {}/wages", unix_ms() - minutes * 60_000);
-    let (old_key, early_key) = (key_aged(11), key_aged(7));
     let successor = "--shards 1 --opening-csv opening.csv --successor --no-gateways";
     drop(scratch.dev_with_clock(successor, "-11m"));
     let _dev = scratch.dev("--no-gateways");
-    scratch.shell("cp old.csv copy.csv").exits(0);
-    for file in ["old.csv", "copy.csv"] {
-        for flags in ["--name june", &old_key, &early_key] {
-            let answer = scratch.json(&format!("transfer --csv {file} {flags}"), 3);
-            assert_eq!(answer["doubt"], "before_opening");
-        }
-    }
-    scratch.json(&format!("transfer --csv old.csv --key {}/wages", unix_ms()), 0);
+    let answers = [-1, 0, 6].map(|days| scratch.json(&dated(&scratch, &in_days(days)), 3));
+    assert!(answers.iter().all(|it| it["doubt"] == "before_opening"));
+    let advice = answers[0]["explanation"].as_str().unwrap();
+    let advised = advice.rsplit("--date ").next().unwrap().split(' ').next().unwrap();
+    scratch.json(&dated(&scratch, advised), 0);
     assert_eq!(scratch.balance("2:1"), (100, 0));
 }
 
 #[test]
-fn a_trial_with_imported_balances_pays_an_older_file() {
+fn a_trial_with_imported_balances_pays_an_older_file_unless_its_date_is_older_too() {
     let scratch = Scratch::new();
     scratch.shell(FILES).exits(0);
-    let old_key = format!("transfer --csv old.csv --key {}/wages", unix_ms() - 1);
+    let old = dated(&scratch, &in_days(-1));
     let _dev = scratch.dev("--shards 1 --opening-csv opening.csv --no-gateways");
-    assert_eq!(scratch.json(&old_key, 3)["doubt"], "before_opening");
-    scratch.json("transfer --csv old.csv --name june", 0);
+    assert_eq!(scratch.json(&old, 3)["doubt"], "before_opening");
+    scratch.json(&dated(&scratch, &in_days(0)), 0);
     assert_eq!(scratch.balance("2:1"), (100, 0));
     scratch.run("dev --opening-csv opening.csv --successor").exits(2).says("without --successor");
 }
 
 #[test]
-fn no_join_takes_another_opening_and_a_deployed_network_doubts_an_older_file() {
+fn no_join_takes_another_opening_and_a_deployed_network_doubts_an_older_payroll() {
     for flag in ["", "--successor"] {
         let deployment = Deployment::before("## 1. Plan");
         let on = |line: &str| deployment.on("", line);
@@ -96,13 +97,12 @@ fn no_join_takes_another_opening_and_a_deployed_network_doubts_an_older_file() {
             on("tallyport deploy join --dir own").exits(0);
         }
         // No replica runs, so a payroll that is not doubted gets as far as the ledger's silence.
-        on("cp old.csv new.csv").exits(0);
-        let pay = |flags| on(&format!("tallyport transfer --dir own --timeout 0.1 --csv {flags}"));
-        for flags in ["old.csv --name june", "- --name june --expect-count 1 < new.csv"] {
-            pay(flags).exits(3).says("before this network opened");
-        }
-        let is_doubted =
-            pay("new.csv --name june --json").exits(3).json()["doubt"] == "before_opening";
+        let pay = |days| {
+            let pay = dated(&deployment.scratch, &in_days(days));
+            on(&format!("tallyport {pay} --dir own --timeout 0.1 --json")).exits(3).json()
+        };
+        assert_eq!(pay(-2)["doubt"], "before_opening");
+        let is_doubted = pay(0)["doubt"] == "before_opening";
         assert_eq!(is_doubted, flag == "--successor");
     }
 }

@@ -1,6 +1,6 @@
 //! No output takes the place of another file, and no earlier receipt passes for a later run's.
 
-use std::{collections::BTreeSet, fs, process::Stdio};
+use std::{collections::BTreeSet, fs};
 
 use rustix::process::Signal;
 
@@ -8,11 +8,10 @@ use crate::{
     archive::past::{Past, days_ago, transfer},
     bad_input::assert_refused,
     deployment::Deployment,
-    harness::{ONE_SHARD, OPENING, Scratch, eventually},
+    harness::{ONE_SHARD, OPENING, Scratch},
 };
 
 const RENT: &str = "transfer --from 0:1=1.00 --to 1:1=1.00";
-const WAGES: &str = "transfer --csv pay.csv";
 
 /// The contents of every file whose name begins so, in a folder.
 fn kept(scratch: &Scratch, folder: &str, start: &str) -> BTreeSet<Vec<u8>> {
@@ -27,10 +26,7 @@ fn a_receipt_replaces_no_input_or_key_by_any_name_and_nothing_is_sent() {
     scratch.create();
     fs::write(scratch.path("pay.csv"), "from,to,amount\n0:1,1:1,100\n").unwrap();
     let key = "tallyport-dev/cooperatives/0.key";
-    let links = format!(
-        "ln {key} hard && ln -s {key} soft && ln -s tallyport-dev through && mkdir a b c && \
-         ln {key} a/2.receipt && ln -s ../{key} b/2.receipt && cp pay.csv c/2.receipt"
-    );
+    let links = format!("ln {key} hard && ln -s {key} soft && ln -s tallyport-dev through");
     scratch.shell(&links).exits(0);
     let before = scratch.contents();
     let id = scratch.run("key").stdout;
@@ -38,18 +34,12 @@ fn a_receipt_replaces_no_input_or_key_by_any_name_and_nothing_is_sent() {
         for (command, code) in [
             (RENT, 2),
             ("account freeze 0:1", 2),
-            (&format!("{WAGES} --name may"), 3),
             (&format!("{RENT} --key {id}"), 3),
             (&format!("lookup {id} --as 0"), 3),
         ] {
             let ran = scratch.run(&format!("{command} --timeout 1 --receipt {file}"));
             ran.exits(code).says("cannot write a receipt");
         }
-    }
-    for folder in ["a", "b", "c"] {
-        let ran = scratch
-            .run(&format!("{WAGES} --name may --line-by-line --timeout 1 --receipts {folder}"));
-        ran.exits(3).says("cannot write a receipt");
     }
     // A request is put on file before it is sent.
     assert!(scratch.contents() == before);
@@ -100,13 +90,6 @@ fn an_earlier_receipt_is_never_lost_nor_left_in_the_file_of_a_run_without_one() 
     scratch.json(&format!("lookup {key} --receipt rent"), 0);
     assert_eq!(scratch.shell("ls rent* | wc -l").stdout, "3\n");
 
-    fs::write(scratch.path("pay.csv"), "from,to,amount\n0:1,1:1,1\n0:1,1:2,2\n").unwrap();
-    let by_line = format!("{WAGES} --line-by-line --receipts lines");
-    scratch.json(&format!("{by_line} --name april"), 0);
-    let aprils = kept(&scratch, "lines", "");
-    scratch.json(&format!("{by_line} --name may"), 0);
-    let both = kept(&scratch, "lines", "");
-    assert!(both.len() == 4 && both.is_superset(&aprils));
     dev.end(Signal::TERM);
 
     let (rent, other) = (read("rent").unwrap(), scratch.run("key").stdout);
@@ -118,7 +101,6 @@ fn an_earlier_receipt_is_never_lost_nor_left_in_the_file_of_a_run_without_one() 
         (format!("transfer --from 0:1=2 --to 1:1=2 --key {key} --timeout 0.1"), 3, false),
         (format!("lookup {other} --as 0 --timeout 0.1"), 3, false),
         (format!("retry {other}"), 3, false),
-        (format!("{WAGES} --name june --timeout 0.1"), 3, false),
         (format!("{paid} --timeout 0.1"), 3, true),
         (format!("{RENT} --dir unmounted"), 2, true),
     ] {
@@ -127,15 +109,6 @@ fn an_earlier_receipt_is_never_lost_nor_left_in_the_file_of_a_run_without_one() 
         assert_eq!(read("next").is_some(), stays, "{command}");
         assert_eq!(kept(&scratch, ".", "next"), [rent.clone()].into(), "{command}");
     }
-
-    // June is shorter than May, and is killed before the network has said a word.
-    fs::write(scratch.path("pay.csv"), "from,to,amount\n0:1,1:1,1\n").unwrap();
-    let mut june = scratch.command(&format!("{by_line} --name june --timeout 600"));
-    let mut june = june.stdout(Stdio::null()).spawn().unwrap();
-    eventually("May's are gone", || read("lines/2.receipt").or(read("lines/3.receipt")).is_none());
-    june.kill().unwrap();
-    june.wait().unwrap();
-    assert_eq!(kept(&scratch, "lines", ""), both);
 }
 
 #[test]

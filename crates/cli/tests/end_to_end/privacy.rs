@@ -24,7 +24,8 @@ fn all_that_has_balances_or_entries_is_private_whatever_the_umask() {
     let run = |line: &str| scratch.shell(&format!("umask 0; tallyport {line}"));
     fs::write(scratch.path("pay.csv"), "from,to,amount\n0:1,1:1,5\n").unwrap();
     run("transfer --from 1:7=1.00 --to 2:9=1.00 --receipt one.receipt").exits(0);
-    run("transfer --csv pay.csv --name pay.csv --line-by-line --receipts receipts").exits(0);
+    run(&(scratch.payroll("pay.csv", "0:1", "may") + " --line-by-line --receipts receipts"))
+        .exits(0);
     fs::remove_file(scratch.path("pay.csv")).unwrap();
     eventually("the archive has a snapshot", || run("archive verify").code == Some(0));
     run("archive export --out export").exits(0);

@@ -10,7 +10,8 @@ use crate::{
     harness::{ONE_SHARD, OPENING, Scratch},
 };
 
-const BY_LINE: &str = "transfer --csv pay.csv --name pay.csv --line-by-line";
+/// Only the reading of the file is tested, which is the same in a run that pays.
+const BY_LINE: &str = "payroll pay.csv --line-by-line --dry-run";
 
 fn write(scratch: &Scratch, text: impl AsRef<[u8]>) {
     fs::write(scratch.path("pay.csv"), text).unwrap();
@@ -18,7 +19,7 @@ fn write(scratch: &Scratch, text: impl AsRef<[u8]>) {
 
 fn dry_run(scratch: &Scratch, text: &str, flags: &str) -> Value {
     write(scratch, text);
-    scratch.json(&format!("{BY_LINE} --dry-run {flags}"), 0)
+    scratch.json(&format!("{BY_LINE} {flags}"), 0)
 }
 
 #[test]
@@ -26,21 +27,21 @@ fn the_same_payments_in_another_spelling_are_the_same_payroll() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
     write(&scratch, "from,to,amount,reference\n0:1,0:2,125000,Maí\n0:1,0:3,980,Maí\n");
-    let plan = scratch.json("transfer --csv pay.csv --dry-run", 0);
+    let plan = scratch.json("payroll pay.csv --dry-run", 0);
     assert_eq!((&plan["count"], &plan["total"]), (&json!(2), &json!(125_980)));
     assert_eq!(scratch.balance("0:2").0, OPENING);
-    let id = scratch.json("transfer --csv pay.csv --name pay.csv", 0)["id"].clone();
+    let pay = scratch.payroll("pay.csv", "0:1", "may");
+    let id = scratch.json(&pay, 0)["id"].clone();
 
     let saved = "\u{feff}Wages;;;\r\n\r\nName;TO;From ;Amount;Reference\r\nAnn;0:2;0:1;1.250,00;Maí\r\n\
-                 Bo;0:3;0:1;9,8;Maí\r\n;;;;\r\n";
+                 Bo;0:3;0:1;9,8;Maí\r\n;;;;\r\nTotal;;;1.259,80;";
     write(&scratch, Vec::from_iter(saved.encode_utf16().flat_map(u16::to_le_bytes)));
-    let flags = "--units major --expect-total 1259.80 --expect-count 2 --json";
-    let again = scratch.run(&format!("transfer --csv pay.csv --name pay.csv {flags}")).exits(0);
+    let flags = "--units major --expect-count 2 --json";
+    let again = scratch.run(&format!("{pay} {flags}")).exits(0);
     assert_eq!(again.json()["id"], id);
     assert!(again.stderr.contains("these columns are not read: \"Name\""));
-    let piped = format!("cat pay.csv | tallyport transfer --csv - {flags}");
-    scratch.shell(&piped).exits(2).says("give --name or --key");
-    assert_eq!(scratch.shell(&format!("{piped} --name pay.csv")).exits(0).json()["id"], id);
+    let piped = format!("cat pay.csv | tallyport {} {flags}", pay.replace("pay.csv", "-"));
+    assert_eq!(scratch.shell(&piped).exits(0).json()["id"], id);
     assert_eq!(
         (scratch.balance("0:2").0, scratch.balance("0:3").0),
         (OPENING + 125_000, OPENING + 980)
@@ -88,13 +89,18 @@ fn a_last_line_that_could_be_cut_needs_to_be_borne_out() {
         ("amount,from,to\n1500,1:8,2:34", &with_total, "cannot bear this line out"),
         ("from,to,amount,reference\n1:7,2:9,1500", &with_total, "cannot bear this line out"),
         ("from,to,amount,reference\n1:7,2:9,1000,May\n1:7,3:4,500,Ma", &with_total, "cut short"),
+        ("from,to,amount,end_to_end\n1:7,2:9,1000,E-1\n1:7,3:4,500,E-", &with_total, "cut short"),
         ("from,to,amount\n1:7,2:9,1500\n", &format!("{BY_LINE} --expect-count 2"), "is 1, but"),
         ("from,to,amount\n1:7,2:9,15\n", &with_total, "a hundred times"),
     ] {
         write(&scratch, text);
         assert_refused(&scratch, &[(arguments, words)]);
     }
-    for text in ["from,to,amount\n1:7,2:9,1500", "from,to,amount,reference\n1:7,2:9,1500,May"] {
+    for text in [
+        "from,to,amount\n1:7,2:9,1500",
+        "from,to,amount,reference\n1:7,2:9,1500,May",
+        "from,to,amount,end_to_end\n1:7,2:9,1000,E-1\n1:7,3:4,500,E-2",
+    ] {
         assert_eq!(dry_run(&scratch, text, "--expect-total 15")["total"], 1_500);
     }
 }
@@ -118,7 +124,7 @@ fn the_flags_of_a_file_are_refused_without_one() {
     scratch.create();
     for flag in ["--dry-run", "--units major", "--expect-total 5", "--expect-count 1"] {
         let legs = format!("transfer --from 0:1=5 --to 1:1=5 {flag}");
-        assert_refused(&scratch, &[(&legs, "cannot be used with")]);
+        assert_refused(&scratch, &[(&legs, "unexpected argument")]);
     }
     assert_refused(&scratch, &[("dev --dir other --units major", "go with --opening-csv")]);
 }

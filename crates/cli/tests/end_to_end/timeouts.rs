@@ -39,9 +39,9 @@ fn no_command_outlasts_its_timeout_on_a_stalled_shard() {
         ("account freeze 0:3", 3),
         (&format!("retry {key}"), 3),
         (&format!("lookup {key}"), 3),
-        ("transfer --csv pay.csv --name pay.csv", 3),
-        ("transfer --csv pay.csv --line-by-line --name june", 3),
-        ("transfer --csv two.csv --name july", 3),
+        (&scratch.payroll("pay.csv", "0:1", "may"), 3),
+        (&(scratch.payroll("pay.csv", "0:1", "june") + " --line-by-line"), 3),
+        (&scratch.payroll("two.csv", "0:1", "july"), 3),
         ("statement 0", 3),
         ("status", 1),
         ("archive verify --live", 3),
@@ -79,7 +79,7 @@ fn a_job_that_gets_its_answers_outlasts_its_timeout() {
     let late = "{ sleep 8; echo from,to,amount; echo 0:1,1:1,100; }";
     scratch
         .shell(&format!(
-            "{late} | tallyport transfer --csv - --name may --expect-count 1 --timeout 5"
+            "{late} | tallyport payroll - --employer 0:1 --name may --date $(date -u +%F) --expect-total 1 --timeout 5"
         ))
         .exits(0);
 

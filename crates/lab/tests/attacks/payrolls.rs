@@ -21,15 +21,17 @@ async fn liars_with_an_old_block_cannot_get_a_copy_of_a_payroll_paid() {
         client.statement(payer.cooperative, 0).await.unwrap();
     }
 
-    let pay = async |file: &str, more: &str| {
+    let date = jiff::Timestamp::now();
+    let pay = async |file: &str, more: &str, total: &str| {
         fs::write(arena.path(file), format!("from,to,amount\n0:1,2:1,100\n{more}")).unwrap();
-        let output = arena.command(&format!("transfer --dir net --csv {file} --name may")).await;
+        let flags = format!("--employer 0:1 --name may --date {date} --expect-total {total}");
+        let output = arena.command(&format!("payroll --dir net {file} {flags}")).await;
         fs::remove_dir_all(arena.folder().client_path()).unwrap();
         output
     };
-    assert!(pay("pay.csv", "").await.status.success());
+    assert!(pay("pay.csv", "", "1").await.status.success());
     for _ in 0..CLIENTS {
-        let output = pay("copy.csv", "0:1,2:2,20\n").await;
+        let output = pay("copy.csv", "0:1,2:2,20\n", "1.20").await;
         assert!(String::from_utf8_lossy(&output.stderr).contains("was edited"), "{output:?}");
     }
     assert!(arena.has_told(&[Lie::StaleBalances]));

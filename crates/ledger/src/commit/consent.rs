@@ -10,7 +10,7 @@
 //!
 //! An id that is bound to an era names home's, and this shard's date may step back by itself. So for such
 //! an id the payer must also give a *permit*: it uses up the same id, bound to this shard's era. The
-//! next step back ends every permit, and so a debit that the date had ruled out stays ruled out.
+//! next step back ends every permit, and so a debit that the date had ruled out stays ruled out. Format 3 holds nothing for such an id.
 
 use std::collections::BTreeSet;
 
@@ -102,7 +102,9 @@ impl Execution<'_> {
         let admission =
             |id| self.ids.of(slot).admission(&self.books.ids[slot], id, self.now_ms, rules);
         id.era().is_none()
-            || (!self.is_ambiguous(id) && admission(self.books.era.bind(id)) == Admission::Used)
+            || (!self.books.has_outlived(id)
+                && !self.is_ambiguous(id)
+                && admission(self.books.era.bind(id)) == Admission::Used)
     }
 
     /// Whether the request's mark is fresh for every one of its payers here.

@@ -148,6 +148,9 @@ impl<'a> Execution<'a> {
             self.books.begin_era(parent_ms, rules);
             self.abort_era_bound();
         }
+        if self.books.has_format_3 && !parent.has_format_3() {
+            self.abort_era_bound();
+        }
 
         // Deliveries come first, so that a vote which has arrived is not called late, and money
         // which has been released is there for the block's requests.
@@ -254,6 +257,9 @@ impl<'a> Execution<'a> {
         }
         let slot =
             ids::slot_of_ids(self.network, self.shard, key.submitter).expect("inputs are verified");
+        if self.books.has_outlived(key.id) {
+            return false;
+        }
         let (tally, rules) = (&mut self.books.ids[slot], self.network.rules());
         if self.ids.of(slot).admission_of(tally, &signed.request, self.now_ms, self.network)
             != Admission::Fresh

@@ -1,6 +1,6 @@
 //! A change of format, with batches in flight between shards on either side of it.
 
-use tallyport_ledger::Ledger;
+use tallyport_ledger::{Admission, Ledger};
 use tallyport_protocol::{Change, ProofError, ShardId, Stamp, term};
 
 use crate::{amendments::chartered_in, harness::World};
@@ -72,4 +72,35 @@ fn only_the_next_format_can_be_switched_on() {
         let changes = Vec::from_iter(formats.iter().map(|&format| Change::Format { format }));
         assert!(network.changed(&changes).is_err_and(|it| it.contains("cannot follow format 2")));
     }
+}
+
+/// What a payroll of format 2 has paid must be final at the switch.
+#[test]
+fn nothing_is_paid_under_an_id_that_is_bound_to_an_era_once_a_payers_shard_has_switched() {
+    let mut world = chartered_in(2);
+    world.play(
+        "
+        sign waiting 0:0=1 1:0=1 -> 2:0=2
+        sign drawn 1:1=1 0:1=1 -> 2:1=2
+        sign late 0:2=1 -> 0:3=1
+        bind waiting 0
+        bind drawn 0
+        bind late 0
+        permit waiting 1 0
+        permit drawn 0 0
+        submit waiting
+        deliver 0>1
+        submit drawn
+        ",
+    );
+    world.amend(&[0], SWITCH).catch_up(&[1, 2]);
+    world.play("settle \n expect waiting expired at leg 0 \n expect drawn expired at leg 0");
+    for body in
+        [world.named["late"].clone(), world.named["late"].request.clone().withdrawal().into()]
+    {
+        world.submit(&[body]);
+    }
+    let (home, late) = (world.ledgers[0].settled(), world.named["late"].request.key);
+    assert_eq!(home.admission(late, world.now_ms), Some(Admission::Forgotten));
+    world.play("expect 0:3 has 100 \n expect 2:0 has 100 \n expect 2:1 has 100");
 }

@@ -30,6 +30,8 @@ impl Mayhem {
     fn new(seed: u64, reserves: bool) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let world = World::with(|manifest| {
+            // Only format 2 takes ids that are bound to an era.
+            *manifest = manifest.clone().in_format(if seed.is_multiple_of(2) { 2 } else { 3 });
             let rules = &mut manifest.rules;
             rules.remembered_ids = rng.random_range(0..3);
             rules.id_limit = *[40, 80, 1 << 20].choose(&mut rng).unwrap();

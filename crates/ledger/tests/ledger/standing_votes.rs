@@ -200,7 +200,11 @@ fn an_account_gets_no_new_vote_while_its_close_waits() {
 
 #[test]
 fn a_close_that_waits_ends_with_its_era() {
-    play(
+    let mut world = World::with(|manifest| {
+        with_standing_votes(manifest);
+        *manifest = manifest.clone().in_format(2);
+    });
+    world.play(INTRODUCED).play(
         "
         send empty 1:0=100 -> 1:1=100
         sign c close 1:0
@@ -211,6 +215,7 @@ fn a_close_that_waits_ends_with_its_era() {
         expect c expired at leg 0
         ",
     );
+    world.aftermath();
 }
 
 #[test]

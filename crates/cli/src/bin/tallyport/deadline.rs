@@ -35,8 +35,6 @@ static LAST_WORD: Mutex<()> = Mutex::new(());
 pub struct Deadline(Option<Instant>);
 
 impl Deadline {
-    pub const NONE: Self = Self(None);
-
     /// That of the `--timeout` that was typed.
     pub fn given() -> Self {
         Self(GIVEN.get().map(|&(began, timeout)| began + timeout))

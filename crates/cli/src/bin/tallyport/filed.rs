@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{Few, Request, Signature, SignedRequest, Tags};
 
-/// It encodes to the bytes that it was read from, which a payroll's checksums cover.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub struct Filed {
     pub request: Request,

@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
-use tallyport_client::{Client, Error};
+use tallyport_client::{Client, Error, payrolls::KEY_MARGIN_MS};
 use tallyport_protocol::{AccountId, CooperativeId, Entry, RequestKey, RequestName};
 use tokio::time::{Instant, timeout_at};
 
@@ -79,11 +79,11 @@ pub async fn run(AgainArgs { mut name, body, ending }: AgainArgs) -> Result<Answ
     }
     let is_of_payroll = match &found {
         Ok(found) => found.request().is_placeholder(),
-        Err(Error::NeverDecided(_)) => {
-            session.memory.has_payroll(key.id)
-                || timeout_at(deadline, client.is_payrolls_key(key))
-                    .await
-                    .context("the ledger did not show in time whether this is a payroll's key")??
+        // No request had a payroll's key as its id, and no note need show that it was one.
+        Err(Error::NeverDecided(_)) if filed.is_empty() && body.is_none() => {
+            timeout_at(deadline, may_be_payrolls(&client, key))
+                .await
+                .context("the ledger did not show in time whether this may be a payroll's key")??
         }
         Err(_) => false,
     };
@@ -172,9 +172,19 @@ fn foreign(session: &Session, key: RequestKey, entries: &[Entry]) -> Answer {
     }
 }
 
+/// Whether a payroll can have been run under a key, which none can since format 3.
+async fn may_be_payrolls(client: &Client, key: RequestKey) -> Result<bool, Error> {
+    if client.network().first().has_format_3() {
+        return Ok(false);
+    }
+    let switch = client.statement(key.submitter, u64::MAX).await?.switch;
+    Ok(switch.is_none_or(|it| key.id.time_ms() < it.date_ms + KEY_MARGIN_MS))
+}
+
 fn of_payroll(key: RequestKey) -> Answer {
     outcome::about(key, Verdict::Unknown, "Unknown", "unknown").field("doubt", "payroll").paragraph(
-        "  This is a payroll's key, or the id of its transfer at another cooperative.\n  To see what \
-         it has paid, run that payroll again. It pays nobody twice.",
+        "  No single request has applied under this id. But a payroll of an earlier release may have \
+         had it as its key,\n  or as the id of its transfer at another cooperative. The payer's \
+         statement shows what that paid.",
     )
 }

@@ -90,6 +90,8 @@ enum Command {
     Status(status::Args),
     /// Move money, and wait for the certified outcome
     Transfer(request::TransferArgs),
+    /// Pay a file of wages, all or none or line by line, and nobody twice however often it is run
+    Payroll(Box<payroll::Args>),
     /// Pay a credit back, whole or in part, and never more than it brought
     Return(returns::Args),
     /// Hold money for a payee, accept or reject that, or see how it ended
@@ -164,8 +166,11 @@ fn main() -> ExitCode {
     }
     let matches = innermost(&matches);
     let asks_one_thing = match &cli.command {
-        Command::Transfer(args) => !args.is_payroll(),
-        Command::Return(_) | Command::Account(_) | Command::Lookup(_) | Command::Retry(_) => true,
+        Command::Transfer(_)
+        | Command::Return(_)
+        | Command::Account(_)
+        | Command::Lookup(_)
+        | Command::Retry(_) => true,
         Command::Amend(args) => args.is_request(),
         Command::Reservation(command) => command.is_request(),
         Command::Balance(_) | Command::Status(_) => true,
@@ -180,6 +185,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Dev(args) => block_on(dev::run(args, matches, format)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Transfer(args) => await_outcome(request::transfer(args)).map(Answer::of_sending),
+        Command::Payroll(args) => await_outcome(payroll::run(*args)).map(Answer::of_sending),
         Command::Return(args) => await_outcome(returns::run(args)).map(Answer::of_sending),
         Command::Reservation(command) if command.is_request() => {
             await_outcome(reservation::run(command)).map(Answer::of_sending)
@@ -259,7 +265,9 @@ fn refuse_arguments(error: &clap::Error) -> ExitCode {
     let message = text.split("\n\n").next().unwrap_or(&text).trim_start_matches("error: ");
     if error.use_stderr() && request::is_named(&Cli::command(), &arguments, error) {
         clearing::clear_named(&arguments).unwrap_or_else(warn);
-        return ending::left_open(message).print(format);
+        let is_file = arguments.iter().any(|it| it.starts_with("--csv"));
+        let hint = if is_file { "A file is paid with `tallyport payroll FILE`." } else { "" };
+        return ending::left_open(message).paragraph(hint).print(format);
     }
     if error.use_stderr() && format == Format::Json {
         return Answer::error(Verdict::BadInput, message).print(format);

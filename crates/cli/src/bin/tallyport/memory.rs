@@ -4,7 +4,6 @@
 //! - `sent/ID` has a signed request. It is on disk before it is first sent, so that whatever
 //!   becomes of the call, the identical request can be asked after or sent again. If one key is used
 //!   with further bodies, or by further cooperatives, those are in `sent/ID.1`, `sent/ID.2` and so on.
-//! - `payrolls/NAME/` has all that was sent for a payroll, and what came of it.
 //!
 //! Any number of calls may use the folder at once, and one that is paused holds up no other.
 
@@ -73,16 +72,6 @@ impl Memory {
                 decode(&bytes).with_context(|| format!("{} is damaged", path.display()))?;
             requests.push(filed.signed());
         }
-    }
-
-    /// The folder of every payroll's record.
-    pub fn payrolls(&self) -> Result<PathBuf> {
-        self.folder("payrolls").with_context(|| format!("cannot write in {}", self.path.display()))
-    }
-
-    /// Whether a payroll has been run here under this key.
-    pub fn has_payroll(&self, key: RequestId) -> bool {
-        self.path.join("payrolls").join(key.to_string()).exists()
     }
 
     fn folder(&self, name: &str) -> io::Result<PathBuf> {

@@ -45,12 +45,12 @@ impl Moment {
     }
 }
 
-fn to_ms(moment: Timestamp) -> u64 {
+pub fn to_ms(moment: Timestamp) -> u64 {
     moment.as_millisecond().try_into().unwrap_or(0)
 }
 
 /// Midnight at the start of a day in UTC, or else a moment.
-fn parse_moment(text: &str) -> Result<Timestamp, &'static str> {
+pub fn parse_moment(text: &str) -> Result<Timestamp, &'static str> {
     let moment = text.parse().or_else(|_| format!("{text}T00:00:00Z").parse());
     moment.map_err(
         |_| "expected a day such as 2027-01-31, or a time such as 2027-01-31T17:00:00+01:00",

@@ -20,7 +20,6 @@ use crate::{
     clearing::Clearing,
     ending::{self, Doubt, Ending},
     interrupt::Interrupt,
-    payroll,
     question::{Body, Question},
     session::Session,
 };
@@ -29,41 +28,32 @@ use crate::{
 const IN_FLIGHT_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
+#[command(after_help = "To pay from a file, use `tallyport payroll`.")]
 pub struct TransferArgs {
     /// A payer and what it pays, such as 1:7=30.00. The first one's cooperative submits
     #[arg(long, value_name = "ACCOUNT=AMOUNT", value_parser = parse_leg)]
-    #[arg(required_unless_present = "csv", conflicts_with = "payroll")]
+    #[arg(required = true)]
     from: Vec<TypedLeg>,
     /// A payee and what it gets, such as 2:9=12.50. Either flag may be repeated
     #[arg(long, value_name = "ACCOUNT=AMOUNT", value_parser = parse_leg)]
-    #[arg(required_unless_present = "csv", conflicts_with = "payroll")]
+    #[arg(required = true)]
     to: Vec<TypedLeg>,
     /// What the payment is for
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
     /// Your own id for the payment, of up to 35 characters, which every payee's entry shows
-    #[arg(long, value_name = "ID", conflicts_with = "payroll")]
+    #[arg(long, value_name = "ID")]
     end_to_end: Option<String>,
     /// Ask every shard before committing, even one that has said yes in advance. It is slower, and
     /// less likely to be left in flight by a shard's outage
-    #[arg(long, conflicts_with = "payroll")]
+    #[arg(long)]
     full_vote: bool,
     /// A UUIDv7, as `tallyport key` prints, or TIME/NAME. With the same key the command has the same
     /// outcome, on any machine and at any later time
     #[arg(long, value_name = "KEY")]
     key: Option<IdempotencyKey>,
     #[command(flatten)]
-    payroll: Option<payroll::Args>,
-    #[command(flatten)]
-    file: payroll::FileArgs,
-    #[command(flatten)]
     ending: ending::Args,
-}
-
-impl TransferArgs {
-    pub fn is_payroll(&self) -> bool {
-        self.payroll.is_some()
-    }
 }
 
 #[derive(clap::Args)]
@@ -143,12 +133,16 @@ pub fn is_named(command: &clap::Command, arguments: &[String], error: &clap::Err
     let verbs = arguments.iter().filter_map(|it| Some(command.find_subcommand(it)?.get_name()));
     let has_strayed = arguments.first().is_some_and(|it| it.starts_with('-'));
     let mut verbs = verbs.take(if has_strayed { usize::MAX } else { 1 });
+    if verbs.clone().any(|it| it == "payroll") {
+        // Without a flag that it needs, it has never run.
+        return error.kind() != ErrorKind::MissingRequiredArgument;
+    }
     let may_send = verbs.any(|it| {
         ["transfer", "return", "account", "retry", "lookup", "amend", "reservation"].contains(&it)
     }) || error.kind() == ErrorKind::InvalidSubcommand;
     // Legs beside a file are no payroll that any run can have begun.
     let has_legs = arguments.iter().any(|it| parse_leg(it).is_ok());
-    // The flag of the key or the file may be misspelt, and a payroll's id is no key.
+    // The flag of the key may be misspelt, and so may the verb of a payroll.
     let is_name = |it: &String| {
         let split = it.split_once('=').filter(|(flag, _)| flag.starts_with('-'));
         let (flag, value) = split.unwrap_or((it, it));
@@ -167,17 +161,13 @@ pub fn is_named(command: &clap::Command, arguments: &[String], error: &clap::Err
 }
 
 pub async fn transfer(args: TransferArgs) -> Result<Answer> {
-    let reference = args.reference.unwrap_or_default();
-    if let Some(payroll) = args.payroll {
-        return payroll::run(payroll, &args.file, args.key, &reference, args.ending).await;
-    }
     send_typed(args.ending, args.key, None, |exponent| {
         let read =
             |legs: &[TypedLeg]| legs.iter().map(|it| it.read(exponent)).collect::<Result<_>>();
         Ok(Transfer {
             debits: read(&args.from)?,
             credits: read(&args.to)?,
-            reference,
+            reference: args.reference.unwrap_or_default(),
             full_vote: args.full_vote,
             end_to_end: args.end_to_end.unwrap_or_default(),
             ..Default::default()

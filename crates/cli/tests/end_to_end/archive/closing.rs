@@ -82,7 +82,10 @@ fn an_export_names_its_format_and_leaves_alone_a_later_one_and_other_peoples_bal
 fn a_network_that_has_come_to_rest_is_carried_into_a_new_one() {
     let (old, new) = (Scratch::new(), Scratch::new());
     let dev = old.dev(&format!("{TWO_SHARDS} --no-gateways"));
-    old.json("transfer --from 1:7=12.50 --to 2:9=12.50", 0);
+    let wages = "from,to,amount\n1:7,2:9,1250\n1:7,2:99,5\n";
+    [&old, &new].iter().for_each(|it| fs::write(it.path("pay.csv"), wages).unwrap());
+    let pay = old.payroll("pay.csv", "1:7", "may") + " --line-by-line";
+    old.json(&pay, 1);
     let closing = old.path("out/closing.csv");
     eventually("the shards are at rest", || {
         old.json("archive export --balances-only --live --out out", 0);
@@ -92,8 +95,12 @@ fn a_network_that_has_come_to_rest_is_carried_into_a_new_one() {
     let _dev = new.dev(&format!("--shards 1 --no-gateways --opening-csv {}", closing.display()));
     let balances = ["1:7", "2:9", "3:19"].map(|account| new.balance(account).0);
     assert_eq!(balances, [OPENING - 1_250, OPENING + 1_250, OPENING]);
-    fs::write(new.path("old.csv"), "from,to,amount\n1:7,2:9,1250\n").unwrap();
-    assert_eq!(new.json("transfer --csv old.csv --name old.csv", 3)["doubt"], "before_opening");
+    // It inherits the payroll's payment and its decline.
+    eventually("it has opened", || new.run("account open 2:99").code == Some(0));
+    let again = new.json(&pay, 1);
+    assert_eq!(["paid_before", "paid_now", "aborted"].map(|it| &again[it]), [1, 0, 1]);
+    assert_eq!(new.json(&format!("{pay} --retry-declined"), 0)["paid_now"], 1);
+    assert_eq!(new.balance("1:7"), (OPENING - 1_255, 0));
 
     new.shell("(echo host,site; seq 7 | sed 's/.*/m&,s&/') > machines.csv").exits(0);
     let is_successor = |edit: &str| {

@@ -90,14 +90,13 @@ fn the_payers_own_id_reaches_the_payee_from_a_call_a_batch_the_command_and_a_fil
         .exits(0)
         .says("command");
 
-    let pay = |name: &str, line: &str| {
-        fs::write(scratch.path(name), format!("from,to,amount,end_to_end\n1:7,2:9,300,{line}"))
-            .unwrap();
-        scratch.run(&format!("transfer --csv {name} --name may --line-by-line"))
+    let pay = |id: &str| {
+        let text = format!("from,to,amount,end_to_end\n1:7,2:9,300,{id}\n");
+        fs::write(scratch.path("pay.csv"), text).unwrap();
+        scratch.run(&(scratch.payroll("pay.csv", "1:7", "may") + " --line-by-line"))
     };
-    pay("cut.csv", "fi").says("may be cut short");
-    pay("may.csv", "file\n").exits(0);
-    assert_ne!(pay("exported-again.csv", "new\n").code, Some(0));
+    pay("file").exits(0);
+    pay("new").exits(2);
 
     let ids = || {
         let entries = payee.get("/v1/statement").is(200)["data"].take();
@@ -108,38 +107,13 @@ fn the_payers_own_id_reaches_the_payee_from_a_call_a_batch_the_command_and_a_fil
 }
 
 #[test]
-fn no_lookup_of_a_paid_payrolls_id_or_key_says_that_it_was_aborted() {
+fn no_lookup_of_a_paid_payrolls_id_by_a_co_payer_says_that_it_was_aborted() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 1"));
     fs::write(scratch.path("pay.csv"), "from,to,amount\n0:7,3:1,500\n1:7,3:2,600\n").unwrap();
-    let key = scratch.run("key").stdout;
-    let paid = scratch.json(&format!("transfer --csv pay.csv --key {key}"), 0);
-    let (id, key) = (paid["id"].as_str().unwrap(), key.trim());
-    fs::remove_dir_all(scratch.path("tallyport-dev/client/payrolls")).unwrap();
-
+    let paid = scratch.json(&scratch.payroll("pay.csv", "0:7", "may"), 0);
+    let id = paid["id"].as_str().unwrap();
     let answer = scratch.json(&format!("lookup {id} --as 1"), 3);
     assert_eq!(answer["entries"][0]["amount"], 600, "{answer}");
-    assert_eq!(scratch.json(&format!("lookup {key} --as 1"), 3)["doubt"], "payroll");
-    for id in [id, key] {
-        Caller::reading(&scratch, 1).get(&format!("/v1/transfers/{id}")).is(404);
-    }
-    scratch.run(&format!("transfer --from 1:7=6 --to 3:2=6 --key {key}")).exits(2);
-}
-
-#[test]
-fn a_payroll_does_not_pay_under_a_key_that_a_single_transfer_has_paid() {
-    let scratch = Scratch::new();
-    let _dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
-    fs::write(scratch.path("pay.csv"), "from,to,amount\n0:7,3:1,500\n1:7,3:2,600\n").unwrap();
-    for flag in ["", "--line-by-line"] {
-        let key = scratch.run("key").stdout;
-        scratch.json(&format!("transfer --from 1:7=6 --to 3:2=6 --key {key}"), 0);
-        let balances = || ["3:1", "3:2"].map(|it| scratch.balance(it));
-        let before = balances();
-        for _ in 0..2 {
-            let ran = scratch.run(&format!("transfer --csv pay.csv {flag} --key {key}"));
-            ran.exits(2).says("already used");
-        }
-        assert_eq!(balances(), before);
-    }
+    Caller::reading(&scratch, 1).get(&format!("/v1/transfers/{id}")).is(404);
 }

@@ -439,30 +439,3 @@ fn a_repeat_of_a_decided_key_does_not_wait_for_room_behind_undecided_ones() {
     assert_eq!(answered.expect("it was refused").is(200), paid);
     assert_eq!(repeated.is(402), expired);
 }
-
-#[test]
-fn no_lookup_denies_a_payroll_whose_keys_time_home_had_forgotten() {
-    let scratch = Scratch::new();
-    scratch.create_with_rules(|rules| {
-        (rules.remembered_ids, rules.id_limit, rules.outage_grace_ms) = (4, 128, 0);
-    });
-    let _dev = scratch.dev("--gateways 1");
-    let caller = Caller::spending(&scratch, 1);
-    let [before, key, after] = [-102, -101, -100].map(uuid);
-    for key in [&before, &after] {
-        caller.pay(key, "1:1", "2:1", 100).is_problem(402, "expired");
-    }
-    (0..8).for_each(|number| drop(caller.pay(&number.to_string(), "1:2", "2:2", 1).is(200)));
-    assert_eq!(scratch.abort_reason(&format!("lookup {key} --as 1")), "too_late");
-    assert_eq!(caller.get(&format!("/v1/receipts/{key}")).status, 200);
-
-    scratch.shell("printf 'from,to,amount\\n1:1,2:1,100\\n' > pay.csv").exits(0);
-    for _ in 0..2 {
-        scratch.json(&format!("transfer --csv pay.csv --key {key}"), 0);
-        scratch.shell("rm -r tallyport-dev/client").exits(0);
-        assert_eq!(scratch.json(&format!("lookup {key} --as 1"), 3)["doubt"], "payroll");
-    }
-    caller.get(&format!("/v1/receipts/{key}")).is_problem(404, "not_found");
-    assert!(!caller.get(&format!("/v1/transfers/{key}")).text().contains("never"));
-    assert_eq!(scratch.balance("1:1"), (OPENING - 100, 0));
-}

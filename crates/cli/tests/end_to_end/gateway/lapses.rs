@@ -15,8 +15,9 @@ use super::{
 };
 use crate::harness::{Scratch, eventually};
 
-/// Without `--as` it would wait for the silent shard's entries, and send nothing that could lapse.
-const PAYROLL: &str = "transfer --csv pay.csv --name pay.csv --as 2";
+fn payroll(scratch: &Scratch, timeout_s: u32) -> String {
+    format!("{} --timeout {timeout_s}", scratch.payroll("pay.csv", "2:3", "may"))
+}
 
 /// Home starts nothing for a shard that is silent, and here takes a minute to give it up.
 fn patient_network() -> Scratch {
@@ -141,7 +142,7 @@ fn what_cannot_start_is_aborted_in_time_and_never_pays_but_a_payroll_goes_on() {
 
     fs::write(scratch.path("pay.csv"), "from,to,amount\n2:3,1:1,100\n").unwrap();
     thread::scope(|scope| {
-        scope.spawn(|| scratch.json(&format!("{PAYROLL} --timeout 30"), 0));
+        scope.spawn(|| scratch.json(&payroll(&scratch, 30), 0));
         // Its first attempts lapse meanwhile.
         thread::sleep(Duration::from_secs(9));
         ShardId(1).replicas().for_each(|id| replicas.resume(id).unwrap());
@@ -162,13 +163,12 @@ fn a_payroll_whose_attempts_are_all_withdrawn_stops_at_its_timeout_and_is_paid_o
     scratch.json("transfer --from 2:1=0.01 --to 1:2=0.01 --timeout 3", 3);
 
     fs::write(scratch.path("pay.csv"), "from,to,amount\n2:3,1:1,100\n").unwrap();
-    scratch.json(&format!("{PAYROLL} --timeout 8"), 3);
+    scratch.json(&payroll(&scratch, 8), 3);
     ShardId(1).replicas().for_each(|id| replicas.resume(id).unwrap());
-    scratch.json(&format!("{PAYROLL} --timeout 30"), 0);
+    scratch.json(&payroll(&scratch, 30), 0);
     assert_eq!(scratch.balance("1:1").0, before + 100);
 }
 
-/// With this vote deadline, the two minutes before the payroll's own are open too.
 #[test]
 fn a_payroll_that_is_stalled_over_the_end_of_a_minute_is_paid_by_one_run() {
     let scratch = patient_network();
@@ -181,7 +181,7 @@ fn a_payroll_that_is_stalled_over_the_end_of_a_minute_is_paid_by_one_run() {
     scratch.json("transfer --from 2:1=0.01 --to 1:2=0.01 --timeout 3", 3);
 
     thread::scope(|scope| {
-        scope.spawn(|| scratch.json(&format!("{PAYROLL} --timeout 60"), 0));
+        scope.spawn(|| scratch.json(&payroll(&scratch, 60), 0));
         eventually("its attempts have expired", || unix_ms() > end_ms + 3_000);
         ShardId(1).replicas().for_each(|id| replicas.resume(id).unwrap());
     });

@@ -1,247 +1,187 @@
-//! `tallyport transfer --csv`: a file of payments, each made at most once however often the command
-//! is run, wherever it is killed, and on whichever machines.
+//! `tallyport payroll`: a file of payments, each made at most once however often the command is run,
+//! wherever it is killed, and on whichever machines. No run keeps a record.
 //!
-//! A payroll is known by the name that its payer gives it, and a payment within it by what is [due](plan::Due).
-//! The [file](sheet) becomes a [plan]: one transfer, or one for each line. The payroll's name decides
-//! the ids of all [attempts] at each transfer, and the ledger's [trail] shows which have paid and which
-//! are over. For the rest, [claims] have the ledger decide which plan the name stands for. The [record]
-//! on this machine keeps receipts, and spares a finished payroll the search. The ledger has the [declines] too.
+//! The [file](sheet) becomes a [plan]: one transfer, or one for each line. Each transfer has a once-key
+//! under the payroll's name, in the table of the employer's cooperative. A run [lists](listing) those keys,
+//! takes the name over from earlier runs, and [pays](paying) the rest. What was paid before there were
+//! once-keys is found in the [statements](earlier).
 
-mod attempts;
-mod changes;
-mod claims;
-mod dating;
-mod declines;
 mod dry_run;
-mod key;
-mod notes;
-mod paid;
+mod earlier;
+mod home;
+mod listing;
 mod paying;
 mod plan;
-mod receipts;
-mod record;
 mod report;
-mod roll;
-mod shards;
 mod sheet;
 mod stop;
 #[cfg(test)]
 mod tests;
-mod trail;
 
-use std::{collections::BTreeSet, ffi::OsString, path::PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use clap::ValueHint;
+use anyhow::{Context, Result, bail};
+use clap::{ValueHint, builder::NonEmptyStringValueParser};
 use indicatif::{ProgressBar, ProgressStyle};
-use tallyport_client::{self as client, IdempotencyKey, payrolls::KEY_MARGIN_MS, unix_ms};
-use tallyport_protocol::RequestId;
+use jiff::Timestamp;
+use tallyport::spreadsheet::{Flags, Total};
+use tallyport_protocol::{AccountId, Network, Opening};
 
-pub use self::sheet::FileArgs;
 use self::{
-    attempts::Name,
-    paying::Payer,
-    plan::Plan,
-    receipts::Files,
+    home::Remote,
+    paying::{Payer, Payment},
+    plan::{Occasion, Plan},
     sheet::Sheet,
     stop::{Refusal, Stop},
 };
 use crate::{
-    answer::{Answer, Verdict},
-    clearing::Clearing,
-    ending::{self, Doubt, Ending},
+    answer::{Answer, warn},
+    ending::Doubt,
     interrupt::Interrupt,
-    session::Session,
+    period,
+    session::{self, Session},
 };
 
 #[derive(clap::Args)]
-#[group(id = "payroll", requires = "csv")]
+#[command(mut_arg("expect_total", |it| it.required_unless_present("dry_run")))]
 pub struct Args {
-    /// Make the payments in this file, or in standard input for -, all or none. Its columns are
-    /// from,to,amount and perhaps reference. It needs --name or --key, under which it pays nobody twice
-    #[arg(long, value_name = "FILE", required = false, value_hint = ValueHint::FilePath)]
-    csv: PathBuf,
+    /// The payments, or - for standard input. Its columns are from,to,amount and perhaps reference
+    #[arg(value_hint = ValueHint::FilePath)]
+    file: PathBuf,
+    /// Whose payroll it is. Keep it for all corrections, even if another account is to pay
+    #[arg(long, value_name = "ACCOUNT", required_unless_present = "dry_run")]
+    employer: Option<AccountId>,
+    /// Its occasion, such as wages-2027-06. Keep it too: a new name or employer pays every line anew
+    #[arg(long, required_unless_present = "dry_run", value_parser = NonEmptyStringValueParser::new())]
+    name: Option<String>,
+    /// Its pay day, such as 2027-06-30. A run pays at once, from 7 days before to 90 days after it
+    #[arg(long, required_unless_present = "dry_run", value_parser = period::parse_moment)]
+    date: Option<Timestamp>,
+    #[command(flatten)]
+    reading: Flags,
+    /// What the lines that have no reference are for
+    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+    reference: String,
     /// Make each line a transfer of its own, with its own result
-    #[arg(long, conflicts_with = "receipt")]
-    line_by_line: bool,
-    /// Write each line's certified outcome to LINE.receipt in this folder
-    #[arg(long, value_name = "FOLDER", requires = "line_by_line", value_hint = ValueHint::DirPath)]
-    receipts: Option<PathBuf>,
-    /// The payroll's occasion, such as wages-2027-06. Use one name for a payroll and all its
-    /// corrections. A new name pays every line anew
-    #[arg(long, value_name = "NAME", conflicts_with = "key")]
-    name: Option<OsString>,
-    /// This file corrects an earlier one of that name or key, so pay only what is still unpaid
     #[arg(long)]
+    line_by_line: bool,
+    /// This file corrects an earlier one of that name, so pay only what the name has not paid
+    #[arg(long, requires = "expect_unpaid")]
     correction: bool,
-    /// Try again what an earlier run on any machine saw declined, as for want of funds
+    /// Refuse the correction unless what is still owed, by your books, adds up to this
+    #[arg(long, value_name = "AMOUNT", requires = "correction")]
+    expect_unpaid: Option<Total>,
+    /// Try again what was declined, as for want of funds
     #[arg(long)]
     retry_declined: bool,
+    /// Another --name, a file's name or a --key under which an earlier release may have paid it
+    #[arg(long, value_name = "NAME")]
+    was: Vec<String>,
+    /// Write the certified outcomes to a new subfolder of this, which the answer names
+    #[arg(long, value_name = "FOLDER", value_hint = ValueHint::DirPath)]
+    receipts: Option<PathBuf>,
+    /// Show the file's payments as they are read, and send nothing
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    session: session::Args,
 }
 
-pub async fn run(
-    args: Args,
-    reading: &FileArgs,
-    key: Option<IdempotencyKey>,
-    reference: &str,
-    ending: ending::Args,
-) -> Result<Answer> {
-    let network = ending.network();
-    let read = |name| {
-        let file = args.csv.display();
-        let sheet = Sheet::read(&args.csv, &reading.flags_for(network.as_deref()), reference)
-            .with_context(|| format!("cannot use {file}"))?;
-        Plan::new(name, args.correction, sheet, args.line_by_line).with_context(|| {
-            format!("{file} cannot be one transfer, though --line-by-line would do")
-        })
-    };
-    if reading.dry_run {
-        return Ok(dry_run::answer(&read(OsString::new())?));
+impl Args {
+    /// How the file is read for this network, whose currency the totals must name.
+    fn flags_for(&self, network: Option<&Network>) -> Result<Flags> {
+        let currency = network.and_then(|it| it.bylaws().currency.clone());
+        let mut totals = self.reading.expect_total.iter().chain(&self.expect_unpaid);
+        if let Some(code) = currency.as_ref().filter(|_| totals.any(|it| it.currency != currency)) {
+            bail!(
+                "this network's currency is {code}, and nothing is converted. If your books are in \
+                 {code}, write that after each total, as in --expect-total \"1250 {code}\""
+            );
+        }
+        let exponent = network.map(Network::exponent).unwrap_or_default();
+        Ok(Flags { currency, exponent, ..self.reading.clone() })
     }
-    let key = key.map(|key| key.id());
-    let name = key.map(|key| key.to_string().into()).or(args.name.clone()).context(
-        "a payroll is known by its occasion, so give --name or --key, as in --name wages-2027-06.\n\
-         Use one name for a payroll and all its corrections, and a new one for each occasion.\n\
-         If it has ever been run without either, its name is that file's, as in --name july.csv. Any \
-         other would pay it again",
-    )?;
-    ensure!(
-        PathBuf::from(&name).file_name() == Some(&name) && name.len() <= 255,
-        "a payroll's name is like a file's, with no / and at most 255 bytes"
-    );
-    ensure!(
-        reading.flags.expect_total.is_some()
-            || reading.flags.expect_count.is_some()
-            || !sheet::is_pipe(&args.csv),
-        "a pipe whose writer has died reads as a shorter payroll, so give --expect-total or \
-         --expect-count"
-    );
+}
 
-    let (file, folder) = (ending.receipt.clone(), args.receipts.clone());
-    let mut files = Files { file, folder, clearing: Clearing::default() };
-    let cleared = files.keep_commits(Name::of(&name), network.as_deref());
-    let plan = match read(name) {
-        Ok(plan) => plan,
-        Err(error) => return files.clearing.end(Err(error)),
+/// Fails only if the file or its flags are refused.
+pub async fn run(args: Args) -> Result<Answer> {
+    let session = Session::open(&args.session);
+    let network = session.as_ref().ok().map(|it| it.network().latest().clone());
+    let (flags, file) = (args.flags_for(network.as_deref())?, args.file.display());
+    let session = match session {
+        Err(error) if !args.dry_run => return Ok(report::failure(error)),
+        Err(error) => Err(error).inspect_err(|_| warn("with no network, amounts have 2 decimals")),
+        session => session,
     };
-    let paid = match cleared.and_then(|()| files.keep_lines(&plan)) {
-        Ok(()) => pay(&args, reading, &plan, key, ending, &mut files).await,
-        Err(error) => Err(error.into()),
+    let sheet = Sheet::read(&args.file, &flags, &args.reference)
+        .with_context(|| format!("cannot use {file}"))?;
+    let transfers = sheet.transfers(args.employer, args.line_by_line)?;
+    let (false, Ok(session), Some(employer), Some(name), Some(date)) =
+        (args.dry_run, session, args.employer, args.name.clone(), args.date)
+    else {
+        return Ok(dry_run::answer(&sheet, transfers.len(), flags.exponent));
     };
+    session.check_owners(&sheet.accounts(employer))?;
 
-    // Whoever took a failure for a final no would pay again under a new name.
-    let advice = "This is not an outcome: another run of this payroll may have paid, or may yet.\n\
-                  Put it right, and run the same command again. Do not give it a new name or key.";
-    files.clearing.end(match paid {
-        Ok(answer) => Ok(answer),
-        Err(Stop::Refusal(refusal)) => Err(anyhow!("{refusal}")),
-        Err(Stop::Failure(error)) => Ok(Answer::error(Verdict::Unknown, error).paragraph(advice)),
-        Err(Stop::Obstacle(_) | Stop::Doubt(_)) => unreachable!("a report tells of those"),
-    })
+    let unpaid = args.expect_unpaid.as_ref().map(|it| flags.exponent.amount(it.amount));
+    let occasion = Occasion { employer, name, date_ms: period::to_ms(date) };
+    let plan = Plan::new(occasion, transfers, unpaid.transpose()?);
+    let mut payments = vec![Payment::default(); plan.lines.len()];
+    let paying = async {
+        let paying = pay(&args, &session, &sheet, &plan, &mut payments);
+        let paid = Interrupt::catch()?.unless_raised(Box::pin(paying)).await;
+        paid.unwrap_or(Err(Stop::Doubt(Doubt::Interrupted)))
+    };
+    let stop = match paying.await {
+        Err(Stop::Refusal(refusal)) if payments.iter().all(|it| it.sent.is_empty()) => {
+            bail!(refusal.describe(flags.exponent));
+        }
+        paid => paid.err(),
+    };
+    let run = report::Run { session: &session, occasion: &plan.occasion, payments, stop };
+    Ok(run.answer(args.line_by_line.then_some(&sheet), args.receipts.as_deref()))
 }
 
 async fn pay(
     args: &Args,
-    reading: &FileArgs,
+    session: &Session,
+    sheet: &Sheet,
     plan: &Plan,
-    key: Option<RequestId>,
-    ending: ending::Args,
-    files: &mut Files,
-) -> Result<Answer, Stop> {
-    let ending = Ending::prepare(ending)?;
-    let (session, made_ms) = (&ending.session, key.map(|it| it.time_ms()));
-    let payers = Vec::from_iter(plan.payers.iter().copied());
-    session.check_owners(&payers).map_err(|it| Stop::Refusal(Refusal::Other(it.to_string())))?;
-    if let Some(answer) = dating::before_opening(session.network(), made_ms, &args.csv) {
-        return Ok(answer);
-    }
-    let paying = BTreeSet::from_iter(payers.iter().map(|it| it.cooperative));
-    let mut cooperatives = paying.clone();
-    if session.only.is_none() {
-        let at_hand = session.folder.cooperatives_at_hand();
-        cooperatives.extend(at_hand.filter(|&it| session.folder.home_of(it).is_some()));
+    payments: &mut [Payment],
+) -> Result<(), Stop> {
+    let Occasion { employer, date_ms, .. } = plan.occasion;
+    args.receipts.iter().try_for_each(|folder| report::check_folder(folder))?;
+    if !matches!(session.network().genesis().opening, Opening::Inherited { .. }) {
+        earlier::check_opening(session.network(), date_ms)?;
     }
     let epoch = session.network().epoch();
-    let client = session.connect(session.folder.credentials_of(cooperatives.clone())?)?;
-    args.receipts.iter().try_for_each(|folder| receipts::create(folder))?;
-
-    let payrolls = session.memory.payrolls()?;
-    let since_ms = made_ms.map(|made_ms| made_ms.saturating_sub(KEY_MARGIN_MS));
-    let shards = shards::Remote::new(&client, cooperatives, session.timeout);
-    let begun = Payer::begin(&shards, plan, &payrolls, since_ms, session.timeout);
-    let begun = shards.unless_stalled(begun).await;
+    let client = session.connect_for(&sheet.accounts(employer))?;
+    home::await_pulse(&client, employer.cooperative, session.timeout).await?;
     if client.network().epoch() != epoch {
-        // The council may have named the currency, or undone blocks.
-        let checked = plan.sheet.check(&reading.flags_for(Some(client.network())));
-        checked
-            .map_err(|it| Stop::Refusal(Refusal::Other(format!("cannot use the file: {it}"))))?;
-        files.keep_commits(Name::of(&plan.name), Some(client.network()))?;
+        // The council may have named the currency.
+        let checked = args.flags_for(Some(client.network())).and_then(|it| sheet.check(&it));
+        checked.map_err(|it| Stop::Refusal(Refusal::Other(it.to_string())))?;
     }
-    let Some(begun) = begun else {
-        let late = anyhow!(
-            "the ledger did not show within {:?} what is paid. That takes the shard and the present \
-             key of every cooperative that has a key here, unless --as names the only one that has \
-             paid for it",
-            session.timeout
-        );
-        return Err(Stop::Failure(late));
-    };
-    let mut payer = match begun {
-        Ok(payer) => payer,
-        Err(Stop::Failure(error)) => return Ok(unbegun(session, error)?),
-        Err(stop) => return Err(stop),
-    };
-    let may_have_paid =
-        |payer: &Payer<_>| payer.record.payments.iter().any(|it| it.progress.may_have_paid());
-    if payer.paid_before().contains(&false) {
-        let patience = shards.deadline().patience(session.timeout);
-        let cooperative = plan.sheet.lines[0].from.cooperative;
-        Session::check_clock(client.check_clock(cooperative), patience).await?;
-        let is_due = made_ms < Some(unix_ms() + KEY_MARGIN_MS / 2);
-        is_due.then_some(()).context("by this machine's clock the key's time has yet to come")?;
+    if !client.network().has_once_keys() {
+        return Err(earlier::awaits_switch());
     }
 
+    let home = Remote { client: &client, cooperative: employer.cooperative };
+    let payer = Payer { home: &home, plan, patience: session.timeout };
+    let listing = payer.list(payments).await?;
+    listing.admit(plan)?;
+    let has_lines = !listing.records.is_empty();
+    // A run that has sent a line has made these checks.
+    if !has_lines {
+        earlier::check_opening(client.network(), date_ms)?;
+    }
+    if !(client.network().first().has_format_3() || (listing.is_of(plan) && has_lines)) {
+        earlier::check_payments(&client, args, session, sheet, plan, has_lines).await?;
+    }
+    if !listing.is_finished(plan) {
+        Session::check_clock(client.check_clock(employer.cooperative), session.timeout).await?;
+    }
     let style = ProgressStyle::with_template("{bar:28.green} {pos}/{len} transfers")?;
-    let bar = ProgressBar::new(plan.transfers.len() as u64).with_style(style);
-    let has_begun = payer.paid_before().contains(&true) || may_have_paid(&payer);
-    let paying = shards.unless_stalled(async {
-        if !has_begun {
-            payer.take_key(key).await?;
-        }
-        payer.pay(args.retry_declined, &bar).await?;
-        // One that has begun is finished whatever has become of its key.
-        if has_begun {
-            _ = payer.take_key(key).await;
-        }
-        Ok(())
-    });
-    let paying = async { paying.await.unwrap_or(Err(Stop::Doubt(Doubt::Timeout))) };
-    let paid = Interrupt::catch()?.unless_raised(paying).await;
-    bar.finish_and_clear();
-    let stop = match paid.unwrap_or(Err(Stop::Doubt(Doubt::Interrupted))) {
-        Err(Stop::Refusal(refusal)) if !may_have_paid(&payer) => {
-            return Err(Stop::Refusal(refusal));
-        }
-        paid => paid.err(),
-    };
-    let (paid_before, seem_unpaid) = (payer.paid_before(), payer.seem_unpaid());
-    let run =
-        report::Run { record: &payer.record, ending: &ending, paid_before, seem_unpaid, stop };
-    let folder = args.receipts.as_deref();
-    Ok(if args.line_by_line { run.by_line(&plan.sheet, folder) } else { run.as_one() })
-}
-
-/// The answer of a run that stopped before it had sent anything.
-fn unbegun(session: &Session, error: anyhow::Error) -> Result<Answer> {
-    match error.downcast()? {
-        error @ client::Error::TooOld { .. } => Ok(Answer::error(
-            Verdict::Unknown,
-            format!(
-                "{error}. So nothing can show that this payroll was not paid back then. If it has \
-                 never been run, give it a new --key, as `tallyport key` prints, from which on the \
-                 entries are read. If it has, see in the statements what it paid"
-            ),
-        )),
-        error => session.unanswered(error),
-    }
+    let bar = ProgressBar::new(payments.len() as u64).with_style(style);
+    payer.pay(listing, payments, args.retry_declined, &bar).await
 }

@@ -1,72 +1,76 @@
-//! What a run has been asked to pay, and under which name.
+//! What a run has been asked to pay, and the once-keys under which it does.
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    ffi::OsString,
-};
+use std::collections::HashMap;
 
-use anyhow::Result;
-use tallyport_protocol::{AccountId, CooperativeId, Digest, Domain, Few, Lasting, Leg, Transfer};
+use tallyport_protocol::{AccountId, Amount, Once, OnceName, OnceTable, Transfer};
 
-use super::sheet::{Line, Sheet};
+pub const DAY_MS: u64 = 86_400_000;
 
-const PLAN: Domain = Domain::new("tallyport payroll plan");
+/// How long before its date a payroll can be run. That bounds what an earlier network can have paid.
+pub const EARLIEST_MS: u64 = 7 * DAY_MS;
 
-/// A payment's identity within its payroll: who gets how much, and for what. Its payer, its end-to-end
-/// id and its place in the file may change, and it is still the same payment.
-#[derive(PartialEq, Eq, Hash)]
-pub struct Due(Few<Leg>, String);
+/// How long after its date it can be run, and the ledger keeps its keys.
+pub const LIFETIME_MS: u64 = 90 * DAY_MS;
 
-impl Due {
-    pub fn of(transfer: &Transfer) -> Self {
-        Self(transfer.credits.clone(), transfer.reference.clone())
-    }
+/// The line of the key that a run's opening takes.
+pub const OPENING: u64 = 0;
+
+/// Which payroll it is. The caller states this, since nothing in a file can show it.
+#[derive(Clone)]
+pub struct Occasion {
+    pub employer: AccountId,
+    pub name: String,
+    /// It is no part of the identity, so a slip in it is refused and does not pay again.
+    pub date_ms: u64,
 }
 
 pub struct Plan {
-    pub name: OsString,
-    /// Whether the caller has said that the name was used with another file.
-    pub is_correction: bool,
-    pub sheet: Sheet,
+    pub occasion: Occasion,
     /// Never empty.
-    pub transfers: Vec<Transfer>,
-    /// The digest of the transfers, in their order.
-    pub digest: Digest,
-    pub payers: BTreeSet<AccountId>,
-    pub payees: BTreeSet<AccountId>,
-    numbers: HashMap<Due, Vec<usize>>,
+    pub lines: Vec<Line>,
+    /// The digest of its transfers, in whatever order.
+    pub tag: u64,
+    /// What the caller says is unpaid, if the file is a correction.
+    pub unpaid: Option<Amount>,
+}
+
+/// One transfer.
+pub struct Line {
+    pub transfer: Transfer,
+    /// The digest of its payees, their amounts and its reference. Its payers, its end-to-end id and its
+    /// place may change, and it is still the same payment.
+    pub due: u64,
+    /// The digest of that, and of how many equal payments come before it.
+    pub key: u64,
+    /// The digest of that payment from those payers, against which a decline stands.
+    pub tag: u64,
 }
 
 impl Plan {
-    /// Fails only if the lines are to be one transfer, and cannot be.
-    pub fn new(name: OsString, is_correction: bool, sheet: Sheet, by_line: bool) -> Result<Self> {
-        let transfers = if by_line {
-            Vec::from_iter(sheet.lines.iter().map(Line::transfer))
-        } else {
-            vec![sheet.as_one_transfer()?]
+    pub fn new(occasion: Occasion, transfers: Vec<Transfer>, unpaid: Option<Amount>) -> Self {
+        let line = |transfer: Transfer| {
+            let due = Once::hash(&(&transfer.credits, &transfer.reference));
+            Line { due, key: OPENING, tag: Once::hash(&(due, &transfer.debits)), transfer }
         };
-        let digest = PLAN.hash(&Vec::from_iter(transfers.iter().map(Lasting)));
-        let (payers, payees) = sheet.lines.iter().map(|line| (line.from, line.to)).unzip();
-        let mut numbers = HashMap::<_, Vec<_>>::new();
-        for (number, transfer) in transfers.iter().enumerate() {
-            numbers.entry(Due::of(transfer)).or_default().push(number);
+        let mut lines = Vec::from_iter(transfers.into_iter().map(line));
+        let digest = |it: &Line| Once::hash(&(it.tag, &it.transfer.end_to_end));
+        // Runs of one file agree on each key's transfer, however the file was sorted.
+        let mut order = Vec::from_iter(lines.iter().map(digest).zip(0..));
+        order.sort_unstable();
+        let mut repeats = HashMap::<u64, u32>::new();
+        for &(_, number) in &order {
+            let Line { due, key, .. } = &mut lines[number];
+            let repeat = repeats.entry(*due).and_modify(|it| *it += 1).or_insert(1);
+            *key = Once::hash(&(*due, *repeat)).max(OPENING + 1);
         }
-        Ok(Self { name, is_correction, sheet, transfers, digest, payers, payees, numbers })
+        let tag = Once::hash(&Vec::from_iter(order.iter().map(|it| it.0)));
+        Self { occasion, lines, tag, unpaid }
     }
 
-    /// The numbers of its transfers that are the same payment as this one.
-    pub fn numbers_of(&self, transfer: &Transfer) -> &[usize] {
-        self.numbers.get(&Due::of(transfer)).map_or(&[], Vec::as_slice)
+    /// What its opening carries. A line's attempt differs only in its line, its tag, and its links.
+    pub fn once(&self) -> Once {
+        let Occasion { employer, name, date_ms } = &self.occasion;
+        let name = OnceName::of(&("payroll", employer, name));
+        Once::new(OnceTable::Payrolls, name, self.tag, date_ms + LIFETIME_MS)
     }
-
-    /// Whether a transfer of its name may be another employer's: it has none of the plan's payers or payees.
-    pub fn is_anothers(&self, Transfer { debits, credits, .. }: &Transfer) -> bool {
-        !debits.iter().any(|leg| self.payers.contains(&leg.account))
-            && !credits.iter().any(|leg| self.payees.contains(&leg.account))
-    }
-}
-
-/// The cooperative whose ids a transfer's attempts have.
-pub fn submitter(transfer: &Transfer) -> CooperativeId {
-    transfer.debits[0].account.cooperative
 }

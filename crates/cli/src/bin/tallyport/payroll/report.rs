@@ -1,63 +1,152 @@
-//! What a run of a payroll has to say. It speaks of the whole payroll, earlier runs included.
+//! What a run of a payroll has to say. It speaks of the whole payroll, earlier runs included, and calls a
+//! line unknown until something else is proved.
 
-use std::path::Path;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
+use anyhow::{Context, Result};
 use indicatif::HumanCount;
 use serde_json::{Value, json};
-use tallyport_protocol::{AccountId, Amount, Exponent, Outcome};
+use tallyport_client::unix_ms;
+use tallyport_protocol::{Amount, Outcome, Receipt, RequestId};
 
 use super::{
-    record::{Payment, Progress, Record},
-    sheet::{Line, Sheet},
-    stop::{DUE_AGAIN, Stop},
+    paying::{Holder, Payment, Progress},
+    plan::Occasion,
+    sheet::Sheet,
+    stop::{DUE_AGAIN, SUPERSEDED, Stop, TO_CORRECT},
 };
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
-    clearing::line_path,
-    ending::Ending,
     layout::{count, date, table},
+    outcome,
     output::Kind,
+    session::Session,
 };
 
 pub struct Run<'a> {
-    pub record: &'a Record,
-    pub ending: &'a Ending,
-    /// For each transfer, whether another run is known to have paid it.
-    pub paid_before: Vec<bool>,
-    /// For each transfer, whether it has read the entries, and found no payment of it.
-    pub seem_unpaid: Vec<bool>,
+    pub session: &'a Session,
+    pub occasion: &'a Occasion,
+    pub payments: Vec<Payment>,
     pub stop: Option<Stop>,
 }
 
 impl Run<'_> {
-    /// The answer for a payroll that is one transfer.
-    pub fn as_one(&self) -> Answer {
-        let progress = &self.record.payments[0].progress;
-        let answer = match progress {
-            Progress::Decided(receipt) if !self.is_cut_short() => self.ending.decided(receipt),
-            _ => {
-                let headline = keyword(Verdict::Unknown, "Unknown");
-                let headline = format!("{headline}  Either everyone is paid, or nobody.");
-                let json = json!({ "outcome": "unknown", "id": progress.id() });
-                self.unfinished(Answer::new(Verdict::Unknown, headline, json))
+    /// `sheet` is given if each of its lines is a transfer.
+    pub fn answer(&self, sheet: Option<&Sheet>, receipts: Option<&Path>) -> Answer {
+        let mut answer = sheet.map_or_else(|| self.as_one(), |sheet| self.by_line(sheet));
+        if let Some(stop) = self.stop.as_ref().filter(|_| answer.verdict() == Verdict::Unknown) {
+            let (doubt, why) = self.describe(stop);
+            answer = answer.paragraph(&why).field("doubt", doubt).field("explanation", why);
+        }
+        match receipts.map(|folder| self.write_receipts(folder, sheet)) {
+            None | Some(Ok(None)) => {}
+            Some(Ok(Some(folder))) => {
+                let folder = folder.display().to_string();
+                let news = format!("The receipts are in {folder}.");
+                answer = answer.paragraph(news).field("receipts", folder);
             }
-        };
-        self.with_advice(answer)
+            Some(Err(error)) => {
+                warn(format!("{error:#}. Running again writes the receipts"));
+                answer = answer.field("receipt_error", format!("{error:#}"));
+            }
+        }
+        self.with_earlier_runs(answer)
     }
 
-    /// The answer for a payroll with a transfer for each line, whose receipts go in `receipts`.
-    pub fn by_line(&self, sheet: &Sheet, receipts: Option<&Path>) -> Answer {
-        let lines = || {
-            let payments = self.record.payments.iter().zip(&self.seem_unpaid);
-            sheet.lines.iter().zip(payments).map(|(line, (Payment { progress, .. }, &unpaid))| {
-                (line, progress, self.result(progress, unpaid))
-            })
+    /// Its name in JSON, and what it means to whoever runs the payroll.
+    fn describe(&self, stop: &Stop) -> (&'static str, String) {
+        let exponent = self.session.network().exponent();
+        let (name, why) = match stop {
+            Stop::Refusal(it) => return ("refused", it.describe(exponent)),
+            Stop::Superseded => return ("superseded", SUPERSEDED.to_owned()),
+            Stop::Obstacle(name, why) => return (name, why.clone()),
+            Stop::Doubt(doubt) => doubt.describe(self.session.timeout),
+            Stop::Failure(error) => ("failure", format!("It stopped: {error:#}.")),
         };
-        let with = |name| lines().filter(move |&(.., result)| result == name);
-        let [committed, aborted, unknown, unsent] = RESULTS.map(|name| with(name).count());
-        let paid = with("committed").map(|(line, ..)| line.amount);
-        let paid = paid.fold(Amount::ZERO, Amount::saturating_add);
-        let exponent = self.ending.session.network().exponent();
+        (name, why + "\nRun the same command again to finish. It pays nobody twice.")
+    }
+
+    /// An abort counts only if the run has finished, since another run may have taken the name over.
+    fn holder<'b>(&self, payment: &'b Payment) -> Option<&'b Holder> {
+        let Progress::Ended(holder) = &payment.progress else { return None };
+        (holder.abort.is_none() || self.stop.is_none()).then_some(holder)
+    }
+
+    fn receipt<'b>(&self, payment: &'b Payment) -> Option<&'b Receipt> {
+        self.holder(payment)?.receipt.as_deref()
+    }
+
+    fn result(&self, payment: &Payment) -> &'static str {
+        match (self.holder(payment), &payment.progress) {
+            (Some(Holder { abort: None, .. }), _) => "committed",
+            (Some(_), _) => "aborted",
+            (None, Progress::Unsent) => "unsent",
+            (None, _) => "unknown",
+        }
+    }
+
+    fn id(&self, payment: &Payment) -> Option<RequestId> {
+        self.holder(payment).map(|it| it.id).or(commit(payment))
+    }
+
+    fn as_one(&self) -> Answer {
+        let payment = &self.payments[0];
+        if let Some(receipt) = self.receipt(payment) {
+            return outcome::of_receipt(self.session.network(), receipt);
+        }
+        let abort = self.holder(payment).map(|it| it.abort);
+        let (verdict, word, text) = match abort {
+            Some(None) => (Verdict::Success, "Committed", "Its receipt is not kept here.".into()),
+            Some(Some(reason)) => (Verdict::Negative, "Aborted", reason.to_string()),
+            None => (Verdict::Unknown, "Unknown", "Either everyone is paid, or nobody.".into()),
+        };
+        let (outcome, id) = (word.to_lowercase(), self.id(payment));
+        let json = json!({ "outcome": outcome, "id": id, "reason": abort.flatten() });
+        Answer::new(verdict, format!("{}  {text}", keyword(verdict, word)), json)
+    }
+
+    fn by_line(&self, sheet: &Sheet) -> Answer {
+        let exponent = self.session.network().exponent();
+        let (mut rows, mut lines, mut paid) = (Vec::new(), Vec::new(), Amount::ZERO);
+        for (line, payment) in sheet.lines.iter().zip(&self.payments) {
+            let (result, id) = (self.result(payment), self.id(payment));
+            let receipt = self.receipt(payment);
+            // An earlier file may have paid the line from another account.
+            let from = receipt.and_then(|it| it.request.account_of(0)).unwrap_or(line.from);
+            let mut json = json!({
+                "line": line.number, "from": from, "to": line.to, "amount": line.amount,
+                "reference": line.reference, "id": id, "outcome": result,
+            });
+            let mut text = result.to_owned();
+            if let Some(reason) = self.holder(payment).and_then(|it| it.abort) {
+                json["reason"] = json!(reason);
+                text += &format!(": {reason}");
+                if let Some(Outcome::Aborted { leg, .. }) =
+                    receipt.and_then(Receipt::claimed_outcome)
+                {
+                    text += &format!(" ({})", if leg == 0 { from } else { line.to });
+                }
+            } else if result == "committed" {
+                paid = paid.saturating_add(line.amount);
+                text += if is_earlier(payment) { " earlier" } else { "" };
+            }
+            let (place, to) = (format!("line {}", line.number), format!("-> {}", line.to));
+            let (amount, id) = (exponent.show(line.amount), id.map(|it| it.to_string()));
+            rows.push([
+                place,
+                from.to_string(),
+                to,
+                amount.to_string(),
+                id.unwrap_or_default(),
+                text,
+            ]);
+            lines.push(json);
+        }
+        let [committed, aborted, unknown, unsent] = ["committed", "aborted", "unknown", "unsent"]
+            .map(|name| self.payments.iter().filter(|it| self.result(it) == name).count());
         let (verdict, word) = match (unknown + unsent, aborted) {
             (0, 0) => (Verdict::Success, "Paid"),
             (0, _) => (Verdict::Negative, "Incomplete"),
@@ -67,7 +156,7 @@ impl Run<'_> {
             "{}  {} of {} committed, {} in all. {} aborted, {} unknown, {} unsent.",
             keyword(verdict, word),
             HumanCount(committed as u64),
-            count(sheet.lines.len(), "line"),
+            count(lines.len(), "line"),
             exponent.show(paid),
             HumanCount(aborted as u64),
             HumanCount(unknown as u64),
@@ -75,61 +164,37 @@ impl Run<'_> {
         );
         let json = json!({
             "committed": committed, "aborted": aborted, "unknown": unknown, "unsent": unsent,
-            "paid": paid, "lines": Value::from_iter(lines().map(line_json)),
+            "paid": paid, "lines": Value::Array(lines),
         });
         // The summary comes last, where a long table cannot push it off the screen.
-        let rows = table(
-            "rllrll",
-            &Vec::from_iter(lines().zip(&self.paid_before).map(|it| row(it, exponent))),
-        );
-        let mut answer = Answer::new(verdict, summary, json).preface(rows);
-        if verdict == Verdict::Unknown {
-            answer = self.unfinished(answer);
-        }
-        if let Some(folder) = receipts {
-            answer = with_receipts(answer, folder, lines());
-        }
-        self.with_advice(answer)
+        Answer::new(verdict, summary, json).preface(table("rllrll", &rows))
     }
 
-    /// The record has only this machine's attempts, so its abort or its silence is not enough.
-    fn result(&self, progress: &Progress, seems_unpaid: bool) -> &'static str {
-        match (progress.outcome(), progress) {
-            (Some(Outcome::Committed), _) => "committed",
-            (Some(Outcome::Aborted { .. }), _) if self.stop.is_none() => "aborted",
-            (None, Progress::Unsent(_)) if seems_unpaid => "unsent",
-            _ => "unknown",
+    /// No folder is used twice, so no receipt of another run can pass for this one's. The ledger has them
+    /// all, so these copies need not survive a power cut.
+    fn write_receipts(&self, folder: &Path, sheet: Option<&Sheet>) -> Result<Option<PathBuf>> {
+        if self.payments.iter().all(|it| self.receipt(it).is_none()) {
+            return Ok(None);
         }
-    }
-
-    /// Whether it stopped while something was aborted, which another run may have paid since.
-    fn is_cut_short(&self) -> bool {
-        self.stop.is_some() && self.record.payments.iter().any(Payment::is_aborted)
-    }
-
-    fn unfinished(&self, answer: Answer) -> Answer {
-        let timeout = self.ending.session.timeout;
-        let (doubt, why) = match &self.stop {
-            Some(Stop::Refusal(refusal)) => {
-                let why = format!("  It stopped: {refusal}.");
-                return answer.paragraph(why).field("doubt", "refused");
+        let (now, random) = (date(unix_ms()).replace(':', ""), rand::random::<u32>());
+        let own = folder.join(format!("{now}-{random:08x}"));
+        fs::create_dir(&own).with_context(|| format!("cannot make {}", own.display()))?;
+        for (number, payment) in self.payments.iter().enumerate() {
+            let name = sheet.map_or("payroll".to_owned(), |it| it.lines[number].number.to_string());
+            if let Some(receipt) = self.receipt(payment) {
+                Kind::Receipt.write_copy(&own.join(name + ".receipt"), &receipt.to_file())?;
             }
-            Some(Stop::Obstacle(obstacle)) => ("blocked", format!("It stopped: {obstacle}.")),
-            Some(Stop::Failure(error)) => ("failure", format!("It stopped: {error:#}.")),
-            Some(Stop::Doubt(doubt)) => doubt.describe(timeout),
-            None => unreachable!("a run goes on until it stops or has every outcome"),
-        };
-        let advice = "Run the same command again to finish. It pays nobody twice.";
-        answer.paragraph(format!("  {why}\n  {advice}")).field("doubt", doubt)
+        }
+        Ok(Some(own))
     }
 
-    fn with_advice(&self, mut answer: Answer) -> Answer {
-        let name = self.record.name.to_string_lossy();
-        let payments = || self.record.payments.iter().zip(&self.paid_before);
-        let paid_now = payments().filter(|(it, before)| it.is_paid() && !**before).count();
-        let earlier = Vec::from_iter(payments().filter(|(_, before)| **before).map(|(it, _)| it));
-        let paid_ms = earlier.iter().filter_map(|it| it.paid_ms()).max();
-        let is_repeat = earlier.len() == self.paid_before.len();
+    fn with_earlier_runs(&self, mut answer: Answer) -> Answer {
+        let (name, payments) = (&self.occasion.name, &self.payments);
+        let earlier = Vec::from_iter(payments.iter().filter(|it| is_earlier(it)));
+        let paid_now = payments.iter().filter_map(commit).count() - earlier.len();
+        let dates = |it: &Receipt| it.proofs.iter().map(|it| it.finality.header().time_ms).min();
+        let paid_ms = earlier.iter().filter_map(|it| dates(self.receipt(it)?)).max();
+        let is_repeat = earlier.len() == payments.len();
         if !earlier.is_empty() {
             let when = paid_ms.map(|it| format!(" at {}", date(it))).unwrap_or_default();
             let paid = count(earlier.len(), "transfer");
@@ -143,96 +208,49 @@ impl Run<'_> {
                 ),
             };
             // A long table would push the first line off the screen.
-            answer = answer.preface(&news).paragraph(if self.paid_before.len() > 1 {
-                &news
-            } else {
-                ""
-            });
+            answer = answer.preface(&news).paragraph(if payments.len() > 1 { &news } else { "" });
         }
-        // Whoever gave two occasions one name must not take this for the second one's payment.
-        if !earlier.is_empty() && self.record.payments.iter().all(Payment::is_paid) {
-            answer = answer.paragraph(DUE_AGAIN);
-        }
-        if self.record.payments.iter().any(Payment::is_aborted) && self.stop.is_none() {
-            answer = answer.paragraph(
-                "To try again what was aborted, add --retry-declined, or change those lines, keep \
-                 the others and add --correction.\nFirst take out any line that you have paid in \
-                 another way.",
-            );
-        }
+        let advice = match answer.verdict() {
+            // Whoever gave two occasions one name must not take this for the second one's payment.
+            Verdict::Success if !earlier.is_empty() => DUE_AGAIN.to_owned(),
+            Verdict::Negative => {
+                format!("To try again what was aborted, add --retry-declined.\n{TO_CORRECT}")
+            }
+            _ => String::new(),
+        };
         answer
+            .paragraph(advice)
             .field("already_paid", is_repeat)
-            .field("name", name)
+            .field("employer", json!(self.occasion.employer))
+            .field("name", name.as_str())
             .field("paid_before", earlier.len())
             .field("paid_before_ms", paid_ms)
             .field("paid_now", paid_now)
     }
 }
 
-const RESULTS: [&str; 4] = ["committed", "aborted", "unknown", "unsent"];
-
-/// A line, how far it has come, and which of the [`RESULTS`] that is.
-type Row<'a> = (&'a Line, &'a Progress, &'static str);
-
-/// An earlier file may have paid the line from another account.
-fn payer(line: &Line, progress: &Progress) -> AccountId {
-    progress.request().and_then(|it| it.transfer()).map_or(line.from, |it| it.debits[0].account)
-}
-
-fn row(((line, progress, result), &was_paid): (Row, &bool), exponent: Exponent) -> [String; 6] {
-    let result = match progress.outcome() {
-        Some(Outcome::Aborted { reason, leg }) if result == "aborted" => {
-            format!("aborted: {reason} ({})", if leg == 0 { line.from } else { line.to })
-        }
-        Some(Outcome::Committed) if was_paid => format!("{result} earlier"),
-        _ => result.to_owned(),
-    };
-    let id = progress.id().map(|id| id.to_string()).unwrap_or_default();
-    let (Line { number, to, amount, .. }, from) = (line, payer(line, progress));
-    [
-        format!("line {number}"),
-        from.to_string(),
-        format!("-> {to}"),
-        exponent.show(*amount),
-        id,
-        result,
-    ]
-}
-
-fn line_json((line, progress, result): Row) -> Value {
-    let (Line { number, to, amount, reference, .. }, from) = (line, payer(line, progress));
-    let mut json = json!({
-        "line": number, "from": from, "to": to, "amount": amount, "reference": reference,
-        "id": progress.id(), "outcome": result,
-    });
-    if let Some(Outcome::Aborted { reason, .. }) = progress.outcome()
-        && result == "aborted"
-    {
-        json["reason"] = json!(reason);
+/// The request that home has committed for a line.
+fn commit(payment: &Payment) -> Option<RequestId> {
+    match payment.progress {
+        Progress::InFlight(id) | Progress::Ended(Holder { id, abort: None, .. }) => Some(id),
+        _ => None,
     }
-    json
 }
 
-/// The record keeps every receipt, so these copies need not survive a power cut.
-fn with_receipts<'a>(
-    answer: Answer,
-    folder: &Path,
-    mut lines: impl Iterator<Item = Row<'a>>,
-) -> Answer {
-    let written = lines.try_for_each(|(line, progress, result)| match (progress, result) {
-        (Progress::Decided(receipt), "committed" | "aborted") => {
-            Kind::Receipt.write_copy(&line_path(folder, line.number), &receipt.to_file())
-        }
-        _ => Ok(()),
-    });
-    let folder = folder.display().to_string();
-    match written {
-        Ok(()) => {
-            answer.paragraph(format!("The receipts are in {folder}.")).field("receipts", folder)
-        }
-        Err(error) => {
-            warn(format!("{error:#}. Running again writes the receipts"));
-            answer.field("receipt_error", format!("{error:#}"))
-        }
-    }
+fn is_earlier(payment: &Payment) -> bool {
+    commit(payment).is_some_and(|id| !payment.sent.contains(&id))
+}
+
+/// Makes the folder of `--receipts`, and fails if nothing can be written there.
+pub fn check_folder(folder: &Path) -> Result<()> {
+    let created = fs::create_dir_all(folder).and_then(|()| tempfile::tempfile_in(folder));
+    created.map(drop).with_context(|| format!("cannot write receipts in {}", folder.display()))
+}
+
+/// The answer of a run that cannot begin. Whoever took that for a final no would pay again under a new name.
+pub fn failure(error: anyhow::Error) -> Answer {
+    Answer::error(Verdict::Unknown, error).paragraph(
+        "This is not an outcome: another run of this payroll may have paid, or may yet.\n\
+         Put it right, and run the same command again. Do not give it a new name.",
+    )
 }

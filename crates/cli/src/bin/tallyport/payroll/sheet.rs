@@ -1,12 +1,13 @@
 //! A payroll's file: a [spreadsheet] with the columns `from,to,amount`, and perhaps `reference` and `end_to_end`.
 
-use std::path::Path;
-
-use anyhow::{Result, ensure};
-use tallyport::spreadsheet::{self, Checked, Fault, Flags, Layout, Reading, Row};
-use tallyport_protocol::{
-    AccountId, Amount, Exponent, Few, Leg, MAX_LEGS, Malformed, Network, Transfer,
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
 };
+
+use anyhow::{Context, Result, ensure};
+use tallyport::spreadsheet::{self, Checked, Fault, Flags, Layout, Reading, Row};
+use tallyport_protocol::{AccountId, Amount, Leg, Transfer};
 
 use crate::answer::warn;
 
@@ -41,47 +42,18 @@ const LAYOUT: Layout = Layout {
     ],
 };
 
-/// The flags about the file itself.
-#[derive(clap::Args)]
-#[command(mut_group("spreadsheet", |it| it.requires("csv").conflicts_with_all(["from", "to"])))]
-pub struct FileArgs {
-    #[command(flatten)]
-    pub flags: Flags,
-    /// Show the file's payments as they are read, and send nothing
-    #[arg(long, requires = "csv", conflicts_with_all = ["from", "to"])]
-    pub dry_run: bool,
-}
-
-impl FileArgs {
-    /// How a file is read for this network.
-    pub fn flags_for(&self, network: Option<&Network>) -> Flags {
-        let currency = network.and_then(|it| it.bylaws().currency.clone());
-        Flags {
-            currency,
-            exponent: network.map(Network::exponent).unwrap_or_default(),
-            ..self.flags.clone()
-        }
-    }
-}
-
-/// Whether a path names a pipe or a descriptor, and not a file of its own.
-pub fn is_pipe(path: &Path) -> bool {
-    ["-", "/dev/stdin", "/dev/fd", "/proc"].iter().any(|it| path.starts_with(it))
-        || path.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir())
-}
-
 /// A file that has been read and checked.
 pub struct Sheet {
     pub bytes: Vec<u8>,
     /// Never empty.
     pub lines: Vec<Line>,
-    /// What its amounts were read with.
-    pub exponent: Exponent,
 }
 
 /// One payment.
+#[derive(serde::Serialize)]
 pub struct Line {
     /// As an editor counts, from 1.
+    #[serde(rename = "line")]
     pub number: u64,
     pub from: AccountId,
     pub to: AccountId,
@@ -94,25 +66,17 @@ impl Sheet {
     /// Reads a file. Lines that have no reference get `reference`.
     pub fn read(path: &Path, flags: &Flags, reference: &str) -> Result<Self> {
         let bytes = spreadsheet::load(path, MAX_BYTES)?;
-        let (mut lines, mut last) = (Vec::new(), (0, String::new()));
+        let (mut lines, mut last) = (Vec::new(), String::new());
         let mut reading = Reading::new(&bytes, &LAYOUT, flags, |row| {
-            last = (row.number, row.free_text("reference").to_owned());
+            last = row.free_text("reference").to_owned();
             lines.extend(Line::parse(row, reference));
         })?;
-        if reading.stops_in == Some("end_to_end") {
-            let cause = "it has no line end, so its end-to-end id may be cut short";
-            reading.refuse(
-                last.0,
-                Fault::new(cause, "If the file is whole, add a newline at its end."),
-            );
-        }
-        if reading.stops_in == Some("reference")
-            && let Some((line, others)) = lines.split_last().filter(|it| it.0.number == last.0)
-        {
-            line.check_unended_reference(&last.1, others, &mut reading);
+        if let Some((column, (line, others))) = reading.stops_in.zip(lines.split_last()) {
+            let cell = if column == "reference" { &last } else { &line.end_to_end };
+            line.check_unended(column, cell, others, &mut reading);
         }
         reading.finish()?.iter().for_each(|it| warn(format_args!("{}: {it}", path.display())));
-        Ok(Self { bytes, lines, exponent: flags.exponent })
+        Ok(Self { bytes, lines })
     }
 
     /// Refuses the file if other flags would have.
@@ -120,24 +84,49 @@ impl Sheet {
         Reading::new(&self.bytes, &LAYOUT, flags, |_| {})?.finish().map(drop)
     }
 
-    /// The lines together, with one leg for each account. The legs are sorted, so the
-    /// order of the lines makes no difference.
-    pub fn as_one_transfer(&self) -> Result<Transfer> {
-        let mut transfer = Transfer {
-            debits: Few::default(),
-            credits: Few::default(),
-            ..self.lines[0].transfer()
+    /// Its payers and the employer, each once.
+    pub fn accounts(&self, employer: AccountId) -> Vec<AccountId> {
+        Vec::from_iter(BTreeSet::from_iter(self.lines.iter().map(|it| it.from).chain([employer])))
+    }
+
+    /// The transfers that pay it. Each has its first debit at the employer's cooperative, which keeps the keys.
+    pub fn transfers(&self, employer: Option<AccountId>, by_line: bool) -> Result<Vec<Transfer>> {
+        let mut transfers = match by_line {
+            true => Vec::from_iter(self.lines.iter().map(Line::transfer)),
+            false => vec![
+                self.as_one()
+                    .context("it cannot be one transfer, though --line-by-line would do")?,
+            ],
         };
-        for Line { number, from, to, amount, reference, end_to_end } in &self.lines {
-            ensure!(*reference == transfer.reference, "line {number} has another reference");
-            ensure!(*end_to_end == transfer.end_to_end, "line {number} has another end-to-end id");
-            add(&mut transfer.debits, *from, *amount)?;
-            add(&mut transfer.credits, *to, *amount)?;
+        let Some(AccountId { cooperative, .. }) = employer else { return Ok(transfers) };
+        for (Transfer { debits, .. }, line) in transfers.iter_mut().zip(&self.lines) {
+            debits.sort_by_key(|leg| leg.account.cooperative != cooperative);
+            ensure!(
+                debits[0].account.cooperative == cooperative,
+                "line {} is paid by {}, but each transfer needs a payer at the employer's \
+                 cooperative, {cooperative}.\nLines that another cooperative pays are a payroll of \
+                 their own. Move only lines there that this one has not paid",
+                line.number,
+                line.from
+            );
         }
-        transfer.debits.sort_unstable_by_key(|leg| leg.account);
-        transfer.credits.sort_unstable_by_key(|leg| leg.account);
-        transfer.check()?;
-        Ok(transfer)
+        Ok(transfers)
+    }
+
+    /// The lines together, with one leg for each account, so their order makes no difference.
+    pub fn as_one(&self) -> Result<Transfer> {
+        let (first, mut sides) = (self.lines[0].transfer(), [BTreeMap::new(), BTreeMap::new()]);
+        for Line { number, from, to, amount, reference, end_to_end } in &self.lines {
+            ensure!(*reference == first.reference, "line {number} has another reference");
+            ensure!(*end_to_end == first.end_to_end, "line {number} has another end-to-end id");
+            for (side, &account) in sides.iter_mut().zip([from, to]) {
+                let leg = side.entry(account).or_insert(Leg { account, amount: Amount::ZERO });
+                leg.amount = leg.amount.saturating_add(*amount);
+            }
+        }
+        let [debits, credits] = sides.map(|side| side.into_values().collect());
+        let transfer = Transfer { debits, credits, ..first };
+        Ok(transfer.check().map(|()| transfer)?)
     }
 }
 
@@ -160,24 +149,22 @@ impl Line {
         Some(line)
     }
 
-    /// The file stops in this line's reference, at `cell`. No total can bear that out, but the other
-    /// lines may bear it out or speak against it.
-    fn check_unended_reference(&self, cell: &str, others: &[Self], reading: &mut Reading) {
-        if others.iter().any(|other| other.reference == self.reference) {
-            return;
-        }
-        if let Some(other) = others.iter().find(|other| other.reference.starts_with(cell)) {
-            let cause = format!(
-                "has no line end, and could be line {}'s reference cut short",
-                other.number
-            );
-            let way_on = "If the file is whole, add a newline at its end. --expect-total cannot bear \
-                          a reference out.";
-            reading.refuse(self.number, Fault::of(cell, &cause, way_on));
+    /// The file stops in this line's reference or end-to-end id, at `cell`. No total can bear that out,
+    /// but the other lines may bear it out or speak against it.
+    fn check_unended(&self, column: &str, cell: &str, others: &[Self], reading: &mut Reading) {
+        let is_cut = match column {
+            "reference" if others.iter().any(|it| it.reference == self.reference) => return,
+            "reference" => others.iter().any(|it| it.reference.starts_with(cell)),
+            _ => others.iter().map(|it| it.end_to_end.len()).min() > Some(cell.len()),
+        };
+        let number = self.number;
+        if is_cut {
+            let cause = "has no line end, and by the other lines it may be cut short";
+            let way_on = "If the file is whole, add a newline at its end.";
+            reading.refuse(number, Fault::of(cell, cause, way_on));
         } else {
-            let number = self.number;
             let text =
-                format!("line {number} has no line end, and its reference is read as {cell:?}");
+                format!("line {number} has no line end, and its {column} is read as {cell:?}");
             reading.warnings.push(text);
         }
     }
@@ -193,15 +180,4 @@ impl Line {
             ..Default::default()
         }
     }
-}
-
-fn add(legs: &mut Few<Leg>, account: AccountId, amount: Amount) -> Result<(), Malformed> {
-    if let Some(leg) = legs.iter_mut().find(|leg| leg.account == account) {
-        leg.amount = leg.amount.checked_add(amount).ok_or(Malformed::Overflow)?;
-    } else if legs.len() < MAX_LEGS {
-        legs.push(Leg { account, amount });
-    } else {
-        return Err(Malformed::TooManyLegs);
-    }
-    Ok(())
 }

@@ -3,37 +3,32 @@
 
 use std::time::Duration;
 
-use indicatif::ProgressBar;
 use tallyport_protocol::{AccountChange, Amount, ShardId};
 use tokio::time::{sleep, timeout};
 
-use super::{
-    Office, PATIENCE, Payer, plan,
-    world::{Link, World},
-};
+use super::{Office, correction, file, world::World};
 
 const HOME: ShardId = ShardId(0);
 const OTHER: ShardId = ShardId(1);
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
-/// The second machine's run is killed once `fault` has struck. Its transfer pays all the same.
+/// The second run is killed once `fault` has struck. Its transfer pays all the same.
 async fn assert_a_retry_is_not_hidden(fault: impl AsyncFn(&World)) {
     let (world, payee) = (World::calm(), "2:1".parse().unwrap());
     let wages = ["0:1", "1:1"].map(|payer| (payer.parse().unwrap(), payee, Amount(100)));
-    let (office, plan) = (Office::new(&world), plan("may", &wages, false));
+    let (office, payroll) = (Office::new(&world), file(&wages, false));
     let story = async {
         world.change(payee, AccountChange::Freeze);
-        assert!(office.reports_a_decline(&plan, 0).await);
+        assert!(office.reports_a_decline(&payroll).await);
         world.change(payee, AccountChange::Unfreeze);
-        sleep(Duration::from_millis(190_000 - world.now_ms() % 60_000)).await;
 
         tokio::select! {
             biased;
             () = fault(&world) => {}
-            _ = office.run(&plan, 1) => panic!("the fault never struck"),
+            _ = office.run(&payroll) => panic!("the fault never struck"),
         }
-        let is_declined = office.reports_a_decline(&plan, 0).await;
+        let is_declined = office.reports_a_decline(&payroll).await;
         world.end_faults();
         sleep(HOUR / 60).await;
         is_declined
@@ -70,73 +65,66 @@ async fn nor_while_a_liar_keeps_that_try_back() {
 async fn a_decline_that_was_reported_again_and_again_is_retried_without_a_wait() {
     let (world, wage) =
         (World::calm(), ("0:1".parse().unwrap(), "2:1".parse().unwrap(), Amount(1)));
-    let (office, plan) = (Office::new(&world), plan("may", &[wage], true));
+    let (office, payroll) = (Office::new(&world), file(&[wage], true));
     let story = async {
-        sleep(Duration::from_millis(70_000 - world.now_ms() % 60_000)).await;
         world.change(wage.1, AccountChange::Freeze);
         for _ in 0..5 {
-            assert!(office.reports_a_decline(&plan, 0).await);
+            assert!(office.reports_a_decline(&payroll).await);
         }
         world.change(wage.1, AccountChange::Unfreeze);
-        assert!(timeout(Duration::from_secs(10), office.run(&plan, 0)).await.unwrap());
+        assert!(timeout(Duration::from_secs(10), office.run(&payroll)).await.unwrap());
     };
     world.during(story).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_try_that_the_fence_finds_paid_is_waited_for_even_if_the_date_steps_back() {
+async fn a_try_that_is_in_flight_is_waited_for_even_if_the_date_steps_back() {
     let (world, payee) = (World::calm(), "2:1".parse().unwrap());
     let wages = ["0:1", "1:1"].map(|payer| (payer.parse().unwrap(), payee, Amount(100)));
-    let (office, plan) = (Office::new(&world), plan("may", &wages, false));
+    let (office, payroll) = (Office::new(&world), file(&wages, false));
     let story = async {
         world.change(payee, AccountChange::Freeze);
-        assert!(office.reports_a_decline(&plan, 0).await);
+        assert!(office.reports_a_decline(&payroll).await);
         world.change(payee, AccountChange::Unfreeze);
-        sleep(Duration::from_millis(190_000 - world.now_ms() % 60_000)).await;
 
-        let (link, records) = (Link::new(&world, &plan, 0), office.folder.path().join("0"));
-        let mut payer = Payer::begin(&link, &plan, &records, None, PATIENCE).await.ok().unwrap();
         let cut = async {
             world.await_hold(OTHER).await;
             world.deafen(OTHER, HOUR);
         };
-        assert!(!tokio::join!(office.run(&plan, 1), cut).0);
+        assert!(!tokio::join!(office.run(&payroll), cut).0);
         let step_back = async {
             sleep(Duration::from_secs(1)).await;
             world.set_clocks(-600_000);
             sleep(Duration::from_secs(8)).await;
             world.end_faults();
         };
-        let bar = ProgressBar::hidden();
-        assert!(tokio::join!(payer.pay(false, &bar), step_back).0.is_ok());
-        assert!(payer.record.payments[0].is_paid(), "it ended, with no outcome and no reason");
+        assert!(tokio::join!(office.run_with(&payroll, 0, false), step_back).0);
     };
     world.during(story).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn more_declines_than_one_note_has_stand_on_another_machine_a_year_later() {
+async fn more_declines_than_one_window_has_stand_months_later() {
     let (world, payee) = (World::calm(), "2:1".parse().unwrap());
     let wages = Vec::from_iter((1..=300).map(|it| ("0:1".parse().unwrap(), payee, Amount(it))));
-    let (office, plan) = (Office::new(&world), plan("may", &wages, true));
+    let (office, payroll) = (Office::new(&world), file(&wages, true));
     let story = async {
         world.change(payee, AccountChange::Freeze);
-        assert!(office.reports_a_decline(&plan, 0).await);
+        assert!(office.reports_a_decline(&payroll).await);
         world.change(payee, AccountChange::Unfreeze);
-        world.set_clocks(366 * 86_400_000);
-        assert!(office.reports_a_decline(&plan, 1).await);
+        world.set_clocks(89 * 86_400_000);
+        assert!(office.reports_a_decline(&payroll).await);
     };
     world.during(story).await;
     assert_eq!(world.credits(payee), []);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_decline_that_has_no_note_is_found_beside_a_line_that_was_paid() {
+async fn a_decline_that_a_killed_run_never_reported_stands() {
     let world = World::calm();
     let wages = ["2:1", "2:2"].map(|to| ("0:1".parse().unwrap(), to.parse().unwrap(), Amount(1)));
-    let (office, plan) = (Office::new(&world), plan("may", &wages, true));
+    let (office, payroll) = (Office::new(&world), file(&wages, true));
     let story = async {
-        sleep(Duration::from_millis(130_000 - world.now_ms() % 60_000)).await;
         world.change(wages[0].1, AccountChange::Freeze);
         let payment = async {
             while world.credits(wages[1].1).is_empty() {
@@ -145,12 +133,54 @@ async fn a_decline_that_has_no_note_is_found_beside_a_line_that_was_paid() {
         };
         tokio::select! {
             () = payment => {}
-            _ = office.run(&plan, 0) => panic!("it was not killed"),
+            _ = office.run(&payroll) => panic!("it was not killed"),
         }
         world.change(wages[0].1, AccountChange::Unfreeze);
         sleep(HOUR).await;
-        assert!(office.reports_a_decline(&plan, 1).await);
+        assert!(office.reports_a_decline(&payroll).await);
     };
     world.during(story).await;
     assert_eq!(world.credits(wages[0].1), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_retry_that_came_to_nothing_nor_another_payers_decline_lifts_a_decline() {
+    let (world, payee) = (World::calm(), "1:1".parse().unwrap());
+    let [first, second] =
+        ["0:1", "0:2"].map(|it| file(&[(it.parse().unwrap(), payee, Amount(1))], true));
+    let office = Office::new(&world);
+    let story = async {
+        world.change(payee, AccountChange::Freeze);
+        sleep(Duration::from_secs(60)).await;
+        assert!(office.reports_a_decline(&first).await);
+        assert!(office.reports_a_decline(&correction(&second, 1)).await);
+        world.change(payee, AccountChange::Unfreeze);
+        sleep(Duration::from_secs(60)).await;
+        world.halt(OTHER, HOUR);
+        assert!(!office.run(&second).await);
+        world.end_faults();
+        sleep(Duration::from_secs(60)).await;
+        assert!(office.reports_a_decline(&second).await);
+        assert!(office.reports_a_decline(&correction(&first, 1)).await);
+        assert_eq!(world.credits(payee), []);
+        assert!(office.run(&first).await);
+    };
+    world.during(story).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_the_retry_of_an_equal_line() {
+    let (world, wage) =
+        (World::calm(), ("0:1".parse().unwrap(), "2:1".parse().unwrap(), Amount(1)));
+    let (office, once, twice) = (Office::new(&world), file(&[wage], true), file(&[wage; 2], true));
+    let story = async {
+        world.change(wage.1, AccountChange::Freeze);
+        assert!(office.reports_a_decline(&once).await);
+        world.change(wage.1, AccountChange::Unfreeze);
+        assert!(office.reports_a_decline(&correction(&twice, 2)).await);
+        assert!(office.run(&correction(&once, 1)).await);
+        assert!(office.reports_a_decline(&correction(&twice, 1)).await);
+    };
+    world.during(story).await;
+    assert_eq!(world.credits(wage.1).len(), 1);
 }

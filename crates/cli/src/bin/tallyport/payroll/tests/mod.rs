@@ -7,17 +7,16 @@ mod outages;
 mod random;
 mod world;
 
-use std::{cell::RefCell, ffi::OsString, fs, time::Duration};
+use std::{cell::RefCell, time::Duration};
 
 use indicatif::ProgressBar;
-use tallyport_protocol::{AccountId, Amount, CooperativeId, Transfer};
-use tempfile::TempDir;
-use tokio::time::Instant;
+use tallyport_protocol::{AccountId, Amount, Transfer};
+use tokio::time::{Instant, timeout};
 
-use self::world::{COOPERATIVES, Link, World};
+use self::world::{Link, World};
 use super::{
-    paying::Payer,
-    plan::Plan,
+    paying::{Holder, Payer, Progress},
+    plan::{Occasion, Plan},
     sheet::{Line, Sheet},
     stop::{Refusal, Stop},
 };
@@ -27,126 +26,113 @@ const PATIENCE: Duration = Duration::from_secs(15);
 /// A payer, a payee and an amount.
 type Payment = (AccountId, AccountId, Amount);
 
-fn plan(name: &str, payments: &[Payment], by_line: bool) -> Plan {
-    let line = |(number, &(from, to, amount))| Line {
-        number,
-        from,
-        to,
-        amount,
-        reference: String::new(),
-        end_to_end: String::new(),
-    };
-    let sheet = Sheet {
-        bytes: Vec::new(),
-        exponent: Default::default(),
-        lines: (2..).zip(payments).map(line).collect(),
-    };
-    Plan::new(name.into(), false, sheet, by_line).unwrap()
+/// A file and its flags. Every payroll has one name.
+#[derive(Clone)]
+struct File {
+    employer: AccountId,
+    lines: Vec<Payment>,
+    by_line: bool,
+    /// What `--expect-unpaid` says, if it is a correction.
+    unpaid: Option<Amount>,
 }
 
-/// The same file with `--correction`.
-fn correction(of: &Plan) -> Plan {
-    let lines = Vec::from_iter(of.sheet.lines.iter().map(|it| (it.from, it.to, it.amount)));
-    let mut plan = plan(of.name.to_str().unwrap(), &lines, of.transfers.len() > 1);
-    plan.is_correction = true;
-    plan
+/// A file of the employer 0:1.
+fn file(lines: &[Payment], by_line: bool) -> File {
+    File { employer: AccountId::new(0, 1), lines: lines.to_vec(), by_line, unpaid: None }
 }
 
-/// The machines that run payrolls.
+fn correction(of: &File, unpaid: u64) -> File {
+    File { unpaid: Some(Amount(unpaid)), ..of.clone() }
+}
+
+impl File {
+    fn plan(&self, date_ms: u64) -> Plan {
+        let line = |(number, &(from, to, amount))| {
+            let (reference, end_to_end) = Default::default();
+            Line { number, from, to, amount, reference, end_to_end }
+        };
+        let sheet = Sheet { bytes: Vec::new(), lines: (2..).zip(&self.lines).map(line).collect() };
+        let transfers = sheet.transfers(Some(self.employer), self.by_line).unwrap();
+        let occasion = Occasion { employer: self.employer, name: "may".to_owned(), date_ms };
+        Plan::new(occasion, transfers, self.unpaid)
+    }
+}
+
+/// The machines that run payrolls. They share nothing, and no run leaves anything to the next.
 struct Office<'a> {
     world: &'a World,
-    folder: TempDir,
-    /// What a key would say of the first run.
-    since_ms: Option<u64>,
-    /// Whether a machine has every cooperative's key, and not only its file's payers'.
-    has_all_keys: bool,
-    /// Whether a run that is told to add `--correction` is made again with that.
+    /// Every run's `--date`.
+    date_ms: u64,
+    /// Whether a run that is told to add `--correction` is made again with that, and with the total that it asks for.
     takes_advice: bool,
-    /// The name and the transfers of each run that was not refused at its start.
-    begun: RefCell<Vec<(OsString, Vec<Transfer>)>>,
+    /// The employer and the plan's tag of each run that was not refused at its start.
+    begun: RefCell<Vec<(AccountId, u64)>>,
     /// Each payee that a run which exited 1 called unpaid, with when that run began.
     declines: RefCell<Vec<(AccountId, Instant)>>,
-    /// Each transfer that such a run reported as declined, with its payroll's name.
-    standing: RefCell<Vec<(OsString, Transfer)>>,
+    /// Each transfer that such a run reported as declined, with its employer.
+    standing: RefCell<Vec<(AccountId, Transfer)>>,
 }
 
 impl<'a> Office<'a> {
     fn new(world: &'a World) -> Self {
-        // Records are synced at every step, which takes long on a disk.
-        let folder = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
-        Self {
-            world,
-            folder,
-            since_ms: None,
-            has_all_keys: false,
-            takes_advice: false,
-            begun: RefCell::default(),
-            declines: RefCell::default(),
-            standing: RefCell::default(),
-        }
+        let (begun, declines, standing) = Default::default();
+        Self { world, date_ms: world.now_ms(), takes_advice: false, begun, declines, standing }
     }
 
     /// Returns whether the run says that everyone is paid.
-    async fn run(&self, plan: &Plan, machine: usize) -> bool {
-        self.run_with(plan, machine, 0, true).await
+    async fn run(&self, file: &File) -> bool {
+        self.run_with(file, 0, true).await
     }
 
     /// Returns whether the run, without `--retry-declined`, exits 1.
-    async fn reports_a_decline(&self, plan: &Plan, machine: usize) -> bool {
+    async fn reports_a_decline(&self, file: &File) -> bool {
         let before = self.declines.borrow().len();
-        self.run_with(plan, machine, 0, false).await;
+        self.run_with(file, 0, false).await;
         self.declines.borrow().len() > before
     }
 
     /// [`Self::run`] on a machine whose clock is ahead by `skew_ms`.
-    async fn run_with(
-        &self,
-        plan: &Plan,
-        machine: usize,
-        skew_ms: i64,
-        retry_declined: bool,
-    ) -> bool {
-        let (mut link, began) = (Link::new(self.world, plan, skew_ms), Instant::now());
-        if self.has_all_keys {
-            link.keys.extend((0..COOPERATIVES).map(CooperativeId));
-        }
+    async fn run_with(&self, file: &File, skew_ms: i64, retry_declined: bool) -> bool {
+        let (employer, plan, began) = (file.employer, file.plan(self.date_ms), Instant::now());
+        let mut link = Link::new(self.world, employer.cooperative, skew_ms);
         if !retry_declined {
             let standing = self.standing.borrow().clone().into_iter();
-            link.barred = standing.filter(|it| it.0 == plan.name).map(|it| it.1).collect();
+            link.barred = standing.filter(|it| it.0 == employer).map(|it| it.1).collect();
         }
-        let records = self.folder.path().join(machine.to_string());
-        fs::create_dir_all(&records).unwrap();
+        let mut payments = vec![super::Payment::default(); plan.lines.len()];
         let run = async {
-            let mut payer = Payer::begin(&link, plan, &records, self.since_ms, PATIENCE).await?;
-            self.begun.borrow_mut().push((plan.name.clone(), plan.transfers.clone()));
-            match payer.pay(retry_declined, &ProgressBar::hidden()).await {
-                Err(stop @ Stop::Refusal(_)) => Err(stop),
-                paid => Ok((payer, paid.is_ok())),
-            }
+            // The command gives up on a shard that has no pulse. This goes on, with lists that may be old.
+            _ = timeout(Duration::from_secs(5), link.await_pulse()).await;
+            let payer = Payer { home: &link, plan: &plan, patience: PATIENCE };
+            let listing = payer.list(&mut payments).await?;
+            listing.admit(&plan)?;
+            self.begun.borrow_mut().push((employer, plan.tag));
+            payer.pay(listing, &mut payments, retry_declined, &ProgressBar::hidden()).await
         };
-        let (payer, has_finished) = match run.await {
-            Ok(ending) => ending,
+        let unpaid = match run.await {
+            Ok(()) => None,
             Err(Stop::Refusal(Refusal::OtherFile)) if self.takes_advice => {
-                let is_draft = |(name, transfers): &(OsString, Vec<Transfer>)| {
-                    (*name == plan.name && *transfers != plan.transfers)
-                        && transfers.iter().any(|it| !plan.is_anothers(it))
-                };
+                let is_draft = |it: &(AccountId, u64)| it.0 == employer && it.1 != plan.tag;
                 assert!(self.begun.borrow().iter().any(is_draft), "the file has not changed");
-                let plan = correction(plan);
-                return Box::pin(self.run_with(&plan, machine, skew_ms, retry_declined)).await;
+                Some(file.lines.iter().map(|it| it.2).sum())
             }
+            Err(Stop::Refusal(Refusal::OtherUnpaid(unpaid))) if self.takes_advice => Some(unpaid),
             Err(_) => return false,
         };
-        if has_finished {
-            let aborted = payer.record.payments.iter().filter(|payment| payment.is_aborted());
-            let payees = aborted.flat_map(|payment| &payment.transfer.credits);
-            self.declines.borrow_mut().extend(payees.map(|leg| (leg.account, began)));
-            let declined =
-                payer.record.payments.iter().filter(|it| it.progress.decline().is_some());
-            self.standing
-                .borrow_mut()
-                .extend(declined.map(|it| (plan.name.clone(), it.transfer.clone())));
+        if let Some(Amount(unpaid)) = unpaid {
+            return Box::pin(self.run_with(&correction(file, unpaid), skew_ms, retry_declined))
+                .await;
         }
-        payer.record.payments.iter().all(|payment| payment.is_paid())
+        let holders = Vec::from_iter(payments.into_iter().map(|it| match it.progress {
+            Progress::Ended(holder @ Holder { receipt: Some(_), .. }) => holder,
+            _ => panic!("a run has finished without a line's receipt"),
+        }));
+        for (line, holder) in plan.lines.iter().zip(&holders).filter(|it| it.1.abort.is_some()) {
+            let payees = line.transfer.credits.iter().map(|leg| (leg.account, began));
+            self.declines.borrow_mut().extend(payees);
+            let declined = holder.is_decline().then(|| (employer, line.transfer.clone()));
+            self.standing.borrow_mut().extend(declined);
+        }
+        holders.iter().all(|holder| holder.abort.is_none())
     }
 }

@@ -1,14 +1,18 @@
 //! Payrolls at random: files that are edited, sorted, copied and run in both modes, on several machines
-//! at once, with lost records, kills, wrong clocks and [faults](super::world). No payee is paid twice, no
-//! decline hides an earlier request or is tried again unasked, and once the faults are over some file can be finished.
+//! at once, with kills, wrong clocks and [faults](super::world). No payee is paid twice, what is paid fits one
+//! file, no decline hides an earlier request or is tried again unasked, and once the faults are over some file
+//! can be finished.
 //!
-//! Each payee has one line, which is the same in every file that has it. A seed's files have one name.
-//! A second test has a bad line that is corrected, a line that is due twice, and two employers with one name.
-//! In a third, each file has other payers, of any cooperative.
+//! | Files | Have |
+//! |---|---|
+//! | `edits` | One line for each payee, which is the same in every file that has it |
+//! | `corrections` | A bad line that is corrected, a line that is due twice, and two employers with one name |
+//! | `other_payers` | Other payers in each, of any cooperative |
+//! | `rivals` | Their own payees for some lines |
 //!
 //! `PAYROLL_SEEDS=1000..6000 cargo test --workspace --bin tallyport payroll` runs other seeds.
 
-use std::{env, ops::Range, time::Duration};
+use std::{cell::Cell, env, ops::Range, time::Duration};
 
 use futures::future::join_all;
 use rand::{
@@ -16,15 +20,14 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use rand_chacha::ChaCha8Rng;
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::{AccountChange, AccountId, Amount, CooperativeId, ShardId};
 use tokio::time::{sleep, timeout};
 
 use super::{
-    Office, Payment, plan,
+    File, Office, Payment,
     world::{COOPERATIVES, World},
 };
-use crate::payroll::{KEY_MARGIN_MS, plan::Plan};
+use crate::payroll::plan::LIFETIME_MS;
 
 const SEEDS: Range<u64> = 0..1_000;
 
@@ -52,19 +55,17 @@ fn nor_does_that_keep_a_corrected_file_from_being_paid_in_full() {
 }
 
 #[test]
-fn no_payee_of_two_employers_is_paid_twice_where_a_machine_has_only_its_payers_keys() {
-    let draw =
-        |rng: &mut ChaCha8Rng| Files { complete: 0, has_all_keys: false, ..corrections(rng) };
-    assert_every_seed_holds(draw, |_| {});
-    assert_every_seed_holds(draw, |world| world.has_lapses = true);
+fn what_is_paid_fits_one_file_though_each_has_its_own_version_of_a_line() {
+    assert_every_seed_holds(rivals, |_| {});
+    assert_every_seed_holds(rivals, |world| world.has_lapses = true);
 }
 
 #[test]
-#[known_issue(U23)]
-fn such_machines_can_finish_the_files_of_both_employers() {
-    let draw = |rng: &mut ChaCha8Rng| Files { has_all_keys: false, ..corrections(rng) };
-    assert_every_seed_holds(draw, |_| {});
-    assert_every_seed_holds(draw, |world| world.has_lapses = true);
+fn no_payee_is_paid_twice_while_the_ledger_drops_the_payrolls_keys() {
+    for draw in [edits, rivals] {
+        let sweeps = assert_every_seed_holds(|rng| Files { is_old: true, ..draw(rng) }, |_| {});
+        assert!(sweeps > 0, "no key was ever dropped");
+    }
 }
 
 #[test]
@@ -74,7 +75,7 @@ fn no_payee_is_paid_twice_whoever_pays() {
 
 #[test]
 fn each_payee_is_paid_once_though_clients_withdraw_attempts() {
-    for draw in [edits, corrections, other_payers] {
+    for draw in [edits, corrections, other_payers, rivals] {
         assert_every_seed_holds(draw, |world| {
             (world.has_lapses, world.has_withdrawals) = (true, true)
         });
@@ -85,49 +86,79 @@ fn each_payee_is_paid_once_though_clients_withdraw_attempts() {
 fn other_payers(rng: &mut ChaCha8Rng) -> Files {
     let (mut payments, by_line) = (payments(rng), rng.random_bool(0.7));
     payments.extend(payments.choose(rng).copied().filter(|_| by_line));
-    let file = |_| {
+    let version = |_| {
         let mut lines = payments.clone();
         lines.shuffle(rng);
         let payers = [(); 2].map(|()| CooperativeId(rng.random_range(0..COOPERATIVES)));
         lines.iter_mut().for_each(|line| line.0.cooperative = *payers.choose(rng).unwrap());
-        plan("may", &lines, by_line)
+        file(payments[0].0, &lines, by_line)
     };
-    let plans = (0..3).map(file).collect();
-    Files { payments, plans, complete: 3, may_have_key: true, has_all_keys: true }
+    let files = (0..3).map(version).collect();
+    Files { payments, files, complete: 3, is_old: false }
 }
 
 fn edits(rng: &mut ChaCha8Rng) -> Files {
-    let payments = payments(rng);
-    let are_copies = rng.random_bool(0.4);
-    let may_have_key = !are_copies && rng.random_bool(0.8);
-    Files {
-        plans: plans(rng, &payments, are_copies),
-        payments,
-        complete: 0,
-        may_have_key,
-        has_all_keys: false,
-    }
+    let (payments, are_copies) = (payments(rng), rng.random_bool(0.4));
+    Files { files: versions(rng, &payments, are_copies), payments, complete: 0, is_old: false }
+}
+
+/// Three files, each of which has the first line as the others do, and may have its own payee in any other.
+fn rivals(rng: &mut ChaCha8Rng) -> Files {
+    let (first, by_line) = (payments(rng), rng.random_bool(0.8));
+    let version = |number: u64| {
+        let mut lines = first[..3].to_vec();
+        for line in lines[1..].iter_mut().filter(|_| rng.random()) {
+            line.1.member += 3 * number;
+        }
+        file(first[0].0, &lines, by_line)
+    };
+    let files = Vec::from_iter((0..3).map(version));
+    let mut payments = Vec::from_iter(files.iter().flat_map(|it| it.lines.clone()));
+    payments.sort_by_key(|it| it.1);
+    payments.dedup_by_key(|it| it.1);
+    Files { payments, files, complete: 0, is_old: false }
 }
 
 struct Files {
     payments: Vec<Payment>,
-    plans: Vec<Plan>,
-    /// So many of the first plans lack nothing that another can pay, and so can always be finished.
+    files: Vec<File>,
+    /// So many of the first files lack nothing that another can pay, and so can always be finished.
     complete: usize,
-    may_have_key: bool,
-    /// Whether a machine has every cooperative's key, and not only its file's payers'.
-    has_all_keys: bool,
+    /// Whether the payroll's time runs out during the story.
+    is_old: bool,
 }
 
-fn assert_every_seed_holds(draw: fn(&mut ChaCha8Rng) -> Files, prepare: fn(&mut World)) {
+/// Every transfer needs a payer at the employer's cooperative. So where one has none, its first payer
+/// is given an account there.
+fn file(employer: AccountId, lines: &[Payment], by_line: bool) -> File {
+    let (mut lines, own) = (lines.to_vec(), employer.cooperative);
+    let size = if by_line { 1 } else { lines.len() };
+    for transfer in lines.chunks_mut(size) {
+        if transfer.iter().all(|it| it.0.cooperative != own) {
+            let AccountId { cooperative, member } = transfer[0].0;
+            let member = if member == 0 { 11 + u64::from(cooperative.0) } else { member };
+            transfer[0].0 = AccountId { cooperative: own, member };
+        }
+    }
+    File { employer, lines, by_line, unpaid: None }
+}
+
+/// Returns in how many seeds the ledger has dropped keys.
+fn assert_every_seed_holds(
+    draw: impl Fn(&mut ChaCha8Rng) -> Files,
+    prepare: fn(&mut World),
+) -> usize {
     let seeds = env::var("PAYROLL_SEEDS").map_or(SEEDS, |text| {
         let (first, end) = text.split_once("..").expect("a range such as 0..100");
         first.parse().unwrap()..end.parse().unwrap()
     });
+    let sweeps = Cell::new(0);
     let failures = Vec::from_iter(seeds.filter_map(|seed| {
-        simulate(play(seed, draw, prepare)).err().map(|failure| format!("seed {seed}: {failure}"))
+        let played = simulate(play(seed, &draw, prepare, &sweeps));
+        played.err().map(|failure| format!("seed {seed}: {failure}"))
     }));
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+    sweeps.get()
 }
 
 /// Runs a future in a time of its own, which passes whenever all are waiting.
@@ -138,35 +169,36 @@ fn simulate<T>(future: impl Future<Output = T>) -> T {
 
 async fn play(
     seed: u64,
-    draw: fn(&mut ChaCha8Rng) -> Files,
+    draw: impl Fn(&mut ChaCha8Rng) -> Files,
     prepare: fn(&mut World),
+    sweeps: &Cell<usize>,
 ) -> Result<(), String> {
     let (mut world, mut rng) = (World::new(seed), ChaCha8Rng::seed_from_u64(!seed));
     prepare(&mut world);
-    let Files { payments, plans, complete, may_have_key, has_all_keys } = draw(&mut rng);
-    let has_key = may_have_key && rng.random();
-    let since_ms = has_key.then(|| world.now_ms() - KEY_MARGIN_MS);
-    let office = Office { since_ms, has_all_keys, takes_advice: true, ..Office::new(&world) };
+    let Files { payments, files, complete, is_old } = draw(&mut rng);
+    let mut office = Office { takes_advice: true, ..Office::new(&world) };
+    if is_old {
+        office.date_ms -= LIFETIME_MS - rng.random_range(0..100_000);
+        world.network.shards().for_each(|it| world.stir(it, Duration::from_secs(130)));
+    }
 
     let mut start = Duration::ZERO;
-    let runs = Vec::from_iter((0..RUNS).map(|number| {
+    let runs = Vec::from_iter((0..RUNS).map(|_| {
         start += pick(&mut rng, &[50, 2_000, 30_000, 100_000]);
-        // A machine of its own is the same as a record that was lost.
-        let machine = if rng.random() { rng.random_range(0..2) } else { 2 + number };
         let skew_ms = if rng.random_bool(0.2) { rng.random_range(-25_000..25_000) } else { 0 };
-        let run = office.run_with(plans.choose(&mut rng).unwrap(), machine, skew_ms, rng.random());
+        let run = office.run_with(files.choose(&mut rng).unwrap(), skew_ms, rng.random());
         let (start, life) = (start, pick(&mut rng, &[3_000, 20_000, 200_000, 200_000]));
         async move {
             sleep(start).await;
             _ = timeout(life, run).await;
         }
     }));
-    // One file is also run on a new machine whenever a shard seems to be back.
-    let watched = plans.choose(&mut rng).unwrap();
+    // One file is also run whenever a shard seems to be back.
+    let watched = files.choose(&mut rng).unwrap();
     let watch = async {
-        for machine in 50.. {
+        loop {
             world.await_stutter().await;
-            office.run(watched, machine).await;
+            office.run(watched).await;
         }
     };
     let story = async {
@@ -177,9 +209,9 @@ async fn play(
         // By then all that was kept back has come.
         sleep(Duration::from_secs(200)).await;
         let mut finished = Vec::new();
-        for (number, plan) in plans.iter().enumerate() {
-            if office.run(plan, 100 + number).await {
-                finished.push(plan);
+        for (number, file) in files.iter().enumerate() {
+            if office.run(file).await {
+                finished.push(file);
             } else if number < complete {
                 return Err(format!("file {number} could not be finished"));
             }
@@ -190,13 +222,21 @@ async fn play(
 
     for &(_, payee, _) in &payments {
         let credits = world.credits(payee);
-        let times = |plan: &Plan| plan.sheet.lines.iter().filter(|line| line.to == payee).count();
+        let times = |file: &File| file.times(payee);
         let least = finished.iter().copied().map(times).max().unwrap_or(0);
         let most = payments.iter().filter(|it| it.1 == payee).count();
         if !(least..=most).contains(&credits.len()) {
             return Err(format!("{payee} was paid {} times: {credits:?}", credits.len()));
         }
     }
+    for employer in files.iter().map(|it| it.employer) {
+        let own = || files.iter().filter(|it| it.employer == employer);
+        let payees = || own().flat_map(|it| &it.lines).map(|it| it.1);
+        if !own().any(|file| payees().all(|it| world.credits(it).len() <= file.times(it))) {
+            return Err(format!("what {employer} has paid fits none of its files"));
+        }
+    }
+    sweeps.update(|it| it + usize::from(world.has_swept(files[0].employer.cooperative)));
     for &(payee, began) in office.declines.borrow().iter() {
         // Of a line that is due twice, one may be paid and the other declined.
         let is_single = payments.iter().filter(|it| it.1 == payee).count() == 1;
@@ -207,7 +247,17 @@ async fn play(
     if world.has_paid_a_barred_transfer() {
         return Err("a decline was reported, and a later run paid it unasked".to_owned());
     }
-    if finished.is_empty() { Err("no file could be finished".to_owned()) } else { Ok(()) }
+    if finished.is_empty() && !is_old {
+        Err("no file could be finished".to_owned())
+    } else {
+        Ok(())
+    }
+}
+
+impl File {
+    fn times(&self, payee: AccountId) -> usize {
+        self.lines.iter().filter(|line| line.1 == payee).count()
+    }
 }
 
 /// The payers are of one, two or three cooperatives.
@@ -228,7 +278,7 @@ fn payments(rng: &mut ChaCha8Rng) -> Vec<Payment> {
 }
 
 /// A file, and two more that are made of it.
-fn plans(rng: &mut ChaCha8Rng, payments: &[Payment], are_copies: bool) -> Vec<Plan> {
+fn versions(rng: &mut ChaCha8Rng, payments: &[Payment], are_copies: bool) -> Vec<File> {
     let (mut lines, mut by_line) = (payments[..rng.random_range(1..=4)].to_vec(), rng.random());
     let next = |number| {
         match rng.random_range(0..if are_copies { 3 } else { 6 }) {
@@ -237,7 +287,7 @@ fn plans(rng: &mut ChaCha8Rng, payments: &[Payment], are_copies: bool) -> Vec<Pl
             1 => by_line ^= true,
             2 => lines.shuffle(rng),
             3 if lines.len() > 1 => _ = lines.remove(rng.random_range(0..lines.len())),
-            // The lowest cooperative is the one that submits them all.
+            // One cooperative's lines go.
             4 => {
                 let payers = lines.iter().map(|line| line.0);
                 if let (Some(lowest), true) =
@@ -252,7 +302,7 @@ fn plans(rng: &mut ChaCha8Rng, payments: &[Payment], are_copies: bool) -> Vec<Pl
                 }
             }
         }
-        plan("pay-0.csv", &lines, by_line)
+        file(payments[0].0, &lines, by_line)
     };
     (0..3).map(next).collect()
 }
@@ -260,7 +310,7 @@ fn plans(rng: &mut ChaCha8Rng, payments: &[Payment], are_copies: bool) -> Vec<Pl
 /// A whole file, another employer's of that name, and two drafts of the first, in other orders.
 fn corrections(rng: &mut ChaCha8Rng) -> Files {
     let mut own = payments(rng);
-    let (may_have_key, by_line) = (rng.random(), rng.random_bool(0.7));
+    let by_line = rng.random_bool(0.7);
     // One transfer would make one credit of the two.
     own.extend(own.choose(rng).copied().filter(|_| by_line));
     let other = |&(from, to, amount): &Payment| {
@@ -271,16 +321,16 @@ fn corrections(rng: &mut ChaCha8Rng) -> Files {
         )
     };
     let others = Vec::from_iter(own[..2].iter().map(other));
-    let mut plans = vec![plan("pay.csv", &own, by_line), plan("pay.csv", &others, rng.random())];
+    let mut files = vec![file(own[0].0, &own, by_line), file(others[0].0, &others, rng.random())];
     for _ in 0..2 {
         let mut draft = own.clone();
         draft.shuffle(rng);
         draft.truncate(rng.random_range(2..=draft.len()));
         let bad = rng.random_range(0..draft.len());
         draft[bad].1.member = 63;
-        plans.push(plan("pay.csv", &draft, by_line));
+        files.push(file(own[0].0, &draft, by_line));
     }
-    Files { payments: [own, others].concat(), plans, complete: 2, may_have_key, has_all_keys: true }
+    Files { payments: [own, others].concat(), files, complete: 2, is_old: false }
 }
 
 /// For a while each, it may freeze a payee so that its line is declined, set every clock wrong, and

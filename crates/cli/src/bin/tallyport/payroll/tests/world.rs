@@ -2,7 +2,7 @@
 //!
 //! The faults are all that liars and outages can do to a client that checks its proofs. A shard halts,
 //! or makes a single block and halts again. A stream between shards is held up. A request is kept back
-//! and put in a block at any later time. A read is of any block that the client has not seen past.
+//! and put in a block at any later time. Each page of a list is of any block that the client has not seen past.
 
 use std::{
     cell::RefCell,
@@ -14,17 +14,17 @@ use std::{
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tallyport_client::{Error, Page, Selection, Statement};
+use tallyport_client::{Error, OnceRecords};
 use tallyport_ledger::{Admission, Ledger};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Amount, Certificate, Certified, CooperativeId, DecisionProof,
-    Digest, Entry, Finality, Frame, Inputs, Item, Keyring, Manifest, Network, Opening, Outcome,
-    Receipt, Request, RequestId, RequestKey, Resident, Rules, ShardId, ShardProof, Side, Signature,
-    SignedRequest, Transfer, Verified,
+    Digest, Entry, Finality, Frame, Inputs, Item, Keyring, Manifest, Network, Once, OnceName,
+    OnceTable, Opening, Outcome, Receipt, Request, RequestId, RequestKey, Rules, ShardId,
+    ShardProof, Side, Signature, SignedRequest, Transfer, Verified,
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::payroll::{plan::Plan, shards::Shards};
+use crate::payroll::home::Home;
 
 pub const COOPERATIVES: u32 = 4;
 pub const MEMBERS: u32 = 16;
@@ -63,8 +63,8 @@ struct State {
 
 struct Shard {
     ledger: Ledger,
-    /// What each of its blocks says of each of its cooperatives, by height.
-    blocks: Vec<BTreeMap<CooperativeId, Statement>>,
+    /// What each of its blocks has in each cooperative's table of payrolls, by height.
+    blocks: Vec<BTreeMap<CooperativeId, OnceRecords>>,
     /// How far its clocks are behind everyone else's.
     lag_ms: u64,
     halted_until: Instant,
@@ -210,6 +210,18 @@ impl World {
         }
     }
 
+    /// Has a shard make blocks for this long, though it has no work.
+    pub fn stir(&self, shard: ShardId, spell: Duration) {
+        let until = &mut self.state.borrow_mut().shards[shard.index()].pulse_until;
+        *until = (Instant::now() + spell).max(*until);
+    }
+
+    /// Whether a cooperative's table has dropped a key.
+    pub fn has_swept(&self, cooperative: CooperativeId) -> bool {
+        let (state, home) = (self.state.borrow(), self.network.shard_of(cooperative).unwrap());
+        state.shards[home.index()].blocks.last().unwrap()[&cooperative].floor_ms > 0
+    }
+
     pub fn change(&self, account: AccountId, change: AccountChange) {
         let id = RequestId((u128::from(self.now_ms()) << 80).to_be_bytes());
         let request =
@@ -223,6 +235,12 @@ impl World {
         let entries = state.entries.values().flatten();
         let credits = entries.filter(|it| it.account == account && it.side == Side::Credit);
         credits.map(|entry| entry.key.id).collect()
+    }
+
+    /// How often an account has been debited.
+    pub fn debits(&self, account: AccountId) -> usize {
+        let is_debit = |it: &&Entry| it.account == account && it.side == Side::Debit;
+        self.state.borrow().entries.values().flatten().filter(is_debit).count()
     }
 
     /// Whether a request that was sent before `time` has credited an account.
@@ -347,23 +365,11 @@ impl World {
             while let Some(proof) = prove(feed.len() as u64 + 1) {
                 feed.extend(proof.entries());
             }
-            let proof = ledger.prove_entry_count(cooperative, &self.certificate).unwrap();
-            let Resident { entries: latest, era, holds, backdated, .. } = proof.resident;
-            (
-                cooperative,
-                Statement {
-                    booked_ms: 0,
-                    entries: vec![],
-                    extracts: vec![],
-                    latest,
-                    height,
-                    time_ms,
-                    era,
-                    holds,
-                    backdated,
-                    switch: None,
-                },
-            )
+            let table = OnceTable::Payrolls;
+            let records = ledger.once_records(cooperative, table).cloned().collect();
+            let floor_ms = ledger.once_summary(cooperative, table).unwrap().floor_ms;
+            let (count, limit, date_ms) = (0, 0, time_ms);
+            (cooperative, OnceRecords { records, floor_ms, count, limit, date_ms, height })
         })));
     }
 }
@@ -399,16 +405,15 @@ pub struct Link<'a> {
     skew_ms: i64,
     /// How many of each shard's blocks it knows to exist.
     seen: RefCell<[usize; 2]>,
-    /// The cooperatives whose keys it has.
-    pub keys: BTreeSet<CooperativeId>,
+    /// The employer's.
+    cooperative: CooperativeId,
     /// The transfers that this run must not pay.
     pub barred: Vec<Transfer>,
 }
 
 impl<'a> Link<'a> {
-    pub fn new(world: &'a World, plan: &Plan, skew_ms: i64) -> Self {
-        let keys = plan.payers.iter().map(|it| it.cooperative).collect();
-        Self { world, skew_ms, keys, seen: [1; 2].into(), barred: Vec::new() }
+    pub fn new(world: &'a World, cooperative: CooperativeId, skew_ms: i64) -> Self {
+        Self { world, skew_ms, cooperative, seen: [1; 2].into(), barred: Vec::new() }
     }
 
     fn see(&self, shard: ShardId, blocks: usize) {
@@ -438,83 +443,69 @@ impl<'a> Link<'a> {
         headers.for_each(|header| self.see(header.shard, header.height as usize));
         (receipt.proofs.len() >= needed).then(|| Ok(receipt.clone()))
     }
-}
-
-impl Shards for Link<'_> {
-    fn network(&self) -> &Network {
-        &self.world.network
-    }
-
-    fn cooperatives(&self) -> &BTreeSet<CooperativeId> {
-        &self.keys
-    }
 
     fn now_ms(&self) -> u64 {
         self.world.now_ms().strict_add_signed(self.skew_ms)
     }
 
-    fn warn(&self, _: String) {}
-
-    fn sign(&self, request: Request) -> Result<SignedRequest, Error> {
-        request.check(&self.world.network)?;
-        Ok(self.world.sign(request))
-    }
-
-    async fn has_pulse(&self, shard: ShardId) -> bool {
-        let (enough, until) = (self.height(shard) + 3, Instant::now() + Duration::from_secs(5));
+    /// Waits for three new blocks, after which no answer is older than this call.
+    pub async fn await_pulse(&self) {
+        let shard = self.world.network.shard_of(self.cooperative).unwrap();
+        let enough = self.height(shard) + 3;
         while self.height(shard) < enough {
-            if Instant::now() > until {
-                return false;
-            }
-            self.world.state.borrow_mut().shards[shard.index()].pulse_until =
-                Instant::now() + BLOCK;
+            self.world.stir(shard, BLOCK);
             sleep(BLOCK).await;
         }
         self.see(shard, enough);
-        true
     }
 
-    async fn survey(&self, shard: ShardId) {
-        if self.world.state.borrow_mut().rng.random_bool(0.8) {
-            self.see(shard, self.height(shard));
-        }
-    }
-
-    async fn latest(&self, cooperative: CooperativeId) -> Result<Statement, Error> {
+    /// The table as of some block that it has not seen past.
+    async fn table(&self) -> OnceRecords {
         sleep(Duration::from_millis(20)).await;
-        let shard = self.world.network.shard_of(cooperative).unwrap();
+        let shard = self.world.network.shard_of(self.cooperative).unwrap();
         let State { rng, shards, is_calm, .. } = &mut *self.world.state.borrow_mut();
         let (blocks, seen) = (&shards[shard.index()].blocks, self.seen.borrow()[shard.index()]);
         let is_true = *is_calm || rng.random();
         let height = if is_true { blocks.len() } else { rng.random_range(seen..=blocks.len()) };
         self.see(shard, height);
-        Ok(blocks[height - 1][&cooperative].clone())
+        blocks[height - 1][&self.cooperative].clone()
     }
 
-    async fn read(
-        &self,
-        cooperative: CooperativeId,
-        Selection { after, dates_ms, .. }: Selection,
-        mut reader: impl FnMut(&Page) -> bool,
-    ) -> Result<(), Error> {
-        let Statement { latest, height, .. } = self.latest(cooperative).await?;
-        let state = self.world.state.borrow();
-        let entries = state.entries[&cooperative][after as usize..latest as usize].iter();
-        let entries = entries.filter(|it| dates_ms.contains(&it.time_ms)).cloned().collect();
-        reader(&Page { entries, next: latest, latest, height });
-        Ok(())
+    async fn await_answer(&self, key: RequestKey) -> Option<Receipt> {
+        loop {
+            sleep(BLOCK).await;
+            if let Some(answer) = self.answer(key) {
+                return answer.ok();
+            }
+        }
+    }
+}
+
+impl Home for Link<'_> {
+    fn sign(&self, transfer: Transfer, once: Once) -> Result<SignedRequest, Error> {
+        let now_ms = self.now_ms();
+        let id = RequestId::new(now_ms, &mut self.world.state.borrow_mut().rng);
+        let action = Action::Transfer(transfer);
+        let request = Request::new(self.cooperative, id, 60_000, action).with_once(once);
+        request.check(&self.world.network)?;
+        Ok(self.world.sign(request))
     }
 
-    /// It knows only of the blocks that it has seen.
-    async fn find(&self, key: RequestKey) -> Result<Option<Receipt>, Error> {
-        sleep(Duration::from_millis(20)).await;
-        let (state, home) = (self.world.state.borrow(), self.world.home(key));
-        let seen = self.seen.borrow()[home.index()] as u64;
-        let is_seen = |it: &&Receipt| it.proofs[0].finality.header().height <= seen;
-        Ok(state.receipts.get(&key).filter(is_seen).cloned())
+    async fn list(&self, name: OnceName) -> Result<OnceRecords, Error> {
+        let (mut first, mut second) = (self.table().await, self.table().await);
+        let middle = name.line(self.world.state.borrow_mut().rng.random_range(1..u64::MAX));
+        first.records.retain(|key, _| key.name == name && *key < middle);
+        second.records.retain(|key, _| key.name == name && *key >= middle);
+        second.records.append(&mut first.records);
+        Ok(second)
     }
 
-    async fn settle(&self, signed: &SignedRequest) -> Result<Receipt, Error> {
+    async fn receipt(&self, id: RequestId) -> Result<Option<Receipt>, Error> {
+        Ok(self.await_answer(RequestKey { submitter: self.cooperative, id }).await)
+    }
+
+    async fn settle(&self, signed: SignedRequest) -> Result<Option<Receipt>, Error> {
+        let signed = &signed;
         {
             let State { rng, waiting, sent, barred, is_calm, .. } =
                 &mut *self.world.state.borrow_mut();
@@ -535,11 +526,15 @@ impl Shards for Link<'_> {
             waiting.push((Instant::now() + delay, signed.clone()));
         }
         let _attempts = Attempts { world: self.world, signed };
-        loop {
-            sleep(BLOCK).await;
-            if let Some(answer) = self.answer(signed.request.key) {
-                return answer;
+        let misdated = async {
+            while self.now_ms() + 60_000 >= signed.request.key.id.time_ms() {
+                sleep(Duration::from_secs(1)).await;
             }
+        };
+        tokio::select! {
+            biased;
+            receipt = self.await_answer(signed.request.key) => Ok(receipt),
+            () = misdated => Ok(None),
         }
     }
 }
