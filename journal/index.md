@@ -24,7 +24,7 @@
 | Entry | Status |
 |---|---|
 | [A network is its genesis and a directory for each epoch](a-directory-for-each-epoch.md) | In force |
-| [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | In force |
+| [An attempt lapses by the ledger's clock, and a quorum signs that it has](a-quorum-signs-a-lapse.md) | In force, but for [the signing](no-code-for-old-programs.md) |
 | [What verifiers read does not change](a-receipt-keeps-its-layout.md) | In force |
 | [A term ends at one block, for seats, resumes and formats alike](a-term-ends-at-one-block.md) | In force for [the upgrade](../docs/protocol.md#the-upgrade-from-format-1) |
 | [Format 2: one change for lapses, epochs, sparse accounts and richer payments](format-2.md) | In force |
@@ -48,8 +48,21 @@
 | [Blocks that are rare for want of CPU must be large](rare-blocks-must-be-large.md) | In force |
 | [Why the replicas' cost did not halve](why-the-cost-did-not-halve.md) | A record of what is left |
 | [A client asks again for news that it has lost](lost-news.md) | In force |
-| [In ISO 20022, a transaction's own time and id are its key](iso-20022.md) | In force |
+| [In ISO 20022, a transaction's own time and id are its key](iso-20022.md) | In force for the key |
 | [Each side dates a transfer by its own entry, and the auditor by its submitter's](the-end-of-the-day.md) | In force |
+
+## Format 3
+
+| Entry | Status |
+|---|---|
+| [A member signs one thing in each round, even to give it up without a shard](one-signature-a-round.md) | In force, and [modelled](../crates/protocol/tests/models/council.rs) |
+| [Whatever cannot be undone goes by a clock that cannot leap](the-steady-clock.md) | In force |
+| [The ledger keeps once-keys, so that no client has to imitate "insert if absent"](once-keys.md) | In force |
+| [A successor network opens with its predecessor's once-keys](a-successor-inherits-once-keys.md) | In force |
+| [ISO 20022 runs on once-keys, and the switch closes its register](iso-20022-on-once-keys.md) | In force |
+| [Home admits an id a minute ahead, and nobody holds a request for its date](nobody-holds-a-request.md) | In force |
+| [A period ends by a booked date, which is in each header and never falls](the-booked-date.md) | In force |
+| [Format 3 extends format 2 in one state machine, and a genesis states its format](format-3-is-a-superset.md) | In force |
 
 ## The ledger
 
@@ -161,12 +174,12 @@
 | [A webhook is a cursor on the network's history, and only the operator aims it](webhooks.md) | In force |
 | [A gateway's patience follows its shard's real block interval](patience-follows-the-beat.md) | In force |
 | [No answer before its header is kept](no-answer-before-its-header.md) | In force |
-| [The ledger keeps a register of `TxId`s, in withdrawals](the-register-of-transactions.md) | In force |
+| [The ledger keeps a register of `TxId`s, in withdrawals](the-register-of-transactions.md) | In force in format 2, and superseded by [once-keys](iso-20022-on-once-keys.md) in format 3 |
 | [What the operator's tools cannot keep](what-the-tools-cannot-keep.md) | In force |
 | [Nothing outlives a resume](nothing-outlives-a-resume.md) | In force |
 | [One search, which ends as found, proved absent or unfinished](one-search.md) | In force |
 | [Answers and halts that stay as they are](answers-and-halts-that-stay.md) | In force |
-| [A period ends with the first block beyond it, and replicas keep the proofs](a-period-ends-once.md) | In force |
+| [A period ends with the first block beyond it, and replicas keep the proofs](a-period-ends-once.md) | In force for periods from before format 3 |
 | [Leads about clients, and their verdicts](leads-about-clients.md) | In force |
 | [What only a program of 0.2.0 still does](what-fixes-have-left.md) | In force |
 | [A lapse ends in an abort, and a window narrows so that aborts stay few](a-lapse-ends-in-an-abort.md) | In force |
@@ -177,22 +190,20 @@
 | Entry | Status |
 |---|---|
 | [The command saves a signed request before it sends it](a-command-that-may-die.md) | In force, but for [how a repeat is made safe](the-key-is-the-id.md) |
-| [A payroll has a name and a record on disk, so that it can be run again](payroll-from-a-file.md) | In force, but for [the record](a-payroll-without-a-record.md) |
 | [The console believes no replica](the-console.md) | In force |
 | [A network is deployed with no trusted dealer of keys](deploying-without-a-dealer.md) | In force |
-| [A payroll finds its earlier runs in the ledger](a-payroll-without-a-record.md) | In force |
 | [A shard is up if three leaders make new final blocks](a-shards-pulse.md) | In force |
-| [A payroll's ids are valid only until block time next steps back](ids-bound-to-an-era.md) | In force |
+| [A payroll's ids are valid only until block time next steps back](ids-bound-to-an-era.md) | In force only in format 2, since [payrolls on once-keys](payrolls-on-once-keys.md) need no eras |
 | [One reader takes files as spreadsheets save them, and refuses what has two readings (W25, W26, U1)](files-that-people-bring.md) | In force |
 | [`--timeout` bounds what a stalled network can take (T29)](one-deadline.md) | In force, as [the review](one-deadline.md#an-independent-review) left it |
 | [An output replaces only its own kind, and a run first clears its receipt files (L20, W33)](outputs-and-earlier-files.md) | In force |
 | [A shard is spread over regions and sites first, and load comes second (H26, W37)](the-widest-spread.md) | In force |
 | [Restoring, retiming and choosing a store keep what a party has (L21, L22, H29)](what-a-party-keeps.md) | In force, but `restore` now [copies everything that it does not name](bug-l29-restore-drops-a-key.md), and root [becomes the folder's owner](bug-h41-root-locks-the-service-out.md) |
-| [A payroll is known by what its payer calls it](a-payroll-is-known-by-its-name.md) | In force |
 | [One way to replace a file](one-way-to-replace-a-file.md) | In force |
 | [A folder follows amendments in one way](one-way-to-follow.md) | In force |
 | [Leads about the council](leads-about-the-council.md) | In force |
 | [Leads about operating, and their verdicts](leads-about-operating.md) | In force |
+| [Payrolls on once-keys](payrolls-on-once-keys.md) | In force |
 
 ## Testing and measuring
 
@@ -215,6 +226,8 @@
 | [Random sequences of the runbook's steps](sequences-of-the-runbooks-steps.md) | In force |
 | [A review of tests that were eased, or fail now and then](reviewing-eased-tests.md) | In force |
 | [The drill's 20 and 70 violations fit a stall of ten seconds](pausing-the-drill.md) | Record |
+| [Two checks that misjudged](two-checks-that-misjudged.md) | In force |
+| [Five planted bugs that survived](five-planted-bugs-survived.md) | In force |
 
 ## The code
 
@@ -225,6 +238,7 @@
 | [Each replica keeps a process of its own](one-process-for-a-machine.md) | In force |
 | [A release has thin link-time optimization, and the package a profile-guided build](the-build.md) | In force |
 | [Which of the admitted limits of security can be lifted](the-limits-of-security.md) | In force |
+| [Code that only lets an old program run is deleted](no-code-for-old-programs.md) | In force |
 
 ## Other systems
 
@@ -240,12 +254,15 @@
 | [History was pages of whole blocks, with no index for each decision](history-index.md) | Superseded by [segments with a catalog](a-catalog-in-the-ledger.md), kept in an archive |
 | [The consensus library runs on our own runtime, with two fsyncs a block](the-engine-in-one-future.md) | Superseded by [an engine of our own](an-engine-of-our-own.md) |
 | [The second half of a stream is reserved for cooperatives that use little of it](sharing-a-stream.md) | Superseded by [windows and turns](a-window-of-one-second.md) |
+| [A payroll has a name and a record on disk, so that it can be run again](payroll-from-a-file.md) | Superseded by [payrolls on once-keys](payrolls-on-once-keys.md) |
 | [The first gateway stored every key and outcome on its own disk](the-gateway.md) | Superseded by [the key is the id](the-key-is-the-id.md) |
 | [A client kept its last known rate for 2 s, so that a short stall was not taken for overload](a-stumble-is-not-a-surge.md) | Superseded by [a queue in the client](a-queue-in-the-client.md), and in the end by [sending at once](a-client-sends-at-once.md) |
 | [A client defers a request for up to 2 s, before it either sends or refuses it](a-queue-in-the-client.md) | Superseded by [allowances](allowances.md), and then by [a client that sends at once](a-client-sends-at-once.md) |
+| [A payroll finds its earlier runs in the ledger](a-payroll-without-a-record.md) | Superseded by [payrolls on once-keys](payrolls-on-once-keys.md) |
 | [No timeout may back off beyond what the promise of 10 s allows](waits-that-liars-cannot-grow.md) | Superseded by [views that end by agreement](a-view-ends-by-agreement.md), whose waits have no fixed bound |
 | [A shard grants each cooperative an allowance, and clients send within it](allowances.md) | Superseded by [queues that may drop](a-queue-for-each-cooperative.md) |
 | [The older rules for overload stay, and overload control has grown](the-size-of-overload-control.md) | Superseded by [queues that may drop](a-queue-for-each-cooperative.md) |
+| [A payroll is known by what its payer calls it](a-payroll-is-known-by-its-name.md) | Superseded by [payrolls on once-keys](payrolls-on-once-keys.md) |
 
 ## Bugs
 
@@ -263,7 +280,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [H5: liars with short links made every correct leader seem gone](bug-h5-racing-views.md) | Fixed |
 | [H6: one lost segment kept a replica out for ever, in silence](bug-h6-lost-segment.md) | Fixed |
 | [H7: a disk that filled while the store was away crash-looped after it was back](bug-h7-full-disk.md) | Fixed |
-| [H8: clocks that were put right kept a cooperative from paying](bug-h8-forgotten-dates.md) | Open |
+| [H8: clocks that were put right kept a cooperative from paying](bug-h8-forgotten-dates.md) | A [limit](../SECURITY.md#limits-of-the-fault-model) |
 | [H9: a shard that needed a vote which took over 3 s stopped for good](bug-h9-slow-votes.md) | Fixed |
 | [H10: a replica could not start while its folder store hung](bug-h10-hung-mount.md) | Fixed |
 | [H11: the runbook's way out of three lost disks left the shard stalled](bug-h11-three-disks.md) | Fixed |
@@ -279,7 +296,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [H21: a shard whose blocks were slower than its votes stopped for good](bug-h21-slow-blocks.md) | Fixed |
 | [H22: a power cut during a long write kept a gateway from ever starting again](bug-h22-torn-journal.md) | Fixed |
 | [H23: a replica died of a disk that had room again](bug-h23-room-again.md) | Fixed |
-| [H24: slow clocks can hold a shard's date back after an outage](bug-h24-slow-clocks.md) | Open |
+| [H24: slow clocks can hold a shard's date back after an outage](bug-h24-slow-clocks.md) | A [limit](../SECURITY.md#limits-of-the-fault-model) for a date that is over 60 s slow, which takes three faults |
 | [H27. Alerts did not fire when they should](bug-h27-silent-alerts.md) | Fixed |
 | [H30. A half-signed proposal blocked the resume of every shard](bug-h30-half-signed-when-all-is-lost.md) | Fixed |
 | [H31. Replicas that have missed two changes of seat may never catch up](bug-h31-left-behind-two-terms.md) | Fixed |
@@ -298,7 +315,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [H44. A replica that was destroyed came back without its key](bug-h44-a-destroyed-replica-comes-back.md) | Fixed |
 | [H45. One replaced key kept a gateway of several from starting](bug-h45-one-replaced-key-stops-a-gateway.md) | Fixed |
 | [H46. A shard that was lost for good blocked every later rebuild](bug-h46-a-lost-shard-blocks-rebuilds.md) | Fixed |
-| [H47: a credit whose proof is too long cannot be returned](bug-h47-a-proof-too-long-to-return.md) | Open |
+| [H47: a credit whose proof is too long cannot be returned](bug-h47-a-proof-too-long-to-return.md) | Fixed in format 3, up to a stated limit |
 | [H48: after two give-ups, the council could pass nothing](bug-h48-stuck-after-two-give-ups.md) | Fixed |
 | [H49: a link-local address in its name stopped a replica from starting](bug-h49-a-link-local-address.md) | Fixed |
 | [H50: after a fork, the runbook's steps no longer started the shard](bug-h50-a-store-kept-a-fork-alive.md) | Fixed |
@@ -312,7 +329,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [H59. Over a slow line, segments were never archived](bug-h59-a-slow-line-to-a-store.md) | Fixed |
 | [H60. A nominee that got the oldest segment waited for the pruned ones](bug-h60-an-oldest-segment-hides-a-prune.md) | Fixed |
 | [H62. A replaced replica ran for ever](bug-h62-a-replaced-replica-runs-on.md) | Fixed |
-| [H63: Python's statement of today never ended](bug-h63-a-statement-without-an-end.md) | Open in part |
+| [H63: Python's statement of today never ended](bug-h63-a-statement-without-an-end.md) | Fixed |
 | [H64. Half a give-up blocked the resume of every shard](bug-h64-no-resume-after-half-a-give-up.md) | Fixed |
 | [H65. A resume overruled an amendment that its own backup had executed](bug-h65-a-resume-under-a-used-number.md) | Fixed |
 | [H66. A client never heard that a resume had overruled its amendment](bug-h66-an-overruled-client.md) | Fixed |
@@ -321,23 +338,24 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [H69: a list of present balances needed the archive](bug-h69-the-present-needed-the-archive.md) | Fixed |
 | [H70. Nobody was left to tell a shard of its resume](bug-h70-nobody-tells-of-the-resume.md) | Open |
 | [H71. Neither of two resumes of every shard overruled the other](bug-h71-two-resumes-of-one-rank.md) | Fixed |
-| [H72: whole disks got amnesia when they came back from elsewhere](bug-h72-a-whole-disk-comes-home.md) | Open |
+| [H72: whole disks got amnesia when they came back from elsewhere](bug-h72-a-whole-disk-comes-home.md) | A [limit](../SECURITY.md#limits-of-the-fault-model) |
 | [H73. Without the command's guard, changes of seat halted shards that still ran 0.2.0](bug-h73-seats-during-the-upgrade.md) | Fixed |
-| [H74. Replicas that are misled before the next term has a block halt the shard](bug-h74-misled-before-the-next-term.md) | Open |
+| [H74. Replicas that are misled before the next term has a block halt the shard](bug-h74-misled-before-the-next-term.md) | A [limit](../SECURITY.md#limits-of-the-fault-model) |
 | [H75. A statement of half-pruned history gets no answer](bug-h75-half-pruned-and-two-out.md) | Fixed |
 | [H76: liars kept every correct leader gone after its link had closed once](bug-h76-gone-while-views-race.md) | Fixed |
-| [H77: a disk without room for a second copy of the open segment restarts without end](bug-h77-no-room-for-a-second-copy.md) | Open |
+| [H77: a disk without room for a second copy of the open segment restarts without end](bug-h77-no-room-for-a-second-copy.md) | Fixed |
 | [H78. One cooperative's new key blinded a console that had several](bug-h78-one-rekey-blinds-a-console.md) | Fixed |
 | [H79. A machine that ran already never started a new nominee](bug-h79-a-second-seat-never-starts.md) | Fixed |
 | [H80: a paused command hung every other in its folder](bug-h80-a-paused-transfer-hung-its-folder.md) | Fixed |
 | [H81: a burst of ISO 20022 payments paid nothing](bug-h81-a-burst-of-iso-payments-starved.md) | Fixed |
-| [H82: clocks that are half put right halt a shard that has two more faults](bug-h82-clocks-half-put-right.md) | Open |
+| [H82: clocks that are half put right halt a shard that has two more faults](bug-h82-clocks-half-put-right.md) | A [limit](../SECURITY.md#limits-of-the-fault-model) |
 | [H83. A shard that was moved while it was down never started](bug-h83-a-moved-shard-never-starts.md) | Fixed |
 | [H84. A dropped nominee stopped `deploy restart`](bug-h84-a-dropped-nominee-stops-a-restart.md) | Fixed |
-| [H85: after a short retention, a quiet cooperative pays no ISO 20022](bug-h85-a-short-retention-stops-iso-payments.md) | Open |
+| [H85: after a short retention, a quiet cooperative pays no ISO 20022](bug-h85-a-short-retention-stops-iso-payments.md) | Open until five days after the switch to format 3, whose [once-keys](iso-20022-on-once-keys.md) end it |
 | [H86: a date that three fast clocks had only supposed went round for ever](bug-h86-a-wrong-date-goes-round.md) | Fixed |
-| [H87: a filed ISO 20022 payment waits for its date](bug-h87-a-filed-id-waits-for-its-date.md) | Open |
-| [H88. A replica was not ready a minute after its disk had room again](bug-h88-not-ready-after-a-full-disk.md) | Open, with no marked test |
+| [H87: a filed ISO 20022 payment waits for its date](bug-h87-a-filed-id-waits-for-its-date.md) | Fixed |
+| [H88. A replica was not ready a minute after its disk had room again](bug-h88-not-ready-after-a-full-disk.md) | Fixed in the check, whose fault it was |
+| [H90. A large batch blocked a webhook for good](bug-h90-a-batch-too-large-for-its-receiver.md) | Fixed |
 | [L1: a replica vouched for history that it had only in memory](bug-l1-vouching-from-memory.md) | Fixed |
 | [L2: a refilled open segment was lost in a restart of all](bug-l2-refilled-open-segment.md) | Fixed |
 | [L3: a refilled file was not synced, so a power cut lost it](bug-l3-refilled-file.md) | Fixed |
@@ -347,9 +365,9 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [L7: `archive seed` dropped history that was only in the log](bug-l7-seeding.md) | Fixed |
 | [L8: a block with very many entries could not be refilled](bug-l8-long-blocks.md) | Fixed |
 | [L9: a file of history that could not be read was never repaired or reported](bug-l9-unreadable-file.md) | Fixed |
-| [L10 and L12: what the proof did not cover](bug-l10-silence-proves-nothing.md) | Open where no witness is heard within 1.5 s |
-| [L10 and L12: the client is a witness](bug-l10-the-client-is-a-witness.md) | Open where every witness is silent |
-| [L10: three old disks undid a confirmed commit](bug-l10-witnesses.md) | Open |
+| [L10 and L12: what the proof did not cover](bug-l10-silence-proves-nothing.md) | A [limit](../SECURITY.md#limits-of-the-fault-model) where no witness is heard within 1.5 s |
+| [L10 and L12: the client is a witness](bug-l10-the-client-is-a-witness.md) | A [limit](../SECURITY.md#limits-of-the-fault-model) where every witness is silent |
+| [L10: three old disks undid a confirmed commit](bug-l10-witnesses.md) | A [limit](../SECURITY.md#limits-of-the-fault-model) |
 | [L11: `supervise` took old data that was copied over the folder](bug-l11-copied-back.md) | Fixed |
 | [L12: after `resume`, a slice kept from the lost blocks made money](bug-l12-void-after-a-resume.md) | Fixed |
 | [L13: `rebuild` and `resume` went on past two traces of a later block](bug-l13-traces-of-a-later-block.md) | Fixed |
@@ -363,7 +381,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [L24: after a rekey, old disks turned the gateway away](bug-l24-a-grant-without-its-rekey.md) | Fixed |
 | [L25: a gateway was no witness for what only its feed had served](bug-l25-the-feed-left-no-witness.md) | Fixed |
 | [L26: a quick restart asked no witness](bug-l26-a-quick-restart-heeds-witnesses.md) | Fixed |
-| [L27: a proposal that was given up applied on one shard](bug-l27-a-given-up-proposal.md) | Open |
+| [L27: a proposal that was given up applied on one shard](bug-l27-a-given-up-proposal.md) | Fixed, by [the signing rule](one-signature-a-round.md) |
 | [L28. `prune` deleted history within a retention that had been lengthened](bug-l28-prune-misses-an-amendment.md) | Fixed |
 | [L29. `deploy restore` dropped a later member's key](bug-l29-restore-drops-a-key.md) | Fixed |
 | [L30. `rebuild` passed over a store at a wrong path](bug-l30-a-store-at-a-wrong-path.md) | Fixed |
@@ -372,7 +390,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [L33: a webhook that was removed and set again skipped entries](bug-l33-a-removed-webhook-forgot-its-place.md) | Fixed |
 | [L34: a gateway's header was never synced, and its only copy of a 202 was called a cache](bug-l34-the-header-was-never-synced.md) | Fixed |
 | [L35: old disks ended format 1 too early](bug-l35-the-upgrade-asks-its-witnesses.md) | Fixed |
-| [L36: damage to the log's last write passed for a torn write](bug-l36-a-seal-for-the-last-write.md) | Open |
+| [L36: damage to the log's last write passed for a torn write](bug-l36-a-seal-for-the-last-write.md) | A [limit](../SECURITY.md#limits-of-the-fault-model) |
 | [L37: two shards that were resumed in turn made money](bug-l37-a-second-resume-made-money.md) | Fixed |
 | [L38: a gateway that ran through a resume no longer wrote its header](bug-l38-no-witness-after-a-resume.md) | Fixed |
 | [L39. A resume dropped history that every disk had](bug-l39-a-resume-drops-the-open-segment.md) | Fixed |
@@ -391,11 +409,11 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [L52. A copied webhook skipped a successor's first entries](bug-l52-a-webhook-on-a-successor.md) | Fixed |
 | [L53: one lost segment kept every later open segment from being copied](bug-l53-one-lost-segment-loses-the-last.md) | Fixed |
 | [L54. Two exports at once lost each other's files](bug-l54-two-exports-at-once.md) | Fixed |
-| [N8: a payroll whose payers have all moved to another cooperative](bug-n8-payers-that-move.md) | Open where the run has neither the first cooperative's key nor the payroll's record, and is not given `--correction` |
+| [N8: a payroll whose payers have all moved to another cooperative](bug-n8-payers-that-move.md) | Fixed by [payrolls on once-keys](payrolls-on-once-keys.md) |
 | [N13: transfers are refused while their shards have quorums](bug-n13-refusals-with-quorums.md) | Open |
-| [N17: a payer is shown debited while the payee's shard is down](bug-n17-in-flight.md) | Open |
-| [N23: a file that is cut at the end of a line pays short](bug-n23-cut-files.md) | Open |
-| [N26: a date that is ahead ends reservations and return windows early](bug-n26-a-wrong-date-ends-reservations.md) | Open |
+| [N17: a payer is shown debited while the payee's shard is down](bug-n17-in-flight.md) | A [limit](../SECURITY.md#limits-of-the-fault-model) |
+| [N23: a file that is cut at the end of a line pays short](bug-n23-cut-files.md) | Fixed by [payrolls on once-keys](payrolls-on-once-keys.md) |
+| [N26: a date that is ahead ends reservations and return windows early](bug-n26-a-wrong-date-ends-reservations.md) | Fixed in format 3, by [the steady clock](the-steady-clock.md) |
 | [N29: proofs of double votes vanished at a restart](bug-n29-proofs-outlast-a-restart.md) | Fixed |
 | [S1: whoever coordinated a deployment could take six of a shard's keys](bug-s1-coordinator-takes-a-shard.md) | Fixed |
 | [S2: `join` skipped the plan if the manifest was already in the folder](bug-s2-join-skips-the-plan.md) | Fixed |
@@ -440,7 +458,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [T21: one replica gave up on a view, and the others waited for it in vain](bug-t21-giving-up-alone.md) | Fixed |
 | [T22: at 50,000 a second under liars, some runs refuse over 0.01%](bug-t22-refusals-under-liars.md) | Fixed: the refusals came from allowances, and [a client now sends at once](a-client-sends-at-once.md) |
 | [T23: a surge of payments to one merchant took over 4.72 s at a steady speed](bug-t23-one-merchants-tail.md) | Fixed |
-| [T24: keys of a wrong date waited for that date](bug-t24-keys-of-a-wrong-date.md) | Open for a key that is first seen after the step |
+| [T24: keys of a wrong date waited for that date](bug-t24-keys-of-a-wrong-date.md) | Fixed |
 | [T25: at 50,000 a second among colluders and restarts, some transfers took over 10 s](bug-t25-colluders-and-restarts.md) | Fixed |
 | [T26: links that take seconds break the 10 s, and liars can make that minutes](bug-t26-slow-links.md) | Open |
 | [T27: with two replicas down, one slow disk breaks the 10 s](bug-t27-one-slow-disk.md) | Fixed |
@@ -460,14 +478,14 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [T43: after 40 like debits, a payment whose time had nanoseconds stayed `PDNG`](bug-t43-like-debits-kept-a-payment-pending.md) | Fixed |
 | [T44: a caller that read slowly but steadily was cut off](bug-t44-a-steady-reader-was-cut-off.md) | Fixed |
 | [T45: a gateway's restart stopped its payments of ISO 20022](bug-t45-a-restart-stopped-iso-payments.md) | Fixed |
-| [T46: a payment of ISO 20022 can wait for history to be read](bug-t46-iso-payments-wait-for-history.md) | Open |
+| [T46: a payment of ISO 20022 can wait for history to be read](bug-t46-iso-payments-wait-for-history.md) | Open until five days after the switch to format 3, whose [once-keys](iso-20022-on-once-keys.md) end it |
 | [T47: an acceptance by a bare id read every later notice](bug-t47-a-bare-id-read-every-later-notice.md) | Fixed |
 | [T48. A change of seat just after an outage takes distant transfers past 10 s](bug-t48-a-seat-just-after-an-outage.md) | Open |
 | [T49. After a prune, a newcomer waited minutes for peers that were down](bug-t49-a-slow-newcomer-after-a-prune.md) | Fixed |
 | [T50. Distant requests lapsed while a cooperative's key was replaced twice](bug-t50-lapses-beside-two-new-keys.md) | Fixed |
 | [T52: a payroll spent its tries on minutes that were over](bug-t52-tries-spent-on-the-past.md) | Fixed |
 | [T54: a very large burst takes over 10 s to abort](bug-t54-a-burst-of-aborts.md) | Open |
-| [T55: a nearer gateway kept another's ISO 20022 payments pending](bug-t55-a-nearer-gateway-starved-another.md) | Open |
+| [T55: a nearer gateway kept another's ISO 20022 payments pending](bug-t55-a-nearer-gateway-starved-another.md) | Open in format 2 only |
 | [T56: after a change of seat, older entries were read a turn at a time](bug-t56-old-entries-waited-for-turns.md) | Fixed |
 | [T57. With syncs of 200 ms and failing replicas, transfers take over 10 s](bug-t57-slower-disks-under-churn.md) | Open |
 | [T58: a command with a fast clock withdrew an early key](bug-t58-an-early-key-was-withdrawn.md) | Fixed |
@@ -480,7 +498,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [U8: a payee's console could not look up its own credit](bug-u8-a-payees-console.md) | Fixed |
 | [U9. Two tools failed an operator who came later](bug-u9-an-operator-who-came-later.md) | Fixed |
 | [U10. The package lacked a dependency that S3 needs](bug-u10-no-ca-certificates.md) | Fixed |
-| [U11: employers with a payee in common cannot share a name](bug-u11-a-common-payee.md) | Open |
+| [U11: employers with a payee in common cannot share a name](bug-u11-a-common-payee.md) | Fixed by [payrolls on once-keys](payrolls-on-once-keys.md) |
 | [U12: a full message that repeated its namespaces was refused](bug-u12-repeated-namespaces-were-refused.md) | Fixed |
 | [U13. `deploy restore` brought back a replica whose key was shredded](bug-u13-restore-takes-a-shredded-key.md) | Fixed |
 | [U14: a gateway never caught up after a prune](bug-u14-never-caught-up.md) | Fixed |
@@ -491,8 +509,8 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [U19. The commands of ISO 20022 could not reach a gateway over HTTPS](bug-u19-iso-commands-and-https.md) | Fixed |
 | [U20. Another network's `client/` made reads time out](bug-u20-another-networks-client-folder.md) | Fixed |
 | [U21. A command said "timeout" of a commit that it knew to be in flight](bug-u21-in-flight-is-called-a-timeout.md) | Fixed |
-| [U22: a payroll that reaches no shard reports no lines](bug-u22-no-counts-without-a-shard.md) | Open |
-| [U23: a payroll can need keys beyond those of its payers](bug-u23-a-shared-name-needs-more-keys.md) | Open |
+| [U22: a payroll that reaches no shard reports no lines](bug-u22-no-counts-without-a-shard.md) | Fixed by [payrolls on once-keys](payrolls-on-once-keys.md) |
+| [U23: a payroll can need keys beyond those of its payers](bug-u23-a-shared-name-needs-more-keys.md) | Fixed by [payrolls on once-keys](payrolls-on-once-keys.md) |
 | [W1: a payroll that was run again after an outage paid twice](bug-w1-payroll-after-an-outage.md) | Fixed |
 | [W2: a payroll whose lines were sorted was paid again](bug-w2-sorted-lines.md) | Fixed |
 | [W3: a file that was edited while a run was in doubt paid a payee twice](bug-w3-edited-while-in-doubt.md) | Fixed |
@@ -527,7 +545,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [W41: amounts in a foreign currency were paid one for one](bug-w41-a-foreign-currency.md) | Fixed |
 | [W42: ambiguous lines were paid](bug-w42-ambiguous-lines.md) | Fixed |
 | [W43. A successor network paid a key again](bug-w43-a-successor-pays-again.md) | Fixed |
-| [W44: a pacs.008 that was resent with a new time paid again](bug-w44-a-resend-with-a-new-time-paid-again.md) | Open in part |
+| [W44: a pacs.008 that was resent with a new time paid again](bug-w44-a-resend-with-a-new-time-paid-again.md) | Open only for the `UETR` of what a gateway of 0.2.0 has paid in the last five days |
 | [W45: XML that was not well formed paid](bug-w45-malformed-xml-paid.md) | Fixed |
 | [W46: a console's tab that outlived its network paid twice](bug-w46-a-tab-outlives-its-network.md) | Fixed |
 | [W47: a proposal undid one of its own changes](bug-w47-a-proposal-undid-itself.md) | Fixed |
@@ -540,7 +558,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [W54: a webhook posted a credit that the gateway knew to be undone](bug-w54-a-webhook-posted-an-undone-credit.md) | Fixed |
 | [W55: a slow clock hid a reservation](bug-w55-a-slow-clock-hid-a-reservation.md) | Fixed |
 | [W56: `lookup` told a payer who had paid "Aborted. Make a new one"](bug-w56-lookup-denies-a-payroll.md) | Fixed |
-| [W57: receipts of another network or month stood for this run's](bug-w57-stale-receipts.md) | Open |
+| [W57: receipts of another network or month stood for this run's](bug-w57-stale-receipts.md) | Fixed by [payrolls on once-keys](payrolls-on-once-keys.md) |
 | [W58: `paid_now` was 3000 for a run that paid nothing](bug-w58-paid-now.md) | Fixed |
 | [W59: `status` and the alerts missed a halted shard](bug-w59-a-halt-went-unseen.md) | Fixed |
 | [W60: a POST ignored `Tallyport-Seen`](bug-w60-a-post-ignored-seen.md) | Fixed |
@@ -564,7 +582,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [W78: a stale read at a gateway of several cooperatives](bug-w78-stale-read-at-a-gateway-of-several.md) | Fixed |
 | [W79: own transfers were called foreign in a crowd](bug-w79-own-transfers-were-foreign-in-a-crowd.md) | Fixed |
 | [W80: `1,250.755` paid 1.00](bug-w80-a-split-amount-with-more-decimals.md) | Fixed |
-| [W81, W82 and U11: whose payment it is](bug-w81-not-anothers.md) | Fixed, but for U11 |
+| [W81, W82 and U11: whose payment it is](bug-w81-not-anothers.md) | Fixed by [payrolls on once-keys](payrolls-on-once-keys.md) |
 | [W83: a machine with one key of two paid a payroll again](bug-w83-one-key-of-two.md) | Fixed |
 | [W84: a pacs.028 about a payment got the status of a return](bug-w84-a-question-got-a-returns-status.md) | Fixed |
 | [W85: what a gateway of 0.2.0 had paid was said to be unpaid](bug-w85-what-0-2-0-had-paid-was-rejected.md) | Fixed |
@@ -581,33 +599,41 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [W96. An old proposal was reported as the present state](bug-w96-an-old-submission.md) | Fixed |
 | [W97: a first date that was far ahead closed every day until then](bug-w97-a-first-date-closed-the-future.md) | Fixed |
 | [W98: a resume with few stores left forgot the steps back of the date](bug-w98-a-resume-forgot-the-steps-back.md) | Fixed |
-| [W99: a currency in a title in capitals, or beside one odd cell, was passed over](bug-w99-a-title-in-capitals.md) | Open in part |
+| [W99: a currency in a title in capitals, or beside one odd cell, was passed over](bug-w99-a-title-in-capitals.md) | Fixed |
 | [W100. A misled replica vouched for a commit that its shard never made](bug-w100-a-misled-voucher.md) | Fixed |
 | [W101. A payroll paid again under a single transfer's key](bug-w101-a-payroll-under-a-used-key.md) | Fixed |
 | [W102: `archive rebuild` called a segment lost that the stores had](bug-w102-rebuild-overlooks-a-copy.md) | Fixed |
 | [W103. What was seen under an overruled amendment passed for kept](bug-w103-seen-under-an-overruled-amendment.md) | Fixed |
-| [W104. `lookup` denied a paid payroll whose key was old](bug-w104-a-payrolls-forgotten-key.md) | Fixed |
+| [W104. `lookup` denied a paid payroll whose key was old](bug-w104-a-payrolls-forgotten-key.md) | Fixed by [payrolls on once-keys](payrolls-on-once-keys.md) |
 | [W105: a short fall of the date took back a true leap](bug-w105-a-fall-took-back-a-true-leap.md) | Fixed |
-| [W106: a long outage undoes a correction of the date](bug-w106-an-outage-undoes-a-correction.md) | Open |
+| [W106: a long outage undoes a correction of the date](bug-w106-an-outage-undoes-a-correction.md) | Fixed in format 3, by [the booked date](the-booked-date.md) |
 | [W107, W108 and T51: a gateway took what was pruned for what never was](bug-w107-answers-beside-a-prune.md) | Fixed |
-| [W109. A true fork was set aside with no alarm](bug-w109-a-fork-without-an-alarm.md) | Open |
+| [W109. A true fork was set aside with no alarm](bug-w109-a-fork-without-an-alarm.md) | A [limit](../SECURITY.md#limits-of-the-fault-model) |
 | [W110: an old transaction and a new use of its id were mixed up](bug-w110-an-old-key-and-a-new-use-of-its-id.md) | Fixed |
 | [W111. `status` called a shard serving that had no room for history](bug-w111-status-misses-a-shard-without-room.md) | Fixed |
 | [W112. `status` called a running network down](bug-w112-a-running-network-is-called-down.md) | Fixed |
 | [W113: a pacs.028 about a return got the status of a payment](bug-w113-a-question-got-a-payments-status.md) | Fixed |
 | [W114. `archive verify` called a sound backup spoiled after an amendment](bug-w114-a-backup-ahead-of-its-amendments.md) | Fixed |
-| [W115: a joint transfer that all have signed is called unsigned](bug-w115-signed-and-called-unsigned.md) | Open |
+| [W115: a joint transfer that all have signed is called unsigned](bug-w115-signed-and-called-unsigned.md) | Fixed in format 3 |
 | [W116. A successor could open with a hundred times the money](bug-w116-closing-balances-times-100.md) | Fixed |
 | [W117. A freeze hid a reservation in `closing.csv`](bug-w117-a-freeze-hid-a-reservation.md) | Fixed |
 | [W118. A shard that paid was called stalled](bug-w118-a-paying-shard-is-called-stalled.md) | Fixed |
-| [W119. A command of 0.2.0 missed what a newer one had kept](bug-w119-an-old-command-in-the-folder.md) | Fixed, but for a paused command of 0.2.0 |
+| [W119. A command of 0.2.0 missed what a newer one had kept](bug-w119-an-old-command-in-the-folder.md) | Fixed, and then [no longer supported](no-code-for-old-programs.md) |
 | [W120: what 0.2.0 paid last week answered for this week's payment](bug-w120-last-weeks-payment-answered-for-this-weeks.md) | Fixed |
 | [W121: `status` called a shard stalled that it had no time for](bug-w121-status-cut-short.md) | Fixed |
 | [W122: a gateway with a fast clock can abort a fresh key](bug-w122-a-fast-gateway-aborts-a-fresh-key.md) | Fixed |
-| [W123: a gateway that was cut off rejects a copy of what paid five days ago](bug-w123-a-stale-date-rejects-what-paid.md) | Open |
-| [W124. A second correction overlooks a line that the first has paid](bug-w124-a-second-correction.md) | Open, with no attempt and no marked test |
-| [W125: a correction pays again what another name has paid](bug-w125-a-line-of-another-name.md) | Open |
-| [W126: a command in a crowd can fail to write its height for 0.2.0](bug-w126-a-crowd-warns-of-0-2-0.md) | Open |
+| [W123: a gateway that was cut off rejects a copy of what paid five days ago](bug-w123-a-stale-date-rejects-what-paid.md) | Fixed |
+| [W124. A second correction overlooks a line that the first has paid](bug-w124-a-second-correction.md) | Fixed by [payrolls on once-keys](payrolls-on-once-keys.md) |
+| [W125: a correction pays again what another name has paid](bug-w125-a-line-of-another-name.md) | Fixed by [payrolls on once-keys](payrolls-on-once-keys.md) |
+| [W126: a command in a crowd can fail to write its height for 0.2.0](bug-w126-a-crowd-warns-of-0-2-0.md) | Fixed, by [deleting the writes without the lock](no-code-for-old-programs.md) |
+| [W127. Minor units were always hundredths](bug-w127-minor-units-were-hundredths.md) | Fixed |
+| [W128. A payroll paid a line that an unread column withheld](bug-w128-an-unread-column.md) | Fixed by [payrolls on once-keys](payrolls-on-once-keys.md), which need `--expect-total` |
+| [W129. A forked Python client returned another member's balance](bug-w129-a-client-over-a-fork.md) | Fixed |
+| [W130. "Send it again" paid on another network](bug-w130-sent-again-to-another-network.md) | Fixed |
+| [W131. The console called an ended reservation "Reserved"](bug-w131-a-reservation-that-had-ended.md) | Fixed |
+| [W132. The console's panels grew old](bug-w132-panels-that-grew-old.md) | Fixed |
+| [W133. A pacs.002 broke two rules of its own definition](bug-w133-a-report-broke-its-own-rules.md) | Fixed |
+| [W135. An export called a segment missing while seats changed hands](bug-w135-a-store-that-is-behind.md) | Fixed |
 
 ## Runs, newest first
 
