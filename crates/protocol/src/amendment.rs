@@ -23,6 +23,7 @@ use crate::{
 const AMENDMENT: Domain = Domain::new("tallyport amendment");
 const LEFT_OUT: Domain = Domain::new("tallyport left out");
 const FENCE: Domain = Domain::new("tallyport fence");
+const NO_AMENDMENT: Domain = Domain::new("tallyport no amendment");
 
 /// The most bytes of all of a network's amendments, if everyone had signed each. They travel in one frame.
 pub const MAX_AMENDED_BYTES: usize = 2_000_000;
@@ -205,8 +206,13 @@ impl Fence {
 
 /// What a council signs.
 pub trait Motion {
-    /// What each member's key signs.
+    /// What names it.
     fn digest(&self) -> Digest;
+
+    /// What each member's key signs.
+    fn signed_digest(&self, _: &Network) -> Digest {
+        self.digest()
+    }
 
     /// Checks that it is for the number that follows this network's epoch.
     fn check_turn(&self, network: &Network) -> Result<(), AmendmentError>;
@@ -227,6 +233,13 @@ impl Motion for Amendment {
 impl Motion for Fence {
     fn digest(&self) -> Digest {
         FENCE.hash(self)
+    }
+
+    /// A program that knows only format 2 signs a fence that leaves a shard out, and the round's amendment too.
+    /// From format 3 on, its signature on such a fence must not count.
+    fn signed_digest(&self, network: &Network) -> Digest {
+        let is_only_choice = network.has_format_3() && !self.without.is_empty();
+        if is_only_choice { NO_AMENDMENT.hash(self) } else { self.digest() }
     }
 
     fn check_turn(&self, network: &Network) -> Result<(), AmendmentError> {
@@ -289,7 +302,7 @@ pub struct Signed<T> {
 pub struct Endorsement {
     /// The signer's place among the [signers](crate::Directory::amendment_signers).
     pub signer: u16,
-    /// On the motion's digest.
+    /// On the motion's [digest](Motion::signed_digest).
     pub signature: Signature,
 }
 
@@ -305,7 +318,7 @@ impl<T: Motion> Signed<T> {
         network: &Network,
         keys: impl IntoIterator<Item = &'a SecretKey>,
     ) -> Result<Self, AmendmentError> {
-        let digest = motion.digest();
+        let digest = motion.signed_digest(network);
         let mut signed = Self::by_nobody(motion);
         for key in keys {
             let signer = network.amendment_signer(&key.public())?;
@@ -327,7 +340,7 @@ impl<T: Motion> Signed<T> {
         if !self.signatures.is_sorted_by(|a, b| a.signer < b.signer) {
             return Err(AmendmentError::RepeatedSigner);
         }
-        let (signers, digest) = (network.amendment_signers(), self.motion.digest());
+        let (signers, digest) = (network.amendment_signers(), self.motion.signed_digest(network));
         for &Endorsement { signer, ref signature } in &self.signatures {
             if !signers.get(usize::from(signer)).is_some_and(|key| key.signed(&digest, signature)) {
                 return Err(AmendmentError::FalseSignature(signer));

@@ -78,11 +78,19 @@ impl Proposal {
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// What members sign, and compare by word of mouth.
+    /// What members compare by word of mouth.
     pub fn digest(&self) -> Digest {
         match &self.proposed {
             Proposed::Amendment(signed) => signed.motion.digest(),
             Proposed::Fence(signed) => signed.motion.digest(),
+        }
+    }
+
+    /// What a member's key signs.
+    pub fn signed_digest(&self, network: &Network) -> Digest {
+        match &self.proposed {
+            Proposed::Amendment(signed) => signed.motion.signed_digest(network),
+            Proposed::Fence(signed) => signed.motion.signed_digest(network),
         }
     }
 

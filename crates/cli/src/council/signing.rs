@@ -109,8 +109,8 @@ impl Signer {
             anyhow::Ok(())
         };
         record().with_context(|| self.failure())?;
-        proposal
-            .add(Endorsement { signer: self.place, signature: self.key.sign(&proposal.digest()) });
+        let signature = self.key.sign(&proposal.signed_digest(network));
+        proposal.add(Endorsement { signer: self.place, signature });
         Ok(rival.filter(|it| it != NO_AMENDMENT))
     }
 

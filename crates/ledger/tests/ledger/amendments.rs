@@ -6,9 +6,9 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Amendment, AmendmentError, Amount, Change, Charter, CooperativeId, Council, Enactment, Fence,
-    Founder, Inputs, InvalidInputs, Limits, LiveNetwork, Motion, Network, ProofError, Rekey,
-    RekeyError, SecretKey, ShardId, Signed, Stamp, Step, encode,
+    Amendment, AmendmentError, Amount, Change, Charter, CooperativeId, Council, Enactment,
+    Endorsement, Fence, Founder, Inputs, InvalidInputs, Limits, LiveNetwork, Motion, Network,
+    ProofError, Rekey, RekeyError, SecretKey, ShardId, Signed, Stamp, Step, encode,
 };
 
 use crate::harness::{World, rng, with_standing_votes};
@@ -169,6 +169,23 @@ fn fences_shown_in(format: u32) -> [(u32, bool); 5] {
 fn from_format_3_a_header_leaves_a_shard_out_only_if_a_fence_of_its_own_round_did() {
     assert_eq!(fences_shown_in(3), [(0, true), (0, true), (1, false), (1, false), (1, true)]);
     assert_eq!(fences_shown_in(2), [(0, true), (0, true), (1, true), (1, true), (1, true)]);
+}
+
+/// Release 0.2.0 signs any fence's plain digest, whatever the format, and keeps no record of it.
+#[test]
+fn from_format_3_a_fence_that_leaves_a_shard_out_needs_signatures_that_no_earlier_release_makes() {
+    let is_taken = |format, without: &[ShardId]| {
+        let mut world = chartered_in(format);
+        let plain = world.amendment(0, Change::Suspend { cooperative: ONE }).motion.fence();
+        let mut signed = Signed::by_nobody(Fence { without: without.to_vec(), ..plain });
+        for member in 0..3 {
+            let signature = key(member).sign(&signed.motion.digest());
+            signed.add(Endorsement { signer: member as u16, signature });
+        }
+        world.try_step(0, Step::Fence(signed)).is_ok()
+    };
+    assert!(is_taken(2, &[]) && is_taken(2, &[ShardId(1)]) && is_taken(3, &[]));
+    assert!(!is_taken(3, &[ShardId(1)]));
 }
 
 /// Such a header is checked under that epoch's keys, which may be retired. It could open a round beside one that was executed.
