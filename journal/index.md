@@ -639,6 +639,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 
 | Entry | Status |
 |---|---|
+| [The fault model's limits, the signing rule, and the tests that format 3 changed](runs/limits-signing-and-changed-tests.md) | Record |
 | [The last check of the fixes after 0.2.0](runs/the-last-check.md) | Record |
 | [Crowded folders, changing users and fast clocks](runs/folders-users-and-clocks.md) | Record |
 | [Generated clients, a gateway of several, and the console over HTTPS](runs/generated-clients-and-https.md) | Record |

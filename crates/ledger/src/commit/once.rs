@@ -165,3 +165,65 @@ impl Execution<'_> {
         &mut self.books.cooperatives[slot].added.once[once.table.index()]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::{SeedableRng, rngs::StdRng};
+    use tallyport_protocol::{
+        AccountId, Action, Amount, CooperativeId, Inputs, Manifest, Network, OnceName, OnceTable,
+        Opening, Outcome, Purpose, RequestId, Rules, ShardId, Transfer, Verified,
+    };
+
+    use super::*;
+    use crate::Ledger;
+
+    const NOW_MS: u64 = 1_800_000_000_000;
+
+    /// A hundred cooperatives are over limits that have fallen. They share one table, so ten million keys take little memory.
+    #[test]
+    fn a_shard_takes_keys_up_to_its_cap_and_no_more_though_the_submitter_has_room() {
+        let rng = &mut StdRng::seed_from_u64(0);
+        let opening = Opening::Generated { accounts_per_cooperative: 2, balance: Amount(10) };
+        let (manifest, keys) = Manifest::generate(1, 101, opening, Rules::new(1, 2), 20_000, rng);
+        let network = Arc::new(Network::new(manifest).unwrap());
+        let mut ledger = Ledger::genesis(network.clone(), ShardId(0), None).unwrap();
+        let (name, until_ms, full) = (OnceName([1; 16]), NOW_MS + 60_000, OnceTable::Payrolls);
+        let record = OnceRecord {
+            holder: RequestId::default(),
+            state: OnceState::Committed,
+            tag: 0,
+            until_ms,
+            kept_until_ms: until_ms,
+            steady_until_ms: 60_000,
+        };
+        let records: Records<_, _> =
+            (0..full.shard_keys() / 100).map(|line| (name.line(line), record)).collect();
+        for other in &mut ledger.books.cooperatives[1..] {
+            other.added.once[full.index()].records = records.clone();
+        }
+        ledger.books.cooperatives[1].added.once[full.index()].records.remove(name.line(0));
+
+        let own = CooperativeId(0);
+        let [payer, payee] = [0, 1].map(|member| AccountId { cooperative: own, member });
+        let mut pay = |table, line| {
+            let transfer = Transfer::between(payer, payee, Amount(1), Purpose::Payment);
+            let id = RequestId::new(NOW_MS, rng);
+            let request = Request::new(own, id, 1_000, Action::Transfer(transfer))
+                .with_once(Once { line, ..Once::new(table, name, 0, until_ms) });
+            let frames = keys.frames(
+                &network,
+                ledger.settled().elapsed_ms(NOW_MS) + 1_000,
+                [request.into()],
+            );
+            let inputs = Inputs { frames, ..Inputs::default() };
+            let (view, inputs) = (ledger.header().view + 1, Verified::vouched_by_quorum(&inputs));
+            ledger.finalize(ledger.settled().execute(view, NOW_MS, inputs)).list[0].outcome
+        };
+        assert_eq!(pay(full, 1), Outcome::Committed);
+        assert_eq!(pay(full, 2), Outcome::Void(Void::Full));
+        assert!(matches!(pay(full, 1), Outcome::Void(Void::Held { .. })));
+        assert_eq!(pay(OnceTable::Payments, 2), Outcome::Committed);
+    }
+}

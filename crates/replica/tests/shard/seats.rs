@@ -32,10 +32,10 @@ use tallyport_store::{Disk, MemoryDisk};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    amendments::{OTHER, last_step},
+    amendments::{OTHER, fresh_keys, last_step},
     shard::{ALL, Shard},
     streams::{Participant, transfer},
-    wires::{SHARD, vote_in},
+    wires::{SHARD, Wires, vote_in},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -554,6 +554,15 @@ async fn diverge(
     true_payments: usize,
     false_payments: usize,
 ) -> (Vec<RequestKey>, Vec<RequestKey>, Arc<dyn Store>) {
+    diverge_after(it, [0, true_payments], false_payments).await
+}
+
+/// The same, with true payments before the seat changes and after that.
+async fn diverge_after(
+    it: &mut Changing,
+    true_payments: [usize; 2],
+    false_payments: usize,
+) -> (Vec<RequestKey>, Vec<RequestKey>, Arc<dyn Store>) {
     let mut paid = pay(&mut it.shard, 1).await;
     [3, 4].into_iter().for_each(|index| it.shard.kill(index));
     let mut aside =
@@ -565,10 +574,13 @@ async fn diverge(
             std::mem::swap(key, &mut shard.keys[*at]);
         }
     };
+    if true_payments[0] > 0 {
+        paid.extend(pay(&mut it.shard, true_payments[0]).await);
+    }
     it.seat(6).await;
     it.start_nominee(6).await;
     let shard = &mut it.shard;
-    paid.extend(pay(shard, true_payments).await);
+    paid.extend(pay(shard, true_payments[1]).await);
 
     change_sides(shard);
     [2, 5].into_iter().for_each(|index| shard.kill(index));
@@ -693,6 +705,77 @@ fn replicas_that_are_misled_before_the_next_term_has_a_block_catch_up() {
     }
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_all().start_paused(true).build().unwrap().block_on(play());
+}
+
+/// Leaves the shard as H74 does, after one more commit than the false chain has. Returns the commit
+/// that both chains have, that one, and the false chain's store.
+async fn mislead_before_the_next_term(it: &mut Changing) -> ([RequestKey; 2], Arc<dyn Store>) {
+    it.shard
+        .wires
+        .tap(|_, _, _, it| vote_in(it).is_none_or(|(vote, _)| term::start_of(vote.view) == 0));
+    let (paid, _, their_store) = diverge_after(it, [1, 0], 2).await;
+    it.shard.wires.untap();
+    sleep(20 * SECOND).await;
+    assert_eq!(it.shard.pay().await, None);
+    (paid.try_into().unwrap(), their_store)
+}
+
+/// Resumes the shard under fresh keys from what these stores rebuild, and returns which of `asked` it then knows.
+async fn resume_from(
+    it: &mut Changing,
+    stores: &[&Arc<dyn Store>],
+    asked: &[RequestKey],
+) -> BTreeSet<RequestKey> {
+    let archive = |&store| Archive::new(Arc::clone(store), Arc::new(it.network.clone()), SHARD);
+    let archives = Vec::from_iter(stores.iter().map(archive));
+    let findings = Findings::of(&archives, &mut StdRng::seed_from_u64(0)).await.unwrap();
+    let ledger = findings.rebuilt.unwrap().ledger;
+    let mut snapshot = None;
+    for index in 2..7 {
+        let tip = it.shard.status(index).await.tip.unwrap();
+        if tip.header == *ledger.header() {
+            snapshot = Some([encode(&tip), ledger.snapshot()].concat());
+        }
+        it.shard.kill(index);
+    }
+    if it.network.shards().len() > 1 {
+        it.pass(vec![Change::Halt { shard: SHARD }]);
+    }
+    it.pass(vec![Change::resume(ledger.header(), fresh_keys().map(|it| it.public()))]);
+
+    let shard = &mut it.shard;
+    shard.wires = Wires::new(it.network.clone(), shard.wires.keyring.clone(), Duration::ZERO);
+    (shard.keys, shard.store) = (fresh_keys().into(), Arc::clone(stores[0]));
+    shard.disks = Default::default();
+    for index in 2..7 {
+        let disk = shard.disks[usize::from(index)].clone();
+        disk.replace("snapshot", snapshot.clone().unwrap().into()).await.unwrap();
+        format(disk, &Limits::default()).await.unwrap();
+        shard.start(index);
+    }
+    sleep(10 * SECOND).await;
+    pay(shard, 1).await;
+    let question = encode(&ToReplica::Lookup(asked.to_vec()));
+    shard.wires.deliver(3, Event::Frame(Peer::Client(ClientId(0)), question.into()));
+    sleep(SECOND).await;
+    decided(shard)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resume_ends_that_halt_and_loses_nothing_if_it_is_from_the_true_chains_stores() {
+    let mut it = Changing::with_nominees(&[6]).await;
+    let (paid, _) = mislead_before_the_next_term(&mut it).await;
+    let ours = it.shard.store.clone();
+    assert_eq!(resume_from(&mut it, &[&ours], &paid).await, BTreeSet::from(paid));
+}
+
+/// Both chains are of one term, so nothing tells a rebuild which is true.
+#[tokio::test(start_paused = true)]
+async fn with_the_stores_of_the_misled_it_goes_on_from_their_longer_chain() {
+    let mut it = Changing::with_nominees(&[6]).await;
+    let (paid, theirs) = mislead_before_the_next_term(&mut it).await;
+    let ours = it.shard.store.clone();
+    assert_eq!(resume_from(&mut it, &[&theirs, &ours], &paid).await, BTreeSet::from([paid[0]]));
 }
 
 /// The fork may have been a true one, whose commits the replica has just given up.

@@ -183,6 +183,7 @@ def check(R):
         )
     for name in applied:
         must(name in by_name or name in old or name in office.names, "PS1 every entry was asked for", name, applied[name])
+        must(name not in old or len(set(applied[name])) == len(applied[name]), "PB2 a commit applies once, on all its shards", name, applied[name])
 
     # Returns and reservations.
     answers, told = defaultdict(list), defaultdict(lambda: defaultdict(list))

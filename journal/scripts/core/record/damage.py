@@ -38,7 +38,13 @@ def lose_a_credit():
 
 
 def pay_twice():
-    books[1]["entries"].append({**books[1]["entries"][0], "cursor": len(books[1]["entries"]) + 1})
+    """Repeats every leg of a transfer, with balances to match, so that no sum gives it away."""
+    paid = name(Q[post(200)["n"]])
+    for book in books.values():
+        for e in [e for e in book["entries"] if e["name"] == paid]:
+            account, last = next(a for a in book["accounts"] if a["account"] == e["account"]), book["entries"][-1]
+            account["balance"] += e["amount"] if e["side"] == "credit" else -e["amount"]
+            book["entries"].append({**e, "cursor": last["cursor"] + 1, "height": last["height"], "balance": account["balance"]})
 
 
 def make_money():
