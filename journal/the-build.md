@@ -5,7 +5,7 @@
 **Decision.** `release` has thin link-time optimization (LTO). [`scripts/optimize`](../scripts/optimize) adds profile-guided optimization (PGO), and the package has its result.
 The `dist` profile is gone. The allocator, the use of huge pages, the links and the log stay as they were.
 
-**Status.** In force.
+**Status.** In force. A plain build [now leaves out the lab and debug information](a-first-build.md).
 
 **Key numbers.** PGO takes replicas to 0.90 of their CPU at 40 shards, and gateways to 0.80 in a small network. Thin LTO saves about 3%, which is within the runs' spread. It makes a cold build on 32 cores take 211 s (one build), where earlier code took 145 to 167 without it.
 
