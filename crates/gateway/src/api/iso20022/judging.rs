@@ -2,7 +2,7 @@
 //!
 //! A bank pays again when it is told `RJCT`. So that needs a proof that the transaction never pays, and whatever
 //! is not known is `PDNG`. There is one rule: **a transaction's status is that of the request which holds its
-//! [names](super::names) as once-keys.**
+//! [names] as once-keys.**
 //!
 //! Every copy goes to the ledger under the id `TIME/ID`: a sound one as its transfer, and a faulty one as a withdrawal.
 //! The first to arrive holds the names. Any other is void, and its decision names the holder for ever. If that id

@@ -4,7 +4,7 @@
 //! needs format 3 can delete this folder, with the calls of its three functions.
 //!
 //! The ledger decides an id once, but an id has a time, and those names have none. So before a transaction is
-//! sent or rejected, its names are **filed** under its id, in a log of [pages](pages) that the ledger keeps.
+//! sent or rejected, its names are **filed** under its id, in a log of [pages] that the ledger keeps.
 //!
 //! - **One order.** A page counts only if a block of its own minute decided it. So a block's date closes all
 //!   earlier minutes, and a few lookups find all that they will ever have.
