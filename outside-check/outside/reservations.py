@@ -2,6 +2,7 @@
 A reservation, an acceptance and a rejection are each also judged as any transfer is."""
 
 from collections import defaultdict
+from itertools import pairwise
 
 from .callers import owner
 from .names import name_in, name_of
@@ -10,6 +11,7 @@ from .recorder import cooperative_of
 
 ENDINGS = {"accept": "accepted", "reject": "rejected"}
 CLOCK_SLACK = 3  # seconds by which a shard's clock may differ from the callers'
+LONGEST_STEP = 10  # seconds that a gap between two blocks counts towards a deadline
 ROUNDS_OF_LEADERS = 14  # blocks in which three correct leaders have surely read their clocks
 
 
@@ -186,6 +188,7 @@ def check_deadline(judge, it):
     seconds = it.key.body["expires_in_s"]
     if it.winners:
         deadline, sent = it.key.answers[0]["end"] + seconds, it.winners[0].first_call
+        deadline += uncounted(judge, it, sent)
         if (
             sent > deadline + CLOCK_SLACK
             and blocks_between(judge, it.key.cooperative, deadline, sent) > ROUNDS_OF_LEADERS
@@ -203,6 +206,15 @@ def check_deadline(judge, it):
         judge.figures[figure] = max(judge.figures[figure], int(early * 1000))
         if min(told) < it.surely_open_until:
             judge.broken(99, f"{it}, for {seconds} s, ended {early:.2f} s early", it.evidence)
+
+
+def uncounted(judge, it, until):
+    """The most seconds for which outages of the payer's shard can have stopped its time."""
+    made = it.notices["payer"][0]
+    later = (e for e in judge.statements[it.key.cooperative] if e["height"] > made["height"])
+    dates = [each["time_ms"] / 1000 - judge.plan["wall_clock"] for each in (made, *later)]
+    gaps = (min(end, until) - start for start, end in pairwise([*dates, until]))
+    return sum(max(0, gap - LONGEST_STEP) for gap in gaps)
 
 
 def blocks_between(judge, cooperative, start, end):

@@ -24,7 +24,7 @@ async fn told(stage: fn() -> Stage, dates: fn(u64) -> u64, height: u64) -> Vec<u
     let stage = stage();
     serve_live(&stage, Books::up_to(height, &stage, dates, |_, _| (0, vec![1]), |_| None), true);
     let (statements, mut ends) = (stage.client.statements(OWN, ()).unwrap(), Vec::new());
-    for hour in 1.. {
+    for hour in 1..200 {
         let period = statements.period(&(0..hourly(hour))).await.unwrap();
         if !period.is_over {
             break;
@@ -41,6 +41,7 @@ async fn an_outage_soon_after_a_correction_does_not_undo_it() {
     serve_live(&stage, Books::new(&stage, dates), true);
     assert_eq!(ends(&stage, &[20]).await.unwrap(), [20]);
     let (before, after) = (told(planned, dates, 29).await, told(planned, dates, 60).await);
+    assert!(before.starts_with(&told(planned, dates, 9).await));
     assert!(before.len() == 29 && after.starts_with(&before), "{before:?} and then {after:?}");
 }
 
