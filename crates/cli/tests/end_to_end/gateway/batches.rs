@@ -167,11 +167,11 @@ fn a_batch_that_is_cut_off_repeated_and_sent_to_two_gateways_pays_nothing_twice(
     assert_eq!((first.balance("1:1"), second.balance("1:1")), (OPENING - 999, OPENING - 999));
 }
 
-/// Keys that are 50 s early are held, so their transfers keep their places.
+/// In format 2 keys that are 50 s early are held, so their transfers keep their places.
 #[test]
 fn batches_together_have_a_bound_and_give_their_places_back_when_their_callers_leave() {
     let scratch = Scratch::new();
-    let _dev = scratch.dev(ONE_SHARD);
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --in-format 2"));
     let caller = Caller::spending(&scratch, 1);
     let held = keyed(&uuid(50), payment("1:2", "2:1", 1));
     let key = held["idempotency_key"].as_str().unwrap();
@@ -198,10 +198,11 @@ fn batches_together_have_a_bound_and_give_their_places_back_when_their_callers_l
     eventually("it has room again", || further.get(ROUTE).status == 200);
 }
 
+/// Format 2 holds a key that is 55 s early.
 #[test]
 fn a_line_comes_through_nginx_while_another_transfer_is_undecided() {
     let scratch = Scratch::new();
-    let _dev = scratch.dev(ONE_SHARD);
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --in-format 2"));
     let (direct, port) = (Caller::spending(&scratch, 1), Ports::reserve(1).unwrap());
     let _nginx = Nginx::start(&scratch, port.first(), &direct.url);
     let proxied = Caller { url: format!("http://127.0.0.1:{}", port.first()), ..direct };

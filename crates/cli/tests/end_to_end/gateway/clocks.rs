@@ -158,12 +158,12 @@ fn a_block_dated_over_a_month_ahead_makes_no_key_forgotten() {
     assert_eq!(caller.balance("1:1"), OPENING - 101);
 }
 
-/// Once the clocks are right, the key is too early to be sent, but not early enough to be refused.
+/// Once the clocks are right, the key is too early to be sent in format 2, but not early enough to be refused.
 #[test]
 fn a_key_that_paid_while_every_clock_was_ahead_has_its_outcome_before_its_date_comes() {
     let scratch = Scratch::new();
     scratch.set_clocks("+80");
-    let _dev = scratch.dev_with_set_clock(ONE_SHARD);
+    let _dev = scratch.dev_with_set_clock(&format!("{ONE_SHARD} --in-format 2"));
     let rent = uuid(59);
     let paid = Caller::spending(&scratch, 1).pay(&rent, "1:1", "2:1", 100).is(200);
 

@@ -125,7 +125,7 @@ fn a_command_whose_clock_is_slow_sends_only_the_withdrawal_of_a_late_key() {
 #[test]
 fn a_command_whose_clock_is_fast_waits_until_home_takes_an_early_key() {
     let scratch = Scratch::new();
-    let _dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways --in-format 2"));
     let pay = format!("transfer --from 1:1=1 --to 2:1=1 --key {} --timeout 60", uuid(22));
     Ran::of(scratch.command_with_clock(&pay, "+10")).exits(0);
 }
