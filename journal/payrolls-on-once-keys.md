@@ -58,7 +58,7 @@ But the old ISO 20022 register's pages are withdrawals with such ids, and an abo
 The command has 1,520 lines without its tests, where it had 3,050 (`wc -l crates/cli/src/bin/tallyport/payroll/*.rs`). Speed was not measured.
 
 The random test runs the command's own code against real ledgers. It kept its faults and its checks, and gained lists whose pages are of different blocks, rival files, keys that are dropped during the story,
-and the check that what is paid fits one file. Seeds 0 to 999 passed at the first try. Of seeds 100000 to 104999 one failed, as the table above says, and all passed after that fix.
+and the check that what is paid fits one file. Seeds 0 to 999 passed at the first try. Of seeds 100000 to 104999 one failed, as the table above says, and all passed after that fix. So did seeds 200000 to 204999, on `9c4e9346`.
 
 Each of these faults was put into the command, and the tests were run with 300 seeds.
 
@@ -71,7 +71,7 @@ Each of these faults was put into the command, and the tests were run with 300 s
 | Only a key's latest holder can be a decline | 1 |
 | Equal payments are not matched to their payers | 0 |
 
-The last moves no payee's money, and its own test missed it too, since it tried only one payer of the paid line. That test now tries every order of three payers.
+The last moves no payee's money, and its own test missed it too, since it tried only one payer of the paid line. That test now tries every order of three payers, and fails with that fault.
 
 ## Every past bug, and its test
 
