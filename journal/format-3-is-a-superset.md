@@ -7,7 +7,7 @@
 
 **Status.** In force.
 
-**Key numbers.** A network of 76339acc was upgraded, put back, upgraded again and switched under load. All 5,075 payments committed, and none took over 0.2 s.
+**Key numbers.** A network of 76339acc was upgraded, put back, upgraded again and switched under load. All 5,075 payments committed, and none took over 0.2 s. The simulator crossed the switch under faults in 88 seeds, with no violation.
 
 ## The problem
 
@@ -91,7 +91,8 @@ An existing test of format 1 found that, after the fault had been on the main br
 
 Balances, the feed and a final figure were right afterwards, a sample of keys repeated their outcomes, and the old verifier took the new receipts.
 
-Two later runs had the booked date too. One committed all 4,627 payments, within 370 ms. The other set a limit on once-keys in the same amendment, which the old Python client cannot parse.
+Two later runs had the booked date too, and the second the new payroll. They committed all 4,627 and 4,346 payments, within 370 and 401 ms, on a busier machine. A further one set a limit on once-keys in the same amendment, which the old Python client cannot parse.
 It then returned `Unknown` for all 1,150 later payments, though they committed, and the old supervisor could not start a killed replica. The proposal's text and the changelog now say to upgrade both first.
 
-`tallyport-lab sim --amendments --switch --reservations` begins in format 2, and switches just before a fault where it can. Seeds 100 to 111 and 200 to 239 passed, as did the 36 of the test.
+`tallyport-lab sim --amendments --switch --reservations` begins in format 2, and switches just before a fault where it can. Seeds 100 to 111 and 200 to 239 passed before the booked date. With it, 400 to 423 passed, and 300 to 311 with `--gateways --returns`.
+Every one of those 88 switched with batches in flight, 30 together with a change of seat, and only 5 lost power between the two formats.
