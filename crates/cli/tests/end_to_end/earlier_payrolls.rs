@@ -4,7 +4,7 @@ use std::{fs, sync::Arc};
 
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{
-    Client, Config,
+    Client, Config, IdempotencyKey,
     payrolls::{Name, periods},
     unix_ms,
 };
@@ -124,10 +124,23 @@ fn a_successor_pays_no_new_name_that_its_predecessor_could_have_run_before_its_s
     assert_eq!(new.balance("2:9"), (OPENING + 100, 0));
 }
 
-/// Leaves the note that a payroll of format 2 left if home had forgotten the time of its key.
-fn note_a_payroll(folder: &NetworkFolder, key: &str) {
+/// `--key` has gone, so its callers give their key as the name.
+#[test]
+fn a_payrolls_key_is_found_if_it_is_given_as_the_name() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways --in-format 2"));
+    let key = format!("{}/wages", unix_ms());
+    let id = key.parse::<IdempotencyKey>().unwrap().id().to_string();
+    note_a_payroll(&NetworkFolder::open(&scratch.path("tallyport-dev")).unwrap(), &id, 0);
+    scratch.json("amend format 3", 0);
+    fs::write(scratch.path("pay.csv"), "from,to,amount\n1:7,2:9,100\n").unwrap();
+    scratch.run(&scratch.payroll("pay.csv", "1:7", &key)).exits(2).says("an earlier release");
+}
+
+/// Leaves a note of a payroll of format 2. The first was of a decline, and the last of a key whose time home had forgotten.
+fn note_a_payroll(folder: &NetworkFolder, key: &str, number: u16) {
     let (submitter, now_ms) = (CooperativeId(1), unix_ms());
-    let id = Name::of(key.as_ref()).note(*periods(now_ms, now_ms).start(), u16::MAX);
+    let id = Name::of(key.as_ref()).note(*periods(now_ms, now_ms).start(), number);
     let body = Transfer::redemption(Leg { account: AccountId::new(1, 0), amount: Amount(1) });
     let note = Request::new(submitter, id, 0, Action::Transfer(body)).withdrawal();
     let credentials = folder.credentials_of([submitter]).unwrap();
@@ -156,7 +169,7 @@ fn no_lookup_denies_a_key_that_a_payroll_of_format_2_may_have_had() {
     assert_eq!(scratch.json(&format!("lookup {key} --as 1"), 3)["doubt"], "payroll");
     assert_eq!(caller.get(&format!("/v1/receipts/{key}")).status, 200);
 
-    note_a_payroll(&NetworkFolder::open(&scratch.path("tallyport-dev")).unwrap(), &key);
+    note_a_payroll(&NetworkFolder::open(&scratch.path("tallyport-dev")).unwrap(), &key, u16::MAX);
     caller.get(&format!("/v1/receipts/{key}")).is_problem(404, "not_found");
     assert!(!caller.get(&format!("/v1/transfers/{key}")).text().contains("never"));
 

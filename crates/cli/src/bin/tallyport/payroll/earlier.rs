@@ -73,9 +73,10 @@ pub async fn check_payments(
     Plan { occasion, .. }: &Plan,
     has_lines: bool,
 ) -> Result<(), Stop> {
-    let keys = args.was.iter().filter_map(|it| Some(it.parse::<IdempotencyKey>().ok()?.id()));
-    let texts = [Vec::from_iter(keys.map(|it| it.to_string())), args.was.clone()].concat();
-    let texts = texts.iter().chain([&occasion.name]).map(OsStr::new).chain(args.file.file_name());
+    let given = args.was.iter().chain([&occasion.name]);
+    let keys = given.clone().filter_map(|it| Some(it.parse::<IdempotencyKey>().ok()?.id()));
+    let texts = BTreeSet::from_iter(keys.map(|it| it.to_string()).chain(given.cloned()));
+    let texts = texts.iter().map(OsStr::new).chain(args.file.file_name());
     let texts = Vec::from_iter(texts.map(|it| (Name::of(it), it)));
     let names = Vec::from_iter(texts.iter().map(|it| it.0));
     let accounts = sheet.accounts(occasion.employer);
