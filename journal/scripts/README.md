@@ -16,3 +16,6 @@ They need root, jq, curl, nft, faketime, openssl, Garage, and a `python3` with t
 ```sh
 unshare --net --pid --mount --fork --mount-proc --kill-child sh -c 'ip link set lo up && bash "$0"' SCRIPT
 ```
+
+`pay-once/run.py SEED` repeats keys, payrolls and ISO 20022 under faults, through an upgrade, a resume and a successor, and holds every answer against the statements.
+It needs only faketime. Its `OLD_BIN` has the binaries of 76339acc, and its `CONTROL=1` pays one debt twice, which it must report.
