@@ -37,7 +37,7 @@ Ids, accounts and standing votes stay where they were, since each has a workspac
 | A new field `format` in the manifest and the plan | It needs a new case in two hashes and both verifiers. An old program calls it an unknown field, and the old Python client says that the id is wrong |
 | **The existing `version`** | Chosen. It is in both hashes already, and old programs already refuse another by name. Format 2 kept version 1, so no manifest is of version 2 |
 
-No id and no existing vector changed. Of about 1,300 tests that were run at first, four assumed format 2 and now say so, and the rest moved to format 3 unedited.
+No id and no existing vector changed. Of about 1,300 tests that were run at first, about a dozen named a format or assumed one, and were edited. The rest moved to format 3 as they were.
 
 ## The fixture
 
