@@ -10,9 +10,10 @@
 //! let network = Arc::new(Network::from_toml(&fs::read_to_string("network.toml")?)?);
 //! let key = fs::read_to_string("cooperatives/1.key")?.parse()?;
 //! let credentials = Credentials { cooperatives: [(CooperativeId(1), key)].into(), auditor: None };
+//! let exponent = network.exponent();
 //! let client = Client::connect(network, credentials, Config::default())?;
 //!
-//! let (payer, payee, amount) = ("1:7".parse()?, "2:9".parse()?, "12.50".parse()?);
+//! let (payer, payee, amount) = ("1:7".parse()?, "2:9".parse()?, exponent.parse("12.50")?);
 //! let request = client.sign(Action::Transfer(Transfer {
 //!     debits: vec![Leg { account: payer, amount }].into(),
 //!     credits: vec![Leg { account: payee, amount }].into(),
@@ -25,7 +26,7 @@
 //! if decided.outcome() == Outcome::Committed {
 //!     fs::write("invoice-42.receipt", decided.receipt().to_file())?;
 //! }
-//! println!("{} is left", client.balance(payer).await?.account.balance);
+//! println!("{} is left", exponent.show(client.balance(payer).await?.account.balance));
 //! # Ok(())
 //! # }
 //! ```
