@@ -318,6 +318,7 @@ class Cluster:
                 "--port",
                 self.first_port,
                 *size,
+                *["--in-format", 2] * scenario.switched,
             ),
             stdout=subprocess.PIPE,
             text=True,

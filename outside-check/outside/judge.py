@@ -69,6 +69,7 @@ PROMISES = {
     100: "Notices are whole and true",
     101: "A replica is replaced while its shard serves",
     102: "A cooperative replaces its own key",
+    176: "The booked date never falls",
 }
 SYSTEM_FAILURES = ("expired", "too_late", "shard_unavailable")
 LOOKUPS = (
@@ -240,6 +241,16 @@ class Judge:
                     self.broken(
                         2, f"a balance is negative, or does not follow from the last: {entry}"
                     )
+
+    def check_booked_dates(self) -> None:
+        """Earlier formats show the date itself, but no scenario gives them a wrong clock."""
+        for entries in self.statements.values():
+            self.figures["entries booked apart from their date"] += sum(
+                it["booked_ms"] != it["time_ms"] for it in entries
+            )
+            for earlier, later in pairwise(entries):
+                if later["booked_ms"] < earlier["booked_ms"]:
+                    self.broken(176, f"{later} is booked before {earlier}")
 
     def check_entries_against_outcomes(self):
         wages = {

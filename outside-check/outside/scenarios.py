@@ -11,7 +11,13 @@ from .nemesis import each_shard, gateways, lose_quorums, one_replica_at_a_time
 from .payrolls import change_while_in_doubt, meddle, rerun_across_a_minute
 from .seats import replace_replicas
 from .turns import in_turn, with_a_hanging_store
-from .upgrade import upgrade, upgrade_and_govern, upgrade_with_latecomers
+from .upgrade import (
+    fail_the_last_two,
+    switch_under_load,
+    upgrade,
+    upgrade_and_govern,
+    upgrade_with_latecomers,
+)
 
 ANY = ("kill", "pause", "empty", "old")
 LITTLE_HISTORY = {
@@ -133,6 +139,7 @@ class Scenario:
     tenants: int = 1  # cooperatives that each gateway's process serves
     amended: bool = False  # whether a fault makes amendments
     upgraded: bool = False  # whether it begins with release 0.1.0, which a fault upgrades
+    switched: bool = False  # whether it begins in format 2, and a fault switches format 3 on
     ballast: int = 0  # further accounts on shard 0, which belong to bystanders
     shows: tuple = ()  # figures without which a run is void
     shards = 3
@@ -606,6 +613,15 @@ SCENARIOS = {
         [replace_replicas, rekey, *gateways("kill", "empty")],
         liars=("answers", "colluders", "streams"),
         **RESEATED,
+    ),
+    "switch": Scenario(
+        "A network in format 2 switches format 3 on under load, while nodes and disks fail.",
+        [switch_under_load, *each_shard(fail_the_last_two, ANY, times=2), *gateways(*ANY)],
+        seconds=60,
+        switched=True,
+        amended=True,
+        **RESERVED | {"mix": RESERVED["mix"] | {"walk_away": 100, "co_pay": 100}},
+        **LITTLE_HISTORY,
     ),
     "upgrade": Scenario(
         "A network of release 0.1.0 is killed under load and upgraded, while nodes and disks fail.",

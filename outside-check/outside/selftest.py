@@ -475,6 +475,12 @@ def a_page_lacks_an_entry(p):
     p.call("statement", lambda call: call["answer"]["data"])["answer"]["data"].pop()
 
 
+@breaks(176)
+def a_booked_date_falls(p):
+    *_, earlier, last = p.truth.statements[0]
+    last["booked_ms"] = earlier["booked_ms"] - 1
+
+
 @breaks(23)
 def a_feed_skips(p):
     del p.record.feeds[len(p.record.feeds) // 2]

@@ -1,11 +1,12 @@
-"""The runbook's upgrade from release 0.1.0, in the middle of the load, and its judge. What must
-carry over is judged by every other rule, since one record spans both versions."""
+"""The runbook's upgrade from release 0.1.0, and its switch of formats, in the middle of the load.
+What must carry over is judged by every other rule, since one record spans both versions."""
 
 import subprocess
 import time
 from contextlib import ExitStack
 
-from .amendments import govern
+from .amendments import amend, govern
+from .nemesis import Nemesis, blackouts, one_replica_at_a_time
 from .recorder import request_in
 
 
@@ -60,6 +61,20 @@ def upgrade_with_latecomers(nemesis):
 def upgrade_and_govern(nemesis):
     upgrade(nemesis)
     govern(nemesis)
+
+
+def fail_the_last_two(nemesis: Nemesis, replicas: list, harms: tuple) -> None:
+    one_replica_at_a_time(nemesis, replicas[-2:], harms)
+
+
+def switch_under_load(nemesis: Nemesis) -> None:
+    """The council does not wait for the replicas that keep failing, so some of them miss the
+    switch, or come back with a disk of format 2. Then everything is killed, again and again."""
+    cluster = nemesis.cluster
+    failing = ",".join(it.name for replicas in cluster.shards for it in replicas[-2:])
+    nemesis.wait(18, 24)
+    amend(cluster, "format", 3, "--leave-behind", failing)
+    blackouts(nemesis)
 
 
 # The judge
