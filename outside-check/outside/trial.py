@@ -142,6 +142,6 @@ def conduct(cluster, plan):
     finish(feeds + library)
     cluster.audit(final=True)
     cluster.verify_archive()
-    if cluster.scenario.amended:
+    if cluster.scenario.amended or cluster.scenario.upgraded:
         amendments.update_manifest(cluster)
     forge(cluster, plan["seed"])
