@@ -54,7 +54,7 @@ It judges the earlier jumps by the certified date of the switch in place of its 
 
 - Replicas still keep jumps in format 3. A statement by own dates needs the furthest date, to know what may have been pruned.
 - An old figure that was read before the switch can differ once from the frozen one, in the cases that [the earlier entry](a-period-ends-once.md#what-is-left) lists.
-- Pruning goes by own dates. If wrong clocks have had entries booked ahead, and those are pruned, a period that begins at the very edge of the retention can miss them where it should be too old.
+- Pruning goes by own dates. If wrong clocks have had entries booked ahead, and those are pruned, a period at the edge of the retention is [refused as too old](bug-w138-pruned-entries-were-booked-ahead.md).
 - A resume takes the booked date back with the entries that it undoes.
 
 ## Checks

@@ -138,17 +138,46 @@ impl Client {
     pub(super) async fn furthest_ms(
         &self,
         shard: ShardId,
-        &Statement { height, time_ms, era, .. }: &Statement,
+        count: &Statement,
+    ) -> Result<u64, Error> {
+        Ok(self.most_of_falls(shard, count, |it| it.from.time_ms).await?.max(count.time_ms))
+    }
+
+    /// A date before which every entry is booked that is itself dated before `date_ms`.
+    ///
+    /// An entry is booked beyond its own date only while the booked date stands, at the plan's or after a step back.
+    pub(super) async fn booked_before_ms(
+        &self,
+        shard: ShardId,
+        count: &Statement,
+        calendar: &Calendar,
+        date_ms: u64,
+    ) -> Result<u64, Error> {
+        let stood_ms = |fall: &Jump| match fall.to.header() {
+            to if to.time_ms < date_ms => calendar.floor_ms(to.height).max(to.booked_ms()),
+            _ => 0,
+        };
+        let planned_ms = self.network().manifest().planned_ms.unwrap_or(0);
+        let stood_ms = self.most_of_falls(shard, count, stood_ms).await?;
+        Ok(date_ms.max(stood_ms.max(planned_ms).saturating_add(1)))
+    }
+
+    /// The greatest `figure` of the steps back before a statement's block, or 0. If one was not noted, that is any.
+    async fn most_of_falls(
+        &self,
+        shard: ShardId,
+        &Statement { height, era, .. }: &Statement,
+        figure: impl Fn(&Jump) -> u64,
     ) -> Result<u64, Error> {
         if era == Era::default() {
-            return Ok(time_ms);
+            return Ok(0);
         }
-        let furthest_ms = |jumps: &[&Jump]| {
+        let most = |jumps: &[&Jump]| {
             let falls = jumps.iter().filter(|it| it.to.header().time_ms < it.from.time_ms);
             let are_all = falls.clone().fold(Era::default(), |era, _| era.next()) == era;
-            if are_all { falls.map(|it| it.from.time_ms).fold(time_ms, u64::max) } else { u64::MAX }
+            if are_all { falls.map(|it| figure(it)).fold(0, u64::max) } else { u64::MAX }
         };
-        self.with_jumps(shard, height, furthest_ms).await
+        self.with_jumps(shard, height, most).await
     }
 
     async fn with_jumps<T>(

@@ -80,19 +80,19 @@ pub(super) async fn stretches(
     }
 }
 
-/// The last entry up to `latest` that is booked before `time_ms`, or 0. `retained_ms` is as for [`stretches`].
+/// The last entry up to `latest` that is booked before `time_ms`, or 0. Every entry that can have been pruned is booked before `pruned_ms`.
 pub(super) async fn cursor(
     sources: &Sources<impl Copies>,
     calendar: &Calendar,
     latest: u64,
     time_ms: u64,
-    retained_ms: u64,
+    pruned_ms: impl Future<Output = Result<u64, Error>>,
 ) -> Result<u64, Error> {
     let cut = Cut { time_ms, calendar: Some(calendar) };
     match last_of_any_era(sources, cut, 0, latest, 1).await {
         Err(error @ Error::TooOld { resume_after, .. }) if resume_after <= latest => {
             let found = last_of_any_era(sources, cut, resume_after, latest, 1).await?;
-            if found > resume_after || retained_ms <= time_ms { Ok(found) } else { Err(error) }
+            if found > resume_after || pruned_ms.await? <= time_ms { Ok(found) } else { Err(error) }
         }
         found => found,
     }

@@ -64,8 +64,14 @@ impl<C: Copies> Statements<C> {
         let mut cursors = [latest; 2];
         for (cursor, date_ms) in cursors.iter_mut().zip([dates_ms.start, dates_ms.end]) {
             if date_ms <= closed_ms {
+                let pruned_ms = self.client.booked_before_ms(
+                    self.sources.shard,
+                    &count,
+                    &calendar,
+                    retained_ms,
+                );
                 *cursor =
-                    dates::cursor(&self.sources, &calendar, latest, date_ms, retained_ms).await?;
+                    dates::cursor(&self.sources, &calendar, latest, date_ms, pruned_ms).await?;
             }
         }
         let ([after, until], is_over) = (cursors, dates_ms.end <= closed_ms);

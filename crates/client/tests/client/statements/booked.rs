@@ -1,6 +1,6 @@
 //! From format 3 on, a period ends by the booked date in each header, and needs no jumps and no reader's clock.
 
-use tallyport_protocol::{Amendment, Change, Council, Enactment, Limits, Manifest, Signed};
+use tallyport_protocol::{Amendment, Change, Council, Enactment, Limits, Manifest, Rules, Signed};
 
 use super::{
     jumps::{ends, format_2, serve_live},
@@ -118,4 +118,51 @@ async fn periods_from_before_the_switch_are_frozen_by_it() {
     pass(10).await;
     books.serve(&stage);
     assert_eq!(ends(&stage, &[20, 33, 34, 35]).await.unwrap(), [20, 33, 34, 50]);
+}
+
+/// The same in any format, with a retention of a day.
+fn forgetful(format: u32) -> Stage {
+    let edit = |it: Manifest| {
+        let rules = Rules { retention_days: 1, ..it.rules };
+        Manifest { planned_ms: Some(START_MS), rules, ..it }.in_format(format)
+    };
+    Stage::on(Shards::new(16).edited(edit), Default::default(), 0)
+}
+
+async fn end_if_kept(stage: &Stage, end_ms: u64) -> Option<u64> {
+    match stage.client.statements(OWN, ()).unwrap().period(&(0..end_ms)).await {
+        Err(Error::TooOld { .. }) => None,
+        period => Some(period.unwrap().until),
+    }
+}
+
+/// At hour 55 the blocks up to 30 are pruned for their own dates, although those after the empty one count at hour 50.
+#[tokio::test(start_paused = true)]
+async fn a_period_is_refused_if_pruned_entries_may_have_been_booked_after_its_end() {
+    let dates = |height| hourly(if height == 10 { 50 } else { height });
+    let members = |height, _: &mut StdRng| (0, vec![1; usize::from(height != 10)]);
+    for format in [2, 3] {
+        for (kept_after, end) in [(0, Some(18)), (58, None)] {
+            let stage = forgetful(format);
+            Books { kept_after, ..Books::up_to(55, &stage, dates, members, |_| None) }
+                .serve(&stage);
+            assert_eq!(end_if_kept(&stage, hourly(40)).await, end, "format {format}");
+            assert_eq!(end_if_kept(&stage, hourly(51)).await, Some(98));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_cooperatives_period_is_refused_only_up_to_where_the_booked_date_stood() {
+    let early = |height| hourly(height) - 20 * HOUR_MS;
+    let fast = |height| hourly(if height == 5 { 20 } else { height });
+    let members = |height, _: &mut StdRng| (0, vec![1; usize::from((6..9).contains(&height))]);
+    for (dates, stood_ms) in [(early as fn(u64) -> u64, START_MS), (fast, hourly(20))] {
+        let stage = forgetful(3);
+        let mut books = Books::up_to(40, &stage, dates, members, |_| None);
+        books.lead(&stage.shards, HOME.replica(0));
+        Books { kept_after: 6, ..books }.serve(&stage);
+        assert_eq!(end_if_kept(&stage, stood_ms).await, None);
+        assert_eq!(end_if_kept(&stage, stood_ms + 1).await, Some(6));
+    }
 }
