@@ -40,7 +40,7 @@ It was [made by a language model](runs/limits-signing-and-changed-tests.md).
 
 - **L55: release 0.2.0 still signed both, in format 3.** Only the line `format = 3` of a proposal's file kept it out, and a lying proposer can delete that. With it gone, 0.2.0 signed a fence that left a shard out, with keys that had signed the round's amendment, and the shards executed it.
   From format 3 on, such a fence is signed under a domain of its own, which no earlier release knows. Refusing the file more firmly would not have helped, since nothing of a file but its motion is signed. In format 2 the shards must take what 0.2.0 signs, so L27 stays possible there for members who use it.
-- **The last resort has a condition.** It needs a backup of the lost shard that `rebuild` accepts. A shard that was lost while busy has none, and a split council can then not even halt it.
+- **H91: the last resort has a condition.** It needs a backup of the lost shard that `rebuild` accepts. A shard that was lost while busy has none, and a split council can then not even halt it.
 - **The model has no halted shard and no resume.** A halted shard takes no part in a give-up, so by reading, one that still runs can execute a proposal that the others have given up. Nobody takes its word for that, and `rebuild` refuses those blocks.
 
 ## Options that lost
