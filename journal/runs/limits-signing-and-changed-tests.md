@@ -29,6 +29,10 @@ The question was whether any [limit](../../SECURITY.md#limits-of-the-fault-model
 | The model | Its rules for signing, joining fences, opening a round and following a shard are the code's. It has no halted shard, no resume, no older program, and only one shard that can be left out |
 | The last resort | It works: `a_split_council_resumes_every_shard_and_the_healthy_one_loses_no_commit` stops the healthy shard while it pays. But it needs a lost shard that can be rebuilt, which the manual had not said (H91) |
 
+**L57: a stop in order left the open segment on the disks alone.** The test of the last resort failed once in 23 runs, with a segment missing, and its data was not kept. Two causes were then shown by hand, each with a backup whose first snapshot is inside the open segment, as in a new store.
+A replica that was told to stop uploaded only the segments that had ended, so a resume would have kept those payments and lost their outcomes and entries. It now copies the open one too, and `replacements::it_also_leaves_it_the_open_segment` failed before that.
+The other cause is a shard that is killed before its last segment has ended. The runbook promises nothing for that, so the test now lets the shard be idle for 10 s more before it is lost.
+
 A wrong guess: the first try at L55 ran 0.2.0 in the folder that had submitted the switch, whose mark of format 3 kept it out. A member's own folder has no such mark.
 
 ## Changed tests

@@ -4,7 +4,7 @@
 //! disks, and a stalled shard never ends the segment. A resume would keep their payments, and lose their outcomes and entries.
 //!
 //! So a replica copies its open segment to `unended/INDEX` once that stops growing: at once if it is this run's first,
-//! since the store may be new, and otherwise once the shard stalls. The refill reads it when no peer has those blocks.
+//! since the store may be new, and otherwise once the shard stalls or the replica is told to stop. The refill reads it when no peer has those blocks.
 //!
 //! After a resume the old copy may be all that is left of an earlier segment. It then moves to `unended/INDEX-SEGMENT`, until that is pruned.
 
@@ -44,18 +44,23 @@ impl History {
             let is_first = self.holdings().first_recorded.is_none_or(|first| first >= number);
             let is_stalled = *self.0.followed.lock() + STALLED_AFTER <= self.now();
             let is_due = !seen.is_empty() && seen != copied && (is_first || is_stalled);
-            let lacks_any = || self.health().missing_segments > 0;
-            if !is_due || (lacks_any() && !self.make_room_for_copy().await.unwrap_or(false)) {
-                continue;
-            }
-            let Some(loose) = self.holdings().loose.get(&number).cloned() else { continue };
-            let blocks = Vec::from_iter(loose.blocks().map(|block| &block.contents));
-            let bytes = encode_large(&(number, blocks));
-            match self.archive().store().put(&self.copy().name, bytes.into()).await {
-                Ok(()) => copied = decisions,
-                Err(failure) => self.failed(&failure),
+            if is_due && self.copy_open(number).await {
+                copied = decisions;
             }
         }
+    }
+
+    /// Returns whether the store has taken a copy of the open segment, which has this number.
+    pub(super) async fn copy_open(&self, number: u64) -> bool {
+        let lacks_any = self.health().missing_segments > 0;
+        if lacks_any && !self.make_room_for_copy().await.unwrap_or(false) {
+            return false;
+        }
+        let Some(loose) = self.holdings().loose.get(&number).cloned() else { return false };
+        let blocks = Vec::from_iter(loose.blocks().map(|block| &block.contents));
+        let bytes = encode_large(&(number, blocks));
+        let put = self.archive().store().put(&self.copy().name, bytes.into()).await;
+        put.inspect_err(|failure| self.failed(failure)).is_ok()
     }
 
     /// Whether this replica has all of the open segment. If so, it sets aside an earlier one's copy of blocks that it lacks.

@@ -58,8 +58,8 @@ impl History {
         }
     }
 
-    /// Uploads every segment that has ended, without waiting for its turn, until the store fails. The backup may
-    /// name those segments, and nobody else fills the store of a replica that stops.
+    /// Uploads every segment that has ended and then the open one, without waiting for its turn, until the store fails.
+    /// The backup may name those segments, and nobody else fills the store of a replica that stops.
     pub async fn upload_at_last(&self) {
         if self.holdings().unwritten() > 0 {
             self.sync().await;
@@ -69,6 +69,10 @@ impl History {
             if join_all(some.iter().map(|&file| self.secure(file))).await.contains(&false) {
                 return;
             }
+        }
+        let (open, decisions) = self.holdings().open_decisions();
+        if !decisions.is_empty() {
+            self.copy_open(open).await;
         }
     }
 

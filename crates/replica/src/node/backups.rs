@@ -4,7 +4,7 @@
 //! - **A replica that is told to stop takes a last turn**, after its last vote and answer. So the store knows of
 //!   every commit that the replica has told of, whatever disk it comes back with.
 //!
-//! A replica that stops or retires also uploads the segments that have ended, since the backup names them.
+//! A replica that stops or retires also uploads its segments, the open one too, since the backup names them.
 
 use std::time::Duration;
 

@@ -3,7 +3,10 @@
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     thread,
+    time::Duration,
 };
+
+use tallyport_protocol::catalog::SEGMENT_AGE_MS;
 
 use super::{Load, Scratch, create, eventually, lose_every_disk, settle};
 
@@ -35,6 +38,8 @@ fn a_split_council_resumes_every_shard_and_the_healthy_one_loses_no_commit() {
             scratch.json(&format!("amend sign {file}.toml --key {key}"), 0);
         }
     }
+    // The runbook promises a lost shard's history only once it has been idle for so long that its last segment has ended.
+    thread::sleep(Duration::from_millis(SEGMENT_AGE_MS));
     settle(&folder);
     lose_every_disk(&scratch, &folder);
     for motion in ["halt 0", "give-up --without 0"] {
@@ -56,7 +61,7 @@ fn a_split_council_resumes_every_shard_and_the_healthy_one_loses_no_commit() {
     let rebuilt = scratch.json("archive rebuild --shard 0 --shard 1 --out rebuilt", 0);
     for shard in rebuilt["shards"].as_array().unwrap() {
         let (file, height) = (shard["file"].as_str().unwrap(), &shard["height"]);
-        assert_eq!(shard["missing_segments"], 0);
+        assert_eq!(shard["missing_segments"], 0, "{shard}");
         scratch.json(&format!("archive resume {file} --accept-loss-after {height}"), 0);
     }
     scratch.json("amend resume rebuilt/0.backup rebuilt/1.backup", 0);
