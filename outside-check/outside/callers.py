@@ -265,7 +265,7 @@ class Callers:
             transfers[-1],
             rival,
             unbalanced | {"codes": ["invalid_request"]},
-            transfer("trespass", key=f"undated-{next(self.numbers)}"),
+            transfer("trespass", key=f"2027-05-31/{next(self.numbers)}"),
             transfer("trespass", payer=self.member((cooperative + 1) % len(self.cooperatives))),
         ]
         transfers += self.random.sample(oddities, self.random.randint(0, 2))
@@ -620,7 +620,7 @@ class Callers:
             (
                 post | {"token": "read"},
                 post | {"token": "0" * 64},
-                post | {"key": f"undated-{next(self.numbers)}"},
+                post | {"key": f"2027-05-31/{next(self.numbers)}"},
                 post | {"body": self.body([theirs], [mine])},
                 {"path": f"/v1/accounts/{theirs}"},
                 {"path": f"/v1/accounts/{theirs}/statement"},

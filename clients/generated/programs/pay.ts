@@ -32,13 +32,13 @@ async function problemOf(call: Promise<unknown>) {
 
 async function main() {
   const paid = await pay(keys[0], 1250);
-  const found = await transfers.getTransfer({ id: paid.id });
+  const found = await transfers.getTransfer({ id: paid.id! });
   console.log(`${paid.status} ${found.debits![0].amount}`);
-  await save(paid.id, "committed.receipt");
+  await save(paid.id!, "committed.receipt");
 
   const { code, request } = await problemOf(pay(keys[1], Number.MAX_SAFE_INTEGER));
   console.log(`${code} ${request!.debits![0].amount}`);
-  await save(request!.id, "aborted.receipt");
+  await save(request!.id!, "aborted.receipt");
 
   const change = { account: payer, change: "freeze", idempotencyKey: keys[2], wait: 60 } as const;
   const frozen = await new AccountsApi(client).changeAccount(change);

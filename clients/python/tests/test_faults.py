@@ -289,14 +289,14 @@ def test_a_signature_is_handed_in_at_a_gateway_that_has_lost_the_transfer(
     )
 
 
-def test_a_late_key_is_aborted_with_proof_and_an_undated_one_is_refused(client: Client) -> None:
+def test_a_late_key_is_aborted_with_proof_and_a_misdated_one_is_refused(client: Client) -> None:
     payer, earlier = fresh(1), datetime.now(UTC) - timedelta(seconds=61)
     for debits, reason in [({payer: 2}, "expired"), ({payer: 1, fresh(2): 1}, "unsigned")]:
         late = client.transfer(debits, {"3:1": 2}, idempotency_key=dated_key(reason, earlier))
         assert isinstance(late, Aborted)
         assert (late.reason, late.receipt is None) == (reason, False)
     with pytest.raises(Refused, match="idempotency_key_undated"):
-        client.transfer({payer: 2}, {"3:1": 2}, idempotency_key="rent-01")
+        client.transfer({payer: 2}, {"3:1": 2}, idempotency_key="2027-05-31/rent-01")
     assert client.account(payer).balance == OPENING
 
 

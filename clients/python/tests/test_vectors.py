@@ -19,7 +19,7 @@ from tallyport import (
     verify_lapse,
     verify_receipt,
 )
-from tallyport._submission import _outcome
+from tallyport._submission import outcome_of
 
 Case = dict[str, Any]
 
@@ -122,7 +122,7 @@ def test_a_valid_receipt_proves_what_is_stated(case: Case) -> None:
 
 @each([case for case in VALID if case["name"].startswith("void")])
 def test_a_client_takes_a_void_request_for_neither_paid_nor_declined(case: Case) -> None:
-    assert isinstance(_outcome(verify_receipt(*load(case))), Unknown)
+    assert isinstance(outcome_of(verify_receipt(*load(case))), Unknown)
 
 
 @each(FORGED)

@@ -1,8 +1,8 @@
 //! Idempotency keys: a caller's name for a request, from which the whole request follows.
 //!
-//! The ledger gives an id one outcome for ever. A key decides its request's id and expiry, so every
+//! The ledger gives an id one outcome for ever. A dated key decides its request's id and expiry, so every
 //! gateway and every command builds the same request from the same key and body, and none has to
-//! remember anything. An id says when it was made, so a key must too.
+//! remember anything. An id says when it was made, so such a key must too. Any other is [undated](crate::undated).
 //!
 //! | Key | Id |
 //! |---|---|
@@ -21,12 +21,23 @@ use jiff::Timestamp;
 use tallyport_protocol::{Action, CooperativeId, Digest, Domain, Request, RequestId};
 use uuid::{Builder, Uuid, Variant, fmt::Hyphenated};
 
+use crate::UndatedKey;
+
 const NAME: Domain = Domain::new("tallyport idempotency key");
 
 const MAX_BYTES: usize = 255;
 
 /// Unix milliseconds have this many digits until the year 2286. Seconds have fewer, and are refused.
 const MILLISECOND_DIGITS: usize = 13;
+
+/// Any key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Key {
+    /// It names one request, for ever.
+    Dated(IdempotencyKey),
+    /// It names a transfer, of which there may be several attempts.
+    Undated(UndatedKey),
+}
 
 /// A key that says when it was made.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,9 +58,16 @@ pub enum KeyError {
          each quote or backslash within it, and nowhere else"
     )]
     Misquoted,
-    /// Nothing could tell a repeat of it from a new request.
+    /// Whoever wrote it means a dated key, and expects that to be remembered for ever.
     #[error(
-        "an idempotency key must say when it was made: use a new UUIDv7, with its hyphens, or put \
+        "this idempotency key begins like TIME/NAME, but TIME must be RFC 3339 with a zone, or 13 \
+         digits of Unix milliseconds, and NAME must not be empty. If it is your own id, put a \
+         letter before it"
+    )]
+    MalformedTime,
+    /// Only a dated key will do.
+    #[error(
+        "this request's idempotency key must say when it was made: use a new UUIDv7, with its hyphens, or put \
          the payment's time of creation before your own name for it, as in \
          2027-05-31T09:00:00Z/invoice-42"
     )]
@@ -88,13 +106,30 @@ impl FromStr for IdempotencyKey {
     type Err = KeyError;
 
     fn from_str(text: &str) -> Result<Self, KeyError> {
+        match text.parse() {
+            Ok(Key::Dated(key)) => Ok(key),
+            Ok(Key::Undated(_)) | Err(KeyError::MalformedTime) => Err(KeyError::Undated),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+impl FromStr for Key {
+    type Err = KeyError;
+
+    fn from_str(text: &str) -> Result<Self, KeyError> {
         let text = unquoted(text).ok_or(KeyError::Misquoted)?;
         let is_visible = text.bytes().all(|byte| byte.is_ascii_graphic());
         if !is_visible || !(1..=MAX_BYTES).contains(&text.len()) {
             return Err(KeyError::Unprintable);
         }
-        let uuid = uuid_v7(&text).or_else(|| dated_name(&text)).ok_or(KeyError::Undated)?;
-        Ok(Self { text, id: RequestId(uuid.into_bytes()) })
+        match uuid_v7(&text).or_else(|| dated_name(&text)) {
+            Some(uuid) => {
+                Ok(Self::Dated(IdempotencyKey { text, id: RequestId(uuid.into_bytes()) }))
+            }
+            None if begins_like_a_time(&text) => Err(KeyError::MalformedTime),
+            None => Ok(Self::Undated(UndatedKey(text))),
+        }
     }
 }
 
@@ -104,7 +139,7 @@ impl fmt::Display for IdempotencyKey {
     }
 }
 
-/// No key begins with a quote, since no time does.
+/// A key that begins with a quote is always taken to be quoted.
 fn unquoted(text: &str) -> Option<String> {
     let Some(rest) = text.strip_prefix('"') else { return Some(text.to_owned()) };
     let (mut characters, mut key) = (rest.chars(), String::new());
@@ -132,6 +167,19 @@ fn dated_name(text: &str) -> Option<Uuid> {
     };
     let time_ns = u128::try_from(time.ok()?.as_nanosecond()).ok()?;
     Some(dated((time_ns / 1_000_000) as u64, &NAME.hash(&(time_ns, name))))
+}
+
+/// Whether what comes before the first slash is a Unix time in any unit, or begins with a date of ISO 8601.
+fn begins_like_a_time(text: &str) -> bool {
+    let Some((time, _)) = text.split_once('/') else { return false };
+    let time = time.strip_prefix(['+', '-']).unwrap_or(time).as_bytes();
+    let digits = time.iter().take_while(|it| it.is_ascii_digit()).count();
+    matches!(
+        (digits, &time[digits..]),
+        (10.., [] | [b'.', ..])
+            | (8.., [b'T' | b't', ..])
+            | (4 | 6, [b'-', b'0'..=b'9', b'0'..=b'9', b'-', b'0'..=b'9', b'0'..=b'9', ..])
+    )
 }
 
 fn dated(time_ms: u64, hash: &Digest) -> Uuid {

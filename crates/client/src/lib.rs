@@ -75,6 +75,7 @@ mod scout;
 mod seen;
 mod snapshots;
 mod statements;
+mod undated;
 mod unused;
 mod wrong_clock;
 
@@ -85,7 +86,7 @@ pub use error::Error;
 pub use feed::Feed;
 pub use heights::Heights;
 pub use keeping::Keeper;
-pub use key::{IdempotencyKey, KeyError};
+pub use key::{IdempotencyKey, Key, KeyError};
 pub use once::OnceRecords;
 pub use pulse::{PULSE_PATIENCE, Pulse, PulseWatch};
 pub use reservations::Reservations;
@@ -97,4 +98,5 @@ pub use statements::{
     Positions, Selection, Shelf, Statements, Walk, check_opened, cursor_of,
 };
 pub use tallyport_net::{Clock, Credentials, TokioClock, unix_ms};
+pub use undated::{Fate, KeyRecord, KeyRefusal, Standing, UndatedKey};
 pub use wrong_clock::WrongClock;

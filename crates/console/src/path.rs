@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
 use serde::Serialize;
-use tallyport_client::{Client, Decided, Error};
+use tallyport_client::{Client, Decided, Error, UndatedKey};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Block, CooperativeId, Decision, Digest, Exponent, Header,
     Leg, Message, Network, Outcome, Purpose, Reason, Receipt, Refusal, Request, RequestId,
@@ -50,7 +50,7 @@ pub enum Verdict {
         reason: Reason,
         account: Option<AccountId>,
     },
-    /// It did not get its once-key, so another request may have made the payment.
+    /// It did not get its once-key, or has not spent it, so another request may have made the payment.
     Void {
         explanation: String,
     },
@@ -325,6 +325,11 @@ impl Verdict {
     pub fn new(outcome: Outcome, request: &Request) -> Self {
         match outcome {
             Outcome::Committed => Self::of_commit(request.purpose()),
+            Outcome::Aborted { reason, .. } if UndatedKey::is_retryable(request, outcome) => {
+                let explanation =
+                    format!("This attempt was aborted as {reason}, which has not spent its key.");
+                Self::Void { explanation }
+            }
             Outcome::Aborted { reason, leg } => {
                 let account = request.account_of(leg).filter(|_| reason != Reason::Expired);
                 Self::Aborted { reason, account }

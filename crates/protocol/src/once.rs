@@ -100,7 +100,7 @@ impl fmt::Debug for OnceName {
 pub struct OnceKey {
     /// Its name.
     pub name: OnceName,
-    /// Its line under that name, which is 0 for a single payment.
+    /// Its line under that name, which is 0 for an ISO 20022 transaction and 1 for an idempotency key.
     pub line: u64,
 }
 

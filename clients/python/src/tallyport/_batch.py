@@ -33,7 +33,7 @@ def settle(
         submission.check_sendable(_ROUTE, _body(submission))
     unanswered = Unknown(None, "the gateway gave no line for it")
     try:
-        _send(connections, timeout, [it for it in submissions.values() if it.unsendable() is None])
+        _send(connections, timeout, list(submissions.values()))
     except Refused as refusal:
         why = f"{refusal} This is not an outcome, so keep the key."
         unanswered = Unknown(None, why, None if refusal.is_final else refusal)
@@ -45,7 +45,7 @@ def settle(
     for key, submission in submissions.items():
         if submission.answer is None:
             unsent = submission.unsendable()
-            results[key] = unanswered if unsent is None else unsent
+            results[key] = submission.left_open(unanswered, patience) if unsent is None else unsent
         elif is_out_of_time:
             results[key] = Unknown(None, "there was no time left to fetch its receipt")
         else:
@@ -64,7 +64,7 @@ def settle(
 def _send(connections: Connections, timeout: float, waiting: list[Submission]) -> None:
     """Returns once each has an `answer` that a repeat would not change."""
     patience = Patience(timeout)
-    while waiting:
+    while waiting := [it for it in waiting if it.unsendable() is None]:
         trouble, pauses_s = "the gateway's answer lacked its line", []
         try:
             batches = list(_batches(waiting))
@@ -75,6 +75,10 @@ def _send(connections: Connections, timeout: float, waiting: list[Submission]) -
                     connections.note(line.seen)
                     is_open = line.status == "pending" or line.http_status == 429
                     if is_open or line.http_status >= 500:
+                        if 0 <= line.index < len(batch):
+                            batch[line.index][0].hear(
+                                httpx.Response(line.http_status, content=text)
+                            )
                         trouble = line.detail
                         pauses_s.append(line.retry_after_s)
                     elif 0 <= line.index < len(batch) and batch[line.index][0].answer is None:

@@ -2,7 +2,7 @@
 
 import random
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import httpx
@@ -62,9 +62,15 @@ def call(
     headers: Mapping[str, str] | None = None,
     json: Any = None,
     content: bytes | None = None,
+    before: Callable[[], None] = lambda: None,
+    heard: Callable[[httpx.Response], None] = lambda _: None,
 ) -> httpx.Response:
-    """A success or an abort. Raises `Refused` or, when patience is at an end, `Unavailable`."""
+    """A success or an abort. Raises `Refused` or, when patience is at an end, `Unavailable`.
+
+    `before` may forbid each sending by raising, and `heard` is shown every other response.
+    """
     while True:
+        before()
         wait = patience.work_s() if is_report else patience.wait_s()
         query = {**(params or {}), "wait": wait} if waits else params
         try:
@@ -82,6 +88,7 @@ def call(
             continue
         if is_answer(response):
             return response
+        heard(response)
         endure(response, patience)
 
 

@@ -5,7 +5,7 @@ can, and an earlier call with the key may have paid. A commit or an abort needs 
 this very request or, if its key came too late, a certificate of absence. The one refusal that is
 raised needs the receipt of another body under its id. Whatever else goes wrong leaves the outcome
 `Unknown`. The request is known by its submitter, its body, and the id that is worked out here from
-its key.
+its key. `_undated.py` has what differs for a key with no date.
 """
 
 from collections.abc import Callable, Mapping
@@ -63,9 +63,8 @@ class Submission:
             self.check_sendable(path, body)
         if (unsent := self.unsendable()) is not None:
             return unsent
-        assert self.id is not None
         try:
-            ended = self._pursue(self.id, path, body)
+            ended = self._pursue(path, body)
         except Refused as refusal:
             return self._unknown(f"{refusal} This is not an outcome, so keep the key.", refusal)
         except Exception as error:
@@ -74,7 +73,27 @@ class Submission:
             raise ended
         return ended
 
-    def _pursue(self, id: UUID, path: str, body: Any) -> Outcome | Refused:
+    def hear(self, response: httpx.Response) -> None:
+        """Is shown each answer that is no outcome, such as a 503."""
+
+    def left_open(self, outcome: Unknown, patience: Patience) -> Unknown:
+        """Adds what is known of a request that has no outcome."""
+        return outcome
+
+    def _check_time(self) -> None:
+        """Raises if it is too late to send the key again."""
+
+    def _holder(self) -> UUID:
+        """The id of the request that has used the key."""
+        assert self.id is not None
+        return self.id
+
+    def _acknowledge(self, request: _wire.Request) -> None:
+        if request.id != self.id:
+            raise Unavailable(f"the answer is about request {request.id}, and not {self.id}")
+        self.is_acknowledged = True
+
+    def _pursue(self, path: str, body: Any) -> Outcome | Refused:
         """A refusal is returned if it has been proved, and otherwise raised."""
         try:
             while (request := self._attempt(path, body)).status == "pending":
@@ -82,9 +101,9 @@ class Submission:
         except Refused as refusal:
             if refusal.code != "idempotency_key_reused":
                 raise
-            receipt = self._receipt(id)
+            receipt = self._receipt(self._holder())
             # The gateway tells bodies apart by the order of their legs too, and a mapping has none.
-            return _outcome(receipt) if receipt.action == self.action else refusal
+            return outcome_of(receipt) if receipt.action == self.action else refusal
         return self._conclude(request)
 
     def check_sendable(self, path: str, body: Any) -> None:
@@ -111,19 +130,25 @@ class Submission:
             endure(response, self.patience)
         if response is None or not is_answer(response):
             response = call(
-                self.http, self.patience, "POST", path, waits=True, headers=self.headers, json=body
+                self.http,
+                self.patience,
+                "POST",
+                path,
+                waits=True,
+                headers=self.headers,
+                json=body,
+                before=self._check_time,
+                heard=self.hear,
             )
         if response.is_success:
             request = _wire.Request.model_validate_json(response.content)
         else:
             request = _wire.Abort.model_validate_json(response.content).request
-        if request.id != self.id:
-            raise Unavailable(f"the answer is about request {request.id}, and not {self.id}")
-        self.is_acknowledged = True
+        self._acknowledge(request)
         return request
 
     def _conclude(self, request: _wire.Request) -> Outcome:
-        if request.status == "unknown":
+        if request.status == "unknown" or request.id is None:
             return Unknown(request.id, "it is older than the network's retention")
         if request.status == "awaiting_signatures" and isinstance(self.action, Transfer):
             proposal = Proposal(request.id, request.expires_ms, self.action)
@@ -138,12 +163,12 @@ class Submission:
         receipt = self._receipt(request.id)
         if receipt.action != self.action:
             return Unknown(request.id, "the gateway gave the receipt of another request")
-        is_unsigned = request.reason == "unsigned" and _has_co_payers(self.action)
+        is_unsigned = request.reason == "unsigned" and has_co_payers(self.action)
         # The submitter's own leg is never the unsigned one, so 0 stands for a withdrawal.
         is_withdrawn = receipt.reason == "not_signed" and receipt.leg == 0
         if is_unsigned and (is_withdrawn or receipt.reason == "expired"):
             return Aborted(receipt.id, "unsigned", None, receipt)
-        return _outcome(receipt)
+        return outcome_of(receipt)
 
 
 def verify_following(
@@ -177,9 +202,11 @@ def fetch_receipt(
     return receipt
 
 
-def _outcome(receipt: Receipt) -> Committed | Aborted | Unknown:
+def outcome_of(receipt: Receipt) -> Committed | Aborted | Unknown:
     if receipt.void is not None:
         return Unknown(receipt.id, f"it is void ({receipt.void.reason}), and another may have paid")
+    if receipt.is_retryable:
+        return Unknown(None, f"an attempt was aborted as {receipt.reason}", attempt=receipt)
     if receipt.reason is None:
         return Committed(receipt.id, receipt)
     return Aborted(receipt.id, receipt.reason, _at_fault(receipt), receipt)
@@ -193,7 +220,7 @@ def _submitter(action: Action) -> int:
     return int(first.partition(":")[0])
 
 
-def _has_co_payers(action: Action) -> bool:
+def has_co_payers(action: Action) -> bool:
     if not isinstance(action, Transfer):
         return False
     return len({account.partition(":")[0] for account in action.debits}) > 1

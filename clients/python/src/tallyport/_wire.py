@@ -13,9 +13,17 @@ from .requests import Transfer
 from .reservations import Notice
 
 
-class Request(BaseModel):
+class Attempt(BaseModel):
     id: UUID
-    status: Literal["committed", "aborted", "pending", "awaiting_signatures", "unknown"]
+
+
+class Request(BaseModel):
+    id: UUID | None = None
+    status: Literal[
+        "committed", "aborted", "pending", "awaiting_signatures", "unknown", "retryable"
+    ]
+    attempt: Attempt | None = None
+    remembered_until_ms: int | None = None
     expires_ms: int
     reason: str | None = None
     missing_signatures: tuple[int, ...] = ()

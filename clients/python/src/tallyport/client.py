@@ -16,12 +16,13 @@ from . import _arguments, _batch, _cursors, _feed, _wire
 from ._arguments import Legs, must_be, natural, of_type
 from ._connections import Connections
 from ._http import Patience, call
-from ._submission import Submission, fetch_receipt, verify_following
+from ._submission import Submission, fetch_receipt, has_co_payers, verify_following
+from ._undated import UndatedSubmission
 from .books import Account, Entry, Progress
 from .credit import Credit, verify_credit
 from .errors import InvalidReceipt, Refused, Unavailable
 from .ibans import iban
-from .keys import may_be_dated, request_id, spellings, unquoted
+from .keys import may_be_dated, once_name, request_id, spellings, unquoted
 from .network import Network, checked_network
 from .outcomes import (
     Aborted,
@@ -123,7 +124,8 @@ class Client:
         """Moves money, and waits for the outcome. The first debit is the cooperative's own.
 
         Store the key first: after a crash, only the same key makes it safe to call again, here or
-        at any other gateway. It is a `new_key()` or a `dated_key()`. An exception means that this
+        at any other gateway. It is your own id for the payment, which is remembered for seven days,
+        or else a `new_key()` or a `dated_key()`, which is for ever. An exception means that this
         call moved no money. A refusal of its token or its account is `Unknown`, with a `refusal`.
 
         `end_to_end` is your own id for the payment, of up to 35 characters. Both entries show it.
@@ -441,8 +443,15 @@ class Client:
         key = str(key) if isinstance(key, UUID) else key
         bare = unquoted(_arguments.of_type("idempotency_key", key, str, "text"))
         headers = {"Idempotency-Key": _arguments.visible("idempotency_key", bare)}
-        if (id := request_id(key)) is None and not may_be_dated(bare):
-            detail = "a key is a UUIDv7, or TIME/NAME with a TIME in RFC 3339 or Unix milliseconds"
+        id, name = request_id(key), once_name(key)
+        needs_date = not isinstance(action, Transfer) or has_co_payers(action)
+        is_malformed = name is None and id is None and not may_be_dated(bare)
+        if is_malformed or (name is not None and needs_date):
+            detail = (
+                "only a transfer with one paying cooperative takes a key with no date"
+                if name
+                else "a key that begins like TIME/NAME needs RFC 3339 or Unix milliseconds"
+            )
             advice = "Make keys with new_key() or dated_key()."
             raise Refused(400, "idempotency_key_undated", detail, advice, None)
         if isinstance(action, Transfer) and (
@@ -455,7 +464,8 @@ class Client:
             )
         ):
             raise Refused(400, "invalid_request", why, "Correct it, and keep the key.", None)
-        return Submission(self._http, self.network, Patience(self.timeout), action, id, headers)
+        parts = self._http, self.network, Patience(self.timeout), action, id, headers
+        return Submission(*parts) if name is None else UndatedSubmission(*parts, once_name=name)
 
     def _report(self, answer: TypeAdapter[T], path: str, params: Mapping[str, int | str]) -> T:
         return self._ask(answer, "GET", path, params=params, is_report=True)
@@ -490,11 +500,13 @@ def _cursor(after: object) -> int | None:
     return None if after is None else natural("after", after)
 
 
-def _unpaid(kind: Callable[[UUID, Receipt], T], outcome: Outcome) -> T | Aborted | Unknown:
+def _unpaid(kind: Callable[..., T], outcome: Outcome) -> T | Aborted | Unknown:
     """A commit that moves no money has a type of its own, so that it cannot pass for a payment."""
     if isinstance(outcome, AwaitingSignatures):
         return Unknown(outcome.id, "the gateway asked for signatures, and it needs none")
-    return kind(outcome.id, outcome.receipt) if isinstance(outcome, Committed) else outcome
+    if not isinstance(outcome, Committed):
+        return outcome
+    return kind(outcome.id, outcome.receipt, remembered_until_ms=outcome.remembered_until_ms)
 
 
 def _checked_terms(value: object) -> Terms:

@@ -1,6 +1,7 @@
-"""Idempotency keys. A key says when it was made, and must first be sent within a minute of that.
+"""Idempotency keys. Your own id for a payment is one, and is remembered for seven days.
 
-From then on it has one outcome for ever, at every gateway of its cooperative.
+A dated key says when it was made, and must first be sent within a minute of that. From then on it
+has one outcome for ever. Both kinds work at every gateway of their cooperative.
 """
 
 import re
@@ -21,6 +22,8 @@ _RFC_3339 = re.compile(
     r"(?i)(?P<minute>\d{4}-\d\d-\d\dT\d\d:\d\d):(?P<second>[0-5]\d|60)"
     r"(\.(?P<fraction>\d{1,9}))?(?P<zone>Z|[+-]\d\d:[0-5]\d)"
 )
+_UUID = re.compile(r"(?i)[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
+_LIKE_A_TIME = re.compile(r"[+-]?(\d{10,}(\.[^/]*)?|(\d{8,}[Tt]|(\d{4}|\d{6})-\d\d-\d\d)[^/]*)/.*")
 _OTHER_SPELLING = re.compile(r"(?i)([+-]\d{12}|[+-]?[\d-]{8,}T[\d:.,]+[Z+-].*)/.+")
 
 
@@ -62,6 +65,16 @@ def request_id(key: str) -> UUID | None:
     hashed = time_ns.to_bytes(16, "little"), len(name).to_bytes(4, "little"), name.encode()
     bits = int.from_bytes(keyed_hash("tallyport idempotency key", *hashed)[:10]) & _FREE_BITS
     return UUID(int=time_ns // 1_000_000 << 80 | _VERSION_7 | _RFC_VARIANT | bits)
+
+
+def once_name(key: str) -> str | None:
+    """The name of an undated key's once-key, or `None` if the key has a time or seems to."""
+    key = unquoted(key)
+    if _UUID_7.fullmatch(key) or _LIKE_A_TIME.fullmatch(key):
+        return None
+    texts = b"idempotency key", (key.lower() if _UUID.fullmatch(key) else key).encode()
+    hashed = (len(it).to_bytes(4, "little") + it for it in texts)
+    return keyed_hash("tallyport once", *hashed)[:16].hex()
 
 
 def alias(submitter: int, id: UUID) -> UUID:

@@ -1,6 +1,6 @@
 """How a request stands. Only `Aborted` means that it had no effect."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal, NoReturn
 from uuid import UUID
 
@@ -10,7 +10,11 @@ from .receipt import Receipt
 from .requests import Reason, Transfer
 
 
+@dataclass(frozen=True)
 class _Outcome:
+    remembered_until_ms: int | None = field(default=None, kw_only=True, compare=False, repr=False)
+    """If the key has no date: a call with it after this time may pay again."""
+
     def __bool__(self) -> NoReturn:
         raise TypeError("an outcome is neither true nor false: match on its type")
 
@@ -63,10 +67,12 @@ class Unknown(_Outcome):
     """It may have committed, or may yet. Repeat the call with the same key, and never a new one."""
 
     id: UUID | None
-    """If the gateway was heard from."""
+    """If the gateway was heard from, and the key is dated."""
     why: str
     refusal: Refused | None = None
     """What to put right before the repeat, such as a token, if the call was turned down."""
+    attempt: Receipt | None = None
+    """The verified abort of an attempt, which has not spent the key. It is not the outcome."""
 
 
 @dataclass(frozen=True)

@@ -71,6 +71,12 @@ class Receipt:
     def committed(self) -> bool:
         return self.outcome == "committed"
 
+    @property
+    def is_retryable(self) -> bool:
+        """Whether it is an abort that has not spent its undated key. Another attempt may pay."""
+        is_transient = self.reason in ("expired", "shard_unavailable", "funds_held")
+        return is_transient and self.once is not None and self.once.is_undated_keys
+
 
 def verify_receipt(file: bytes, network: Network) -> Receipt:
     """What `file` proves, which may be an abort. Raises `InvalidReceipt` if it proves nothing."""

@@ -101,6 +101,11 @@ class Once:
     under: UUID | None
     """The request that had to hold line 0 of its name."""
 
+    @property
+    def is_undated_keys(self) -> bool:
+        """Whether it stands for an idempotency key that has no date."""
+        return (self.table, self.line) == ("payments", 1)
+
 
 @dataclass(frozen=True)
 class Void:

@@ -446,8 +446,8 @@ fn a_transfer_with_a_key_has_one_outcome_on_any_machine() {
     scratch.run(&format!("{} {there}", pay(2))).exits(2).says("a different request");
     assert_eq!(scratch.json(&format!("{} {there}", pay(1)), 0), first);
 
-    let undated = "transfer --from 0:1=1 --to 1:1=1 --key rent";
-    scratch.run(undated).exits(2).says("must say when it was made");
+    let misdated = "transfer --from 0:1=1 --to 1:1=1 --key 2027-05-31/rent";
+    scratch.run(misdated).exits(2).says("begins like TIME/NAME");
     let late = format!("transfer --from 0:1=1 --to 1:1=1 --key {}/rent", unix_ms() - 61_000);
     assert_eq!(scratch.abort_reason(&late), "expired");
     assert_eq!(scratch.balance("1:1"), (OPENING + 100, 0));

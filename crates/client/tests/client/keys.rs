@@ -1,6 +1,6 @@
 //! What an idempotency key stands for. None of it may ever change: a key that has paid would pay again.
 
-use tallyport_client::{IdempotencyKey, KeyError};
+use tallyport_client::{IdempotencyKey, Key, KeyError};
 use tallyport_protocol::{AccountChange, AccountId, Action, CooperativeId};
 
 fn id(key: &str) -> String {
@@ -26,7 +26,7 @@ fn a_dated_name_has_one_id_however_its_time_is_spelled() {
 }
 
 #[test]
-fn a_key_that_does_not_say_when_it_was_made_is_refused() {
+fn a_key_that_does_not_say_when_it_was_made_is_no_dated_key() {
     for key in [
         "invoice-42",
         "2027/42",
@@ -54,5 +54,32 @@ fn quotes_are_no_part_of_a_key() {
     for end in ["", r#"\""#, r#"\b""#, r#""b""#, r#"";b=1"#] {
         let key = format!("\"1811754000000/a{end}");
         assert_eq!(key.parse::<IdempotencyKey>(), Err(KeyError::Misquoted), "{key}");
+    }
+}
+
+#[test]
+fn any_other_key_is_a_once_key_unless_it_begins_like_a_time() {
+    let once_key = |key: &str| match key.parse() {
+        Ok(Key::Undated(key)) => key.once_key(),
+        other => panic!("{key} is {other:?}"),
+    };
+    let key = once_key("CBS-000123");
+    assert_eq!((key.name.to_string().as_str(), key.line), ("b1ed36b60756f7343684fe2720368380", 1));
+    let uuid = "01a5c8f0-6e80-4abc-8def-0123456789ab";
+    assert_eq!(once_key(uuid), once_key(&uuid.to_uppercase()));
+    for other in ["cbs-000123", "2027/42", "20270531/0001", "2027-05-31", "1811754000", "a/b"] {
+        assert_ne!(once_key(other), key);
+    }
+    for key in [
+        "1811754000/seconds",
+        "1811754000.5/seconds",
+        "2027-05-31/no-time-of-day",
+        "2027-05-31T09:00:00/no-zone",
+        "20270531T0900/no-zone",
+        "2027-13-31T09:00:00Z/no-month",
+        "2027-05-31T09:00:00Z/",
+        "1969-12-31T23:59:59Z/before-any-id",
+    ] {
+        assert_eq!(key.parse::<Key>(), Err(KeyError::MalformedTime), "{key}");
     }
 }

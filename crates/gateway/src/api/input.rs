@@ -106,12 +106,13 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
 #[derive(IntoParams)]
 #[into_params(names("Idempotency-Key"), parameter_in = Header)]
 pub struct IdempotencyKey(
-    /// Your name for this request, which says when it was made: a new UUIDv7, or `TIME/NAME` of at most 255 characters. Send it
-    /// within a minute of that time. A repeat with the same key and body has the same outcome, at
-    /// any of your gateways and at any later time. It may be in double quotes, which are no part of it.
+    /// Your name for this request, of at most 255 characters. A repeat with the same key and body never applies twice, at any of
+    /// your gateways. A UUIDv7 or `TIME/NAME` is dated: send it within a minute of its time, and it is remembered for ever. Any other
+    /// key may be sent at any time, and is remembered for seven days from its last attempt. An account change, and a transfer with
+    /// payers at several cooperatives, need a dated key. It may be in double quotes, which are no part of it.
     #[param(value_type = String, pattern = "^[!-~]+$", min_length = 1)]
     #[param(example = "2027-05-31T09:00:00Z/payroll-05")]
-    pub client::IdempotencyKey,
+    pub client::Key,
 );
 
 impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
@@ -134,7 +135,9 @@ impl IdempotencyKey {
         };
         text.parse().map(Self).map_err(|error| match error {
             KeyError::Unprintable | KeyError::Misquoted => Kind::InvalidRequest.because(error),
-            KeyError::Undated => Kind::IdempotencyKeyUndated.because(error),
+            KeyError::Undated | KeyError::MalformedTime => {
+                Kind::IdempotencyKeyUndated.because(error)
+            }
         })
     }
 }

@@ -11,6 +11,7 @@ mod fresh;
 mod guard;
 mod input;
 mod iso20022;
+mod keys;
 mod names;
 mod operations;
 mod paging;
@@ -92,7 +93,7 @@ struct Preamble;
 
 pub fn router(gateway: &Arc<Gateway>) -> Router {
     let mut guarded = OpenApiRouter::new()
-        .routes(routes!(requests::create_transfer))
+        .routes(routes!(requests::create_transfer, keys::find_transfer))
         .routes(routes!(batch::create_transfers))
         .routes(routes!(returns::create_return))
         .routes(routes!(iso20022::send_message))

@@ -15,7 +15,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
-use tallyport_client as client;
+use tallyport_client::{self as client, KeyRefusal};
 use tallyport_protocol::{Malformed, Reason};
 use utoipa::ToSchema;
 
@@ -46,7 +46,7 @@ pub struct Document {
     /// What to do about it.
     next: &'static str,
     retry: Retry,
-    /// With a 402, the transfer or the account change that was aborted.
+    /// With a 402, the transfer or the account change that was aborted. With `attempt_aborted`, the transfer that is `retryable`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     request: Option<Request>,
@@ -54,6 +54,10 @@ pub struct Document {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     resume_after: Option<u64>,
+    /// With the 404 of a key: the network has forgotten no use of it after this time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    known_since_ms: Option<u64>,
     /// For `Retry-After`, if a repeat can help.
     #[serde(skip)]
     pause_seconds: u64,
@@ -90,6 +94,9 @@ pub enum Kind {
     Overloaded,
     Unavailable,
     ClockWrong,
+    AttemptAborted,
+    OnceKeysFull,
+    OnceKeysOff,
     #[serde(untagged)]
     Aborted(AbortReason),
 }
@@ -111,6 +118,7 @@ impl Kind {
             retry,
             request: None,
             resume_after: None,
+            known_since_ms: None,
             pause_seconds: 1,
         }))
     }
@@ -122,9 +130,12 @@ impl Kind {
             Self::Overloaded
             | Self::Unavailable
             | Self::ClockWrong
+            | Self::AttemptAborted
+            | Self::OnceKeysFull
             | Self::IdempotencyKeyPremature => Retry::SameKey,
             Self::InvalidRequest
             | Self::IdempotencyKeyMissing
+            | Self::OnceKeysOff
             | Self::Unauthorized
             | Self::ReadOnlyToken
             | Self::ForeignAccount
@@ -150,8 +161,8 @@ impl Kind {
             Self::InvalidRequest => (400, "The request is not valid",
                 "Correct it, and keep any key. /openapi.json describes every route."),
             Self::IdempotencyKeyMissing => (400, "An idempotency key is needed",
-                "Add an Idempotency-Key header, such as a new UUIDv7, and keep it for any repeat."),
-            Self::IdempotencyKeyUndated => (400, "The idempotency key has no time in it",
+                "Add an Idempotency-Key header, such as your own id for the payment, and keep it for any repeat."),
+            Self::IdempotencyKeyUndated => (400, "The idempotency key needs a valid time",
                 "Use a new UUIDv7, or TIME/NAME as in 2027-05-31T09:00:00Z/invoice-42, and store it."),
             Self::IdempotencyKeyPremature => (429, "The idempotency key is not due yet",
                 "This is not an outcome: if the key was sent anywhere else, it may pay when its time \
@@ -183,6 +194,15 @@ impl Kind {
             Self::ClockWrong => (503, "The gateway's clock is wrong, or its shard's is",
                 "This is not an outcome. Check the gateway's date. If it is right, tell the shard's \
                 operators. Then repeat the request with the same key."),
+            Self::AttemptAborted => (503, "An attempt was aborted, and the key is not spent",
+                "This is not an outcome: a repeat may pay, or may have paid. Wait, and repeat the \
+                request with the same key, and never with a new one."),
+            Self::OnceKeysFull => (503, "There is no room for another key without a date",
+                "This is not an outcome. Have the council raise the limit `keys`, and repeat the \
+                request with the same key. Meanwhile, give new payments dated keys."),
+            Self::OnceKeysOff => (400, "The network takes no key without a date yet",
+                "This is not an outcome. Repeat a key that may have been sent once the network takes \
+                it. Meanwhile, give new payments dated keys, such as UUIDv7s."),
             Self::Aborted(reason) => (402, "The request was aborted, and changed nothing",
                 advice(reason)),
         }
@@ -239,6 +259,25 @@ impl Problem {
     pub fn about(mut self, request: Request) -> Self {
         self.0.request = Some(request);
         self
+    }
+
+    /// If this is a 404, says from when the network would know of a key.
+    pub fn knowing_since(mut self, since_ms: u64) -> Self {
+        self.0.known_since_ms = (self.0.status == 404).then_some(since_ms);
+        self
+    }
+}
+
+impl From<KeyRefusal> for Problem {
+    fn from(refusal: KeyRefusal) -> Self {
+        let kind = match refusal {
+            KeyRefusal::NeedsDate => Kind::IdempotencyKeyUndated,
+            // Another gateway may have heard of the switch, and paid.
+            KeyRefusal::EarlierFormat | KeyRefusal::NotInherited(_) => Kind::OnceKeysOff,
+            KeyRefusal::Full => Kind::OnceKeysFull,
+            KeyRefusal::Misdated(_) => Kind::ClockWrong,
+        };
+        kind.because(refusal)
     }
 }
 

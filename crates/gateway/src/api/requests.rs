@@ -10,6 +10,7 @@ use axum::{
     },
     response::{IntoResponse, Response},
 };
+use tallyport_client::Key;
 use tallyport_protocol::{Action, RequestId, RequestKey, Transfer};
 
 use super::{
@@ -17,6 +18,7 @@ use super::{
     fresh::Seen,
     guard::check_own,
     input::{Body, IdempotencyKey, Path, Query, Wait},
+    keys,
     names::{Name, in_time, unanswered},
     problem::{Answer, Kind},
     shapes::{AccountNumber, Change, File, Id, NewTransfer, Request, Status},
@@ -40,6 +42,7 @@ enum Found {
 /// Make a transfer
 ///
 /// It applies on all of its shards or on none. An abort is a 402, whose `code` is the reason.
+/// If the key has no date, an abort for a passing cause is a 503 instead, and a repeat tries again.
 /// With a `Tallyport-Seen` header, it is not said to be pending, or to await signatures, as of an older block.
 #[utoipa::path(
     post, path = "/v1/transfers", tag = "transfers",
@@ -161,16 +164,27 @@ pub async fn submit(
     deadline: Deadline,
     seen: Option<u64>,
 ) -> Answer<Response> {
+    let key = match key {
+        Key::Dated(key) => key,
+        Key::Undated(key) => {
+            return Box::pin(keys::submit(gateway, key, action, deadline, seen)).await;
+        }
+    };
     let Accepted { record, is_replay } =
         gateway.dispatcher.submit(key, action, deadline, seen).await?;
-    let mut response = report(gateway, &record);
+    Ok(answer(shown(gateway, &record), is_replay))
+}
+
+/// A [report] that says whether its key had been used before.
+pub fn answer(request: Request, is_replay: bool) -> Response {
+    let mut response = report(request);
     if is_replay {
         response.headers_mut().insert(REPLAYED, HeaderValue::from_static("true"));
     }
-    Ok(response)
+    response
 }
 
-async fn look_up(
+pub async fn look_up(
     gateway: &Gateway,
     name: Name,
     wait: Wait,
@@ -217,7 +231,7 @@ async fn find(
     }
 }
 
-fn shown(gateway: &Gateway, record: &Record) -> Request {
+pub fn shown(gateway: &Gateway, record: &Record) -> Request {
     let mut request = Request::new(gateway.dispatcher.network(), record);
     let awaited = gateway.dispatcher.in_flight_to(record);
     request.in_flight_to = awaited.map(|shards| shards.iter().map(|shard| shard.0).collect());
@@ -225,11 +239,13 @@ fn shown(gateway: &Gateway, record: &Record) -> Request {
 }
 
 /// The answer to a `POST`. Its status alone tells a commit, an abort and neither apart.
-pub fn report(gateway: &Gateway, record: &Record) -> Response {
-    let request = shown(gateway, record);
+pub fn report(request: Request) -> Response {
     let location = [(LOCATION, request.location())];
-    if let Some(reason) = request.reason {
-        let Id(id) = request.id;
+    if let Some(attempt) = &request.attempt {
+        let detail = format!("the latest attempt was aborted as {}", attempt.reason);
+        return (location, Kind::AttemptAborted.because(detail).about(request)).into_response();
+    }
+    if let (Some(reason), Some(Id(id))) = (request.reason, request.id) {
         let detail = match request.account_at_fault {
             Some(AccountNumber(account)) => format!("request {id} was aborted over {account}"),
             None => format!("request {id} never applied, and never will"),

@@ -64,8 +64,8 @@ pub async fn create_return(
     let deadline = wait.of_post(&gateway)?;
     check_own(&gateway, account)?;
     gateway.dispatcher.catch_up(seen.or_shown_by(&gateway), deadline).await?;
-    let credit =
-        find_credit(&gateway, account.member, transfer, Some(key.0.id()), deadline).await?;
+    let id = if let client::Key::Dated(key) = &key.0 { Some(key.id()) } else { None };
+    let credit = find_credit(&gateway, account.member, transfer, id, deadline).await?;
     let missing = || {
         Kind::NotFound.because(format!(
             "account {account} has no credit by transfer {transfer} that the network still keeps"

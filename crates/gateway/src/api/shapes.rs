@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
-use tallyport_client::IdempotencyKey;
+use tallyport_client::{IdempotencyKey, UndatedKey};
 use tallyport_protocol::{
     self as protocol, AccountChange, AccountId, Action, Amount, Network, Outcome, Purpose, Reason,
     RequestId, ReturnReason,
@@ -97,7 +98,7 @@ pub enum Change {
 
 /// Only `aborted` is a failure. `pending` may still commit, and so may `awaiting_signatures`, through
 /// this gateway or another. `unknown` may have committed: it is older than the network's opening
-/// or its retention.
+/// or its retention. `retryable` is only for a key with no date: an attempt was aborted for a passing cause, so repeat the `POST`.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
@@ -106,6 +107,18 @@ pub enum Status {
     Unknown,
     Committed,
     Aborted,
+    Retryable,
+}
+
+/// An attempt that was aborted without spending its key. This is not the transfer's outcome.
+#[derive(Serialize, ToSchema)]
+pub struct Attempt {
+    id: Id,
+    /// `expired`, `shard_unavailable` or `funds_held`.
+    #[schema(value_type = String)]
+    pub reason: Reason,
+    /// Where to get its receipt.
+    receipt: String,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -122,10 +135,26 @@ pub enum AbortReason {
 /// A transfer or an account change, as it stands.
 #[derive(Serialize, ToSchema)]
 pub struct Request {
-    pub id: Id,
+    /// A transfer whose key has no date has none until it is `committed` or `aborted`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub id: Option<Id>,
     pub status: Status,
     /// As it was sent. A gateway that knows only the id gives that, which is a key for it too.
-    idempotency_key: String,
+    pub idempotency_key: String,
+    /// If the key has no date: stop repeating it before this time. It is absent if the network has decided no attempt of this call.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    remembered_until_ms: Option<u64>,
+    /// If it was found by a key with no date: a use of that key before this time may have been forgotten.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub known_since_ms: Option<u64>,
+    /// Present if it is `retryable`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub attempt: Option<Attempt>,
+    /// If the key has no date, this and `expires_ms` are those of one attempt.
     created_ms: u64,
     /// After this the network will not start on it.
     expires_ms: u64,
@@ -233,8 +262,18 @@ impl Request {
             Stage::Decided(decided) => {
                 let blocks = decided.heights().into_iter();
                 let heights = Some(blocks.map(|(shard, height)| (shard.0, height)).collect());
-                let receipt = Some(format!("/v1/receipts/{}", record.id()));
-                Self { heights, receipt, ..pending }.end(network, record, decided.outcome())
+                let receipt = format!("/v1/receipts/{}", record.id());
+                if let outcome @ Outcome::Aborted { reason, .. } = decided.outcome()
+                    && UndatedKey::is_retryable(request, outcome)
+                {
+                    let attempt = Some(Attempt { id: Id(record.id()), reason, receipt });
+                    return Self { status: Status::Retryable, attempt, ..pending };
+                }
+                Self { heights, receipt: Some(receipt), ..pending }.end(
+                    network,
+                    record,
+                    decided.outcome(),
+                )
             }
         }
     }
@@ -242,7 +281,19 @@ impl Request {
     /// Where it can be looked up.
     pub fn location(&self) -> String {
         let kind = if self.change.is_some() { "account-changes" } else { "transfers" };
-        format!("/v1/{kind}/{}", self.id.0)
+        match self.id {
+            Some(Id(id)) => format!("/v1/{kind}/{id}"),
+            None => {
+                let key = utf8_percent_encode(&self.idempotency_key, NON_ALPHANUMERIC);
+                format!("/v1/{kind}?key={key}")
+            }
+        }
+    }
+
+    /// The transfer that an undated key names, of which this is an attempt.
+    pub fn of_key(self, key: &UndatedKey, remembered_until_ms: Option<u64>) -> Self {
+        let id = self.id.filter(|_| matches!(self.status, Status::Committed | Status::Aborted));
+        Self { id, idempotency_key: key.to_string(), remembered_until_ms, ..self }
     }
 
     fn pending(record: &Record) -> Self {
@@ -254,7 +305,10 @@ impl Request {
             Action::Account(account, change) => (Some(AccountNumber(account)), Some(change.into())),
         };
         Self {
-            id: Id(record.id()),
+            id: Some(Id(record.id())),
+            remembered_until_ms: None,
+            known_since_ms: None,
+            attempt: None,
             status: Status::Pending,
             idempotency_key: record.key.to_string(),
             created_ms: record.id().time_ms(),

@@ -15,7 +15,7 @@ use super::{
     input::{Body, Path, Query, Wait},
     names::Name,
     problem::{Answer, Kind},
-    requests::report,
+    requests::{report, shown},
     shapes::{self, Id, NewTransfer, Proposal},
 };
 
@@ -98,7 +98,7 @@ pub async fn add_signature(
     let consent = (CooperativeId(consent.cooperative), Signature(consent.signature));
     let record = gateway.dispatcher.add_signature(id, consent, deadline, seen).await?;
     match record {
-        Some(record) => Ok(report(&gateway, &record)),
+        Some(record) => Ok(report(shown(&gateway, &record))),
         None => Err(name.not_here(&gateway, deadline).await),
     }
 }

@@ -44,6 +44,11 @@ impl Deadline {
         Self { wait_ends: self.arrived, ..self }
     }
 
+    /// For a call that waits for its outcome for all the time that it has.
+    pub(crate) fn with_longest_wait(self) -> Self {
+        Self { wait_ends: self.ends, ..self }
+    }
+
     /// Whether the call waits for longer than history should take.
     pub(super) fn outwaits_history(self) -> bool {
         self.wait_ends > self.arrived + HISTORY_TIME

@@ -61,7 +61,7 @@ impl Record {
         record
     }
 
-    pub(super) fn decided(key: IdempotencyKey, decided: Decided) -> Self {
+    pub(crate) fn decided(key: IdempotencyKey, decided: Decided) -> Self {
         let (request, consents) = (decided.request().clone(), Consents::new());
         Self { key, request, consents, stage: Stage::Decided(decided.into()) }
     }

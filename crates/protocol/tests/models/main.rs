@@ -10,6 +10,7 @@ mod once_keys;
 mod reservations;
 mod resumes;
 mod terms;
+mod undated_keys;
 
 use std::{fmt::Debug, hash::Hash};
 

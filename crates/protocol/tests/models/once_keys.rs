@@ -15,7 +15,7 @@ const REMEMBERED: &str =
 const KEYS: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Flaw {
+pub enum Flaw {
     IgnoresUnder,
     ListsOnce,
     /// A run takes an undecided line for an unpaid one, when it compares its file.
@@ -29,7 +29,7 @@ enum Flaw {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Fate {
+pub enum Fate {
     Undecided,
     Committed,
     Aborted,
@@ -37,20 +37,20 @@ enum Fate {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Record {
+pub struct Record {
     holder: u8,
-    fate: Fate,
-    kept_until: u8,
+    pub fate: Fate,
+    pub kept_until: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Request {
-    id: u8,
-    key: u8,
-    also: Option<u8>,
-    until: u8,
-    after: Option<u8>,
-    under: Option<u8>,
+pub struct Request {
+    pub id: u8,
+    pub key: u8,
+    pub also: Option<u8>,
+    pub until: u8,
+    pub after: Option<u8>,
+    pub under: Option<u8>,
 }
 
 impl Request {
@@ -60,14 +60,14 @@ impl Request {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Home {
-    records: [Option<Record>; KEYS],
+pub struct Home {
+    pub records: [Option<Record>; KEYS],
     floor: u8,
 }
 
 impl Home {
     /// Returns the holder that the request's decision names, which may be itself.
-    fn admit(&mut self, request: Request, fate: Fate, flaw: Option<Flaw>) -> Option<u8> {
+    pub fn admit(&mut self, request: Request, fate: Fate, flaw: Option<Flaw>) -> Option<u8> {
         let is_under = request.under.is_none_or(|it| self.holder(0) == Some(it));
         if (request.until <= self.floor && flaw != Some(Flaw::HasNoFloor))
             || (!is_under && flaw != Some(Flaw::IgnoresUnder))
@@ -102,7 +102,7 @@ impl Home {
         self.records[key].map(|it| it.fate)
     }
 
-    fn sweep(&mut self, key: usize) -> Option<()> {
+    pub fn sweep(&mut self, key: usize) -> Option<()> {
         let dropped = self.records[key].take_if(|it| it.fate != Fate::Undecided)?;
         self.floor = self.floor.max(dropped.kept_until);
         Some(())

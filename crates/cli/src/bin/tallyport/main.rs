@@ -47,6 +47,7 @@ mod sightings;
 mod statement;
 mod status;
 mod supervise;
+mod undated;
 mod upgrade;
 mod verify;
 mod version;

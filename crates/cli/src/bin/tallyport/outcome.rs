@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
+use tallyport_client::UndatedKey;
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Leg, Network, Outcome, Purpose, QUORUM, REPLICAS, Reason,
     Receipt, Request, RequestKey, Return, ShardId, Transfer, Void,
@@ -41,7 +42,9 @@ pub fn of_receipt(network: &Network, receipt: &Receipt) -> Answer {
 
 impl Decided<'_> {
     fn answer(&self, network: &Network) -> Answer {
+        let is_retryable = UndatedKey::is_retryable(self.request, self.outcome);
         let (verdict, name) = match self.outcome {
+            _ if is_retryable => (Verdict::Unknown, "retryable"),
             Outcome::Committed => (Verdict::Success, self.request.purpose().commit_name()),
             Outcome::Aborted { .. } => (Verdict::Negative, "aborted"),
             Outcome::Void(_) => (Verdict::Unknown, "void"),
@@ -49,7 +52,12 @@ impl Decided<'_> {
         let word = &(name[..1].to_uppercase() + &name[1..]);
         let mut answer =
             about(self.request.key, verdict, word, name).field("heights", json!(self.heights));
-        if let Outcome::Aborted { reason, leg } = self.outcome {
+        if let (Outcome::Aborted { reason, .. }, true) = (self.outcome, is_retryable) {
+            answer = answer.field("attempt_reason", json!(reason)).paragraph(format!(
+                "  This attempt was aborted as {reason}, which does not spend its key.\n  That is not the \
+                 payment's outcome. Send it again with the same key, and never with a new one."
+            ));
+        } else if let Outcome::Aborted { reason, leg } = self.outcome {
             let account = self.request.account_of(leg);
             let explanation = explain(network, self.request, reason, leg);
             answer = answer.paragraph(format!("  {reason}: {explanation}\n  Nothing has changed."));

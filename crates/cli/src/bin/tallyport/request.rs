@@ -7,7 +7,7 @@ use clap::{
     ValueEnum,
     error::{ContextKind, ErrorKind},
 };
-use tallyport_client::{Client, Error, IdempotencyKey, KeyError, unix_ms};
+use tallyport_client::{Client, Error, IdempotencyKey, Key, KeyError, UndatedKey, unix_ms};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Decimal, Exponent, Leg, Receipt, RequestKey, RequestName,
     Signature, SignedRequest, Transfer,
@@ -22,6 +22,7 @@ use crate::{
     interrupt::Interrupt,
     question::{Body, Question},
     session::Session,
+    undated,
 };
 
 /// How often a command that waits asks its client whether home has committed.
@@ -48,10 +49,10 @@ pub struct TransferArgs {
     /// less likely to be left in flight by a shard's outage
     #[arg(long)]
     full_vote: bool,
-    /// A UUIDv7, as `tallyport key` prints, or TIME/NAME. With the same key the command has the same
-    /// outcome, on any machine and at any later time
+    /// Your own id for the payment. With the same key the command never pays twice, on any machine, for
+    /// seven days from its last run. A UUIDv7, as `tallyport key` prints, or TIME/NAME lasts for ever
     #[arg(long, value_name = "KEY")]
-    key: Option<IdempotencyKey>,
+    key: Option<Key>,
     #[command(flatten)]
     ending: ending::Args,
 }
@@ -61,7 +62,7 @@ pub struct AccountArgs {
     change: Change,
     /// COOP:MEMBER
     account: AccountId,
-    /// As for `transfer`
+    /// A UUIDv7, or TIME/NAME. With the same key the command has the same outcome
     #[arg(long, value_name = "KEY")]
     key: Option<IdempotencyKey>,
     #[command(flatten)]
@@ -157,7 +158,16 @@ pub fn is_named(command: &clap::Command, arguments: &[String], error: &clap::Err
     let is_in_body = !has_change
         && error.kind() != ErrorKind::ArgumentConflict
         && ["<ACCOUNT", "<CHANGE"].iter().any(|value| at_fault.contains(value));
-    may_send && arguments.iter().any(is_name) && !is_in_body
+    // Any word can be an undated key, so only its flag shows one, or a flag that is like that.
+    let flag = at_fault.trim_start_matches('-').to_lowercase();
+    let is_like_key = flag.contains("key") || (flag.len() <= 4 && flag.contains('k'));
+    let has_key = (error.kind() == ErrorKind::UnknownArgument && is_like_key)
+        || arguments.iter().enumerate().any(|(at, it)| {
+            let next = arguments.get(at + 1).filter(|_| it == "--key").map(String::as_str);
+            let value = it.strip_prefix("--key=").or(next);
+            value.is_some_and(|it| it.parse::<Key>().is_ok()) && !at_fault.starts_with("--key")
+        });
+    may_send && (has_key || arguments.iter().any(is_name)) && !is_in_body
 }
 
 pub async fn transfer(args: TransferArgs) -> Result<Answer> {
@@ -179,7 +189,7 @@ pub async fn transfer(args: TransferArgs) -> Result<Answer> {
 /// [Sends](send_new) the transfer that `read` makes of typed amounts, with the network's number of decimals.
 pub async fn send_typed(
     ending: ending::Args,
-    key: Option<IdempotencyKey>,
+    key: Option<Key>,
     consent: Option<Signature>,
     read: impl FnOnce(Exponent) -> Result<Transfer>,
 ) -> Result<Answer> {
@@ -210,7 +220,7 @@ pub async fn account(AccountArgs { change, account, key, ending }: AccountArgs) 
         Change::Unfreeze => AccountChange::Unfreeze,
         Change::Close => AccountChange::Close,
     };
-    send_new(ending, key, Action::Account(account, change), &[account], None).await
+    send_new(ending, key.map(Key::Dated), Action::Account(account, change), &[account], None).await
 }
 
 pub async fn retry(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer> {
@@ -263,12 +273,17 @@ pub fn choice(
 /// Makes a request and sends it. A key may have been sent before, so no failure here is its outcome.
 pub async fn send_new(
     ending: ending::Args,
-    key: Option<IdempotencyKey>,
+    key: Option<Key>,
     action: Action,
     accounts: &[AccountId],
     consent: Option<Signature>,
 ) -> Result<Answer> {
-    let (mut clearing, id) = (Clearing::default(), key.as_ref().map(IdempotencyKey::id));
+    if let Some(Key::Undated(_)) = key {
+        UndatedKey::check_suits(&action)?;
+    }
+    let mut clearing = Clearing::default();
+    // An undated key may have had several attempts, and an earlier use that is forgotten.
+    let id = if let Some(Key::Dated(key)) = &key { Some(key.id()) } else { None };
     let is_own = |it: &Receipt| Some(it.request.key.id) == id && it.request.action == action;
     let answer = match ending.clear(&mut clearing, is_own) {
         Ok(()) => sign_and_send(ending, key.as_ref(), action, accounts, consent, None).await,
@@ -281,7 +296,7 @@ pub async fn send_new(
 /// A caller that already catches signals passes that on, so that none is lost.
 pub async fn sign_and_send(
     ending: ending::Args,
-    key: Option<&IdempotencyKey>,
+    key: Option<&Key>,
     action: Action,
     accounts: &[AccountId],
     consent: Option<Signature>,
@@ -291,7 +306,13 @@ pub async fn sign_and_send(
     let (session, submitter) = (&ending.session, accounts[0].cooperative);
     let client = session.connect_for(accounts)?;
     let mut signed = match key {
-        Some(key) => client.sign_request(key.request(submitter, action), &BTreeMap::new())?,
+        Some(Key::Undated(key)) => {
+            let interrupt = interrupt.map_or_else(Interrupt::catch, Ok)?;
+            return undated::send(&ending, &client, key, action, submitter, interrupt).await;
+        }
+        Some(Key::Dated(key)) => {
+            client.sign_request(key.request(submitter, action), &BTreeMap::new())?
+        }
         None => client.sign(action)?,
     };
     if signed.request.needs_agent() {

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
-use tallyport_client::{Client, Error, IdempotencyKey, Reservations, cursor_of};
+use tallyport_client::{Client, Error, Key, Reservations, cursor_of};
 use tallyport_protocol::{
     AccountId, Amount, CooperativeId, Decimal, Exponent, Notice, NoticeKind, Purpose, RequestName,
     Series, Side, Transfer,
@@ -85,7 +85,7 @@ pub enum Command {
 pub struct Sending {
     /// As for `transfer`
     #[arg(long, value_name = "KEY")]
-    key: Option<IdempotencyKey>,
+    key: Option<Key>,
     #[command(flatten)]
     ending: ending::Args,
 }

@@ -1,7 +1,7 @@
 //! `tallyport return`: pays a credit back.
 
 use anyhow::{Context, Result};
-use tallyport_client::IdempotencyKey;
+use tallyport_client::Key;
 use tallyport_protocol::{AccountId, Decimal, RequestName, Transfer};
 
 use crate::{
@@ -24,7 +24,7 @@ pub struct Args {
     amount: Option<Decimal>,
     /// As for `transfer`
     #[arg(long, value_name = "KEY")]
-    key: Option<IdempotencyKey>,
+    key: Option<Key>,
     #[command(flatten)]
     ending: ending::Args,
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tallyport_client::{Client, Error, IdempotencyKey};
+use tallyport_client::{Client, Error, Key};
 use tallyport_protocol::{AccountId, Action, Transfer};
 use tokio::time::sleep;
 
@@ -40,7 +40,7 @@ pub async fn until_deadline<T>(
 /// Like [`send_new`](crate::request::send_new), for a transfer of `own`'s cooperative that takes a search to make.
 pub async fn find_and_send(
     ending: ending::Args,
-    key: Option<IdempotencyKey>,
+    key: Option<Key>,
     own: AccountId,
     find: impl AsyncFnOnce(&Session, Client) -> Result<Transfer>,
 ) -> Result<Answer> {

@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use serde_json::json;
 use tallyport::folder::read_manifest;
+use tallyport_client::UndatedKey;
 use tallyport_protocol::{
     Absence, CreditError, CreditProof, Equivocation, EquivocationError, Finality, Fork, ForkError,
     Lapse, Network, Outcome, ProofError, Receipt, ReceiptError, format,
@@ -159,6 +160,9 @@ fn receipt(network: &Network, bytes: &[u8], file: &impl Display) -> Result<Answe
             (Verdict::Negative, "It moved no money, so it is no proof of payment:")
         }
         Outcome::Committed => (Verdict::Success, "It proves a commit:"),
+        outcome if UndatedKey::is_retryable(&receipt.request, outcome) => {
+            (Verdict::Unknown, "It proves one attempt's abort, which says nothing of the payment:")
+        }
         Outcome::Aborted { .. } => {
             (Verdict::Negative, "It proves an abort, so it is no proof of payment:")
         }

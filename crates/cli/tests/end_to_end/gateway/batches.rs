@@ -21,7 +21,7 @@ use crate::harness::{ONE_SHARD, OPENING, Scratch, eventually};
 
 const ROUTE: &str = "/v1/transfers/batch";
 
-fn keyed(key: &str, mut transfer: Value) -> Value {
+pub fn keyed(key: &str, mut transfer: Value) -> Value {
     transfer["idempotency_key"] = json!(key);
     transfer
 }
@@ -45,7 +45,7 @@ fn batch(transfers: &[Value]) -> String {
 
 /// The lines in the order of their transfers, provided that each has one.
 #[track_caller]
-fn lines(caller: &Caller, transfers: &[Value]) -> Vec<Value> {
+pub fn lines(caller: &Caller, transfers: &[Value]) -> Vec<Value> {
     let reply = posting(caller, &batch(transfers)).get(ROUTE);
     assert_eq!(reply.status, 200, "{}", reply.text());
     assert!(reply.head.contains("content-type: application/x-ndjson"), "{}", reply.head);
@@ -90,7 +90,7 @@ fn a_line_says_what_its_own_call_says_and_a_bad_transfer_spoils_no_other() {
         (used, payment("1:1", "2:1", 6), 409),
         (uuid(0), payment("2:1", "1:1", 1), 403),
         (uuid(0), payment("1:1", "2:1", 0), 400),
-        ("undated".to_owned(), payment("1:1", "2:1", 1), 400),
+        ("2027-05-31/misdated".to_owned(), payment("1:1", "2:1", 1), 400),
         (uuid(3_600), payment("1:1", "2:1", 1), 429),
     ];
     let mut transfers = Vec::from_iter(cases.iter().map(|(key, body, _)| keyed(key, body.clone())));

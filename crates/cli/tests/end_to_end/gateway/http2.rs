@@ -325,7 +325,7 @@ async fn bodies_that_come_after_their_refusals_do_not_end_the_connection() {
     let post = async || {
         let request = Request::post(format!("{}/v1/transfers", spender.url))
             .header("authorization", format!("Bearer {}", spender.token.as_ref().unwrap()))
-            .header("idempotency-key", "undated");
+            .header("idempotency-key", "2027-05-31/misdated");
         let (body, frames) = mpsc::unbounded::<Result<_, Infallible>>();
         let request = request.body(StreamBody::new(frames)).unwrap();
         let answer = sender.clone().send_request(request).await.unwrap();

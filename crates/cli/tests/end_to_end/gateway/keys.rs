@@ -76,7 +76,7 @@ fn a_key_that_cannot_be_made_safe_is_refused_and_one_that_is_late_never_pays() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(ONE_SHARD);
     let (caller, body) = (Caller::spending(&scratch, 1), payment("1:1", "2:1", 100));
-    for key in ["rent-01", "0b1e4f6e-4a5c-4d2b-9c1a-7f3e2d1c0b9a"] {
+    for key in ["2027-05-31T09:00:00/rent-01", "1811754000/rent-01"] {
         let reply = caller.post_verbatim("/v1/transfers", key, &body).unwrap();
         let problem = reply.is_problem(400, "idempotency_key_undated");
         assert!(problem["next"].as_str().unwrap().contains("UUIDv7"), "{problem}");

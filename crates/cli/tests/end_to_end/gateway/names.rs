@@ -44,11 +44,11 @@ fn a_credit_never_leads_to_the_payees_own_transfer_of_the_same_id() {
     let longer = String::from_iter(longer.map(|(line, name)| format!("{line},{name}\n")));
     assert_eq!(payee.get("/v1/statement.csv?names=true").text(), longer);
 
-    // An alias is a UUID with the id's time, and no key.
+    // An alias is a UUID with the id's time, and no dated key.
     assert_eq!((credit.len(), &credit[..15]), (36, &*format!("{}5", &debit[..14])));
-    let mut curl = payee.curl("/v1/transfers");
+    let mut curl = payee.curl("/v1/accounts/2:9/freeze");
     curl.args(["-H", &format!("Idempotency-Key: {credit}"), "-d"]);
-    let said = curl.arg(payment("2:9", "3:4", 1).to_string()).output().unwrap().stdout;
+    let said = curl.arg("{}").output().unwrap().stdout;
     assert!(String::from_utf8_lossy(&said).contains("idempotency_key_undated"));
 
     let (consent, stranger) =

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tallyport_client::IdempotencyKey;
+use tallyport_client::{IdempotencyKey, Key};
 use tallyport_protocol::{Action, Leg, Request, Signature, Transfer};
 
 use crate::{
@@ -26,7 +26,7 @@ pub struct Args {
     /// What it is for
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
-    /// As for `transfer`. The request can start until 60 s after the key's time
+    /// A UUIDv7, or TIME/NAME. The request can start until 60 s after the key's time
     #[arg(long, value_name = "KEY")]
     key: Option<IdempotencyKey>,
     /// As the settlement agent, print a consent and send nothing. It needs no network
@@ -55,7 +55,7 @@ pub async fn run(session: session::Args, args: Args, of: fn(Leg) -> Transfer) ->
             let action = Action::Transfer(read(session.network().exponent())?);
             sign(&session, &key.request(action.first_account()?.cooperative, action))
         }
-        _ => send_typed(ending::Args { receipt, session }, key, given, read).await,
+        _ => send_typed(ending::Args { receipt, session }, key.map(Key::Dated), given, read).await,
     }
 }
 
