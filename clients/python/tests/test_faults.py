@@ -96,7 +96,8 @@ def test_an_earlier_keys_answer_is_not_taken_for_this_keys(meddler: Meddler, ear
         claims["awaiting_signatures"] = {"status": "awaiting_signatures"}
         if earlier in claims:
             return Response(200, json=answers[0].json() | claims[earlier])
-        return answers[0]
+        # With the earlier call's mark, it would be dropped before its id is looked at.
+        return Response(answers[0].status_code, json=answers[0].json())
 
     rent = partial(meddler.client.transfer, {payer: 5}, {"3:1": 5})
     if earlier == "aborted":

@@ -14,7 +14,7 @@ fn bash_completes_commands_and_flags() {
     fs::write(scratch.path("complete"), script).unwrap();
     let complete = |words| scratch.shell(&format!("bash complete {words}")).exits(0).stdout;
     assert_eq!(complete("tra"), "transfer\n");
-    assert_eq!(complete("transfer --line"), "--line-by-line\n");
+    assert_eq!(complete("payroll --line"), "--line-by-line\n");
     assert_eq!(complete("account fr"), "freeze\n");
 }
 
