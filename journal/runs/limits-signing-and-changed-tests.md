@@ -43,7 +43,7 @@ The changes since `76339acc` to tests, checkers and planted bugs were read, and 
 |---|---|
 | H88: the outside check starts a replica once more | It does so once, and only after "the disk is full", as a supervisor would. A self-test holds it to that |
 | The record's rule for the console | It excuses a healthy picture only if the books have two heights of those 15 s, and a new damage shows that it still fails |
-| Three planted bugs name other tests | Each new test is aimed at its bug, and the old ones are kept. The bugs were not planted again here |
+| Three planted bugs name other tests | Each new test is aimed at its bug, and the old ones are kept. Each bug was planted again, and its test failed |
 | H47, W109, H77, H24, N26, W106, W115, T24 and H63 | Each lost its mark, or kept it for what is left, with the same demand or a stricter one |
 | `giving_up.rs`, `following.rs`, `way_back.rs` and the runbook's model | They leave out only what the signing rule forbids, or make members lose their records in order to keep the old case |
 | Lapses, the fence's gossip, and the clients of 0.1.0 | They went with their code |
@@ -53,6 +53,11 @@ The changes since `76339acc` to tests, checkers and planted bugs were read, and 
 | W125 | Its test gives `--expect-unpaid` the figure of the books. A clerk who copies the figure from the refusal pays the line again, as that entry admits |
 | U23 | Its random tests went, since the simulated machines no longer have keys. One test on real processes has `--as` in their place |
 | The ledger's `mayhem` | Half of its seeds now run in each format, and there are no more of them |
+| P99 of the outside check | It extends a deadline only by gaps of over 10 s between a cooperative's entries, which is the steady clock's rule |
+| Its judge took either reason in the receipt of an `unsigned` transfer | **That would have let W115 return.** A network that began in format 3 must now have `not_signed` |
+| Tests of clocks that moved to format 2 | Most need a key that is held, which format 3 never does, and `booked.rs` has format 3's periods. The repeat of a key that paid while every clock was ahead now runs in both |
+| Undated keys | Each test that expected a refusal now has a key with a malformed time |
+| Python's `test_an_earlier_keys_answer_is_not_taken_for_this_keys` | **Two cases had stopped testing anything.** The transport now drops an answer with another call's mark, so they never reached the check of the id. They now replay it without the mark |
 
 N26, W106 and W115 are fixed only in format 3, and no marked test shows them in format 2.
 

@@ -572,8 +572,10 @@ class Judge:
                     else {name: told[name] for name in ("account", "change")}
                 )
                 reason = reason_in_receipt(told)
-                if (told.get("reason"), proved[3]) == ("unsigned", "not_signed"):
-                    reason = "not_signed"  # From format 3 on, a withdrawal says so too.
+                # From format 3 on, a withdrawal must say so too.
+                must_say_so = self.record.manifest["version"] >= 3 or proved[3] == "not_signed"
+                if told.get("reason") == "unsigned" and must_say_so:
+                    reason = "not_signed"
                 if proved[:5] != (
                     key.cooperative,
                     told["id"],

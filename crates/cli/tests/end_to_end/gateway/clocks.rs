@@ -161,9 +161,14 @@ fn a_block_dated_over_a_month_ahead_makes_no_key_forgotten() {
 /// Once the clocks are right, the key is too early to be sent in format 2, but not early enough to be refused.
 #[test]
 fn a_key_that_paid_while_every_clock_was_ahead_has_its_outcome_before_its_date_comes() {
+    pay_while_every_clock_is_ahead_and_repeat(2);
+    pay_while_every_clock_is_ahead_and_repeat(3);
+}
+
+fn pay_while_every_clock_is_ahead_and_repeat(format: u32) {
     let scratch = Scratch::new();
     scratch.set_clocks("+80");
-    let _dev = scratch.dev_with_set_clock(&format!("{ONE_SHARD} --in-format 2"));
+    let _dev = scratch.dev_with_set_clock(&format!("{ONE_SHARD} --in-format {format}"));
     let rent = uuid(59);
     let paid = Caller::spending(&scratch, 1).pay(&rent, "1:1", "2:1", 100).is(200);
 
