@@ -91,8 +91,8 @@ pub async fn check_payments(
         let notes = try_join_all(ids.map(|id| find(client, RequestKey { submitter, id }))).await?;
         used.extend(notes.into_iter().flatten().map(|it| Name::in_id(it.key.id)));
     }
-    // After an outage, a debit that was held at the switch is applied later.
-    let dates_ms = occasion.date_ms..switched_ms + 30 * DAY_MS;
+    // Wages are often paid before their day. After an outage, a debit that was held at the switch is applied later.
+    let dates_ms = occasion.date_ms.saturating_sub(EARLIEST_MS)..switched_ms + 30 * DAY_MS;
     let reading = stream::iter(accounts).map(|it| debits(client, it, &names, dates_ms.clone()));
     let debits: Vec<Entry> = reading.buffered(READERS).try_concat().await?;
     used.extend(debits.iter().map(|it| Name::in_id(it.key.id)));
