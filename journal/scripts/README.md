@@ -19,3 +19,5 @@ unshare --net --pid --mount --fork --mount-proc --kill-child sh -c 'ip link set 
 
 `pay-once/run.py SEED` repeats keys, payrolls and ISO 20022 under faults, through an upgrade, a resume and a successor, and holds every answer against the statements.
 It needs only faketime. Its `OLD_BIN` has the binaries of 76339acc, and its `CONTROL=1` pays one debt twice, which it must report.
+
+`clocks/wrong-dates.py BINARIES SEED SECONDS` moves each shard's clocks at random, and holds final figures, reservations and returns to their promises. It needs faketime and duckdb.
