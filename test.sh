@@ -136,9 +136,9 @@ beside step outside-check env TALLYPORT_BIN=target/debug outside-check/run --qui
 beside step python-client pytest_in clients/python
 beside step generated-clients pytest_in clients/generated
 step networks nextest networks
+step console pytest --quiet crates/console/tests
 wait
 
-step console pytest --quiet crates/console/tests
 step alone nextest alone
 
 ((EUID == 0)) || echo "NOT RUN: the tests in crates/net/tests/tcp/silence.rs, which need root." >&2
